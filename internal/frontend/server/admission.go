@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
@@ -44,6 +45,37 @@ func (c *call) admitCall(headerBytes int) (endCall func(), err error) {
 		headers.release()
 		c.connection.endCall()
 	}, nil
+}
+
+// checkOpenCallCount returns an overload error if the node has over limit open calls, including c.
+func (c *call) checkOpenCallCount(limit int) error {
+	if c.connection == nil { // A page that another node has forwarded takes no slot.
+		return nil
+	}
+	table := c.connection.table
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.callCount > limit {
+		return newOverloadError("concurrent calls for a request that can wait for other companies", limit)
+	}
+	return nil
+}
+
+// checkSubmissionSlot applies checkOpenCallCount to a shared write. It counts a write wherever that waits: in the
+// service, in the preparer, or behind an earlier attempt.
+func (c *call) checkSubmissionSlot(list transactionList) error {
+	refusal := c.checkOpenCallCount(sharedWriteCallLimit)
+	if refusal == nil {
+		return nil
+	}
+	first, _ := list.getTransaction(0) // encodeTransactions reports a transaction that cannot be decoded.
+	switch {
+	case !first.IsShared():
+		return nil
+	case contract.IsControlContract(first.GetCall().GetContract()):
+		return c.checkOpenCallCount(sharedWaitCallLimit)
+	}
+	return refusal
 }
 
 // refusalKey holds the error for which an HTTP request is not a call.

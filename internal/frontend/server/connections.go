@@ -15,6 +15,11 @@ const (
 	maxConnectionCount = 16_384
 	// maxCallCount bounds the open gRPC streams and HTTP requests of authenticated clients.
 	maxCallCount = 65_536
+	// A call that can wait for other companies is refused while more calls of any kind are open than its limit, so that
+	// an outage leaves slots to private writes. sharedWriteCallLimit is for shared writes and imports, and
+	// sharedWaitCallLimit for governance and reads, which those must not exclude.
+	sharedWriteCallLimit = maxCallCount - 4096
+	sharedWaitCallLimit  = maxCallCount - 2048
 	// minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
 	minIdleDuration = time.Second
 )

@@ -61,5 +61,8 @@ func (a *ledgerAPI) waitForSharedTime(ctx context.Context, unixMilli int64) erro
 	if err := a.checkRead(ctx, &nerovav1.GetHistoryRequest{}); err != nil {
 		return err
 	}
+	if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
+		return convertError(err)
+	}
 	return convertError(a.preparer.WaitForSharedTime(ctx, unixMilli, feedWaitTimeout))
 }

@@ -46,7 +46,7 @@ var linearizableRead readRequest = &nerovav1.GetRecordRequest{Linearizable: true
 func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
 	current := getCall(ctx)
 	grant, err := authorizeImport(&current.credential, request)
-	if err := cmp.Or(err, checkImportRequest(request)); err != nil {
+	if err := cmp.Or(err, checkImportRequest(request), current.checkOpenCallCount(sharedWriteCallLimit)); err != nil {
 		return nil, convertError(err)
 	}
 	layout, err := readImportRows(ctx, request)

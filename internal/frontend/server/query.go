@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -101,6 +102,11 @@ func (a *ledgerAPI) waitForConsistency(ctx context.Context, consistency service.
 	if a.isSatisfied(consistency) {
 		return nil
 	}
+	if slices.ContainsFunc(consistency.MinimumPositions, ledger.Position.IsShared) {
+		if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
+			return err
+		}
+	}
 	waitContext, cancel := context.WithTimeout(ctx, consistencyTimeout)
 	defer cancel()
 	err := a.service.Query(waitContext, consistency, func(*replica.Query) error { return nil })
@@ -180,6 +186,12 @@ func runRead[Response any](
 	consistency, err := a.parseConsistency(request, getMetadata(ctx, nerovav1.MinimumPositionHeader))
 	if err != nil {
 		return response, err
+	}
+	// This also covers a call that waits after its first read, for a certificate, an anchor or the shared time.
+	if a.getStateScope(request) != contract.Private {
+		if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
+			return response, convertError(err)
+		}
 	}
 	if !a.readSlots.TryAcquire(1) {
 		return response, convertError(newOverloadError("concurrent reads", maxReadCount))

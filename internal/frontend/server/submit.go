@@ -87,6 +87,9 @@ func (a *ledgerAPI) startSubmission(
 	if err != nil {
 		return err
 	}
+	if err := current.checkSubmissionSlot(list); err != nil {
+		return err
+	}
 	buffer := takeBuffer()
 	defer returnBuffer(buffer)
 	admitted := &admittedTransactions{transactionList: list, grant: grant, contracts: a.service.GetContracts()}
