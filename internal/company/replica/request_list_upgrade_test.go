@@ -161,6 +161,28 @@ func TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize(t *test
 	require.Len(t, retried.Requests, len(requests))
 }
 
+func TestPendingBatchGetsNoRequestListThatExceedsTheContentLimit(t *testing.T) {
+	const requestCount = 4000
+	h := newHarnessWithVersion(t, consortium.RuleVersion2)
+	h.applyBarrier()
+	transaction := h.makeRegistration()
+	transaction.Payload = make([]byte, 1000)
+	var requests [][]byte
+	for index := range requestCount {
+		requests = append(requests, encodeRequest(contract.Shared, fmt.Sprintf("%128d", index), transaction))
+	}
+	h.apply(requests...)
+	outbox := findEvent[agentlog.EpochStarted](t, h.apply(h.enactChange(makeUpgradeChange())...)).Outbox
+	_, err := ledger.DecodeBlock(ledger.Block{Batches: outbox}.Encode())
+	require.NoError(t, err)
+	require.Equal(t, requestCount, outbox[0].TransactionCount)
+	require.Empty(t, outbox[0].RequestList)
+
+	h.flush()
+	require.NoError(t, h.crash())
+	require.Equal(t, outbox, h.applyBarrier().Outbox)
+}
+
 // Each private receipt contains a slot header, and each shared receipt a transaction.
 func TestRequestListKeepsEachEntrySmall(t *testing.T) {
 	h, _ := newRequestListHarness(t, consortium.RuleVersion3)
