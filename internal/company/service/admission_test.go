@@ -48,15 +48,15 @@ func (h *harness) commitAgentBytes(byteCount int) {
 	h.commitAgentRecord(agentlog.Record{Barrier: math.MaxUint32, Sequence: 1, Weaves: weaves})
 }
 
-// measureAdmittedBacklog commits one private write per commitInterval, each after agentBytes of blocks, and offers two.
-// It returns the bytes that are unanswered at the first refusal.
+// measureAdmittedBacklog commits one private write per commitInterval and offers two. It commits agentBytes of blocks
+// every 100 ms, at most once per write. It returns the bytes that are unanswered at the first refusal.
 func (h *harness) measureAdmittedBacklog(agentBytes int, commitInterval time.Duration) int {
 	const valueBytes = 200_000
 	defer time.Sleep(time.Second)
 	defer h.service.AbandonRequests()
 	transactions := []ledger.Transaction{h.makePut(make([]byte, valueBytes))}
 	var backlog [][]byte
-	for {
+	for elapsed := time.Duration(0); ; elapsed += commitInterval {
 		for copyIndex := range 2 {
 			request := service.Request{ID: fmt.Sprint(time.Now(), copyIndex), Transactions: transactions}
 			if err := h.service.Submit(request, time.Hour, func(service.Response, error) {}); err != nil {
@@ -67,7 +67,9 @@ func (h *harness) measureAdmittedBacklog(agentBytes int, commitInterval time.Dur
 			synctest.Wait()
 			backlog = append(backlog, h.takeSent()...)
 		}
-		h.commitAgentBytes(agentBytes)
+		if elapsed%(100*time.Millisecond) == 0 {
+			h.commitAgentBytes(agentBytes)
+		}
 		h.commit(backlog[0])
 		backlog = backlog[1:]
 		time.Sleep(commitInterval)
@@ -78,8 +80,11 @@ func TestDelayFromOtherCompaniesBlocksIsNoOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t)
 		backlogBytes := h.measureAdmittedBacklog(500_000, 50*time.Millisecond)
-		require.Greater(t, backlogBytes, 8<<20)
+		require.Greater(t, backlogBytes, 9_000_000, "the allowance of 8 MiB adds to the minimum backlog")
 		require.Less(t, backlogBytes, 10<<20, "an overload is still refused")
+		time.Sleep(15 * time.Second)
+		require.Greater(t, h.measureAdmittedBacklog(500_000, 100*time.Millisecond), 5_500_000,
+			"at 4 MB/s of offered writes, none is refused before the oldest has waited for 1.5 s")
 		time.Sleep(15 * time.Second)
 		require.Less(t, h.measureAdmittedBacklog(1000, 100*time.Millisecond), 2<<20,
 			"small blocks and past ones explain no backlog")
