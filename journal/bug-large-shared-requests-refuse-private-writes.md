@@ -26,3 +26,8 @@ bytes. That left 367 of 400 ms, because a block costs more than its bytes in the
 An independent model that tested this fix found that a real overload on links of 4 MB/s then committed none of 4,000 writes in time, instead of half.
 The allowance now ends once a write has waited for 1.5 s, and 1,783 committed. `TestOverloadOfASlowLogIsRefusedBesideOtherCompaniesBlocks` shows that.
 The first test's log now commits every 50 ms instead of 100, because its backlog of 8 MiB would otherwise be that overload.
+
+A second reader found that this doubled the rate of blocks too, so that an `allowanceHalfLife` of 250 ms passed. The original workload and bound
+need a `maxAllowanceDelay` above 2.1 s, and the overload test fails from 2.0 s, so no value passes both. Blocks now come every 100 ms again, and
+the lower bound is 9 MB. The original workload runs too, and must be admitted for 1.5 s. Of ten mutations of the allowance's constants, the
+original test detected six. This one detects those six and three more.

@@ -9,4 +9,4 @@ later in the same log entry could start their use, and the batch then got a list
 
 **Fix:** From version 4 of the rules of apply, every batch ends at that limit. A batch that was formed earlier and exceeds it gets no list.
 
-**Test:** `TestLogEntryThatStartsRuleVersion3CreatesDecodableBatches`.
+**Test:** `TestLogEntryThatStartsRuleVersion3CreatesDecodableBatches`, and `TestPendingBatchGetsNoRequestListThatExceedsTheContentLimit` for the earlier batch.

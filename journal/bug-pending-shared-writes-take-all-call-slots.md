@@ -7,6 +7,7 @@
 **Cause.** Shared requests were limited only in bytes. Governance has twice that limit, so the service admitted 122,061 of the smallest requests.
 
 **Fix.** A node holds at most 61,440 unanswered shared requests, which leaves 4,096 slots. Ordinary requests reach their 32 MiB first.
+This missed [calls that wait elsewhere](bug-deferred-shared-writes-take-all-call-slots.md).
 
 **Rejected.** A larger charge for each request would also have changed when private writes count as an overload.
 

@@ -38,3 +38,19 @@ On a quiet host at 44,000 writes a second, the private p99 is about 3 ms higher 
 
 The reproduction of [large shared requests beside slow disks](bug-large-shared-requests-refuse-private-writes.md) failed in one of three runs of
 `d94e511`, with 2 of 5,088 private writes refused, and in all three runs of 0.2.0. A later fix ended those refusals.
+
+### Slow disks refuse writes at half the sync time
+
+An independent model that tested the core got HTTP 429 with syncs of 100 ms, where 0.2.0 refused nothing. We repeated its load three times for
+each row: a company of three nodes gets about 85 private writes and 4 MB a second, for 20 s.
+
+| Version | Added time per sync | Median answer | Refused writes |
+|---|---|---|---|
+| 0.2.0 | 100 ms | 0.20 to 0.21 s | none |
+| With the second sync | 50 ms | 0.20 to 0.21 s | none |
+| 0.2.0 | 200 ms | 0.37 s | 16%, 17%, 20% |
+| With the second sync | 100 ms | 0.36 to 0.37 s | 16%, 21%, 18% |
+
+A disk thus behaves like one with twice its sync time under 0.2.0, and writes reach the documented admission limit of 400 ms sooner. No promise is
+broken. Every admitted write committed within 0.8 s, so the rate fell in proportion (P13), and the other companies sent nothing (P12). In the one
+run of the last row that cleared the fault, writes took 10 ms and none was refused from 2 s later.
