@@ -6,7 +6,6 @@
 
 **Cause.** A time counted only with a known event type, and a marking only with five digits.
 
-**Fix.** The start of a container number makes a row a move. So does a time with any event type, unless the row repeats a name of the header,
-or has only a date and a word in the container column.
+**Fix.** The start of a container number makes a row a move. A rule for rows with a time shared private cells, and was undone.
 
 **Test.** `TestBadMoveWithAWordInASharedColumnFailsAlone`.
