@@ -51,7 +51,7 @@ STEPS: list[tuple[str, str, dict[str, Any], str]] = [
     ("customs1", "confirm_correction", {"reference": 1}, "reversed"),
     ("carrier1", "annul", {}, "annulment_approved"),
     ("carrier2", "annul", {}, "annulment_approved"),
-    ("customs1", "annul", {}, "annulled"),
+    ("customs1", "annul", {"outside_party": "Depot"}, "annulled"),
     ("carrier2", "register", {}, "registered"),
     ("carrier2", "movement", {}, "moved"),
 ]

@@ -146,6 +146,7 @@ class _Projection:
             for movement in self._custodies.popitem()[1]:
                 self._withdraw(movement, action, record)
         elif action == "annulled":
+            record.status.with_outside_party = False
             epoch_start = max(start for start in self._configurations if start <= record.index)
             # The annulment of a removed company's container only frees it.
             if record.output.other_party in self._configurations[epoch_start].signing_keys:
