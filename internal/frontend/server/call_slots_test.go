@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -23,7 +22,7 @@ import (
 func TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots(t *testing.T) {
 	// The service has no replica and no contracts, so an admitted call fails with another code than ResourceExhausted.
 	api := &ledgerAPI{
-		service: service.New(service.Options{}), readSlots: semaphore.NewWeighted(1), scanSlots: semaphore.NewWeighted(1),
+		service: service.New(service.Options{}), readSlots: newSlotPool("reads", 1, 0), scanSlots: newSlotPool("scans", 1, 0),
 		pointWorkers: newWorkerLimit(time.Hour), scanWorkers: newWorkerLimit(time.Hour),
 	}
 	keyring := &consortium.Keyring{Config: new(consortium.Config)}

@@ -14,6 +14,27 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
+// createOverdueOffer returns once the clock has passed the expiry of a new offer, with afterOffer done before that
+// expiry.
+func createOverdueOffer(
+	t *testing.T, testCluster *cluster.Cluster, sender *client.Client, number string, afterOffer func(),
+) {
+	ctx := t.Context()
+	for lifetime := 500 * time.Millisecond; ; lifetime *= 2 {
+		expiry := time.Now().Add(lifetime)
+		response, err := sender.Submit(ctx,
+			client.Handoff(&client.Custody{Container: number, To: "port1", OfferExpiry: timestamppb.New(expiry)}))
+		require.NoError(t, err)
+		afterOffer()
+		isInTime := response.Status == nerovav1.Status_COMMITTED && time.Until(expiry) > lifetime/2
+		<-time.After(time.Until(expiry) + 2*time.Millisecond)
+		if isInTime {
+			return
+		}
+		require.NoError(t, testCluster.ClearFaults(ctx, testCluster.ListNodes()...))
+	}
+}
+
 func TestOfferExpiresOnlyByTheSharedTime(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	ctx, carrier := t.Context(), testCluster.Companies[0]
@@ -31,22 +52,7 @@ func TestOfferExpiresOnlyByTheSharedTime(t *testing.T) {
 		require.NoError(t, err)
 		return container.Offer != nil
 	}
-	// runOutOffer returns once the clock has passed the expiry of a new offer, with afterOffer done before that expiry.
-	runOutOffer := func(afterOffer func()) {
-		for lifetime := 500 * time.Millisecond; ; lifetime *= 2 {
-			expiry := time.Now().Add(lifetime)
-			response, err := sender.Submit(ctx,
-				client.Handoff(&client.Custody{Container: number, To: "port1", OfferExpiry: timestamppb.New(expiry)}))
-			require.NoError(t, err)
-			afterOffer()
-			isInTime := response.Status == nerovav1.Status_COMMITTED && time.Until(expiry) > lifetime/2
-			<-time.After(time.Until(expiry) + 2*time.Millisecond)
-			if isInTime {
-				return
-			}
-			require.NoError(t, testCluster.ClearFaults(ctx, testCluster.ListNodes()...))
-		}
-	}
+	runOutOffer := func(afterOffer func()) { createOverdueOffer(t, testCluster, sender, number, afterOffer) }
 
 	runOutOffer(func() {
 		require.NoError(t, testCluster.Partition(ctx, carrier.Nodes, testCluster.ListOtherNodes(carrier.Nodes)))

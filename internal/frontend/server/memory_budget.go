@@ -38,11 +38,15 @@ type memoryBudget struct {
 	// forwardedPages holds the pages that other nodes have asked for. Those nodes hold memory of their own pages
 	// meanwhile, so with one pool the nodes would wait for each other.
 	forwardedPages *memoryPool
+	// sharedPageQuota is no further memory. It limits the part of pages that reads can hold while they wait for other
+	// companies.
+	sharedPageQuota *memoryPool
 	// waitingImports holds the requests that wait for imports, as they can throughout an outage of other companies.
 	waitingImports *memoryPool
 }
 
 func newMemoryBudget() *memoryBudget {
+	const pagePoolBytes = 136 << 20
 	return &memoryBudget{
 		received:  newReceiveBudget(208 << 20),
 		headers:   newMemoryPool("large headers", 16<<20),
@@ -53,11 +57,13 @@ func newMemoryBudget() *memoryBudget {
 			contract.Shared:  newMemoryPool("shared writes", 96<<20),
 		},
 		points:         newMemoryPool("point reads", 128<<20),
-		pages:          newMemoryPool("pages", 136<<20),
+		pages:          newMemoryPool("pages", pagePoolBytes),
 		forwardedPages: newMemoryPool("pages for other nodes", 24<<20),
 		imports:        newMemoryPool("imports", 192<<20),
 		waitingImports: newMemoryPool("waiting imports", 24<<20),
 		receipts:       newMemoryPool("receipts", 256<<20),
+
+		sharedPageQuota: newMemoryPool("pages of shared data", pagePoolBytes-jsonPageWorkingBytes),
 	}
 }
 

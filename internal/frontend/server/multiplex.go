@@ -48,6 +48,8 @@ type multiplexer struct {
 	call       *call
 	querySlots *semaphore.Weighted
 	wakeup     chan struct{}
+	// containerSlots leaves one of querySlots to records, because a container's query can wait for other companies.
+	containerSlots *semaphore.Weighted
 	// pauseMilliseconds is for the next response frame.
 	pauseMilliseconds atomic.Uint32
 
@@ -72,6 +74,7 @@ func (a *ledgerAPI) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	m := &multiplexer{
 		api: a, stream: stream, ctx: ctx, cancel: cancel, call: getCall(ctx),
 		querySlots: semaphore.NewWeighted(maxStreamQueryCount), wakeup: make(chan struct{}, 1),
+		containerSlots: semaphore.NewWeighted(maxStreamQueryCount - 1),
 	}
 	defer m.discardReplies()
 	go func() {

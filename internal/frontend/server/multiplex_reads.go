@@ -70,13 +70,19 @@ func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string)
 // deferReads runs calls on a new goroutine, once the node satisfies consistency. Later writes would wait
 // while the receiver read.
 func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Consistency) {
-	if !m.api.readSlots.TryAcquire(int64(len(calls))) {
-		m.failCalls(calls, newOverloadError("concurrent reads", maxReadCount))
+	release, err := m.api.readSlots.acquireSlots(len(calls), m.api.isPrivateRead(getReadRequest(calls[0]), consistency))
+	if err != nil {
+		m.failCalls(calls, err)
 		return
 	}
 	go func() {
-		defer m.api.readSlots.Release(int64(len(calls)))
+		defer release()
 		err := m.api.waitForConsistency(m.ctx, consistency)
+		if err == nil && !isRecordRead(calls[0]) {
+			if err = m.containerSlots.Acquire(m.ctx, 1); err == nil {
+				defer m.containerSlots.Release(1)
+			}
+		}
 		if err == nil {
 			err = m.querySlots.Acquire(m.ctx, 1)
 		}

@@ -193,22 +193,22 @@ func runRead[Response any](
 			return response, convertError(err)
 		}
 	}
-	if !a.readSlots.TryAcquire(1) {
-		return response, convertError(newOverloadError("concurrent reads", maxReadCount))
+	isPrivate := a.isPrivateRead(request, consistency)
+	releaseRead, err := a.readSlots.acquireSlots(1, isPrivate)
+	if err != nil {
+		return response, convertError(err)
 	}
-	defer a.readSlots.Release(1)
+	defer releaseRead()
 	if err := a.waitForConsistency(ctx, consistency); err != nil {
 		return response, convertError(err)
 	}
 	workers := a.pointWorkers
 	if isScan {
-		if !a.scanSlots.TryAcquire(1) {
-			return response, convertError(newOverloadError("concurrent scans", maxScanCount))
-		}
-		defer a.scanSlots.Release(1)
-		if err := reserveScan(ctx, request); err != nil {
+		releaseScan, err := a.admitScan(ctx, request, isPrivate)
+		if err != nil {
 			return response, convertError(err)
 		}
+		defer releaseScan()
 		workers = a.scanWorkers
 	} else {
 		ctx = getCall(ctx).getResponseMemory().meterEntries(ctx)
@@ -295,9 +295,40 @@ func (a *ledgerAPI) checkRead(ctx context.Context, request any) error {
 	return convertError(a.authorizeRead(grant, request))
 }
 
+// admitScan takes a scan slot until release, and waits for the memory of the response.
+func (a *ledgerAPI) admitScan(ctx context.Context, request readRequest, isPrivate bool) (release func(), err error) {
+	releaseSlot, err := a.scanSlots.acquireSlots(1, isPrivate)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
+	defer cancel()
+	var quota *reservation
+	if current := getCall(ctx); !isPrivate && !isHistoryReceipt(request) && current.credential.peerGrant == nil {
+		quota, err = current.budget.sharedPageQuota.reserve(ctx, current.getPageWorkingBytes())
+	}
+	release = func() {
+		quota.release()
+		releaseSlot()
+	}
+	if err == nil {
+		err = reserveScan(ctx, request)
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
+func isHistoryReceipt(request readRequest) bool {
+	receiptRequest, isReceipt := request.(*nerovav1.GetReceiptRequest)
+	return isReceipt && receiptRequest.Container != ""
+}
+
 func reserveScan(ctx context.Context, request readRequest) error {
 	current := getCall(ctx)
-	if request, isReceipt := request.(*nerovav1.GetReceiptRequest); isReceipt && request.Container != "" {
+	if isHistoryReceipt(request) {
 		return current.reserveResponse(ctx, current.budget.receipts, receiptWorkingBytes)
 	}
 	return current.reservePage(ctx)
@@ -308,10 +339,14 @@ func (c *call) reservePage(ctx context.Context) error {
 	if c.credential.peerGrant != nil {
 		return c.reserveResponse(ctx, c.budget.forwardedPages, pageWorkingBytes)
 	}
+	return c.reserveResponse(ctx, c.budget.pages, c.getPageWorkingBytes())
+}
+
+func (c *call) getPageWorkingBytes() int {
 	if c.isJSON {
-		return c.reserveResponse(ctx, c.budget.pages, jsonPageWorkingBytes)
+		return jsonPageWorkingBytes
 	}
-	return c.reserveResponse(ctx, c.budget.pages, pageWorkingBytes)
+	return pageWorkingBytes
 }
 
 // GetState implements nerovav1.LedgerServer.

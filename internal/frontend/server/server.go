@@ -36,6 +36,9 @@ const (
 	// maxScanCount bounds the running reads that return pages or receipts.
 	maxScanCount  = 64
 	maxWatchCount = 1024
+	// privateReadCount and privateScanCount further slots are only for private reads.
+	privateReadCount = nerovav1.MaxFrameCallCount
+	privateScanCount = 16
 	// maxReadRequestBytes is far above the size of any valid request without a list or a document.
 	maxReadRequestBytes = 8 << 10
 	// maxHeaderBytes bounds what is read before authentication. The default of gRPC is 16 MiB.
@@ -106,7 +109,8 @@ type ledgerAPI struct {
 	preparer *preparation.Preparer
 	// lifetime ends when the server starts to shut down.
 	lifetime                                context.Context
-	readSlots, scanSlots, watchSlots        *semaphore.Weighted
+	readSlots, scanSlots                    slotPool
+	watchSlots                              *semaphore.Weighted
 	scanWorkers, watchWorkers, pointWorkers workerLimit
 	frameGate                               *frameGate
 	views                                   listViews
@@ -144,8 +148,8 @@ func New(options Options) (*Server, error) {
 			lifetime:   lifetime,
 			preparer:   newPreparer(lifetime, options),
 			frameGate:  newFrameGate(),
-			readSlots:  semaphore.NewWeighted(maxReadCount),
-			scanSlots:  semaphore.NewWeighted(maxScanCount),
+			readSlots:  newSlotPool("concurrent reads", maxReadCount, privateReadCount),
+			scanSlots:  newSlotPool("concurrent scans", maxScanCount, privateScanCount),
 			watchSlots: semaphore.NewWeighted(maxWatchCount),
 			scanWorkers: newWorkerLimit(
 				pageLease,
