@@ -100,3 +100,24 @@ func TestLaneThatLoadsASnapshotContinuesIdentically(t *testing.T) {
 	require.NoError(t, loaded.LoadSnapshot(snapshot, frontier, nil))
 	require.Equal(t, original.endEpoch(1), loaded.endEpoch(1))
 }
+
+type renameHookFS struct {
+	vfs.FS
+	beforeRename func()
+}
+
+func (fs renameHookFS) Rename(oldPath, newPath string) error {
+	fs.beforeRename()
+	return fs.FS.Rename(oldPath, newPath)
+}
+
+func TestCleanupDoesNotFailTheWriteOfAnObsoleteSnapshot(t *testing.T) {
+	lane, files := newTestLane(t), &attest.SnapshotFiles{Directory: t.TempDir()}
+	size, cleanupCount := lane.endEpoch(0).Size, 0
+	files.FS = renameHookFS{vfs.Default, func() {
+		cleanupCount++
+		require.NoError(t, attest.RemoveSnapshots(files, size+1, 0))
+	}}
+	require.NoError(t, attest.WriteSnapshot(files, lane.snapshot, nil))
+	require.Positive(t, cleanupCount)
+}

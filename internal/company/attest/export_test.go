@@ -1,0 +1,6 @@
+package attest
+
+var (
+	WriteSnapshot   = (*SnapshotFiles).writeSnapshot
+	RemoveSnapshots = (*SnapshotFiles).removeSnapshots
+)
