@@ -24,3 +24,8 @@ SDK's automatic batches share one id among many transactions. Other companies se
 Batches that commit before rule version 3 have no list, so their ids stay lost.
 
 **Tests:** `TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup`, and `internal/company/replica/request_list_test.go`.
+
+**Duplicate registrations after an offline recovery** were seen in one run of 0.2.0, whose client had retried its ids after a restore. We repeated
+those steps on real processes. Under rule version 2, each retry made a second entry, which was rejected as `already_registered`. Under version 3,
+each returned its first position, whether it was sent before or after the recovery (`TestRegistrationThatIsRetriedAcrossARecoveryRunsOnce`).
+So this bug explains the symptom. The records of the first run were not available for a comparison.
