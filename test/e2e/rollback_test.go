@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
@@ -45,6 +46,23 @@ func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
 	c.approveNewKey()
 	require.EqualValues(t, 4, c.handOff(rolledBack, other).Version)
 	require.Positive(t, c.auditNode(target).UnopenedAnchorCount)
+}
+
+func TestRolledBackCompanyWithoutALaterBatchReusesNoRecordVersion(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	company, target := c.Companies[0], c.Companies[0].Nodes[0]
+	require.NoError(t, c.CopyDisk(target))
+	c.putBookings(company, 0, 100)
+	lost := c.commit(c.clients[company], client.Put("lost", nil))[0]
+	require.NoError(t, c.CutPower(c.newContext(), target))
+	require.NoError(t, c.RestoreDisk(c.newContext(), target))
+	c.startAndWaitUntilVoting(target)
+
+	sender := c.connect(company.Profile)
+	c.commit(sender, client.Register(&client.Custody{Container: provedContainer})) // The others are reachable.
+	written := c.commit(sender, client.Put("written", nil))[0]
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, written.Version, lost.Version) })
 }
 
 func (c *testCluster) requireStopAfterRollback(target *cluster.Node) {
