@@ -36,6 +36,9 @@ const (
 	answerFounded byte = 1
 )
 
+const restoreAdvice = `if it has lost every node, empty their data directories and run "nerova backup restore" on ` +
+	"each, with --without-backup in place of --from if it has no backup (see docs/storage.md)"
+
 // ErrCompanyRunning means that Bootstrap created no log, because a peer has one
 // that is in use. The node can be started, and then copies its peers.
 var ErrCompanyRunning = errors.New("the company is running already")
@@ -94,6 +97,9 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 	if err := s.checkReplayStart(); err != nil {
 		return err
 	}
+	if err := s.checkReplayIsFirst(ctx); err != nil {
+		return err
+	}
 	return companylog.Bootstrap(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders())
 }
 
@@ -104,12 +110,42 @@ func (s *settings) checkReplayStart() error {
 	if err != nil {
 		return err
 	}
-	isStillMember := func(founder consortium.Member) bool { return contacts.GetAnyMember(founder.Name) != nil }
-	if contacts != nil && !slices.ContainsFunc(s.genesis.Members, isStillMember) {
+	if contacts != nil && !s.hasFounder(contacts, "") {
 		return fmt.Errorf("no founder is a member in epoch %d, so none would supply the first shared entries; "+
 			"bootstrap every node with --from-snapshot", contacts.Epoch)
 	}
 	return s.checkPeersAreAMajority(cmp.Or(contacts, s.genesis))
+}
+
+// hasFounder reports whether a founder other than excludedCompany is a member of config.
+func (s *settings) hasFounder(config *consortium.Config, excludedCompany string) bool {
+	return slices.ContainsFunc(s.genesis.Members, func(founder consortium.Member) bool {
+		return founder.Name != excludedCompany && config.GetAnyMember(founder.Name) != nil
+	})
+}
+
+// checkReplayIsFirst is checkNeverRemoved for a replay, if a member in the contacts file answers. It cannot require an
+// answer, because rule version 1 has no snapshots. checkRollback then stops the node at the company's first lost batch.
+func (s *settings) checkReplayIsFirst(ctx context.Context) error {
+	downloader, err := s.newDownloader()
+	if err != nil || downloader.Known.Epoch == 0 {
+		return err
+	}
+	removedCompanies, err := downloader.FetchRemovedCompanies(ctx)
+	if err != nil {
+		s.logger.Warn("no member has confirmed that the company was never removed", "error", err)
+		return context.Cause(ctx)
+	}
+	return s.checkNeverRemoved(removedCompanies)
+}
+
+// checkNeverRemoved does not rely on the company's batches, because a company can commit private writes without any.
+func (s *settings) checkNeverRemoved(removedCompanies []string) error {
+	if slices.Contains(removedCompanies, s.config.Company) {
+		return fmt.Errorf("%s was a member before, so a bootstrap would reuse its private positions and record versions; %s",
+			s.config.Company, restoreAdvice)
+	}
+	return nil
 }
 
 // checkPeersAreAMajority returns an error unless the peers are most of the nodes that known lists for the company, or

@@ -91,8 +91,10 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 		return fmt.Errorf("fetch a snapshot, which needs \"nerova governance add-company\" to be enacted: %w", err)
 	}
 	if config := snapshot.State.Position.Config; config.FindMember(s.config.Company) >= 0 {
-		return fmt.Errorf("%s votes in epoch %d, so it is not new; restore it from a backup", s.config.Company,
-			config.Epoch)
+		return fmt.Errorf("%s votes in epoch %d, so it is not new; %s", s.config.Company, config.Epoch, restoreAdvice)
+	}
+	if err := s.checkNeverRemoved(snapshot.RemovedCompanies); err != nil {
+		return err
 	}
 	if err := s.checkPeersAreAMajority(snapshot.State.Position.Config); err != nil {
 		return err
@@ -106,15 +108,21 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 }
 
 func (s *settings) fetchSnapshot(ctx context.Context, file join.File) (*replica.JoinSnapshot, error) {
+	downloader, err := s.newDownloader()
+	if err != nil {
+		return nil, err
+	}
+	return downloader.FetchSnapshot(ctx, file)
+}
+
+func (s *settings) newDownloader() (*join.Downloader, error) {
 	contacts, err := s.readContacts()
 	if err != nil {
 		return nil, err
 	}
-	downloader := join.Downloader{Genesis: s.genesis, Known: cmp.Or(contacts, s.genesis), Logger: s.logger}
-	if downloader.Sources, err = s.newDialOnlySources(downloader.Known); err != nil {
-		return nil, err
-	}
-	return downloader.FetchSnapshot(ctx, file)
+	downloader := &join.Downloader{Genesis: s.genesis, Known: cmp.Or(contacts, s.genesis), Logger: s.logger}
+	downloader.Sources, err = s.newDialOnlySources(downloader.Known)
+	return downloader, err
 }
 
 // historyDirectoryName is a subdirectory of the data directory.

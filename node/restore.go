@@ -26,7 +26,18 @@ import (
 // The company then signs nothing until governance has approved a signing key
 // that was generated after the restore.
 func RestoreBackup(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
-	generation uint64) (err error) {
+	generation uint64) error {
+	return restoreNode(ctx, configFile, extensions, backupDirectory, generation, true)
+}
+
+// RestoreWithoutBackup is RestoreBackup for a company that has no backup. It starts with no private records, and
+// replays the shared chain, for which another founder must still be a member.
+func RestoreWithoutBackup(ctx context.Context, configFile string, extensions Extensions, generation uint64) error {
+	return restoreNode(ctx, configFile, extensions, "", generation, false)
+}
+
+func restoreNode(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
+	generation uint64, hasBackup bool) (err error) {
 	s, err := loadSettings(configFile, extensions)
 	if err != nil {
 		return err
@@ -35,7 +46,7 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 		return fmt.Errorf("generation is %d, expected 2 to %d", generation, companylog.MaxGeneration)
 	}
 	firstNode := slices.Min(slices.Collect(maps.Keys(s.config.GetPeerAddresses())))
-	if (backupDirectory != "") != (s.config.Name == firstNode) {
+	if hasBackup && (backupDirectory != "") != (s.config.Name == firstNode) {
 		return fmt.Errorf("node %s, and only that node, is restored from the backup directory; the others copy from it",
 			firstNode)
 	}
@@ -60,7 +71,7 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 	}
 	job := restoreJob{s, stagingDirectory, generation, listPublicKeys(keys)}
 	var records []string
-	if backupDirectory != "" {
+	if s.config.Name == firstNode {
 		records = s.listGenerationRecords(configFile, backupDirectory)
 		err = job.stageBackup(ctx, backupDirectory, records, interruptedGeneration)
 	} else {
@@ -111,7 +122,7 @@ func (j *restoreJob) stageBackup(
 	if err != nil {
 		return err
 	}
-	restored, backup, err := j.openBackupCopy(ctx, backupDirectory, j.stagingDirectory, nil)
+	restored, backup, err := j.openStagedLedger(ctx, backupDirectory)
 	if err != nil {
 		return err
 	}
@@ -130,12 +141,30 @@ func (j *restoreJob) stageBackup(
 	if err := errors.Join(err, restored.Close()); err != nil {
 		return err
 	}
-	list, err := readRevocations(backupDirectory)
-	if err != nil {
-		return err
+	var list revocationList
+	if backupDirectory != "" {
+		if list, err = readRevocations(backupDirectory); err != nil {
+			return err
+		}
 	}
 	list.Generation, list.RestoreTime, list.ActiveKey = j.generation, time.Now().UTC(), nil
 	return j.writeRevocations(j.stagingDirectory, list.merge(revocationList{RetiredKeys: j.signingKeys}))
+}
+
+// openStagedLedger opens a copy of the backup, or a new ledger if backupDirectory is "".
+func (j *restoreJob) openStagedLedger(ctx context.Context, backupDirectory string) (*replica.Replica, Backup, error) {
+	if backupDirectory != "" {
+		return j.openBackupCopy(ctx, backupDirectory, j.stagingDirectory, nil)
+	}
+	known, err := j.selectContacts(j.genesis)
+	if err != nil {
+		return nil, Backup{}, err
+	}
+	if !j.hasFounder(known, j.config.Company) {
+		return nil, Backup{}, fmt.Errorf("no other founder is a member in epoch %d, so none would supply the first "+
+			"shared entries; without a backup, the company can only join under another name", known.Epoch)
+	}
+	return j.openBackup(j.stagingDirectory, j.getStorageOptions(), Backup{})
 }
 
 // startGeneration moves restored, whose generation is current, to that of the job. It retires approvedKeys too.

@@ -24,10 +24,14 @@ const (
 )
 
 // listGenerationRecords returns the files that hold the generation of the company's last restore. They are beside
-// configFile and backupDirectory, because each restore starts from an empty data directory.
+// configFile and backupDirectory, if any, because each restore starts from an empty data directory.
 func (s *settings) listGenerationRecords(configFile, backupDirectory string) []string {
 	name := fmt.Sprintf(".nerova-generation-%s-%.16s", s.config.Company, s.genesis.ComputeID())
-	return []string{filepath.Join(filepath.Dir(configFile), name), filepath.Join(backupDirectory, "..", name)}
+	paths := []string{filepath.Join(filepath.Dir(configFile), name)}
+	if backupDirectory != "" {
+		paths = append(paths, filepath.Join(backupDirectory, "..", name))
+	}
+	return paths
 }
 
 // readGenerationFile returns 0 if the file at path is absent.

@@ -29,6 +29,12 @@ func TestInterruptedRestoreCanBeRepeatedButNotStarted(t *testing.T) {
 	require.ErrorContains(t, restore(), "must not exist")
 }
 
+func TestRestoreWithoutABackupNeedsAnotherFounder(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	require.ErrorContains(t, RestoreWithoutBackup(t.Context(), s.config.File, Extensions{}, 2), "under another name")
+	require.NoDirExists(t, s.getLogDirectory())
+}
+
 func TestUnreadableStateIsNotTakenForALackOfSigningKeys(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	opened, err := s.openReplicaIn(createTestBackup(t, s), s.getStorageOptions(), nil)

@@ -86,12 +86,13 @@ func (n *node) getLostBatchNumber() uint64 {
 	return number
 }
 
-// checkRollback fails if the shared chain holds a batch that the company's log did not create, but that a key
-// has signed which this node would still use.
+// checkRollback fails if the shared chain holds a batch that the company's log did not create, unless a restore
+// explains it: the company is past its first generation, and this node would not use the batch's key.
 func (n *node) checkRollback(progress *replica.Progress) error {
 	keys := n.loadSigningKeys()
 	for _, batch := range progress.UnknownBatches {
-		if slices.ContainsFunc(keys, func(key ed25519.PrivateKey) bool { return batch.SigningKey.Equal(key.Public()) }) {
+		isBatchKey := func(key ed25519.PrivateKey) bool { return batch.SigningKey.Equal(key.Public()) }
+		if len(progress.GenerationStarts) == 1 || slices.ContainsFunc(keys, isBatchKey) {
 			return n.newRollbackError(progress, "the shared chain", batch.Number)
 		}
 	}

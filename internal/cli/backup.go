@@ -94,8 +94,9 @@ func printBackupContents(output io.Writer, backup node.Backup) {
 func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	var configFile, backupDirectory string
 	var generation uint64
+	var hasNoBackup bool
 	command := &cobra.Command{
-		Use:   "restore --config FILE --generation N [--from DIRECTORY]",
+		Use:   "restore --config FILE --generation N [--from DIRECTORY | --without-backup]",
 		Short: "Prepare a node of a company that has lost every node",
 		Long: "Run this once on each node, with the same --generation, and with --from on the " +
 			"node whose name sorts first.\n" +
@@ -104,7 +105,13 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 			"To test a backup, use \"nerova backup verify\" instead.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := node.RestoreBackup(command.Context(), configFile, extensions, backupDirectory, generation); err != nil {
+			var err error
+			if hasNoBackup {
+				err = node.RestoreWithoutBackup(command.Context(), configFile, extensions, generation)
+			} else {
+				err = node.RestoreBackup(command.Context(), configFile, extensions, backupDirectory, generation)
+			}
+			if err != nil {
 				return err
 			}
 			return flags.printMessage(command, fmt.Sprintf("The node is ready to start in generation %d. "+
@@ -118,6 +125,9 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 		"the backup `DIRECTORY`, or the ledger or discarded-N directory of a stopped node that survived")
 	command.Flags().Uint64Var(&generation, "generation", 0,
 		"a number above every generation that the company has used; 2 for its first restore")
+	command.Flags().BoolVar(&hasNoBackup, "without-backup", false,
+		"in place of --from, if no backup exists: start with no private records, and replay the shared chain")
+	command.MarkFlagsMutuallyExclusive("from", "without-backup")
 	requireFlags(command, "config", "generation")
 	return command
 }

@@ -15,6 +15,8 @@ type JoinSnapshot struct {
 	Frontier []chain.Hash
 	// EpochCertificates holds the last certificate of each epoch before that of State.
 	EpochCertificates []ledger.Certificate
+	// RemovedCompanies names each company that governance has ever removed, including those that have returned.
+	RemovedCompanies []string
 }
 
 // LoadJoinSnapshot turns a new replica that has no driver into the start of a company log at appliedIndex, with the

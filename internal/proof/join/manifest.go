@@ -48,6 +48,8 @@ type manifest struct {
 	epochEnds  []certifiedEntry
 	certifying certifiedEntry
 	digests    []byte
+	// removedCompanies is not encoded. verifyClaim sets it to the companies that the end of some epoch has removed.
+	removedCompanies []string
 }
 
 func (m *manifest) encode() []byte {
@@ -58,7 +60,8 @@ func (m *manifest) encode() []byte {
 func decodeManifest(data []byte) (manifest, error) {
 	reader := codec.NewReader(data)
 	decoded := manifest{
-		codec.ReadList(reader, maxEpochCount, readCertifiedEntry), readCertifiedEntry(reader), reader.ReadRest(),
+		epochEnds:  codec.ReadList(reader, maxEpochCount, readCertifiedEntry),
+		certifying: readCertifiedEntry(reader), digests: reader.ReadRest(),
 	}
 	return decoded, reader.Finish()
 }
@@ -75,8 +78,14 @@ func (m *manifest) verifyClaim(genesis, known *consortium.Config) (commitment.Cl
 		if entry.Kind != ledger.KindConfiguration || end.entry.Start != end.certificate.Size-1 {
 			return commitment.Claim{}, fmt.Errorf("entry %d does not end epoch %d", end.entry.Start, config.Epoch)
 		}
+		previousMembers := config.ListAllMembers()
 		if config, err = consortium.ParseConfig(entry.Config); err != nil {
 			return commitment.Claim{}, err
+		}
+		for _, member := range previousMembers {
+			if config.GetAnyMember(member.Name) == nil {
+				m.removedCompanies = append(m.removedCompanies, member.Name)
+			}
 		}
 		if config.Epoch == known.Epoch && !bytes.Equal(config.Encode(), known.Encode()) {
 			return commitment.Claim{}, fmt.Errorf("its epoch %d differs from the contacts file", known.Epoch)

@@ -68,7 +68,7 @@ func (d *Downloader) FetchSnapshot(ctx context.Context, file File) (*replica.Joi
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &replica.JoinSnapshot{}
+	snapshot := &replica.JoinSnapshot{RemovedCompanies: offered.removedCompanies}
 	if snapshot.State, err = sharedlane.NewSnapshotReader(
 		io.NewSectionReader(file, 0, int64(claim.Count)),
 	); err != nil {
@@ -83,6 +83,23 @@ func (d *Downloader) FetchSnapshot(ctx context.Context, file File) (*replica.Joi
 		snapshot.Frontier = edge.Proof
 		return err
 	})
+}
+
+// FetchRemovedCompanies returns replica.JoinSnapshot.RemovedCompanies without a download. It asks each source once.
+func (d *Downloader) FetchRemovedCompanies(ctx context.Context) (names []string, err error) {
+	control := &session{sources: d.Sources}
+	defer control.closeStream()
+	err = control.fetchVerified(ctx, request{kind: requestManifest}, func(response []byte) error {
+		offered, err := decodeManifest(response)
+		if err != nil {
+			return err
+		}
+		if _, err = offered.verifyClaim(d.Genesis, d.Known); err == nil {
+			names = offered.removedCompanies
+		}
+		return err
+	})
+	return names, err
 }
 
 func (d *Downloader) retryFetch(ctx context.Context, fetch func() error) error {
