@@ -96,6 +96,13 @@ that snapshot. The fourth is down in both, so disks and messages are equal. The 
 may be down oblige the first run to commit, so the second does. The same holds for the private chain of one company. Unique positions
 would need a counter that no snapshot includes, or a wait for all n companies after each power loss.
 
+**A rollback that loses no batch goes unnoticed** (`TestRolledBackCompanyWithoutALaterBatchReusesNoRecordVersion`). In one run, a company loses
+power just after a snapshot of its disks. In another, it first commits private writes while it is cut off, as it has promised to, and is then
+reverted. Every disk of every company is equal in both runs, so reaching the others afterwards tells nothing. Only a new generation after each
+power loss would be safe in both. That changes the frozen rules of apply, uses up the 90 generations with exact versions, and needs a counter at the other
+companies, for which private writes may not wait. Periodic empty batches would only shorten the interval. The state commitments already do that
+while any company sends shared writes: a company that sent none itself stopped after a rollback of 15 s.
+
 **A request can be answered `PENDING` and then be unknown.** A node that has forwarded a request cannot know whether the leader has
 logged it, so any other answer could be false. `PENDING` says only that the request may commit, and a repetition under its id is safe.
 
