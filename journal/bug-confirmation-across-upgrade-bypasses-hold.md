@@ -9,6 +9,6 @@ The confirmation committed after the partition, and the gate-out became the curr
 
 **Fix.** A confirmation waits for the present state under rule version 2 too, and is then prepared for the present version. No outcome of the contract changes.
 
-**Cost.** That wait. A confirmation still lacks the bit if its node prepared it before the upgrade, or still knew only rule version 1.
+**Cost.** That wait. A confirmation [still lacks the bit](bug-version2-confirmation-bypasses-hold.md) if its node prepared it before the upgrade, or still knew only rule version 1.
 
 **Test.** `TestHoldCoversAConfirmationOfANodeThatMissedTheUpgrade`.

@@ -173,6 +173,23 @@ recognized earlier request ids. It is not included, because it is no complete re
 prototype stored one without signatures. It also dropped pending batches and handled no change of epoch. A restore would have to fetch the recovery's
 index and certificate from the other companies and verify them, since a wrong index would delete valid entries. That was not built.
 
+**An overtaken hold, release or remark keeps its earlier readers** (`TestOvertakenHoldReleaseAndRemarkReachTheNewHolder`). The manual of 0.2.0
+named "the holder that the receiving node knows", but that was a caveat: the former holder reads a reason that is meant for the holder. We reproduced
+it with a delay of 1.5 s on the links of customs. These operations take neither a company, a version nor a deadline, and their two conditions do not
+depend on the holder. No payload of the frozen rule versions therefore commits under one holder and is rejected under the next. A new condition would
+not end the leak, because a rejected entry keeps its ciphertext, and it would let a transfer defeat a hold. The key would have to be granted
+after the commit, which is a new entry format.
+
+**A hold and the upgrade can overtake a confirmation** (`TestHoldCoversAConfirmationThatWasPreparedBeforeTheUpgrade`). We reproduced it with the same
+delay, and [fixed the case of an earlier hold](bug-version2-confirmation-bypasses-hold.md). Version 3 checks the hold only if the proposal or the confirmation
+has presence bit 20, which version 2 rejects. So each confirmation that can commit under version 2 also passes a hold under version 3. Waiting
+while an upgrade is proposed would not suffice, because a signed batch can be delayed for the whole procedure. Blocking every such confirmation under version 2 would
+forbid valid corrections of containers that have no hold.
+
+**A time correction shortens a sender's `offer_expiry`** (`TestTimeCorrectionKeepsTheSendersOfferExpiry`). Rule version 3 [decides by the stored expiry
+alone](bug-false-shared-time-extends-lifetimes.md), and is frozen. The node could only store another expiry, which would be wrong without a correction,
+and it cannot know a later false time. Offering again for the sender would be a new entry that nobody asked for, with another version of the container.
+
 ## Open, with a fix that was not made
 
 **A reissue that overtakes a change of its time is a second move** (`TestReissueBeforeAChangeOfTheTimeMovesNothingTwice`). When it arrives, it has the

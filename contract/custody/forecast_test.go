@@ -150,3 +150,35 @@ func TestForecastEqualsTheOutcomeOfEncryptedOperations(t *testing.T) {
 	}
 	require.True(t, actions[ActionTransferred] && actions[ActionAccepted] && codes[CodeStaleEvent])
 }
+
+func TestEarliestTimeIsFoundBehindAnyNumberOfUndatedTransfers(t *testing.T) {
+	s := newScenario(t)
+	firstIndex, _ := s.commit(carrier, newHandoff(port, s.newDatedEvent(9)))
+	s.commit(port, newHandoff(customs, s.newDatedEvent(5)))
+	expected := s.newDatedEvent(5).Time.UnixMilli + time.Second.Milliseconds()
+	holders := []string{customs, carrier, port}
+	for index := range 300 {
+		s.commit(holders[index%3], newHandoff(holders[(index+1)%3], Event{}))
+	}
+	// The correction adds the first transfer to every projection, although it is not the latest dated move.
+	s.agreeOn(carrier, port, s.newCorrection(firstIndex, Event{Remark: "dent"}))
+	container := s.getContainer()
+	for _, isReversal := range []bool{false, true} {
+		earliestTime, err := s.newHistoryReader().FindEarliestTime(&container, isReversal)
+		require.NoError(t, err)
+		require.Equal(t, expected, earliestTime)
+	}
+
+	// A recent dated move ends the search.
+	s.commit(customs, newHandoff(carrier, s.newDatedEvent(2)))
+	s.commit(carrier, newHandoff(port, Event{}))
+	container, reader, readCount := s.getContainer(), s.newHistoryReader(), 0
+	readEntry := reader.ReadEntry
+	reader.ReadEntry = func(index uint64) (ledger.Entry, error) {
+		readCount++
+		return readEntry(index)
+	}
+	_, err := reader.FindEarliestTime(&container, false)
+	require.NoError(t, err)
+	require.Less(t, readCount, 30)
+}

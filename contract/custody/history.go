@@ -50,10 +50,14 @@ type HistoryEntry struct {
 	Access Access
 	// IsHolderRemoved marks an annulment that freed the container of a removed company; see SetMembership.
 	IsHolderRemoved bool
+
+	// isBeforeVersion3 is false until SetMembership shows that the entry ran under rule version 1 or 2.
+	isBeforeVersion3 bool
 }
 
-// SetMembership sets IsHolderRemoved from the configuration of the entry's epoch.
+// SetMembership sets IsHolderRemoved, and records the rule version, from the configuration of the entry's epoch.
 func (h *HistoryEntry) SetMembership(config *consortium.Config) {
+	h.isBeforeVersion3 = !config.HasRuleVersion(consortium.RuleVersion3)
 	h.IsHolderRemoved = h.Output.Action == ActionAnnulled && config.FindMember(h.Output.Counterparty) < 0
 }
 
@@ -205,13 +209,23 @@ func (r *HistoryReader) GetEntry(number string, index uint64) (HistoryEntry, err
 	return entry, err
 }
 
+// loadMembership calls entry.SetMembership. That can read the archive, so it is done only for entries that need it.
+func (r *HistoryReader) loadMembership(entry *HistoryEntry) error {
+	if r.GetConfig == nil {
+		return nil
+	}
+	config, err := r.GetConfig(entry.Index)
+	if err == nil {
+		entry.SetMembership(config)
+	}
+	return err
+}
+
 func (r *HistoryReader) openEntry(entry *HistoryEntry) error {
-	if entry.Output.Action == ActionAnnulled && r.GetConfig != nil {
-		config, err := r.GetConfig(entry.Index)
-		if err != nil {
+	if entry.Output.Action == ActionAnnulled {
+		if err := r.loadMembership(entry); err != nil {
 			return err
 		}
-		entry.SetMembership(config)
 	}
 	if r.Open == nil || entry.Access != AccessConfidential {
 		return nil
@@ -308,6 +322,16 @@ func (r *HistoryReader) projectWithReferences(meter *projectionMeter, entries []
 	}
 	slices.SortFunc(entries, func(a, b HistoryEntry) int { return cmp.Compare(a.Index, b.Index) })
 	projection := Project(entries, r.Clock)
+	if len(projection.needsRuleVersion) > 0 {
+		for position := range entries {
+			if entry := &entries[position]; projection.needsRuleVersion[entry.Index] {
+				if err := r.loadMembership(entry); err != nil {
+					return nil, err
+				}
+			}
+		}
+		projection = Project(entries, r.Clock)
+	}
 	projection.ByteCount = meter.byteCount
 	return projection, nil
 }
@@ -422,12 +446,29 @@ func (r *HistoryReader) FindEarliestTime(container *Container, isReversal bool) 
 	if isReversal {
 		skipCount = 1
 	}
-	// An undated transfer takes its bound from the latest dated move before it.
-	const searchedTenureCount = 16
-	isOldest := newTenureSearch(math.MaxInt64, searchedTenureCount)
-	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
-	if err != nil {
-		return 0, err
+	// An undated transfer takes its bound from the latest dated move before it, at any distance.
+	const initialTenureCount, growthFactor = 16, 4
+	var earliestTime int64
+	for searchedCount := initialTenureCount; ; searchedCount *= growthFactor {
+		// boundaryIndex is the oldest holder change of the search, or 0 if the search has read the whole history.
+		var boundaryIndex uint64
+		isOldest := newTenureSearch(math.MaxInt64, searchedCount)
+		projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, func(entry *HistoryEntry) bool {
+			if isOldest(entry) {
+				boundaryIndex = entry.Index
+			}
+			return boundaryIndex != 0
+		})
+		if errors.Is(err, ErrHistoryTooLong) && searchedCount > initialTenureCount {
+			return earliestTime, nil
+		}
+		if err != nil {
+			return 0, err
+		}
+		tenureCount := len(projection.tenures) - skipCount
+		earliestTime = projection.getEarliestTime(tenureCount, 0)
+		if projection.getEarliestTime(tenureCount, boundaryIndex) <= earliestTime {
+			return earliestTime, nil
+		}
 	}
-	return projection.getEarliestTime(len(projection.tenures) - skipCount), nil
 }

@@ -181,18 +181,23 @@ func (r *HistoryReader) ListUnflaggedDepartures(container *Container) (indexes [
 
 func (r *Record) isDeparture() bool { return r.OutsideParty.IsPresent || isDepartureType(r.Event.Type) }
 
-// RestoresDeparture reports whether the holder's correction or retraction of its own movement would make another
-// departure the current move.
+// RestoresDeparture reports whether the holder's correction or retraction of its own movement, or the confirmation of
+// a transfer's correction, would make another departure the current move.
 func (r *HistoryReader) RestoresDeparture(container *Container, operation *Operation) (bool, error) {
 	before, err := r.project(container.Number, container.LastIndex, math.MaxInt64, newTenureSearch(math.MaxInt64, 0))
-	if err != nil || before.getRecord(operation.Reference).Output.Action != ActionMoved {
+	if err != nil {
 		return false, err
 	}
 	edit := HistoryEntry{
 		Index: container.LastIndex + 1, Origin: container.Holder, Time: r.Clock.Time, Operation: *operation,
 		Output: Output{Action: ActionCorrected, Reference: operation.Reference},
 	}
-	if operation.Kind == KindRetract {
+	switch subject := before.getRecord(operation.Reference); {
+	case operation.Kind == KindConfirmCorrection:
+		edit.Origin, edit.Output.Reference = subject.GetOtherParty(), subject.Output.Reference
+	case subject.Output.Action != ActionMoved:
+		return false, nil
+	case operation.Kind == KindRetract:
 		edit.Output.Action = ActionRetracted
 	}
 	previous, _ := before.FindCustody(math.MaxInt64)

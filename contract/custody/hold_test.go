@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestRejectionAfterARecoveryNamesAValidPosition(t *testing.T) {
@@ -111,4 +112,18 @@ func TestCostOfARemarkDoesNotDependOnWhatOthersAttached(t *testing.T) {
 		s.commit(customs, Operation{Kind: KindHold, Event: Event{Remark: strings.Repeat("x", MaxRemarkBytes)}})
 	}
 	require.Equal(t, expected, countBytes())
+}
+
+func TestHoldCoversAConfirmationThatWasPreparedBeforeTheUpgrade(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion2)
+	s.commit(port, Operation{Kind: KindReceive, Event: Event{Type: "GTIN", Time: s.getTimeBefore(2 * day)}})
+	gateOut := Event{Type: "GTOT", Time: s.getTimeBefore(3 * day)}
+	s.commit(carrier, Operation{Kind: KindAccept, Company: port, Event: gateOut})
+	proposalIndex, _ := s.commit(port, s.newCorrection(0, Event{Time: s.getTimeBefore(day)}))
+	// Rule version 2 admits no further field in a confirmation.
+	prepared := Operation{Kind: KindConfirmCorrection, Reference: proposalIndex}
+	s.Config.Version = consortium.RuleVersion3
+	s.commit(customs, Operation{Kind: KindHold})
+	_, outcome := s.execute(carrier, prepared)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, CodeOnHold, outcome.Code) })
 }

@@ -130,7 +130,7 @@ func (p *Projection) FindEndedCustody(company string, event *Event) EndedCustody
 		if holderChange.Output.Holder != company || event.Time.UnixMilli >= next.start {
 			continue
 		}
-		if event.Time.UnixMilli < p.getEarliestTime(index) || !next.holderChange.Output.Action.IsTransfer() {
+		if event.Time.UnixMilli < p.getEarliestTime(index, 0) || !next.holderChange.Output.Action.IsTransfer() {
 			break
 		}
 		giver, _ := holderChange.GetParties()

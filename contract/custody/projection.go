@@ -91,6 +91,8 @@ type Projection struct {
 	claimMoves []*Record
 	// withdrawals holds the withdrawn records by their ChangedBy.
 	withdrawals map[uint64][]*Record
+	// needsRuleVersion holds the indexes of the entries whose effect depends on their isBeforeVersion3.
+	needsRuleVersion map[uint64]bool
 }
 
 // Project interprets entries, which are a container's history in order. They may start later than its first entry if
@@ -99,6 +101,7 @@ func Project(entries []HistoryEntry, clock Clock) *Projection {
 	p := &Projection{
 		Records: make([]Record, len(entries)), config: clock.Config,
 		correctionProposals: map[uint64][]*Record{}, withdrawals: map[uint64][]*Record{},
+		needsRuleVersion: map[uint64]bool{},
 	}
 	for index := range slices.Backward(entries) {
 		record := &p.Records[index]
@@ -218,11 +221,21 @@ func (p *Projection) addUnanswered(record *Record) {
 func (p *Projection) expire(record, cause *Record) {
 	switch {
 	case record.State != StateOpen:
-	case record.hasExpired(Clock{Config: p.config, Time: p.config.GetCorrectedTime(cause.Index, cause.Time)}):
+	case record.hasExpired(p.getCommitClock(cause, consortium.RuleVersion2)):
 		record.State = StateExpired
+	case !cause.isBeforeVersion3 && record.hasExpired(p.getCommitClock(cause, p.config.Version)):
+		// Only from rule version 3 on does a time correction shorten a lifetime.
+		record.State, p.needsRuleVersion[cause.Index] = StateExpired, true
 	default:
 		record.setState(StateExpired, cause)
 	}
+}
+
+// getCommitClock returns the contract's Clock for record under ruleVersion, which lacks the later time corrections.
+func (p *Projection) getCommitClock(record *Record, ruleVersion int) Clock {
+	corrections := p.config.TimeCorrections
+	count := sort.Search(len(corrections), func(position int) bool { return corrections[position].Index >= record.Index })
+	return Clock{Config: &consortium.Config{Version: ruleVersion, TimeCorrections: corrections[:count]}, Time: record.Time}
 }
 
 // expireUnanswered ends the offers, requests and proposed reversals that were open at holderChange.

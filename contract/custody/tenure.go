@@ -157,11 +157,15 @@ func (p *Projection) FindCustody(unixMilli int64) (custody Custody, found bool) 
 	return Custody{}, false
 }
 
-// getEarliestTime returns the earliest event time of the moves in the last of the first tenureCount tenures.
-func (p *Projection) getEarliestTime(tenureCount int) (earliestTime int64) {
+// getEarliestTime returns the earliest event time of the moves in the last of the first tenureCount tenures. Unless
+// boundaryIndex is 0, it assumes that the move before that holder change has the latest possible time.
+func (p *Projection) getEarliestTime(tenureCount int, boundaryIndex uint64) (earliestTime int64) {
 	var previousTime int64
 	for index := range tenureCount {
 		holderChange := p.tenures[index].holderChange
+		if holderChange.Index == boundaryIndex {
+			previousTime = holderChange.Time
+		}
 		if holderChange.Output.Action == ActionAnnulled {
 			previousTime = 0
 			continue

@@ -158,3 +158,56 @@ func TestLifetimesStartNoLaterThanTheCorrectedTime(t *testing.T) {
 		s.requireRejection(CodeNoCorrection, port, Operation{Kind: KindConfirmCorrection, Reference: proposalIndex})
 	}
 }
+
+func TestTimeCorrectionKeepsTheSendersOfferExpiry(t *testing.T) {
+	s := newGovernedScenario(t)
+	s.commit(insurer, Operation{Kind: KindRevoke, Company: carrier})
+	trueTime, offer := s.Time, newHandoff(insurer, Event{})
+	offer.OfferExpiry = trueTime + 9*day.Milliseconds()
+	s.requireAction(ActionOffered, carrier, offer)
+	s.Time += 3 * day.Milliseconds()
+	s.correctTime(trueTime, func() {})
+	s.Time += 8 * day.Milliseconds()
+	_, outcome := s.execute(insurer, Operation{Kind: KindAccept})
+	requireCommit := func(t require.TestingT) { require.Empty(t, outcome.Code, outcome.Reason) }
+	if s.Config.HasRuleVersion(consortium.RuleVersion3) {
+		knownbug.ExpectFailure(t, requireCommit)
+	} else {
+		requireCommit(t)
+	}
+}
+
+func TestTimeCorrectionKeepsTheCauseOfAnEarlierExpiry(t *testing.T) {
+	s := newGovernedScenario(t)
+	overdueIndex := s.requireAction(ActionRequested, insurer, Operation{Kind: KindReceive})
+	s.Time += 8 * day.Milliseconds()
+	requestIndex := s.requireAction(ActionRequested, customs, Operation{Kind: KindReceive})
+	transferIndex, _ := s.commit(carrier, newHandoff(port, Event{}))
+	proposalIndex, _ := s.commit(carrier, Operation{Kind: KindCorrect, Reverse: true})
+	nextTransferIndex, _ := s.commit(port, newHandoff(customs, Event{}))
+	s.Time += 40 * day.Milliseconds()
+	s.correctTime(s.Time-time.Hour.Milliseconds(), func() {})
+	s.requireState(overdueIndex, StateExpired, 0)
+	s.requireState(requestIndex, StateExpired, transferIndex)
+	s.requireState(proposalIndex, StateExpired, nextTransferIndex)
+}
+
+func TestUpgradeKeepsTheCauseOfAnEarlierExpiry(t *testing.T) {
+	s := newGovernedScenario(t)
+	trueTime := s.Time
+	s.Time += 60 * day.Milliseconds()
+	requestIndex := s.requireAction(ActionRequested, customs, Operation{Kind: KindReceive})
+	s.correctTime(trueTime, func() {})
+	s.Time += 8 * day.Milliseconds()
+	transferIndex, _ := s.commit(carrier, newHandoff(port, Event{}))
+	// Under rule version 3, the request has expired before the transfer.
+	expected := map[int]uint64{consortium.RuleVersion2: transferIndex}[s.Config.Version]
+	s.requireState(requestIndex, StateExpired, expected)
+
+	container, reader, upgraded := s.getContainer(), s.newHistoryReader(), *s.Config
+	upgraded.Version = consortium.RuleVersion3
+	reader.Clock.Config = &upgraded
+	projection, err := reader.ReadProjection(&container, 1)
+	require.NoError(t, err)
+	require.Equal(t, expected, projection.FindRecord(requestIndex).ChangedBy)
+}

@@ -35,7 +35,7 @@ func (p *pass) completeItems(ctx context.Context, items []item) error {
 	for index := range items {
 		operation := &items[index].operation
 		if config := p.forecast.Clock.Config; dependsOnCustody(operation, config) || mayBeStale(operation, p.now) ||
-			p.mayAcceptVersion1Offer(operation, config) || p.mayConfirmOlderState(operation, config) {
+			p.mayAcceptVersion1Offer(operation, config) || p.mayConfirmAcrossUpgrade(operation) {
 			readEnds[operation.Container], readEnds[""] = index+1, index+1
 		}
 	}
@@ -107,7 +107,7 @@ func (p *pass) readHistory(ctx context.Context, next *item, container *custody.C
 		return p.prepareLateMovement(ctx, next, container)
 	case concernsEntry(operation) && !custody.IsForecastIndex(operation.Reference):
 		return p.prepareCorrection(ctx, next, container)
-	case p.mayConfirmOlderState(operation, p.forecast.Clock.Config):
+	case p.mayConfirmAcrossUpgrade(operation):
 		return ignoreLongHistory(p.prepareConfirmation(operation, container))
 	case p.mayAcceptVersion1Offer(operation, p.forecast.Clock.Config) && container.Offer.NeedsProof() &&
 		container.Offer.Receiver == p.Opener.Company && container.Offer.IsOpen(p.forecast.Clock):
@@ -233,6 +233,12 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 
 // prepareConfirmation sets MayRestoreDeparture of operation, which confirms a correction.
 func (p *pass) prepareConfirmation(operation *custody.Operation, container *custody.Container) error {
+	if !p.hasRuleVersion3() {
+		// Rule version 2 rejects the field as malformed, so it is set only if operation must not commit.
+		isForbidden, err := p.restoresDepartureUnderHold(operation, container)
+		operation.MayRestoreDeparture = operation.MayRestoreDeparture || isForbidden
+		return err
+	}
 	stored, err := p.forecast.ReadEntry(operation.Reference)
 	if errors.Is(err, replica.ErrNoEntry) {
 		return nil // The contract rejects the operation.
@@ -276,7 +282,16 @@ func (p *pass) isForbiddenCorrection(operation *custody.Operation, container *cu
 		latest, err := p.forecast.FindHolderChange(container, container.HolderIndex+1)
 		return latest.Index != operation.Reference, err
 	}
-	if len(container.Holds) == 0 || container.Holder != p.Opener.Company {
+	if container.Holder != p.Opener.Company {
+		return false, nil
+	}
+	return p.restoresDepartureUnderHold(operation, container)
+}
+
+// restoresDepartureUnderHold reports whether operation would commit, and make a departure the current move of a
+// container that is under a hold.
+func (p *pass) restoresDepartureUnderHold(operation *custody.Operation, container *custody.Container) (bool, error) {
+	if len(container.Holds) == 0 {
 		return false, nil
 	}
 	prediction, err := p.forecast.Predict(p.Opener.Company, operation)

@@ -13,6 +13,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/ledger"
@@ -142,6 +143,14 @@ func (s *scenario) reverse(proposer, confirmer, reference string) {
 	s.t.Helper()
 	proposal := s.commit(proposer, client.Correct(&client.Custody{Reverse: true, Reference: reference}))
 	s.commit(confirmer, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}))
+}
+
+// passUndatedRounds moves the container from port to carrier by 20 transfers, of which none is dated or a return.
+func (s *scenario) passUndatedRounds() {
+	holders := []string{port, customs, carrier}
+	for index := range 20 {
+		s.commit(holders[index%3], newHandoff(holders[(index+1)%3], 0))
+	}
 }
 
 // formatDay returns no time for day 0.
@@ -356,11 +365,39 @@ var preparationCases = map[string]func(s *scenario){
 	"repeated report after a retraction and many undated transfers": func(s *scenario) {
 		s.startAtPort()
 		s.commit(port, client.Retract(&client.Custody{Reference: s.commit(port, newMovement("INSP", 2)).Position}))
-		holders := []string{port, customs, carrier}
-		for index := range 20 {
-			s.commit(holders[index%3], newHandoff(holders[(index+1)%3], 0))
-		}
+		s.passUndatedRounds()
 		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 1))
+	},
+	"old move after a retraction and many undated transfers": func(s *scenario) {
+		s.startAtPort()
+		mistake := s.commit(port, newMovement("INSP", 5), newMovement("INSP", 6))
+		s.commit(port, client.Retract(&client.Custody{Reference: mistake.Position}))
+		s.passUndatedRounds()
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(customs, 3))
+		s.commit(carrier, newHandoff(customs, 7))
+	},
+	"old move after a reversal and many undated transfers": func(s *scenario) {
+		s.startAtPort()
+		s.commit(port, newMovement("INSP", 5), newHandoff(carrier, 6))
+		s.reverse(port, carrier, "")
+		s.passUndatedRounds()
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(customs, 3))
+		s.commit(carrier, newHandoff(customs, 5.5))
+	},
+	"confirmation that restores a departure under a hold is rejected alone": func(s *scenario) {
+		s.acceptRequest("GTOT")
+		newConfirmation := func(day float64) *nerovav1.Transaction {
+			proposal := s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(day)}))
+			return client.ConfirmCorrection(&client.Custody{Reference: proposal.Position})
+		}
+		beforeArrival, afterArrival := newConfirmation(2.5), newConfirmation(4)
+		s.commit(customs, client.Hold(&client.Custody{}))
+		s.reject(custody.CodeNotAuthorized, port, afterArrival)
+		results := s.submit(rival, afterArrival, client.Remark(&client.Custody{Remark: "dent"}), beforeArrival)
+		expected := map[int][]string{2: {contract.CodeMalformed, "", ""}, 3: {custody.CodeOnHold, "", custody.CodeOnHold}}
+		require.Equal(s.t, expected[s.ruleVersion], []string{results[0].Code, results[1].Code, results[2].Code})
+		s.commit(customs, client.Release(&client.Custody{}))
+		s.commit(rival, afterArrival)
 	},
 	"request is not accepted during an open offer": func(s *scenario) {
 		s.startAtPort()
@@ -633,15 +670,42 @@ func TestLateMovementFollowsTwoTransfersInOneRequest(t *testing.T) {
 	}
 }
 
+// A node does not prepare an encrypted payload again, so sending one after a transfer equals being overtaken by it.
+func TestOvertakenHoldReleaseAndRemarkReachTheNewHolder(t *testing.T) {
+	s := startConsortium(t, consortium.RuleVersion3)(t)
+	s.commit(carrier, client.Register(&client.Custody{}))
+	prepared := s.submit(customs, client.Hold(&client.Custody{Remark: "scan"}),
+		client.Release(&client.Custody{Remark: "cleared"}), client.Remark(&client.Custody{Remark: "dent"}))
+	s.commit(carrier, newHandoff(port, 0))
+	var overtaken []*nerovav1.Transaction
+	for _, original := range prepared {
+		require.Empty(t, original.Code, original.Reason)
+		call := &nerovav1.ContractCall{Contract: custody.Name, Shared: true, Payload: s.readPayload(original)}
+		overtaken = append(overtaken, &nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}})
+	}
+	response, err := s.clients[customs].Submit(t.Context(), overtaken...)
+	require.NoError(t, err)
+	for _, result := range response.Results {
+		require.Empty(t, result.Code, result.Reason)
+		readers := s.listReaders(result)
+		require.Contains(t, readers, customs)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.ElementsMatch(t, []string{customs, port}, readers) })
+	}
+}
+
 // readOperation returns the operation of result as the shared chain has it.
 func (s *scenario) readOperation(result *nerovav1.Result) custody.Operation {
+	operation, err := custody.DecodeOperation(s.readPayload(result))
+	require.NoError(s.t, err)
+	return operation
+}
+
+func (s *scenario) readPayload(result *nerovav1.Result) []byte {
 	issued, err := s.clients[port].GetReceipt(s.t.Context(), &nerovav1.GetReceiptRequest{Position: result.Position})
 	require.NoError(s.t, err)
 	var document receipt.Receipt
 	require.NoError(s.t, json.Unmarshal(issued, &document))
 	entry, err := ledger.DecodeEntry(document.Entries[len(document.Entries)-1].Data)
 	require.NoError(s.t, err)
-	operation, err := custody.DecodeOperation(entry.Transaction.Payload)
-	require.NoError(s.t, err)
-	return operation
+	return entry.Transaction.Payload
 }

@@ -79,13 +79,8 @@ func (p *Preparer) mayAcceptVersion1Offer(operation *custody.Operation, config *
 		(operation.Kind == custody.KindAccept || operation.Kind == custody.KindReceive)
 }
 
-// mayConfirmOlderState reports whether operation can confirm a correction whose proposal or custody precedes rule
+// mayConfirmAcrossUpgrade reports whether operation can confirm a correction whose proposal or custody precedes rule
 // version 3; see custody.HistoryReader.MayConfirmDeparture.
-func (p *Preparer) mayConfirmOlderState(operation *custody.Operation, config *consortium.Config) bool {
-	return p.mayConfirmAcrossUpgrade(operation) && config.HasRuleVersion(consortium.RuleVersion3)
-}
-
-// mayConfirmAcrossUpgrade is mayConfirmOlderState for a node that may have missed the upgrade to rule version 3.
 func (p *Preparer) mayConfirmAcrossUpgrade(operation *custody.Operation) bool {
 	return p.HasHistoryBeforeVersion3 && operation.Kind == custody.KindConfirmCorrection
 }

@@ -52,10 +52,6 @@ class Configuration:
         later_corrections = (item for item in self.time_corrections if size <= item.index or time == item.from_time)
         return min([time, *(correction.to_time for correction in later_corrections)])
 
-    def correct_commit_time(self, index: int, time: datetime) -> datetime:
-        """Return time, the commit time of the entry at index, or the earlier time that a later correction has set."""
-        return min([time, *(item.to_time for item in self.time_corrections if index <= item.index)])
-
     def has_expired(self, index: int, expiry: datetime, lifetime: timedelta, time: datetime) -> bool:
         """Return whether the shared time, which is now time, has exceeded the expiry of the entry at index.
 

@@ -67,6 +67,14 @@ class _Record:
         fields = {name: value for name, value in vars(source.details).items() if value or name in source.clear_fields}
         status.details = dataclasses.replace(status.details, **fields)
 
+    def has_expired(self, configuration: Configuration, time: datetime) -> bool:
+        """Return whether the record has a lifetime that has run out once the shared time is time."""
+        lifetime = _LIFETIMES.get(self.output.action)
+        if lifetime is None:
+            return False
+        expiry = self.payload.offer_expiry or self.commit_time + lifetime
+        return configuration.has_expired(self.index, expiry, lifetime, time)
+
     def get_parties(self) -> set[str]:
         """Return the giver and the receiver of a transfer, and no company for any other entry."""
         is_transfer = self.output.action in _TRANSFERS
@@ -77,7 +85,6 @@ class _Projection:
     def __init__(self, configurations: Mapping[int, Configuration]) -> None:
         self.records: dict[int, _Record] = {}
         self._configurations = configurations
-        self._last_configuration = configurations[max(configurations)]
         # Each company's last offer or request, and the proposed reversals, since the last holder change.
         self._unanswered: dict[str, _Record] = {}
         self._reversal_proposals: list[_Record] = []
@@ -106,13 +113,8 @@ class _Projection:
         self._update_custodies(record)
         self._expire_unanswered(record)
 
-    def has_expired(self, record: _Record, time: datetime) -> bool:
-        """Return whether record has a lifetime that has run out once the shared time is time."""
-        lifetime = _LIFETIMES.get(record.output.action)
-        if lifetime is None:
-            return False
-        expiry = record.payload.offer_expiry or record.commit_time + lifetime
-        return self._last_configuration.has_expired(record.index, expiry, lifetime, time)
+    def _get_configuration(self, record: _Record) -> Configuration:
+        return self._configurations[max(start for start in self._configurations if start <= record.index)]
 
     def _resolve_target(self, target: _Record, cause: _Record) -> None:
         match action := cause.output.action:
@@ -147,9 +149,8 @@ class _Projection:
                 self._withdraw(movement, action, record)
         elif action == "annulled":
             record.status.with_outside_party = False
-            epoch_start = max(start for start in self._configurations if start <= record.index)
             # The annulment of a removed company's container only frees it.
-            if record.output.other_party in self._configurations[epoch_start].signing_keys:
+            if record.output.other_party in self._get_configuration(record).signing_keys:
                 for move in self._claim_moves:
                     self._withdraw(move, action, record)
             self._claim_moves, self._custodies[record.index] = [], []
@@ -188,7 +189,7 @@ class _Projection:
         """End record if it is open. It names cause only if its time had not run out before."""
         if record.status.state != "open":
             return
-        if self.has_expired(record, self._last_configuration.correct_commit_time(cause.index, cause.commit_time)):
+        if record.has_expired(self._get_configuration(cause), cause.commit_time):
             record.status.state = "expired"
         else:
             record.set_state("expired", cause)
@@ -225,7 +226,8 @@ def project_history(
             record = _Record(entry.index, sent.sender, sent.commit_time, sent.custody, sent.custody_output)
             projection.add_record(record)
     end_time = complete_until or projection.records[entries[-1].index].commit_time
+    last_configuration = configurations[max(configurations)]
     for record in projection.records.values():
-        if record.status.state == "open" and projection.has_expired(record, end_time):
+        if record.status.state == "open" and record.has_expired(last_configuration, end_time):
             record.status.state = "expired"
     return {index: record.status for index, record in projection.records.items()}
