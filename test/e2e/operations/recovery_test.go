@@ -432,3 +432,31 @@ func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
 	output := tryAs(t, o.Cluster, holder, "status")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "has abandoned") })
 }
+
+func TestRecoveryFromBackupsThatPrecedeAnotherRecoveryReusesNoPosition(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, participants := newTestContext(t), slices.Clone(o.Companies[:3])
+	// recoverAndRegister returns the chain and generation in the position of the first registration after a recovery.
+	recoverAndRegister := func(epoch string) string {
+		planArguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
+		for _, company := range participants {
+			o.runAs(company, "recovery", "prepare", "--epoch", epoch, "--dir", company.Files.Directory)
+			planArguments = append(planArguments, company.Files.GetPath("recovery-request.json"))
+		}
+		require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+		require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(o.Companies[3].Nodes)...))
+		applyArguments := o.planAndSign(participants, planArguments)
+		o.runAs(participants[0], applyArguments...)
+		_, position := o.registerContainer(participants[0])
+		generation, _, _ := strings.Cut(position, ":")
+		return generation
+	}
+	enactChange(t, o.Cluster, participants, "set", participants[0].Name, "--quota", "100000")
+	lostGeneration := recoverAndRegister("1")
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	for _, company := range participants {
+		require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
+	}
+	generation := recoverAndRegister("0")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, lostGeneration, generation) })
+}
