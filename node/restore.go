@@ -179,6 +179,9 @@ func (j *restoreJob) startGeneration(
 			return err
 		}
 	}
+	if err := restored.AddLinkedConditions(ctx); err != nil {
+		return err
+	}
 	restored.RetireKeys(slices.Concat(j.signingKeys, approvedKeys))
 	err := restored.ActivateLatestRules()
 	// A skipped generation, which a lost restore may have used, gets only its opening entry.

@@ -1,12 +1,15 @@
 package e2e_test
 
 import (
+	"context"
 	"net/http"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // restoreAfterWrites takes a backup of the first company, calls write, and restores the backup on that company's only
@@ -120,4 +124,55 @@ func TestDeferredRequestOfABackupCommitsOnce(t *testing.T) {
 			c.auditNode(company.Nodes[0])
 		})
 	}
+}
+
+func TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	company, otherNodes := c.Companies[0], c.ListNodes()[1:]
+	sender, requestID := c.clients[company], client.NewRequestID()
+	makePuts := func(value string, keys ...string) (puts []*nerovav1.Transaction) {
+		for _, key := range keys {
+			puts = append(puts, client.Put(key, []byte(value)))
+		}
+		return puts
+	}
+	c.commit(sender, client.Register(&client.Custody{Container: provedContainer}))
+	c.commit(sender, makePuts("booked", "changed", "unchanged")...)
+	transactions := slices.Concat(makeBookedHandoff(provedContainer, c.Companies[1]),
+		makePuts("loaded", "repeated", "repeated and changed"),
+		makePuts("delivered", "changed", "unchanged", "repeated", "repeated and changed"))
+	require.NoError(t, c.Kill(c.newContext(), otherNodes...))
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		_, _ = sender.SubmitWithID(ctx, requestID, transactions...) // It stays pending.
+		return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/requests/"+requestID,
+			"").StatusCode == http.StatusAccepted
+	}, recoveryTimeout, pollInterval)
+	c.restoreAfterWrites(func() {
+		c.startAndWaitUntilVoting(otherNodes...)
+		_, err := sender.SubmitWithID(c.newContext(), requestID, transactions...)
+		require.NoError(t, err)
+		require.NoError(t, c.Kill(c.newContext(), otherNodes...))
+	})
+	c.startAndWaitUntilVoting(company.Nodes...)
+	sender = c.connect(company.Profile)
+	c.commit(sender, makePuts("invoiced", "changed", "repeated and changed")...)
+	c.startAndWaitUntilVoting(otherNodes...)
+	_, err := sender.SubmitWithID(c.newContext(), requestID, transactions...)
+	require.NoError(t, err)
+
+	getValue := func(key string) string {
+		record, err := sender.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: key})
+		require.NoError(t, err)
+		return string(record.Value)
+	}
+	require.Equal(t, "invoiced", getValue("changed"))
+	require.Equal(t, "delivered", getValue("unchanged"))
+	require.Equal(t, "delivered", getValue("repeated"))
+	require.Equal(t, "booked", getValue(provedContainer))
+	c.auditNode(company.Nodes[0])
+	value := getValue("repeated and changed")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "invoiced", value) })
 }

@@ -54,8 +54,10 @@ func decodeDeferredRequest(data []byte) (*DeferredRequest, error) {
 }
 
 // ListTransactions returns the transactions, whose payloads must not be modified.
-func (d *DeferredRequest) ListTransactions() (transactions []ledger.Transaction) {
-	for reader := codec.NewReader(d.Body); reader.Len() > 0; {
+func (d *DeferredRequest) ListTransactions() []ledger.Transaction { return listTransactions(d.Body) }
+
+func listTransactions(body []byte) (transactions []ledger.Transaction) {
+	for reader := codec.NewReader(body); reader.Len() > 0; {
 		name, payload := ledger.ReadTransaction(reader)
 		transactions = append(transactions, ledger.Transaction{Contract: string(name), Payload: payload})
 	}
