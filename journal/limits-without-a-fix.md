@@ -206,6 +206,16 @@ A fix needs engines that vote and append over a damaged log.
 entries independently, but a digest does not show where a difference began. A majority verdict would also clear their marks, and then rebuild an
 independent node that returns. A fix needs a record of which nodes have matched, and a verdict that binds only those. That was not built.
 
+**A backup's linked write can still replace a later one** (`TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore`). We
+[gave such writes a version condition](bug-restored-linked-put-replaces-later-write.md). A second write to one record cannot have one, because the
+version that the first will create is unknown. By reading, a condition also misses the deletion of an absent record, and a deferred request has no
+outbox entry to change. A complete fix needs apply to know that a lost generation sent the batch, which is a new version of its rules. That was not built.
+
+**A recovery that loses an earlier one reuses its positions** (`TestRecoveryFromBackupsThatPrecedeAnotherRecoveryReusesNoPosition`). Every released
+node and verifier takes the generation from the number of recoveries in the configuration, and nodes allow one for each epoch. So a recovery of epoch 0
+can only start `shared.2`. Signers could keep a record of the lost plan and refuse, but shared writes could then never resume. A fix needs a stated
+generation in the configuration, which is a new rule version. That was not built.
+
 **An unreadable newest log file keeps its node down** (`TestUnreadableNewestSegmentIsRepaired`). Older and free files are
 [skipped](bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must
 be replaced. That was built and undone, because a temporary error [retired every log](bug-temporary-log-read-error-loses-writes.md). A safe
