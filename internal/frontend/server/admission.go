@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
@@ -69,6 +70,10 @@ func (c *call) checkSubmissionSlot(list transactionList) error {
 		return nil
 	}
 	first, _ := list.getTransaction(0) // encodeTransactions reports a transaction that cannot be decoded.
+	switch first.GetOperation().(type) {
+	case *nerovav1.Transaction_Propose, *nerovav1.Transaction_Approve, *nerovav1.Transaction_Withdraw:
+		return c.checkOpenCallCount(sharedWaitCallLimit)
+	}
 	switch {
 	case !first.IsShared():
 		return nil

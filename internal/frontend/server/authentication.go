@@ -130,7 +130,7 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 		return ctx, convertError(err)
 	}
 	if info.FullMethodName == nerovav1.Ledger_Submit_FullMethodName {
-		started.gate = s.unaryGate
+		started.gate, started.isAbandonable = s.unaryGate, true
 	}
 	started.streamID = socket.openStream()
 	ctx = started.endOnRevocation(context.WithValue(ctx, callKey{}, started), checkCredential)
@@ -175,7 +175,7 @@ func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 			return
 		}
 		if request.URL.Path == "/v1/submit" {
-			started.gate = s.unaryGate
+			started.gate, started.isAbandonable = s.unaryGate, request.ProtoMajor == 2
 		}
 		defer started.releaseRequest()
 		defer started.releaseResponse()

@@ -40,6 +40,8 @@ type call struct {
 	response *reservation
 	// gate is set for a unary write. heldGate is the one of which the call has a slot, and belongs to a stream's receiver.
 	gate, heldGate *frameGate
+	// isAbandonable is set for a unary write over gRPC or HTTP/2, whose cancellation means that nobody reads the answer.
+	isAbandonable bool
 	// isJSON reports that the response will be encoded as JSON.
 	isJSON bool
 	// isWritten reports that a request was admitted, so that the response must not be replaced with a refusal.

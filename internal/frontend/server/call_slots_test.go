@@ -36,6 +36,11 @@ func TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots(t *testing.T) {
 		request := &nerovav1.SubmitRequest{Transactions: []*nerovav1.Transaction{{Operation: operation}}}
 		return getError(api.Submit(ctx, request))
 	}
+	newSubmitter := func(transaction *nerovav1.Transaction) func() error {
+		return func() error {
+			return getError(api.Submit(ctx, &nerovav1.SubmitRequest{Transactions: []*nerovav1.Transaction{transaction}}))
+		}
+	}
 	sharedPosition, err := ledger.ParsePosition("shared:1000")
 	require.NoError(t, err)
 	for _, test := range []struct {
@@ -46,6 +51,9 @@ func TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots(t *testing.T) {
 		{"shared write", 61_440, func() error { return submitCall(custody.Name, true) }},
 		{"import", 61_440, func() error { return getError(api.Import(ctx, &nerovav1.ImportRequest{Waiting: true})) }},
 		{"governance", 63_488, func() error { return submitCall(governance.Name, true) }},
+		{"propose", 63_488, newSubmitter(&nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{}})},
+		{"approve", 63_488, newSubmitter(&nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{}})},
+		{"withdraw", 63_488, newSubmitter(&nerovav1.Transaction{Operation: &nerovav1.Transaction_Withdraw{}})},
 		{"request", 63_488, func() error {
 			return getError(api.GetRequest(ctx, &nerovav1.GetRequestRequest{RequestId: "a"}))
 		}},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -49,7 +50,7 @@ func wrapMethod(handler grpc.MethodHandler) grpc.MethodHandler {
 		if err != nil {
 			return nil, convertError(err)
 		}
-		return releaseWhenSent(encoded, reserved), nil
+		return releaseWhenSent(ctx, encoded, reserved), nil
 	}
 }
 
@@ -170,8 +171,26 @@ func (p releasingPool) Put(*[]byte) {
 	}
 }
 
-// releaseWhenSent appends an empty buffer to a message. gRPC frees it once it has written the message or reset
-// the stream, which releases the reservations.
-func releaseWhenSent(encoded mem.BufferSlice, reservations ...*reservation) mem.BufferSlice {
-	return append(encoded, mem.NewBuffer(&emptyBuffer, releasingPool{reservations: reservations}))
+// releasingBuffer covers a message whose stream is reset while it is being queued, which gRPC drops without freeing its
+// own reference. The first Free precedes the normal end of the stream, so ctx has then ended only by a cancellation.
+type releasingBuffer struct {
+	mem.Buffer
+	ctx     context.Context
+	pool    releasingPool
+	isFreed atomic.Bool
+}
+
+func (b *releasingBuffer) Free() {
+	if !b.isFreed.Swap(true) && b.ctx.Err() != nil {
+		b.pool.Put(nil)
+	}
+	b.Buffer.Free()
+}
+
+// releaseWhenSent appends an empty buffer to a message of the stream with ctx. gRPC frees it once it has written the
+// message or reset the stream, which releases the reservations.
+func releaseWhenSent(ctx context.Context, encoded mem.BufferSlice, reservations ...*reservation) mem.BufferSlice {
+	last := &releasingBuffer{ctx: ctx, pool: releasingPool{reservations: reservations}}
+	last.Buffer = mem.NewBuffer(&emptyBuffer, &last.pool)
+	return append(encoded, last)
 }

@@ -50,6 +50,9 @@ type multiplexer struct {
 	wakeup     chan struct{}
 	// containerSlots leaves one of querySlots to records, because a container's query can wait for other companies.
 	containerSlots *semaphore.Weighted
+	// reference points to the multiplexer until its handler returns. A pending write must not keep it longer, because
+	// stream holds the unread frames, which the receive budget then no longer counts.
+	reference *atomic.Pointer[multiplexer]
 	// pauseMilliseconds is for the next response frame.
 	pauseMilliseconds atomic.Uint32
 
@@ -76,6 +79,9 @@ func (a *ledgerAPI) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 		querySlots: semaphore.NewWeighted(maxStreamQueryCount), wakeup: make(chan struct{}, 1),
 		containerSlots: semaphore.NewWeighted(maxStreamQueryCount - 1),
 	}
+	m.reference = new(atomic.Pointer[multiplexer])
+	m.reference.Store(m)
+	defer m.reference.Store(nil)
 	defer m.discardReplies()
 	go func() {
 		defer m.call.releaseRequest()
@@ -160,9 +166,14 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 
 func (m *multiplexer) startSubmit(call frameCall) error {
 	callID, byteCount := call.Id, (1+len(call.transactions))*estimatedResultBytes
-	list := &encodedTransactions{encoded: call.transactions}
+	list, reference := &encodedTransactions{encoded: call.transactions}, m.reference
 	return m.api.startSubmission(m.ctx, call.GetSubmit(), list, func(finished *submission) {
-		m.queueReply(
+		recipient := reference.Load()
+		if recipient == nil {
+			finished.memory.release()
+			return
+		}
+		recipient.queueReply(
 			queuedReply{
 				callID: callID, submission: finished, memory: finished.memory,
 				byteCount: byteCount + countOutcomeBytes(finished.response.Outcomes),
@@ -334,7 +345,7 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 		}
 	}
 	encoded, err := encodeResponse(frame)
-	encoded = releaseWhenSent(append(encoded, encodedReplies...), reservations...)
+	encoded = releaseWhenSent(m.stream.Context(), append(encoded, encodedReplies...), reservations...)
 	if err != nil {
 		encoded.Free()
 		return err

@@ -341,10 +341,33 @@ func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest)
 		return nil, convertError(err)
 	}
 	// The service answers by the timeout. An error instead would claim that nothing was written.
-	finished := <-done
+	finished := a.waitForSubmission(ctx, done)
+	if finished == nil {
+		current.isWritten = true
+		return &nerovav1.SubmitResponse{Status: nerovav1.Status_PENDING}, nil
+	}
 	current.response, current.isWritten = finished.memory, true
 	setPositionHeader(ctx, a.service.GetProgress())
 	return a.finishSubmission(finished, new(resultStorage))
+}
+
+// waitForSubmission returns nil if the client cancels the call first. gRPC and HTTP/2 count a handler against the limit
+// of its connection until it returns, so those of cancelled calls would block or close that connection.
+func (a *ledgerAPI) waitForSubmission(ctx context.Context, done <-chan *submission) *submission {
+	select {
+	case finished := <-done:
+		return finished
+	case <-ctx.Done():
+	}
+	if !getCall(ctx).isAbandonable || !errors.Is(context.Cause(ctx), context.Canceled) {
+		return <-done
+	}
+	go func() {
+		finished := <-done
+		defer finished.memory.release()
+		_, _ = a.finishSubmission(finished, new(resultStorage)) // It records the metrics.
+	}()
+	return nil
 }
 
 // GetRequest implements nerovav1.LedgerServer.

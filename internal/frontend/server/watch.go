@@ -42,7 +42,7 @@ type watcher struct {
 // Watch implements nerovav1.LedgerServer.
 func (a *ledgerAPI) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger_WatchServer) error {
 	return convertError(a.watchEntries(stream.Context(), request, false, func(data []byte, memory *reservation) error {
-		return stream.SendMsg(releaseWhenSent(mem.BufferSlice{mem.SliceBuffer(data)}, memory))
+		return stream.SendMsg(releaseWhenSent(stream.Context(), mem.BufferSlice{mem.SliceBuffer(data)}, memory))
 	}))
 }
 

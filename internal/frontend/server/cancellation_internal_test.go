@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/config/token"
+)
+
+// observedBuffer is an empty buffer. gRPC calls its Ref after it has found the stream open, and before it queues the
+// message.
+type observedBuffer struct {
+	mem.SliceBuffer
+	handleRef func()
+}
+
+func (b observedBuffer) Ref() { b.handleRef() }
+
+func TestResponseIsReleasedIfItsCallIsCancelledWhileItIsQueued(t *testing.T) {
+	referenced, reset := make(chan struct{}, 2), make(chan struct{})
+	handleRef := func() {
+		referenced <- struct{}{}
+		<-reset
+	}
+	sendErrors := make(chan error, 1)
+	server := startTestServer(t, func(server *Server) {
+		sendResponse := func(_ any, stream grpc.ServerStream) error {
+			reserved, err := getCall(stream.Context()).beginResponse(stream.Context(), mebibyte)
+			if err == nil {
+				encoded := mem.BufferSlice{observedBuffer{handleRef: handleRef}}
+				err = stream.SendMsg(releaseWhenSent(stream.Context(), encoded, reserved))
+			}
+			sendErrors <- err
+			return err
+		}
+		streams := []grpc.StreamDesc{{StreamName: "Send", Handler: sendResponse, ServerStreams: true}}
+		server.RegisterService(&grpc.ServiceDesc{ServiceName: "cancelled", Streams: streams}, nil, token.LevelRead)
+	})
+	connection := server.openConnection(t)
+	ctx, cancel := context.WithCancel(server.ctx)
+	defer cancel()
+	stream, err := connection.ClientConn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/cancelled/Send")
+	require.NoError(t, err)
+	<-referenced
+	cancel()
+	require.Error(t, stream.RecvMsg(&nerovav1.EntryPage{}))
+	// The server handles the reset before a later call of the connection.
+	_, err = nerovav1.NewLedgerClient(connection).Submit(server.ctx, &nerovav1.SubmitRequest{})
+	close(reset)
+	require.NoError(t, err)
+	require.NoError(t, <-sendErrors)
+	waitForUnsentCount(t, server.budget.points, 0)
+}
