@@ -200,7 +200,14 @@ cover messages in the order of their issue. A fix can exist: a cancelled move an
 **A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
 [lost writes](bug-log-repair-trims-the-last-intact-entries.md). A copy without a comparison was built twice: it
 [spread a wrong ledger](bug-log-repair-spreads-a-diverged-ledger.md), and with a mark it [let one answer](bug-log-repair-lets-a-wrong-ledger-answer.md).
-A fix needs engines that vote and append over a damaged log.
+A fix needs engines that vote and append over a damaged log. After a reboot with all three nodes up, the two intact ones could instead compare their
+ledgers without a leader, which needs new messages. That they are both up is no substitute, because one can fail between the copy and the comparison.
+This wait is a regression against 0.2.0, which trimmed first.
+
+**An increment waits if no running node has its value** (`TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue`). We made the node
+[copy the segment](bug-increment-waits-for-the-archive.md), which fails once the others have archived it too. The outcome depends on the value and its rules
+are frozen, so the node can neither skip nor reject the increment. It could copy the ledger of a node that has applied it, but apply cannot be abandoned
+in the middle of an entry. That was not built.
 
 **Marked copies do not outvote a node that diverges later** (`TestCopiesOutvoteANodeThatDivergesAfterTheCopy`). They have executed the later
 entries independently, but a digest does not show where a difference began. A majority verdict would also clear their marks, and then rebuild an

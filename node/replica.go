@@ -58,8 +58,8 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	return opened, err
 }
 
-// retryEntryRead implements replica.Options.RetryEntryRead. A failed read starts the repair of its segment, or the
-// archive returns, so neither stops the node or condemns its ledger.
+// retryEntryRead implements replica.Options.RetryEntryRead. A failed read starts the repair of its segment, also if
+// that is archived, so it neither stops the node nor condemns its ledger.
 func (n *node) retryEntryRead(read func(context.Context) error) error {
 	for {
 		ctx, cancel := context.WithTimeout(n.ctx, entryReadTimeout)

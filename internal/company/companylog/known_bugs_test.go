@@ -100,14 +100,34 @@ func TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode(t *testing.T
 }
 
 func TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote(t *testing.T) {
-	for _, isRebooted := range []bool{false, true} {
-		c := startLogRepairWithoutALeader(t, engines[0], isRebooted)
-		if isRebooted {
-			c.nodes[2].start()
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, isRebooted := range []bool{false, true} {
+			c := startLogRepairWithoutALeader(t, engine, isRebooted)
+			damaged, source, third := c.nodes[0], c.nodes[1], c.nodes[2]
+			tryCommit := func() bool {
+				for end := c.now.Add(waitTimeout); c.now.Before(end); c.runStep() {
+					damaged.isRestoreStalled = !source.isStateOffered() // A real source refuses the copy.
+					if leader := c.findLeader(); leader != nil && leader.core.isReady() {
+						c.commitRecords(1)
+						return true
+					}
+				}
+				return false
+			}
+			if isRebooted {
+				third.start()
+			}
+			hasCommitted := tryCommit()
+			knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCommitted) })
+			if isRebooted {
+				require.NoError(t, source.core.Vouch())
+				require.NoError(t, third.core.Vouch())
+			} else {
+				third.start()
+			}
+			require.True(t, tryCommit())
 		}
-		c.runFor(waitTimeout)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.nodes[1].isStateOffered()) })
-	}
+	})
 }
 
 // Three voters of five have copied the leader's state, and keep their markers because the fifth is down.

@@ -142,7 +142,9 @@ func (r *Replica) openLanes() error {
 	executor.SetObserver(r.options.PrivateObserver)
 	executor.SetPrivateEntries(func(index uint64) (data []byte, err error) {
 		err = r.options.RetryEntryRead(func(ctx context.Context) (err error) {
-			data, err = private.Chain.Get(ctx, index)
+			if data, err = private.Chain.Get(ctx, index); err != nil {
+				private.Chain.RequestLocalCopy(index, err)
+			}
 			return err
 		})
 		return data, err
