@@ -65,6 +65,7 @@ func (n *node) startNetwork() {
 	n.group.Go(n.followContacts)
 	n.group.Go(n.maintainRevocations)
 	n.group.Go(n.confirmKeys)
+	n.group.Go(n.monitorCatchUp)
 	n.group.Go(n.repeatGenerationClaim)
 }
 

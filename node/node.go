@@ -80,6 +80,8 @@ type node struct {
 	keyConfirmationMutex sync.Mutex
 
 	rollbackSearch rollbackSearch
+	// hasCaughtUp is set by monitorCatchUp.
+	hasCaughtUp atomic.Bool
 	// lastCheckpoints holds the end of each removed company's last epoch.
 	lastCheckpoints atomic.Pointer[map[string]ledger.Checkpoint]
 

@@ -54,6 +54,8 @@ type revocationAnswer struct {
 	Members map[string]string `json:"members,omitempty"`
 	// HasAbandonedEntries is the result of replica.Query.HasAbandonedEntries.
 	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
+	// HasCaughtUp is node.hasCaughtUp.
+	HasCaughtUp bool `json:"has_caught_up,omitempty"`
 }
 
 func (l revocationList) merge(other revocationList) revocationList {
@@ -111,7 +113,9 @@ func (s *settings) writeRevocations(directory string, list revocationList) error
 
 func (n *node) serveRevocations(_ string, stream net.Conn) {
 	status := n.log.Status()
-	answer := revocationAnswer{n.getRevocations(status), n.listPublicSigningKeys(), map[string]string{}, false}
+	answer := revocationAnswer{
+		n.getRevocations(status), n.listPublicSigningKeys(), map[string]string{}, false, n.hasCaughtUp.Load(),
+	}
 	// A node that cannot read its state serves no backup either.
 	_ = n.replica.Query(n.ctx, func(query *replica.Query) error {
 		answer.HasAbandonedEntries = query.HasAbandonedEntries()

@@ -29,6 +29,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		ListSlowNodes: n.log.ListSlowNodes, DialNode: n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
 		Logger:            n.logger,
+		WaitForCatchUp:    n.waitForCatchUp,
 		GetCommittedTable: n.committer.GetTable,
 		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})

@@ -88,6 +88,7 @@ func (r *Runner) GetStatus() Status { return *r.status.Load() }
 
 func (r *Runner) publishStatus() {
 	status := r.core.GetStatus()
+	status.HasCaughtUp = r.rollbackCheck == nil
 	if r.rollbackCheck != nil && r.rollbackCheck.hasLostBatch {
 		status.StallCause, status.LostBatchNumber = lostBatchCause, r.rollbackCheck.lostNumber
 	}

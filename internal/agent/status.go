@@ -43,6 +43,8 @@ type Status struct {
 	StallCause string
 	// LostBatchNumber, unless 0, is a batch that the company has signed and its log lacks. Only a Runner sets it.
 	LostBatchNumber uint64
+	// HasCaughtUp reports that the company has applied what was certified at the node's start. Only a Runner sets it.
+	HasCaughtUp bool
 	// Companies holds all members, this company too, in configuration order.
 	Companies []CompanyStatus
 }

@@ -40,7 +40,7 @@ const (
 )
 
 // linearizableRead is the consistency of an import, since an earlier one may have run on another node.
-var linearizableRead readRequest = &nerovav1.GetRecordRequest{Linearizable: true}
+var linearizableRead readRequest = &nerovav1.GetContainerRequest{Linearizable: true}
 
 // Import implements nerovav1.LedgerServer.
 func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
@@ -55,7 +55,7 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	}
 	consistency, err := a.parseConsistency(linearizableRead, getMetadata(ctx, nerovav1.MinimumPositionHeader))
 	if err == nil {
-		err = a.waitForConsistency(ctx, consistency)
+		err = a.waitForReadConsistency(ctx, linearizableRead, consistency)
 	}
 	if err != nil {
 		return nil, convertError(err)

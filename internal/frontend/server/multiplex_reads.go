@@ -77,7 +77,7 @@ func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Con
 	}
 	go func() {
 		defer release()
-		err := m.api.waitForConsistency(m.ctx, consistency)
+		err := m.api.waitForReadConsistency(m.ctx, getReadRequest(calls[0]), consistency)
 		if err == nil && !isRecordRead(calls[0]) {
 			if err = m.containerSlots.Acquire(m.ctx, 1); err == nil {
 				defer m.containerSlots.Release(1)

@@ -199,7 +199,7 @@ func runRead[Response any](
 		return response, convertError(err)
 	}
 	defer releaseRead()
-	if err := a.waitForConsistency(ctx, consistency); err != nil {
+	if err := a.waitForReadConsistency(ctx, request, consistency); err != nil {
 		return response, convertError(err)
 	}
 	workers := a.pointWorkers

@@ -76,6 +76,9 @@ type Options struct {
 	ListSlowNodes func() []string
 	// DialNode opens a stream of service to another node of the company.
 	DialNode func(ctx context.Context, node, service string) (net.Conn, error)
+	// WaitForCatchUp reports whether, within timeout, the company log has every shared entry that the company
+	// acknowledged before a restore. It may be nil.
+	WaitForCatchUp func(ctx context.Context, timeout time.Duration) bool
 	// CompleteStatus adds what the service does not know: the role, the proposer, the stall reason and
 	// the companies' health. It may be nil.
 	CompleteStatus func(context.Context, *nerovav1.NodeStatus)
