@@ -16,7 +16,7 @@ import (
 
 // Watch yields each entry of a view once, in order, and then waits for more. After a failover it
 // resumes where it was. It ends by yielding an error: ctx's, or one that retrying cannot fix. To resume
-// in another process, store the last entry's Position and pass it as After.
+// in another process, store the last entry's Cursor, or its Position if it has none, and pass it as After.
 func (c *Client) Watch(ctx context.Context, request *nerovav1.WatchRequest) iter.Seq2[*nerovav1.Entry, error] {
 	request = proto.CloneOf(cmp.Or(request, &nerovav1.WatchRequest{}))
 	return func(yield func(*nerovav1.Entry, error) bool) {

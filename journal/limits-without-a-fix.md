@@ -223,6 +223,11 @@ node and verifier takes the generation from the number of recoveries in the conf
 can only start `shared.2`. Signers could keep a record of the lost plan and refuse, but shared writes could then never resume. A fix needs a stated
 generation in the configuration, which is a new rule version. That was not built.
 
+**A reference that was pending before a recovery can name another entry** (`TestReferenceThatWasPendingBeforeARecoveryNamesNoOtherEntry`). We
+[refuse such requests from step 1 on](bug-pending-reference-names-another-entry.md). Before that, a node cannot tell an entry that will be lost from one
+that its company is about to receive, and the logged payload holds only the index. A generation in the payload is a new rule version. Refusing every
+reference that the node lacks would also work, but a mistyped one would then be retried instead of rejected. That was not built.
+
 **An unreadable newest log file keeps its node down** (`TestUnreadableNewestSegmentIsRepaired`). Older and free files are
 [skipped](bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must
 be replaced. That was built and undone, because a temporary error [retired every log](bug-temporary-log-read-error-loses-writes.md). A safe

@@ -31,6 +31,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		Logger:            n.logger,
 		WaitForCatchUp:    n.waitForCatchUp,
 		GetCommittedTable: n.committer.GetTable,
+		ListSigningKeys:   n.listPublicSigningKeys,
 		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})
 	if err != nil {

@@ -190,7 +190,9 @@ type Entry struct {
 	// The entry as the chain stores and hashes it. Set if the request has include_raw.
 	Raw []byte `protobuf:"bytes,12,opt,name=raw,proto3" json:"raw,omitempty"`
 	// Set if kind is ACTIVATION.
-	Activation    *Activation `protobuf:"bytes,40,opt,name=activation,proto3" json:"activation,omitempty"`
+	Activation *Activation `protobuf:"bytes,40,opt,name=activation,proto3" json:"activation,omitempty"`
+	// If set, pass it as after in place of position. Only shared entries in a restored company's view LEDGER have one.
+	Cursor        *string `protobuf:"bytes,41,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *Entry) GetActivation() *Activation {
 		return x.Activation
 	}
 	return nil
+}
+
+func (x *Entry) GetCursor() string {
+	if x != nil && x.Cursor != nil {
+		return *x.Cursor
+	}
+	return ""
 }
 
 // Activation names the version under which later transactions of a private contract run.
@@ -1003,7 +1012,7 @@ type EntryPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be empty, also before the end.
 	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// The position of the last entry examined. Pass it as after to continue.
+	// The position or the cursor of the last entry examined. Pass it as after to continue.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Whether the node had no further entry.
 	AtEnd bool `protobuf:"varint,3,opt,name=at_end,json=atEnd,proto3" json:"at_end,omitempty"`
@@ -1532,7 +1541,7 @@ var File_nerova_v1_entry_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xe9\x06\n" +
+	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\x91\a\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.nerova.v1.EntryKindR\x04kind\x12\x16\n" +
@@ -1558,9 +1567,11 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x03raw\x18\f \x01(\fR\x03raw\x125\n" +
 	"\n" +
 	"activation\x18( \x01(\v2\x15.nerova.v1.ActivationR\n" +
-	"activationB\t\n" +
+	"activation\x12\x1b\n" +
+	"\x06cursor\x18) \x01(\tH\x02R\x06cursor\x88\x01\x01B\t\n" +
 	"\a_configB\x16\n" +
-	"\x14_anchor_batch_number\"B\n" +
+	"\x14_anchor_batch_numberB\t\n" +
+	"\a_cursor\"B\n" +
 	"\n" +
 	"Activation\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x18\n" +

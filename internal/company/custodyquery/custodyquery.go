@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"sort"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -34,9 +33,8 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 	source.ReadEntry = query.GetEntryFunc(contract.Shared)
 	source.Clock = GetClock(&progress)
 	source.GetConfig = func(index uint64) (*consortium.Config, error) {
-		ended := query.GetProgress().EpochCertificates
-		epoch := sort.Search(len(ended), func(epoch int) bool { return index < ended[epoch].Size })
-		return query.GetEpochConfig(uint64(epoch))
+		current := query.GetProgress()
+		return query.GetEpochConfig(current.GetEpoch(index))
 	}
 	source.ReserveMemory = func(byteCount int) error {
 		if !query.TryReserveMemory(byteCount) {

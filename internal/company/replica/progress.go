@@ -69,6 +69,25 @@ func (p *Progress) GetPosition(scope contract.Scope, index uint64) ledger.Positi
 	return ledger.Position{Company: p.Company, Generation: uint64(generation), Index: index}
 }
 
+// GetEpoch returns the epoch of the shared entry at index.
+func (p *Progress) GetEpoch(index uint64) uint64 {
+	ended := p.EpochCertificates
+	return uint64(sort.Search(len(ended), func(epoch int) bool { return index < ended[epoch].Size }))
+}
+
+// HasPosition reports whether the entry at position is applied. The index does not suffice: a company that has missed
+// an offline recovery can hold an abandoned entry there.
+func (p *Progress) HasPosition(position ledger.Position) bool {
+	scope, err := p.ResolvePosition(position)
+	return err == nil && position.Index < p.GetSize(scope) && position == p.GetPosition(scope, position.Index)
+}
+
+// IsPositionDecided reports whether the entry at position is applied, or ResolvePosition rules it out.
+func (p *Progress) IsPositionDecided(position ledger.Position) bool {
+	_, err := p.ResolvePosition(position)
+	return err != nil || p.HasPosition(position)
+}
+
 // ResolvePosition returns the scope of position. It fails for a position of
 // another company or one that this ledger's generations rule out, but not for
 // one that is still to come.

@@ -288,15 +288,13 @@ func (s *Service) Query(ctx context.Context, consistency Consistency, read func(
 		}
 	}
 	for _, position := range consistency.MinimumPositions {
-		scope, err := s.GetProgress().ResolvePosition(position)
+		progress, err := s.WaitForProgress(ctx,
+			func(progress *replica.Progress) bool { return progress.IsPositionDecided(position) })
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalid, err)
-		}
-		if _, err := s.WaitForProgress(
-			ctx,
-			func(progress *replica.Progress) bool { return progress.GetSize(scope) > position.Index },
-		); err != nil {
 			return err
+		}
+		if _, err := progress.ResolvePosition(position); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
 	return s.queryReplica(ctx, func(query *replica.Query) error {

@@ -3,7 +3,6 @@ package dcsa
 import (
 	"context"
 	"errors"
-	"sort"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -193,21 +192,22 @@ func (s *scan) findPeriodEnd(index uint64) uint64 {
 }
 
 // skipToEarliest moves the cursor to just before the first entry that has reached the filter's earliest time.
-func (s *scan) skipToEarliest() (err error) {
-	for start := uint64(1); start < s.sharedSize && err == nil; start = s.last.Index + 1 {
+func (s *scan) skipToEarliest() error {
+	for start := uint64(1); start < s.sharedSize; start = s.last.Index + 1 {
 		end := s.findPeriodEnd(start)
-		skippedCount := sort.Search(int(end-start), func(offset int) bool {
-			entry, readErr := s.source.ReadEntry(start + uint64(offset))
+		firstIndex, err := s.source.Query.SearchChain(contract.Shared, start, end, func(index uint64) (bool, error) {
+			entry, err := s.source.ReadEntry(index)
 			if entry.Kind == ledger.KindConfiguration { // It has the time of its predecessor.
-				entry, readErr = s.source.ReadEntry(start + uint64(offset) - 1)
+				entry, err = s.source.ReadEntry(index - 1)
 			}
-			err = errors.Join(err, readErr)
-			return err != nil || entry.Time >= s.filter.earliest
+			return entry.Time >= s.filter.earliest, err
 		})
-		s.moveCursor(start+uint64(skippedCount)-1, 0)
-		if s.last.Index+1 < end {
+		if err != nil {
+			return err
+		}
+		if s.moveCursor(firstIndex-1, 0); firstIndex < end {
 			break
 		}
 	}
-	return err
+	return nil
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"strconv"
 	"strings"
 	"time"
 
@@ -51,12 +50,16 @@ func (a *ledgerAPI) readHistory(
 		}
 		if cursor != "" {
 			indexText, isOwnToken := strings.CutPrefix(cursor, cursorPrefix)
-			index, err := strconv.ParseUint(indexText, 10, 63)
+			position, err := parseHistoryCursor(indexText)
 			if err != nil || !isOwnToken {
 				return nil, errInvalidPageToken
 			}
-			if index > startIndex {
-				return nil, status.Errorf(codes.Unavailable, "this node does not have shared:%d yet", index)
+			progress, index := query.GetProgress(), position.Index
+			if _, err := progress.ResolvePosition(position); err != nil {
+				return nil, newInvalidArgument("page_token", err)
+			}
+			if index > startIndex || !progress.HasPosition(position) {
+				return nil, status.Errorf(codes.Unavailable, "this node does not have %s yet", position)
 			}
 			entry, err := query.GetEntry(contract.Shared, index)
 			if err != nil {
@@ -77,10 +80,21 @@ func (a *ledgerAPI) readHistory(
 			Entries: page.entries, HasExcessRemarks: container.ExcessRemarkIndex != 0,
 		}
 		if page.nextIndex != 0 {
-			response.NextPageToken = formatPageToken(request, cursorPrefix+strconv.FormatUint(page.nextIndex, 10))
+			next := formatSharedPosition(query.GetProgress().Keyring.Config, page.nextIndex)
+			response.NextPageToken = formatPageToken(request, cursorPrefix+strings.TrimPrefix(next, omittedCursorPrefix))
 		}
 		return response, err
 	})
+}
+
+// omittedCursorPrefix is left out of the position in a page token, so that a node of an earlier version can read it.
+const omittedCursorPrefix = "shared:"
+
+func parseHistoryCursor(text string) (ledger.Position, error) {
+	if !isSharedPosition(text) {
+		text = omittedCursorPrefix + text
+	}
+	return ledger.ParsePosition(text)
 }
 
 // historyPage holds entries of one container, newest first, with their indexes.

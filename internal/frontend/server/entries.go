@@ -2,9 +2,7 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"sort"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -60,49 +58,22 @@ func (r *chainReader) advance() { r.buffered, r.nextIndex = r.buffered[1:], r.ne
 type viewCursor struct {
 	view                      nerovav1.View
 	privateIndex, sharedIndex uint64
-	// position is the last entry before the cursor; empty at the start.
+	// position is the resumePoint of the last entry before the cursor; empty at the start.
 	position string
 }
 
-// parseAfter checks that view is known and contains the chain of the position after. It returns nil
-// for the start of the view.
-func (a *ledgerAPI) parseAfter(view nerovav1.View, after string) (*ledger.Position, error) {
-	if nerovav1.View_name[int32(view)] == "" {
-		return nil, newInvalidArgument("view", fmt.Errorf("%d is not LEDGER, SHARED or PRIVATE", view))
+// checkEntryExists returns a gRPC status error unless the node has the entry at position, which is the value of field.
+func checkEntryExists(query *replica.Query, field string, position ledger.Position) error {
+	progress := query.GetProgress()
+	scope, err := progress.ResolvePosition(position)
+	if err != nil {
+		return newInvalidArgument(field, err)
 	}
-	if after == "" {
-		return nil, nil
+	if !progress.HasPosition(position) {
+		return status.Errorf(codes.NotFound, "no entry at %s: this node's chain ends at %s", position,
+			progress.GetPosition(scope, progress.GetSize(scope)-1))
 	}
-	position, err := a.parsePosition("after", after)
-	if err == nil &&
-		(view == nerovav1.View_SHARED && !position.IsShared() || view == nerovav1.View_PRIVATE && position.IsShared()) {
-		err = newInvalidArgument("after", fmt.Errorf("%s is not in the view %s", position, view))
-	}
-	return &position, err
-}
-
-// findCursor returns the cursor after a position that the node has applied.
-func findCursor(query *replica.Query, view nerovav1.View, after *ledger.Position) (viewCursor, error) {
-	cursor := viewCursor{view: view}
-	if after == nil {
-		return cursor, nil
-	}
-	cursor.position = after.String()
-	if !after.IsShared() {
-		entry, err := query.GetEntry(contract.Private, after.Index)
-		cursor.privateIndex, cursor.sharedIndex = after.Index+1, entry.SharedSize
-		return cursor, err
-	}
-	if cursor.sharedIndex = after.Index + 1; view == nerovav1.View_SHARED {
-		return cursor, nil
-	}
-	var searchErr error
-	cursor.privateIndex = uint64(sort.Search(int(query.GetProgress().PrivateSize), func(index int) bool {
-		entry, err := query.GetEntry(contract.Private, uint64(index))
-		searchErr = errors.Join(searchErr, err)
-		return entry.SharedSize > after.Index
-	}))
-	return cursor, searchErr
+	return nil
 }
 
 // entryFilter is a request that selects and formats the entries of a view.
@@ -119,7 +90,8 @@ func (c *viewCursor) readPage(
 	private := chainReader{query: query, scope: contract.Private, nextIndex: c.privateIndex, chunkSize: pageSize}
 	shared := chainReader{query: query, scope: contract.Shared, nextIndex: c.sharedIndex, chunkSize: pageSize}
 	page, progress := &nerovav1.EntryPage{}, query.GetProgress()
-	var last ledger.Position
+	ambiguousSharedSize := getAmbiguousSharedSize(query)
+	var last resumePoint
 	examinedCount, isAtBoundary := 0, false
 	for byteCount := 0; !isAtBoundary && len(page.Entries) < pageSize &&
 		byteCount < maxPageBytes && examinedCount < maxExaminedEntryCount; examinedCount++ {
@@ -130,6 +102,11 @@ func (c *viewCursor) readPage(
 		if page.AtEnd = entry == nil; page.AtEnd {
 			break
 		}
+		last = resumePoint{Position: progress.GetPosition(reader.scope, reader.nextIndex)}
+		if c.view != nerovav1.View_SHARED && last.IsShared() && last.Index < ambiguousSharedSize &&
+			private.nextIndex >= progress.GenerationStarts[1] {
+			last.markerGeneration = progress.GetPosition(contract.Private, private.nextIndex).Generation
+		}
 		if isTransaction := entry.Kind == ledger.KindShared ||
 			entry.Kind == ledger.KindPrivate; isTransaction ||
 			!filter.GetTransactionsOnly() {
@@ -137,9 +114,11 @@ func (c *viewCursor) readPage(
 			if err != nil {
 				return nil, err
 			}
+			if last.markerGeneration != 0 {
+				described.Cursor = new(last.String())
+			}
 			page.Entries, byteCount = append(page.Entries, described), byteCount+countRetainedBytes(described, entry)
 		}
-		last = progress.GetPosition(reader.scope, reader.nextIndex)
 		reader.advance()
 		isAtBoundary = isAligned && reader.nextIndex%uint64(pageSize) == 0 &&
 			(reader == &private || c.view == nerovav1.View_SHARED)
@@ -190,15 +169,10 @@ func (a *ledgerAPI) GetEntry(ctx context.Context, request *nerovav1.GetEntryRequ
 		return nil, err
 	}
 	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Entry, error) {
-		progress, scope := query.GetProgress(), getScope(position)
-		if size := progress.GetSize(scope); position.Index >= size {
-			return nil, status.Errorf(
-				codes.NotFound,
-				"no entry at %s: this node's chain ends at %s",
-				position,
-				progress.GetPosition(scope, size-1),
-			)
+		if err := checkEntryExists(query, "position", position); err != nil {
+			return nil, err
 		}
+		scope := getScope(position)
 		entry, err := query.GetEntry(scope, position.Index)
 		if err != nil {
 			return nil, err
@@ -230,7 +204,7 @@ func (a *ledgerAPI) ListEntries(
 	if after != nil {
 		if err := a.waitForConsistency(
 			ctx,
-			service.Consistency{MinimumPositions: []ledger.Position{*after}},
+			service.Consistency{MinimumPositions: []ledger.Position{after.Position}},
 		); err != nil {
 			return nil, convertError(err)
 		}

@@ -90,7 +90,7 @@ func getScope(position ledger.Position) contract.Scope {
 func (a *ledgerAPI) isSatisfied(consistency service.Consistency) bool {
 	progress := a.service.GetProgress()
 	for _, position := range consistency.MinimumPositions {
-		if scope, err := progress.ResolvePosition(position); err != nil || progress.GetSize(scope) <= position.Index {
+		if !progress.HasPosition(position) {
 			return false
 		}
 	}

@@ -47,6 +47,9 @@ func (a *ledgerAPI) getEntryReceipt(
 	}
 	lacksAnchor := false
 	prove := func(query *replica.Query) (*receipt.Receipt, error) {
+		if err := checkEntryExists(query, "position", position); err != nil {
+			return nil, err
+		}
 		built, err := prover.ProveEntry(ctx, query, getScope(position), position.Index)
 		if errors.Is(err, prover.ErrNoTransaction) {
 			return nil, newInvalidArgument("position", err)
@@ -123,6 +126,11 @@ func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt
 		index, err := parseReference(text)
 		if err != nil {
 			return newInvalidArgument("disclose", err)
+		}
+		position, _ := ledger.ParsePosition(text) // parseReference has accepted it.
+		if actual := ledger.GetSharedPosition(query.GetProgress().Keyring.Config, index); position != actual {
+			return newInvalidArgument("disclose", fmt.Errorf("%s is not in the receipt: that index belongs to %s",
+				position, actual))
 		}
 		isNamed[index] = true
 	}

@@ -5,6 +5,7 @@ package server
 import (
 	"context"
 	"crypto/ecdh"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -67,6 +68,8 @@ type Options struct {
 	// LoadEncryptionKeys is groupkey.Opener.LoadKeys.
 	LoadEncryptionKeys func() []*ecdh.PrivateKey
 	GetCommittedTable  prover.TableFunc
+	// ListSigningKeys returns the signing keys that the node may use. It may be nil.
+	ListSigningKeys func() []ed25519.PublicKey
 	// TLSConfig supplies the node's certificate, and VerifyConnection for client certificates.
 	TLSConfig *tls.Config
 	// GetLeader returns the name of the company's leader, or "". It is called for each response frame,

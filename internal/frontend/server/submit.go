@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -126,7 +127,7 @@ func (a *ledgerAPI) startSubmission(
 		started.response, started.err = response, err
 		done(started)
 	}
-	if err = admitted.deferredRefusal; err == nil {
+	if err = cmp.Or(admitted.deferredRefusal, a.checkMissingReference(admitted)); err == nil {
 		err = a.attachBases(ctx, &submitted, timeout, started.memory)
 	}
 	if err == nil {
@@ -155,6 +156,8 @@ type admittedTransactions struct {
 	// deferredRefusal is the first failure of a check that an earlier attempt may have passed. It applies only to an
 	// unknown id, and has no invalid_transactions, from which clients conclude that no attempt was admitted.
 	deferredRefusal error
+	// missingReference is the first reference to an entry that progress lacks.
+	missingReference string
 }
 
 func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction, error) {
@@ -167,6 +170,7 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 		err = authorizeWrite(l.grant, transaction)
 	}
 	if err == nil && l.deferredRefusal == nil {
+		l.missingReference = cmp.Or(l.missingReference, findMissingReference(l.progress, transaction))
 		if cause := cmp.Or(checkReference(l.progress, transaction), checkValueDepths(transaction),
 			checkKeyEndorsements(l.progress, transaction)); cause != nil {
 			l.deferredRefusal = fmt.Errorf("%w: transactions[%d]: %w", service.ErrInvalid, index, cause)
@@ -195,6 +199,31 @@ func checkReference(progress *replica.Progress, transaction *nerovav1.Transactio
 	position, _ := ledger.ParsePosition(arguments.GetReference()) // Encoding reports a malformed one.
 	_, err := progress.ResolvePosition(position)
 	return err
+}
+
+// findMissingReference returns the reference of transaction if progress lacks that entry, and "" otherwise.
+func findMissingReference(progress *replica.Progress, transaction *nerovav1.Transaction) string {
+	if _, arguments := transaction.GetCustody(); arguments.GetReference() != "" {
+		if position, err := ledger.ParsePosition(arguments.Reference); err == nil && !progress.HasPosition(position) {
+			return arguments.Reference
+		}
+	}
+	return ""
+}
+
+// checkMissingReference refuses a reference to a missing entry while the node cannot sign, as before an offline
+// recovery. That recovery could give the entry's index to another one while the request is pending.
+func (a *ledgerAPI) checkMissingReference(admitted *admittedTransactions) error {
+	if admitted.missingReference == "" || a.options.ListSigningKeys == nil {
+		return nil
+	}
+	member := admitted.progress.Keyring.Config.GetMember(a.options.Company)
+	isApproved := func(key ed25519.PublicKey) bool { return key.Equal(member.SigningKey) }
+	if member == nil || slices.ContainsFunc(a.options.ListSigningKeys(), isApproved) {
+		return nil
+	}
+	return fmt.Errorf("%w: it has neither the entry of reference %s nor an approved signing key", service.ErrUnavailable,
+		admitted.missingReference)
 }
 
 // checkValueDepths refuses a JSON value that could not be returned as JSON.

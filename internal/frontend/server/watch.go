@@ -88,7 +88,7 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 		return viewCursor{}, err
 	}
 	if after != nil {
-		isReached := func(progress *replica.Progress) bool { return progress.GetSize(getScope(*after)) > after.Index }
+		isReached := func(progress *replica.Progress) bool { return progress.IsPositionDecided(after.Position) }
 		if err := a.waitWhileConnected(ctx, isReached); err != nil {
 			return viewCursor{}, err
 		}

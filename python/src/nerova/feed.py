@@ -22,7 +22,7 @@ _RECONNECT_DELAY_SECONDS = 0.1
 class Feed:
     """An endless iterator that returns each entry once and in order, through node failures. It is not thread-safe.
 
-    cursor is the position of the last returned entry, or else the position at which the feed started. If no node
+    cursor is the cursor or position of the last returned entry, or else the one at which the feed started. If no node
     answers within the client's timeout, next raises StatusError, and a later call continues at cursor.
     """
 
@@ -44,7 +44,7 @@ class Feed:
             self._process_id = os.getpid()
         while not self._is_closed:
             if entry := next(self._entries, None):
-                self.cursor = entry.position
+                self.cursor = entry.cursor or entry.position
                 self._transport.observe_position(entry.position)
                 return entry
             time.sleep(_RECONNECT_DELAY_SECONDS)

@@ -679,6 +679,8 @@ class Entry:
     raw: bytes = b""
     # Set if kind is ACTIVATION.
     activation: Activation | None = None
+    # If set, pass it as after in place of position. Only shared entries in a restored company's view LEDGER have one.
+    cursor: str | None = None
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
@@ -813,7 +815,7 @@ class StateRow:
 class EntryPage:
     # May be empty, also before the end.
     entries: list[Entry] = dataclasses.field(default_factory=list)
-    # The position of the last entry examined. Pass it as after to continue.
+    # The position or the cursor of the last entry examined. Pass it as after to continue.
     cursor: str = ""
     # Whether the node had no further entry.
     at_end: bool = False

@@ -1,0 +1,125 @@
+package server
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// generationSeparator joins a shared position and resumePoint.markerGeneration, as in "shared:42@2".
+const generationSeparator = "@"
+
+// resumePoint is the value of the parameter after.
+type resumePoint struct {
+	ledger.Position
+	// markerGeneration is the private generation of a shared entry's weave marker, or 0 if it is not given. A restored
+	// company weaves the entries since its backup again, at other indexes than the lost generation did.
+	markerGeneration uint64
+}
+
+func (p resumePoint) String() string {
+	if p.markerGeneration == 0 {
+		return p.Position.String()
+	}
+	return p.Position.String() + generationSeparator + strconv.FormatUint(p.markerGeneration, 10)
+}
+
+// parseAfter checks that view is known and contains the chain of the position after. It returns nil
+// for the start of the view.
+func (a *ledgerAPI) parseAfter(view nerovav1.View, after string) (*resumePoint, error) {
+	if nerovav1.View_name[int32(view)] == "" {
+		return nil, newInvalidArgument("view", fmt.Errorf("%d is not LEDGER, SHARED or PRIVATE", view))
+	}
+	if after == "" {
+		return nil, nil
+	}
+	positionText, generationText, hasGeneration := strings.Cut(after, generationSeparator)
+	position, err := a.parsePosition("after", positionText)
+	if err != nil {
+		return nil, err
+	}
+	if view == nerovav1.View_SHARED && !position.IsShared() || view == nerovav1.View_PRIVATE && position.IsShared() {
+		return nil, newInvalidArgument("after", fmt.Errorf("%s is not in the view %s", position, view))
+	}
+	generation, err := strconv.ParseUint(generationText, 10, 63)
+	if hasGeneration && (err != nil || generation == 0 || !position.IsShared()) {
+		return nil, newInvalidArgument("after", fmt.Errorf("cursor %.80q is not of the form shared:N@<generation>", after))
+	}
+	return &resumePoint{position, generation}, nil
+}
+
+// findCursor returns the cursor that follows after, for which replica.Progress.IsPositionDecided must hold.
+func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (cursor viewCursor, err error) {
+	if cursor.view = view; after == nil {
+		return cursor, nil
+	}
+	if err := checkEntryExists(query, "after", after.Position); err != nil {
+		return cursor, err
+	}
+	cursor.position = after.String()
+	if !after.IsShared() {
+		entry, err := query.GetEntry(contract.Private, after.Index)
+		cursor.privateIndex, cursor.sharedIndex = after.Index+1, entry.SharedSize
+		return cursor, err
+	}
+	if cursor.sharedIndex = after.Index + 1; view == nerovav1.View_SHARED {
+		return cursor, nil
+	}
+	cursor.privateIndex, err = query.SearchChain(contract.Private, 0, query.GetProgress().PrivateSize,
+		func(index uint64) (bool, error) {
+			entry, err := query.GetEntry(contract.Private, index)
+			return entry.SharedSize > after.Index, err
+		})
+	if err != nil {
+		return cursor, err
+	}
+	return cursor, checkMarkerGeneration(query, *after, cursor.privateIndex)
+}
+
+// checkMarkerGeneration refuses after if a lost generation can have returned it. The client would keep the lost private
+// entries, and miss the new ones before markerIndex.
+func checkMarkerGeneration(query *replica.Query, after resumePoint, markerIndex uint64) error {
+	progress := query.GetProgress()
+	generation := progress.GetPosition(contract.Private, markerIndex).Generation
+	if max(after.markerGeneration, 1) == generation {
+		return nil
+	}
+	if after.markerGeneration != 0 {
+		return newInvalidArgument("after", fmt.Errorf("cursor %s names generation %d, but its weave marker is %s",
+			after, after.markerGeneration, progress.GetPosition(contract.Private, markerIndex)))
+	}
+	config, err := query.GetEpochConfig(progress.GetEpoch(after.Index))
+	if err != nil || !mayPrecedeRestore(query, config) {
+		return err
+	}
+	return newInvalidArgument("after", fmt.Errorf("%s is ambiguous in the view LEDGER since the restore of "+
+		"generation %d: if you read it before that restore, discard your copy and read from the start; otherwise pass %s",
+		after, generation, resumePoint{after.Position, generation}))
+}
+
+// mayPrecedeRestore reports whether the epoch of config can have started before a restore of the company. A restore
+// retires the signing keys of all such epochs.
+func mayPrecedeRestore(query *replica.Query, config *consortium.Config) bool {
+	member := config.GetMember(query.GetProgress().Company)
+	return member == nil || query.IsKeyRetired(member.SigningKey)
+}
+
+// getAmbiguousSharedSize returns a shared index from which on checkMarkerGeneration needs no generation. It reads no
+// entry, so it includes every ended epoch of a restored company.
+func getAmbiguousSharedSize(query *replica.Query) uint64 {
+	switch progress := query.GetProgress(); {
+	case len(progress.GenerationStarts) == 1:
+		return 0
+	case len(progress.EpochCertificates) == 0 || mayPrecedeRestore(query, progress.Keyring.Config):
+		return math.MaxUint64
+	default:
+		return progress.EpochCertificates[len(progress.EpochCertificates)-1].Size
+	}
+}
