@@ -250,6 +250,7 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | Idle streams and incomplete headers are in no budget (`TestIdleCallsAreChargedToTheMemoryBudget`). | We charged them, and [undid it](bug-idle-streams-exhaust-memory.md): the promised 65,536 calls do not fit in the promised memory. |
 | A retry waits for its own copy in the log (`TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog`). | We answered it from the node's state, and [undid that](bug-delayed-retry-stays-pending-on-slow-links.md). The lookup must precede the admission, which may not block. |
 | On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
+| Copies of pending requests fill slow links inside a company (`TestCopiesOfPendingRequestsDoNotFillASlowLink`). | A longer resend timeout [did not stop the decay](bug-resends-fill-slow-links.md). The leader would have to drop copies. That was not built. |
 | A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
 | `paxos` can stop if a new leader recovers an entry that takes over 5 s on every link (`TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout`). | We [fixed faster links](bug-paxos-leader-steps-down-on-slow-links.md). At 7 s, each election takes a minute, by when the doubled message timeout has expired. Three simulated nodes committed nothing in 15 minutes, and five needed 2 to 4. Votes would have to omit the entries that the candidate has, which is a new protocol. |
 | An approval waits for logged batches that exceed the byte quota (`TestApprovalOvertakesABatchThatWaitsForTheByteQuota`). | Governance needs [its own sequence of batches](bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
@@ -277,10 +278,15 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | A manifest of 0.1.0 that has lost its whole last record opens at the earlier flush. | Those bytes equal a crash before that record, in a format that is released. A running company repairs it. Only a restore from that one directory loses the difference, as from an older backup. |
 | Nodes whose ledgers differ without a majority stop answering. | With one ledger against one, either choice can overwrite the right one. Stopping keeps every answer right, and a third node or an operator ends it. |
 
-## Seen once, and neither explained nor reproduced
+## Seen once, with a cause that is not proved
 
-No logs remain of these, and they were not run again, so they are neither fixed nor disproved.
+No logs remain of these. We injected each suspected cause once, on 4 x 3 nodes with `paxos` and `fastbft`, for a run of 15 s on one busy machine.
+No run gave a wrong answer, and the control at 44,000 writes a second showed none of the symptoms. That makes the causes plausible, but cannot prove them.
 
-- A follower stopped serving for 4 s under overload, and a node once in ten minutes at 44,000 writes a second. A node that applies
-  500 ms later than another stops serving by design, which would fit both. One run at 300,000 writes a second ended in refusals.
-- Before 0.1.0, on separate machines: one generator gave no report, one run was far too slow for 35 s, and shared writes stalled for 16 to 18 s around a reboot.
+| Seen | Injected | Result |
+|---|---|---|
+| A follower stopped serving for 4 s under overload, and a node once in ten minutes at 44,000 writes a second. | One follower's syncs took 1 s, for 4 s. | It logged that it lagged and stopped serving, as designed and as in the second sighting. No request failed, and private writes paused for at most 218 ms. |
+| A run at 300,000 writes a second ended in refusals after 7 s. | Every disk was full, at 44,000 a second. | That run ended in refusals too. |
+| Before 0.1.0, a run at 170,000 a second was far too slow for 35 s, and the SDK refused writes. | The generator was paused for 8 s. | The rate fell to 92,000. In another run, with 603092d, a generator that lagged by 3 s filled the SDK's queue. |
+| Before 0.1.0, shared writes stalled for 16 to 18 s around a reboot under overload, which included 6 s of isolation. | Two of four companies were rebooted, with no isolation. | Handoffs paused for 5.6 s at 44,000 a second, and for 10.4 s at 330,000. |
+| Before 0.1.0, one site's generator gave no report. | Nothing, since that takes separate machines. | It has [not recurred](scale.md) since the benchmark's script stopped using `--assume-new`. |
