@@ -10,6 +10,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -26,9 +27,13 @@ type testConsortium struct {
 }
 
 func startConsortium(t *testing.T) testConsortium {
+	return startConsortiumWithRules(t, consortium.LatestRuleVersion)
+}
+
+func startConsortiumWithRules(t *testing.T, ruleVersion int) testConsortium {
 	findBrowser(t)
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	newClient := func(index int) *client.Client { return clustertest.NewClient(t, testCluster.Companies[index]) }
 	return testConsortium{testCluster, newClient(0), newClient(1), newClient(2), newClient(3)}
 }

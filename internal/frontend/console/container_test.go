@@ -80,6 +80,13 @@ func TestHistoryShowsCorrectionsAtTheirEntries(t *testing.T) {
 	competitorTab.waitForText(selectItem(movement)+" dd", "name not readable")
 }
 
+// commitExpiringOffer commits an offer to port1 that expires in 5 s, and returns its position.
+func commitExpiringOffer(t *testing.T, holder *client.Client) string {
+	t.Helper()
+	expiry := timestamppb.New(time.Now().Add(5 * time.Second))
+	return commitCustody(t, holder, client.Handoff, &client.Custody{To: "port1", OfferExpiry: expiry})
+}
+
 func TestOfferExpiresWithoutAnEntry(t *testing.T) {
 	members := startConsortium(t)
 	commitTransaction(t, members.port, client.Revoke(&client.Custody{Company: "carrier1"}))
@@ -90,8 +97,7 @@ func TestOfferExpiresWithoutAnEntry(t *testing.T) {
 	tab.waitForText(selectItem(openOffer)+" .state", "waiting for an answer")
 
 	commitCustody(t, members.carrier, client.Cancel, &client.Custody{})
-	expiry := timestamppb.New(time.Now().Add(5 * time.Second))
-	offer := commitCustody(t, members.carrier, client.Handoff, &client.Custody{To: "port1", OfferExpiry: expiry})
+	offer := commitExpiringOffer(t, members.carrier)
 	tab.waitForText(selectItem(offer)+".ineffective .state", "expired")
 	tab.waitForText(selectItem(openOffer)+" .state", "cancelled")
 	tab.waitForNoText("#custody", "Offered")
@@ -184,6 +190,55 @@ func TestRefusalOfACorrectionNamesTheProposal(t *testing.T) {
 	refusal := commitCustody(t, members.port, client.DeclineCorrection, &client.Custody{Reference: proposal})
 	tab := signIn(t, members.cluster.Companies[0], "#/containers/"+containerNumber)
 	tab.waitForText(selectItem(refusal), "Refusal for "+proposal)
+}
+
+func TestPreviousCustodyOmitsAReversedHandoff(t *testing.T) {
+	t.Parallel()
+	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+		members := startConsortiumWithRules(t, ruleVersion)
+		commitCustody(t, members.carrier, client.Register, &client.Custody{})
+		commitCustody(t, members.carrier, client.Handoff, &client.Custody{To: "port1"})
+		handoff := commitCustody(t, members.port, client.Handoff, &client.Custody{To: "carrier2"})
+		proposal := commitCustody(t, members.port, client.Correct, &client.Custody{Reverse: true})
+		reversal := commitCustody(t, members.competitor, client.ConfirmCorrection, &client.Custody{Reference: proposal})
+
+		tab := signIn(t, members.cluster.Companies[1], "#/containers/"+containerNumber)
+		tab.waitForText(selectItem(handoff)+".ineffective .state", "reversed at "+reversal)
+		tab.waitForText("#custody", "In the custody of port1Previous custodycarrier1")
+	})
+}
+
+func TestProposedReversalExpiresWithTheNextHandoff(t *testing.T) {
+	t.Parallel()
+	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+		members := startConsortiumWithRules(t, ruleVersion)
+		commitCustody(t, members.carrier, client.Register, &client.Custody{})
+		commitCustody(t, members.carrier, client.Handoff, &client.Custody{To: "port1"})
+		proposal := commitCustody(t, members.carrier, client.Correct, &client.Custody{Reverse: true})
+		tab := signIn(t, members.cluster.Companies[0], "")
+		tab.waitForText("#corrections li", "carrier1 proposes a reversalWaiting for port1")
+
+		handoff := commitCustody(t, members.port, client.Handoff, &client.Custody{To: "carrier2"})
+		tab.waitForText("#corrections", "None.")
+		tab.submitSearch(containerNumber)
+		tab.waitForText(selectItem(proposal)+".ineffective .state", "expired at "+handoff)
+	})
+}
+
+func TestExpiredOfferNamesNoLaterOffer(t *testing.T) {
+	t.Parallel()
+	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+		members := startConsortiumWithRules(t, ruleVersion)
+		commitTransaction(t, members.port, client.Revoke(&client.Custody{Company: "carrier1"}))
+		commitCustody(t, members.carrier, client.Register, &client.Custody{})
+		offer := commitExpiringOffer(t, members.carrier)
+		tab := signIn(t, members.cluster.Companies[0], "#/containers/"+containerNumber)
+		tab.waitForText(selectItem(offer)+" .state", "expired")
+
+		laterOffer := commitCustody(t, members.carrier, client.Handoff, &client.Custody{To: "port1"})
+		tab.waitForText(selectItem(laterOffer)+" .state", "waiting for an answer")
+		require.Equal(t, "expired", tab.evaluateText("document.querySelector(`"+selectItem(offer)+" .state`).textContent"))
+	})
 }
 
 func TestReceiptDuringAStallNamesTheCause(t *testing.T) {
