@@ -10,4 +10,5 @@ ended by the next one.
 **Fix.** A holder change ends proposed reversals, and a reversal ends the proposals on its transfer, also in the list of
 corrections. A later entry is named only if the time had not run out.
 
-**Tests.** `TestProposalsThatCannotBeConfirmedExpire`, `TestOfferThatHadRunOutNamesNoLaterEntry`.
+**Tests.** `TestProposalsThatCannotBeConfirmedExpire`, `TestOfferThatHadRunOutNamesNoLaterEntry`. In the browser,
+`TestProposedReversalExpiresWithTheNextHandoff` and `TestExpiredOfferNamesNoLaterOffer`.

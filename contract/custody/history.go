@@ -236,7 +236,11 @@ func (r *HistoryReader) openEntry(entry *HistoryEntry) error {
 // ReadProjection returns a Projection in which the records of the entries from firstIndex on are final.
 func (r *HistoryReader) ReadProjection(container *Container, firstIndex uint64) (*Projection, error) {
 	isOldest := func(entry *HistoryEntry) bool { return entry.Output.PreviousIndex < firstIndex }
-	return r.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
+	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
+	if err != nil {
+		return projection, err
+	}
+	return r.addEarlierWithdrawals(projection, container, firstIndex)
 }
 
 // project reads back from lastIndex until isOldest, and adds the older entries that those read depend on. It skips

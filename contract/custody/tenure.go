@@ -62,14 +62,18 @@ func (p *Projection) findTenure(holderIndex uint64) (index int, found bool) {
 
 func (p *Projection) addMovement(movement *Record) {
 	nextIndex, found := len(p.tenures), true
-	if transferIndex := movement.GetEndingTransferIndex(); transferIndex != 0 {
+	transferIndex := movement.GetEndingTransferIndex()
+	if transferIndex != 0 {
 		nextIndex, found = p.findTenure(transferIndex)
 		// The custody was withdrawn before the movement committed.
 		if transfer := p.getRecord(transferIndex); transfer.IsWithdrawn() {
 			p.withdraw(movement, transfer.State, movement)
 		}
 	}
-	p.claimMoves = append(p.claimMoves, movement)
+	// A late movement can belong to a claim before the last annulment.
+	if transferIndex == 0 || (len(p.claimMoves) > 0 && p.claimMoves[0].Index <= transferIndex) {
+		p.claimMoves = append(p.claimMoves, movement)
+	}
 	if found && nextIndex > 0 {
 		current := &p.tenures[nextIndex-1]
 		current.movements = append(current.movements, movement)
@@ -78,18 +82,24 @@ func (p *Projection) addMovement(movement *Record) {
 
 // reverseTenure removes the last tenure, so that the one before continues as if it had never ended.
 func (p *Projection) reverseTenure(reversal *Record) {
-	lastIndex := len(p.tenures) - 1
+	index, isLast := p.findTenure(reversal.Output.Reference)
+	if isLast && index < len(p.tenures)-1 {
+		// Only the last tenure can be reversed, so entries that the projection lacks have reversed the later ones.
+		isLast = p.lacksEntriesBetween(p.tenures[len(p.tenures)-1].holderChange, reversal)
+	}
 	// Under rule version 1 a reversal could be reversed in turn, and then acts as a transfer.
-	if lastIndex < 0 || p.tenures[lastIndex].holderChange.Index != reversal.Output.Reference {
+	if !isLast {
 		p.startTenure(reversal)
 		return
 	}
 	p.expireUnanswered(reversal)
-	for _, movement := range p.tenures[lastIndex].movements {
-		p.withdraw(movement, StateReversed, reversal)
+	for _, reversed := range p.tenures[index:] {
+		for _, movement := range reversed.movements {
+			p.withdraw(movement, StateReversed, reversal)
+		}
 	}
-	p.tenures = p.tenures[:lastIndex]
-	p.relaxTenures(lastIndex, -1)
+	p.tenures = p.tenures[:index]
+	p.relaxTenures(index, -1)
 }
 
 // annulTenures starts a tenure without a holder. It replaces those of the annulled claim, unless the annulment only

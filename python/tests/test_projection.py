@@ -1,8 +1,9 @@
-"""The statuses of a history that spans more time than a sandbox can."""
+"""The statuses of a history that spans more time or epochs than a sandbox can."""
 
 from datetime import datetime, timedelta
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from nerova.receipt._checkpoint import Configuration, TimeCorrection
 from nerova.receipt._custody_output import CustodyOutput
@@ -38,6 +39,12 @@ def create_entry(index: int, day: int, operation: str, action: str, previous_hol
     return VerifiedEntry(f"shared:{index}", index, "transaction", b"", transaction)
 
 
+def get_output(entry: VerifiedEntry) -> CustodyOutput:
+    assert entry.transaction
+    assert entry.transaction.custody_output
+    return entry.transaction.custody_output
+
+
 @pytest.mark.parametrize(
     ("rule_version", "request_day", "transfer_day", "correction_index", "expected_cause"),
     [
@@ -63,3 +70,20 @@ def test_transfer_ends_a_request_that_was_open_in_its_epoch(
     ]
     status = project_history(entries, configurations, None)[REQUEST_INDEX]
     assert (status.state, status.changed_by) == ("expired", expected_cause)
+
+
+def test_annulment_keeps_a_late_movement_of_an_earlier_registration() -> None:
+    signing_keys = {"port1": Ed25519PrivateKey.generate().public_key()}
+    registration, transfer, _, second_registration, movement, annulment = entries = [
+        create_entry(1, 0, "register", "registered", 0),
+        create_entry(2, 0, "handoff", "transferred", 1),
+        create_entry(3, 0, "annul", "annulled", 2),  # Its holder is not a member.
+        create_entry(4, 0, "register", "registered", 3),
+        create_entry(5, 0, "movement", "moved", None),
+        create_entry(6, 0, "annul", "annulled", 4),
+    ]
+    get_output(movement).reference_index = transfer.index
+    get_output(annulment).other_party = "port1"
+    statuses = project_history(entries, {0: Configuration(3, 0, 1, signing_keys, {}, (), ())}, None)
+    assert [entry for entry in entries if statuses[entry.index].is_effective] == [registration, transfer, movement]
+    assert statuses[second_registration.index].state == "annulled"

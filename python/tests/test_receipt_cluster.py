@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import subprocess
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -21,7 +22,8 @@ DETAILS = {
 }  # fmt: skip
 EVENT = {"event_type": "DISC", "event_time": "2026-07-01T14:00:00-03:30", **DETAILS}
 # The sender, the operation, its arguments and the expected action. A reference counts steps back.
-STEPS: list[tuple[str, str, dict[str, Any], str]] = [
+Step = tuple[str, str, dict[str, Any], str]
+STEPS: list[Step] = [
     ("carrier1", "register", {"visibility": "public", **DETAILS}, "registered"),
     ("carrier1", "movement", {"visibility": "public", **EVENT, "vessel": "", "voyage": "", "facility": ""}, "moved"),
     ("carrier1", "handoff", {"to": "port1", "immediate": True, "deadline": FUTURE_TIME, **EVENT}, "transferred"),
@@ -55,17 +57,25 @@ STEPS: list[tuple[str, str, dict[str, Any], str]] = [
     ("carrier2", "register", {}, "registered"),
     ("carrier2", "movement", {}, "moved"),
 ]
+# Only rule version 1 reverses a reversal, and commits a proposal without checking its target.
+RULE_VERSION_1_STEPS: list[Step] = [
+    ("carrier1", "register", {}, "registered"),
+    ("carrier1", "movement", {"event_type": "GTIN"}, "moved"),
+    ("carrier1", "handoff", {"to": "port1"}, "transferred"),
+    ("port1", "correct", {"reverse": True}, "correction_proposed"),
+    ("carrier1", "confirm_correction", {"reference": 1}, "reversed"),
+    ("port1", "correct", {"reverse": True}, "correction_proposed"),
+    ("carrier1", "confirm_correction", {"reference": 1}, "reversed"),
+    ("carrier2", "correct", {"reference": 5, "company": "port1", "seals": ["7"]}, "correction_proposed"),
+    ("port1", "confirm_correction", {"reference": 1}, "corrected"),
+    ("carrier1", "correct", {"reference": 8, "company": "port1", "seals": ["8"]}, "correction_proposed"),
+]
 
 
-def run_steps(consortium: Sandbox) -> list[str]:
-    """Return the position of each step."""
-    with consortium.open_client("carrier2") as client:
-        client.submit(
-            Transaction(revoke=CustodyOperation(company="carrier1")),
-            Transaction(agree=CustodyOperation(company="port1", receiver_reports=True)),
-        )
-    positions: list[str] = []
-    for sender, operation, arguments, expected_action in STEPS:
+def run_steps(consortium: Sandbox, steps: Sequence[Step], earlier_positions: Sequence[str] = ()) -> list[str]:
+    """Return earlier_positions, followed by the position of each step."""
+    positions = list(earlier_positions)
+    for sender, operation, arguments, expected_action in steps:
         reference = positions[-arguments["reference"]] if "reference" in arguments else ""
         fields: dict[str, Any] = {
             operation: CustodyOperation(**arguments | {"reference": reference}, container=CONTAINER)
@@ -77,6 +87,11 @@ def run_steps(consortium: Sandbox) -> list[str]:
         assert result.action == expected_action, result
         positions.append(result.position)
     return positions
+
+
+def convert_details(event: CustodyOperation, access: str) -> Details | None:
+    details = Details(**{name: getattr(event, name) for name in DETAILS})
+    return None if access == "CONFIDENTIAL" else dataclasses.replace(details, seals=tuple(details.seals))
 
 
 def check_against_api(verified: VerifiedEntry, client: Client) -> None:
@@ -100,9 +115,7 @@ def check_against_api(verified: VerifiedEntry, client: Client) -> None:
     assert set(payload.clear_fields) == set(expected.clear_fields)
     assert payload.blocks_all_moves == (expected.hold_scope == "all")
     assert payload.with_outside_party == entry.with_outside_party
-    details = Details(**{name: getattr(expected, name) for name in DETAILS})
-    details = dataclasses.replace(details, seals=tuple(details.seals))
-    assert payload.details == (None if entry.details_access == "CONFIDENTIAL" else details)
+    assert payload.details == convert_details(expected, entry.details_access)
 
 
 def check_statuses_against_api(history: VerifiedReceipt, client: Client) -> None:
@@ -117,13 +130,18 @@ def check_statuses_against_api(history: VerifiedReceipt, client: Client) -> None
         assert [f"shared:{index}" for index in status.corrected_by] == list(expected.corrected_by)
         assert status.event_type == expected.event.event_type
         assert status.with_outside_party == expected.with_outside_party
-        assert (status.details is None) == (expected.details_access == "CONFIDENTIAL")
-        assert list((status.details or Details()).seals) == list(expected.event.seals)
+        assert (status.event_time.isoformat() if status.event_time else "") == expected.event.event_time
+        assert status.details == convert_details(expected.event, expected.details_access)
 
 
 @pytest.mark.parametrize("rule_version", [2, 3])
 def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None:
-    positions = run_steps(consortium)
+    with consortium.open_client("carrier2") as client:
+        client.submit(
+            Transaction(revoke=CustodyOperation(company="carrier1")),
+            Transaction(agree=CustodyOperation(company="port1", receiver_reports=True)),
+        )
+    positions = run_steps(consortium, STEPS)
     genesis = consortium.read_genesis()
     for company in ("carrier1", "port1", "customs1"):
         with consortium.open_client(company) as client:
@@ -138,6 +156,26 @@ def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None
 
     carrier.submit(*[Transaction(remark=CustodyOperation(container=CONTAINER, remark="noise"))] * 20)
     assert verify_receipt(genesis, carrier.get_receipt(container=CONTAINER)).has_excess_remarks
+
+
+def upgrade_to_rule_version_2(consortium: Sandbox) -> None:
+    companies = ("carrier1", "carrier2", "port1", "customs1")
+    for company in companies:
+        consortium.run_command("company", "add-keys", "--dir", consortium.directory / company)
+    member_files = [consortium.directory / company / "member.json" for company in companies]
+    # An identical proposal counts as an approval.
+    for company in reversed(companies[:3]):
+        profile_flag = f"--profile={consortium.get_profile_file(company)}"
+        consortium.run_command("governance", "upgrade-rules", *member_files, "--wait=100s", profile_flag)
+
+
+@pytest.mark.parametrize("rule_version", [1])
+def test_history_that_starts_under_rule_version_1(consortium: Sandbox, carrier: Client) -> None:
+    positions = run_steps(consortium, RULE_VERSION_1_STEPS)
+    upgrade_to_rule_version_2(consortium)
+    positions = run_steps(consortium, [("carrier1", "retract", {"reference": 9}, "retracted")], positions)
+    document = carrier.get_receipt(container=CONTAINER, minimum_position=positions[-1])
+    check_statuses_against_api(verify_receipt(consortium.read_genesis(), document), carrier)
 
 
 @pytest.mark.parametrize("rule_version", [2, 3])

@@ -125,7 +125,9 @@ class _Projection:
                 target.status.is_effective = len({target.payload.event_type, cause.payload.event_type} - {""}) > 1
                 if not target.status.is_effective:
                     cause.overlay_event(target.payload)
-            case "retracted" | "reversed":
+            case "retracted":
+                self._withdraw(target, action, cause)
+            case "reversed":
                 self._withdraw(target, action, cause)
                 for proposal in self._correction_proposals.pop(target.index, []):
                     self._expire(proposal, cause)
@@ -159,11 +161,13 @@ class _Projection:
             self._custodies[record.index] = []
 
     def _add_movement(self, movement: _Record) -> None:
-        self._claim_moves.append(movement)
         transfer = self.records.get(movement.get_ending_transfer_index())
         if transfer is not None and transfer.status.state in _WITHDRAWN_STATES:
             self._withdraw(movement, transfer.status.state, movement)
         end_index = (transfer or movement).index
+        # A late movement can belong to a claim before the last annulment.
+        if self._claim_moves and self._claim_moves[0].index < end_index:
+            self._claim_moves.append(movement)
         self._custodies[next(index for index in reversed(self._custodies) if index < end_index)].append(movement)
 
     def _find_separate_offer(self, transfer: _Record) -> _Record | None:
