@@ -3,6 +3,8 @@ package console_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -98,4 +101,25 @@ func TestDAGIsOneTabStopUnderLoad(t *testing.T) {
 	tab.activateByKeyboard("#dag a")
 	tab.waitForText("#entry h2", "shared:")
 	tab.waitForText("#dag [aria-current=true]:focus", "")
+}
+
+func TestDAGShowsAnEntryThatARestoreHasWovenAgain(t *testing.T) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	company, backupDirectory := testCluster.Companies[3], filepath.Join(t.TempDir(), "backup")
+	node := company.Nodes[0]
+	clustertest.RunCommand(t, testCluster, "backup", "create", backupDirectory, "--config", node.ConfigFile)
+	position := commitTransaction(t, clustertest.NewClient(t, company),
+		client.Register(&client.Custody{Container: containerNumber}))
+	require.NoError(t, testCluster.Kill(t.Context(), node))
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	clustertest.RunCommand(t, testCluster, "backup", "restore", "--config", node.ConfigFile, "--generation", "2",
+		"--from", backupDirectory)
+	require.NoError(t, testCluster.StartAndWait(t.Context(), node))
+	_, err := clustertest.NewClient(t, company).GetEntry(t.Context(),
+		&nerovav1.GetEntryRequest{Position: position, MinimumPosition: position})
+	require.NoError(t, err)
+
+	tab := signIn(t, company, "#/entries/"+position)
+	tab.waitForText("#dag .shared[aria-current=true]", "register")
+	tab.waitForText("#dag", company.Name+".2:")
 }

@@ -1,6 +1,6 @@
 // Reads the part of the private and the shared chain that the DAG shows.
 
-import { fetchJson, hasStatusCode } from "./api.js";
+import { describeError, fetchJson, hasStatusCode } from "./api.js";
 import { findLink, parsePosition } from "./entry.js";
 import { getEntryPath } from "./routes.js";
 
@@ -60,6 +60,7 @@ async function fetchEntriesUpTo(signal, view, lastPosition) {
  * Returns the private position of the weave marker that covers sharedPosition, if the token may read it.
  * @param {AbortSignal} signal
  * @param {string} sharedPosition
+ * @returns {Promise<string | undefined>}
  */
 async function findWeavePosition(signal, sharedPosition) {
   try {
@@ -68,6 +69,11 @@ async function findWeavePosition(signal, sharedPosition) {
   } catch (error) {
     if (hasStatusCode(error, 403)) {
       return undefined;
+    }
+    // After a restore, the node can require the cursor that its error names.
+    const cursor = hasStatusCode(error, 400) && /pass (\S+@\d+)/.exec(describeError(error))?.[1];
+    if (cursor) {
+      return findWeavePosition(signal, cursor);
     }
     throw error;
   }
