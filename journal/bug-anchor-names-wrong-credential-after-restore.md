@@ -16,3 +16,6 @@ new number was rejected, because a later restore recognizes a batch by its ancho
 Entries that earlier versions wrote stay as they are.
 
 **Test:** `TestAnchorEntriesNameSendersOnlyUnderTheFinalBatchNumber`.
+
+Another independent model found the same symptom after `backup restore --without-backup`, before its release. The new ledger began at
+version 1 of the company's rules, and now begins at version 4 (`TestRestoreWithoutABackupNamesNoSenderUnderALostBatchNumber`).

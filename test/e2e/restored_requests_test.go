@@ -176,3 +176,31 @@ func TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore(t *testing.T) {
 	value := getValue("repeated and changed")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "invoiced", value) })
 }
+
+func TestRestoreWithoutABackupNamesNoSenderUnderALostBatchNumber(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCount: 1}, useDefaultConfig)
+	company, node := c.Companies[0], c.Companies[0].Nodes[0]
+	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
+	require.NoError(t, c.Kill(c.newContext(), c.ListNodes()...))
+	require.NoError(t, c.Wipe(c.newContext(), node))
+	clustertest.RunCommand(t, c.Cluster,
+		"backup", "restore", "--config", node.ConfigFile, "--generation", "2", "--without-backup")
+	c.startAndWaitUntilVoting(node)
+
+	sender := c.connect(company.Profile)
+	registration := client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(1)})
+	require.NoError(t, sender.SubmitAsync(client.NewRequestID(), []*nerovav1.Transaction{registration},
+		func(*nerovav1.SubmitResponse, error) {}))
+	var anchor *nerovav1.Entry
+	require.Eventually(t, func() bool {
+		page, _ := sender.ListEntries(c.newContext(), &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE})
+		for _, entry := range page.GetEntries() {
+			if entry.GetAnchorBatchNumber() == 1 {
+				anchor = entry
+			}
+		}
+		return anchor != nil
+	}, recoveryTimeout, pollInterval)
+	require.Empty(t, anchor.GetAnchorSenders().GetSenders())
+}
