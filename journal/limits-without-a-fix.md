@@ -264,6 +264,8 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 |---|---|
 | `recovery sign --trust-author` accepts unchecked entries. | The command refuses without the flag, and a recovery is needed only after more than f companies have failed. Signers could execute the entries instead, which would be a feature. |
 | An offline recovery can lose an acknowledged shared entry. | Its n - f signers and the n - f participants share more than f companies. All of those must have lost their data or lie. An offline verifier cannot learn that a receipt's entry was lost. |
+| A restore can reorder pending shared requests. | A batch whose number the lost generation has used moves to the end of the outbox. A request is never divided, so its transactions keep their order. Requests that are pending together have no promised order. |
+| A returning company sees `UNDECRYPTABLE` on a rejected handoff from its absence. | The entry names it as a party, but it was no member and so no reader. That is what the value means, and no details of a committed entry are missing. |
 | `node vouch` and `--assume-new` can lose writes. | Each states a fact that the node cannot know, and needs an explicit flag. The node could check only by asking the nodes whose absence made the flag necessary. |
 | Offers expire early if many clocks are ahead. | More than f clocks, counting liars, must be wrong, which no node can tell from the passing of time. Order and durability hold, and a committed outcome cannot change. |
 | A company that has lied counts toward f until the next epoch. | Its signatures stay valid in that epoch, so three companies that lie in turn can supply what three liars at once could. The brief bounds the companies that misbehave, without saying "at a time". |
