@@ -15,8 +15,12 @@ func (q *Query) SearchChain(
 	if scope == contract.Private {
 		searched = q.replica.storage.Private
 	}
+	return searchLocalFirst(start, end, searched.IsLocal, isReached)
+}
+
+func searchLocalFirst(start, end uint64, isLocal, isReached func(index uint64) (bool, error)) (uint64, error) {
 	// Any split gives the same result, so a failure costs only reads from the archive.
-	if split, err := searchIndexes(start, end, searched.IsLocal); err == nil {
+	if split, err := searchIndexes(start, end, isLocal); err == nil {
 		if end, err = searchIndexes(split, end, isReached); err != nil || end > split {
 			return end, err
 		}

@@ -24,7 +24,10 @@ func (r *Replica) needsWeaveEntry() bool {
 
 // weaveSearch finds a weave entry among the first privateSize entries of the private chain.
 type weaveSearch struct {
-	private     ChainReader
+	private interface {
+		ChainReader
+		IsLocal(index uint64) (bool, error)
+	}
 	privateSize uint64
 	found       wovenRoot
 }
@@ -39,22 +42,20 @@ func (w *weaveSearch) advanceTo(sharedSize uint64) {
 	defer cancel()
 	// Each private entry has the shared size of the last weave entry.
 	var first ledger.Entry
-	for start, end := uint64(0), w.privateSize; start < end; {
-		middle := start + (end-start)/2
-		data, err := w.private.Get(ctx, middle)
+	_, err := searchLocalFirst(0, w.privateSize, w.private.IsLocal, func(index uint64) (bool, error) {
+		data, err := w.private.Get(ctx, index)
 		if err != nil {
-			return
+			return false, err
 		}
-		switch entry, err := ledger.DecodeEntry(data); {
-		case err != nil:
-			return
-		case entry.SharedSize < sharedSize:
-			start = middle + 1
-		default:
-			first, end = entry, middle
+		entry, err := ledger.DecodeEntry(data)
+		if entry.SharedSize >= sharedSize {
+			first = entry // The search continues only below index.
 		}
+		return entry.SharedSize >= sharedSize, err
+	})
+	if err == nil {
+		w.found = wovenRoot{first.SharedSize, first.SharedRoot}
 	}
-	w.found = wovenRoot{first.SharedSize, first.SharedRoot}
 }
 
 // compareWeave verifies the last executed slot, own, if weave is at its end. It fails as addExecuted does.
