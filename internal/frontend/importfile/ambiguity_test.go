@@ -406,3 +406,47 @@ func TestLabelWithAWordInTheSealColumnFailsAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestHeaderWithADateOrAPlaceholderIsDetected(t *testing.T) {
+	for _, test := range []struct {
+		header, values string
+		secondHeaders  []string
+	}{
+		{"container,seal", "BK77001", []string{"05 JAN 2027,Booking", "05/01/27,Booking", "JAN2027,Booking"}},
+		{"container,to,seal", "port1,BK77001", []string{
+			"05 JAN 2027,Receiver,Booking", "2027-01-05,to,Booking", "20270105,Receiver,Booking",
+			"Pending,Receiver,Booking", "ISO6346,Receiver,Booking 77001",
+		}},
+		{"container,event_time,seal", "2026-07-01 08:00,BK77001", []string{
+			"Leased,2026-12-01,Booking", "Box,2026-12-01 08:00,Booking",
+		}},
+		{"container,to,event_time,seal", "port1,2026-07-01 08:00,BK77001", []string{
+			"Box,Receiver,2026-12-01,Booking", "Leased,Receiver,2026-12-01 08:00,Booking",
+		}},
+	} {
+		for _, secondHeader := range test.secondHeaders {
+			t.Run(secondHeader, func(t *testing.T) {
+				require.Contains(t, getErrorBelowRow(t, test.header, test.values, secondHeader), "may be the header")
+			})
+		}
+	}
+}
+
+func TestMistypedContainerFailsAlone(t *testing.T) {
+	for _, container := range []string{"mscu1234", "MSC1234", "MSCZ1234", "MSCU1OO234O", "mscu12345o7", "MSCU12345"} {
+		for _, values := range []string{",port1,ML NL123456", ",port2,ML NL123456", ",port1,broken"} {
+			t.Run(container+values, func(t *testing.T) {
+				require.Empty(t, getErrorBelowRow(t, "container,to,seal", "port1,ML NL1234", container+values))
+			})
+		}
+	}
+	for _, row := range []string{"MSCU12345,maersk,broken", "TBA,maersk,ML NL123456", "MSCU1234,maersk,broken"} {
+		require.Empty(t, getErrorBelowRow(t, "container,to,seal", "port1,S1", row), row)
+	}
+}
+
+func TestHeaderWithAnUnclosedQuoteIsDetected(t *testing.T) {
+	const header, values = "container,to,seal", "port1,BK77001"
+	require.Contains(t, getErrorBelowRow(t, header, values, `Leased,"Receiver,Booking`), "may be the header")
+	require.Empty(t, getErrorBelowRow(t, header, values, `NRVU0000023,"port1,broken`))
+}

@@ -19,7 +19,11 @@ var (
 	sealNumberPattern = regexp.MustCompile(`\d{5}`)
 	// truncatedNumberPattern matches the start of a container number.
 	truncatedNumberPattern = regexp.MustCompile(`^[A-Z]{3}U[ -]?\d+$`)
-	letterPattern          = regexp.MustCompile(`\pL`)
+	// mistypedNumberPattern also matches labels such as "ISO6346".
+	mistypedNumberPattern = regexp.MustCompile(`^(?i:[A-Z]{3}([A-Z]|[UJZ][ -])?)\d`)
+	// dateLabelPattern matches text with a year, or a date with two separators.
+	dateLabelPattern = regexp.MustCompile(`(^|\D)20\d\d($|\D)|^\d\d?[-./ ](\d\d?|\pL{3})[-./ ]\d\d$`)
+	letterPattern    = regexp.MustCompile(`\pL`)
 	// wordPattern matches a capitalised word, or text without a digit between spaces or underscores.
 	wordPattern = regexp.MustCompile(`\p{Lu}\p{Ll}{2}|(^|[\s_])[^\s\d]*\pL[^\s\d]*($|[\s_])`)
 	// placeholderPattern matches a normalised cell that stands for a missing value.
@@ -89,7 +93,8 @@ func (p *csvParser) rejectRowsBelowPossibleHeaders() {
 	}
 	isMove := make([]bool, len(p.rows))
 	for index, row := range p.rows {
-		if isMove[index] = p.isMove(row); !isMove[index] {
+		row = row.ignoreQuoteError()
+		if isMove[index] = search.isMove(row); !isMove[index] {
 			for column, cell := range row.cells {
 				search.isMoveValue[columnValue{column, cell}] = false
 			}
@@ -103,6 +108,9 @@ func (p *csvParser) rejectRowsBelowPossibleHeaders() {
 	}
 	end := len(p.rows)
 	for index, row := range slices.Backward(p.rows) {
+		row = row.ignoreQuoteError()
+		// The values of the moves are known now, and can show that row is one too.
+		isMove[index] = isMove[index] || search.isMove(row)
 		isHeader := !isMove[index] && len(search.usedColumns) > 0 && search.mayBeHeader(row)
 		if isHeader {
 			err := fmt.Errorf("line %d may be the header of another table; if it is, put that table in its own file, "+
@@ -133,20 +141,43 @@ func (s *headerSearch) markMoveValues(row record) {
 	}
 }
 
-// isMove reports whether row has a container, if only a mistyped one or a placeholder, or else a valid event time.
-// A time can be a column's name, so it does not count beside an invalid event type.
-func (p *csvParser) isMove(row record) bool {
-	container := row.getCell(p.containerIndex)
-	isCode := !markingWordPattern.MatchString(container) ||
-		(codePattern.MatchString(container) && (p.request.AsMarked || container == strings.ToUpper(container)))
-	if hasNumberShape(container) || placeholderPattern.MatchString(normalizeName(container)) ||
-		(truncatedNumberPattern.MatchString(container) && !p.repeatsSharedName(row)) ||
-		(isCode && (serialPattern.MatchString(container) || (p.request.AsMarked && hasDigit(container)))) {
+// isMove reports whether row has a container, if only a mistyped one or a placeholder, or else a valid event time. A
+// placeholder, a number or a time can also be a column's name, so one alone does not count beside other names.
+func (s *headerSearch) isMove(row record) bool {
+	container := row.getCell(s.containerIndex)
+	if hasNumberShape(container) {
 		return true
 	}
-	eventTime, _ := parseEventTime(p.times, p.getCell(row.cells, fieldEventTime))
-	eventType := normalizeName(p.getCell(row.cells, fieldEventType))
-	return eventTime != "" && (eventType == "" || eventTypes[eventType] != "")
+	isCode := !markingWordPattern.MatchString(container) ||
+		(codePattern.MatchString(container) && (s.request.AsMarked || container == strings.ToUpper(container)))
+	isSerial := isCode && serialPattern.MatchString(container) && !dateLabelPattern.MatchString(container)
+	isMistyped := mistypedNumberPattern.MatchString(container)
+	if (truncatedNumberPattern.MatchString(container) && !s.repeatsSharedName(row)) || (isSerial && isMistyped) ||
+		(isCode && s.request.AsMarked && hasDigit(container)) {
+		return true
+	}
+	eventTime, _ := parseEventTime(s.times, s.getCell(row.cells, fieldEventTime))
+	eventType := normalizeName(s.getCell(row.cells, fieldEventType))
+	var hasName, hasValue bool
+	for column, field := range s.fields {
+		cell := row.getCell(column)
+		if field == fieldContainer || isBlank(cell) || (field == fieldEventTime && eventTime != "") {
+			continue
+		}
+		isMoveValue := s.isMoveValue[columnValue{column, cell}]
+		hasValue = hasValue || isMoveValue || sealNumberPattern.MatchString(cell)
+		hasName = hasName || (!isMoveValue && !slices.Contains(freeTextFields, field) && s.isName(row, column))
+	}
+	switch {
+	case isSerial || placeholderPattern.MatchString(normalizeName(container)):
+		return eventTime != "" || hasValue || !hasName
+	case isMistyped && hasValue && !hasName:
+		return true
+	case eventTime == "" || eventType != "":
+		return eventTime != "" && eventTypes[eventType] != ""
+	}
+	return hasValue || (!hasName && !strings.Contains(eventTime, "T00:00:00") &&
+		!containerWordPattern.MatchString(normalizeName(container)))
 }
 
 // repeatsSharedName reports whether row has the header's name in a shared column.

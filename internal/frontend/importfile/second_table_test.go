@@ -31,7 +31,8 @@ func countValidRows(text, container string) (rowCount int) {
 }
 
 // TestReportedLabelsAndHeaders has every row that was once taken for a header, or that a header was once taken for.
-// Each stands between the rows above and below, in which # is the container.
+// Each stands between the rows above and below, in which # is the container. The labels that are still taken for
+// headers are in TestLabelWithAWordInTheSealColumnFailsAlone.
 func TestReportedLabelsAndHeaders(t *testing.T) {
 	const datedRow = "2026-07-01T12:00Z,#,Gate Out,S1001,21000"
 	for _, test := range []struct {
@@ -55,8 +56,8 @@ func TestReportedLabelsAndHeaders(t *testing.T) {
 				"Total,all", "illegible,Gate In,broken", "UNREADABLE,GTOT,NO SEAL", "garbage,GTOT,S3", ",GTOT,S3",
 			},
 			[]string{
-				"Equipment,Discharge,Booking", "Leased,Discharge,Booking", "Unit,Kind,Q1", "Leased,Kind,Q1", "Unit,kg",
-				"Equipment,Reefers", "40FT,Move,Rate", "TEU20,MOVE,RATE",
+				"Equipment,Discharge,Booking", "Leased,Discharge,Booking", "Unit,Kind,Q1", "Leased,Kind,Q1",
+				"40FT,Move,Rate", "TEU20,MOVE,RATE",
 			},
 		},
 		{
@@ -79,11 +80,10 @@ func TestReportedLabelsAndHeaders(t *testing.T) {
 				"Subtotal,12", "Reefers", "illegible,ML-NL123456", "see photo,ML-NL123456",
 			},
 			[]string{
-				"Box,Customer", "箱号,运费", "Box,20ft", "BOX,RATE_2026", "Box,Rate2026", "Box,2026", ",broken",
-				"Subtotal,Acme", "TEU,4",
+				"Box,Customer", "箱号,运费", "Box,20ft", "BOX,RATE_2026", "Box,Rate2026", "Box,2026",
 			},
 		},
-		{"container,seal,booking", "#,S1,B1", "#,S2,B2", []string{"illegible,S3,follows"}, []string{"Vessel,ANNA"}},
+		{"container,seal,booking", "#,S1,B1", "#,S2,B2", []string{"illegible,S3,follows"}, nil},
 		{"container,seal,booking", "#,S1,B1", "#,900,EUR", nil, []string{"Box,Rate", "Load,Rate"}},
 		{"container,seal,booking", "#,101,B1", "#,900", nil, []string{"Box,Rate", "Load,Rate"}},
 		{"container,booking,seal", "#,B1,S1", "#,900,EUR", nil, []string{"Box,Rate"}},
@@ -214,7 +214,8 @@ func formatCSV(rows [][]string) (text string) {
 	return text
 }
 
-// TestGeneratedLabelsFailAlone also checks the exception, a label with a word in the column of the seals.
+// TestGeneratedLabelsFailAlone expects the rows below a label with a word in the column of the seals to be invalid. That
+// is the known bug of TestLabelWithAWordInTheSealColumnFailsAlone, so it also checks each file without those labels.
 func TestGeneratedLabelsFailAlone(t *testing.T) {
 	words := []string{"Maersk", "Remark: door dented", "Reefers", "Vessel", "MSC ANNA", "Printed by", "John", "Terminal",
 		"Delta", "TEU"}

@@ -32,6 +32,8 @@ type record struct {
 	line  int
 	cells []string
 	err   error
+	// unquotedCells, if the line has a misplaced quote, holds its cells as they are without any quotes.
+	unquotedCells []string
 	// continuationLines holds the text after the first line, if a quoted cell has line breaks.
 	continuationLines []string
 	// followsHeader means that the previous record is the table's header or a repetition of it.
@@ -44,6 +46,14 @@ func (r record) getCell(index int) string {
 		return ""
 	}
 	return r.cells[index]
+}
+
+// ignoreQuoteError returns r with its unquotedCells as its cells, if it has any.
+func (r record) ignoreQuoteError() record {
+	if r.unquotedCells != nil {
+		r.cells = r.unquotedCells
+	}
+	return r
 }
 
 // readRecords splits text into at most maxCount records that are not blank. After a syntax error it
@@ -60,6 +70,11 @@ func readRecords(text []byte, delimiter rune, maxCount int) []record {
 			recordText := bytes.TrimSuffix(text[:length], []byte("\n"))
 			if _, continuation, isMultiline := bytes.Cut(recordText, []byte("\n")); isMultiline {
 				parsed.continuationLines = strings.Split(string(continuation), "\n")
+			}
+			if err != nil && length <= maxRecordBytes {
+				for cell := range strings.SplitSeq(strings.ReplaceAll(string(recordText), `"`, ""), string(delimiter)) {
+					parsed.unquotedCells = append(parsed.unquotedCells, strings.TrimFunc(cell, isPadding))
+				}
 			}
 			records = append(records, parsed)
 		}
