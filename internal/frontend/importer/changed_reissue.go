@@ -32,6 +32,18 @@ func compareKnownReports(left, right knownReport) int {
 	return compareIssueTimes(left.Report, right.Report, left.event)
 }
 
+// mayChangeReport reports whether the event type, the document number and the time of other allow k to be its change.
+func (k knownReport) mayChangeReport(other knownReport) bool {
+	if other.event.Type != k.event.Type {
+		return false
+	}
+	document := cmp.Or(k.Report.PreviousDocument, k.Report.Document)
+	if document != "" && document == other.Report.Document {
+		return getShift(other.event, k.event) <= maxReferencedShift
+	}
+	return k.Report.PreviousDocument == "" && getShift(other.event, k.event) <= maxUnreferencedShift
+}
+
 // listKnownReports returns the reports of record and of the rows with its key, in the order of their issue.
 func (r reader) listKnownReports(record *moveRecord, rows []*row) (reports []knownReport) {
 	stored := record.listReports()
@@ -65,20 +77,30 @@ func listRestoringIndexes(reports []knownReport) (indexes []int) {
 	return indexes
 }
 
-// rejectChangedReissues sets the result of the rows that could leave a cancelled move standing beside its reissue.
-func (r reader) rejectChangedReissues(rows []*row) error {
-	var moves map[string]knownMove
-	isChecked := map[string]bool{}
+// visitAmendedMoves calls visit once for each move that one of rows amends.
+func (r reader) visitAmendedMoves(rows []*row, visit func(knownMove) error) error {
+	isVisited := map[string]bool{}
 	for _, next := range rows {
-		if !next.isAmendment() || next.isCancellation() || isChecked[next.key] {
+		if !next.isAmendment() || isVisited[next.key] {
 			continue
 		}
-		isChecked[next.key] = true
+		isVisited[next.key] = true
 		record, err := r.readMoveRecord(next.key)
+		if err == nil {
+			err = visit(knownMove{record, r.listKnownReports(record, rows)})
+		}
 		if err != nil {
 			return err
 		}
-		reports := r.listKnownReports(record, rows)
+	}
+	return nil
+}
+
+// rejectChangedReissues sets the result of the rows that could leave a cancelled move standing beside its reissue.
+func (r reader) rejectChangedReissues(rows []*row) error {
+	var moves map[string]knownMove
+	return r.visitAmendedMoves(rows, func(move knownMove) (err error) {
+		reports := move.reports
 		for _, index := range listRestoringIndexes(reports) {
 			if reports[index].isStored || reports[index].source.result != nil {
 				continue
@@ -89,7 +111,7 @@ func (r reader) rejectChangedReissues(rows []*row) error {
 				}
 			}
 			for _, key := range slices.Sorted(maps.Keys(moves)) {
-				if key != next.key && mayBeChangedReissue(moves[key].reports, reports[:index+1]) {
+				if key != move.record.key && mayBeChangedReissue(moves[key].reports, reports[:index+1]) {
 					err = r.rejectChangeOrReissue(reports[index-1:], moves[key])
 					break
 				}
@@ -98,8 +120,8 @@ func (r reader) rejectChangedReissues(rows []*row) error {
 				return err
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // readKnownMoves returns by key the moves of rows, which have one container, and the recorded moves near their times.
@@ -157,28 +179,19 @@ func newLateReissueResult(change knownReport) *nerovav1.ImportResult {
 // move with the reports reissued instead.
 func mayBeChangedReissue(reissued, cancelled []knownReport) bool {
 	change, earlier := cancelled[len(cancelled)-1], cancelled[:len(cancelled)-1]
-	document := cmp.Or(change.Report.PreviousDocument, change.Report.Document)
 	mayBeChanged := func(other knownReport) bool {
-		if other.event.Type != change.event.Type || compareKnownReports(other, earlier[0]) < 0 {
-			return false
-		}
-		if document != "" && document == other.Report.Document {
-			return getShift(other.event, change.event) <= maxReferencedShift
-		}
-		return change.Report.PreviousDocument == "" && getShift(other.event, change.event) <= maxUnreferencedShift
+		return compareKnownReports(other, earlier[0]) >= 0 && change.mayChangeReport(other)
 	}
-	for len(reissued) > 0 && compareKnownReports(reissued[len(reissued)-1], change) > 0 {
-		reissued = reissued[:len(reissued)-1]
-	}
-	if len(reissued) == 0 || reissued[len(reissued)-1].isCancellation() {
-		return false
-	}
-	// findRecordWithOtherKey gives a new original at a former time of the cancelled move the record of that move.
-	sharesRecord := func(former knownReport) bool {
-		return !reissued[0].isStored && former.event.Time == reissued[0].event.Time &&
-			former.Report.Document == reissued[0].Report.Document
-	}
-	return !slices.ContainsFunc(earlier, sharesRecord) && slices.ContainsFunc(reissued, mayBeChanged)
+	reissued = listEarlierReports(reissued, change)
+	return hasStandingMove(reissued) && !reissued[0].sharesRecord(earlier) && slices.ContainsFunc(reissued, mayBeChanged)
+}
+
+// sharesRecord reports whether k is new, and has the time and the document number of one of a move's reports.
+// findRecordWithOtherKey then gives it the record of that move.
+func (k knownReport) sharesRecord(reports []knownReport) bool {
+	return !k.isStored && slices.ContainsFunc(reports, func(former knownReport) bool {
+		return former.event.Time == k.event.Time && former.Report.Document == k.Report.Document
+	})
 }
 
 // rejectChangeOrReissue rejects the rows that follow the cancellation reports[0], unless reissued has the time of the
@@ -189,13 +202,10 @@ func (r reader) rejectChangeOrReissue(reports []knownReport, reissued knownMove)
 		r.rejectReports(reissued.reports, newLateReissueResult(change))
 		return nil
 	}
-	stated := &statement{row: change.source, record: reissued.record}
-	dryRun, err := r.newDryRun([]*statement{stated})
+	move, err := r.readRecordedEntry(change.source, reissued.record)
 	if err != nil {
 		return err
 	}
-	p := &planner{reader: r, statement: stated, dryRun: dryRun}
-	move := p.followAcceptance(p.findRecordedEntry(reissued.record))
 	if !isStanding(move) || move.Event.Time.UnixMilli != change.event.Time.UnixMilli {
 		r.rejectReports(reports[1:], newResult(StatusRejected, codeAmbiguousRow, "the %s to %s can concern "+
 			"a cancelled move or its reissue at %s; give the reissue that time with \"nerova container correct\" and "+
@@ -203,6 +213,17 @@ func (r reader) rejectChangeOrReissue(reports []knownReport, reissued knownMove)
 			change.Report.Function, change.Shared.EventTime, reissued.reports[len(reissued.reports)-1].Shared.EventTime))
 	}
 	return nil
+}
+
+// readRecordedEntry returns the entry of record, which has the container of source, or nil.
+func (r reader) readRecordedEntry(source *row, record *moveRecord) (*custody.Record, error) {
+	stated := &statement{row: source, record: record}
+	dryRun, err := r.newDryRun([]*statement{stated})
+	if err != nil {
+		return nil, err
+	}
+	p := &planner{reader: r, statement: stated, dryRun: dryRun}
+	return p.followAcceptance(p.findRecordedEntry(record)), nil
 }
 
 // rejectReports gives rejection to the rows of reports that are new, and to which RetryRejected does not apply.
@@ -214,11 +235,18 @@ func (r reader) rejectReports(reports []knownReport, rejection *nerovav1.ImportR
 	}
 }
 
-// isCorrectedToCancelledTime reports whether the statement repeats a cancellation that has run, and move, which stands,
-// was sent with another time.
-func (p *planner) isCorrectedToCancelledTime(move *custody.Record) bool {
-	return p.followsCancellation() && p.record.Status == StatusCommitted && len(p.newReports) == 0 &&
-		compareIssueTimes(p.Report, p.record.Report, &p.event) == 0 &&
-		move != p.followAcceptance(p.findRecordedEntry(p.record)) &&
-		move.Event.Time.UnixMilli != move.Operation.Event.Time.UnixMilli
+// checkRepeatedCancellation refuses a cancellation that has run, if move, which stands, is not the entry of its record.
+// A record without an entry matches the container's next one, which can be a reissue with a record of its own.
+func (p *planner) checkRepeatedCancellation(move *custody.Record) (*step, error) {
+	if p.isRetry() || !p.isOwn(move) || !p.followsCancellation() || p.record.Status != StatusCommitted ||
+		compareIssueTimes(p.Report, p.record.Report, &p.event) != 0 {
+		return nil, nil
+	}
+	record, err := p.readEntryRecord(move)
+	if (record.exists() && record.key != p.key) ||
+		(len(p.newReports) == 0 && move != p.followAcceptance(p.findRecordedEntry(p.record))) {
+		return refuse(codeSuperseded, "the cancellation has run, and did not concern the entry %s"+retryAdvice,
+			p.formatPosition(move.Index)), err
+	}
+	return nil, err
 }

@@ -296,13 +296,13 @@ func (p *planner) planCancellation(move *custody.Record) (*step, error) {
 		}
 		return planned, nil
 	}
+	if refusal, err := p.checkRepeatedCancellation(move); refusal != nil || err != nil {
+		return refusal, err
+	}
 	arguments := p.newCorrection(p.findCorrectionTarget(move))
 	switch proposal := p.findReversalProposal(move); {
 	case !p.isOwn(move):
 		return refuse(custody.CodeNotAuthorized, "%s reported the move %s", move.Origin, arguments.Reference), nil
-	case p.isCorrectedToCancelledTime(move) && !p.isRetry():
-		return refuse(codeSuperseded, "the cancellation has run, and a later correction has given %s its time"+retryAdvice,
-			arguments.Reference), nil
 	case move.State == custody.StateOpen:
 		return p.predictAmendment(move, custody.KindCancel,
 			&nerovav1.CustodyOperation{Container: p.container, ExpectedVersion: new(p.dryRun.Container.Version)})

@@ -102,12 +102,13 @@ func (p *planner) planStep() (*step, error) {
 			return planned, err
 		}
 	}
+	if refusal, err := p.checkLateOriginal(); refusal != nil || err != nil {
+		return refusal, err
+	}
 	misplacement := p.findMisplacement(move)
 	switch {
 	case p.isAmendment() && move == nil && !p.hasOriginal():
-		result := newResult(StatusWaiting, codeMissingMove, "the report that this %s concerns has not arrived",
-			p.Report.Function)
-		return &step{result: result, keepsRecord: true}, nil
+		return &step{result: p.describeUnassignedAmendment(), keepsRecord: true}, nil
 	case p.isCancellation():
 		return p.planCancellation(move)
 	case move == nil:
@@ -169,7 +170,11 @@ func (p *planner) checkReport() *step {
 			// A concurrent import has run the later report without this one, which now leaves the waiting list.
 			return &step{result: newResult(StatusSkipped, "", "is replaced by %s", later), keepsRecord: true}
 		}
-		refusal := refuse(codeSuperseded, "the %s in %s is later"+retryAdvice, record.Report.Function, later)
+		relation := "is later"
+		if compareIssueTimes(p.Report, record.Report, &p.event) == 0 {
+			relation = "has the same issue time, and can be the later report"
+		}
+		refusal := refuse(codeSuperseded, "the %s in %s %s"+retryAdvice, record.Report.Function, later, relation)
 		// A late cancellation and a late original can each add nothing, but together they are a reissue.
 		if record.Status != StatusPending && len(p.newReports) > 0 {
 			refusal.updatedRecord = new(*record)
@@ -178,6 +183,22 @@ func (p *planner) checkReport() *step {
 		return refusal
 	}
 	return nil
+}
+
+// describeUnassignedAmendment returns the result of an amendment that matches no move, or several.
+func (p *planner) describeUnassignedAmendment() *nerovav1.ImportResult {
+	function := p.Report.Function
+	switch {
+	case p.candidateCount < 2:
+		return newResult(StatusWaiting, codeMissingMove, "the report that this %s concerns has not arrived", function)
+	case p.isCancellation():
+		return newResult(StatusWaiting, codeAmbiguousRow, "the cancellation matches %d moves; unless its original is "+
+			"still missing, retract or reverse the right move, and delete the record under %s%s/",
+			p.candidateCount, WaitingPrefix, p.container)
+	}
+	return newResult(StatusWaiting, codeAmbiguousRow, "the %s matches %d moves; unless its original is still missing, "+
+		"give the right move the event time %s with \"nerova container correct\", and run \"nerova import --waiting\"",
+		function, p.candidateCount, p.Shared.EventTime)
 }
 
 // hasOriginal reports whether an amendment need not wait for the report that it amends.

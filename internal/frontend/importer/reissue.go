@@ -64,8 +64,8 @@ func (s *statement) orderReissue(original *row) bool {
 		return cancellationIndex >= 0 || !stored[len(stored)-1].isCancellation()
 	case cancellationIndex >= 0:
 		return cancellationIndex < originalIndex
-	case originalIndex == len(stored)-1 && !slices.ContainsFunc(stored, sentReport.isCancellation):
-		// An earlier release kept only the reissue, so its record equals that of a move that was never cancelled.
+	case !stored[len(stored)-1].isCancellation():
+		// A reissue can equal the cancelled original. An earlier release also kept only the reissue.
 		s.result = newResult(StatusRejected, codeAmbiguousRow, "the original in %s has the cancellation's issue time, and "+
 			"can be its reissue; if the move is cancelled, import the cancellation alone",
 			formatSource(original.file, original.Line, original.Segment))

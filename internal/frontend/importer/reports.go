@@ -115,8 +115,10 @@ func (p *planner) combineReports() bool {
 	latest := p.reports[len(p.reports)-1]
 	p.setFields(latest.Report, latest.Shared)
 	storedIndex := findReport(stored, latest)
+	isRepetition := storedIndex >= 0 &&
+		(p.isAmendment() || slices.ContainsFunc(stored[storedIndex:], sentReport.isCancellation))
 	isOutdated := p.record.Report != nil && storedIndex != len(stored)-1 && (!p.isRetry() || p.isRestoration()) &&
-		(p.precedes(p.record.Report, &p.record.event) || (storedIndex >= 0 && p.isAmendment()))
+		(p.precedes(p.record.Report, &p.record.event) || isRepetition)
 	// Earlier releases kept only the latest report, so an unknown older one may have run and been corrected since.
 	hasAllReports := p.record.HasAllReports || slices.ContainsFunc(stored, sentReport.isOriginal)
 	// A cancellation follows the changes with its issue time, and so does the reissue that arrives with it.

@@ -47,6 +47,8 @@ type row struct {
 	reports []sentReport
 	// hasRecord means that an earlier import has recorded or found the row's move.
 	hasRecord bool
+	// candidateCount is the number of moves that an amendment matches, if resolveKeys has assigned it to none.
+	candidateCount int
 	// hasAlias means that the record of the row's fingerprint exists.
 	hasAlias bool
 	// result is nil until the row is finished.

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -48,6 +49,9 @@ func (r reader) listStatements(rows []*row) ([]*statement, error) {
 	foundRecords, err := r.resolveKeys(rows)
 	if err == nil {
 		err = r.rejectChangedReissues(rows)
+	}
+	if err == nil {
+		err = r.rejectMisassignedAmendments(rows)
 	}
 	if err != nil {
 		return nil, err
@@ -230,8 +234,17 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 	foundRecords := map[string]*moveRecord{}
 	var reported []reportedMove
 	var unresolved []*row
+	hasAmendment := slices.ContainsFunc(rows, (*row).isAmendment)
+	readStoredReports := sync.OnceValues(func() ([]storedReport, error) { return r.readStoredReports(rows[0].container) })
 	for _, next := range rows {
 		record, err := r.findMoveRecord(next)
+		if err == nil && hasAmendment && !r.request.RetryRejected && next.mayHaveOtherRecord(record) {
+			var stored []storedReport
+			stored, err = readStoredReports()
+			if key := findStoredKey(next.reports[0], stored); key != "" && err == nil {
+				record, err = r.readMoveRecord(key)
+			}
+		}
 		if err == nil && !record.exists() && next.Report != nil {
 			if key := findWaitingMoveKey(next, rows); key != "" {
 				record, err = r.readMoveRecord(key)
@@ -255,18 +268,10 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 	if len(unresolved) == 0 {
 		return foundRecords, nil
 	}
-	err := r.visitRecords(KeyPrefix+rows[0].container+"/", func(stored records.Record) error {
-		record, err := r.decodeMoveRecord(stored)
-		if err != nil {
-			return err
-		}
-		for _, sent := range record.listReports() {
-			if operation, err := r.parseFields(sent.Shared); err == nil {
-				reported = append(reported, reportedMove{record.key, &operation.Event, sent.Report})
-			}
-		}
-		return nil
-	})
+	stored, err := readStoredReports()
+	for _, next := range stored {
+		reported = append(reported, next.reportedMove)
+	}
 	// An amendment can name the time or the document of an earlier one.
 	slices.SortStableFunc(unresolved, func(left, right *row) int {
 		return cmp.Or(compareIssueTimes(left.Report, right.Report, &left.event), compareFunctions(left.Report, right.Report))
@@ -286,6 +291,8 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 				removeReissuedMoves(candidates, amendment))
 		}
 		if key == "" {
+			amendment.candidateCount = len(listAmendedKeys(
+				reportedMove{event: &amendment.event, report: amendment.Report}, candidates))
 			if !r.request.RetryRejected {
 				rejectUnmatchedReissues(amendment, reissues, candidates)
 			}
@@ -294,8 +301,11 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 		if !r.request.RetryRejected && rejectChangeBeforeOriginal(amendment, key, rows, candidates) {
 			continue
 		}
-		if foundRecords[key] == nil && len(reissues) > 0 && err == nil {
+		if foundRecords[key] == nil && (len(reissues) > 0 || amendment.isCancellation()) && err == nil {
 			foundRecords[key], err = r.readMoveRecord(key)
+		}
+		if foundRecords[key] != nil && isEarlyCancellation(amendment, foundRecords[key], rows) {
+			continue
 		}
 		reported = candidates
 		for _, resolved := range append(reissues, amendment) {
@@ -304,6 +314,50 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 		}
 	}
 	return foundRecords, err
+}
+
+// storedReport is a report in the record of a move.
+type storedReport struct {
+	reportedMove
+	sent sentReport
+}
+
+func (r reader) readStoredReports(container string) (reports []storedReport, err error) {
+	err = r.visitRecords(KeyPrefix+container+"/", func(stored records.Record) error {
+		record, err := r.decodeMoveRecord(stored)
+		if err != nil {
+			return err
+		}
+		for _, sent := range record.listReports() {
+			if operation, err := r.parseFields(sent.Shared); err == nil {
+				reports = append(reports, storedReport{reportedMove{record.key, &operation.Event, sent.Report}, sent})
+			}
+		}
+		return nil
+	})
+	return reports, err
+}
+
+// mayHaveOtherRecord reports whether r can repeat a report that an earlier import has assigned to another move than
+// that of own, the record with its key. A later reissue for the report's time has that key too.
+func (r *row) mayHaveOtherRecord(own *moveRecord) bool {
+	stored := own.listReports()
+	return r.Report != nil && r.batch == "" && r.waitingKey == "" && findReport(stored, r.reports[0]) < 0 &&
+		(!own.exists() || (len(stored) > 0 && compareIssueTimes(r.Report, stored[0].Report, &r.event) <= 0))
+}
+
+// findStoredKey returns the key of the only record that has sent among its reports, or "".
+func findStoredKey(sent sentReport, stored []storedReport) (key string) {
+	for _, next := range stored {
+		if next.key == key || !sent.isSameReport(next.sent) {
+			continue
+		}
+		if key != "" {
+			return ""
+		}
+		key = next.key
+	}
+	return key
 }
 
 // findWaitingMoveKey returns the key of the record for which one of rows waits that has the time of source, or "".
@@ -373,9 +427,17 @@ type reportedMove struct {
 	report *nerovav1.ImportReport
 }
 
-// findAmendedKey returns the key of the only move that amendment can concern, or "". Senders reuse their document
-// numbers, so an equal time comes first, and a number counts only near that time.
+// findAmendedKey returns the key of the only move that amendment can concern, or "".
 func findAmendedKey(amendment reportedMove, reported []reportedMove) string {
+	if keys := listAmendedKeys(amendment, reported); len(keys) == 1 {
+		return keys[0]
+	}
+	return ""
+}
+
+// listAmendedKeys returns the keys of the moves that amendment can concern. Senders reuse their document numbers, so
+// an equal time comes first, and a number counts only near that time.
+func listAmendedKeys(amendment reportedMove, reported []reportedMove) (ambiguousKeys []string) {
 	report, amendedTime := amendment.report, amendment.event.Time.UnixMilli
 	isCancellation, isDated := report.Function == importfile.FunctionCancellation, !amendment.event.Time.IsZero()
 	hasSameTime := func(move reportedMove) bool { return isDated && move.event.Time.UnixMilli == amendedTime }
@@ -409,10 +471,13 @@ func findAmendedKey(amendment reportedMove, reported []reportedMove) string {
 			}
 		}
 		if len(keys) == 1 {
-			return keys[0]
+			return keys
+		}
+		if ambiguousKeys == nil {
+			ambiguousKeys = keys
 		}
 	}
-	return ""
+	return ambiguousKeys
 }
 
 // isRecentReport reports whether cancellation, which has no move time, was issued soon enough after the report of move

@@ -214,8 +214,8 @@ func formatCSV(rows [][]string) (text string) {
 	return text
 }
 
-// TestGeneratedLabelsFailAlone expects the rows below a label with a word in the column of the seals to be invalid. That
-// is the known bug of TestLabelWithAWordInTheSealColumnFailsAlone, so it also checks each file without those labels.
+// TestGeneratedLabelsFailAlone expects the rows below a label with a word in the column of the seals to be invalid.
+// That is the known bug of TestLabelWithAWordInTheSealColumnFailsAlone, so it also checks each file without them.
 func TestGeneratedLabelsFailAlone(t *testing.T) {
 	words := []string{"Maersk", "Remark: door dented", "Reefers", "Vessel", "MSC ANNA", "Printed by", "John", "Terminal",
 		"Delta", "TEU"}
