@@ -194,8 +194,17 @@ and it cannot know a later false time. Offering again for the sender would be a 
 
 **A reissue that overtakes a change of its time is a second move** (`TestReissueBeforeAChangeOfTheTimeMovesNothingTwice`). When it arrives, it has the
 bytes of a second gate-out from a sender that reuses document numbers, and gets its own record. We built a rule that joins such moves by their number.
-Two records then had one time, and a repeated cancellation retracted the only move, in 4 of 14 seeds. [Rejections](bug-import-change-of-a-reissue.md)
-cover messages in the order of their issue. A fix can exist: a cancelled move and its reissue need one record, whatever their times.
+Two records then had one time, and a repeated cancellation retracted the only move, in 4 of 14 seeds. The late messages are now
+[rejected](bug-import-change-assigned-to-a-later-original.md). A fix can exist: a cancelled move and its reissue need one record, whatever their times.
+
+**A late reissue misses a record without an entry** (`TestLateReissueOfAMoveWithoutAnEntryStaysCancelled`). Those rejections leave 4 of 47,512 generated
+histories wrong without a sign. One is an early change of another move, and one has a change, a cancellation, a reissue and a replacement in one minute. In two,
+the move has no entry, and an original reads its container's records only near one. Otherwise each plain import would read all of them, also from the
+archive. A fix needs an index of the records by event time. That was not built.
+
+**A second cancellation can equal the first** (`TestSecondCancellationWithTheBytesOfTheFirstRuns`). After a reissue in the same minute, its bytes are those
+of a repeated file, so no rule is right for both. 0.2.0 runs it, and therefore also a repetition. We reject it. Of 20,512 histories of up to five messages
+in order, with and without equal issue times, 0.2.0 ends right in 45 in which we do not. 44 have two equal messages, and one goes on after a rejection.
 
 **A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
 [lost writes](bug-log-repair-trims-the-last-intact-entries.md). A copy without a comparison was built twice: it
