@@ -19,3 +19,4 @@ Entries that earlier versions wrote stay as they are.
 
 Another independent model found the same symptom after `backup restore --without-backup`, before its release. The new ledger began at
 version 1 of the company's rules, and now begins at version 4 (`TestRestoreWithoutABackupNamesNoSenderUnderALostBatchNumber`).
+So does a restored backup of 0.1.0 (`TestRestoreOfARuleVersion1LedgerWithholdsSendersAndKeepsRequestIDs`).

@@ -128,6 +128,21 @@ func TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, len(outbox), "batches that are sent again") })
 }
 
+func TestRestoreOfARuleVersion1LedgerWithholdsSendersAndKeepsRequestIDs(t *testing.T) {
+	h := newHarness(t)
+	h.entryVersion = 1
+	firstIndex := h.apply(h.makePut("named", "1")).Requests[0].FirstIndex
+	require.NoError(t, h.replica.ActivateLatestRules())
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	require.NoError(t, h.crash())
+	h.entryVersion = 0
+	require.Equal(t, firstIndex, h.apply(h.makePut("named", "1")).Requests[0].FirstIndex)
+	findEvent[agentlog.BatchCreated](t, h.apply(h.makeSharedRequest("new")))
+	for _, entry := range h.readEntries(contract.Private) {
+		require.Empty(t, entry.Senders)
+	}
+}
+
 func TestEpochEndsWithTheApprovingSlot(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()

@@ -86,19 +86,16 @@ func (r *Replica) applyActivationRecord(data []byte) error {
 }
 
 // ActivateLatestRules raises the rule version without a record. It is called before StartGeneration, because the new
-// generation can displace a batch before all nodes have connected. A ledger of rule version 1 is left to its log,
-// unless it is new.
+// generation can displace a batch before all nodes have connected.
 func (r *Replica) ActivateLatestRules() error {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	if r.appliedIndex == 0 {
+	if r.rules.Version < ruleVersion2 {
 		if err := r.activateRuleVersion2(); err != nil {
 			return err
 		}
 	}
-	if r.rules.Version >= ruleVersion2 {
-		r.rules, _ = r.rules.Raise(Rules{Version: LatestRuleVersion})
-	}
+	r.rules, _ = r.rules.Raise(Rules{Version: LatestRuleVersion})
 	return r.passRulesToExecutor()
 }
 
