@@ -12,7 +12,7 @@ request, encrypted and authenticated with the company secret. When a restored co
 outbox, the marker brings that list into the company log. Apply stores the ids, and removes their retries from the outbox. Those
 retries are unsigned, because the company has no approved key until it has caught up.
 
-The linked private writes of such a request run if its retry, or the backup, had them in the outbox. Otherwise they are lost like any
+The linked private writes of such a request run if the backup had them in the outbox. Otherwise they are lost like any
 private write, and a retry reports `lost_in_restore` for them.
 
 Keyed hashes were rejected. They are no smaller, a hashed UUIDv7 has no date by which to expire, and every lookup would need a second key.

@@ -13,4 +13,7 @@ the backup. A write to a record that has changed since is rejected with `version
 **Cost.** That also rejects the write of a transfer that had not committed before the loss. The restore cannot know which have, because it may
 reach no other company. [Some writes remain unprotected](limits-without-a-fix.md).
 
-**Test.** `TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore`.
+**A second path,** found by an independent model that tested the core, was the client's retry before the catch-up, of a request that the backup
+lacked. A node cannot tell that from a new request, so it now refuses both until the company has caught up. Neither could commit before then.
+
+**Tests.** `TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore` and `TestRetryBeforeTheCatchUpAfterARestoreRepeatsNoLinkedWrite`.

@@ -204,3 +204,28 @@ func TestRestoreWithoutABackupNamesNoSenderUnderALostBatchNumber(t *testing.T) {
 	}, recoveryTimeout, pollInterval)
 	require.Empty(t, anchor.GetAnchorSenders().GetSenders())
 }
+
+func TestRetryBeforeTheCatchUpAfterARestoreRepeatsNoLinkedWrite(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	company, otherNodes := c.Companies[0], c.ListNodes()[1:]
+	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
+	transactions := makeBookedHandoff(provedContainer, c.Companies[1])
+	c.restoreAfterWrites(func() {
+		_, err := c.clients[company].SubmitWithID(c.newContext(), "linked", transactions...)
+		require.NoError(t, err)
+		require.NoError(t, c.Kill(c.newContext(), otherNodes...))
+	})
+	c.startAndWaitUntilVoting(company.Nodes...)
+	sender := c.connect(company.Profile)
+	c.commit(sender, client.Put(provedContainer, []byte("invoiced")))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := sender.SubmitWithID(ctx, "linked", transactions...)
+	require.Error(t, err)
+
+	c.startAndWaitUntilVoting(otherNodes...)
+	repeated, err := sender.SubmitWithID(c.newContext(), "linked", transactions...)
+	require.NoError(t, err)
+	require.Equal(t, "lost_in_restore", repeated.Results[1].Code)
+}

@@ -95,6 +95,9 @@ func (a *ledgerAPI) startSubmission(
 	defer returnBuffer(buffer)
 	admitted := &admittedTransactions{transactionList: list, grant: grant, contracts: a.service.GetContracts()}
 	admitted.hasLinkedWrites, admitted.progress = hasLinkedWrites(list), a.service.GetProgress()
+	if admitted.hasLinkedWrites {
+		admitted.deferredRefusal = a.checkLostRequestsKnown()
+	}
 	transactions, payloads, err := encodeTransactions(admitted.contracts, *buffer, admitted)
 	*buffer = payloads
 	if err != nil {
