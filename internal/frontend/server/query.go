@@ -169,7 +169,11 @@ func runScan[Response any](
 	request readRequest,
 	read func(*replica.Query) (Response, error),
 ) (Response, error) {
-	return runRead(ctx, a, request, true, read)
+	response, err := runRead(ctx, a, request, true, read)
+	if err != nil {
+		getCall(ctx).releaseResponse() // The caller may wait for other companies before its next scan.
+	}
+	return response, err
 }
 
 func runRead[Response any](
@@ -303,6 +307,8 @@ func (a *ledgerAPI) admitScan(ctx context.Context, request readRequest, isPrivat
 	}
 	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
 	defer cancel()
+	// The holders of the quota may be waiting for the memory of this call's previous scan.
+	getCall(ctx).releaseResponse()
 	var quota *reservation
 	if current := getCall(ctx); !isPrivate && !isHistoryReceipt(request) && current.credential.peerGrant == nil {
 		quota, err = current.budget.sharedPageQuota.reserve(ctx, current.getPageWorkingBytes())

@@ -2,11 +2,15 @@ package server
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -44,4 +48,46 @@ func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
 		}
 		require.Zero(t, time.Since(startTime))
 	})
+}
+
+func TestSecondScansOfCallsDoNotDeadlockWithNewScans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		api, budget := &ledgerAPI{scanSlots: newSlotPool("scans", maxScanCount, 0)}, newMemoryBudget()
+		runScanOf := func(current *call) {
+			ctx := context.WithValue(t.Context(), callKey{}, current)
+			release, err := api.admitScan(ctx, &nerovav1.GetHistoryRequest{}, false)
+			if assert.NoError(t, err) {
+				release()
+			}
+		}
+		var group sync.WaitGroup
+		startLastScan := func(current *call) { group.Go(func() { runScanOf(current); current.releaseResponse() }) }
+		holders, startTime := make([]*call, budget.pages.limitBytes/jsonPageWorkingBytes), time.Now()
+		for index := range holders {
+			holders[index] = &call{budget: budget, isJSON: true}
+			runScanOf(holders[index])
+		}
+		for range holders {
+			startLastScan(&call{budget: budget, isJSON: true})
+		}
+		synctest.Wait()
+		for _, holder := range holders {
+			startLastScan(holder)
+		}
+		group.Wait()
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
+// A receipt waits for its anchor or certificate after such a scan.
+func TestFailedScanKeepsNoPageMemory(t *testing.T) {
+	api := &ledgerAPI{
+		service: service.New(service.Options{}), scanWorkers: newWorkerLimit(time.Hour),
+		readSlots: newSlotPool("reads", 1, 0), scanSlots: newSlotPool("scans", 1, 0),
+	}
+	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
+	_, err := api.readReceipt(context.WithValue(t.Context(), callKey{}, current), &nerovav1.GetReceiptRequest{}, nil)
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	_, err = current.budget.pages.tryReserve(current.budget.pages.limitBytes)
+	require.NoError(t, err)
 }
