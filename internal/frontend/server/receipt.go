@@ -75,11 +75,13 @@ func (a *ledgerAPI) getEntryReceipt(
 
 // readReceipt returns the receipt that prove builds. A write can be acknowledged before its certificate is committed,
 // so if the receipt needs an applied entry that has none, it waits for that certificate and calls prove again.
+// The batch of a private entry's anchor can be in any later slot, so an entry is proved again after each certificate.
 func (a *ledgerAPI) readReceipt(
 	ctx context.Context, request *nerovav1.GetReceiptRequest, prove func(*replica.Query) (*receipt.Receipt, error),
 ) (*nerovav1.Receipt, error) {
-	var awaitedSize uint64
+	var certifiedSize, awaitedSize uint64
 	read := func(query *replica.Query) (*nerovav1.Receipt, error) {
+		certifiedSize = query.GetProgress().Certificate.Size
 		built, err := prove(query)
 		if errors.Is(err, prover.ErrNotCertified) {
 			awaitedSize = query.GetProgress().Applied.Size
@@ -97,10 +99,14 @@ func (a *ledgerAPI) readReceipt(
 	}
 	waitContext, cancel := context.WithTimeout(ctx, service.CertificateTimeout)
 	defer cancel()
-	if err := a.service.WaitForCertifiedSize(waitContext, awaitedSize); err != nil {
-		return nil, convertError(convertProverError(prover.ErrNotCertified))
+	for waitContext.Err() == nil && a.service.WaitForCertifiedSize(waitContext, awaitedSize) == nil {
+		awaitedSize = 0
+		if response, err := runScan(ctx, a, request, read); awaitedSize == 0 || request.Container != "" {
+			return response, err
+		}
+		awaitedSize = certifiedSize + 1
 	}
-	return runScan(ctx, a, request, read)
+	return nil, convertError(convertProverError(prover.ErrNotCertified))
 }
 
 func convertProverError(err error) error {

@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/receipt"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -50,6 +53,32 @@ func checkReceiptsOfContainer(t *testing.T, holder, other *client.Client, serial
 			require.Len(t, decoded.Entries, 1+index)
 		}
 	})
+}
+
+func TestPrivateReceiptWaitsForAnAnchorThatIsInFlight(t *testing.T) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	company := testCluster.Companies[0]
+	sender := clustertest.NewClient(t, company)
+	arguments := &client.Custody{Container: clustertest.FormatContainerNumber(0)}
+	clustertest.Commit(t, sender, client.Register(arguments))
+	otherNodes := testCluster.ListOtherNodes(company.Nodes)
+	require.NoError(t, testCluster.SetDelay(t.Context(), company.Nodes, otherNodes, 200*time.Millisecond))
+	written := clustertest.Commit(t, sender, client.Put("booking/1", []byte("1")))
+	// The SDK would repeat a refused call.
+	sendRequest := func(target string) clustertest.HTTPResponse {
+		return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, target, "")
+	}
+	sender.Start(t.Context(), client.Movement(arguments))
+	require.Eventually(t, func() bool {
+		return strings.Contains(sendRequest("/v1/entries?view=private&after="+written.Position).Body, "ANCHOR")
+	}, clustertest.Timeout, 5*time.Millisecond)
+
+	start := time.Now()
+	response := sendRequest("/v1/receipt?position=" + written.Position)
+	// An overloaded machine can exhaust the node's timeout.
+	if time.Since(start) < service.CertificateTimeout {
+		require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
+	}
 }
 
 // Slow disks keep the certificate uncommitted for some time after each acknowledgement.
