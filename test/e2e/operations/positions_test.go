@@ -185,12 +185,13 @@ func retractLostMovement(t *testing.T, isSenderRestored, isSentEarly bool) bool 
 	require.NoError(t, o.Kill(ctx, sender.Nodes...))
 	lostPosition := o.commitMovements(o.Companies[3], generateContainerNumber("TSTU"), 50)
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	requestIDs := []string{"movements", "retraction"}
 	sendRequests := func() {
 		movement := fmt.Sprintf(`{"movement":{"container":%q}}`, container)
 		retraction := fmt.Sprintf(`{"retract":{"container":%q,"reference":%q}}`, container, lostPosition)
-		for _, transactions := range []string{strings.Repeat(movement+",", 99) + movement, retraction} {
+		for index, transactions := range []string{strings.Repeat(movement+",", 99) + movement, retraction} {
 			response := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/submit",
-				`{"timeout_ms":2000,"transactions":[`+transactions+"]}")
+				fmt.Sprintf(`{"request_id":%q,"timeout_ms":2000,"transactions":[%s]}`, requestIDs[index], transactions))
 			require.Contains(t, []int{http.StatusAccepted, http.StatusServiceUnavailable}, response.StatusCode, response.Body)
 		}
 		o.commitAs(sender, client.Put("after-the-requests", nil))
@@ -212,7 +213,13 @@ func retractLostMovement(t *testing.T, isSenderRestored, isSentEarly bool) bool 
 	}
 	applyArguments := o.planAndSign(participants, planArguments)
 	o.runAs(participants[0], applyArguments...)
-	o.registerContainer(sender) // It follows the pending requests.
+	for _, id := range requestIDs {
+		waitUntil(t, "the request "+id+" is final or unknown", func() bool {
+			response := o.getHTTP(sender, "/v1/requests/"+id)
+			return response.StatusCode == http.StatusNotFound ||
+				response.StatusCode == http.StatusOK && !strings.Contains(response.Body, "PENDING")
+		})
+	}
 	history := o.getHTTP(sender, "/v1/containers/"+container+"/history").Body
 	require.Contains(t, history, `"movement"`)
 	return strings.Contains(history, `"retract"`)
