@@ -133,9 +133,10 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 		started.gate, started.isAbandonable = s.unaryGate, true
 	}
 	started.streamID = socket.openStream()
+	started.streamReferences.Store(1)
 	ctx = started.endOnRevocation(context.WithValue(ctx, callKey{}, started), checkCredential)
 	context.AfterFunc(ctx, func() {
-		socket.addStreamBytes(started.streamID, 0, true)
+		started.releaseStream()
 		endCall()
 	})
 	return ctx, nil

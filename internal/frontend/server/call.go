@@ -36,6 +36,8 @@ type call struct {
 	streamID  uint32
 	bodyBytes int
 	decoding  *reservation
+	// streamReferences counts the open gRPC call and its unsent messages.
+	streamReferences atomic.Int32
 	// response is nil until the handler has reserved memory.
 	response *reservation
 	// gate is set for a unary write. heldGate is the one of which the call has a slot, and belongs to a stream's receiver.
@@ -51,6 +53,14 @@ type call struct {
 type callKey struct{}
 
 func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// releaseStream ends the stream's charge to the receive budget with its last reference. gRPC buffers the data of an
+// ended call for as long as one of its messages waits for the client.
+func (c *call) releaseStream() {
+	if c.streamReferences.Add(-1) == 0 {
+		c.connection.addStreamBytes(c.streamID, 0, true)
+	}
+}
 
 // reserveDecoding waits for the memory to decode a request, and holds it until releaseRequest.
 func (c *call) reserveDecoding(ctx context.Context, byteCount, elementCount int) (err error) {

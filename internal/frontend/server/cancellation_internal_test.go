@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -55,4 +56,48 @@ func TestResponseIsReleasedIfItsCallIsCancelledWhileItIsQueued(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, <-sendErrors)
 	waitForUnsentCount(t, server.budget.points, 0)
+}
+
+// gRPC keeps such a stream, and buffers its data, until the client has read the response.
+func TestEndedStreamIsChargedWhileItsResponseIsUnsent(t *testing.T) {
+	contexts := make(chan context.Context, 1)
+	server := startTestServer(t, func(server *Server) {
+		sendResponse := func(_ any, stream grpc.ServerStream) error {
+			contexts <- stream.Context()
+			encoded, err := encodeResponse(&nerovav1.Record{Value: make([]byte, mebibyte)})
+			if err != nil {
+				return err
+			}
+			return stream.SendMsg(releaseWhenSent(stream.Context(), encoded))
+		}
+		streams := []grpc.StreamDesc{{StreamName: "Send", Handler: sendResponse, ServerStreams: true, ClientStreams: true}}
+		server.RegisterService(&grpc.ServiceDesc{ServiceName: "ended", Streams: streams}, nil, token.LevelRead)
+	})
+	waitForCharge := func(isCharged bool) {
+		t.Helper()
+		require.Eventually(t, func() bool {
+			server.budget.received.mutex.Lock()
+			defer server.budget.received.mutex.Unlock()
+			return server.budget.received.totalBytes > 0 == isCharged
+		}, time.Minute/2, time.Millisecond)
+	}
+	for _, ending := range []string{"read", "cancel", "disconnect"} {
+		connection := server.openConnection(t).ClientConn
+		ctx, cancel := context.WithCancel(server.ctx)
+		defer cancel()
+		stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, "/ended/Send")
+		require.NoError(t, err)
+		<-(<-contexts).Done()
+		require.NoError(t, stream.SendMsg(&nerovav1.Record{Value: make([]byte, mebibyte)}))
+		waitForCharge(true)
+		switch ending {
+		case "read":
+			require.NoError(t, stream.RecvMsg(&nerovav1.Record{}))
+		case "cancel":
+			cancel()
+		case "disconnect":
+			require.NoError(t, connection.Close())
+		}
+		waitForCharge(false)
+	}
 }

@@ -139,6 +139,7 @@ func (c *connection) Close() error {
 	c.table.mutex.Lock()
 	c.table.idle.Remove(c.idleElement)
 	c.table.mutex.Unlock()
+	c.addStreamBytes(0, 0, false) // It ends the charge of the streams that those responses refer to.
 
 	c.unsentMutex.Lock()
 	unsent := c.unsent

@@ -163,9 +163,15 @@ var emptyBuffer = make([]byte, 0, 64<<10)
 type releasingPool struct {
 	mem.NopBufferPool
 	reservations []*reservation
+	call         *call
+	isReleased   atomic.Bool
 }
 
-func (p releasingPool) Put(*[]byte) {
+func (p *releasingPool) Put(*[]byte) {
+	if p.isReleased.Swap(true) {
+		return
+	}
+	p.call.releaseStream()
 	for _, reserved := range p.reservations {
 		reserved.release()
 	}
@@ -190,7 +196,8 @@ func (b *releasingBuffer) Free() {
 // releaseWhenSent appends an empty buffer to a message of the stream with ctx. gRPC frees it once it has written the
 // message or reset the stream, which releases the reservations.
 func releaseWhenSent(ctx context.Context, encoded mem.BufferSlice, reservations ...*reservation) mem.BufferSlice {
-	last := &releasingBuffer{ctx: ctx, pool: releasingPool{reservations: reservations}}
+	last := &releasingBuffer{ctx: ctx, pool: releasingPool{reservations: reservations, call: getCall(ctx)}}
+	last.pool.call.streamReferences.Add(1)
 	last.Buffer = mem.NewBuffer(&emptyBuffer, &last.pool)
 	return append(encoded, last)
 }

@@ -78,7 +78,7 @@ type streamMeter struct {
 	mutex sync.Mutex
 	// lastOpenedID is the stream of the last HEADERS frame.
 	lastOpenedID uint32
-	// bytesByID has an element for each open call. gRPC discards the data of other streams.
+	// bytesByID has an element for each call with streamReferences. gRPC discards the data of other streams.
 	bytesByID  map[uint32]int
 	totalBytes int
 }
@@ -96,7 +96,8 @@ func (c *connection) openStream() (streamID uint32) {
 	return meter.lastOpenedID
 }
 
-// addStreamBytes charges or credits an open stream. With isClosing, it credits all and forgets the stream.
+// addStreamBytes charges or credits an open stream. With isClosing, it credits all and forgets the stream. A closed
+// connection has no charge.
 func (c *connection) addStreamBytes(streamID uint32, byteCount int, isClosing bool) {
 	meter := &c.streams
 	meter.mutex.Lock()
@@ -110,7 +111,11 @@ func (c *connection) addStreamBytes(streamID uint32, byteCount int, isClosing bo
 	}
 	var evicted *connection
 	if max(previousBytes, meter.totalBytes) > exemptReceiveBytes {
-		evicted = c.table.received.setCharge(c, max(0, meter.totalBytes-exemptReceiveBytes))
+		chargedBytes := max(0, meter.totalBytes-exemptReceiveBytes)
+		if c.isClosed.Load() {
+			chargedBytes = 0
+		}
+		evicted = c.table.received.setCharge(c, chargedBytes)
 	}
 	meter.mutex.Unlock()
 	if evicted != nil {
