@@ -412,7 +412,9 @@ func TestHeaderWithADateOrAPlaceholderIsDetected(t *testing.T) {
 		header, values string
 		secondHeaders  []string
 	}{
-		{"container,seal", "BK77001", []string{"05 JAN 2027,Booking", "05/01/27,Booking", "JAN2027,Booking"}},
+		{"container,seal", "BK77001", []string{
+			"05 JAN 2027,Booking", "05/01/27,Booking", "JAN2027,Booking", "Pending,Booking", "20270105,Booking",
+		}},
 		{"container,to,seal", "port1,BK77001", []string{
 			"05 JAN 2027,Receiver,Booking", "2027-01-05,to,Booking", "20270105,Receiver,Booking",
 			"Pending,Receiver,Booking", "ISO6346,Receiver,Booking 77001",

@@ -29,6 +29,8 @@ var (
 	// placeholderPattern matches a normalised cell that stands for a missing value.
 	placeholderPattern = regexp.MustCompile(`^(tb[acdn]|n[an]|unknown|none|null|pending|missing|x+|void|follows|` +
 		`illegible|unreadable|no(read|tread|number|seal)|bad|invalid)$`)
+	// tableTitlePattern matches a normalised placeholder or serial number that can also be the title of a table.
+	tableTitlePattern = regexp.MustCompile(`^(pending|missing|void|unknown|invalid|bad|20\d\d[01]\d[0-3]\d)$`)
 	// fillerPattern matches an empty cell, an underline or a spreadsheet's error value.
 	fillerPattern = regexp.MustCompile(`^([-=_*.?]*|#[A-Z/0]+[!?]|#N/A)$`)
 	locodePattern = regexp.MustCompile(`^[A-Z]{2}[A-Z2-9]{3}$`)
@@ -158,7 +160,7 @@ func (s *headerSearch) isMove(row record) bool {
 	}
 	eventTime, _ := parseEventTime(s.times, s.getCell(row.cells, fieldEventTime))
 	eventType := normalizeName(s.getCell(row.cells, fieldEventType))
-	var hasName, hasValue bool
+	var hasName, hasValue, hasFreeTextName, hasRestrictedCell bool
 	for column, field := range s.fields {
 		cell := row.getCell(column)
 		if field == fieldContainer || isBlank(cell) || (field == fieldEventTime && eventTime != "") {
@@ -166,7 +168,13 @@ func (s *headerSearch) isMove(row record) bool {
 		}
 		isMoveValue := s.isMoveValue[columnValue{column, cell}]
 		hasValue = hasValue || isMoveValue || sealNumberPattern.MatchString(cell)
-		hasName = hasName || (!isMoveValue && !slices.Contains(freeTextFields, field) && s.isName(row, column))
+		isName, isFreeText := !isMoveValue && s.isName(row, column), slices.Contains(freeTextFields, field)
+		hasName = hasName || (isName && !isFreeText)
+		hasFreeTextName = hasFreeTextName || (isName && isFreeText)
+		hasRestrictedCell = hasRestrictedCell || !isFreeText
+	}
+	if hasFreeTextName && !hasRestrictedCell && tableTitlePattern.MatchString(normalizeName(container)) {
+		hasName = true
 	}
 	switch {
 	case isSerial || placeholderPattern.MatchString(normalizeName(container)):
