@@ -107,7 +107,7 @@ func formatEntryLine(entry *nerovav1.Entry, separator string) string {
 		summary = fmt.Sprintf("slot %d of epoch %d, batch count %d", entry.Slot.Number, entry.Slot.Epoch,
 			len(entry.Slot.Batches))
 	case entry.Weave != nil:
-		summary = fmt.Sprintf("weave of shared:%d to shared:%d", entry.Weave.SharedStart, entry.Weave.SharedSize-1)
+		summary = fmt.Sprintf("weave of the shared indexes %d to %d", entry.Weave.SharedStart, entry.Weave.SharedSize-1)
 	case entry.AnchorBatchNumber != nil:
 		summary = fmt.Sprintf("anchor of batch %d", entry.GetAnchorBatchNumber())
 	}

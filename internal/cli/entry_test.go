@@ -1,0 +1,15 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+)
+
+// A weave has no generation, so after an offline recovery "shared:7" would name a lost entry.
+func TestWeaveSummaryNamesIndexesInsteadOfPositions(t *testing.T) {
+	entry := &nerovav1.Entry{Position: "port1:3", Weave: &nerovav1.Weave{SharedStart: 7, SharedSize: 10}}
+	require.Equal(t, "port1:3|-|-|weave of the shared indexes 7 to 9", formatEntryLine(entry, "|"))
+}
