@@ -19,6 +19,6 @@ Its request goes on, and holds its memory until the outcome or the timeout. HTTP
 
 Now 67,149 such page reads left no reservation and no failure, and the record read took 1 s, which is when the client cancelled.
 
-**Cost.** None that we know of. It was not benchmarked.
+**Cost.** Such requests then [needed a limit](bug-cancelled-writes-accumulate.md). It was not benchmarked.
 
 **Tests.** `TestResponseIsReleasedIfItsCallIsCancelledWhileItIsQueued`, `TestCancelledCallsWithPendingWritesReleaseTheirResources`.

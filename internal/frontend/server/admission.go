@@ -62,10 +62,29 @@ func (c *call) checkOpenCallCount(limit int) error {
 	return nil
 }
 
-// checkSubmissionSlot applies checkOpenCallCount to a shared write. It counts a write wherever that waits: in the
+// checkSharedWriteSlot returns an overload error if the node has no room for an ordinary shared write or an import.
+func (c *call) checkSharedWriteSlot() error {
+	if err := c.checkOpenCallCount(sharedWriteCallLimit); err != nil || c.connection == nil {
+		return err
+	}
+	table := c.connection.table
+	if limit := min(cancelledWriteLimit, cap(table.slots)/2); table.cancelledWriteCount.Load() > int64(limit) {
+		return newOverloadError("pending writes of cancelled calls", limit)
+	}
+	return nil
+}
+
+// waitForCancelledWrite counts a write against cancelledWriteLimit until it is done.
+func (t *connectionTable) waitForCancelledWrite(done <-chan *submission) *submission {
+	t.cancelledWriteCount.Add(1)
+	defer t.cancelledWriteCount.Add(-1)
+	return <-done
+}
+
+// checkSubmissionSlot applies checkSharedWriteSlot to a shared write. It counts a write wherever that waits: in the
 // service, in the preparer, or behind an earlier attempt.
 func (c *call) checkSubmissionSlot(list transactionList) error {
-	refusal := c.checkOpenCallCount(sharedWriteCallLimit)
+	refusal := c.checkSharedWriteSlot()
 	if refusal == nil {
 		return nil
 	}

@@ -20,6 +20,9 @@ const (
 	// sharedWaitCallLimit for governance and reads, which those must not exclude.
 	sharedWriteCallLimit = maxCallCount - 4096
 	sharedWaitCallLimit  = maxCallCount - 2048
+	// cancelledWriteLimit bounds the writes that are still pending after their call was cancelled. It is below
+	// maxStreamsPerConnection, because those of imports keep their handler, and those of HTTP/1 their connection.
+	cancelledWriteLimit = 2048
 	// minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
 	minIdleDuration = time.Second
 )
@@ -38,6 +41,8 @@ func getConnectionLimit() int {
 type connectionTable struct {
 	slots    chan struct{}
 	received *receiveBudget
+
+	cancelledWriteCount atomic.Int64
 
 	mutex     sync.Mutex
 	callCount int

@@ -46,7 +46,7 @@ var linearizableRead readRequest = &nerovav1.GetContainerRequest{Linearizable: t
 func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
 	current := getCall(ctx)
 	grant, err := authorizeImport(&current.credential, request)
-	if err := cmp.Or(err, checkImportRequest(request), current.checkOpenCallCount(sharedWriteCallLimit)); err != nil {
+	if err := cmp.Or(err, checkImportRequest(request), current.checkSharedWriteSlot()); err != nil {
 		return nil, convertError(err)
 	}
 	layout, err := readImportRows(ctx, request)
@@ -246,7 +246,7 @@ func (n *importNode) submitOnce(
 	if err != nil {
 		return nil, convertError(err)
 	}
-	finished := <-done
+	finished := n.api.waitForSubmission(ctx, done) // An import is not abandonable.
 	defer finished.memory.release()
 	if finished.err == nil {
 		n.mayHaveWritten.Store(true)

@@ -383,19 +383,20 @@ func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest)
 	return a.finishSubmission(finished, new(resultStorage))
 }
 
-// waitForSubmission returns nil if the client cancels the call first. gRPC and HTTP/2 count a handler against the limit
-// of its connection until it returns, so those of cancelled calls would block or close that connection.
+// waitForSubmission returns nil if the client cancels an abandonable call first. gRPC and HTTP/2 count a handler
+// against the limit of its connection until it returns, so those of cancelled calls would block or close it.
 func (a *ledgerAPI) waitForSubmission(ctx context.Context, done <-chan *submission) *submission {
 	select {
 	case finished := <-done:
 		return finished
 	case <-ctx.Done():
 	}
+	table := getCall(ctx).connection.table
 	if !getCall(ctx).isAbandonable || !errors.Is(context.Cause(ctx), context.Canceled) {
-		return <-done
+		return table.waitForCancelledWrite(done)
 	}
 	go func() {
-		finished := <-done
+		finished := table.waitForCancelledWrite(done)
 		defer finished.memory.release()
 		_, _ = a.finishSubmission(finished, new(resultStorage)) // It records the metrics.
 	}()

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/service"
+)
+
+func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
+	presented := newTestCredential(t)
+	for name, test := range map[string]struct {
+		isAbandonable                  bool
+		connectionLimit, expectedLimit int
+	}{
+		"abandoned": {true, maxConnectionCount, 2048}, "HTTP1 or import": {false, maxConnectionCount, 2048},
+		"few connections": {false, 512, 256},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				api := &ledgerAPI{service: service.New(service.Options{})}
+				current := &call{credential: presented, budget: newMemoryBudget(), isAbandonable: test.isAbandonable}
+				current.connection = newConnectionTable(test.connectionLimit, current.budget.received).admit(nil, nil)
+				ctx := context.WithValue(t.Context(), callKey{}, current)
+				checkTransaction := func(transaction *nerovav1.Transaction) error {
+					synctest.Wait()
+					return current.checkSubmissionSlot(decodedTransactions{transaction})
+				}
+				registration := &nerovav1.Transaction{Operation: &nerovav1.Transaction_Register{}}
+				cancelled, cancel := context.WithCancel(ctx)
+				cancel()
+				done := make(chan *submission)
+				for range test.expectedLimit + 1 {
+					require.NoError(t, checkTransaction(registration))
+					go api.waitForSubmission(cancelled, done)
+				}
+				require.ErrorIs(t, checkTransaction(registration), service.ErrOverloaded)
+				_, err := api.Import(ctx, &nerovav1.ImportRequest{Waiting: true})
+				require.Equal(t, codes.ResourceExhausted, status.Code(err))
+				require.NoError(t, checkTransaction(&nerovav1.Transaction{Operation: &nerovav1.Transaction_Put{}}))
+				require.NoError(t, checkTransaction(&nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{}}))
+				for range test.expectedLimit + 1 {
+					done <- &submission{err: service.ErrUnavailable}
+				}
+				require.NoError(t, checkTransaction(registration))
+			})
+		})
+	}
+}
