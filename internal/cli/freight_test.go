@@ -130,7 +130,7 @@ func TestFreightTasks(t *testing.T) {
 			"container shwo CSQU3054383":                             "expected one of accept,",
 			"container register":                                     "Usage: nerova container register ID...",
 			"receipt get CSQU3054383":                                "--container ID",
-			"receipt get shared:99999":                               "no such entry: index 99999, and this node's chain has",
+			"receipt get shared:99999":                               "no entry at shared:99999: this node's chain ends at",
 			"export --output ledger.xlsx":                            "a spreadsheet opens a .csv file",
 			"record put a b --request-id=":                           "--request-id is empty",
 			"container move CSQU3054383 --expected-version 0":        "first version is 1",
