@@ -391,8 +391,11 @@ func TestLabelWithAWordInTheSealColumnFailsAlone(t *testing.T) {
 		{"container,seal", "S1", ",broken"}, {"container,seal", "S1", "Subtotal,Acme"},
 		{"container,seal", "S1", "Container,2\nTEU,4"}, {"container,seal", "SL1001", "Vessel:,ANNA"},
 		{"container,seal,booking", "S1,B1", "Vessel,ANNA"},
+		{"container,to,seal", "port1,ML 1001", "MSC 2034 567,port1,ML 1002"},
+		{"container,event_time,seal", "2026-07-01,S1", ",2026-07-01,broken"},
+		{"container,event_time,seal", "2026-07-01,ML 1001", "not legible,2026-07-01,ML 1002"},
 		{"container,event_type,seal", "GTOT,S1", "Equipment,Reefers"}, {"container,event_type,seal", "GTOT,S1", "Unit,kg"},
-		{"container,to,seal", "port1,S1", ",carrier2,broken"},
+		{"container,to,seal", "port1,S1", ",carrier2,broken"}, {"container,to,seal", "port1,S1", "MSC1234,port1,broken"},
 		{"container,to,seal", "maersk,S1", ",maersk,broken"},
 		{"container,event_type,seal", "GTOT,S1", ",Gate In,broken"},
 		{"container,location,seal", "NLRTM,S1", ",NLRTM,broken"},
@@ -437,6 +440,9 @@ func TestHeaderWithADateOrAPlaceholderIsDetected(t *testing.T) {
 func TestMistypedContainerFailsAlone(t *testing.T) {
 	for _, container := range []string{"mscu1234", "MSC1234", "MSCZ1234", "MSCU1OO234O", "mscu12345o7", "MSCU12345"} {
 		for _, values := range []string{",port1,ML NL123456", ",port2,ML NL123456", ",port1,broken"} {
+			if container+values == "MSC1234,port1,broken" {
+				continue // See TestLabelWithAWordInTheSealColumnFailsAlone.
+			}
 			t.Run(container+values, func(t *testing.T) {
 				require.Empty(t, getErrorBelowRow(t, "container,to,seal", "port1,ML NL1234", container+values))
 			})

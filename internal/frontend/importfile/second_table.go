@@ -20,7 +20,9 @@ var (
 	// truncatedNumberPattern matches the start of a container number.
 	truncatedNumberPattern = regexp.MustCompile(`^[A-Z]{3}U[ -]?\d+$`)
 	// mistypedNumberPattern also matches labels such as "ISO6346".
-	mistypedNumberPattern = regexp.MustCompile(`^(?i:[A-Z]{3}([A-Z]|[UJZ][ -])?)\d`)
+	mistypedNumberPattern = regexp.MustCompile(`^(?i:[A-Z]{3}([A-Z]|[UJZ][ -])?)(\d\D*){4}`)
+	// ownerCodePattern matches an owner code with its equipment category.
+	ownerCodePattern = regexp.MustCompile(`^(?i)[A-Z]{3}[UJZ]`)
 	// dateLabelPattern matches text with a year, or a date with two separators.
 	dateLabelPattern = regexp.MustCompile(`(^|\D)20\d\d($|\D)|^\d\d?[-./ ](\d\d?|\pL{3})[-./ ]\d\d$`)
 	letterPattern    = regexp.MustCompile(`\pL`)
@@ -30,7 +32,7 @@ var (
 	placeholderPattern = regexp.MustCompile(`^(tb[acdn]|n[an]|unknown|none|null|pending|missing|x+|void|follows|` +
 		`illegible|unreadable|no(read|tread|number|seal)|bad|invalid)$`)
 	// tableTitlePattern matches a normalised placeholder or serial number that can also be the title of a table.
-	tableTitlePattern = regexp.MustCompile(`^(pending|missing|void|unknown|invalid|bad|20\d\d[01]\d[0-3]\d)$`)
+	tableTitlePattern = regexp.MustCompile(`^(pending|missing|void|unknown|invalid|bad|20\d\d[01]\d([0-3]\d)?)$`)
 	// fillerPattern matches an empty cell, an underline or a spreadsheet's error value.
 	fillerPattern = regexp.MustCompile(`^([-=_*.?]*|#[A-Z/0]+[!?]|#N/A)$`)
 	locodePattern = regexp.MustCompile(`^[A-Z]{2}[A-Z2-9]{3}$`)
@@ -153,39 +155,63 @@ func (s *headerSearch) isMove(row record) bool {
 	isCode := !markingWordPattern.MatchString(container) ||
 		(codePattern.MatchString(container) && (s.request.AsMarked || container == strings.ToUpper(container)))
 	isSerial := isCode && serialPattern.MatchString(container) && !dateLabelPattern.MatchString(container)
-	isMistyped := mistypedNumberPattern.MatchString(container)
-	if (truncatedNumberPattern.MatchString(container) && !s.repeatsSharedName(row)) || (isSerial && isMistyped) ||
+	name := normalizeName(container)
+	isTitle := tableTitlePattern.MatchString(name)
+	if (truncatedNumberPattern.MatchString(container) && !s.repeatsSharedName(row)) ||
+		(isSerial && mistypedNumberPattern.MatchString(container)) ||
 		(isCode && s.request.AsMarked && hasDigit(container)) {
 		return true
 	}
 	eventTime, _ := parseEventTime(s.times, s.getCell(row.cells, fieldEventTime))
 	eventType := normalizeName(s.getCell(row.cells, fieldEventType))
-	var hasName, hasValue, hasFreeTextName, hasRestrictedCell bool
-	for column, field := range s.fields {
-		cell := row.getCell(column)
-		if field == fieldContainer || isBlank(cell) || (field == fieldEventTime && eventTime != "") {
-			continue
-		}
-		isMoveValue := s.isMoveValue[columnValue{column, cell}]
-		hasValue = hasValue || isMoveValue || sealNumberPattern.MatchString(cell)
-		isName, isFreeText := !isMoveValue && s.isName(row, column), slices.Contains(freeTextFields, field)
-		hasName = hasName || (isName && !isFreeText)
-		hasFreeTextName = hasFreeTextName || (isName && isFreeText)
-		hasRestrictedCell = hasRestrictedCell || !isFreeText
-	}
-	if hasFreeTextName && !hasRestrictedCell && tableTitlePattern.MatchString(normalizeName(container)) {
-		hasName = true
-	}
+	cells := s.classifySharedCells(row, eventTime != "")
+	isMistyped := mistypedNumberPattern.MatchString(container) &&
+		(ownerCodePattern.MatchString(container) || (!cells.hasNameWithoutDigit && !dateLabelPattern.MatchString(container)))
 	switch {
-	case isSerial || placeholderPattern.MatchString(normalizeName(container)):
-		return eventTime != "" || hasValue || !hasName
-	case isMistyped && hasValue && !hasName:
+	case isTitle && cells.hasRestrictedName:
+		return !cells.hasFreeTextName && (eventTime != "" || cells.hasValue)
+	case isTitle:
+		return !cells.hasFreeTextName || eventTime != "" || cells.hasValue || cells.hasRestrictedCell
+	case isSerial || placeholderPattern.MatchString(name):
+		return eventTime != "" || cells.hasValue || !cells.hasRestrictedName || !cells.hasNameWithoutDigit
+	case isMistyped && cells.hasValue && !cells.hasRestrictedName:
 		return true
 	case eventTime == "" || eventType != "":
 		return eventTime != "" && eventTypes[eventType] != ""
+	case containerWordPattern.MatchString(name):
+		return cells.hasValue && !cells.hasRestrictedName
 	}
-	return hasValue || (!hasName && !strings.Contains(eventTime, "T00:00:00") &&
-		!containerWordPattern.MatchString(normalizeName(container)))
+	isDateAmongNames := strings.Contains(eventTime, "T00:00:00") &&
+		(cells.hasNameWithoutDigit || (!isBlank(container) && !isMistyped))
+	return cells.hasValue || (!cells.hasRestrictedName && !isDateAmongNames)
+}
+
+// sharedCells describes a row's cells in the shared columns, except its container and a valid event time. A restricted
+// column is one that does not accept free text.
+type sharedCells struct {
+	// hasValue reports a serial number, or a cell that a move has too.
+	hasValue                             bool
+	hasRestrictedCell, hasRestrictedName bool
+	// hasNameWithoutDigit concerns only free text.
+	hasFreeTextName, hasNameWithoutDigit bool
+}
+
+func (s *headerSearch) classifySharedCells(row record, hasEventTime bool) (cells sharedCells) {
+	for column, field := range s.fields {
+		cell := row.getCell(column)
+		if field == fieldContainer || isBlank(cell) || (field == fieldEventTime && hasEventTime) {
+			continue
+		}
+		isMoveValue := s.isMoveValue[columnValue{column, cell}]
+		cells.hasValue = cells.hasValue || isMoveValue || sealNumberPattern.MatchString(cell)
+		isName := !isMoveValue && s.isName(row, column)
+		if !slices.Contains(freeTextFields, field) {
+			cells.hasRestrictedCell, cells.hasRestrictedName = true, cells.hasRestrictedName || isName
+		} else if isName {
+			cells.hasFreeTextName, cells.hasNameWithoutDigit = true, cells.hasNameWithoutDigit || !hasDigit(cell)
+		}
+	}
+	return cells
 }
 
 // repeatsSharedName reports whether row has the header's name in a shared column.

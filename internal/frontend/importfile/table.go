@@ -48,9 +48,10 @@ func (r record) getCell(index int) string {
 	return r.cells[index]
 }
 
-// ignoreQuoteError returns r with its unquotedCells as its cells, if it has any.
+// ignoreQuoteError returns r with its unquotedCells as its cells, unless they have a container number: a quoted
+// delimiter can have moved that to another column.
 func (r record) ignoreQuoteError() record {
-	if r.unquotedCells != nil {
+	if r.unquotedCells != nil && !slices.ContainsFunc(r.unquotedCells, hasNumberShape) {
 		r.cells = r.unquotedCells
 	}
 	return r
