@@ -63,10 +63,12 @@ func (l layout) readManifest(name string) (*Manifest, error) {
 func (i *Inventory) readSegments(ctx context.Context, id ChainID, files chain.Files) error {
 	sealedCount := i.Manifest.Marks[id].GetSealedCount()
 	i.Segments[id] = make([]SegmentSize, sealedCount)
-	return files.VisitSegments(ctx, sealedCount, func(segment chain.Segment, _ bool) error {
+	err := files.VisitSegments(ctx, sealedCount, func(segment chain.Segment, _ bool) error {
 		i.Segments[id][segment.Number] = SegmentSize{Segment: segment, Size: files.GetFileBytes(segment.Number)}
 		return nil
 	})
+	omitRequestedCopies(i.Segments[id], files.IsRequestedCopy)
+	return err
 }
 
 // FindDiscardedRecord returns the catalog record of a segment from any discarded storage.

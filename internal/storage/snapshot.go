@@ -17,7 +17,7 @@ type Inventory struct {
 }
 
 // SegmentSize is a sealed segment with the length of its file, which is zero if
-// the file is not on the local disk.
+// the file is not on the local disk, or is a requested copy among archived segments.
 type SegmentSize struct {
 	chain.Segment
 	Size int64
@@ -68,7 +68,24 @@ func (s *Snapshot) listSegments(source *Storage, id ChainID) error {
 		}
 		s.Segments[id] = append(s.Segments[id], SegmentSize{Segment: segment, Size: sizes[number]})
 	}
+	omitRequestedCopies(s.Segments[id], source.GetChain(id).IsRequestedCopy)
 	return nil
+}
+
+// omitRequestedCopies zeroes the sizes of the requested copies within the archived prefix of segments. A copy of the
+// storage skips only that prefix, because a later segment without a file may have been lost before its upload.
+func omitRequestedCopies(segments []SegmentSize, isRequestedCopy func(number uint64) bool) {
+	archivedCount := 0
+	for index, segment := range segments {
+		if segment.Size == 0 {
+			archivedCount = index + 1
+		} else if !isRequestedCopy(segment.Number) {
+			break
+		}
+	}
+	for index := range archivedCount {
+		segments[index].Size = 0
+	}
 }
 
 // CopyStateFile writes one of the files that Manifest.State lists to output. See lsm.Version.CopyFile.

@@ -311,6 +311,42 @@ func TestCopyTakesOnlyRecentSegmentsAndNeedsNoWorkingArchive(t *testing.T) {
 	}
 }
 
+func TestCopySkipsTheGapAfterARequestedCopyButNotADeletedSegment(t *testing.T) {
+	store := &faultyStore{Store: newDirectoryStore(t)}
+	source, archiver := newNode(t, store)
+	source.WriteAndFlush(900)
+	archiver.LocalBytes = 1 << 30 // uploads all segments, and removes none
+	require.NoError(t, archiver.MoveSegments(t.Context()))
+	const archivedCount, copiedNumber = 4, 1
+	private := source.Storage.Private
+	for number := range uint64(archivedCount) {
+		require.NoError(t, private.RemoveLocalSegment(number))
+	}
+	copied, err := private.GetSegment(copiedNumber)
+	require.NoError(t, err)
+	private.RequestLocalCopy(copied.Start, os.ErrDeadlineExceeded)
+	require.NoError(t, private.RepairSegment(t.Context(), copiedNumber))
+	require.NoError(t, source.FS.Remove(storagetest.Directory+"/current/private/0000000005.segment"))
+	store.isDown = true
+	source.Reopen()
+
+	snapshot, err := source.Storage.CreateSnapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	_, err = vfs.Clone(source.FS, source.FS, storagetest.Directory+"/current", storagetest.Directory+"/discarded-1")
+	require.NoError(t, err)
+	discarded, err := storage.ListDiscardedInventories(t.Context(), source.FS, storagetest.Directory, source.Options,
+		func(*storage.Manifest) bool { return true }, nil)
+	require.NoError(t, err)
+	require.Len(t, discarded, 1)
+	for _, inventory := range append(discarded, &snapshot.Inventory) {
+		target, _ := newNode(t, store)
+		incoming, err := storage.BeginIncoming(t.Context(), target.FS, storagetest.Directory, inventory, target.Options)
+		require.NoError(t, err)
+		require.EqualValues(t, archivedCount, incoming.ListRequiredSegments(storage.PrivateChain)[0].Number)
+	}
+}
+
 func TestRecentSegmentsReturnToADiskWithRoom(t *testing.T) {
 	store := &faultyStore{Store: newDirectoryStore(t)}
 	fixture, archiver := newNode(t, store)

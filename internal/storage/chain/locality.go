@@ -2,9 +2,12 @@ package chain
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
 // IsLocal reports whether the entry at index can be read without the archive.
@@ -17,9 +20,31 @@ func (c *Chain) IsLocal(index uint64) (bool, error) {
 // segment from another node.
 func (c *Chain) RequestLocalCopy(index uint64, cause error) {
 	// A read of the entry reports a damaged catalog itself.
-	if number, isArchived, _ := c.findArchivedSegment(index); isArchived && c.options.OnDamage != nil {
+	number, isArchived, _ := c.findArchivedSegment(index)
+	if !isArchived {
+		return
+	}
+	if !c.IsRequestedCopy(number) {
+		cause = errors.Join(cause, durable.WriteBytes(c.fs, getCopyMarkerPath(c.fs, c.directory, number), nil))
+	}
+	if c.options.OnDamage != nil {
 		c.options.OnDamage(number, cause)
 	}
+}
+
+func getCopyMarkerPath(fs vfs.FS, directory string, number uint64) string {
+	return fs.PathJoin(directory, fmt.Sprintf("copied-%010d", number))
+}
+
+// IsRequestedCopy reports whether RequestLocalCopy has requested a segment since it was last archived.
+func (f Files) IsRequestedCopy(number uint64) bool {
+	_, err := f.FS.Stat(getCopyMarkerPath(f.FS, f.Directory, number))
+	return err == nil
+}
+
+// IsRequestedCopy is Files.IsRequestedCopy for an open chain.
+func (c *Chain) IsRequestedCopy(number uint64) bool {
+	return Files{FS: c.fs, Directory: c.directory}.IsRequestedCopy(number)
 }
 
 // findArchivedSegment returns the number of the segment with the entry at index, if that has no local file.

@@ -76,6 +76,9 @@ func (c *Chain) RemoveLocalSegment(number uint64) error {
 	}
 	err := c.fs.Remove(getSegmentPath(c.fs, c.directory, number))
 	c.cache.invalidateSegment(number)
+	if err == nil && c.IsRequestedCopy(number) {
+		err = c.fs.Remove(getCopyMarkerPath(c.fs, c.directory, number))
+	}
 	return err
 }
 
