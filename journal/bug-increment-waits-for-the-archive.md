@@ -11,7 +11,7 @@ for the log of an earlier release, for a payload without room for its base, and 
 **Fix.** Such a failed read starts the repair of its segment, which copies it from another node. No node deletes a segment while it cannot read the
 archive, so the receiving node still has it. No outcome or format changes.
 
-**Cost.** The node serves nothing during the copy, and first waits 30 s if the archive hangs. It reports the segment as damaged meanwhile, and keeps it
+**Cost.** The node serves nothing during the copy, and first [waits 3 s](bug-hung-archive-delays-each-segment.md) if the archive hangs. It reports the segment as damaged meanwhile, and keeps it
 beyond `local_size` until it seals the next one.
 
 **Still open.** A node waits if [no running node has the segment](limits-without-a-fix.md).

@@ -142,9 +142,7 @@ func (r *Replica) openLanes() error {
 	executor.SetObserver(r.options.PrivateObserver)
 	executor.SetPrivateEntries(func(index uint64) (data []byte, err error) {
 		err = r.options.RetryEntryRead(func(ctx context.Context) (err error) {
-			if data, err = private.Chain.Get(ctx, index); err != nil {
-				private.Chain.RequestLocalCopy(index, err)
-			}
+			data, err = private.Chain.GetOrRequestCopy(ctx, index)
 			return err
 		})
 		return data, err

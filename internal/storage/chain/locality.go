@@ -1,19 +1,60 @@
 package chain
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+// GetOrRequestCopy requests a copy after copyRequestDelay, and then checks for it every copyPollInterval.
+const (
+	copyRequestDelay = 3 * time.Second
+	copyPollInterval = 50 * time.Millisecond
 )
 
 // IsLocal reports whether the entry at index can be read without the archive.
 func (c *Chain) IsLocal(index uint64) (bool, error) {
 	_, isArchived, err := c.findArchivedSegment(index)
 	return !isArchived && err == nil, err
+}
+
+// GetOrRequestCopy is Get, but calls RequestLocalCopy if the read fails or outlasts copyRequestDelay. The arrival of
+// the copy cancels a pending read of the archive, so the caller must retry after an error.
+func (c *Chain) GetOrRequestCopy(ctx context.Context, index uint64) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	timer := time.AfterFunc(copyRequestDelay, func() {
+		defer close(done)
+		if isLocal, err := c.IsLocal(index); !isLocal && err == nil {
+			c.RequestLocalCopy(index, fmt.Errorf("the archive has not returned entry %d in %s", index, copyRequestDelay))
+			c.waitUntilLocal(ctx, index)
+			cancel()
+		}
+	})
+	data, err := c.Get(ctx, index)
+	cancel()
+	if !timer.Stop() {
+		<-done
+	}
+	if err != nil {
+		c.RequestLocalCopy(index, err)
+	}
+	return data, err
+}
+
+func (c *Chain) waitUntilLocal(ctx context.Context, index uint64) {
+	for timing.Sleep(ctx, copyPollInterval) {
+		if isLocal, _ := c.IsLocal(index); isLocal {
+			return
+		}
+	}
 }
 
 // RequestLocalCopy passes cause to OnDamage if the entry at index is only in the archive, so that a repair copies its
