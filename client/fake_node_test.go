@@ -44,6 +44,8 @@ type fakeNode struct {
 	revokedToken atomic.Pointer[string]
 	importErrors chan error
 	importCount  atomic.Int32
+	// watchStatus, if set, is the error of Watch.
+	watchStatus atomic.Pointer[status.Status]
 }
 
 type receivedFrame struct {
@@ -92,6 +94,14 @@ func (n *fakeNode) Import(ctx context.Context, _ *nerovav1.ImportRequest) (*nero
 		return nil, err
 	}
 	return &nerovav1.ImportResponse{StopReason: "stopping"}, grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
+}
+
+// Watch sends one entry with the node's name and request.After.
+func (n *fakeNode) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger_WatchServer) error {
+	if err := n.watchStatus.Load().Err(); err != nil {
+		return err
+	}
+	return stream.Send(&nerovav1.EntryPage{Entries: []*nerovav1.Entry{{Origin: n.name, Cursor: &request.After}}})
 }
 
 // ListRecords returns a record with the node's name.

@@ -222,12 +222,18 @@ func (c *Client) retryOnNodes(
 		}
 		failure := convertError(err)
 		c.refreshRefusedCredential(failure)
-		if failure.Code == codes.Unimplemented {
+		switch {
+		case failure.Code == codes.Unimplemented:
 			unsupportedCount++
 			if !c.leaveOutdatedNode(current, unsupportedCount) {
 				return failure
 			}
-		} else if !isRetryable(failure.Code) && current.lifetime.Err() == nil {
+		case unsupportedCursorPattern.MatchString(failure.Message):
+			// One round does not end the retries, because the node that returned the cursor can be restarting.
+			unsupportedCount++
+			c.leaveOutdatedNode(current, unsupportedCount)
+			failure = &StatusError{Code: codes.Unavailable, Message: "after: this cursor needs an upgraded node"}
+		case !isRetryable(failure.Code) && current.lifetime.Err() == nil:
 			return failure
 		}
 		c.mutex.Lock()

@@ -23,7 +23,8 @@ type viewFlags struct {
 func (f *viewFlags) register(command *cobra.Command) *cobra.Command {
 	command.Flags().StringVar(&f.viewName, "view", "ledger",
 		"ledger (the private chain woven with the shared one), shared or private")
-	command.Flags().StringVar(&f.after, "after", "", "start after this `POSITION` (default: at the first entry)")
+	command.Flags().StringVar(&f.after, "after", "",
+		"start after this `POSITION`, or after the entry's cursor if it has one (default: at the first entry)")
 	command.Flags().BoolVar(&f.includeAll, "all", false,
 		"include the entries that are not transactions, such as slot headers and weave markers")
 	return command
@@ -93,7 +94,7 @@ func newEntryListCommand(flags *globalFlags) *cobra.Command {
 	return selection.register(command)
 }
 
-// formatEntryLine returns an entry's position, time, origin and summary, joined by separator.
+// formatEntryLine returns an entry's position, time, origin, summary and any cursor, joined by separator.
 func formatEntryLine(entry *nerovav1.Entry, separator string) string {
 	commitTime, summary := "-", strings.ToLower(entry.Kind.String())
 	if entry.Time != nil {
@@ -115,7 +116,11 @@ func formatEntryLine(entry *nerovav1.Entry, separator string) string {
 	if origin == "" {
 		origin = "-"
 	}
-	return strings.Join([]string{entry.Position, commitTime, origin, summary}, separator)
+	fields := []string{entry.Position, commitTime, origin, summary}
+	if entry.Cursor != nil {
+		fields = append(fields, "cursor "+entry.GetCursor())
+	}
+	return strings.Join(fields, separator)
 }
 
 func newWatchCommand(flags *globalFlags) *cobra.Command {

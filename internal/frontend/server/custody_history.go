@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"time"
 
@@ -50,11 +51,12 @@ func (a *ledgerAPI) readHistory(
 		}
 		if cursor != "" {
 			indexText, isOwnToken := strings.CutPrefix(cursor, cursorPrefix)
-			position, err := parseHistoryCursor(indexText)
+			progress := query.GetProgress()
+			position, err := parseHistoryCursor(&progress, request.PageToken, indexText)
 			if err != nil || !isOwnToken {
 				return nil, errInvalidPageToken
 			}
-			progress, index := query.GetProgress(), position.Index
+			index := position.Index
 			if _, err := progress.ResolvePosition(position); err != nil {
 				return nil, newInvalidArgument("page_token", err)
 			}
@@ -81,20 +83,26 @@ func (a *ledgerAPI) readHistory(
 		}
 		if page.nextIndex != 0 {
 			next := formatSharedPosition(query.GetProgress().Keyring.Config, page.nextIndex)
-			response.NextPageToken = formatPageToken(request, cursorPrefix+strings.TrimPrefix(next, omittedCursorPrefix))
+			chainName, indexText, _ := strings.Cut(next, ":")
+			response.NextPageToken = chainName + formatPageToken(request, cursorPrefix+indexText)
 		}
 		return response, err
 	})
 }
 
-// omittedCursorPrefix is left out of the position in a page token, so that a node of an earlier version can read it.
-const omittedCursorPrefix = "shared:"
-
-func parseHistoryCursor(text string) (ledger.Position, error) {
-	if !isSharedPosition(text) {
-		text = omittedCursorPrefix + text
+// parseHistoryCursor returns the position of pageToken, whose cursor has indexText. The chain name, such as "shared.2",
+// is the token's prefix, which a node of an earlier version ignores and does not write.
+func parseHistoryCursor(progress *replica.Progress, pageToken, indexText string) (ledger.Position, error) {
+	chainName, _, hasSeparator := strings.Cut(pageToken, selectionSeparator)
+	if !hasSeparator || chainName == "" {
+		index, err := strconv.ParseUint(indexText, 10, 63)
+		return progress.GetPosition(contract.Shared, index), err
 	}
-	return ledger.ParsePosition(text)
+	position, err := ledger.ParsePosition(chainName + ":" + indexText)
+	if err != nil || !position.IsShared() {
+		return position, errInvalidPageToken
+	}
+	return position, nil
 }
 
 // historyPage holds entries of one container, newest first, with their indexes.
