@@ -17,7 +17,6 @@ All three reproductions now pass, the first with 1,159 MiB. With the tester's co
 
 **Cost.** In an outage, one client's cancellations can make the node refuse other clients' shared writes, for up to a minute after the last one.
 
-**Not checked.** Retries inside `Multiplex` streams are not counted, and are limited only by the 96 MiB of shared writes. The tester suspected that they can
-use as much memory.
+**Incomplete.** This limit missed [`Multiplex` streams](bug-writes-of-ended-streams-accumulate.md) and [late cancellations of imports](bug-late-cancelled-imports-block-their-connection.md).
 
 **Test.** `TestPendingWritesOfCancelledCallsAreLimited`.

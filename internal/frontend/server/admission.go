@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -71,7 +72,39 @@ func (c *call) checkSharedWriteSlot() error {
 	if limit := min(cancelledWriteLimit, cap(table.slots)/2); table.cancelledWriteCount.Load() > int64(limit) {
 		return newOverloadError("pending writes of cancelled calls", limit)
 	}
+	if table.endedStreamWriteCount.Load() > endedStreamWriteLimit {
+		return newOverloadError("pending writes of ended streams", endedStreamWriteLimit)
+	}
+	importCount := int(c.connection.importCount.Load())
+	if importCount == 0 {
+		return nil
+	}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	// callCount omits a cancelled import, so the sum is an upper bound of the running handlers.
+	if c.connection.callCount+importCount > importConnectionCallLimit {
+		return newOverloadError("concurrent calls of a connection with an import", importConnectionCallLimit)
+	}
 	return nil
+}
+
+// streamWriteCounter counts the pending writes of a Multiplex stream, against endedStreamWriteLimit once it has ended.
+type streamWriteCounter struct {
+	table *connectionTable
+	// state is the count, plus endedStreamFlag after markEnded.
+	state atomic.Int64
+}
+
+const endedStreamFlag = 1 << 62
+
+func (c *streamWriteCounter) addWrites(delta int64) {
+	if c.state.Add(delta) >= endedStreamFlag {
+		c.table.endedStreamWriteCount.Add(delta)
+	}
+}
+
+func (c *streamWriteCounter) markEnded() {
+	c.table.endedStreamWriteCount.Add(c.state.Add(endedStreamFlag) - endedStreamFlag)
 }
 
 // waitForCancelledWrite counts a write against cancelledWriteLimit until it is done.

@@ -100,4 +100,27 @@ func TestCancelledCallsWithPendingWritesReleaseTheirResources(t *testing.T) {
 		}
 		require.Less(t, getHeapBytes()-initialBytes, streamCount*frameBytes/3)
 	})
+
+	t.Run("pending writes of Multiplex", func(t *testing.T) {
+		const streamCount, writeCount = 20, 1000
+		calls := slices.Repeat([]*nerovav1.Call{{Request: &nerovav1.Call_Submit{Submit: request}}}, writeCount)
+		calls = append(calls, &nerovav1.Call{Request: &nerovav1.Call_Submit{Submit: &nerovav1.SubmitRequest{}}})
+		reads := []*nerovav1.Call{{Request: &nerovav1.Call_GetRecord{GetRecord: &nerovav1.GetRecordRequest{Key: "a"}}}}
+		for index := range streamCount {
+			stream, err := stub.Multiplex(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, stream.Send(&nerovav1.MultiplexRequest{Calls: calls}))
+			frame, err := stream.Recv() // The refusal of the empty request follows the admission of the others.
+			require.NoError(t, err)
+			if strings.Contains(frame.Replies[0].GetError().String(), "pending writes of ended streams") {
+				require.Greater(t, index*writeCount, 8192)
+				return
+			}
+			// A malformed position ends the stream, and its error shows that the handler has returned.
+			require.NoError(t, stream.Send(&nerovav1.MultiplexRequest{Calls: reads, MinimumPosition: "malformed"}))
+			_, err = stream.Recv()
+			require.Error(t, err)
+		}
+		t.Fatalf("no write was refused after %d streams with %d writes each", streamCount, writeCount)
+	})
 }

@@ -53,3 +53,36 @@ func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
 		})
 	}
 }
+
+func TestConnectionWithAnImportKeepsHandlersForPrivateWrites(t *testing.T) {
+	api := &ledgerAPI{service: service.New(service.Options{})}
+	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
+	current.connection = newConnectionTable(maxConnectionCount, current.budget.received).admit(nil, nil)
+	for range importConnectionCallLimit {
+		require.NoError(t, current.connection.beginCall())
+	}
+	_, err := api.Import(context.WithValue(t.Context(), callKey{}, current), &nerovav1.ImportRequest{Waiting: true})
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	registration := decodedTransactions{{Operation: &nerovav1.Transaction_Register{}}}
+	require.NoError(t, current.checkSubmissionSlot(registration))
+
+	current.connection.importCount.Add(1)
+	require.ErrorIs(t, current.checkSubmissionSlot(registration), service.ErrOverloaded)
+	require.NoError(t, current.checkSubmissionSlot(decodedTransactions{{Operation: &nerovav1.Transaction_Put{}}}))
+	current.connection.endCall()
+	require.NoError(t, current.checkSubmissionSlot(registration))
+	current.connection.importCount.Add(1) // A cancelled import has no open call.
+	require.ErrorIs(t, current.checkSubmissionSlot(registration), service.ErrOverloaded)
+}
+
+func TestWritesOfAStreamCountFromItsEndUntilTheyFinish(t *testing.T) {
+	counter := &streamWriteCounter{table: new(connectionTable)}
+	counter.addWrites(2)
+	counter.addWrites(-1)
+	require.Zero(t, counter.table.endedStreamWriteCount.Load())
+	counter.markEnded()
+	counter.addWrites(1) // The receiver can still be inside a frame.
+	require.EqualValues(t, 2, counter.table.endedStreamWriteCount.Load())
+	counter.addWrites(-2)
+	require.Zero(t, counter.table.endedStreamWriteCount.Load())
+}

@@ -23,6 +23,11 @@ const (
 	// cancelledWriteLimit bounds the writes that are still pending after their call was cancelled. It is below
 	// maxStreamsPerConnection, because those of imports keep their handler, and those of HTTP/1 their connection.
 	cancelledWriteLimit = 2048
+	// endedStreamWriteLimit is cancelledWriteLimit for Multiplex, where one reconnection can leave thousands.
+	endedStreamWriteLimit = 8192
+	// importConnectionCallLimit is sharedWriteCallLimit for one connection with an import. A cancelled import keeps its
+	// handler, which the client no longer counts against maxStreamsPerConnection.
+	importConnectionCallLimit = maxStreamsPerConnection - 512
 	// minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
 	minIdleDuration = time.Second
 )
@@ -42,7 +47,8 @@ type connectionTable struct {
 	slots    chan struct{}
 	received *receiveBudget
 
-	cancelledWriteCount atomic.Int64
+	cancelledWriteCount   atomic.Int64
+	endedStreamWriteCount atomic.Int64
 
 	mutex     sync.Mutex
 	callCount int
@@ -115,6 +121,8 @@ type connection struct {
 
 	// anonymousCount is the number of open HTTP requests that are not calls.
 	anonymousCount atomic.Int32
+	// importCount counts the running handlers of Import.
+	importCount atomic.Int32
 
 	isClosed atomic.Bool
 	// The table's mutex guards these fields.

@@ -52,7 +52,8 @@ type multiplexer struct {
 	containerSlots *semaphore.Weighted
 	// reference points to the multiplexer until its handler returns. A pending write must not keep it longer, because
 	// stream holds the unread frames, which the receive budget then no longer counts.
-	reference *atomic.Pointer[multiplexer]
+	reference    *atomic.Pointer[multiplexer]
+	writeCounter *streamWriteCounter
 	// pauseMilliseconds is for the next response frame.
 	pauseMilliseconds atomic.Uint32
 
@@ -82,6 +83,8 @@ func (a *ledgerAPI) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	m.reference = new(atomic.Pointer[multiplexer])
 	m.reference.Store(m)
 	defer m.reference.Store(nil)
+	m.writeCounter = &streamWriteCounter{table: m.call.connection.table}
+	defer m.writeCounter.markEnded()
 	defer m.discardReplies()
 	go func() {
 		defer m.call.releaseRequest()
@@ -167,7 +170,10 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 func (m *multiplexer) startSubmit(call frameCall) error {
 	callID, byteCount := call.Id, (1+len(call.transactions))*estimatedResultBytes
 	list, reference := &encodedTransactions{encoded: call.transactions}, m.reference
-	return m.api.startSubmission(m.ctx, call.GetSubmit(), list, func(finished *submission) {
+	counter := m.writeCounter
+	counter.addWrites(1)
+	err := m.api.startSubmission(m.ctx, call.GetSubmit(), list, func(finished *submission) {
+		counter.addWrites(-1)
 		recipient := reference.Load()
 		if recipient == nil {
 			finished.memory.release()
@@ -182,6 +188,10 @@ func (m *multiplexer) startSubmit(call frameCall) error {
 			nil,
 		)
 	})
+	if err != nil {
+		counter.addWrites(-1)
+	}
+	return err
 }
 
 // newErrorReply never answers CANCELLED, which clients do not retry. A client that can still receive the reply has not
