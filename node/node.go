@@ -82,6 +82,9 @@ type node struct {
 	rollbackSearch rollbackSearch
 	// hasCaughtUp is set by monitorCatchUp.
 	hasCaughtUp atomic.Bool
+	// hasApprovedKey is set by detectApprovedKey.
+	hasApprovedKey atomic.Bool
+	removalTracker removalTracker
 	// lastCheckpoints holds the end of each removed company's last epoch.
 	lastCheckpoints atomic.Pointer[map[string]ledger.Checkpoint]
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,23 +14,59 @@ import (
 )
 
 // waitForReadConsistency is waitForConsistency for request. A linearizable read of shared data first waits for the
-// catch-up after a restore. A read of the configuration does not, because an offline recovery needs it.
+// catch-up after a restore.
 func (a *ledgerAPI) waitForReadConsistency(
 	ctx context.Context, request readRequest, consistency service.Consistency,
 ) error {
-	_, isConfiguration := request.(*nerovav1.GetConfigurationRequest)
-	if consistency.IsLinearizable && a.options.WaitForCatchUp != nil && !isConfiguration &&
-		!a.isPrivateRead(request, service.Consistency{}) {
-		// A node that has yet to copy the ledger does not know of the restore.
-		if err := a.service.CheckAvailable(); err != nil {
+	if consistency.IsLinearizable && a.options.WaitForCatchUp != nil && a.needsCatchUp(request) {
+		if err := a.waitForCatchUp(ctx); err != nil {
 			return err
-		}
-		if !a.options.WaitForCatchUp(ctx, consistencyTimeout) {
-			return status.Errorf(codes.DeadlineExceeded, "the restored company did not catch up with the shared chain within "+
-				"%s; a read that is not linearizable (--local) shows its earlier state", consistencyTimeout)
 		}
 	}
 	return a.waitForConsistency(ctx, consistency)
+}
+
+func (a *ledgerAPI) needsCatchUp(request readRequest) bool {
+	switch request := request.(type) {
+	case *nerovav1.GetConfigurationRequest: // An offline recovery needs it.
+		return false
+	case *nerovav1.GetReceiptRequest:
+		position, err := ledger.ParsePosition(request.GetPosition())
+		return err != nil || position.IsShared()
+	}
+	return !a.isPrivateRead(request, service.Consistency{})
+}
+
+// waitForCatchUp requires Options.WaitForCatchUp.
+func (a *ledgerAPI) waitForCatchUp(ctx context.Context) error {
+	// A node that has yet to copy the ledger does not know of the restore.
+	if err := a.service.CheckAvailable(); err != nil {
+		return err
+	}
+	if !a.options.WaitForCatchUp(ctx, consistencyTimeout) {
+		return status.Errorf(codes.DeadlineExceeded, "the restored company did not catch up with the shared chain within "+
+			"%s; a read that is not linearizable (--local) shows its earlier state", consistencyTimeout)
+	}
+	return nil
+}
+
+// findResponse returns the state of a submitted request. A linearizable read reports it as pending or unknown only
+// after the catch-up that follows a restore, because the lost generation may have acknowledged it.
+func (a *ledgerAPI) findResponse(ctx context.Context, request *nerovav1.GetRequestRequest) (service.Response, error) {
+	isCurrent := !request.Linearizable || a.options.WaitForCatchUp == nil || a.options.WaitForCatchUp(ctx, 0)
+	consistency := service.Consistency{IsLinearizable: request.Linearizable}
+	response, err := a.service.GetRequest(ctx, request.RequestId, consistency)
+	isUndecided := err == nil && response.IsPending || errors.Is(err, service.ErrRequestNotFound)
+	if isCurrent || !isUndecided {
+		return response, err
+	}
+	if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
+		return response, err
+	}
+	if err := a.waitForCatchUp(ctx); err != nil {
+		return response, err
+	}
+	return a.service.GetRequest(ctx, request.RequestId, consistency)
 }
 
 // waitForSharedChain makes a linearizable read of the shared chain cover every block that its company has

@@ -52,14 +52,14 @@ func checkLinkedCondition(progress *replica.Progress, transaction *nerovav1.Tran
 		"company has run this release", service.ErrUnavailable)
 }
 
-// checkLostRequestsKnown refuses linked writes until a restored company has caught up. They could be the retry of a
-// request that the lost generation has acknowledged, and would then run again.
+// checkLostRequestsKnown refuses linked writes until a restored company has an approved signing key. They could be the
+// retry of a request that the lost generation has acknowledged, and would then run again.
 func (a *ledgerAPI) checkLostRequestsKnown() error {
-	if a.options.WaitForCatchUp == nil || a.options.WaitForCatchUp(a.lifetime, 0) {
+	if a.options.IsRestoreIncomplete == nil || !a.options.IsRestoreIncomplete() {
 		return nil
 	}
 	return fmt.Errorf("%w: a transfer can have a put or delete only once the restored company has caught up with the "+
-		"shared chain", service.ErrUnavailable)
+		"shared chain and its new signing key is approved", service.ErrUnavailable)
 }
 
 // locateLinkedWrite returns the position and the index of the linked write at offset from first, if it ran.

@@ -416,9 +416,8 @@ func (a *ledgerAPI) GetRequest(
 	}
 	lookupContext, cancel := context.WithTimeout(ctx, consistencyTimeout+2*service.CertificateTimeout)
 	defer cancel()
-	consistency := service.Consistency{IsLinearizable: request.Linearizable}
 	isPreparing := a.preparer.IsPreparing(request.RequestId)
-	response, err := a.service.GetRequest(lookupContext, request.RequestId, consistency)
+	response, err := a.findResponse(lookupContext, request)
 	if isPreparing && errors.Is(err, service.ErrRequestNotFound) {
 		response, err = service.Response{IsPending: true}, nil
 	}

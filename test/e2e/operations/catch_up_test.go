@@ -1,0 +1,117 @@
+package operations
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// submitLinkedHandoff sends one attempt of a handoff with a put as the first company, and returns the HTTP status.
+func (o *outage) submitLinkedHandoff(container string) int {
+	company := o.Companies[0]
+	return clustertest.RequestHTTP(o.t, company.Nodes[0], company.Profile.Token, "/v1/submit",
+		`{"request_id": "linked", "timeout_ms": 1000, "transactions": [{"handoff": {"container": "`+container+
+			`", "to": "`+o.Companies[1].Name+`"}}, {"put": {"key": "booking", "value": "delivered"}}]}`).StatusCode
+}
+
+func (o *outage) commitLinkedHandoff(container string) {
+	waitUntil(o.t, "the handoff has an outcome", func() bool { return o.submitLinkedHandoff(container) == http.StatusOK })
+}
+
+// getLinearizableStatus returns the HTTP status of a linearizable read of container at the first company.
+func (o *outage) getLinearizableStatus(container string) int {
+	return o.getHTTP(o.Companies[0], "/v1/containers/"+container+"?linearizable=true").StatusCode
+}
+
+func (o *outage) waitForLinearizableRead(container string) {
+	waitUntil(o.t, "the container is readable", func() bool { return o.getLinearizableStatus(container) == http.StatusOK })
+}
+
+func TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, company, intact := newTestContext(t), o.Companies[0], o.Companies[3]
+	container, _ := o.registerContainer(company)
+	o.commitLinkedHandoff(container)
+	o.registerContainer(intact)
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	for _, restored := range o.Companies[:3] {
+		o.restoreBackup(restored)
+	}
+	participants := []*cluster.Company{company, o.Companies[1], intact}
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(intact.Nodes)...))
+	o.runAs(company, "record", "put", "booking", `"invoiced"`)
+	var readStatus int
+	waitUntil(t, "the read is answered", func() bool {
+		readStatus = o.getLinearizableStatus(container)
+		return readStatus < http.StatusInternalServerError
+	})
+	require.Equal(t, http.StatusServiceUnavailable, o.submitLinkedHandoff(container))
+
+	require.NoError(t, o.StartAndWait(ctx, intact.Nodes...))
+	applyArguments := o.planAndSign(participants, planArguments)
+	o.runAs(participants[0], applyArguments...)
+	o.commitLinkedHandoff(container)
+	o.requireOutput(company, "invoiced", "record", "get", "booking")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, http.StatusNotFound, readStatus) })
+}
+
+func TestKeyThatAnIsolatedRestoreMissedDoesNotCountAsNew(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, company := newTestContext(t), o.Companies[0]
+	otherNodes := o.ListOtherNodes(company.Nodes)
+	o.rotateSigningKey(company)
+	container, position := o.registerContainer(company)
+	o.registerContainer(o.Companies[1])
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	require.NoError(t, company.Files.ReplaceSigningKeys())
+	require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
+	require.NoError(t, o.StartAndWait(ctx, o.ListNodes()...))
+	waitForPosition(t, company, position)
+
+	// The restart holds the company in the epoch of the key that the restore has not retired.
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	o.runAs(company, "record", "put", "booking", `"invoiced"`)
+	require.Equal(t, http.StatusGatewayTimeout, o.getLinearizableStatus(container))
+	require.Equal(t, http.StatusServiceUnavailable, o.submitLinkedHandoff(container))
+
+	require.NoError(t, o.StartAndWait(ctx, otherNodes...))
+	o.rotateSigningKey(company)
+	o.commitLinkedHandoff(container)
+	listStatus := o.getHTTP(company, "/v1/entries?after="+position).StatusCode
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusBadRequest, listStatus) })
+
+	// With an approved key, a read needs no other company.
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	o.waitForLinearizableRead(container)
+}
+
+func TestRestoredFormerMemberKnowsOfItsReturnWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 5, NodeCount: 1}), t, t.TempDir()}
+	ctx, company := newTestContext(t), o.Companies[0]
+	earlierContainer, _ := o.registerContainer(company)
+	enactChange(t, o.Cluster, o.Companies[1:], "remove-company", company.Name)
+	o.waitForStatusText(company, "is not a member in epoch 1")
+	o.runAs(company, "backup", "create", o.getPath(company.Name), "--config", company.Nodes[0].ConfigFile)
+	enactChange(t, o.Cluster, o.Companies[1:4],
+		"add-company", "--same-company", company.Files.GetPath(founding.MemberFileName))
+	waitUntilVoting(t, o.Cluster, company)
+	laterContainer, _ := o.registerContainer(company)
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	o.restoreBackup(company)
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+
+	// A company that is still removed has the same state and messages, and must be able to read.
+	o.waitForLinearizableRead(earlierContainer)
+	readStatus := o.getLinearizableStatus(laterContainer)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, http.StatusNotFound, readStatus) })
+}
