@@ -35,7 +35,8 @@ func TestRegistrationThatIsRetriedAcrossARecoveryRunsOnce(t *testing.T) {
 	require.NoError(t, o.StartAndWait(ctx, restored.Nodes...))
 	waitUntil(t, "the early retry is queued", func() bool {
 		tryAs(t, o.Cluster, restored, "container", "register", early, "--request-id", early, "--timeout", "500ms")
-		return strings.Contains(tryAs(t, o.Cluster, restored, "request", "get", early, "--timeout", "1s"), "PENDING")
+		output := tryAs(t, o.Cluster, restored, "request", "get", early, "--local", "--timeout", "1s")
+		return strings.Contains(output, "PENDING")
 	})
 	require.NoError(t, o.StartAndWait(ctx, participants[1].Nodes[0], intact.Nodes[0]))
 	applyArguments := o.planAndSign(participants, planArguments)
