@@ -14,6 +14,6 @@ the backup. A write to a record that has changed since is rejected with `version
 reach no other company. [Some writes remain unprotected](limits-without-a-fix.md).
 
 **A second path,** found by an independent model that tested the core, was the client's retry before the catch-up, of a request that the backup
-lacked. A node cannot tell that from a new request, so it now refuses both until the company has caught up. Neither could commit before then.
+lacked. A node cannot tell that from a new request, so it now refuses both until the company's [new key is approved](bug-catch-up-after-restore-ends-early.md). Neither could commit before then.
 
 **Tests.** `TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore` and `TestRetryBeforeTheCatchUpAfterARestoreRepeatsNoLinkedWrite`.

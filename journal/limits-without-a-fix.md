@@ -263,6 +263,9 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
 | `paxos` can stop if a new leader recovers an entry that takes over 5 s on every link (`TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout`). | We [fixed faster links](bug-paxos-leader-steps-down-on-slow-links.md). At 7 s, each election takes a minute, by when the doubled message timeout has expired. Three simulated nodes committed nothing in 15 minutes, and five needed 2 to 4. Votes would have to omit the entries that the candidate has, which is a new protocol. |
 | An approval waits for logged batches that exceed the byte quota (`TestApprovalOvertakesABatchThatWaitsForTheByteQuota`). | Governance needs [its own sequence of batches](bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
+| n - f restored companies take each other for caught up (`TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp`). | We [fixed their linked writes](bug-catch-up-after-restore-ends-early.md). Reads could count only members that can sign, and would then fail until an offline recovery, for which operators need them. That was not built. |
+| A restored former member whose replay stalls does not know of its return (`TestRestoredFormerMemberKnowsOfItsReturnWhileTheOthersAreDown`). | We let it wait without a limit, and undid that: no member answers a company that is still removed, so its reads failed for good. Members would have to confirm the removal, which is a new message. |
+| The view `ledger` accepts a lost position from the epoch of a key that an isolated restore missed (`TestKeyThatAnIsolatedRestoreMissedDoesNotCountAsNew`). | The node no longer takes that key for the new one, but the view judges past epochs, whose keys may be deleted. The company log would have to store the first epoch after the restore, which changes the rules of apply. That was not built. |
 | A deferred request that proves invalid becomes unknown (`TestInvalidPendingRequestReportsItsRefusal`). | Reporting the refusal on every node needs [a new record in the company log](bug-restore-drops-deferred-request.md). That was not built. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
 | Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol (`TestSuccessorHasLinksBeforeTheLeadershipMoves`). The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
@@ -273,6 +276,7 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 |---|---|
 | `recovery sign --trust-author` accepts unchecked entries. | The command refuses without the flag, and a recovery is needed only after more than f companies have failed. Signers could execute the entries instead, which would be a feature. |
 | An offline recovery can lose an acknowledged shared entry. | Its n - f signers and the n - f participants share more than f companies. All of those must have lost their data or lie. An offline verifier cannot learn that a receipt's entry was lost. |
+| During the catch-up after a restore, a holder condition uses the earlier holder. | It is promised to hold at its position in the company ledger, where the later handoff follows it. Refusing it would let other companies stall a private write (`TestPrivateCallsDoNotWaitForTheCatchUpAfterARestore`). |
 | A restore can reorder pending shared requests. | A batch whose number the lost generation has used moves to the end of the outbox. A request is never divided, so its transactions keep their order. Requests that are pending together have no promised order. |
 | A returning company sees `UNDECRYPTABLE` on a rejected handoff from its absence. | The entry names it as a party, but it was no member and so no reader. That is what the value means, and no details of a committed entry are missing. |
 | `node vouch` and `--assume-new` can lose writes. | Each states a fact that the node cannot know, and needs an explicit flag. The node could check only by asking the nodes whose absence made the flag necessary. |
