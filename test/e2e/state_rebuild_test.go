@@ -18,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -210,6 +211,22 @@ func TestRestoreStopsBeforeARetryThatNoSegmentShows(t *testing.T) {
 	}
 }
 
+// waitUntilInSegment waits for the background writer of the private chain, which can follow the acknowledgement.
+func (c *testCluster) waitUntilInSegment(member *cluster.Node, positionText string) {
+	position, err := ledger.ParsePosition(positionText)
+	require.NoError(c.t, err)
+	directory := filepath.Join(member.DataDirectory, "ledger", "current")
+	require.Eventually(c.t, func() (isWritten bool) {
+		// The end of the files can be incomplete.
+		_ = storage.SalvagePrivateEntries(c.t.Context(), vfs.Default, directory, position.Index,
+			func(index uint64, _ []byte) error {
+				isWritten = isWritten || index == position.Index
+				return nil
+			})
+		return isWritten
+	}, recoveryTimeout, 20*time.Millisecond)
+}
+
 func TestRestoreRefusesALogThatWouldRunARetryAgain(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
@@ -219,7 +236,8 @@ func TestRestoreRefusesALogThatWouldRunARetryAgain(t *testing.T) {
 	putOnce()
 	c.killBeforeNextFlush(member, func() {
 		putOnce()
-		c.putBookings(company, 0, 3000) // They fill segments.
+		results := c.putBookings(company, 0, 3000) // They fill segments.
+		c.waitUntilInSegment(member, results[0].Position)
 	})
 	clustertest.RemoveStateFiles(t, member, "dn")
 	clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
