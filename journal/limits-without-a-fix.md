@@ -213,6 +213,9 @@ A fix needs engines that vote and append over a damaged log. After a reboot with
 ledgers without a leader, which needs new messages. That they are both up is no substitute, because one can fail between the copy and the comparison.
 This wait is a regression against 0.2.0, which trimmed first.
 
+**The limit on cancelled writes refuses retries of committed requests** (`TestCancelledCallsWithPendingWritesReleaseTheirResources`). Like other overload
+checks, it precedes the lookup of the id. A fix can exist, but needs a limit on those lookups, and [was not attempted](bug-cancelled-writes-refuse-dry-runs.md).
+
 **An increment waits if no running node has its value** (`TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue`). We made the node
 [copy the segment](bug-increment-waits-for-the-archive.md), which fails once the others have archived it too. The outcome depends on the value and its rules
 are frozen, so the node can neither skip nor reject the increment. It could copy the ledger of a node that has applied it, but apply cannot be abandoned

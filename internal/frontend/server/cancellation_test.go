@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCancelledCallsWithPendingWritesReleaseTheirResources(t *testing.T) {
@@ -24,11 +25,18 @@ func TestCancelledCallsWithPendingWritesReleaseTheirResources(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	carrier, number := testCluster.Companies[0], clustertest.FormatContainerNumber(1)
 	clustertest.Commit(t, clustertest.NewClient(t, carrier), client.Put("a", make([]byte, 1<<20)))
-	require.NoError(t, testCluster.Partition(t.Context(), carrier.Nodes, testCluster.ListOtherNodes(carrier.Nodes)))
 	connection, err := client.Dial(carrier.Profile, carrier.Profile.Nodes[0])
 	require.NoError(t, err)
 	defer connection.Close()
 	stub := nerovav1.NewLedgerClient(connection)
+	registration := client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(2)})
+	committed := &nerovav1.SubmitRequest{
+		RequestId: "committed", TimeoutMs: timeoutMilliseconds, Transactions: []*nerovav1.Transaction{registration},
+	}
+	firstResponse, err := stub.Submit(t.Context(), committed)
+	require.NoError(t, err)
+	require.Equal(t, nerovav1.Status_COMMITTED, firstResponse.Status)
+	require.NoError(t, testCluster.Partition(t.Context(), carrier.Nodes, testCluster.ListOtherNodes(carrier.Nodes)))
 	request := &nerovav1.SubmitRequest{
 		TimeoutMs:    timeoutMilliseconds,
 		Transactions: []*nerovav1.Transaction{client.Register(&client.Custody{Container: number})},
@@ -114,6 +122,8 @@ func TestCancelledCallsWithPendingWritesReleaseTheirResources(t *testing.T) {
 			require.NoError(t, err)
 			if strings.Contains(frame.Replies[0].GetError().String(), "pending writes of ended streams") {
 				require.Greater(t, index*writeCount, 8192)
+				_, err = stub.Submit(t.Context(), committed)
+				knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 				return
 			}
 			// A malformed position ends the stream, and its error shows that the handler has returned.

@@ -63,6 +63,9 @@ func TestConnectionWithAnImportKeepsHandlersForPrivateWrites(t *testing.T) {
 	}
 	_, err := api.Import(context.WithValue(t.Context(), callKey{}, current), &nerovav1.ImportRequest{Waiting: true})
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	dryRun := &nerovav1.ImportRequest{Waiting: true, DryRun: true}
+	_, err = api.Import(context.WithValue(t.Context(), callKey{}, current), dryRun)
+	require.Equal(t, codes.Unavailable, status.Code(err)) // It reaches the service, which is not running.
 	registration := decodedTransactions{{Operation: &nerovav1.Transaction_Register{}}}
 	require.NoError(t, current.checkSubmissionSlot(registration))
 

@@ -48,7 +48,11 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	current.connection.importCount.Add(1)
 	defer current.connection.importCount.Add(-1)
 	grant, err := authorizeImport(&current.credential, request)
-	if err := cmp.Or(err, checkImportRequest(request), current.checkSharedWriteSlot()); err != nil {
+	refusal := current.checkOpenCallCount(sharedWriteCallLimit)
+	if !request.DryRun {
+		refusal = current.checkSharedWriteSlot()
+	}
+	if err := cmp.Or(err, checkImportRequest(request), refusal); err != nil {
 		return nil, convertError(err)
 	}
 	layout, err := readImportRows(ctx, request)
