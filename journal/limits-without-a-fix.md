@@ -202,6 +202,12 @@ histories wrong without a sign. One is an early change of another move, and one 
 the move has no entry, and an original reads its container's records only near one. Otherwise each plain import would read all of them, also from the
 archive. A fix needs an index of the records by event time. That was not built.
 
+**A cancellation that overtakes a reissue joins a record without an entry** (`TestCancellationThatOvertakesItsReissueRuns`). The reissue misses that record
+for the same reason. We let such a cancellation wait, which [committed a cancelled load](bug-import-issue-time-checks-regressed.md) in files that
+arrived in order, and removed that rule.
+
+**A change of a reissue joins the cancelled move by its time** (`TestChangeOfAReissueToTheFirstTimeRuns`), and is rejected. It needs the single record above.
+
 **A second cancellation can equal the first** (`TestSecondCancellationWithTheBytesOfTheFirstRuns`). After a reissue in the same minute, its bytes are those
 of a repeated file, so no rule is right for both. 0.2.0 runs it, and therefore also a repetition. We reject it. Of 20,512 histories of up to five messages
 in order, with and without equal issue times, 0.2.0 ends right in 45 in which we do not. 44 have two equal messages, and one goes on after a rejection.

@@ -131,8 +131,7 @@ func (r reader) readKnownMoves(rows []*row) (map[string]knownMove, error) {
 	err := r.visitRecords(KeyPrefix+rows[0].container+"/", func(stored records.Record) error {
 		record, err := r.decodeMoveRecord(stored)
 		isNear := func(next *row) bool {
-			return next.key == record.key ||
-				(next.event.Type == record.event.Type && getShift(&next.event, &record.event) <= maxReferencedShift)
+			return next.key == record.key || getShift(&next.event, &record.event) <= maxReferencedShift
 		}
 		if err != nil || record.Report == nil || !slices.ContainsFunc(rows, isNear) {
 			return err

@@ -1,11 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 // An amendment is assigned to a move by its event time, among the reports that have arrived. The issue times can
@@ -25,6 +25,15 @@ func isUnmatchedAmendment(reports []knownReport, index int) bool {
 	}
 	// Without any original, the amendment waits, or is the only report that an earlier release has stored.
 	return slices.ContainsFunc(reports, knownReport.isOriginal)
+}
+
+// followsConcurrentOriginal reports whether an original with the issue time and the event of k precedes it in rows.
+// resolveKeys can have given that original another key, and rejecting k would then let its cancellation run alone.
+func (k knownReport) followsConcurrentOriginal(rows []*row) bool {
+	return slices.ContainsFunc(rows[:max(0, slices.Index(rows, k.source))], func(earlier *row) bool {
+		return earlier.Report != nil && !earlier.isAmendment() && earlier.event.Type == k.event.Type &&
+			earlier.event.Time.UnixMilli == k.event.Time.UnixMilli && compareIssueTimes(earlier.Report, k.Report, k.event) == 0
+	})
 }
 
 // listEarlierReports returns those of reports, which are sorted, that were not issued after limit.
@@ -56,6 +65,14 @@ func mayConcernOtherMove(reports []knownReport, index int, others []knownReport)
 		return latest.Type == amendment.event.Type && latest.Time.UnixMilli == amendment.event.Time.UnixMilli &&
 			!slices.ContainsFunc(others[len(earlier):], knownReport.isCancellation)
 	}
+	document := cmp.Or(amendment.Report.PreviousDocument, amendment.Report.Document)
+	hasDocument := func(next knownReport) bool { return document != "" && next.Report.Document == document }
+	isOwnOriginal := func(next knownReport) bool {
+		return next.isOriginal() && hasDocument(next) && next.event.Time.UnixMilli == amendment.event.Time.UnixMilli
+	}
+	if slices.ContainsFunc(reports[:index], isOwnOriginal) && !slices.ContainsFunc(earlier, hasDocument) {
+		return false
+	}
 	return slices.ContainsFunc(earlier, amendment.mayChangeReport)
 }
 
@@ -70,7 +87,8 @@ func (r reader) rejectMisassignedAmendments(rows []*row) error {
 				firstIndex = max(0, index-1)
 			}
 			first := move.reports[firstIndex]
-			if first.isStored || first.source.result != nil || !isUnmatchedAmendment(move.reports, index) {
+			if first.isStored || first.source.result != nil || !isUnmatchedAmendment(move.reports, index) ||
+				amendment.followsConcurrentOriginal(rows) {
 				continue
 			}
 			if moves == nil {
@@ -106,17 +124,6 @@ func (r reader) rejectMisassignedAmendments(rows []*row) error {
 		}
 		return nil
 	})
-}
-
-// isEarlyCancellation reports whether amendment cancels the move of record again, although that has never had an entry
-// and none of rows reissues it. A late reissue would not find record, so amendment must wait for it.
-func isEarlyCancellation(amendment *row, record *moveRecord, rows []*row) bool {
-	isReissue := func(next *row) bool {
-		return (next.key == record.key || next.key == amendment.key) && !next.isAmendment()
-	}
-	return amendment.isCancellation() && amendment.isDated() && record.Position == "" &&
-		record.Report.GetFunction() == importfile.FunctionCancellation &&
-		compareIssueTimes(amendment.Report, record.Report, &amendment.event) > 0 && !slices.ContainsFunc(rows, isReissue)
 }
 
 // checkLateOriginal refuses a new original if a stored amendment of another move can concern it instead.

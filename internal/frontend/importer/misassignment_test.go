@@ -13,7 +13,8 @@ import (
 
 // formatFiles returns the EDIFACT files of history, in which "|" separates files and a space separates messages. The
 // message "O3@9:G1" is an original with the issue minute 3, the event hour 9 and the document number G1. C is a change,
-// and X a cancellation. Except in a cancellation, the seal is the issue minute, or the text after a further colon.
+// R a replacement, X a cancellation, and I the original of a gate-in. "G2<G1" names the previous document G1. Except in
+// a cancellation, the seal is the issue minute, or the text after a further colon.
 func (r *trip) formatFiles(history string) (files []string) {
 	for file := range strings.SplitSeq(history, "|") {
 		var text string
@@ -27,7 +28,14 @@ func (r *trip) formatFiles(history string) (files []string) {
 			if function != 'X' {
 				segments = []string{"SEL+" + parts[2]}
 			}
-			beginning := fmt.Sprintf("36+%s+%d", parts[1], map[rune]int{'O': 9, 'C': 4, 'X': 1}[function])
+			document, previousDocument, _ := strings.Cut(parts[1], "<")
+			beginning := fmt.Sprintf("36+%s+%d", document, map[rune]int{'O': 9, 'C': 4, 'R': 5, 'X': 1}[function])
+			if function == 'I' {
+				beginning = "34+" + document + "+9"
+			}
+			if previousDocument != "" {
+				beginning += "'RFF+ACW:" + previousDocument
+			}
 			text += formatInterchange(minute, beginning, fmt.Sprintf("02%02d00", hour), segments...)
 		}
 		files = append(files, text)
@@ -69,12 +77,34 @@ func TestAmendmentThatCanConcernAnotherMove(t *testing.T) {
 			[]string{ambiguous}, []string{"07[6]"},
 		},
 		{
-			"a cancellation overtakes its reissue", "O1@8:A C2@7:A X3@7:A | X5@7:B | O4@7:B",
+			"a replacement after a cancellation is cancelled", "O1@8:A X2@8:A | R4@9:A X5@9:A",
 			[]string{"SKIPPED", "SKIPPED"}, nil,
+		},
+		{
+			"a reissue follows a repeated cancellation", "O1@8:A C2@9:A X3@9:A | X4@9:A | O4@9:C",
+			[]string{"COMMITTED"}, []string{"09[4]"},
 		},
 		{
 			"a reissue equals the cancelled original", "O1@8:A | X2@8:A | O3@8:A | X3@8:A O3@8:A",
 			[]string{ambiguous, "SKIPPED"}, []string{"08[3]"},
+		},
+		{
+			"a gate-in separates a change from a late original", "O1@8:A | I2@12:B | C5@9:D | O3@16:C",
+			[]string{"COMMITTED"}, []string{"09[5]", "16[3]"},
+		},
+		{
+			"a replacement has the number and the time of its original", "O1@8:A | I2@12:B | O3@16:C | X4@16:C | R5@16:C",
+			[]string{"COMMITTED"}, []string{"08[1]", "16[5]"},
+		},
+		{
+			"a change names a replacement with its issue time",
+			"O1@10:A | R5@11:B<A:2 C5@9:C<B:3 C5@10:D<C:4 | I9@15:E", []string{"COMMITTED"}, []string{"10[4]"},
+		},
+		{
+			"each file gives all earlier messages its issue time",
+			"O1@10:A | O2@10:A:1 R2@9:B | O2@10:A:1 R2@9:B X2@9:C | O3@10:A:1 R3@9:B:2 X3@9:C O3@9:D | " +
+				"O4@10:A:1 R4@9:B:2 X4@9:C O4@9:D:3 C4@9:E",
+			[]string{"SKIPPED", "SKIPPED", "SKIPPED", "SKIPPED", "COMMITTED"}, []string{"09[4]"},
 		},
 		{"a repeated original restores nothing", "O1@8:A | C1@8:A:2 | X1@8:A | O1@8:A", []string{superseded}, nil},
 		{
@@ -130,6 +160,15 @@ func TestLateReissueOfAMoveWithoutAnEntryStaysCancelled(t *testing.T) {
 	})
 }
 
+// TestCancellationThatOvertakesItsReissueRuns has a cancellation that joins the record of a move without an entry.
+func TestCancellationThatOvertakesItsReissueRuns(t *testing.T) {
+	startMembers(t, 3).runTripAtPort(t, "a gate-out", func(r *trip) {
+		r.importAll(r.formatFiles("O1@8:A C2@7:A X3@7:A | X5@7:B | O4@7:B")...)
+		gateOuts := r.listGateOuts()
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Empty(t, gateOuts) })
+	})
+}
+
 // TestSecondCancellationWithTheBytesOfTheFirstRuns has a cancellation that equals a repeated message.
 func TestSecondCancellationWithTheBytesOfTheFirstRuns(t *testing.T) {
 	startMembers(t, 3).runTripAtPort(t, "a gate-out", func(r *trip) {
@@ -137,5 +176,14 @@ func TestSecondCancellationWithTheBytesOfTheFirstRuns(t *testing.T) {
 		r.importAll(r.formatFiles("X2@8:A")...)
 		gateOuts := r.listGateOuts()
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Empty(t, gateOuts) })
+	})
+}
+
+// TestChangeOfAReissueToTheFirstTimeRuns has a change that joins the cancelled move's record by its event time.
+func TestChangeOfAReissueToTheFirstTimeRuns(t *testing.T) {
+	startMembers(t, 3).runTripAtPort(t, "a gate-out", func(r *trip) {
+		r.importAll(r.formatFiles("O1@8:A C2@9:A X3@9:A | O1@8:A C2@9:A X3@9:A O4@9:B C5@8:C<B")...)
+		gateOuts := r.listGateOuts()
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, []string{"08[5]"}, gateOuts) })
 	})
 }

@@ -272,10 +272,7 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 	for _, next := range stored {
 		reported = append(reported, next.reportedMove)
 	}
-	// An amendment can name the time or the document of an earlier one.
-	slices.SortStableFunc(unresolved, func(left, right *row) int {
-		return cmp.Or(compareIssueTimes(left.Report, right.Report, &left.event), compareFunctions(left.Report, right.Report))
-	})
+	sortAmendments(unresolved)
 	for _, amendment := range unresolved {
 		// A reissue is not the report that the amendments before it concern, but states the same move as they do.
 		reissues := listLaterReissues(amendment, rows)
@@ -301,11 +298,8 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 		if !r.request.RetryRejected && rejectChangeBeforeOriginal(amendment, key, rows, candidates) {
 			continue
 		}
-		if foundRecords[key] == nil && (len(reissues) > 0 || amendment.isCancellation()) && err == nil {
+		if foundRecords[key] == nil && len(reissues) > 0 && err == nil {
 			foundRecords[key], err = r.readMoveRecord(key)
-		}
-		if foundRecords[key] != nil && isEarlyCancellation(amendment, foundRecords[key], rows) {
-			continue
 		}
 		reported = candidates
 		for _, resolved := range append(reissues, amendment) {
@@ -314,6 +308,27 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 		}
 	}
 	return foundRecords, err
+}
+
+// sortAmendments orders amendments by their issue times and functions, because one can name the time or the document of
+// an earlier one. The file's order replaces that of the functions if a change names a replacement with its issue time.
+func sortAmendments(amendments []*row) {
+	keepsFileOrder := false
+	for index, change := range amendments {
+		isNamedReplacement := func(earlier *row) bool {
+			return earlier.Report.Function == importfile.FunctionReplacement &&
+				earlier.Report.Document == change.Report.PreviousDocument &&
+				compareIssueTimes(earlier.Report, change.Report, &change.event) == 0
+		}
+		keepsFileOrder = keepsFileOrder || (change.Report.Function == importfile.FunctionChange &&
+			change.Report.PreviousDocument != "" && slices.ContainsFunc(amendments[:index], isNamedReplacement))
+	}
+	slices.SortStableFunc(amendments, func(left, right *row) int {
+		if order := compareIssueTimes(left.Report, right.Report, &left.event); order != 0 || keepsFileOrder {
+			return order
+		}
+		return compareFunctions(left.Report, right.Report)
+	})
 }
 
 // storedReport is a report in the record of a move.
