@@ -347,6 +347,32 @@ func TestCopySkipsTheGapAfterARequestedCopyButNotADeletedSegment(t *testing.T) {
 	}
 }
 
+func TestGapAfterARequestedCopyReturnsToADiskWithRoom(t *testing.T) {
+	fixture, archiver := newNode(t, newDirectoryStore(t))
+	fixture.WriteAndFlush(900)
+	archiver.LocalBytes = 1 << 30 // uploads all segments, and removes none
+	require.NoError(t, archiver.MoveSegments(t.Context()))
+	const archivedCount, copiedNumber = 4, 1
+	private := fixture.Storage.Private
+	for number := range uint64(archivedCount) {
+		require.NoError(t, private.RemoveLocalSegment(number))
+	}
+	copied, err := private.GetSegment(copiedNumber)
+	require.NoError(t, err)
+	private.RequestLocalCopy(copied.Start, os.ErrDeadlineExceeded)
+	require.NoError(t, private.RepairSegment(t.Context(), copiedNumber))
+
+	for archiver.FetchRecent(t.Context()) {
+	}
+	for number := range uint64(archivedCount) {
+		segment, err := private.GetSegment(number)
+		require.NoError(t, err)
+		isLocal, err := private.IsLocal(segment.Start)
+		require.NoError(t, err)
+		require.True(t, isLocal, number)
+	}
+}
+
 func TestRecentSegmentsReturnToADiskWithRoom(t *testing.T) {
 	store := &faultyStore{Store: newDirectoryStore(t)}
 	fixture, archiver := newNode(t, store)

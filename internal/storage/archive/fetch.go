@@ -31,8 +31,12 @@ func (a *Archiver) FetchRecent(ctx context.Context) (hasMore bool) {
 
 func (a *Archiver) restoreSegments(ctx context.Context, local *localSegments, freeBytes int64) (int64, error) {
 	var restoredBytes int64
-	for range min(maxRestoredSegmentCount, local.getFirstNumber()) {
-		segment, err := local.chain.GetSegment(local.getFirstNumber() - 1)
+	for range maxRestoredSegmentCount {
+		index, end := local.findArchivedEnd()
+		if end == 0 {
+			break
+		}
+		segment, err := local.chain.GetSegment(end - 1)
 		if err != nil || restoredBytes >= freeBytes {
 			return restoredBytes, err
 		}
@@ -46,10 +50,23 @@ func (a *Archiver) restoreSegments(ctx context.Context, local *localSegments, fr
 		if err := local.chain.RepairSegment(ctx, segment.Number); err != nil {
 			return restoredBytes, err
 		}
-		local.numbers = slices.Insert(local.numbers, 0, segment.Number)
+		local.numbers = slices.Insert(local.numbers, index, segment.Number)
 		restoredBytes += file.GetSize()
 	}
 	return restoredBytes, nil
+}
+
+// findArchivedEnd returns the number after the last archived segment, and the count of requested copies before it.
+func (l *localSegments) findArchivedEnd() (copyCount int, end uint64) {
+	recent := *l
+	for len(recent.numbers) > 0 && l.chain.IsRequestedCopy(recent.numbers[0]) {
+		recent.numbers = recent.numbers[1:]
+	}
+	copyCount, end = len(l.numbers)-len(recent.numbers), recent.getFirstNumber()
+	for copyCount > 0 && l.numbers[copyCount-1] == end-1 {
+		copyCount, end = copyCount-1, end-1
+	}
+	return copyCount, end
 }
 
 func (a *Archiver) fetchEdges(ctx context.Context, local *localSegments) (fetchedCount int, err error) {
