@@ -9,6 +9,9 @@
 **Fix.** A connection with a running import admits ordinary shared writes and imports only while its open calls and its running imports add up to at most 3,584.
 No put then failed in the same case. A first attempt compared only the open calls, and failed, because a cancellation ends the call before its handler returns.
 
+The same tester closed HTTP/1 writes after 25 s, which filled the connection slots in the same way. While any cancelled write is pending, the node now
+refuses ordinary shared writes if over 7/8 of those slots have a call.
+
 **Cost.** An open import counts twice, so one connection can have 1,792 of them.
 
-**Test.** `TestConnectionWithAnImportKeepsHandlersForPrivateWrites`.
+**Tests.** `TestCancelledWritesLeaveConnectionsForPrivateWrites`, `TestConnectionWithAnImportKeepsHandlersForPrivateWrites`.

@@ -75,14 +75,18 @@ func (c *call) checkSharedWriteSlot() error {
 	if table.endedStreamWriteCount.Load() > endedStreamWriteLimit {
 		return newOverloadError("pending writes of ended streams", endedStreamWriteLimit)
 	}
-	importCount := int(c.connection.importCount.Load())
-	if importCount == 0 {
+	importCount, hasCancelledWrite := int(c.connection.importCount.Load()), table.cancelledWriteCount.Load() > 0
+	if importCount == 0 && !hasCancelledWrite {
 		return nil
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	// A cancelled write of HTTP/1 keeps its connection slot, although the client has closed the connection.
+	if limit := cap(table.slots) - cap(table.slots)/8; hasCancelledWrite && len(table.slots)-table.idle.Len() > limit {
+		return newOverloadError("connections with an open or cancelled call", limit)
+	}
 	// callCount omits a cancelled import, so the sum is an upper bound of the running handlers.
-	if c.connection.callCount+importCount > importConnectionCallLimit {
+	if importCount > 0 && c.connection.callCount+importCount > importConnectionCallLimit {
 		return newOverloadError("concurrent calls of a connection with an import", importConnectionCallLimit)
 	}
 	return nil

@@ -78,6 +78,22 @@ func TestConnectionWithAnImportKeepsHandlersForPrivateWrites(t *testing.T) {
 	require.ErrorIs(t, current.checkSubmissionSlot(registration), service.ErrOverloaded)
 }
 
+func TestCancelledWritesLeaveConnectionsForPrivateWrites(t *testing.T) {
+	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
+	table := newConnectionTable(64, current.budget.received)
+	for range 57 {
+		current.connection = table.admit(nil, nil)
+		require.NoError(t, current.connection.beginCall())
+	}
+	registration := decodedTransactions{{Operation: &nerovav1.Transaction_Register{}}}
+	require.NoError(t, current.checkSubmissionSlot(registration))
+	table.cancelledWriteCount.Add(1)
+	require.ErrorIs(t, current.checkSubmissionSlot(registration), service.ErrOverloaded)
+	require.NoError(t, current.checkSubmissionSlot(decodedTransactions{{Operation: &nerovav1.Transaction_Put{}}}))
+	current.connection.endCall()
+	require.NoError(t, current.checkSubmissionSlot(registration))
+}
+
 func TestWritesOfAStreamCountFromItsEndUntilTheyFinish(t *testing.T) {
 	counter := &streamWriteCounter{table: new(connectionTable)}
 	counter.addWrites(2)
