@@ -13,7 +13,7 @@ That left `Pending,Booking` under `container,seal`, where no column restricts it
 rows below `illegible,broken`. Only a cell that can be a table's title now counts there: a status such as `Pending`, or a date of eight digits.
 
 Another independent model found regressions of the first fix. `VOY412,port1,Booking` counted as a mistyped container and leaked, so that now takes four
-digits, and beside a word without a digit also an equipment category. `TBA,maersk`, `,2026-12-01,ML 1002` and a misplaced quote after a quoted comma
+digits that are no year, and beside a word without a serial number also an equipment category. `TBA,maersk`, `,2026-12-01,ML 1002` and a misplaced quote after a quoted comma
 stopped the rows below them, and fail alone again. `header_lookalike_test.go` has these cases. `TBA,Booking` still leaks: it has the form of `illegible,broken`.
 
 **Cost.** `MSC1234,port1,broken` stops the rows below it, since it has the form of `VOY4120,port1,Booking`. A row without a container, with only a date and with a word as its seal, now stops the rows below it.

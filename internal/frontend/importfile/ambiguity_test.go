@@ -392,6 +392,7 @@ func TestLabelWithAWordInTheSealColumnFailsAlone(t *testing.T) {
 		{"container,seal", "S1", "Container,2\nTEU,4"}, {"container,seal", "SL1001", "Vessel:,ANNA"},
 		{"container,seal,booking", "S1,B1", "Vessel,ANNA"},
 		{"container,to,seal", "port1,ML 1001", "MSC 2034 567,port1,ML 1002"},
+		{"container,to,seal", "port1,SL1001", "unknown,maersk,SL1002"},
 		{"container,event_time,seal", "2026-07-01,S1", ",2026-07-01,broken"},
 		{"container,event_time,seal", "2026-07-01,ML 1001", "not legible,2026-07-01,ML 1002"},
 		{"container,event_type,seal", "GTOT,S1", "Equipment,Reefers"}, {"container,event_type,seal", "GTOT,S1", "Unit,kg"},

@@ -18,6 +18,7 @@ func TestHeaderThatResemblesABadMoveIsDetected(t *testing.T) {
 	for _, test := range []middleRowCase{
 		{"container,to,seal", "port1,BK77001", []string{
 			"Pier4,port1,Booking", "VOY412,port1,Booking", "VOY4120,port1,Booking", "TBA,Receiver,Booking",
+			"Peru2027,port1,Booking", "VOY4120,port1,Rate 2027",
 		}},
 		{"container,seal", "BK77001", []string{"Week2,Booking 77001", "JAN2027,Rate 202701", "202701,Booking"}},
 		{"container,event_type,seal", "Load,BK77001", []string{"Week2,Load,Booking"}},

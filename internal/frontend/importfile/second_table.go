@@ -165,8 +165,8 @@ func (s *headerSearch) isMove(row record) bool {
 	eventTime, _ := parseEventTime(s.times, s.getCell(row.cells, fieldEventTime))
 	eventType := normalizeName(s.getCell(row.cells, fieldEventType))
 	cells := s.classifySharedCells(row, eventTime != "")
-	isMistyped := mistypedNumberPattern.MatchString(container) &&
-		(ownerCodePattern.MatchString(container) || (!cells.hasNameWithoutDigit && !dateLabelPattern.MatchString(container)))
+	isMistyped := mistypedNumberPattern.MatchString(container) && !dateLabelPattern.MatchString(container) &&
+		(ownerCodePattern.MatchString(container) || !cells.hasNameWithoutSerial)
 	switch {
 	case isTitle && cells.hasRestrictedName:
 		return !cells.hasFreeTextName && (eventTime != "" || cells.hasValue)
@@ -192,8 +192,8 @@ type sharedCells struct {
 	// hasValue reports a serial number, or a cell that a move has too.
 	hasValue                             bool
 	hasRestrictedCell, hasRestrictedName bool
-	// hasNameWithoutDigit concerns only free text.
-	hasFreeTextName, hasNameWithoutDigit bool
+	// These concern only free text.
+	hasFreeTextName, hasNameWithoutDigit, hasNameWithoutSerial bool
 }
 
 func (s *headerSearch) classifySharedCells(row record, hasEventTime bool) (cells sharedCells) {
@@ -209,6 +209,7 @@ func (s *headerSearch) classifySharedCells(row record, hasEventTime bool) (cells
 			cells.hasRestrictedCell, cells.hasRestrictedName = true, cells.hasRestrictedName || isName
 		} else if isName {
 			cells.hasFreeTextName, cells.hasNameWithoutDigit = true, cells.hasNameWithoutDigit || !hasDigit(cell)
+			cells.hasNameWithoutSerial = cells.hasNameWithoutSerial || !sealNumberPattern.MatchString(cell)
 		}
 	}
 	return cells
