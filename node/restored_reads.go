@@ -90,12 +90,11 @@ func (n *node) isRestoreIncomplete() bool {
 	return !n.hasApprovedKey.Load()
 }
 
-// detectApprovedKey sets hasApprovedKey if the epoch's key is among usableKeys, or the node had such a key before the
-// company's removal. A key that is merely not retired can be one that the restore did not know.
+// detectApprovedKey sets hasApprovedKey if the epoch's key is among usableKeys, or the node has had such a key since
+// the restore. A key that is merely not retired can be one that the restore did not know.
 func (n *node) detectApprovedKey(usableKeys []ed25519.PublicKey) {
 	member := n.service.GetProgress().Keyring.Config.GetAnyMember(n.config.Company)
-	if member != nil && containsKey(usableKeys, member.SigningKey) ||
-		member == nil && n.revocations.Load().ActiveKey != nil {
+	if member != nil && containsKey(usableKeys, member.SigningKey) || n.revocations.Load().ActiveKey != nil {
 		n.hasCaughtUp.Store(true)
 		n.hasApprovedKey.Store(true)
 	}

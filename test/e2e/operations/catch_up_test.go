@@ -1,7 +1,11 @@
 package operations
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,6 +96,40 @@ func TestKeyThatAnIsolatedRestoreMissedDoesNotCountAsNew(t *testing.T) {
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
 	o.waitForLinearizableRead(container)
+}
+
+func TestRestoreStaysCompleteAfterTheLossOfTheSigningKey(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, company := newTestContext(t), o.Companies[0]
+	require.NoError(t, o.Kill(ctx, company.Nodes...))
+	o.restoreBackup(company)
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	o.rotateSigningKey(company)
+	container, _ := o.registerContainer(company)
+	listFile := filepath.Join(company.Nodes[0].DataDirectory, "ledger", "revocations.json")
+	var list []byte
+	waitUntil(t, "the node has stored its active key", func() bool {
+		var err error
+		list, err = os.ReadFile(listFile)
+		return err == nil && bytes.Contains(list, []byte("active_key"))
+	})
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	require.NoError(t, company.Files.ReplaceSigningKeys())
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	o.waitForLinearizableRead(container)
+
+	// Release 0.2.0 stored no active key.
+	require.NoError(t, o.Kill(ctx, company.Nodes...))
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(list, &fields))
+	delete(fields, "active_key")
+	list, err := json.Marshal(fields)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(listFile, list, 0o600))
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	o.runAs(company, "record", "put", "booking", "1")
+	readStatus := o.getLinearizableStatus(container)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, readStatus) })
 }
 
 func TestRestoredFormerMemberKnowsOfItsReturnWhileTheOthersAreDown(t *testing.T) {
