@@ -12,6 +12,7 @@
 **Cost.** A cancellation that overtakes the reissue of a move without an entry is lost again (`TestCancellationThatOvertakesItsReissueRuns`).
 
 **Not fixed.** Two rejections remain in files that repeat earlier messages. A change of a reissue to a former time of the cancelled move is `ambiguous_row`, as it
-is without the repetition. A reissue is `retracted` if 0.2.0 imported the original and a change of its time.
+is without the repetition. A reissue is `retracted` if 0.2.0 imported the original and a change of its time
+(`TestReissueOfAMoveThatAnEarlierReleaseChangedRuns`). We attempted neither fix.
 
 **Test.** `TestAmendmentThatCanConcernAnotherMove`.

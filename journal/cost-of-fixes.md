@@ -30,11 +30,15 @@ run whose processors waited over 200 s in all for the host.
 | `d94e511`, 44,000, again | 20 / 109, 15 / 59, 15 / 62 | 17 / 61, 11 / 44, 13 / 49 |
 | `8dc305e` (rule version 3), 44,000 | 15 / 66, 14 / 60, 13 / 53 | 22 / 58, 11 / 43, 10 / 39 |
 | `1faeeb2` (rule version 3), 44,000 | 43 / 220*, 30 / 153, 26 / 141 | 39 / 160*, 24 / 107*, 11 / 41 |
+| `35fb0e7` (rule version 3), 44,000 | 61 / 281, 164 / 619, 16 / 80 | 98 / 389*, 134 / 533, 52 / 214* |
 | `d94e511`, 440,000 | failed writes*, failed writes*, 279 / 1,204 | 729 / 1,090, 173 / 309, 212 / 369 |
 
 On a quiet host at 44,000 writes a second, the private p99 is about 3 ms higher and that of handoffs about 18 ms. The longest pause of handoffs is about
 145 ms instead of 85. The nodes take 13 cores instead of 15.6, probably because longer commits make larger batches. At 440,000 offered writes a second,
 `d94e511` committed 372,000 to 435,000, and 0.2.0 436,000 to 440,000. We did not measure the second sync apart from the other fixes.
+
+The host was busy in all runs of `35fb0e7`, and its processors waited 67 to 130 s. Its medians were 8.4 to 9.5 ms for private writes and 40 to 45 ms for
+handoffs, against 7.1 to 8.4 and 32 to 36 ms for 0.2.0. No run had a violation.
 
 The reproduction of [large shared requests beside slow disks](bug-large-shared-requests-refuse-private-writes.md) failed in one of three runs of
 `d94e511`, with 2 of 5,088 private writes refused, and in all three runs of 0.2.0. A later fix ended those refusals.

@@ -126,6 +126,8 @@ func TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote(t *testing.T) {
 				third.start()
 			}
 			require.True(t, tryCommit())
+			damaged.isRestoreStalled = false
+			c.waitUntilHealthy()
 		}
 	})
 }

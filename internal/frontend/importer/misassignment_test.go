@@ -187,3 +187,15 @@ func TestChangeOfAReissueToTheFirstTimeRuns(t *testing.T) {
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, []string{"08[5]"}, gateOuts) })
 	})
 }
+
+// TestReissueOfAMoveThatAnEarlierReleaseChangedRuns has a record without the reports that precede its change.
+func TestReissueOfAMoveThatAnEarlierReleaseChangedRuns(t *testing.T) {
+	startMembers(t, 3).runTripAtPort(t, "a gate-out", func(r *trip) {
+		files := r.formatFiles("O1@10:A C2@9:B | X3@9:C | O4@9:D")
+		r.importAll(files[0])
+		r.downgradeRecords()
+		r.importAll(files[1:]...)
+		gateOuts := r.listGateOuts()
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, []string{"09[4]"}, gateOuts) })
+	})
+}

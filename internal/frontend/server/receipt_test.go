@@ -63,22 +63,25 @@ func TestPrivateReceiptWaitsForAnAnchorThatIsInFlight(t *testing.T) {
 	clustertest.Commit(t, sender, client.Register(arguments))
 	otherNodes := testCluster.ListOtherNodes(company.Nodes)
 	require.NoError(t, testCluster.SetDelay(t.Context(), company.Nodes, otherNodes, 200*time.Millisecond))
-	written := clustertest.Commit(t, sender, client.Put("booking/1", []byte("1")))
 	// The SDK would repeat a refused call.
 	sendRequest := func(target string) clustertest.HTTPResponse {
 		return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, target, "")
 	}
-	sender.Start(t.Context(), client.Movement(arguments))
-	require.Eventually(t, func() bool {
-		return strings.Contains(sendRequest("/v1/entries?view=private&after="+written.Position).Body, "ANCHOR")
-	}, clustertest.Timeout, 5*time.Millisecond)
-
-	start := time.Now()
-	response := sendRequest("/v1/receipt?position=" + written.Position)
-	// An overloaded machine can exhaust the node's timeout.
-	if time.Since(start) < service.CertificateTimeout {
-		require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
+	// An overloaded machine can exhaust the node's timeout. Only then is the scenario repeated.
+	var response clustertest.HTTPResponse
+	for range 5 {
+		written := clustertest.Commit(t, sender, client.Put("booking/1", []byte("1")))
+		sender.Start(t.Context(), client.Movement(arguments))
+		require.Eventually(t, func() bool {
+			return strings.Contains(sendRequest("/v1/entries?view=private&after="+written.Position).Body, "ANCHOR")
+		}, clustertest.Timeout, 5*time.Millisecond)
+		start := time.Now()
+		response = sendRequest("/v1/receipt?position=" + written.Position)
+		if response.StatusCode == http.StatusOK || time.Since(start) < service.CertificateTimeout {
+			break
+		}
 	}
+	require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
 }
 
 // Slow disks keep the certificate uncommitted for some time after each acknowledgement.
