@@ -11,6 +11,7 @@ After 38 s the node had used 1,689 MiB, and refused governance.
 peaked at 466 MiB, and governance was admitted. The limit is higher than that of calls, because one reconnection can leave thousands of writes.
 
 **Cost.** In an outage, one client's ended streams can make the node refuse other clients' shared writes for up to a minute. Each write of a stream takes two
-more atomic additions, which was not benchmarked.
+more atomic additions, which was not benchmarked. Private writes count too. On a busy machine without an outage, cancelled streams of 60,000 puts made a node refuse
+0 to 616 of about 2,700 shared writes in five runs.
 
 **Tests.** `TestCancelledCallsWithPendingWritesReleaseTheirResources`, `TestWritesOfAStreamCountFromItsEndUntilTheyFinish`.

@@ -27,3 +27,18 @@ All records, 5,600 containers and up to 304,000 sampled entries matched the ackn
 | Both equivocate, with `pbft` and with `fastbft` | 14 / 59 and 15 / 53 |
 | Seven modes at once, with bursts of 10,000 | 32 / 118 |
 | `fleet` with `costly-writes` | 97 / 350, which misses both limits |
+
+## Recorded requests under faults
+
+An independent model's checker ran on `9f89003`, with an archive and 100 s of random faults for each row. They include damaged files, old disks,
+partitions and outages. It found no violation.
+
+| Companies x nodes | Engines | Cache | Calls |
+|---|---|---|---|
+| 9 x 5 | `raft`, `pbft` | 1 MiB | 229,128 |
+| 9 x 5 | `paxos`, `fastbft` | default | 152,852 |
+| 4 x 3 | `raft`, `fastbft` | default | 284,768 |
+| 4 x 3 | `paxos`, `pbft` | 1 MiB | 258,831 |
+
+Another such model followed the manual through five restores and an offline recovery on `256a5ec`, with nine companies and 15 nodes under load. Of 5,375
+acknowledged requests, only the 355 private writes and two linked puts that followed a backup were lost.

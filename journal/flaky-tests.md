@@ -55,3 +55,8 @@ A wrong guess: the governance failure looked like the audit's defect, and we wro
 It failed once on a loaded machine, because `backup verify` returned no error, and then passed 540 runs. The test needs the entries after the retry in a
 segment file, and killed the node right after their acknowledgement. A background goroutine writes those files. Without them, a restore rightly stops before
 the retry with a warning. We found this cause by reading, and did not reproduce it. The test now waits until the first entry is in a file.
+
+## `TestReceiptsDiscloseDetailsOnlyOnRequest`
+
+It failed once, with no download, at a load average of about 350 on 32 cores. The nodes changed their view meanwhile. The request for the receipt may have
+timed out, which the console reports and does not retry. We did not confirm that, and left the test unchanged.

@@ -208,6 +208,9 @@ arrived in order, and removed that rule.
 
 **A change of a reissue joins the cancelled move by its time** (`TestChangeOfAReissueToTheFirstTimeRuns`), and is rejected. It needs the single record above.
 
+**A repeated file with a reissue is `superseded`** (`TestRepeatedFileWithAReissueIsSkipped`). This came with the lookup that keeps a repeated cancellation from
+retracting the reissue, which was the worse bug, so we kept the lookup. We attempted no further fix.
+
 **A second cancellation can equal the first** (`TestSecondCancellationWithTheBytesOfTheFirstRuns`). After a reissue in the same minute, its bytes are those
 of a repeated file, so no rule is right for both. 0.2.0 runs it, and therefore also a repetition. We reject it. Of 20,512 histories of up to five messages
 in order, with and without equal issue times, 0.2.0 ends right in 45 in which we do not. 44 have two equal messages, and one goes on after a rejection.

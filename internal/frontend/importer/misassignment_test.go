@@ -199,3 +199,16 @@ func TestReissueOfAMoveThatAnEarlierReleaseChangedRuns(t *testing.T) {
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, []string{"09[4]"}, gateOuts) })
 	})
 }
+
+// TestRepeatedFileWithAReissueIsSkipped has messages that the record of a cancelled move already holds.
+func TestRepeatedFileWithAReissueIsSkipped(t *testing.T) {
+	startMembers(t, 3).runTripAtPort(t, "a gate-out", func(r *trip) {
+		files := r.formatFiles("O1@7:A C3@9:A X4@9:A | O1@7:A C3@9:A X4@9:A O5@9:B")
+		r.importAll(files...)
+		outcomes := importText(r.t, r.port, strings.ReplaceAll(files[1], "#", r.number), &options{Timezone: "UTC"})
+		require.Equal(r.t, []string{"09[5]"}, r.listGateOuts())
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) {
+			require.Equal(t, []string{"SKIPPED", "SKIPPED", "SKIPPED", "SKIPPED"}, outcomes)
+		})
+	})
+}
