@@ -7,9 +7,10 @@ handoffs were `UNAVAILABLE`.
 
 **Cause.** The approval of the new key was remembered only in memory, and a member derived it again from its key files.
 
-**Fix.** The stored `active_key`, which each restore clears, also shows the approval for a member.
+**Fix.** The stored `active_key`, which each restore clears, also shows the approval for a member. Another independent model then got stale reads from a node
+that had missed a second restore and kept that file. The key now counts only in its generation (`TestActiveKeyOfAnEarlierGenerationCompletesNoRestore`).
 
-**Not fixed.** 0.2.0 stored no such key, and a leader of that release cannot be asked. A node that has had no current key since its upgrade still waits.
+**Not fixed.** 0.2.0 stored no such key, and a leader of that release cannot be asked. After its restores, a node without the current key still waits.
 Trusting any key that is not retired would again accept one that the restore missed.
 
 **Test.** `TestRestoreStaysCompleteAfterTheLossOfTheSigningKey`.

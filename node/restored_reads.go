@@ -93,8 +93,10 @@ func (n *node) isRestoreIncomplete() bool {
 // detectApprovedKey sets hasApprovedKey if the epoch's key is among usableKeys, or the node has had such a key since
 // the restore. A key that is merely not retired can be one that the restore did not know.
 func (n *node) detectApprovedKey(usableKeys []ed25519.PublicKey) {
-	member := n.service.GetProgress().Keyring.Config.GetAnyMember(n.config.Company)
-	if member != nil && containsKey(usableKeys, member.SigningKey) || n.revocations.Load().ActiveKey != nil {
+	progress := n.service.GetProgress()
+	member := progress.Keyring.Config.GetAnyMember(n.config.Company)
+	if member != nil && containsKey(usableKeys, member.SigningKey) ||
+		n.revocations.Load().hasActiveKey(uint64(len(progress.GenerationStarts))) {
 		n.hasCaughtUp.Store(true)
 		n.hasApprovedKey.Store(true)
 	}

@@ -23,3 +23,10 @@ func TestRemovalIsFinalOnlyWhileTheReplayMakesNoProgress(t *testing.T) {
 	tracker.recordPoll(true, 101)
 	require.False(t, tracker.isFinal())
 }
+
+func TestActiveKeyOfAnEarlierGenerationCompletesNoRestore(t *testing.T) {
+	list := revocationList{Generation: 3, ActiveKey: []byte{1}}
+	require.True(t, list.merge(revocationList{Generation: 3}).hasActiveKey(3))
+	require.False(t, list.hasActiveKey(5))
+	require.False(t, list.merge(revocationList{Generation: 5}).hasActiveKey(5))
+}

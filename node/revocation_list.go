@@ -72,9 +72,14 @@ func (l revocationList) merge(other revocationList) revocationList {
 		}
 	}
 	if other.Generation > l.Generation {
-		merged.Generation, merged.RestoreTime = other.Generation, other.RestoreTime
+		merged.Generation, merged.RestoreTime, merged.ActiveKey = other.Generation, other.RestoreTime, nil
 	}
 	return merged
+}
+
+// hasActiveKey reports whether the node could use an epoch's signing key after the restore as generation.
+func (l revocationList) hasActiveKey(generation uint64) bool {
+	return l.ActiveKey != nil && l.Generation == generation
 }
 
 func (l revocationList) encode() []byte {

@@ -50,7 +50,7 @@ func TestBadMoveThatResemblesAHeaderFailsAlone(t *testing.T) {
 
 // These headers have the form of the bad moves "illegible,broken" and "MSCU12345,broken".
 func TestHeaderWithTheFormOfABadMoveIsDetected(t *testing.T) {
-	for _, row := range []string{"TBA,Booking", "VOY41200,Booking"} {
+	for _, row := range []string{"TBA,Booking", "VOY41200,Booking", "VOY4120,Booking 77001"} {
 		t.Run(row, func(t *testing.T) {
 			nextError := getErrorBelowRow(t, "container,seal", "BK77001", row)
 			knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, nextError, "may be the header") })
