@@ -291,7 +291,7 @@ func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cob
 			hasVersion1Options := len(request.arguments) > 0 || limits != (consortium.Limits{}) ||
 				request.hasFlag("contracts")
 			if request.current.HasRuleVersion(consortium.RuleVersion2) && !hasVersion1Options {
-				return governance.Change{RuleVersion: consortium.DefaultRuleVersion}, nil
+				return governance.Change{RuleVersion: getDefaultRuleVersion()}, nil
 			}
 			change := governance.Change{RuleVersion: consortium.RuleVersion2, Limits: &limits, Contracts: contracts}
 			if len(request.arguments) == 0 {

@@ -68,11 +68,19 @@ func checkLog(t testing.TB, node *cluster.Node) {
 func Start(t testing.TB, spec cluster.Spec) *cluster.Cluster {
 	t.Helper()
 	testCluster := New(t)
+	if consortium.GetDraft(spec.RuleVersion) != 0 {
+		EnableDraft(testCluster)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	require.NoError(t, testCluster.Create(ctx, spec))
 	require.NoError(t, testCluster.Up(ctx))
 	return testCluster
+}
+
+// EnableDraft lets the commands and nodes that testCluster starts from now on use the draft of a rule version.
+func EnableDraft(testCluster *cluster.Cluster) {
+	testCluster.Environment = append(testCluster.Environment, consortium.DraftVariable+"=1")
 }
 
 // RunCommand runs the nerova command line, requires it to succeed and returns its standard output.

@@ -133,7 +133,7 @@ func (r *Readiness) declareReady(
 	if key == nil {
 		return fmt.Errorf("the leader lacks the signing key %.8x", []byte(next.GetMember(company).SigningKey))
 	}
-	if err := r.checkAbleToVote(ctx, proposal, next); err != nil {
+	if err := r.checkAbleToVote(ctx, proposal, current, next); err != nil {
 		return err
 	}
 	payload, err := proposal.SignReadiness(company, consortium.NewSigner(keyring.ID, key)).Encode()
@@ -166,8 +166,8 @@ func findSigningKey(keys []ed25519.PrivateKey, member *consortium.Member) ed2551
 }
 
 // checkOwnSupport returns an error if the company's executables or files do not suffice for next.
-func (r *Readiness) checkOwnSupport(next *consortium.Config) error {
-	return errors.Join(contract.CheckSupport(next, r.Contracts),
+func (r *Readiness) checkOwnSupport(current, next *consortium.Config) error {
+	return errors.Join(current.CheckUpgrade(next), contract.CheckSupport(next, r.Contracts),
 		r.CheckRuleSupport(next.Version), r.CheckOwnCertificate(next.GetMember(r.getCompany())))
 }
 
@@ -180,11 +180,13 @@ func (r *Readiness) CanVoteAfter(ctx context.Context, id governance.ProposalID) 
 	}
 	next, err := proposals[index].Change.BuildConfig(keyring.Config)
 	return err == nil && findSigningKey(r.GetKeys(), next.GetMember(r.getCompany())) != nil &&
-		r.checkOwnSupport(next) == nil
+		r.checkOwnSupport(keyring.Config, next) == nil
 }
 
-func (r *Readiness) checkAbleToVote(ctx context.Context, proposal *governance.Proposal, next *consortium.Config) error {
-	if err := errors.Join(r.checkOwnSupport(next), r.CheckCaughtUp()); err != nil {
+func (r *Readiness) checkAbleToVote(
+	ctx context.Context, proposal *governance.Proposal, current, next *consortium.Config,
+) error {
+	if err := errors.Join(r.checkOwnSupport(current, next), r.CheckCaughtUp()); err != nil {
 		return err
 	}
 	others := slices.DeleteFunc(slices.Clone(next.Members),

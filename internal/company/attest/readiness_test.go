@@ -83,7 +83,7 @@ func TestUpgradeProbesEachCompanyAccordingToItsStatement(t *testing.T) {
 			readiness.Probe = func(ctx context.Context, member consortium.Member) error {
 				return makeProbe(test.probe)(ctx, member, proposal.ID)
 			}
-			if err := readiness.checkAbleToVote(t.Context(), proposal, next); test.expectedError == "" {
+			if err := readiness.checkAbleToVote(t.Context(), proposal, next, next); test.expectedError == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorContains(t, err, test.expectedError)
@@ -105,5 +105,5 @@ func TestUpgradeNeedsTheNextRuleVersionOnEachOwnNode(t *testing.T) {
 		}
 		return nil
 	}
-	require.ErrorIs(t, readiness.checkAbleToVote(t.Context(), proposal, next), errUnsupported)
+	require.ErrorIs(t, readiness.checkAbleToVote(t.Context(), proposal, next, next), errUnsupported)
 }

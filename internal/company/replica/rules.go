@@ -22,8 +22,10 @@ const (
 	ruleVersion3 = 3
 	// ruleVersion4 adds deferred requests and withheldSenders, and ends each batch at the limit of a request list.
 	ruleVersion4 = 4
+	// ruleVersion5 adds lineages, and lets a later write supersede a backup's pending linked write.
+	ruleVersion5 = 5
 	// LatestRuleVersion is the newest version that this executable supports.
-	LatestRuleVersion = ruleVersion4
+	LatestRuleVersion = ruleVersion5
 )
 
 // Rules are the versions that all nodes of a company run. They are immutable.
