@@ -40,7 +40,7 @@ On a quiet host at 44,000 writes a second, the private p99 is about 3 ms higher 
 The host was busy in all runs of `35fb0e7`, and its processors waited 67 to 130 s. Its medians were 8.4 to 9.5 ms for private writes and 40 to 45 ms for
 handoffs, against 7.1 to 8.4 and 32 to 36 ms for 0.2.0. No run had a violation.
 
-The reproduction of [large shared requests beside slow disks](bug-large-shared-requests-refuse-private-writes.md) failed in one of three runs of
+The reproduction of [large shared requests beside slow disks](bugs/bug-large-shared-requests-refuse-private-writes.md) failed in one of three runs of
 `d94e511`, with 2 of 5,088 private writes refused, and in all three runs of 0.2.0. A later fix ended those refusals.
 
 ### Slow disks refuse writes at half the sync time

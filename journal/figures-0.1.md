@@ -2,7 +2,7 @@
 
 This was the manual's performance page at that release. Its targets are those of the time.
 
-*Capacity* is the highest rate of the [standard mix](../docs/benchmarking.md) at which every honest company, in every 10 s
+*Capacity* is the highest rate of the [standard mix](../docs/reference/benchmarking.md) at which every honest company, in every 10 s
 window, has a p99 within 50 ms for private writes and 250 ms for handoffs. A pair such as 9 / 32 is that worst-window
 p99 in milliseconds, private first. All runs use the defaults (TLS, signatures, synced disks, `raft`, `pbft`, 9 x 5 nodes)
 unless noted, and no report that was kept shows a wrong answer.
@@ -65,7 +65,7 @@ machine is slower for about 12 s, so these machines had run a load before. The [
 ## Latency against CPU
 
 At 44,000/s the nodes' CPU goes mostly to thread wake-ups for commits and votes, not to transactions, so T2 and T3 pull in
-opposite directions. The default favours latency. With [`min_commit_interval`](../docs/configuration.md) at 5 ms
+opposite directions. The default favours latency. With [`min_commit_interval`](../docs/reference/configuration.md) at 5 ms
 (`nerova bench --min-commit-interval 5ms`), one 60 s run on a busy host took 8.8 cores at 13 / 63.
 
 ## Against the baseline and the peers
@@ -80,7 +80,7 @@ for the baseline's first.
 | Node cores at 44,000/s | 17.5, 19.3, 19.8 | 12.7, 12.4, 12.5 | 0.65 |
 | Capacity, from separate runs | 140,000/s met in one run of three | 440,000/s met in three healthy runs of five | about 3 |
 
-The [peers](../docs/benchmarking.md) are nine etcd 3.7 clusters beside a SmartBFT network, run with
+The [peers](../docs/reference/benchmarking.md) are nine etcd 3.7 clusters beside a SmartBFT network, run with
 `go -C benchmarks/peers run . --systems peers --rate RATE --duration 60s --warmup 10s`, once for each figure.
 
 | | Peers | Nerova |

@@ -46,7 +46,7 @@ A wrong guess: the governance failure looked like the audit's defect, and we wro
 
 | Test | Cause | Fix |
 |---|---|---|
-| `TestNodeCommandsWaitForAnElection`, once at 900 ms | The successor stalled, and the old leader was elected again. From the code, it then refuses the transfer after 250 ms without a healthy follower. | [In the command](bug-transfer-refused-after-follower-stall.md). |
+| `TestNodeCommandsWaitForAnElection`, once at 900 ms | The successor stalled, and the old leader was elected again. From the code, it then refuses the transfer after 250 ms without a healthy follower. | [In the command](bugs/bug-transfer-refused-after-follower-stall.md). |
 | `TestGrowShrinkAndReplaceUnderLoad`, once at 900 ms | The test required a leader that had stalled to keep its role. | It repeats the transfer at most twice, and only after a stall: the node's log names a measured delay as its reason to hand over, or the attempt lasted an election timeout. The node must have led when the command returns. `TestNamedLeaderStaysAlthoughAnotherNodeIsPreferred` checks on a simulated clock that it stays otherwise. |
 | `TestClientsFollowARotatedAuthorityAndTheReplacementOfEveryNode`, once 150 s instead of 3 | The recorder asked the removed node for its ledger, until its timeout of 120 s. With the rereading of the profile taken out, the second run failed after 125 s. | That rereading, which `TestEndpointsFollowAProfileThatWasJustChanged` pins. With it, 25 of 25 runs on a loaded machine took under 10 s. |
 

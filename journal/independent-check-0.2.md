@@ -73,7 +73,7 @@ was not repeated. The reboot under load passed narrowly: the first shared write 
 | 9 | A repaired log entry stays in memory, so each restart repairs it again until it is trimmed. | Fixed in the [test review](test-review.md). |
 | 10 | The command line of 0.1.0 reads neither the configuration nor the receipts of rule version 2. | The changelog now says to upgrade it first. |
 | 11 | `bench` cannot read back all of a run that spans an offline recovery, because it asks for `shared:N` instead of `shared.2:N`. | Open. |
-| 12 | After a reboot, 6 of 12 nodes warned that they could not serve a join snapshot. The replay wrote an obsolete one while the cleanup deleted it. | [Fixed](bug-false-storage-warnings.md). |
+| 12 | After a reboot, 6 of 12 nodes warned that they could not serve a join snapshot. The replay wrote an obsolete one while the cleanup deleted it. | [Fixed](bugs/bug-false-storage-warnings.md). |
 
 ## Wrong guesses
 
@@ -171,10 +171,10 @@ request ids and backups worked. The final audits of both passed. Three things fa
 
 | | Fault | State |
 |---|---|---|
-| 13 | A node with 143 million entries was killed and started again at once. It exited with "another process already runs", because the killed process needed 130 ms to exit and held its lock meanwhile. This probably explains an earlier exit whose log was lost. | [Fixed](bug-restart-after-kill-refused.md). The systemd unit waits for the exit. Of 18 restarts that waited, with up to 160 million entries, none failed. |
+| 13 | A node with 143 million entries was killed and started again at once. It exited with "another process already runs", because the killed process needed 130 ms to exit and held its lock meanwhile. This probably explains an earlier exit whose log was lost. | [Fixed](bugs/bug-restart-after-kill-refused.md). The systemd unit waits for the exit. Of 18 restarts that waited, with up to 160 million entries, none failed. |
 | 14 | All nodes lost power a second time while they started. The SDK then resumed about 5 s after the companies had leaders. The timing fits connections that were accepted before the power loss and then waited for the 10 s handshake timeout. | Open; the cause is not proved. |
 | 15 | Across continents, two leaders passed on their role because they waited 31 and 37 ms for processors. Each time the handoff p99 rose to about 1 s for 2 s. Four more windows had 659 to 676 ms with no warning in any log. | Open. The machines' network tunnels may cause the wait, since their load follows the leader. |
-| 16 | A node warned that "the background check of the storage failed" with "context canceled" at the moment that it installed a copy. | [Fixed](bug-false-storage-warnings.md). |
+| 16 | A node warned that "the background check of the storage failed" with "context canceled" at the moment that it installed a copy. | [Fixed](bugs/bug-false-storage-warnings.md). |
 
 ### Not checked in rounds A and B
 

@@ -36,7 +36,7 @@ true time, so neither the node nor a later verifier can tell.
 **The only current ledger answers even if it is wrong** (`TestOnlyCurrentLedgerAnswersNoClientIfItIsWrong`). One node of three is down, and one
 has lost its ledger. The third has replayed its log with the right build of a contract in one run, and with a wrong one in another. No running
 node holds a second result, and the promise that a majority keeps committing obliges the first run to answer. Its copy
-[no longer outvotes](bug-copied-ledger-outvotes-a-correct-one.md) the node that returns, unless that one is so far behind that it must copy too.
+[no longer outvotes](bugs/bug-copied-ledger-outvotes-a-correct-one.md) the node that returns, unless that one is so far behind that it must copy too.
 
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsThePrivateWritesThatFollowedTheBackup`). No other company
 may hold them, so no copy exists. The brief promises durability only while a majority survives.
@@ -122,10 +122,10 @@ Every shuttle would need a new `--batch` for each file, which turns the check of
 one write had the id A or the id B. No chain holds an id, so after the loss the disks are equal. A later request A must return the first
 result in one run, and execute in the other. Refusing every request that might be a retry does not help: the log may hold A already, with an
 outcome that a client has seen, and an undated id of a shared request would be refused for good. A restore faces the same choice for a retry
-in the log. It [stops before one](bug-restore-runs-a-logged-retry-again.md), but cannot recognize other contents under a lost id. More copies of the ids would only move the limit.
+in the log. It [stops before one](bugs/bug-restore-runs-a-logged-retry-again.md), but cannot recognize other contents under a lost id. More copies of the ids would only move the limit.
 
 **A damaged log and a damaged ledger can need a third node** (`TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode`). We made the
-node [keep its truncated blocks](bug-lost-blocks-stop-repairs-and-backups.md), which ends this case if the block had reached its file. Up to
+node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.md), which ends this case if the block had reached its file. Up to
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
 at that entry, but the other node has only a later state, and its chain holds no request ids. Neither node deletes anything while it waits.
 
@@ -139,13 +139,13 @@ new format, and the oldest page of every record's history would still fail.
 An active segment has no index of its blocks, so a copy of it cannot be verified past the loss.
 
 **A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
-[third file in another directory](bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the
+[third file in another directory](bugs/bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the
 manifest holds the agent's votes and the unordered batches from before the log's trim point. Two runs that differ in a vote leave the same
 chains, so a company that resumed could contradict itself. A restore drops the votes anyway, and could in principle derive the rest from the
 chains. That was not built; `backup writes` lists their entries.
 
 **Without counts, a node cannot always use a later flush** (`TestUncountedIDsAreTakenFromANodeThatHasExpiredButNotPurgedThem`). We
-[extended the proof](bug-expired-ids-prevent-a-rebuild.md) to all rows that remain. In this test one entry lies after the last expired dated
+[extended the proof](bugs/bug-expired-ids-prevent-a-rebuild.md) to all rows that remain. In this test one entry lies after the last expired dated
 id, and no node has its row. It had either an undated id that has expired, or a dated one that this flush needs and the later nodes have
 purged. Both leave the same rows, and 0.2.0 stored no count. The node with the latest flush has no such doubt, and the others then copy its state.
 
@@ -166,7 +166,7 @@ a marker with the abandoned root, and later private entries can depend on those 
 that chain keeps the abandoned entries in the company ledger, and cutting it loses acknowledged writes. So the promise that a restore keeps
 earlier positions conflicts with one shared order, unless a ledger can hold both branches, which is a new format. We once built a restore that
 wrote only the current records into a new ledger. It rejoined, but lost all histories, positions, request ids and the state of custom
-contracts, and is not included. `backup create` now [keeps the earlier backup](bug-backup-of-abandoned-entries-replaces-usable-one.md).
+contracts, and is not included. `backup create` now [keeps the earlier backup](bugs/bug-backup-of-abandoned-entries-replaces-usable-one.md).
 The argument does not cover a backup with no private write after the first abandoned marker, as in this test. For that case we built a
 prototype that copies both chains up to a given index, and executes them again. In a test of one replica it accepted another block for the abandoned slot, and
 recognized earlier request ids. It is not included, because it is no complete restore. The backup has no certificate for the slot at the cut, so the
@@ -181,13 +181,13 @@ not end the leak, because a rejected entry keeps its ciphertext, and it would le
 after the commit, which is a new entry format.
 
 **A hold and the upgrade can overtake a confirmation** (`TestHoldCoversAConfirmationThatWasPreparedBeforeTheUpgrade`). We reproduced it with the same
-delay, and [fixed the case of an earlier hold](bug-version2-confirmation-bypasses-hold.md). Version 3 checks the hold only if the proposal or the confirmation
+delay, and [fixed the case of an earlier hold](bugs/bug-version2-confirmation-bypasses-hold.md). Version 3 checks the hold only if the proposal or the confirmation
 has presence bit 20, which version 2 rejects. So each confirmation that can commit under version 2 also passes a hold under version 3. Waiting
 while an upgrade is proposed would not suffice, because a signed batch can be delayed for the whole procedure. Blocking every such confirmation under version 2 would
 forbid valid corrections of containers that have no hold.
 
 **A time correction shortens a sender's `offer_expiry`** (`TestTimeCorrectionKeepsTheSendersOfferExpiry`). Rule version 3 [decides by the stored expiry
-alone](bug-false-shared-time-extends-lifetimes.md), and is frozen. The node could only store another expiry, which would be wrong without a correction,
+alone](bugs/bug-false-shared-time-extends-lifetimes.md), and is frozen. The node could only store another expiry, which would be wrong without a correction,
 and it cannot know a later false time. Offering again for the sender would be a new entry that nobody asked for, with another version of the container.
 
 ## Open, with a fix that was not made
@@ -195,7 +195,7 @@ and it cannot know a later false time. Offering again for the sender would be a 
 **A reissue that overtakes a change of its time is a second move** (`TestReissueBeforeAChangeOfTheTimeMovesNothingTwice`). When it arrives, it has the
 bytes of a second gate-out from a sender that reuses document numbers, and gets its own record. We built a rule that joins such moves by their number.
 Two records then had one time, and a repeated cancellation retracted the only move, in 4 of 14 seeds. The late messages are now
-[rejected](bug-import-change-assigned-to-a-later-original.md). A fix can exist: a cancelled move and its reissue need one record, whatever their times.
+[rejected](bugs/bug-import-change-assigned-to-a-later-original.md). A fix can exist: a cancelled move and its reissue need one record, whatever their times.
 
 **A late reissue misses a record without an entry** (`TestLateReissueOfAMoveWithoutAnEntryStaysCancelled`). Those rejections leave 4 of 47,512 generated
 histories wrong without a sign. One is an early change of another move, and one has a change, a cancellation, a reissue and a replacement in one minute. In two,
@@ -203,7 +203,7 @@ the move has no entry, and an original reads its container's records only near o
 archive. A fix needs an index of the records by event time. That was not built.
 
 **A cancellation that overtakes a reissue joins a record without an entry** (`TestCancellationThatOvertakesItsReissueRuns`). The reissue misses that record
-for the same reason. We let such a cancellation wait, which [committed a cancelled load](bug-import-issue-time-checks-regressed.md) in files that
+for the same reason. We let such a cancellation wait, which [committed a cancelled load](bugs/bug-import-issue-time-checks-regressed.md) in files that
 arrived in order, and removed that rule.
 
 **A change of a reissue joins the cancelled move by its time** (`TestChangeOfAReissueToTheFirstTimeRuns`), and is rejected. It needs the single record above.
@@ -216,17 +216,17 @@ of a repeated file, so no rule is right for both. 0.2.0 runs it, and therefore a
 in order, with and without equal issue times, 0.2.0 ends right in 45 in which we do not. 44 have two equal messages, and one goes on after a rejection.
 
 **A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
-[lost writes](bug-log-repair-trims-the-last-intact-entries.md). A copy without a comparison was built twice: it
-[spread a wrong ledger](bug-log-repair-spreads-a-diverged-ledger.md), and with a mark it [let one answer](bug-log-repair-lets-a-wrong-ledger-answer.md).
+[lost writes](bugs/bug-log-repair-trims-the-last-intact-entries.md). A copy without a comparison was built twice: it
+[spread a wrong ledger](bugs/bug-log-repair-spreads-a-diverged-ledger.md), and with a mark it [let one answer](bugs/bug-log-repair-lets-a-wrong-ledger-answer.md).
 A fix needs engines that vote and append over a damaged log. After a reboot with all three nodes up, the two intact ones could instead compare their
 ledgers without a leader, which needs new messages. That they are both up is no substitute, because one can fail between the copy and the comparison.
 This wait is a regression against 0.2.0, which trimmed first.
 
 **The limit on cancelled writes refuses retries of committed requests** (`TestCancelledCallsWithPendingWritesReleaseTheirResources`). Like other overload
-checks, it precedes the lookup of the id. A fix can exist, but needs a limit on those lookups, and [was not attempted](bug-cancelled-writes-refuse-dry-runs.md).
+checks, it precedes the lookup of the id. A fix can exist, but needs a limit on those lookups, and [was not attempted](bugs/bug-cancelled-writes-refuse-dry-runs.md).
 
 **An increment waits if no running node has its value** (`TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue`). We made the node
-[copy the segment](bug-increment-waits-for-the-archive.md), which fails once the others have archived it too. The outcome depends on the value and its rules
+[copy the segment](bugs/bug-increment-waits-for-the-archive.md), which fails once the others have archived it too. The outcome depends on the value and its rules
 are frozen, so the node can neither skip nor reject the increment. It could copy the ledger of a node that has applied it, but apply cannot be abandoned
 in the middle of an entry. That was not built.
 
@@ -235,7 +235,7 @@ entries independently, but a digest does not show where a difference began. A ma
 independent node that returns. A fix needs a record of which nodes have matched, and a verdict that binds only those. That was not built.
 
 **A backup's linked write can still replace a later one** (`TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore`). We
-[gave such writes a version condition](bug-restored-linked-put-replaces-later-write.md). A second write to one record cannot have one, because the
+[gave such writes a version condition](bugs/bug-restored-linked-put-replaces-later-write.md). A second write to one record cannot have one, because the
 version that the first will create is unknown. By reading, a condition also misses the deletion of an absent record, and a deferred request has no
 outbox entry to change. A complete fix needs apply to know that a lost generation sent the batch, which is a new version of its rules. That was not built.
 
@@ -245,18 +245,18 @@ can only start `shared.2`. Signers could keep a record of the lost plan and refu
 generation in the configuration, which is a new rule version. That was not built.
 
 **A reference that was pending before a recovery can name another entry** (`TestReferenceThatWasPendingBeforeARecoveryNamesNoOtherEntry`). We
-[refuse such requests from step 1 on](bug-pending-reference-names-another-entry.md). Before that, a node cannot tell an entry that will be lost from one
+[refuse such requests from step 1 on](bugs/bug-pending-reference-names-another-entry.md). Before that, a node cannot tell an entry that will be lost from one
 that its company is about to receive, and the logged payload holds only the index. A generation in the payload is a new rule version. Refusing every
 reference that the node lacks would also work, but a mistyped one would then be retried instead of rejected. That was not built.
 
 **An unreadable newest log file keeps its node down** (`TestUnreadableNewestSegmentIsRepaired`). Older and free files are
-[skipped](bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must
-be replaced. That was built and undone, because a temporary error [retired every log](bug-temporary-log-read-error-loses-writes.md). A safe
+[skipped](bugs/bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must
+be replaced. That was built and undone, because a temporary error [retired every log](bugs/bug-temporary-log-read-error-loses-writes.md). A safe
 fix must first hear from a leader that has a majority without this node. That was not built.
 
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details
-[leaked them](bug-derived-nonce-leaks-details.md), and ignoring the details [rejected true transfers](bug-distinct-transfers-of-one-second-rejected.md).
+[leaked them](bugs/bug-derived-nonce-leaks-details.md), and ignoring the details [rejected true transfers](bugs/bug-distinct-transfers-of-one-second-rejected.md).
 A digest under the company's secret leaks too, as does anything that lets the contract compare. The contract is a function of public bytes, so any
 member can run it on a state in which a declined, rejected or reversed report stands. It then learns whether the next report has the same details,
 and a disclosure of one entry opens the other. Such a digest would also miss the other party's report of the transfer.
@@ -268,17 +268,17 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 |---|---|
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
 | A shared request that fits in 4 MiB only before its encryption is refused (`TestSharedRequestIsMeasuredBeforeItsEncryption`). | A request is one batch, and every released agent refuses to decode a batch of over 4 MiB, so a larger one would stall its company. Two batches would lose the consecutive positions and the single outcome of a request. Only a larger batch, block and quota burst in a new protocol and rule version can fix it. That was not built. |
-| Idle streams and incomplete headers are in no budget (`TestIdleCallsAreChargedToTheMemoryBudget`). | We charged them, and [undid it](bug-idle-streams-exhaust-memory.md): the promised 65,536 calls do not fit in the promised memory. |
-| A retry waits for its own copy in the log (`TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog`). | We answered it from the node's state, and [undid that](bug-delayed-retry-stays-pending-on-slow-links.md). The lookup must precede the admission, which may not block. |
-| On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
-| Copies of pending requests fill slow links inside a company (`TestCopiesOfPendingRequestsDoNotFillASlowLink`). | A longer resend timeout [did not stop the decay](bug-resends-fill-slow-links.md). The leader would have to drop copies. That was not built. |
-| A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
-| `paxos` can stop if a new leader recovers an entry that takes over 5 s on every link (`TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout`). | We [fixed faster links](bug-paxos-leader-steps-down-on-slow-links.md). At 7 s, each election takes a minute, by when the doubled message timeout has expired. Three simulated nodes committed nothing in 15 minutes, and five needed 2 to 4. Votes would have to omit the entries that the candidate has, which is a new protocol. |
-| An approval waits for logged batches that exceed the byte quota (`TestApprovalOvertakesABatchThatWaitsForTheByteQuota`). | Governance needs [its own sequence of batches](bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
-| n - f restored companies take each other for caught up (`TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp`). | We [fixed their linked writes](bug-catch-up-after-restore-ends-early.md). Reads could count only members that can sign, and would then fail until an offline recovery, for which operators need them. That was not built. |
+| Idle streams and incomplete headers are in no budget (`TestIdleCallsAreChargedToTheMemoryBudget`). | We charged them, and [undid it](bugs/bug-idle-streams-exhaust-memory.md): the promised 65,536 calls do not fit in the promised memory. |
+| A retry waits for its own copy in the log (`TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog`). | We answered it from the node's state, and [undid that](bugs/bug-delayed-retry-stays-pending-on-slow-links.md). The lookup must precede the admission, which may not block. |
+| On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bugs/bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
+| Copies of pending requests fill slow links inside a company (`TestCopiesOfPendingRequestsDoNotFillASlowLink`). | A longer resend timeout [did not stop the decay](bugs/bug-resends-fill-slow-links.md). The leader would have to drop copies. That was not built. |
+| A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bugs/bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
+| `paxos` can stop if a new leader recovers an entry that takes over 5 s on every link (`TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout`). | We [fixed faster links](bugs/bug-paxos-leader-steps-down-on-slow-links.md). At 7 s, each election takes a minute, by when the doubled message timeout has expired. Three simulated nodes committed nothing in 15 minutes, and five needed 2 to 4. Votes would have to omit the entries that the candidate has, which is a new protocol. |
+| An approval waits for logged batches that exceed the byte quota (`TestApprovalOvertakesABatchThatWaitsForTheByteQuota`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
+| n - f restored companies take each other for caught up (`TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp`). | We [fixed their linked writes](bugs/bug-catch-up-after-restore-ends-early.md). Reads could count only members that can sign, and would then fail until an offline recovery, for which operators need them. That was not built. |
 | A restored former member whose replay stalls does not know of its return (`TestRestoredFormerMemberKnowsOfItsReturnWhileTheOthersAreDown`). | We let it wait without a limit, and undid that: no member answers a company that is still removed, so its reads failed for good. Members would have to confirm the removal, which is a new message. |
 | The view `ledger` accepts a lost position from the epoch of a key that an isolated restore missed (`TestKeyThatAnIsolatedRestoreMissedDoesNotCountAsNew`). | The node no longer takes that key for the new one, but the view judges past epochs, whose keys may be deleted. The company log would have to store the first epoch after the restore, which changes the rules of apply. That was not built. |
-| A deferred request that proves invalid becomes unknown (`TestInvalidPendingRequestReportsItsRefusal`). | Reporting the refusal on every node needs [a new record in the company log](bug-restore-drops-deferred-request.md). That was not built. |
+| A deferred request that proves invalid becomes unknown (`TestInvalidPendingRequestReportsItsRefusal`). | Reporting the refusal on every node needs [a new record in the company log](bugs/bug-restore-drops-deferred-request.md). That was not built. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
 | Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol (`TestSuccessorHasLinksBeforeTheLeadershipMoves`). The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
 
@@ -299,7 +299,7 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | Rule versions 1 and 2 keep their faults, and the command line of an earlier release cannot read a later version. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |
 | A private request runs again after the window, unless its id is a UUIDv7. | An id without a date cannot be both forgotten and refused. Keeping all would add a row for each request for good. The manual promises the window, and both clients generate UUIDv7 ids. |
 | Two holders can lengthen a container's history beyond a receipt's limit. | Each such handoff is legal, and the receipt states what it omits. They can no longer block an annulment, because from rule version 2 on its approvals do not depend on the holder. |
-| A dishonest sender can encrypt details that a party cannot open. | The contract has no key, and such a sender could as well omit the details. The reader is told `UNDECRYPTABLE`, and the DCSA feed counts the omission. The choice of readers on a lagging node is [fixed](bug-movement-details-reach-wrong-company.md). |
+| A dishonest sender can encrypt details that a party cannot open. | The contract has no key, and such a sender could as well omit the details. The reader is told `UNDECRYPTABLE`, and the DCSA feed counts the omission. The choice of readers on a lagging node is [fixed](bugs/bug-movement-details-reach-wrong-company.md). |
 | Other companies see timing and leadership terms; disks and backups are not encrypted. | The promise covers contents that reach another company. None of these holds contents or leaves the company with them. |
 | The archive can hold the only copy of a segment. | The operator chooses that by setting `local_size`, and nodes delete only what they have read back. During an outage, reads of those entries fail and give no wrong answer. |
 | A manifest of 0.1.0 that has lost its whole last record opens at the earlier flush. | Those bytes equal a crash before that record, in a format that is released. A running company repairs it. Only a restore from that one directory loses the difference, as from an older backup. |

@@ -43,7 +43,7 @@ diverged node that was so far behind that it got a copy before any digest was co
 We assumed that parity and one intact node were enough for the state. Deleting one file on each node then halted a company,
 although one node still had the file that the others lacked. When no node offers a snapshot, a node now uses its own discarded
 manifest, and asks for each missing file by its digest. That was still not enough, because nodes under load never have the same files,
-so a node now also [rebuilds its state](bug-state-file-lost-on-every-node.md).
+so a node now also [rebuilds its state](bugs/bug-state-file-lost-on-every-node.md).
 
 ## Hung sources
 

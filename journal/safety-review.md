@@ -189,7 +189,7 @@ and n - f companies can take over any name by replacing its key. So a name stays
 - The default quota lets one company add 25 MB a second to every node, until governance lowers it.
 - A customs company can grow a container's row to 16 KB with holds, which each later operation rewrites.
 - Other companies see a company's leadership terms, commit latency and the timing of its batches, which hint at its load.
-- The estimate of gRPC buffers can be lowered by a client that has a valid credential and intends to. This was [fixed later](bug-cancelled-streams-exceed-memory-budget.md).
+- The estimate of gRPC buffers can be lowered by a client that has a valid credential and intends to. This was [fixed later](bugs/bug-cancelled-streams-exceed-memory-budget.md).
 - Once a member has added 20,000 remarks to a container, its other remarks and corrections are proved one by one, by
   position. Two companies together can still exceed a receipt, by handing a container back and forth.
 - An import row that is "corrected" to a time after the container's return cannot be told from a new move.

@@ -10,7 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
-// collectMetrics adds the samples of one scrape. deploy/alerts.yml and docs/monitoring.md use these names.
+// collectMetrics adds the samples of one scrape. deploy/alerts.yml and docs/operate/monitoring.md use these names.
 func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, tokens *token.Store) {
 	logStatus, progress := n.log.Status(), n.service.GetProgress()
 	sink.AddFlag("ready", "Whether the node has caught up and has a leader.", n.describeLocalStall(logStatus) == "")

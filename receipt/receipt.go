@@ -4,7 +4,7 @@
 // A receipt is a JSON document. Byte strings and hashes are standard base64.
 // Each checkpoint is a C2SP signed note, and each proof is an RFC 6962
 // inclusion proof with the leaf's sibling first, so golang.org/x/mod/sumdb/note
-// and sumdb/tlog verify a receipt without this package. See docs/proofs.md.
+// and sumdb/tlog verify a receipt without this package. See docs/use/proofs.md.
 package receipt
 
 import (

@@ -1,7 +1,7 @@
 package receipt_test
 
-// Like stock_test.go, this file imports nothing from this module. It follows docs/proofs.md, docs/entry-format.md and
-// docs/confidential-details.md.
+// Like stock_test.go, this file imports nothing from this module. It follows docs/use/proofs.md,
+// docs/reference/entry-format.md and docs/use/confidential-details.md.
 
 import (
 	"bytes"

@@ -1,7 +1,7 @@
 // Package commitment is the shared contract that certifies digests of the shared state, from rule version 2 on.
 //
 // Every node hashes the state at the points that EndSlot schedules, outside the write path. Each company submits its
-// result as a Claim, and n - f equal claims certify it. See docs/proofs.md.
+// result as a Claim, and n - f equal claims certify it. See docs/use/proofs.md.
 //
 // A row that does not decode counts as absent, because a custom contract with this Name can have written any row under
 // rule version 1. Deleting such rows would change the shared state of the frozen rule version 2.

@@ -15,7 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 )
 
-// Sizes of the construction in docs/confidential-details.md.
+// Sizes of the construction in docs/use/confidential-details.md.
 const (
 	nonceBytes = 8
 	// tagBytes makes two different openings of one entry cost 2^96 hashes.

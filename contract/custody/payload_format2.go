@@ -47,8 +47,8 @@ func (o *Operation) getEventBits() (bits byte) {
 	return bits
 }
 
-// appendFormat2 appends the layout that docs/entry-format.md specifies. The fields that repeat between a company's
-// entries come first, so that they compress as one match, and the details take the rest of the payload.
+// appendFormat2 appends the layout that docs/reference/entry-format.md specifies. The fields that repeat between a
+// company's entries come first, so that they compress as one match, and the details take the rest of the payload.
 func (o *Operation) appendFormat2(buffer []byte, bits uint64) []byte {
 	eventBits := o.getEventBits()
 	buffer = codec.AppendUint(append(buffer, payloadFormat2, byte(o.Kind)), bits)

@@ -188,6 +188,6 @@ def test_batcher_sends_many_transactions_in_few_requests(carrier: Client) -> Non
 
 def test_documented_examples_run(consortium: Sandbox, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(consortium.directory.parent)
-    examples = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python.md").read_text(), re.DOTALL)
+    examples = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/use/python.md").read_text(), re.DOTALL)
     assert examples
     exec("\n".join([*examples, "client.close()"]), {})

@@ -25,11 +25,9 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 			expected = append(expected, findTestsThatReach(file, "ExpectFailure")...)
 		}
 	})
-	page, err := os.ReadFile("../../README.md")
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	names := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(section, -1)
+	names := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1)
 	slices.Sort(names)
 	assert.ElementsMatch(t, expected, slices.Compact(names))
 }

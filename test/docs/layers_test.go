@@ -21,7 +21,7 @@ var unlistedPattern = regexp.MustCompile(`^(e2e|test|benchmarks|examples)\b|test
 
 // readLayers returns the row index of each directory in the package table.
 func readLayers(t *testing.T) map[string]int {
-	page, err := os.ReadFile("../../docs/architecture.md")
+	page, err := os.ReadFile("../../docs/internals/architecture.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(page), "## Packages")
 	layers, directoryPattern := map[string]int{}, regexp.MustCompile("`(.+?)`")
@@ -42,7 +42,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 				return layer
 			}
 		}
-		require.FailNow(t, "docs/architecture.md does not list "+directory)
+		require.FailNow(t, "docs/internals/architecture.md does not list "+directory)
 		return 0
 	}
 	forEachFile(t, ".go", func(_ fs.FS, name, text string) {

@@ -16,7 +16,7 @@ var (
 	headingPattern      = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuationPattern  = regexp.MustCompile(`[^\w -]`)
 	// pageReferencePattern matches a page that a comment names.
-	pageReferencePattern = regexp.MustCompile(`\b(?:docs|journal)/[a-z-]+\.md`)
+	pageReferencePattern = regexp.MustCompile(`\b(?:docs|journal)/[a-z/-]+\.md`)
 )
 
 // listAnchors returns the fragments that GitHub derives from a page's headings.

@@ -1,5 +1,5 @@
 // Package groupkey manages the keys of custody's confidential details. A Sealer creates a key for each set of readers
-// and publishes it in a grant, and an Opener recovers it from the chain. See docs/confidential-details.md.
+// and publishes it in a grant, and an Opener recovers it from the chain. See docs/use/confidential-details.md.
 package groupkey
 
 import (

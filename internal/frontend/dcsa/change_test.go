@@ -14,7 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-// poller keeps a copy of the feed of node, as docs/dcsa.md describes.
+// poller keeps a copy of the feed of node, as docs/use/dcsa.md describes.
 type poller struct {
 	node   *cluster.Node
 	link   string

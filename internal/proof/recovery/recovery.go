@@ -1,5 +1,5 @@
 // Package recovery builds and checks the plan of an offline recovery, by which the operators of n - f companies start
-// a new epoch when too few companies can vote. See docs/governance.md.
+// a new epoch when too few companies can vote. See docs/operate/governance.md.
 //
 // A recovery appends one entry, the next configuration, to the longest shared chain that a participant holds. The
 // participants sign the resulting checkpoint with their recovery keys, which makes it the epoch's last certificate.

@@ -262,7 +262,7 @@ func (w *world) vouchForIntactDisks() {
 
 // listNodesToVouchFor returns the intact nodes that have stored no sync counter
 // since their first start or last power loss. It returns nil if rule 1, 2 or 3
-// of docs/recovery.md must recover the company. All nodes must be running.
+// of docs/operate/recovery.md must recover the company. All nodes must be running.
 func (c *company) listNodesToVouchFor() []*node {
 	majority, intactCount := len(c.nodes)/2+1, len(c.nodes)-1
 	if c.damagedNode == nil || c.findLeader() != nil || intactCount > majority {

@@ -55,7 +55,7 @@ func TestMetricsCoverTheAlertsAndShowNoPrivateContents(t *testing.T) {
 	require.Regexp(t, `nerova_transactions_total\{scope="private",status="committed"\} [1-9]`, metrics)
 	require.Contains(t, metrics, `nerova_peer_reachable{peer="carrier2"} 1`)
 
-	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/monitoring.md"} {
+	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operate/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, name := range regexp.MustCompile(`nerova_\w+`).FindAllString(string(text), -1) {

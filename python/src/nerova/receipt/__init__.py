@@ -1,4 +1,4 @@
-"""Offline verification of receipts, as docs/proofs.md and docs/entry-format.md specify it."""
+"""Offline verification of receipts, as docs/use/proofs.md and docs/reference/entry-format.md specify it."""
 
 from nerova.errors import InvalidReceiptError
 from nerova.receipt._custody_output import CustodyOutput

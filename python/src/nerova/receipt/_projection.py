@@ -1,4 +1,4 @@
-"""The entries of a container's history as they stand after the later ones, as docs/custody.md specifies it."""
+"""The entries of a container's history as they stand after the later ones, as docs/use/custody.md specifies it."""
 
 import dataclasses
 from collections.abc import Mapping, Sequence
