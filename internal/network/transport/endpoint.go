@@ -66,7 +66,7 @@ type endpoint struct {
 
 // endpointRole holds what differs between a Mesh and a Link.
 type endpointRole struct {
-	protocol, legacyProtocol string
+	protocol string
 	// getTrustAnchors returns nil for a company that is not accepted.
 	getTrustAnchors func(company string) *pki.TrustAnchors
 	// isFormerMember, unless nil, reports whether an accepted company may open no stream.

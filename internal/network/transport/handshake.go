@@ -8,8 +8,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -17,13 +15,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
-// ALPN names make a connection to the wrong listener fail. Release 0.1.0 knows only the legacy ones.
+// ALPN names make a connection to the wrong listener fail.
 const (
 	meshProtocol       = "nerova-mesh"
 	linkProtocol       = "nerova-link"
 	linkStreamProtocol = "nerova-link-stream"
-	legacyMeshProtocol = "nerova-company"
-	legacyLinkProtocol = "nerova-consortium"
 )
 
 var (
@@ -32,19 +28,7 @@ var (
 
 	errRedundant   = errors.New("a better connection to the peer exists")
 	errPartitioned = errors.New("an injected partition blocks the peer")
-	errLegacyPeer  = errors.New("it runs release 0.1.0, which cannot connect to later releases; upgrade it")
 )
-
-// getUpgradeCertificate returns the certificate that a node of release 0.1.0 is shown. That release logs no failed
-// hello, but does log the name of a certificate that it rejects.
-var getUpgradeCertificate = sync.OnceValues(func() (*tls.Certificate, error) {
-	const name = "the peer runs a later release; upgrade this node from 0.1.0"
-	pair, err := pki.IssueClientCertificate(nil, name, time.Now().Add(pki.AuthorityValidity))
-	if err != nil {
-		return nil, err
-	}
-	return &tls.Certificate{Certificate: [][]byte{pair.Certificate.Raw}, PrivateKey: pair.Key}, nil
-})
 
 // verifyCertificate authenticates certificate against the CAs of the company that it names.
 func (e *endpoint) verifyCertificate(certificate *x509.Certificate) (pki.Identity, error) {
@@ -66,7 +50,7 @@ func (e *endpoint) verifyCertificate(certificate *x509.Certificate) (pki.Identit
 func (e *endpoint) newTLSConfig(c *connection, protocol string) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{protocol, e.legacyProtocol},
+		NextProtos:                  []string{protocol},
 		Certificates:                []tls.Certificate{*e.Credentials.GetCertificate()},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
@@ -119,9 +103,6 @@ func (e *endpoint) exchangeHellosAsDialer(c *connection, own hello) (err error) 
 	if err := c.tls.Handshake(); err != nil {
 		return err
 	}
-	if c.getProtocol() == e.legacyProtocol {
-		return e.recordRefusal(c, errLegacyPeer)
-	}
 	if err := e.sendHello(c, own); err != nil {
 		return err
 	}
@@ -165,10 +146,6 @@ func (e *endpoint) accept(ctx context.Context, c *connection, getAcceptor func(p
 	defer cancel()
 	var chosen *acceptor
 	selectConfig := func(offer *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Equal(offer.SupportedProtos, []string{e.legacyProtocol}) {
-			getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getUpgradeCertificate() }
-			return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: getCertificate}, nil
-		}
 		for _, protocol := range offer.SupportedProtos {
 			chosen = getAcceptor(protocol)
 			if chosen != nil {

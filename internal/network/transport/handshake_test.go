@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -24,10 +23,11 @@ func runOnVirtualClock(t *testing.T, test func(t *testing.T, onNetwork func(*Opt
 
 func TestMeshRefusesAnotherIdentityAtBothEnds(t *testing.T) {
 	for expected, change := range map[string]func(*Options){
-		"consortium is":       func(options *Options) { options.Consortium = consortium.ID{2} },
-		"company secret has":  func(options *Options) { options.Secret = ledger.NewSecret([32]byte{2}) },
-		"generation is":       useGeneration(2),
-		"protocol version is": func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 3, Max: 4}} },
+		"consortium is":          func(options *Options) { options.Consortium = consortium.ID{2} },
+		"company secret has":     func(options *Options) { options.Secret = ledger.NewSecret([32]byte{2}) },
+		"generation is":          useGeneration(2),
+		"protocol version is":    func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 4, Max: 5}} },
+		"upgrade the older node": func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 2, Max: 2}} },
 	} {
 		runOnVirtualClock(t, func(t *testing.T, onNetwork func(*Options)) {
 			authority := pkitest.NewAuthority(t, "carrier1")
@@ -147,31 +147,6 @@ func TestMeshAcceptsARestartedNodeWhoseOldConnectionIsSilent(t *testing.T) {
 		time.Sleep(pingTimeout + 100*time.Millisecond)
 		require.True(t, restarted.mesh.IsConnected("node1"))
 	})
-}
-
-func TestFirstReleaseAndThisOneRefuseEachOtherByName(t *testing.T) {
-	authority := pkitest.NewAuthority(t, "carrier1")
-	node := startMeshNode(t, authority, "node1")
-	legacyConfig := &tls.Config{
-		NextProtos: []string{legacyMeshProtocol}, InsecureSkipVerify: true,
-		Certificates: []tls.Certificate{*authority.NewCredentials(t, "node2").GetCertificate()},
-	}
-	dialed, err := tls.Dial("tcp", node.address, legacyConfig)
-	require.NoError(t, err)
-	defer dialed.Close()
-	require.Contains(t, dialed.ConnectionState().PeerCertificates[0].Subject.CommonName, "upgrade this node from 0.1.0")
-
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", legacyConfig)
-	require.NoError(t, err)
-	defer listener.Close()
-	go func() {
-		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			_ = accepted.(*tls.Conn).Handshake()
-			_ = accepted.Close()
-		}
-	}()
-	node.mesh.SetPeers(map[string]string{"node2": listener.Addr().String()})
-	waitUntil(t, func() bool { return errors.Is(node.mesh.GetRefusal("node2"), errLegacyPeer) })
 }
 
 func TestMeshReachesANodeAtItsConfiguredAddress(t *testing.T) {

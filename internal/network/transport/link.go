@@ -64,7 +64,7 @@ func NewLink(options Options) *Link {
 	l.formerAnchors.Store(&map[string]*pki.TrustAnchors{})
 	own := identity.Identity{Consortium: options.Consortium, Company: options.Credentials.GetIdentity().Company}
 	l.endpoint = newEndpoint(options, own, endpointRole{
-		protocol: linkProtocol, legacyProtocol: legacyLinkProtocol,
+		protocol:    linkProtocol,
 		getPeerName: func(peer pki.Identity) string { return peer.Company },
 		getTrustAnchors: func(company string) *pki.TrustAnchors {
 			return cmp.Or((*l.members.Load())[company].anchors, (*l.formerAnchors.Load())[company])

@@ -37,7 +37,7 @@ func NewMesh(options Options) *Mesh {
 	credentials := options.Credentials
 	own := identity.New(options.Consortium, credentials.GetIdentity().Company, options.Secret)
 	role := endpointRole{
-		protocol: meshProtocol, legacyProtocol: legacyMeshProtocol,
+		protocol:    meshProtocol,
 		getPeerName: func(peer pki.Identity) string { return peer.Node },
 		getTrustAnchors: func(company string) *pki.TrustAnchors {
 			if company != own.Company {
