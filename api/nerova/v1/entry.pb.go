@@ -192,9 +192,11 @@ type Entry struct {
 	// Set if kind is ACTIVATION.
 	Activation *Activation `protobuf:"bytes,40,opt,name=activation,proto3" json:"activation,omitempty"`
 	// If set, pass it as after in place of position. Only shared entries in a restored company's view LEDGER have one.
-	Cursor        *string `protobuf:"bytes,41,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor *string `protobuf:"bytes,41,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	// The company that signed conflicting messages. Set only for committed evidence, whose origin is its reporter.
+	EquivocatingCompany string `protobuf:"bytes,60,opt,name=equivocating_company,json=equivocatingCompany,proto3" json:"equivocating_company,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -370,6 +372,13 @@ func (x *Entry) GetActivation() *Activation {
 func (x *Entry) GetCursor() string {
 	if x != nil && x.Cursor != nil {
 		return *x.Cursor
+	}
+	return ""
+}
+
+func (x *Entry) GetEquivocatingCompany() string {
+	if x != nil {
+		return x.EquivocatingCompany
 	}
 	return ""
 }
@@ -1322,7 +1331,11 @@ type Holder struct {
 	// The access to outside_party.
 	DetailsAccess DetailsAccess `protobuf:"varint,7,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
 	// The event of the latest move at that time, after all corrections.
-	Event         *CustodyOperation `protobuf:"bytes,8,opt,name=event,proto3" json:"event,omitempty"`
+	Event *CustodyOperation `protobuf:"bytes,8,opt,name=event,proto3" json:"event,omitempty"`
+	// The entry that reported that move, as it was sent.
+	MoveEntry *Entry `protobuf:"bytes,9,opt,name=move_entry,json=moveEntry,proto3" json:"move_entry,omitempty"`
+	// The later changes on which this answer rests, oldest first.
+	Corrections   []*AppliedCorrection `protobuf:"bytes,10,rep,name=corrections,proto3" json:"corrections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,6 +1426,135 @@ func (x *Holder) GetEvent() *CustodyOperation {
 	return nil
 }
 
+func (x *Holder) GetMoveEntry() *Entry {
+	if x != nil {
+		return x.MoveEntry
+	}
+	return nil
+}
+
+func (x *Holder) GetCorrections() []*AppliedCorrection {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+// AppliedCorrection is an entry that changed the time or the outside party of an earlier move, or withdrew that move.
+type AppliedCorrection struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// "corrected", "retracted" or "reversed".
+	Action string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// The company that made or proposed the change.
+	Author string `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	// The other party of a transfer. Empty if author made the change alone.
+	ConfirmedBy string                 `protobuf:"bytes,4,opt,name=confirmed_by,json=confirmedBy,proto3" json:"confirmed_by,omitempty"`
+	CommitTime  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// The position of the move.
+	Reference string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The move's event time before the change. Empty if it had none.
+	PreviousEventTime string `protobuf:"bytes,7,opt,name=previous_event_time,json=previousEventTime,proto3" json:"previous_event_time,omitempty"`
+	// The move's new event time. Empty unless the entry changed it.
+	EventTime           string `protobuf:"bytes,8,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"`
+	ChangesOutsideParty bool   `protobuf:"varint,9,opt,name=changes_outside_party,json=changesOutsideParty,proto3" json:"changes_outside_party,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AppliedCorrection) Reset() {
+	*x = AppliedCorrection{}
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedCorrection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedCorrection) ProtoMessage() {}
+
+func (x *AppliedCorrection) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedCorrection.ProtoReflect.Descriptor instead.
+func (*AppliedCorrection) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AppliedCorrection) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *AppliedCorrection) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *AppliedCorrection) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *AppliedCorrection) GetConfirmedBy() string {
+	if x != nil {
+		return x.ConfirmedBy
+	}
+	return ""
+}
+
+func (x *AppliedCorrection) GetCommitTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
+func (x *AppliedCorrection) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *AppliedCorrection) GetPreviousEventTime() string {
+	if x != nil {
+		return x.PreviousEventTime
+	}
+	return ""
+}
+
+func (x *AppliedCorrection) GetEventTime() string {
+	if x != nil {
+		return x.EventTime
+	}
+	return ""
+}
+
+func (x *AppliedCorrection) GetChangesOutsideParty() bool {
+	if x != nil {
+		return x.ChangesOutsideParty
+	}
+	return false
+}
+
 type GetReceiptRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the entry to prove. Set either this or container.
@@ -1429,7 +1571,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	mi := &file_nerova_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1583,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	mi := &file_nerova_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1596,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetReceiptRequest) GetPosition() string {
@@ -1502,7 +1644,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[17]
+	mi := &file_nerova_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1656,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[17]
+	mi := &file_nerova_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1669,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Receipt) GetDocument() []byte {
@@ -1541,7 +1683,7 @@ var File_nerova_v1_entry_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\x91\a\n" +
+	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xc4\a\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.nerova.v1.EntryKindR\x04kind\x12\x16\n" +
@@ -1568,7 +1710,8 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"activation\x18( \x01(\v2\x15.nerova.v1.ActivationR\n" +
 	"activation\x12\x1b\n" +
-	"\x06cursor\x18) \x01(\tH\x02R\x06cursor\x88\x01\x01B\t\n" +
+	"\x06cursor\x18) \x01(\tH\x02R\x06cursor\x88\x01\x01\x121\n" +
+	"\x14equivocating_company\x18< \x01(\tR\x13equivocatingCompanyB\t\n" +
 	"\a_configB\x16\n" +
 	"\x14_anchor_batch_numberB\t\n" +
 	"\a_cursor\"B\n" +
@@ -1644,7 +1787,7 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12$\n" +
 	"\x0eby_commit_time\x18\x03 \x01(\bR\fbyCommitTime\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xc7\x02\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xb8\x03\n" +
 	"\x06Holder\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1653,7 +1796,23 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\routside_party\x18\x05 \x01(\tR\foutsideParty\x12,\n" +
 	"\x12with_outside_party\x18\x06 \x01(\bR\x10withOutsideParty\x12?\n" +
 	"\x0edetails_access\x18\a \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x121\n" +
-	"\x05event\x18\b \x01(\v2\x1b.nerova.v1.CustodyOperationR\x05event\"\xb8\x01\n" +
+	"\x05event\x18\b \x01(\v2\x1b.nerova.v1.CustodyOperationR\x05event\x12/\n" +
+	"\n" +
+	"move_entry\x18\t \x01(\v2\x10.nerova.v1.EntryR\tmoveEntry\x12>\n" +
+	"\vcorrections\x18\n" +
+	" \x03(\v2\x1c.nerova.v1.AppliedCorrectionR\vcorrections\"\xe0\x02\n" +
+	"\x11AppliedCorrection\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\tR\bposition\x12\x16\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\x12!\n" +
+	"\fconfirmed_by\x18\x04 \x01(\tR\vconfirmedBy\x12;\n" +
+	"\vcommit_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"commitTime\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treference\x12.\n" +
+	"\x13previous_event_time\x18\a \x01(\tR\x11previousEventTime\x12\x1d\n" +
+	"\n" +
+	"event_time\x18\b \x01(\tR\teventTime\x122\n" +
+	"\x15changes_outside_party\x18\t \x01(\bR\x13changesOutsideParty\"\xb8\x01\n" +
 	"\x11GetReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1c\n" +
 	"\tcontainer\x18\x02 \x01(\tR\tcontainer\x12\x1a\n" +
@@ -1694,7 +1853,7 @@ func file_nerova_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_nerova_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_nerova_v1_entry_proto_goTypes = []any{
 	(EntryKind)(0),                // 0: nerova.v1.EntryKind
 	(View)(0),                     // 1: nerova.v1.View
@@ -1714,25 +1873,26 @@ var file_nerova_v1_entry_proto_goTypes = []any{
 	(*GetHistoryResponse)(nil),    // 15: nerova.v1.GetHistoryResponse
 	(*GetHolderRequest)(nil),      // 16: nerova.v1.GetHolderRequest
 	(*Holder)(nil),                // 17: nerova.v1.Holder
-	(*GetReceiptRequest)(nil),     // 18: nerova.v1.GetReceiptRequest
-	(*Receipt)(nil),               // 19: nerova.v1.Receipt
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*Transaction)(nil),           // 21: nerova.v1.Transaction
-	(*Result)(nil),                // 22: nerova.v1.Result
-	(DetailsAccess)(0),            // 23: nerova.v1.DetailsAccess
-	(*CustodyStatus)(nil),         // 24: nerova.v1.CustodyStatus
-	(*CustodyOperation)(nil),      // 25: nerova.v1.CustodyOperation
+	(*AppliedCorrection)(nil),     // 18: nerova.v1.AppliedCorrection
+	(*GetReceiptRequest)(nil),     // 19: nerova.v1.GetReceiptRequest
+	(*Receipt)(nil),               // 20: nerova.v1.Receipt
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*Transaction)(nil),           // 22: nerova.v1.Transaction
+	(*Result)(nil),                // 23: nerova.v1.Result
+	(DetailsAccess)(0),            // 24: nerova.v1.DetailsAccess
+	(*CustodyStatus)(nil),         // 25: nerova.v1.CustodyStatus
+	(*CustodyOperation)(nil),      // 26: nerova.v1.CustodyOperation
 }
 var file_nerova_v1_entry_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.Entry.kind:type_name -> nerova.v1.EntryKind
-	20, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	21, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
-	22, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
+	21, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	22, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
+	23, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
 	7,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
 	9,  // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
 	4,  // 6: nerova.v1.Entry.anchor_senders:type_name -> nerova.v1.Senders
-	23, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
-	24, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
+	24, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
+	25, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
 	6,  // 9: nerova.v1.Entry.links:type_name -> nerova.v1.Link
 	3,  // 10: nerova.v1.Entry.activation:type_name -> nerova.v1.Activation
 	5,  // 11: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
@@ -1741,15 +1901,18 @@ var file_nerova_v1_entry_proto_depIdxs = []int32{
 	1,  // 14: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
 	2,  // 15: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
 	2,  // 16: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
-	20, // 17: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
+	21, // 17: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
 	2,  // 18: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
-	23, // 19: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
-	25, // 20: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 19: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
+	26, // 20: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
+	2,  // 21: nerova.v1.Holder.move_entry:type_name -> nerova.v1.Entry
+	18, // 22: nerova.v1.Holder.corrections:type_name -> nerova.v1.AppliedCorrection
+	21, // 23: nerova.v1.AppliedCorrection.commit_time:type_name -> google.protobuf.Timestamp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_entry_proto_init() }
@@ -1766,7 +1929,7 @@ func file_nerova_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_entry_proto_rawDesc), len(file_nerova_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -475,7 +475,11 @@ type ImportResponse struct {
 	// With waiting, the container at which to continue. Empty after the last.
 	NextContainer string `protobuf:"bytes,5,opt,name=next_container,json=nextContainer,proto3" json:"next_container,omitempty"`
 	// The error that stopped the import and left rows FAILED or PENDING, if any.
-	StopReason    string `protobuf:"bytes,6,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
+	StopReason string `protobuf:"bytes,6,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
+	// The number of rows and resumed_rows that are COMMITTED. They took effect, whatever status is.
+	CommittedCount uint32 `protobuf:"varint,20,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"`
+	// The number of those that make status REJECTED: the INVALID, REJECTED and FAILED ones.
+	RejectedCount uint32 `protobuf:"varint,21,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +554,20 @@ func (x *ImportResponse) GetStopReason() string {
 		return x.StopReason
 	}
 	return ""
+}
+
+func (x *ImportResponse) GetCommittedCount() uint32 {
+	if x != nil {
+		return x.CommittedCount
+	}
+	return 0
+}
+
+func (x *ImportResponse) GetRejectedCount() uint32 {
+	if x != nil {
+		return x.RejectedCount
+	}
+	return 0
 }
 
 // ImportLayout says how a file was read.
@@ -789,7 +807,7 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"issue_time\x18\x02 \x01(\tR\tissueTime\x12\x1a\n" +
 	"\bdocument\x18\x03 \x01(\tR\bdocument\x12+\n" +
 	"\x11previous_document\x18\x04 \x01(\tR\x10previousDocument\x12#\n" +
-	"\roperator_code\x18\x05 \x01(\tR\foperatorCode\"\x9d\x02\n" +
+	"\roperator_code\x18\x05 \x01(\tR\foperatorCode\"\xed\x02\n" +
 	"\x0eImportResponse\x12)\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x11.nerova.v1.StatusR\x06status\x12+\n" +
 	"\x04rows\x18\x02 \x03(\v2\x17.nerova.v1.ImportResultR\x04rows\x12:\n" +
@@ -797,7 +815,9 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\x06layout\x18\x04 \x01(\v2\x17.nerova.v1.ImportLayoutR\x06layout\x12%\n" +
 	"\x0enext_container\x18\x05 \x01(\tR\rnextContainer\x12\x1f\n" +
 	"\vstop_reason\x18\x06 \x01(\tR\n" +
-	"stopReason\"\xb7\x01\n" +
+	"stopReason\x12'\n" +
+	"\x0fcommitted_count\x18\x14 \x01(\rR\x0ecommittedCount\x12%\n" +
+	"\x0erejected_count\x18\x15 \x01(\rR\rrejectedCount\"\xb7\x01\n" +
 	"\fImportLayout\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12<\n" +

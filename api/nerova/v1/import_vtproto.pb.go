@@ -448,6 +448,20 @@ func (m *ImportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RejectedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.CommittedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.StopReason) > 0 {
 		i -= len(m.StopReason)
 		copy(dAtA[i:], m.StopReason)
@@ -881,6 +895,12 @@ func (m *ImportResponse) SizeVT() (n int) {
 	l = len(m.StopReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommittedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedCount))
+	}
+	if m.RejectedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RejectedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2475,6 +2495,44 @@ func (m *ImportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StopReason = stringValue
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedCount", wireType)
+			}
+			m.CommittedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedCount", wireType)
+			}
+			m.RejectedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

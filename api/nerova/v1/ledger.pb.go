@@ -92,13 +92,14 @@ func (x *SubmitRequest) GetTimeoutMs() uint32 {
 type SubmitResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// COMMITTED if every transaction committed, REJECTED if at least one was rejected, or PENDING.
+	// COMMITTED if every transaction committed, REJECTED if at least one was rejected, or PENDING. REJECTED is no
+	// rollback: committed_count transactions took effect.
 	Status Status `protobuf:"varint,2,opt,name=status,proto3,enum=nerova.v1.Status" json:"status,omitempty"`
 	// One for each transaction. Empty while the request is pending.
 	Results        []*Result `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	CommittedCount uint32    `protobuf:"varint,4,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"`
 	RejectedCount  uint32    `protobuf:"varint,5,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
-	// Why the request is pending.
+	// Why the request is pending. For a REJECTED request of several transactions, both counts as a sentence.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Only from GetRequest: these fields of the first transaction, if it is a custody operation. A sender that computed
 	// them from its clock needs them to repeat the request.

@@ -98,8 +98,12 @@ type NodeStatus struct {
 	Warnings []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Damage, failed copies, archive failures and diverged ledgers on this node.
 	StorageProblems []string `protobuf:"bytes,41,rep,name=storage_problems,json=storageProblems,proto3" json:"storage_problems,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the node's program, as `nerova version` prints it.
+	Release string `protobuf:"bytes,60,opt,name=release,proto3" json:"release,omitempty"`
+	// Whether the company is a non-voting member, which follows the shared chain but cannot write to it.
+	NonVoting     bool `protobuf:"varint,61,opt,name=non_voting,json=nonVoting,proto3" json:"non_voting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -286,6 +290,20 @@ func (x *NodeStatus) GetStorageProblems() []string {
 	return nil
 }
 
+func (x *NodeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetNonVoting() bool {
+	if x != nil {
+		return x.NonVoting
+	}
+	return false
+}
+
 // MemberStatus describes one node of the company.
 type MemberStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -297,7 +315,9 @@ type MemberStatus struct {
 	// As in NodeStatus, or "down". Without a leader, it is empty for a node that is connected.
 	Role string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	// The number of committed company log entries that it has not applied.
-	Lag           uint64 `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`
+	Lag uint64 `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`
+	// As in NodeStatus. Empty while the answering node is not connected to it.
+	Release       string `protobuf:"bytes,6,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +385,13 @@ func (x *MemberStatus) GetLag() uint64 {
 		return x.Lag
 	}
 	return 0
+}
+
+func (x *MemberStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
 }
 
 type CompanyStatus struct {
@@ -503,7 +530,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x9b\x06\n" +
+	"\x10GetStatusRequest\"\xd4\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -529,13 +556,17 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x04view\x18\x13 \x01(\x04R\x04view\x12*\n" +
 	"\x11tokens_file_error\x18\x14 \x01(\tR\x0ftokensFileError\x12\x1a\n" +
 	"\bwarnings\x18( \x03(\tR\bwarnings\x12)\n" +
-	"\x10storage_problems\x18) \x03(\tR\x0fstorageProblems\"x\n" +
+	"\x10storage_problems\x18) \x03(\tR\x0fstorageProblems\x12\x18\n" +
+	"\arelease\x18< \x01(\tR\arelease\x12\x1d\n" +
+	"\n" +
+	"non_voting\x18= \x01(\bR\tnonVoting\"\x92\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x10\n" +
-	"\x03lag\x18\x05 \x01(\x04R\x03lag\"\x99\x01\n" +
+	"\x03lag\x18\x05 \x01(\x04R\x03lag\x12\x18\n" +
+	"\arelease\x18\x06 \x01(\tR\arelease\"\x99\x01\n" +
 	"\rCompanyStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tconnected\x18\x02 \x01(\bH\x00R\tconnected\x88\x01\x01\x12)\n" +

@@ -362,7 +362,8 @@ class Result:
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class SubmitResponse:
     request_id: str = ""
-    # COMMITTED if every transaction committed, REJECTED if at least one was rejected, or PENDING.
+    # COMMITTED if every transaction committed, REJECTED if at least one was rejected, or PENDING. REJECTED is no
+    # rollback: committed_count transactions took effect.
     status: Literal[
         "STATUS_UNSPECIFIED",
         "COMMITTED",
@@ -373,7 +374,7 @@ class SubmitResponse:
     results: list[Result] = dataclasses.field(default_factory=list)
     committed_count: int = 0
     rejected_count: int = 0
-    # Why the request is pending.
+    # Why the request is pending. For a REJECTED request of several transactions, both counts as a sentence.
     reason: str = ""
     # Only from GetRequest: these fields of the first transaction, if it is a custody operation. A sender that computed
     # them from its clock needs them to repeat the request.
@@ -430,6 +431,10 @@ class ImportResponse:
     next_container: str = ""
     # The error that stopped the import and left rows FAILED or PENDING, if any.
     stop_reason: str = ""
+    # The number of rows and resumed_rows that are COMMITTED. They took effect, whatever status is.
+    committed_count: int = 0
+    # The number of those that make status REJECTED: the INVALID, REJECTED and FAILED ones.
+    rejected_count: int = 0
 
 
 # Record is a private key with its value.
@@ -681,6 +686,28 @@ class Entry:
     activation: Activation | None = None
     # If set, pass it as after in place of position. Only shared entries in a restored company's view LEDGER have one.
     cursor: str | None = None
+    # The company that signed conflicting messages. Set only for committed evidence, whose origin is its reporter.
+    equivocating_company: str = ""
+
+
+# AppliedCorrection is an entry that changed the time or the outside party of an earlier move, or withdrew that move.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class AppliedCorrection:
+    position: str = ""
+    # "corrected", "retracted" or "reversed".
+    action: str = ""
+    # The company that made or proposed the change.
+    author: str = ""
+    # The other party of a transfer. Empty if author made the change alone.
+    confirmed_by: str = ""
+    commit_time: datetime | None = None
+    # The position of the move.
+    reference: str = ""
+    # The move's event time before the change. Empty if it had none.
+    previous_event_time: str = ""
+    # The move's new event time. Empty unless the entry changed it.
+    event_time: str = ""
+    changes_outside_party: bool = False
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
@@ -705,6 +732,10 @@ class Holder:
     ] = "DETAILS_ACCESS_UNSPECIFIED"
     # The event of the latest move at that time, after all corrections.
     event: CustodyOperation | None = None
+    # The entry that reported that move, as it was sent.
+    move_entry: Entry | None = None
+    # The later changes on which this answer rests, oldest first.
+    corrections: list[AppliedCorrection] = dataclasses.field(default_factory=list)
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
@@ -859,6 +890,8 @@ class MemberStatus:
     role: str = ""
     # The number of committed company log entries that it has not applied.
     lag: int = 0
+    # As in NodeStatus. Empty while the answering node is not connected to it.
+    release: str = ""
 
 
 # NodeStatus is one node's view of its company and the consortium. It holds no private contents.
@@ -901,3 +934,7 @@ class NodeStatus:
     warnings: list[str] = dataclasses.field(default_factory=list)
     # Damage, failed copies, archive failures and diverged ledgers on this node.
     storage_problems: list[str] = dataclasses.field(default_factory=list)
+    # The version of the node's program, as `nerova version` prints it.
+    release: str = ""
+    # Whether the company is a non-voting member, which follows the shared chain but cannot write to it.
+    non_voting: bool = False
