@@ -70,6 +70,9 @@ type Member struct {
 	// ByteQuota and RegistrationLimit, unless 0, override the defaults. See Config.GetByteQuota.
 	ByteQuota         int `json:"byte_quota,omitempty"`
 	RegistrationLimit int `json:"registration_limit,omitempty"`
+
+	// RestoreID, unless 0, is the only restore of the company that may use SigningKey. It needs RuleVersion4.
+	RestoreID RestoreID `json:"restore_id,omitempty"`
 }
 
 // HasRole reports whether the member has role.
@@ -202,7 +205,7 @@ func (c *Config) Validate() error {
 	if err := checkPrefixes(members); err != nil {
 		return err
 	}
-	return c.checkVersionedFields()
+	return cmp.Or(c.checkVersionedFields(), c.checkRestoreIDs())
 }
 
 func checkDistinct(member, other *Member) error {

@@ -55,6 +55,8 @@ type Update struct {
 	RecoveryKey       ed25519.PublicKey `json:"recovery_key,omitempty"`
 	ByteQuota         *int              `json:"byte_quota,omitempty"`
 	RegistrationLimit *int              `json:"registration_limit,omitempty"`
+	// RestoreID needs rule version 4. A new SigningKey without it leaves the member with none.
+	RestoreID consortium.RestoreID `json:"restore_id,omitempty"`
 	// KeyEndorsements are those of the member file. They serve Change.CheckEndorsements, and are not encoded.
 	KeyEndorsements [][]byte `json:"key_endorsements,omitempty"`
 }
@@ -71,6 +73,9 @@ func (c *Change) hasVersion2Fields() bool {
 
 // CheckRuleVersion returns an error if the change needs a later rule version than that of current.
 func (c *Change) CheckRuleVersion(current *consortium.Config) error {
+	if c.hasRestoreID() && !current.HasRuleVersion(consortium.RuleVersion4) {
+		return fmt.Errorf("restore_id needs rule version 4, but epoch %d runs version %d", current.Epoch, current.Version)
+	}
 	if c.getFormat() == extendedFormat && !current.HasRuleVersion(consortium.RuleVersion2) {
 		return fmt.Errorf("the change needs rule version 2, but epoch %d runs version 1", current.Epoch)
 	}
@@ -164,6 +169,7 @@ func addMembers(current, next *consortium.Config, members *[]consortium.Member, 
 				return err
 			}
 		}
+		member.RestoreID = 0 // It is not encoded. The signing key names the restore of a returning company.
 		*members = append(*members, member)
 	}
 	return nil
@@ -194,6 +200,9 @@ func assignMemberID(next *consortium.Config, member *consortium.Member) error {
 
 func (u *Update) applyTo(member *consortium.Member) {
 	member.CACertificates = cmp.Or(u.CACertificates, member.CACertificates)
+	if u.RestoreID != 0 || len(u.SigningKey) > 0 && !u.SigningKey.Equal(member.SigningKey) {
+		member.RestoreID = u.RestoreID
+	}
 	replaceList(&member.SigningKey, u.SigningKey)
 	replaceList(&member.EncryptionKey, u.EncryptionKey)
 	replaceList(&member.RecoveryKey, u.RecoveryKey)

@@ -43,7 +43,11 @@ func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config,
 		return nil, err
 	}
 	for _, member := range next.ListAllMembers() {
-		for _, key := range listOtherKeys(ctx.Config, &member, ctx.Config.GetAnyMember(member.Name)) {
+		previous := ctx.Config.GetAnyMember(member.Name)
+		if err := checkRestoreID(previous, &member); err != nil {
+			return nil, err
+		}
+		for _, key := range listOtherKeys(ctx.Config, &member, previous) {
 			if _, isRetired := ctx.State.Get(append([]byte{retiredKeyPrefix}, key...)); isRetired {
 				return nil, NewReplacedKeyError(&member, key)
 			}

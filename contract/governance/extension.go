@@ -14,6 +14,9 @@ const upgradeMarker = "\x00nerova upgrade from rule version 1\x00"
 
 // getFormat returns the lowest format that holds the change.
 func (c *Change) getFormat() byte {
+	if c.hasRestoreID() {
+		return restoreFormat
+	}
 	if c.hasVersion2Fields() && !c.isUpgradeFromVersion1() {
 		return extendedFormat
 	}
@@ -30,6 +33,9 @@ func (c *Change) isUpgradeFromVersion1() bool {
 // Its extension therefore travels as the signing key of an additional first Update, which the second one overwrites.
 // That is a valid change of rule version 1, and the extension has no effect until n - f companies have approved it.
 func appendChange(buffer []byte, change *Change) []byte {
+	if change.hasRestoreID() {
+		return appendRestoreIDs(appendExtension(appendBaseChange(buffer, change), change), change)
+	}
 	if change.isUpgradeFromVersion1() {
 		wrapped := *change
 		carrier := Update{Name: change.Update[0].Name, SigningKey: appendExtension([]byte(upgradeMarker), change)}
@@ -46,10 +52,13 @@ func appendChange(buffer []byte, change *Change) []byte {
 // readChange reads what appendChange wrote in format. A malformed upgrade stays an ordinary change.
 func readChange(reader *codec.Reader, format byte) Change {
 	change := readBaseChange(reader)
-	if format == extendedFormat {
+	if format >= extendedFormat {
 		readExtension(reader, &change)
-		if change.getFormat() != extendedFormat {
-			reader.Fail("change has format %d, expected %d", format, baseFormat)
+		if format == restoreFormat {
+			readRestoreIDs(reader, &change)
+		}
+		if expected := change.getFormat(); expected != format {
+			reader.Fail("change has format %d, expected %d", format, expected)
 		}
 	} else if upgrade, isUpgrade := unwrapUpgrade(change); isUpgrade {
 		return upgrade

@@ -49,7 +49,7 @@ func (Contract) GetRateLimit() contract.RateLimit {
 
 // Apply executes an encoded Operation.
 func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
-	operation, err := decodeOperation(payload, byte(min(ctx.Config.Version, extendedFormat)))
+	operation, err := decodeOperation(payload, getMaxFormat(ctx.Config))
 	if err != nil {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}

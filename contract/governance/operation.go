@@ -14,7 +14,16 @@ import (
 const (
 	baseFormat     = 1
 	extendedFormat = 2
+	restoreFormat  = 3
 )
+
+// getMaxFormat returns the highest format of a payload under the rules of config.
+func getMaxFormat(config *consortium.Config) byte {
+	if config.HasRuleVersion(consortium.RuleVersion4) {
+		return restoreFormat
+	}
+	return byte(min(config.Version, extendedFormat))
+}
 
 // readFormat reads a format byte of at most maxFormat.
 func readFormat(reader *codec.Reader, name string, maxFormat byte) byte {
@@ -99,7 +108,7 @@ func (o Operation) Encode() ([]byte, error) {
 
 // DecodeOperation reads what Operation.Encode wrote. It sets ID for every kind.
 func DecodeOperation(payload []byte) (Operation, error) {
-	return decodeOperation(payload, extendedFormat)
+	return decodeOperation(payload, restoreFormat)
 }
 
 func decodeOperation(payload []byte, maxFormat byte) (Operation, error) {

@@ -75,15 +75,28 @@ func newUpdateCompanyCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return governance.Change{}, err
 			}
+			restoreID := selectRestoreID(request.current, member.Member)
 			if isCredentialsOnly || !request.current.HasRuleVersion(consortium.RuleVersion2) {
 				member = founding.MemberFile{Member: member.ConvertToVersion1()}
 			}
 			change := governance.Change{Update: []governance.Update{newCredentialUpdate(member)}}
+			change.Update[0].RestoreID = restoreID
 			return change, request.checkKeyNotReplaced(ctx, member.Member)
 		})
 	command.Flags().BoolVar(&isCredentialsOnly, "credentials-only", false,
 		"take only the signing key, CAs and addresses, as the first step for a company that has lost all its keys")
 	return command
+}
+
+// selectRestoreID returns the restore ID of a member file, or 0 if only its signing key can name the restore: before
+// rule version 4, and if current has that key without an ID, as after an upgrade or an offline recovery.
+func selectRestoreID(current *consortium.Config, member consortium.Member) consortium.RestoreID {
+	listed := current.GetAnyMember(member.Name)
+	if !current.HasRuleVersion(consortium.RuleVersion4) ||
+		listed != nil && listed.RestoreID == 0 && listed.SigningKey.Equal(member.SigningKey) {
+		return 0
+	}
+	return member.RestoreID
 }
 
 // newCredentialUpdate returns the update to the keys, CAs and addresses of a member file.

@@ -101,7 +101,12 @@ type NodeStatus struct {
 	// The version of the node's program, as `nerova version` prints it.
 	Release string `protobuf:"bytes,60,opt,name=release,proto3" json:"release,omitempty"`
 	// Whether the company is a non-voting member, which follows the shared chain but cannot write to it.
-	NonVoting     bool `protobuf:"varint,61,opt,name=non_voting,json=nonVoting,proto3" json:"non_voting,omitempty"`
+	NonVoting bool `protobuf:"varint,61,opt,name=non_voting,json=nonVoting,proto3" json:"non_voting,omitempty"`
+	// The id of the company's last restore from a backup; empty if it had none.
+	RestoreId string `protobuf:"bytes,80,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// "unapproved" until an epoch names the restore, then "approved", and "superseded" once a later epoch names another.
+	// Empty for a company that was never restored, unless a restore has superseded it.
+	RestoreState  string `protobuf:"bytes,81,opt,name=restore_state,json=restoreState,proto3" json:"restore_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +307,20 @@ func (x *NodeStatus) GetNonVoting() bool {
 		return x.NonVoting
 	}
 	return false
+}
+
+func (x *NodeStatus) GetRestoreId() string {
+	if x != nil {
+		return x.RestoreId
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRestoreState() string {
+	if x != nil {
+		return x.RestoreState
+	}
+	return ""
 }
 
 // MemberStatus describes one node of the company.
@@ -530,7 +549,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd4\x06\n" +
+	"\x10GetStatusRequest\"\x98\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -559,7 +578,10 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x10storage_problems\x18) \x03(\tR\x0fstorageProblems\x12\x18\n" +
 	"\arelease\x18< \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +
-	"non_voting\x18= \x01(\bR\tnonVoting\"\x92\x01\n" +
+	"non_voting\x18= \x01(\bR\tnonVoting\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18P \x01(\tR\trestoreId\x12#\n" +
+	"\rrestore_state\x18Q \x01(\tR\frestoreState\"\x92\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -938,3 +938,8 @@ class NodeStatus:
     release: str = ""
     # Whether the company is a non-voting member, which follows the shared chain but cannot write to it.
     non_voting: bool = False
+    # The id of the company's last restore from a backup; empty if it had none.
+    restore_id: str = ""
+    # "unapproved" until an epoch names the restore, then "approved", and "superseded" once a later epoch names another.
+    # Empty for a company that was never restored, unless a restore has superseded it.
+    restore_state: str = ""
