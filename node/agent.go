@@ -38,7 +38,7 @@ func (n *node) startAgent(term uint64) {
 		Options: agent.Options{
 			ID: n.genesis.ComputeID(), Company: n.config.Company,
 			GetKeys: func() []ed25519.PrivateKey { return n.waitForAgentKeys(ctx) },
-			Engines: n.extensions.listGlobalEngines(),
+			Engines: n.extensions.ListGlobalEngines(),
 			Nonce:   binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,

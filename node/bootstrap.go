@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/network/transport"
@@ -74,18 +75,18 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 		return err
 	}
 	// Only a bootstrap from a snapshot marks generation 1.
-	interruptedGeneration, _ := readGenerationFile(s.getSetupMarkerFile())
+	interruptedGeneration, _ := assembly.ReadGenerationFile(s.GetSetupMarkerFile())
 	isRepetition := options.FromSnapshot && interruptedGeneration == 1
 	if isRepetition {
-		_, err = s.discardInterruptedSetup()
+		_, err = s.DiscardInterruptedSetup()
 	} else {
-		err = s.checkSetupComplete()
+		err = s.CheckSetupComplete()
 	}
 	if err != nil {
 		return err
 	}
 	// During the survey this node tells its peers that it is new.
-	if err := companylog.CheckNotBootstrapped(s.fs, s.getLogDirectory()); err != nil {
+	if err := companylog.CheckNotBootstrapped(s.fs, s.GetLogDirectory()); err != nil {
 		return err
 	}
 	if options.FromSnapshot {
@@ -100,28 +101,21 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 	if err := s.checkReplayIsFirst(ctx); err != nil {
 		return err
 	}
-	return companylog.Bootstrap(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders())
+	return companylog.Bootstrap(s.fs, s.GetLogDirectory(), s.config.Name, s.ListFounders())
 }
 
 // checkReplayStart returns an error if the company could not follow the shared chain from the genesis, or could be
 // founded twice.
 func (s *settings) checkReplayStart() error {
-	contacts, err := s.readContacts()
+	contacts, err := s.ReadContacts()
 	if err != nil {
 		return err
 	}
-	if contacts != nil && !s.hasFounder(contacts, "") {
+	if contacts != nil && !s.HasFounder(contacts, "") {
 		return fmt.Errorf("no founder is a member in epoch %d, so none would supply the first shared entries; "+
 			"bootstrap every node with --from-snapshot", contacts.Epoch)
 	}
 	return s.checkPeersAreAMajority(cmp.Or(contacts, s.genesis))
-}
-
-// hasFounder reports whether a founder other than excludedCompany is a member of config.
-func (s *settings) hasFounder(config *consortium.Config, excludedCompany string) bool {
-	return slices.ContainsFunc(s.genesis.Members, func(founder consortium.Member) bool {
-		return founder.Name != excludedCompany && config.GetAnyMember(founder.Name) != nil
-	})
 }
 
 // checkReplayIsFirst is checkNeverRemoved for a replay, if a member in the contacts file answers. It cannot require an
@@ -173,21 +167,13 @@ func (s *settings) checkPeersAreAMajority(known *consortium.Config) error {
 	return nil
 }
 
-func (s *settings) listFounders() []companylog.Member {
-	var members []companylog.Member
-	for _, peer := range s.config.Peers {
-		members = append(members, companylog.Member{Name: peer.Name, Address: peer.Address})
-	}
-	return members
-}
-
 // checkPeersAreNew returns nil once every peer is known to be new, or ErrCompanyRunning.
 func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOptions) error {
 	credentials, err := s.config.LoadCredentials(s.logger)
 	if err != nil {
 		return err
 	}
-	meshOptions := s.getTransportOptions(credentials)
+	meshOptions := s.GetTransportOptions(credentials)
 	if !options.AssumeNew {
 		if meshOptions.Listener, err = s.openListener(ctx, "company", s.config.Listen.Company); err != nil {
 			return err

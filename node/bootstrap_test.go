@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/founding"
 )
 
@@ -44,7 +45,7 @@ func requireMajorityOfFourFounders(t *testing.T, s *settings) {
 func TestReplayIsRefusedAfterAllFoundersHaveLeft(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	contacts := consortiumtest.New("pbft", 4, 1).Config
-	contactsFile := filepath.Join(filepath.Dir(s.config.GenesisFile), contactsFileName)
+	contactsFile := filepath.Join(filepath.Dir(s.config.GenesisFile), assembly.ContactsFileName)
 	require.NoError(t, os.WriteFile(contactsFile, contacts.Encode(), 0o600))
 	err := Bootstrap(t.Context(), BootstrapOptions{ConfigFile: s.config.File, AssumeNew: true})
 	require.ErrorContains(t, err, "--from-snapshot")

@@ -32,11 +32,11 @@ func (l logNetwork) Send(node string, message []byte) { l.mesh.Send(node, channe
 
 func (n *node) openCompanyLog() (err error) {
 	n.log, err = companylog.Open(companylog.Options{
-		FS: n.fs, Directory: n.getLogDirectory(), NodeName: n.config.Name, Engine: n.localEngine,
+		FS: n.fs, Directory: n.GetLogDirectory(), NodeName: n.config.Name, Engine: n.localEngine,
 		Network: logNetwork{n.mesh}, StateMachine: n.stateMachine, OnStatusChange: n.handleStatusChange, Logger: n.logger,
 		Identity: identity.New(n.genesis.ComputeID(), n.config.Company, n.secret), IsConfiguredAlone: n.isConfiguredAlone,
 		OnAppend: n.stateMachine.prepareEntries, GetCertificateTime: n.mesh.GetCertificateTime,
-		StateDirectory: n.getStorageDirectory(),
+		StateDirectory: n.GetStorageDirectory(),
 	})
 	if err != nil {
 		return err

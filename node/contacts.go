@@ -1,11 +1,6 @@
 package node
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -13,16 +8,13 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
-// contactsFileName is an optional file beside the genesis file, with the configuration of a later epoch.
-const contactsFileName = "contacts.json"
-
 const contactsCheckInterval = time.Second
 
 // setLinkMembers connects the link to members. A company that is many epochs behind may know only CAs and addresses
 // that are out of use, so the contacts file overrides them until the ledger reaches its epoch. The override decides
 // only who is asked: what they send is verified against signing keys that descend from the genesis file.
 func (n *node) setLinkMembers(members []consortium.Member) {
-	contacts, err := n.readContacts()
+	contacts, err := n.ReadContacts()
 	if contacts != nil && contacts.Epoch > n.service.GetProgress().Keyring.Config.Epoch {
 		members = slices.Clone(members)
 		for index, member := range members {
@@ -54,37 +46,12 @@ func (n *node) addPlannedContacts(members []consortium.Member) []consortium.Memb
 	return members
 }
 
-// readContacts returns nil if there is no contacts file.
-func (s *settings) readContacts() (*consortium.Config, error) {
-	path := filepath.Join(filepath.Dir(s.config.GenesisFile), contactsFileName)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	contacts, err := consortium.ParseConfig(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return contacts, nil
-}
-
-// selectContacts returns the contacts file's configuration if it is later than known, and else known.
-func (s *settings) selectContacts(known *consortium.Config) (*consortium.Config, error) {
-	contacts, err := s.readContacts()
-	if contacts != nil && contacts.Epoch > known.Epoch {
-		return contacts, nil
-	}
-	return known, err
-}
-
 // followContacts applies a new contacts file, which a company that reaches nobody gets without a new epoch or leader.
 func (n *node) followContacts() error {
 	var followedContacts, followedEpoch uint64
 	for timing.Sleep(n.ctx, contactsCheckInterval) {
 		config := n.service.GetProgress().Keyring.Config
-		contacts, _ := n.readContacts() // setLinkMembers logs the error at the start.
+		contacts, _ := n.ReadContacts() // setLinkMembers logs the error at the start.
 		// A call that raced with a new epoch is repeated.
 		if contacts != nil && (contacts.Epoch != followedContacts || config.Epoch != followedEpoch) {
 			n.setLinkMembers(config.ListAllMembers())

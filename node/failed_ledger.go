@@ -28,7 +28,7 @@ func needsNewLedger(cause error) bool {
 
 // moveLedgerAside makes the stopped node start with an empty ledger. It deletes nothing.
 func (s *settings) moveLedgerAside(cause error) error {
-	directory := s.getStorageDirectory()
+	directory := s.GetStorageDirectory()
 	if !isDivergence(cause) {
 		s.logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", cause)
 		if errors.Is(cause, errWrongState) {
@@ -45,7 +45,7 @@ func (s *settings) moveLedgerAside(cause error) error {
 	}
 	var otherDirectories []string
 	if errors.Is(cause, companylog.ErrLogDiverged) {
-		otherDirectories = append(otherDirectories, s.getLogDirectory())
+		otherDirectories = append(otherDirectories, s.GetLogDirectory())
 	}
 	path, err := storage.MoveDiverged(s.fs, directory, otherDirectories...)
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -182,9 +183,9 @@ func (n *node) fetchRestoreTime(generation uint64, ignoresAbsentMembers bool) (r
 				names = append(names, member.Name)
 			}
 		}
-		answers := fetchRevocations(n.ctx, n.mesh, names)
+		answers := revocation.FetchResponses(n.ctx, n.mesh, names)
 		for _, answer := range answers {
-			list = list.merge(answer.revocationList)
+			list = list.Merge(answer.List)
 		}
 		isComplete = isComplete || len(answers) == len(names)
 	}
@@ -198,6 +199,6 @@ func (n *node) fetchRestoreTime(generation uint64, ignoresAbsentMembers bool) (r
 func (n *node) stopForUsedGeneration(generation uint64) error {
 	n.service.Stop("its generation was used before")
 	err := fmt.Errorf("another company records that an earlier restore has used generation %d; restore the "+
-		"company with a higher generation, from a backup or from this node's %s", generation, n.getStorageDirectory())
+		"company with a higher generation, from a backup or from this node's %s", generation, n.GetStorageDirectory())
 	return errors.Join(err, n.stateMachine.flushUpTo(n.ctx, n.stateMachine.GetAppliedIndex()))
 }

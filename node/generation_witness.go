@@ -184,13 +184,17 @@ func (s *settings) askWitnesses(
 	return answers
 }
 
-// fetchWitnessRecords returns the highest generation that the reachable members of config, or of a later contacts file,
+// FetchWitnessRecords returns the highest generation that the reachable members of config, or of a later contacts file,
 // know the company to have used, and its signing keys in their epochs. A dishonest member can name any key that exists,
 // but none that is generated after the restore.
-func (s *settings) fetchWitnessRecords(
-	ctx context.Context, config *consortium.Config,
+func FetchWitnessRecords(
+	ctx context.Context, configFile string, extensions Extensions, config *consortium.Config,
 ) (highest uint64, signingKeys []ed25519.PublicKey, _ error) {
-	config, err := s.selectContacts(config)
+	s, err := loadSettings(configFile, extensions)
+	if err != nil {
+		return 0, nil, err
+	}
+	config, err = s.SelectContacts(config)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -198,7 +202,7 @@ func (s *settings) fetchWitnessRecords(
 	if err != nil {
 		return 0, nil, err
 	}
-	link := transport.NewLink(s.getTransportOptions(credentials))
+	link := transport.NewLink(s.GetTransportOptions(credentials))
 	link.SetMembers(config.ListAllMembers())
 	answers := s.askWitnesses(ctx, link, s.listWitnesses(config), encodeGenerationQuery(0), generationTimeout)
 	keysContext, cancel := context.WithTimeout(ctx, generationTimeout)

@@ -14,33 +14,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/proof/join"
-	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
-
-func (s *settings) newJoinSources(link *transport.Link, getConfig func() *consortium.Config) join.Sources {
-	return join.Sources{
-		ListCompanies: func() (names []string) {
-			for _, member := range getConfig().Members {
-				if member.Name != s.config.Company {
-					names = append(names, member.Name)
-				}
-			}
-			return names
-		},
-		DialCompany: func(ctx context.Context, company string) (net.Conn, error) {
-			return link.DialStream(ctx, company, "", join.Service)
-		},
-	}
-}
 
 // bootstrapFromSnapshot asks no peer if isRepetition, since all have confirmed the interrupted call and may run by now.
 func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapOptions, isRepetition bool) (err error) {
@@ -63,16 +45,16 @@ func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapO
 	}
 	createLog := func() error {
 		start := companylog.GetGenerationStart(1)
-		return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(), start)
+		return companylog.BootstrapAt(s.fs, s.GetLogDirectory(), s.config.Name, s.ListFounders(), start)
 	}
 	if !isFirstNode {
 		return createLog()
 	}
-	if _, err := s.fs.Stat(s.getStorageDirectory()); err == nil {
-		return fmt.Errorf("%s must not exist; move it aside, and repeat the command", s.getStorageDirectory())
+	if _, err := s.fs.Stat(s.GetStorageDirectory()); err == nil {
+		return fmt.Errorf("%s must not exist; move it aside, and repeat the command", s.GetStorageDirectory())
 	}
-	return s.runSetup(1, func() error {
-		if err := durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory()); err != nil {
+	return s.RunSetup(1, func() error {
+		if err := durable.Rename(s.fs, stagingDirectory, s.GetStorageDirectory()); err != nil {
 			return err
 		}
 		return createLog()
@@ -99,7 +81,7 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 	if err := s.checkPeersAreAMajority(snapshot.State.Position.Config); err != nil {
 		return err
 	}
-	created, err := replica.Open(s.getReplicaOptions(directory, s.getStorageOptions()))
+	created, err := replica.Open(s.GetReplicaOptions(directory, s.GetStorageOptions()))
 	if err != nil {
 		return err
 	}
@@ -116,41 +98,30 @@ func (s *settings) fetchSnapshot(ctx context.Context, file join.File) (*replica.
 }
 
 func (s *settings) newDownloader() (*join.Downloader, error) {
-	contacts, err := s.readContacts()
+	contacts, err := s.ReadContacts()
 	if err != nil {
 		return nil, err
 	}
 	downloader := &join.Downloader{Genesis: s.genesis, Known: cmp.Or(contacts, s.genesis), Logger: s.logger}
-	downloader.Sources, err = s.newDialOnlySources(downloader.Known)
+	downloader.Sources, err = s.NewDialOnlySources(downloader.Known)
 	return downloader, err
 }
-
-// historyDirectoryName is a subdirectory of the data directory.
-const historyDirectoryName = "history"
 
 // newHistory returns the source of the shared entries before the snapshot that the company may have started from.
 func (n *node) newHistory() *join.History {
 	getConfig := func() *consortium.Config { return n.service.GetProgress().Keyring.Config }
 	options := join.HistoryOptions{
 		FS:             n.fs,
-		Directory:      filepath.Join(n.config.DataDirectory, historyDirectoryName),
-		Archive:        n.getHistoryArchive(),
+		Directory:      filepath.Join(n.config.DataDirectory, assembly.HistoryDirectoryName),
+		Archive:        n.GetHistoryArchive(),
 		Logger:         n.logger,
-		Sources:        n.addOwnNodes(n.newJoinSources(n.link, getConfig)),
+		Sources:        n.addOwnNodes(n.NewJoinSources(n.link, getConfig)),
 		CheckDiskSpace: n.checkDiskSpace,
 		ListPeerCopies: func(ctx context.Context, number uint64) []chain.OpenCopyFunc {
 			return n.maintenance.client.ListHistoryCopies(ctx, n.listRepairSources(), number)
 		},
 	}
 	return join.NewHistory(options)
-}
-
-// getHistoryArchive returns nil if the node has no archive.
-func (s *settings) getHistoryArchive() *archive.Archive {
-	if shared := s.archives[storage.SharedChain]; shared != nil {
-		return shared.NewSibling("history")
-	}
-	return nil
 }
 
 // ownNodePrefix starts the source name of one of the company's nodes. No company's name has a space.
@@ -189,7 +160,7 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 // backfillHistory runs until the node stops. A node with an empty disk learns of the snapshot from its peers' state.
 func (n *node) backfillHistory() error {
 	for timing.Sleep(n.ctx, epochCheckInterval) {
-		size, root := getSkippedTree(n.replica)
+		size, root := assembly.GetSkippedTree(n.replica)
 		if size == 0 { // A rebuild of the state needs the stored entries while the replica is still empty.
 			size, root = n.history.GetRequestedTree()
 		}
@@ -198,43 +169,4 @@ func (n *node) backfillHistory() error {
 		}
 	}
 	return nil
-}
-
-// getSkippedTree returns the size and root of the snapshot that source started from. The size is 0 if there was
-// none, or source is closed.
-func getSkippedTree(source *replica.Replica) (size uint64, root chain.Hash) {
-	_ = source.UseStorage(func(opened *storage.Storage) error {
-		size, root = opened.Shared.GetSkipped()
-		return nil
-	})
-	return size, root
-}
-
-// backupHistory is the chain.Prefix of a backup. It is usable after connectSources.
-type backupHistory struct{ *join.History }
-
-// connectSources reads from the members that restored knows, if it started from a snapshot.
-func (h *backupHistory) connectSources(s *settings, restored *replica.Replica) error {
-	progress, err := restored.GetProgress()
-	if size, _ := getSkippedTree(restored); size == 0 || err != nil {
-		return err
-	}
-	config, err := s.selectContacts(progress.Keyring.Config)
-	if err != nil {
-		return err
-	}
-	sources, err := s.newDialOnlySources(config)
-	h.History = join.NewHistory(join.HistoryOptions{Sources: sources})
-	return err
-}
-
-// newDialOnlySources returns the members of config as sources for a command that runs no link.
-func (s *settings) newDialOnlySources(config *consortium.Config) (join.Sources, error) {
-	credentials, err := s.config.LoadCredentials(s.logger)
-	if err != nil {
-		return join.Sources{}, err
-	}
-	link := transport.NewLink(s.getTransportOptions(credentials))
-	link.SetMembers(config.Members)
-	return s.newJoinSources(link, func() *consortium.Config { return config }), nil
 }

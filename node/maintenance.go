@@ -1,14 +1,11 @@
 package node
 
 import (
-	"context"
 	"net"
 	"slices"
 	"sync"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
-	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -31,9 +28,9 @@ type maintenance struct {
 // openMaintenance creates the parts, and returns the options to open the storage with.
 func (n *node) openMaintenance() storage.Options {
 	n.enableArchiveCaches()
-	options := n.getStorageOptions()
+	options := n.GetStorageOptions()
 	options.RecentBytes = maxRecentBytes
-	n.maintenance.client = n.newCatchupClient(n.mesh, n.getStorageDirectory(), options)
+	n.maintenance.client = n.NewCatchupClient(n.mesh, n.GetStorageDirectory(), options)
 	n.maintenance.repairer = catchup.NewRepairer()
 	options.OnSegmentDamage = n.maintenance.repairer.ReportDamage
 
@@ -44,20 +41,10 @@ func (n *node) openMaintenance() storage.Options {
 	}
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
 	n.maintenance.archiver = &archive.Archiver{
-		Archives: n.archives, LocalBytes: int64(n.config.Archive.GetLocalSize()),
+		Archives: n.Archives, LocalBytes: int64(n.config.Archive.GetLocalSize()),
 		UseStorage: n.stateMachine.UseStorage, Logger: n.logger,
 	}
 	return options
-}
-
-func (s *settings) newCatchupClient(mesh *transport.Mesh, directory string, options storage.Options) *catchup.Client {
-	return catchup.NewClient(catchup.Options{
-		FS: s.fs, Directory: directory, Storage: options, GetIndex: replica.GetFlushedIndex,
-		BytesPerSecond: int64(s.config.Storage.TransferRate), Logger: s.logger,
-		Dial: func(ctx context.Context, peer string) (net.Conn, error) {
-			return mesh.DialStream(ctx, peer, catchup.ServiceName)
-		},
-	})
 }
 
 func (n *node) startMaintenance() {

@@ -16,16 +16,9 @@ const sharedRulesName = "rules"
 // epochCheckInterval is how soon a follower's link follows a new configuration of the consortium.
 const epochCheckInterval = 250 * time.Millisecond
 
-// getTransportOptions returns options that are enough to dial streams, on a mesh or on a link.
-func (s *settings) getTransportOptions(credentials *pki.Credentials) transport.Options {
-	return transport.Options{
-		Credentials: credentials, Consortium: s.genesis.ComputeID(), Secret: s.secret, Logger: s.logger,
-	}
-}
-
 // openNetwork creates the mesh and the link. They use the log and the replica only once they run.
 func (n *node) openNetwork(credentials *pki.Credentials) {
-	options := n.getTransportOptions(credentials)
+	options := n.GetTransportOptions(credentials)
 	options.Faults = n.faults
 	options.GetGeneration = n.getGeneration
 
@@ -44,17 +37,6 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	n.link = transport.NewLink(linkOptions)
 	n.loadRevocations()
 	n.serveGenerationClaims()
-}
-
-// newDialOnlyMesh returns a mesh to the configured peers, for a command that runs none.
-func (s *settings) newDialOnlyMesh() (*transport.Mesh, error) {
-	credentials, err := s.config.LoadCredentials(s.logger)
-	if err != nil {
-		return nil, err
-	}
-	mesh := transport.NewMesh(s.getTransportOptions(credentials))
-	mesh.SetPeers(s.config.GetPeerAddresses())
-	return mesh, nil
 }
 
 func (n *node) startNetwork() {

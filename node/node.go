@@ -26,6 +26,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/injection"
 	"github.com/nerova-freight/ledger/internal/company/intake"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
@@ -74,7 +75,7 @@ type node struct {
 	blockClock blockClock
 
 	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
-	revocations atomic.Pointer[revocationList]
+	revocations atomic.Pointer[revocation.List]
 	// unconfirmedKeys is the content of unconfirmedKeysFileName, or nil.
 	unconfirmedKeys      atomic.Pointer[[]ed25519.PublicKey]
 	keyConfirmationMutex sync.Mutex
@@ -108,7 +109,8 @@ func Run(ctx context.Context, options Options) error {
 		if faults, err = injection.Start(ctx, loaded.config.File, loaded.logger); err != nil {
 			return err
 		}
-		loaded.fs = faults.WrapFS(loaded.fs)
+		loaded.FS = faults.WrapFS(loaded.FS)
+		loaded = newSettings(loaded.Settings)
 	}
 	for repairTime := (time.Time{}); ; repairTime = time.Now() {
 		err := (&node{settings: loaded, faults: faults}).run(ctx)
@@ -172,7 +174,7 @@ func (n *node) run(ctx context.Context) (err error) {
 
 // open creates the parts, and starts none.
 func (n *node) open() error {
-	if err := n.checkSetupComplete(); err != nil {
+	if err := n.CheckSetupComplete(); err != nil {
 		return err
 	}
 	if err := n.listen(); err != nil {

@@ -38,7 +38,7 @@ const (
 
 func (n *node) openReadiness(credentials *pki.Credentials) {
 	dialMember := func(ctx context.Context, member consortium.Member, service string) (net.Conn, error) {
-		dialer := transport.NewLink(n.getTransportOptions(credentials))
+		dialer := transport.NewLink(n.GetTransportOptions(credentials))
 		dialer.SetMembers([]consortium.Member{member})
 		return dialer.DialStream(ctx, member.Name, "", service)
 	}

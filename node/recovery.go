@@ -13,6 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/proof/recovery"
@@ -66,7 +67,7 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 	if err := n.service.WaitForReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	usableKeys := listPublicKeys(n.waitForSigningKeys(ctx))
+	usableKeys := revocation.ListPublicKeys(n.waitForSigningKeys(ctx))
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -77,7 +78,7 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 	switch {
 	case member == nil:
 		return nil, fmt.Errorf("%s is not a voting member in epoch %d", progress.Company, config.Epoch)
-	case runner != nil && runner.GetStatus().IsVoting || containsKey(usableKeys, member.SigningKey):
+	case runner != nil && runner.GetStatus().IsVoting || revocation.ContainsKey(usableKeys, member.SigningKey):
 		return nil, fmt.Errorf(`it can still sign in epoch %d; run "nerova recovery prepare", mirror common/ `+
 			"to every node and restart them", config.Epoch)
 	case progress.SharedPause != nil:

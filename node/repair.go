@@ -14,7 +14,7 @@ func (n *node) bindStorage() error {
 	n.maintenance.bindMutex.Lock()
 	defer n.maintenance.bindMutex.Unlock()
 	generation := uint64(len(n.service.GetProgress().GenerationStarts))
-	return storage.BindIdentity(n.fs, n.getStorageDirectory(), n.getStorageOptions().Identity.WithGeneration(generation))
+	return storage.BindIdentity(n.fs, n.GetStorageDirectory(), n.GetStorageOptions().Identity.WithGeneration(generation))
 }
 
 // listStorageProblems describes what needs an operator's attention, but does not stop the node.
@@ -38,7 +38,7 @@ func (n *node) listStorageProblems() (problems []string) {
 }
 
 func (n *node) listDivergedLedgers() []string {
-	paths, _ := storage.ListDiverged(n.fs, n.getStorageDirectory()) // The next flush fails too.
+	paths, _ := storage.ListDiverged(n.fs, n.GetStorageDirectory()) // The next flush fails too.
 	return paths
 }
 

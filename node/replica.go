@@ -18,23 +18,6 @@ const (
 	entryReadRetryInterval = time.Second
 )
 
-func (s *settings) getReplicaOptions(directory string, storageOptions storage.Options) replica.Options {
-	return replica.Options{
-		Company: s.config.Company, Genesis: s.genesis, Secret: s.secret, Contracts: s.contracts,
-		CheckEngine: s.extensions.CheckGlobalEngine,
-		OpenStorage: func() (*storage.Storage, error) { return storage.Open(s.fs, directory, storageOptions) },
-	}
-}
-
-// openReplicaIn opens a replica that has no driver. isAwaited may be nil.
-func (s *settings) openReplicaIn(
-	directory string, storageOptions storage.Options, isAwaited func(replica.RequestKey) bool,
-) (*replica.Replica, error) {
-	options := s.getReplicaOptions(directory, storageOptions)
-	options.IsAwaited = isAwaited
-	return replica.Open(options)
-}
-
 // openDrivenReplica opens the replica that n.stateMachine drives.
 func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Replica, error) {
 	guard, err := openCrashGuard(n.config.DataDirectory, n.contracts)
@@ -45,7 +28,7 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	shared.guard = guard
 	n.history = n.newHistory()
 	storageOptions.SharedPrefix = n.history
-	options := n.getReplicaOptions(n.getStorageDirectory(), storageOptions)
+	options := n.GetReplicaOptions(n.GetStorageDirectory(), storageOptions)
 	options.IsAwaited = n.service.IsAwaited
 	options.BeginSlot = func(slot uint64) error { return errors.Join(n.rulesGuard.beginSlot(slot), guard.beginSlot(slot)) }
 	snapshotFiles := n.newSnapshotFiles()

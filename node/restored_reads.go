@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -55,7 +56,7 @@ func (n *node) monitorCatchUp() error {
 			}
 			n.hasCaughtUp.CompareAndSwap(false, targetSlot != nil && progress.Applied.Slot >= *targetSlot)
 		} else if leader := n.getLeader(); leader != "" && n.isRestoreIncomplete() {
-			answer := fetchRevocations(n.ctx, n.mesh, []string{leader})[leader]
+			answer := revocation.FetchResponses(n.ctx, n.mesh, []string{leader})[leader]
 			n.hasCaughtUp.CompareAndSwap(false, answer.HasCaughtUp)
 			n.detectApprovedKey(answer.UsableKeys)
 		}
@@ -95,8 +96,8 @@ func (n *node) isRestoreIncomplete() bool {
 func (n *node) detectApprovedKey(usableKeys []ed25519.PublicKey) {
 	progress := n.service.GetProgress()
 	member := progress.Keyring.Config.GetAnyMember(n.config.Company)
-	if member != nil && containsKey(usableKeys, member.SigningKey) ||
-		n.revocations.Load().hasActiveKey(uint64(len(progress.GenerationStarts))) {
+	if member != nil && revocation.ContainsKey(usableKeys, member.SigningKey) ||
+		n.revocations.Load().HasActiveKey(uint64(len(progress.GenerationStarts))) {
 		n.hasCaughtUp.Store(true)
 		n.hasApprovedKey.Store(true)
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 )
 
 func TestRemovalIsFinalOnlyWhileTheReplayMakesNoProgress(t *testing.T) {
@@ -25,8 +27,8 @@ func TestRemovalIsFinalOnlyWhileTheReplayMakesNoProgress(t *testing.T) {
 }
 
 func TestActiveKeyOfAnEarlierGenerationCompletesNoRestore(t *testing.T) {
-	list := revocationList{Generation: 3, ActiveKey: []byte{1}}
-	require.True(t, list.merge(revocationList{Generation: 3}).hasActiveKey(3))
-	require.False(t, list.hasActiveKey(5))
-	require.False(t, list.merge(revocationList{Generation: 5}).hasActiveKey(5))
+	list := revocation.List{Generation: 3, ActiveKey: []byte{1}}
+	require.True(t, list.Merge(revocation.List{Generation: 3}).HasActiveKey(3))
+	require.False(t, list.HasActiveKey(5))
+	require.False(t, list.Merge(revocation.List{Generation: 5}).HasActiveKey(5))
 }

@@ -3,11 +3,15 @@ package node
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -16,17 +20,17 @@ const restoreNoticeTimeout = time.Minute
 
 // loadRevocations must be called before the mesh runs. The company log and the other nodes replace an unreadable list.
 func (n *node) loadRevocations() {
-	stored, err := readRevocations(n.getStorageDirectory())
+	stored, err := revocation.ReadList(n.GetStorageDirectory())
 	if err != nil {
 		n.logger.Error("the list of revocations is unreadable", "error", err)
 	}
 	n.revocations.Store(&stored)
-	n.mesh.HandleStream(revocationsService, n.serveRevocations)
+	n.mesh.HandleStream(revocation.Service, n.serveRevocations)
 }
 
 // getRevocations returns the node's list with the removals in status.
-func (n *node) getRevocations(status companylog.Status) revocationList {
-	return n.revocations.Load().merge(revocationList{RemovalTimes: status.RemovalTimes})
+func (n *node) getRevocations(status companylog.Status) revocation.List {
+	return n.revocations.Load().Merge(revocation.List{RemovalTimes: status.RemovalTimes})
 }
 
 // maintainRevocations stores the log's removals beside the ledger, from which a restore may start. In a restored
@@ -34,7 +38,7 @@ func (n *node) getRevocations(status companylog.Status) revocationList {
 // the backup.
 func (n *node) maintainRevocations() error {
 	startTime := time.Now()
-	stored, isMerged := n.revocations.Load().encode(), map[string]bool{n.config.Name: true}
+	stored, isMerged := n.revocations.Load().Encode(), map[string]bool{n.config.Name: true}
 	for interval := time.Duration(0); timing.Sleep(n.ctx, interval); interval = supervisionInterval {
 		status := n.log.Status()
 		list := n.getRevocations(status)
@@ -46,19 +50,19 @@ func (n *node) maintainRevocations() error {
 		}
 		list.ActiveKey = n.updateActiveKey(list.ActiveKey)
 		activeKeys := []ed25519.PublicKey{list.ActiveKey}
-		for name, answer := range fetchRevocations(n.ctx, n.mesh, names) {
+		for name, answer := range revocation.FetchResponses(n.ctx, n.mesh, names) {
 			activeKeys = append(activeKeys, answer.ActiveKey)
 			// The first node may be gone, so one that does not know of the restore yet is asked again.
-			list = list.merge(answer.revocationList)
+			list = list.Merge(answer.List)
 			isMerged[name] = list.Generation >= status.Generation || time.Since(startTime) > restoreNoticeTimeout
 		}
 		// A node that was restored late, and reached no peer, lists the key with which the company signs by now.
 		list.RetiredKeys = slices.DeleteFunc(list.RetiredKeys,
-			func(key ed25519.PublicKey) bool { return containsKey(activeKeys, key) })
+			func(key ed25519.PublicKey) bool { return revocation.ContainsKey(activeKeys, key) })
 		n.revocations.Store(&list)
 		// A failed write, as on a full disk, is repeated.
-		if encoded := list.encode(); !bytes.Equal(encoded, stored) &&
-			n.writeRevocations(n.getStorageDirectory(), list) == nil {
+		if encoded := list.Encode(); !bytes.Equal(encoded, stored) &&
+			revocation.WriteList(n.fs, n.GetStorageDirectory(), list) == nil {
 			stored = encoded
 		}
 	}
@@ -113,4 +117,22 @@ func checkRestoreRemoval(
 
 func isMember(status companylog.Status, name string) bool {
 	return slices.ContainsFunc(status.Members, func(member companylog.MemberStatus) bool { return member.Name == name })
+}
+
+func (n *node) serveRevocations(_ string, stream net.Conn) {
+	status := n.log.Status()
+	answer := revocation.Response{
+		List: n.getRevocations(status), UsableKeys: n.listPublicSigningKeys(), Members: map[string]string{},
+		HasCaughtUp: n.hasCaughtUp.Load(),
+	}
+	// A node that cannot read its state serves no backup either.
+	_ = n.replica.Query(n.ctx, func(query *replica.Query) error {
+		answer.HasAbandonedEntries = query.HasAbandonedEntries()
+		return nil
+	})
+	for _, member := range status.Members {
+		answer.Members[member.Name] = member.Address
+	}
+	_ = stream.SetDeadline(time.Now().Add(revocation.Timeout)) // The write reports a closed stream.
+	_ = json.NewEncoder(stream).Encode(answer)                 // The peer counts only the answers that arrive.
 }

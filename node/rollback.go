@@ -103,5 +103,5 @@ func (n *node) newRollbackError(progress *replica.Progress, holder string, batch
 	return fmt.Errorf("%s holds batch %d of %s, which the company's log does not: the disks of "+
 		"all its nodes were rolled back, or another installation has its signing key; "+
 		"restore the company as generation %d from a backup, or from this node's %s (see docs/operate/recovery.md)",
-		holder, batchNumber, progress.Company, len(progress.GenerationStarts)+1, n.getStorageDirectory())
+		holder, batchNumber, progress.Company, len(progress.GenerationStarts)+1, n.GetStorageDirectory())
 }

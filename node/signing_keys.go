@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -13,19 +14,12 @@ func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey {
 	return ed25519.PublicKey(key[ed25519.SeedSize:])
 }
 
-func listPublicKeys(keys []ed25519.PrivateKey) (publicKeys []ed25519.PublicKey) {
-	for _, key := range keys {
-		publicKeys = append(publicKeys, getPublicKey(key))
-	}
-	return publicKeys
-}
-
 // removeRetiredKeys returns the keys that no lost generation can have used. It fails if the state cannot be read.
 func (n *node) removeRetiredKeys(keys []ed25519.PrivateKey) ([]ed25519.PrivateKey, error) {
 	err := n.replica.Query(context.WithoutCancel(n.ctx), func(query *replica.Query) error {
 		keys = slices.DeleteFunc(keys, func(key ed25519.PrivateKey) bool {
 			publicKey := getPublicKey(key)
-			return query.IsKeyRetired(publicKey) || containsKey(n.revocations.Load().RetiredKeys, publicKey) ||
+			return query.IsKeyRetired(publicKey) || revocation.ContainsKey(n.revocations.Load().RetiredKeys, publicKey) ||
 				n.isKeyUnconfirmed(publicKey)
 		})
 		return nil
@@ -59,7 +53,7 @@ func (n *node) loadSigningKeys() []ed25519.PrivateKey { return n.waitForSigningK
 func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
 	keys, _ := n.config.LoadSigningKeys() // The agent logs the error.
 	keys, _ = n.removeRetiredKeys(keys)
-	return listPublicKeys(keys)
+	return revocation.ListPublicKeys(keys)
 }
 
 // updateActiveKey returns the key of the current epoch if the node has a restored company's ledger and may use it.
@@ -68,7 +62,7 @@ func (n *node) updateActiveKey(previous ed25519.PublicKey) ed25519.PublicKey {
 	progress := n.service.GetProgress()
 	member, generation := progress.Keyring.Config.GetMember(n.config.Company), uint64(len(progress.GenerationStarts))
 	if member == nil || generation <= 1 || generation != n.getGeneration() || member.SigningKey.Equal(previous) ||
-		!containsKey(n.listPublicSigningKeys(), member.SigningKey) {
+		!revocation.ContainsKey(n.listPublicSigningKeys(), member.SigningKey) {
 		return previous
 	}
 	return member.SigningKey

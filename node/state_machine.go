@@ -133,7 +133,7 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 	}
 	target := catchup.Target{
 		MinimumIndex: minimumIndex, Sources: sourceNodes, IgnoresDiscarded: m.hasContractReportedDamage,
-		RebuildState: m.getReplicaOptions("", storage.Options{}).RebuildState, SharedPrefix: m.history,
+		RebuildState: m.GetReplicaOptions("", storage.Options{}).RebuildState, SharedPrefix: m.history,
 		AcceptsDamagedSegments: true,
 	}
 	if !m.log.Status().IsRestoring {
@@ -170,7 +170,7 @@ func (m *stateMachine) installCopy() error {
 	defer m.mutex.Unlock()
 	defer m.resumeSharedLaneLocked()
 	if !m.suspendSharedLaneLocked() {
-		if err := storage.InstallAtNextOpen(m.fs, m.getStorageDirectory()); err != nil {
+		if err := storage.InstallAtNextOpen(m.fs, m.GetStorageDirectory()); err != nil {
 			return err
 		}
 		return fmt.Errorf("%w to return, so the node starts again to replace its state", errSharedContractFailed)
@@ -178,7 +178,7 @@ func (m *stateMachine) installCopy() error {
 	if err := m.waitForFlushLocked(); err != nil {
 		return err
 	}
-	if err := m.replica.Reload(func() error { return storage.Install(m.fs, m.getStorageDirectory()) }); err != nil {
+	if err := m.replica.Reload(func() error { return storage.Install(m.fs, m.GetStorageDirectory()) }); err != nil {
 		return err
 	}
 	if err := m.service.HandleReload(); err != nil {

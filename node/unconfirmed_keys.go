@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -21,7 +22,7 @@ import (
 const unconfirmedKeysFileName = "unconfirmed-keys.json"
 
 const (
-	// keyConfirmationRuleVersion is the version of the company's rules that came with revocationsService.
+	// keyConfirmationRuleVersion is the version of the company's rules that came with revocation.Service.
 	keyConfirmationRuleVersion = 3
 	// maxKeyConfirmationInterval applies while a key that no other member may use remains listed.
 	maxKeyConfirmationInterval = 5 * time.Second
@@ -34,7 +35,7 @@ func (s *settings) getUnconfirmedKeysFile() string {
 // loadUnconfirmedKeys must be called after the company log is opened, and before it runs.
 func (n *node) loadUnconfirmedKeys(signingKeys []ed25519.PrivateKey) error {
 	if n.getGeneration() == 0 {
-		return n.storeUnconfirmedKeys(listPublicKeys(signingKeys))
+		return n.storeUnconfirmedKeys(revocation.ListPublicKeys(signingKeys))
 	}
 	data, err := os.ReadFile(n.getUnconfirmedKeysFile())
 	if errors.Is(err, os.ErrNotExist) {
@@ -43,7 +44,7 @@ func (n *node) loadUnconfirmedKeys(signingKeys []ed25519.PrivateKey) error {
 	var keys []ed25519.PublicKey
 	if err != nil || json.Unmarshal(data, &keys) != nil {
 		n.logger.Error("the list of unconfirmed signing keys is unreadable; it is replaced by all keys", "error", err)
-		keys = listPublicKeys(signingKeys)
+		keys = revocation.ListPublicKeys(signingKeys)
 	}
 	n.unconfirmedKeys.Store(&keys)
 	return nil
@@ -60,7 +61,7 @@ func (n *node) storeUnconfirmedKeys(keys []ed25519.PublicKey) error {
 
 func (n *node) isKeyUnconfirmed(key ed25519.PublicKey) bool {
 	keys := n.unconfirmedKeys.Load()
-	return keys != nil && containsKey(*keys, key) && n.getGeneration() != 1
+	return keys != nil && revocation.ContainsKey(*keys, key) && n.getGeneration() != 1
 }
 
 // confirmKeys repeats requestKeyConfirmation, so that the node keeps its keys if the other members leave.
@@ -97,14 +98,14 @@ func (n *node) requestKeyConfirmation(ctx context.Context, status companylog.Sta
 			names = append(names, member.Name)
 		}
 	}
-	answers := fetchRevocations(ctx, n.mesh, names)
+	answers := revocation.FetchResponses(ctx, n.mesh, names)
 	for _, answer := range answers {
 		usableKeys = append(usableKeys, answer.UsableKeys...)
 	}
 	n.keyConfirmationMutex.Lock()
 	defer n.keyConfirmationMutex.Unlock()
 	keys = n.unconfirmedKeys.Load()
-	isUsable := func(key ed25519.PublicKey) bool { return containsKey(usableKeys, key) }
+	isUsable := func(key ed25519.PublicKey) bool { return revocation.ContainsKey(usableKeys, key) }
 	if remaining := slices.DeleteFunc(slices.Clone(*keys), isUsable); len(remaining) < len(*keys) {
 		_ = n.storeUnconfirmedKeys(remaining) // A failed write, as on a full disk, is repeated.
 	}
@@ -115,8 +116,8 @@ func (n *node) requestKeyConfirmation(ctx context.Context, status companylog.Sta
 // asks the members if that could make a key usable.
 func (n *node) waitForAgentKeys(ctx context.Context) []ed25519.PrivateKey {
 	keys, _ := n.config.LoadSigningKeys() // waitForSigningKeys logs the error.
-	if slices.ContainsFunc(listPublicKeys(keys), func(key ed25519.PublicKey) bool {
-		return n.isKeyUnconfirmed(key) && !containsKey(n.revocations.Load().RetiredKeys, key)
+	if slices.ContainsFunc(revocation.ListPublicKeys(keys), func(key ed25519.PublicKey) bool {
+		return n.isKeyUnconfirmed(key) && !revocation.ContainsKey(n.revocations.Load().RetiredKeys, key)
 	}) {
 		n.requestKeyConfirmation(ctx, n.log.Status())
 	}

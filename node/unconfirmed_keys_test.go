@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 )
@@ -20,7 +21,7 @@ import (
 func startTestMesh(t *testing.T, s *settings, maxRuleVersion uint64) (mesh *transport.Mesh, address string) {
 	credentials, err := s.config.LoadCredentials(s.logger)
 	require.NoError(t, err)
-	options := s.getTransportOptions(credentials)
+	options := s.GetTransportOptions(credentials)
 	options.Listener, err = new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	options.Versions = identity.Versions{companyRulesName: {Min: 1, Max: maxRuleVersion}}
@@ -53,7 +54,7 @@ func TestOnlyAMemberOfAnEarlierReleaseConfirmsKeysWithoutAnAnswer(t *testing.T) 
 		keys, err := s.config.LoadSigningKeys()
 		require.NoError(t, err)
 		require.NoError(t, os.MkdirAll(s.config.DataDirectory, 0o700))
-		require.NoError(t, n.storeUnconfirmedKeys(listPublicKeys(keys)))
+		require.NoError(t, n.storeUnconfirmedKeys(revocation.ListPublicKeys(keys)))
 		n.requestKeyConfirmation(t.Context(), companylog.Status{
 			Generation: 2, Members: []companylog.MemberStatus{{Member: companylog.Member{Name: "node2"}}},
 		})

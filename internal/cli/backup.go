@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nerova-freight/ledger/internal/backup"
 	"github.com/nerova-freight/ledger/node"
 )
 
@@ -25,19 +26,19 @@ func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cob
 			"The backup holds private records unencrypted. It holds no keys and no archived segments.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			backup, err := node.CreateBackup(command.Context(), configFile, extensions, arguments[0])
+			description, err := backup.Create(command.Context(), configFile, extensions, arguments[0])
 			if err != nil {
 				return err
 			}
-			return flags.printResult(command, backup, func(output io.Writer) {
+			return flags.printResult(command, description, func(output io.Writer) {
 				contents := "every write"
-				if len(backup.DamagedSegmentDigests) > 0 {
+				if len(description.DamagedSegmentDigests) > 0 {
 					contents = "only the still readable writes"
 				}
-				fmt.Fprintf(output, "%s holds %s that %s acknowledged before %s.\n", arguments[0], contents, backup.Company,
-					backup.Time.Format(time.RFC3339))
-				printBackupContents(output, backup)
-				fmt.Fprintf(output, "bytes transferred\t%d\n", backup.DownloadedBytes)
+				fmt.Fprintf(output, "%s holds %s that %s acknowledged before %s.\n", arguments[0], contents, description.Company,
+					description.Time.Format(time.RFC3339))
+				printBackupContents(output, description)
+				fmt.Fprintf(output, "bytes transferred\t%d\n", description.DownloadedBytes)
 			})
 		},
 	}
@@ -47,7 +48,7 @@ func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cob
 }
 
 func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	options := node.VerifyOptions{Extensions: extensions}
+	options := backup.VerifyOptions{Extensions: extensions}
 	command := &cobra.Command{
 		Use:   "verify --config FILE DIRECTORY",
 		Short: "Prove that a backup can be restored, without contacting any node",
@@ -56,17 +57,17 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Directory = arguments[0]
-			backup, err := node.VerifyBackup(command.Context(), options)
+			description, err := backup.Verify(command.Context(), options)
 			if err != nil {
 				return err
 			}
-			return flags.printResult(command, backup, func(output io.Writer) {
+			return flags.printResult(command, description, func(output io.Writer) {
 				condition := "is intact"
-				if len(backup.DamagedSegmentDigests) > 0 {
+				if len(description.DamagedSegmentDigests) > 0 {
 					condition = "lacks only the blocks that no reachable node had"
 				}
-				fmt.Fprintf(output, "%s %s, and %s can be restored from it.\n", arguments[0], condition, backup.Company)
-				printBackupContents(output, backup)
+				fmt.Fprintf(output, "%s %s, and %s can be restored from it.\n", arguments[0], condition, description.Company)
+				printBackupContents(output, description)
 			})
 		},
 	}
@@ -76,25 +77,23 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 	return command
 }
 
-func addVerifyFlags(command *cobra.Command, options *node.VerifyOptions) {
+func addVerifyFlags(command *cobra.Command, options *backup.VerifyOptions) {
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "the configuration `FILE` of any of the company's nodes")
 	command.Flags().StringVar(&options.WorkDirectory, "work-directory", "",
 		"a `DIRECTORY` with room for a copy of the backup (default: the backup's parent)")
 	requireFlags(command, "config")
 }
 
-func printBackupContents(output io.Writer, backup node.Backup) {
+func printBackupContents(output io.Writer, description backup.Description) {
 	fmt.Fprintf(output, "generation\t%d\nprivate entries\t%d\nshared entries\t%d\n",
-		backup.Generation, backup.PrivateSize, backup.SharedSize)
-	if count := len(backup.DamagedSegmentDigests); count > 0 {
+		description.Generation, description.PrivateSize, description.SharedSize)
+	if count := len(description.DamagedSegmentDigests); count > 0 {
 		fmt.Fprintf(output, "damaged segments\t%d\n", count)
 	}
 }
 
 func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	var configFile, backupDirectory string
-	var generation uint64
-	var hasNoBackup bool
+	options := backup.RestoreOptions{Extensions: extensions, FetchWitnessRecords: node.FetchWitnessRecords}
 	command := &cobra.Command{
 		Use:   "restore --config FILE --generation N [--from DIRECTORY | --without-backup]",
 		Short: "Prepare a node of a company that has lost every node",
@@ -105,27 +104,21 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 			"To test a backup, use \"nerova backup verify\" instead.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			var err error
-			if hasNoBackup {
-				err = node.RestoreWithoutBackup(command.Context(), configFile, extensions, generation)
-			} else {
-				err = node.RestoreBackup(command.Context(), configFile, extensions, backupDirectory, generation)
-			}
-			if err != nil {
+			if err := backup.Restore(command.Context(), options); err != nil {
 				return err
 			}
 			return flags.printMessage(command, fmt.Sprintf("The node is ready to start in generation %d. "+
 				"When all nodes are prepared, run "+
 				"\"nerova company rotate-key\" and have governance approve the new key: "+
-				"the company neither votes nor sends shared writes until then.", generation))
+				"the company neither votes nor sends shared writes until then.", options.Generation))
 		},
 	}
-	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `FILE`")
-	command.Flags().StringVar(&backupDirectory, "from", "",
+	command.Flags().StringVar(&options.ConfigFile, "config", "", "the node's configuration `FILE`")
+	command.Flags().StringVar(&options.Directory, "from", "",
 		"the backup `DIRECTORY`, or the ledger or discarded-N directory of a stopped node that survived")
-	command.Flags().Uint64Var(&generation, "generation", 0,
+	command.Flags().Uint64Var(&options.Generation, "generation", 0,
 		"a number above every generation that the company has used; 2 for its first restore")
-	command.Flags().BoolVar(&hasNoBackup, "without-backup", false,
+	command.Flags().BoolVar(&options.HasNoBackup, "without-backup", false,
 		"in place of --from, if no backup exists: start with no private records, and replay the shared chain")
 	command.MarkFlagsMutuallyExclusive("from", "without-backup")
 	requireFlags(command, "config", "generation")

@@ -14,8 +14,8 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/backup"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
-	"github.com/nerova-freight/ledger/node"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -71,11 +71,11 @@ func flipBitAt(t *testing.T, path string, percent int64) {
 	require.NoError(t, file.Close())
 }
 
-func (c *testCluster) createBackup(company *cluster.Company, directory string) (backup node.Backup) {
+func (c *testCluster) createBackup(company *cluster.Company, directory string) (description backup.Description) {
 	output := clustertest.RunCommand(c.t, c.Cluster, "backup", "create", "--json", "--config",
 		company.Nodes[0].ConfigFile, directory)
-	require.NoError(c.t, json.Unmarshal([]byte(output), &backup))
-	return backup
+	require.NoError(c.t, json.Unmarshal([]byte(output), &description))
+	return description
 }
 
 func TestDamagedSegmentsAndStateAreRepaired(t *testing.T) {

@@ -1,4 +1,4 @@
-package node
+package backup
 
 import (
 	"errors"
@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// A work directory of VerifyBackup holds a marker file, whose content is the directory's name, and a data directory.
+// A work directory of Verify holds a marker file, whose content is the directory's name, and a data directory.
 const (
 	workDirectoryPrefix   = "nerova-verify-"
 	workMarkerFileName    = "nerova-verify.marker"
@@ -19,7 +19,7 @@ const (
 // createWorkDirectory creates a directory in parent, and locks it. It first deletes those of killed processes, since
 // each holds an unencrypted ledger, except for one that contains source.
 func (s *settings) createWorkDirectory(parent, source string) (directory string, lock io.Closer, err error) {
-	names, _ := s.fs.List(parent) // MkdirTemp reports an unusable parent.
+	names, _ := s.FS.List(parent) // MkdirTemp reports an unusable parent.
 	for _, name := range names {
 		if path := filepath.Join(parent, name); strings.HasPrefix(name, workDirectoryPrefix) && !containsPath(path, source) {
 			s.removeUnusedWorkDirectory(path)
@@ -68,11 +68,11 @@ func (s *settings) removeUnusedWorkDirectory(directory string) {
 		return
 	}
 	if err := removeWorkDirectory(directory); err != nil {
-		s.logger.Warn("cannot delete the copy that an interrupted verification has left", "error", err)
+		s.Logger.Warn("cannot delete the copy that an interrupted verification has left", "error", err)
 	}
 }
 
-// removeWorkDirectory deletes only what VerifyBackup has created. It deletes the marker after the data, so that the
+// removeWorkDirectory deletes only what Verify has created. It deletes the marker after the data, so that the
 // next run completes an interrupted deletion.
 func removeWorkDirectory(directory string) error {
 	if err := os.RemoveAll(filepath.Join(directory, workDataDirectoryName)); err != nil {

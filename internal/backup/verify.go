@@ -1,4 +1,4 @@
-package node
+package backup
 
 import (
 	"cmp"
@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/proof/join"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -16,11 +18,11 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// VerifyOptions configure VerifyBackup.
+// VerifyOptions configure Verify.
 type VerifyOptions struct {
 	// ConfigFile is that of any of the company's nodes. It supplies the genesis, the company secret and the archive.
 	ConfigFile string
-	Extensions Extensions
+	Extensions assembly.Extensions
 	// Directory is a backup, the ledger directory of a stopped node, or a diverged or discarded ledger in that.
 	Directory string
 	// WorkDirectory holds a temporary copy of the backup. The default is the parent of Directory.
@@ -33,16 +35,16 @@ type VerifyOptions struct {
 	FirstIndex uint64
 }
 
-// VerifyBackup restores a backup in a temporary directory, as RestoreBackup would, and describes what it holds. It
+// Verify restores a backup in a temporary directory, as Restore would, and describes what it holds. It
 // neither listens nor connects to the company's nodes, so it is safe beside them. It reads from the other companies
 // the shared entries that a discarded ledger has lost and, for an audit, those from before the company's snapshot.
-func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, err error) {
+func Verify(ctx context.Context, options VerifyOptions) (backup Description, err error) {
 	s, err := loadSettings(options.ConfigFile, options.Extensions)
 	if err != nil {
 		return backup, err
 	}
-	if options.VisitEntry != nil && storage.IsDiscarded(s.fs, options.Directory) {
-		return backup, storage.SalvagePrivateEntries(ctx, s.fs, options.Directory, options.FirstIndex, options.visitEncoded)
+	if options.VisitEntry != nil && storage.IsDiscarded(s.FS, options.Directory) {
+		return backup, storage.SalvagePrivateEntries(ctx, s.FS, options.Directory, options.FirstIndex, options.visitEncoded)
 	}
 	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
 	workDirectory, lock, err := s.createWorkDirectory(parent, options.Directory)
@@ -64,8 +66,8 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 	}
 	if options.ShouldAudit && err == nil {
 		_, err = audit.Run(ctx, audit.Options{
-			Source: audit.QueryFunc(restored.Query), Genesis: s.genesis, Contracts: s.contracts,
-			CheckEngine: s.extensions.CheckGlobalEngine, FS: s.fs,
+			Source: audit.QueryFunc(restored.Query), Genesis: s.Genesis, Contracts: s.Contracts,
+			CheckEngine: s.Extensions.CheckGlobalEngine, FS: s.FS,
 			Directory: filepath.Join(workDirectory, workDataDirectoryName, "audit"),
 		})
 	}
@@ -91,21 +93,21 @@ func (o *VerifyOptions) visitEncoded(index uint64, data []byte) error {
 // openBackupCopy copies the backup in source to directory, verifies the copy and opens it. sharedPrefix may be nil.
 func (s *settings) openBackupCopy(
 	ctx context.Context, source, directory string, sharedPrefix chain.Prefix,
-) (*replica.Replica, Backup, error) {
+) (*replica.Replica, Description, error) {
 	defer lockBackupContents(source)()
 	// A surviving node's storage directory has no description. Opening the replica checks its company.
 	listed, err := s.readBackupFile(source)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, listed, err
 	}
-	if _, err := readRevocations(source); err != nil {
+	if _, err := revocation.ReadList(source); err != nil {
 		return nil, listed, err
 	}
 	hasLostRows, err := s.cloneLedger(ctx, source, directory, listed)
 	if err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
-	storageOptions := s.getStorageOptions()
+	storageOptions := s.GetStorageOptions()
 	storageOptions.SharedPrefix = sharedPrefix
 	copied, backup, err := s.openBackup(directory, storageOptions, listed)
 	if err != nil {
@@ -117,7 +119,7 @@ func (s *settings) openBackupCopy(
 	} else if listed.Version == 0 {
 		err = s.replaySourceLog(ctx, source, directory, copied, hasLostRows)
 	}
-	if err == nil && storage.IsDiscarded(s.fs, source) {
+	if err == nil && storage.IsDiscarded(s.FS, source) {
 		err = s.completeSpool(ctx, copied)
 	}
 	if err != nil {
@@ -128,46 +130,46 @@ func (s *settings) openBackupCopy(
 
 // cloneLedger reports whether the copy may lack request ids.
 func (s *settings) cloneLedger(
-	ctx context.Context, source, directory string, listed Backup,
+	ctx context.Context, source, directory string, listed Description,
 ) (hasLostRows bool, _ error) {
-	options := s.getStorageOptions()
+	options := s.GetStorageOptions()
 	options.DamagedSegmentDigests = listed.DamagedSegmentDigests
 	reportDamage := func(id storage.ChainID, number uint64, cause error) {
-		s.logger.Error("a segment has lost a block, whose entries stay unreadable; another node's ledger may have it",
+		s.Logger.Error("a segment has lost a block, whose entries stay unreadable; another node's ledger may have it",
 			"chain", id.String(), "segment", number, "error", cause)
 	}
 	if len(listed.DamagedSegmentDigests) > 0 {
 		options.OnSegmentDamage = reportDamage
 	}
-	if !storage.IsDiscarded(s.fs, source) {
-		return false, storage.Clone(ctx, s.fs, source, directory, options)
+	if !storage.IsDiscarded(s.FS, source) {
+		return false, storage.Clone(ctx, s.FS, source, directory, options)
 	}
 	sources, err := s.newContactSources()
 	if err != nil {
 		return false, err
 	}
-	historyDirectory := filepath.Join(directory, historyDirectoryName)
+	historyDirectory := filepath.Join(directory, assembly.HistoryDirectoryName)
 	history := join.NewHistory(join.HistoryOptions{
-		FS: s.fs, Directory: historyDirectory, Sources: sources, Archive: s.getHistoryArchive(),
+		FS: s.FS, Directory: historyDirectory, Sources: sources, Archive: s.GetHistoryArchive(),
 	})
 	options.SharedPrefix, options.FetchShared, options.OnSegmentDamage = history, sources.FetchEntries, reportDamage
 	rebuild := func(ctx context.Context, target *storage.Rebuild) error {
 		if size, root := target.Shared.GetSkipped(); size > 0 {
 			// source is ledger/discarded-N in a data directory.
-			stored := filepath.Join(source, "..", "..", historyDirectoryName)
+			stored := filepath.Join(source, "..", "..", assembly.HistoryDirectoryName)
 			if copied, err := history.OpenCopy(stored, size, root); err == nil {
 				defer copied.Close()
 			} else {
-				s.logger.Warn("the stored history is unusable; reading from other companies", "directory", stored, "error", err)
+				s.Logger.Warn("the stored history is unusable; reading from other companies", "directory", stored, "error", err)
 			}
 		}
 		target.FetchShared = sources.FetchEntries
-		err := s.getReplicaOptions(directory, options).RebuildStateForRestore(ctx, target)
+		err := s.GetReplicaOptions(directory, options).RebuildStateForRestore(ctx, target)
 		hasLostRows = target.HasLostRows
 		return err
 	}
-	err = storage.CloneDiscarded(ctx, s.fs, source, directory, options, rebuild)
-	return hasLostRows, errors.Join(err, s.fs.RemoveAll(historyDirectory))
+	err = storage.CloneDiscarded(ctx, s.FS, source, directory, options, rebuild)
+	return hasLostRows, errors.Join(err, s.FS.RemoveAll(historyDirectory))
 }
 
 func (s *settings) completeSpool(ctx context.Context, copied *replica.Replica) error {
@@ -180,18 +182,18 @@ func (s *settings) completeSpool(ctx context.Context, copied *replica.Replica) e
 
 // newContactSources returns the companies that supply the shared entries which a discarded ledger lacks.
 func (s *settings) newContactSources() (join.Sources, error) {
-	contacts, err := s.readContacts()
+	contacts, err := s.ReadContacts()
 	if err != nil {
 		return join.Sources{}, err
 	}
-	return s.newDialOnlySources(cmp.Or(contacts, s.genesis))
+	return s.NewDialOnlySources(cmp.Or(contacts, s.Genesis))
 }
 
 // openBackup opens the ledger in directory, and returns backup with that ledger's owner and sizes.
 func (s *settings) openBackup(
-	directory string, options storage.Options, backup Backup,
-) (*replica.Replica, Backup, error) {
-	opened, err := s.openReplicaIn(directory, options, nil)
+	directory string, options storage.Options, backup Description,
+) (*replica.Replica, Description, error) {
+	opened, err := s.OpenReplicaIn(directory, options, nil)
 	if err != nil {
 		return nil, backup, err
 	}
@@ -199,13 +201,31 @@ func (s *settings) openBackup(
 }
 
 // describeBackup returns opened, and backup with its owner and sizes. It closes opened if it fails.
-func (s *settings) describeBackup(opened *replica.Replica, backup Backup) (*replica.Replica, Backup, error) {
+func (s *settings) describeBackup(opened *replica.Replica, backup Description) (*replica.Replica, Description, error) {
 	progress, err := opened.GetProgress()
 	if err != nil {
 		return nil, backup, errors.Join(err, opened.Close())
 	}
 	backup.Version, backup.Generation = backupVersion, uint64(len(progress.GenerationStarts))
-	backup.Consortium, backup.Company = s.genesis.ComputeID().String(), s.config.Company
+	backup.Consortium, backup.Company = s.Genesis.ComputeID().String(), s.Config.Company
 	backup.PrivateSize, backup.SharedSize = progress.PrivateSize, progress.Applied.Size
 	return opened, backup, nil
+}
+
+// backupHistory is the chain.Prefix of a backup. It is usable after connectSources.
+type backupHistory struct{ *join.History }
+
+// connectSources reads from the members that restored knows, if it started from a snapshot.
+func (h *backupHistory) connectSources(s *settings, restored *replica.Replica) error {
+	progress, err := restored.GetProgress()
+	if size, _ := assembly.GetSkippedTree(restored); size == 0 || err != nil {
+		return err
+	}
+	config, err := s.SelectContacts(progress.Keyring.Config)
+	if err != nil {
+		return err
+	}
+	sources, err := s.NewDialOnlySources(config)
+	h.History = join.NewHistory(join.HistoryOptions{Sources: sources})
+	return err
 }

@@ -1,4 +1,4 @@
-package node
+package backup
 
 import (
 	"bytes"
@@ -18,10 +18,10 @@ import (
 // findSourceLog returns the directory of the company log that continues the ledger in source. It need not exist.
 func (s *settings) findSourceLog(source string) (string, error) {
 	ledgerDirectory, err := filepath.Abs(source)
-	if storage.IsDiscarded(s.fs, source) {
+	if storage.IsDiscarded(s.FS, source) {
 		ledgerDirectory = filepath.Dir(ledgerDirectory)
 	}
-	if filepath.Base(ledgerDirectory) == filepath.Base(s.getStorageDirectory()) {
+	if filepath.Base(ledgerDirectory) == filepath.Base(s.GetStorageDirectory()) {
 		return config.GetLogDirectory(filepath.Dir(ledgerDirectory)), err
 	}
 	return config.GetLogDirectory(source), err // A diverged ledger contains its log if that has diverged too.
@@ -36,8 +36,8 @@ func (s *settings) replaySourceLog(
 	if err != nil {
 		return err
 	}
-	if _, err := s.fs.Stat(logDirectory); errors.Is(err, os.ErrNotExist) {
-		s.logger.Warn("the copy may lack the last writes, because the ledger has no log beside it; "+
+	if _, err := s.FS.Stat(logDirectory); errors.Is(err, os.ErrNotExist) {
+		s.Logger.Warn("the copy may lack the last writes, because the ledger has no log beside it; "+
 			"pass the ledger's original path in its data directory", "log_directory", logDirectory)
 		return nil
 	}
@@ -46,8 +46,8 @@ func (s *settings) replaySourceLog(
 		return err
 	}
 	replay := companylog.Replay{
-		FS: s.fs, Directory: logDirectory, WorkDirectory: filepath.Join(directory, "log-copy"),
-		Identity: s.getStorageOptions().Identity, AppliedIndex: flushed.AppliedIndex,
+		FS: s.FS, Directory: logDirectory, WorkDirectory: filepath.Join(directory, "log-copy"),
+		Identity: s.GetStorageOptions().Identity, AppliedIndex: flushed.AppliedIndex,
 		Apply: func(index uint64, data []byte) error {
 			_, err := copied.Apply(index, data)
 			return cmp.Or(err, ctx.Err())
@@ -60,11 +60,11 @@ func (s *settings) replaySourceLog(
 		err = replay.Run()
 	}
 	if errors.Is(err, companylog.ErrIncompleteReplay) {
-		s.logger.Warn("the copy may lack the last writes; another node's ledger may have them",
+		s.Logger.Warn("the copy may lack the last writes; another node's ledger may have them",
 			"log_directory", logDirectory, "cause", err)
 		err = nil
 	}
-	if err == nil && replay.AppliedIndex > flushed.AppliedIndex && storage.IsDiscarded(s.fs, source) {
+	if err == nil && replay.AppliedIndex > flushed.AppliedIndex && storage.IsDiscarded(s.FS, source) {
 		err = s.compareReplayedEntries(ctx, source, flushed.PrivateSize, copied)
 	}
 	if err != nil {
@@ -90,7 +90,7 @@ func (s *settings) stopBeforeRetries(
 	flushed, err := copied.GetProgress()
 	comparableEnd := flushed.PrivateSize
 	// An entry that is missing in source ends the comparable range.
-	_ = storage.SalvagePrivateEntries(ctx, s.fs, source, comparableEnd, func(index uint64, _ []byte) error {
+	_ = storage.SalvagePrivateEntries(ctx, s.FS, source, comparableEnd, func(index uint64, _ []byte) error {
 		if index == comparableEnd {
 			comparableEnd++
 		}
@@ -119,7 +119,7 @@ func (s *settings) compareReplayedEntries(
 ) error {
 	return copied.UseStorage(func(opened *storage.Storage) (mismatch error) {
 		// An entry that is missing in source proves nothing.
-		_ = storage.SalvagePrivateEntries(ctx, s.fs, source, start, func(index uint64, expected []byte) error {
+		_ = storage.SalvagePrivateEntries(ctx, s.FS, source, start, func(index uint64, expected []byte) error {
 			if index >= opened.Private.GetSize() {
 				return nil
 			}

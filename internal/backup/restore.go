@@ -1,4 +1,4 @@
-package node
+package backup
 
 import (
 	"context"
@@ -10,68 +10,76 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
-// RestoreBackup prepares the empty data directory of the node of configFile, for
+// RestoreOptions configure Restore.
+type RestoreOptions struct {
+	ConfigFile string
+	Extensions assembly.Extensions
+	// Directory is the backup, or "" on a node that copies the ledger when it starts.
+	Directory string
+	// HasNoBackup starts the company with no private records. It replays the shared chain, for which another founder
+	// must still be a member.
+	HasNoBackup bool
+	Generation  uint64
+	// FetchWitnessRecords returns the highest generation and the signing keys that other members know of the company.
+	FetchWitnessRecords func(
+		ctx context.Context, configFile string, extensions assembly.Extensions, config *consortium.Config,
+	) (uint64, []ed25519.PublicKey, error)
+}
+
+// Restore prepares the empty data directory of the node of options.ConfigFile, for
 // a company that has lost every node. It is called once for each configured
 // peer, with the same generation, which must exceed every generation that the
-// company has used. The peer whose name sorts first takes backupDirectory; the
+// company has used. The peer whose name sorts first takes options.Directory; the
 // others pass "" and copy its ledger when they start, so that no two nodes can
 // start from different backups. The storage directory of a stopped node can
 // stand in for a backup. An interrupted call can be repeated.
 //
 // The company then signs nothing until governance has approved a signing key
 // that was generated after the restore.
-func RestoreBackup(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
-	generation uint64) error {
-	return restoreNode(ctx, configFile, extensions, backupDirectory, generation, true)
-}
-
-// RestoreWithoutBackup is RestoreBackup for a company that has no backup. It starts with no private records, and
-// replays the shared chain, for which another founder must still be a member.
-func RestoreWithoutBackup(ctx context.Context, configFile string, extensions Extensions, generation uint64) error {
-	return restoreNode(ctx, configFile, extensions, "", generation, false)
-}
-
-func restoreNode(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
-	generation uint64, hasBackup bool) (err error) {
-	s, err := loadSettings(configFile, extensions)
+func Restore(ctx context.Context, options RestoreOptions) (err error) {
+	configFile, backupDirectory, generation := options.ConfigFile, options.Directory, options.Generation
+	s, err := loadSettings(configFile, options.Extensions)
 	if err != nil {
 		return err
 	}
 	if generation < 2 || generation > companylog.MaxGeneration {
 		return fmt.Errorf("generation is %d, expected 2 to %d", generation, companylog.MaxGeneration)
 	}
-	firstNode := slices.Min(slices.Collect(maps.Keys(s.config.GetPeerAddresses())))
-	if hasBackup && (backupDirectory != "") != (s.config.Name == firstNode) {
+	firstNode := slices.Min(slices.Collect(maps.Keys(s.Config.GetPeerAddresses())))
+	if !options.HasNoBackup && (backupDirectory != "") != (s.Config.Name == firstNode) {
 		return fmt.Errorf("node %s, and only that node, is restored from the backup directory; the others copy from it",
 			firstNode)
 	}
-	interruptedGeneration, err := s.discardInterruptedSetup()
+	interruptedGeneration, err := s.DiscardInterruptedSetup()
 	if err != nil {
 		return err
 	}
-	for _, directory := range []string{s.getLogDirectory(), s.getStorageDirectory()} {
-		if _, err := s.fs.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+	for _, directory := range []string{s.GetLogDirectory(), s.GetStorageDirectory()} {
+		if _, err := s.FS.Stat(directory); !errors.Is(err, os.ErrNotExist) {
 			return errors.Join(fmt.Errorf("%s must not exist: a restore is only for a company that has lost every node",
 				directory), err)
 		}
 	}
-	stagingDirectory := s.getStorageDirectory() + durable.TemporarySuffix
-	if err := s.fs.RemoveAll(stagingDirectory); err != nil {
+	stagingDirectory := s.GetStorageDirectory() + durable.TemporarySuffix
+	if err := s.FS.RemoveAll(stagingDirectory); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.fs.RemoveAll(stagingDirectory)) }()
-	keys, err := s.config.LoadSigningKeys()
+	defer func() { err = errors.Join(err, s.FS.RemoveAll(stagingDirectory)) }()
+	keys, err := s.Config.LoadSigningKeys()
 	if err != nil {
 		return err
 	}
-	job := restoreJob{s, stagingDirectory, generation, listPublicKeys(keys)}
+	job := restoreJob{s, options, stagingDirectory, generation, revocation.ListPublicKeys(keys)}
 	var records []string
-	if s.config.Name == firstNode {
+	if s.Config.Name == firstNode {
 		records = s.listGenerationRecords(configFile, backupDirectory)
 		err = job.stageBackup(ctx, backupDirectory, records, interruptedGeneration)
 	} else {
@@ -80,12 +88,12 @@ func restoreNode(ctx context.Context, configFile string, extensions Extensions, 
 	if err != nil {
 		return err
 	}
-	return s.runSetup(generation, func() error {
-		if err := durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory()); err != nil {
+	return s.RunSetup(generation, func() error {
+		if err := durable.Rename(s.FS, stagingDirectory, s.GetStorageDirectory()); err != nil {
 			return err
 		}
 		s.writeGenerationRecords(records, generation)
-		return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(),
+		return companylog.BootstrapAt(s.FS, s.GetLogDirectory(), s.Config.Name, s.ListFounders(),
 			companylog.GetGenerationStart(generation))
 	})
 }
@@ -93,6 +101,7 @@ func restoreNode(ctx context.Context, configFile string, extensions Extensions, 
 // restoreJob prepares one node's storage directory in stagingDirectory.
 type restoreJob struct {
 	*settings
+	options          RestoreOptions
 	stagingDirectory string
 	generation       uint64
 	// signingKeys are the node's. A lost generation may have used any of them.
@@ -109,10 +118,10 @@ func (j *restoreJob) stageRetiredKeys(ctx context.Context) error {
 	keys := j.signingKeys
 	for _, answer := range answers {
 		keys = slices.DeleteFunc(keys, func(key ed25519.PublicKey) bool {
-			return answer.Generation == j.generation && containsKey(answer.UsableKeys, key)
+			return answer.Generation == j.generation && revocation.ContainsKey(answer.UsableKeys, key)
 		})
 	}
-	return j.writeRevocations(j.stagingDirectory, revocationList{RetiredKeys: keys})
+	return revocation.WriteList(j.FS, j.stagingDirectory, revocation.List{RetiredKeys: keys})
 }
 
 func (j *restoreJob) stageBackup(
@@ -130,7 +139,8 @@ func (j *restoreJob) stageBackup(
 	var claimedGeneration uint64
 	var approvedKeys []ed25519.PublicKey
 	if err == nil {
-		claimedGeneration, approvedKeys, err = j.fetchWitnessRecords(ctx, progress.Keyring.Config)
+		claimedGeneration, approvedKeys, err = j.options.FetchWitnessRecords(
+			ctx, j.options.ConfigFile, j.Extensions, progress.Keyring.Config)
 	}
 	if err == nil {
 		err = checkGenerationClaims(j.generation, claimedGeneration, max(recordedGeneration, backup.Generation), records[0])
@@ -141,30 +151,30 @@ func (j *restoreJob) stageBackup(
 	if err := errors.Join(err, restored.Close()); err != nil {
 		return err
 	}
-	var list revocationList
+	var list revocation.List
 	if backupDirectory != "" {
-		if list, err = readRevocations(backupDirectory); err != nil {
+		if list, err = revocation.ReadList(backupDirectory); err != nil {
 			return err
 		}
 	}
 	list.Generation, list.RestoreTime, list.ActiveKey = j.generation, time.Now().UTC(), nil
-	return j.writeRevocations(j.stagingDirectory, list.merge(revocationList{RetiredKeys: j.signingKeys}))
+	return revocation.WriteList(j.FS, j.stagingDirectory, list.Merge(revocation.List{RetiredKeys: j.signingKeys}))
 }
 
 // openStagedLedger opens a copy of the backup, or a new ledger if backupDirectory is "".
-func (j *restoreJob) openStagedLedger(ctx context.Context, backupDirectory string) (*replica.Replica, Backup, error) {
+func (j *restoreJob) openStagedLedger(ctx context.Context, backupDirectory string) (*replica.Replica, Description, error) {
 	if backupDirectory != "" {
 		return j.openBackupCopy(ctx, backupDirectory, j.stagingDirectory, nil)
 	}
-	known, err := j.selectContacts(j.genesis)
+	known, err := j.SelectContacts(j.Genesis)
 	if err != nil {
-		return nil, Backup{}, err
+		return nil, Description{}, err
 	}
-	if !j.hasFounder(known, j.config.Company) {
-		return nil, Backup{}, fmt.Errorf("no other founder is a member in epoch %d, so none would supply the first "+
+	if !j.HasFounder(known, j.Config.Company) {
+		return nil, Description{}, fmt.Errorf("no other founder is a member in epoch %d, so none would supply the first "+
 			"shared entries; without a backup, the company can only join under another name", known.Epoch)
 	}
-	return j.openBackup(j.stagingDirectory, j.getStorageOptions(), Backup{})
+	return j.openBackup(j.stagingDirectory, j.GetStorageOptions(), Description{})
 }
 
 // startGeneration moves restored, whose generation is current, to that of the job. It retires approvedKeys too.
@@ -189,4 +199,13 @@ func (j *restoreJob) startGeneration(
 		err = restored.StartGeneration(companylog.GetGenerationStart(j.generation).Index)
 	}
 	return err
+}
+
+// fetchPeerRevocations is revocation.FetchResponses of the configured peers, for a command that runs no mesh.
+func (s *settings) fetchPeerRevocations(ctx context.Context) (map[string]revocation.Response, error) {
+	mesh, err := s.NewDialOnlyMesh()
+	if err != nil {
+		return nil, err
+	}
+	return revocation.FetchResponses(ctx, mesh, slices.Collect(maps.Keys(s.Config.GetPeerAddresses()))), nil
 }

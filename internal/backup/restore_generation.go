@@ -1,17 +1,14 @@
-package node
+package backup
 
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
@@ -26,7 +23,7 @@ const (
 // listGenerationRecords returns the files that hold the generation of the company's last restore. They are beside
 // configFile and backupDirectory, if any, because each restore starts from an empty data directory.
 func (s *settings) listGenerationRecords(configFile, backupDirectory string) []string {
-	name := fmt.Sprintf(".nerova-generation-%s-%.16s", s.config.Company, s.genesis.ComputeID())
+	name := fmt.Sprintf(".nerova-generation-%s-%.16s", s.Config.Company, s.Genesis.ComputeID())
 	paths := []string{filepath.Join(filepath.Dir(configFile), name)}
 	if backupDirectory != "" {
 		paths = append(paths, filepath.Join(backupDirectory, "..", name))
@@ -34,26 +31,11 @@ func (s *settings) listGenerationRecords(configFile, backupDirectory string) []s
 	return paths
 }
 
-// readGenerationFile returns 0 if the file at path is absent.
-func readGenerationFile(path string) (uint64, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	generation, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("%s does not hold the number of a generation", path)
-	}
-	return generation, nil
-}
-
 // checkGenerationRecords returns the highest generation in the records at paths, which generation must exceed. It
 // ignores a record of interruptedGeneration, in which no node has run.
 func checkGenerationRecords(paths []string, generation, interruptedGeneration uint64) (highest uint64, _ error) {
 	for _, path := range paths {
-		used, err := readGenerationFile(path)
+		used, err := assembly.ReadGenerationFile(path)
 		if err != nil {
 			return 0, err
 		}
@@ -87,7 +69,7 @@ func checkGenerationClaims(generation, claimed, knownGeneration uint64, recordPa
 func (s *settings) writeGenerationRecords(paths []string, generation uint64) {
 	for _, path := range paths {
 		if err := configfile.Write(path, fmt.Appendln(nil, generation), 0o644); err != nil {
-			s.logger.Warn("cannot record the generation; the next restore needs a higher one",
+			s.Logger.Warn("cannot record the generation; the next restore needs a higher one",
 				"generation", generation, "error", err)
 		}
 	}

@@ -1,4 +1,4 @@
-package node
+package backup
 
 import (
 	"bytes"
@@ -11,65 +11,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/agent/agentlog"
-	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/founding"
-	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/internal/assembly/assemblytest"
 )
 
-// createTestSettings returns the first node of the only company of a new consortium.
 func createTestSettings(t *testing.T, nodeNames ...string) *settings {
-	options := founding.Settings{Name: "carrier1", LocalEngine: "raft"}
-	for index, name := range nodeNames {
-		options.Nodes = append(options.Nodes, founding.Node{Name: name, Host: "127.0.0.1", Port: 4 * (1 + index)})
-	}
-	company, err := founding.CreateCompany(filepath.Join(t.TempDir(), options.Name), options, consortium.Member{})
-	require.NoError(t, err)
-	engine, err := Extensions{}.FindGlobalEngine("pbft")
-	require.NoError(t, err)
-	genesis, err := founding.AssembleGenesis(consortium.Config{Version: consortium.RuleVersion2, Name: "freight"}, engine,
-		[]string{company.GetPath(founding.MemberFileName)})
-	require.NoError(t, err)
-	_, err = company.InstallGenesis(genesis, genesis.ComputeID().String())
-	require.NoError(t, err)
-	s, err := loadSettings(company.GetConfigFile(nodeNames[0]), Extensions{})
-	require.NoError(t, err)
-	return s
-}
-
-// createTestBackup returns a ledger directory with one woven block that is not executed.
-func createTestBackup(t *testing.T, s *settings) string {
-	directory := filepath.Join(t.TempDir(), "backup")
-	opened, err := s.openReplicaIn(directory, s.getStorageOptions(), nil)
-	require.NoError(t, err)
-	weave := agentlog.Weave{Block: global.NewBlock(1, ledger.Block{Time: time.Now().UnixMilli()}.Encode())}
-	_, err = opened.Apply(1, replica.EncodeLogEntry(replica.Stamp{Time: time.Now(), RequestWindow: time.Hour}, [][]byte{
-		replica.AppendAgentRecord(nil, (&agentlog.Record{}).Encode()),
-		replica.AppendAgentRecord(nil, (&agentlog.Record{Barrier: 1, Sequence: 1, Weaves: []agentlog.Weave{weave}}).Encode()),
-	}))
-	require.NoError(t, err)
-	require.NoError(t, opened.BeginFlush()())
-	progress, err := opened.GetProgress()
-	require.NoError(t, err)
-	require.Greater(t, progress.WovenSlot, progress.Executed.Slot)
-	require.NoError(t, opened.Close())
-	return directory
+	return &settings{assemblytest.CreateSettings(t, nodeNames...)}
 }
 
 func TestAuditOfABackupExecutesItsWovenBlocks(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	options := VerifyOptions{ConfigFile: s.config.File, Directory: createTestBackup(t, s), ShouldAudit: true}
-	_, err := VerifyBackup(ctx, options)
+	options := VerifyOptions{ConfigFile: s.Config.File, Directory: assemblytest.CreateLedger(t, s.Settings), ShouldAudit: true}
+	_, err := Verify(ctx, options)
 	require.NoError(t, err)
 }
 
 func TestVerificationDeletesTheCopyOfAKilledOneOnly(t *testing.T) {
 	s := createTestSettings(t, "node1")
-	backupDirectory := createTestBackup(t, s)
+	backupDirectory := assemblytest.CreateLedger(t, s.Settings)
 	running, runningLock, err := s.createWorkDirectory(filepath.Dir(backupDirectory), backupDirectory)
 	require.NoError(t, err)
 	defer runningLock.Close()
@@ -80,7 +40,7 @@ func TestVerificationDeletesTheCopyOfAKilledOneOnly(t *testing.T) {
 	}
 	require.NoError(t, killedLock.Close())
 
-	_, err = VerifyBackup(t.Context(), VerifyOptions{ConfigFile: s.config.File, Directory: backupDirectory})
+	_, err = Verify(t.Context(), VerifyOptions{ConfigFile: s.Config.File, Directory: backupDirectory})
 	require.NoError(t, err)
 	require.DirExists(t, running)
 	require.NoDirExists(t, killed)
@@ -88,7 +48,7 @@ func TestVerificationDeletesTheCopyOfAKilledOneOnly(t *testing.T) {
 
 func TestVerificationDeletesNoFileOfTheUser(t *testing.T) {
 	s := createTestSettings(t, "node1")
-	created := createTestBackup(t, s)
+	created := assemblytest.CreateLedger(t, s.Settings)
 	parent := filepath.Dir(created)
 	backupDirectory := filepath.Join(parent, workDirectoryPrefix+"weekly")
 	require.NoError(t, os.Rename(created, backupDirectory))
@@ -102,7 +62,7 @@ func TestVerificationDeletesNoFileOfTheUser(t *testing.T) {
 	require.NoError(t, extendedLock.Close())
 	require.NoError(t, killedLock.Close())
 
-	_, err = VerifyBackup(t.Context(), VerifyOptions{ConfigFile: s.config.File, Directory: backupDirectory})
+	_, err = Verify(t.Context(), VerifyOptions{ConfigFile: s.Config.File, Directory: backupDirectory})
 	require.NoError(t, err)
 	require.DirExists(t, backupDirectory)
 	require.FileExists(t, filepath.Join(extended, "notes.txt"))
@@ -114,7 +74,7 @@ func TestVerificationDeletesNoFileOfTheUser(t *testing.T) {
 	require.NoError(t, killedLock.Close())
 	source := filepath.Join(killed, workDataDirectoryName, "ledger")
 	require.NoError(t, os.Rename(backupDirectory, source))
-	_, err = VerifyBackup(t.Context(), VerifyOptions{ConfigFile: s.config.File, Directory: source, WorkDirectory: parent})
+	_, err = Verify(t.Context(), VerifyOptions{ConfigFile: s.Config.File, Directory: source, WorkDirectory: parent})
 	require.NoError(t, err)
 	require.DirExists(t, source)
 }
@@ -131,13 +91,13 @@ func TestTemporaryFileOfAFirstBackupIsNoForeignFile(t *testing.T) {
 
 func TestVerificationWaitsWhileABackupIsReplaced(t *testing.T) {
 	s := createTestSettings(t, "node1")
-	directory := createTestBackup(t, s)
+	directory := assemblytest.CreateLedger(t, s.Settings)
 	current, moved := filepath.Join(directory, "current"), filepath.Join(directory, "moved")
 	unlock := lockBackupContents(directory)
 	require.NoError(t, os.Rename(current, moved))
 	results := make(chan error, 1)
 	go func() {
-		_, err := VerifyBackup(t.Context(), VerifyOptions{ConfigFile: s.config.File, Directory: directory})
+		_, err := Verify(t.Context(), VerifyOptions{ConfigFile: s.Config.File, Directory: directory})
 		results <- err
 	}()
 	require.Eventually(t, func() bool {

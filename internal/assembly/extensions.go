@@ -1,4 +1,4 @@
-package node
+package assembly
 
 import (
 	"fmt"
@@ -33,7 +33,8 @@ func (e Extensions) listLocalEngines() []local.Factory {
 	return slices.Concat([]local.Factory{raft.Factory, paxos.Factory}, e.LocalEngines)
 }
 
-func (e Extensions) listGlobalEngines() []global.Factory {
+// ListGlobalEngines returns the built-in global engines, then the added ones.
+func (e Extensions) ListGlobalEngines() []global.Factory {
 	return slices.Concat([]global.Factory{pbft.Factory, fastbft.Factory}, e.GlobalEngines)
 }
 
@@ -59,7 +60,7 @@ func (e Extensions) FindLocalEngine(name string) (local.Factory, error) {
 
 // FindGlobalEngine returns the global engine called name.
 func (e Extensions) FindGlobalEngine(name string) (global.Factory, error) {
-	return findFactory("global_engine", name, e.listGlobalEngines(), func(factory global.Factory) string {
+	return findFactory("global_engine", name, e.ListGlobalEngines(), func(factory global.Factory) string {
 		return factory.Name
 	})
 }

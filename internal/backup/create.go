@@ -1,0 +1,239 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/assembly"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
+	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+// A backup directory is a storage directory with a description and a lock file.
+const (
+	backupVersion      = 1
+	backupFileName     = "backup.json"
+	backupLockFileName = "backup.lock"
+	// backupNodesFileName holds the addresses of the members, which node.toml may not list.
+	backupNodesFileName = "nodes.json"
+)
+
+// previousSourceTimeout is how long a backup waits for Description.Source before it asks another node too.
+const previousSourceTimeout = 15 * time.Second
+
+// Description describes a backup directory, and is the contents of its backup.json.
+type Description struct {
+	Version    int    `json:"version"`
+	Consortium string `json:"consortium"`
+	Company    string `json:"company"`
+	// Time is when the backup began. It holds every write acknowledged before then.
+	Time        time.Time `json:"time"`
+	Generation  uint64    `json:"generation"`
+	PrivateSize uint64    `json:"private_size"`
+	SharedSize  uint64    `json:"shared_size"`
+	// DownloadedBytes is what the last run had to transfer.
+	DownloadedBytes int64 `json:"downloaded_bytes"`
+	// Source is the node whose state files the backup has. The next run asks it first, to reuse them.
+	Source string `json:"source,omitempty"`
+	// HasAbandonedEntries reports that the company knew that an offline recovery has abandoned some of its shared entries.
+	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
+	// DamagedSegmentDigests has the SHA-256 of each sealed segment's file with a block that no reachable node had intact.
+	DamagedSegmentDigests []string `json:"damaged_segment_digests,omitempty"`
+}
+
+// Create copies the company's ledger from its running nodes to directory,
+// with the credentials of the node of configFile. If directory holds an earlier
+// backup, only the difference is transferred, and that backup stays usable
+// until the new one is complete. Archived segments stay in the archive.
+func Create(ctx context.Context, configFile string, extensions assembly.Extensions, directory string) (backup Description,
+	err error) {
+	s, err := loadSettings(configFile, extensions)
+	if err != nil {
+		return backup, err
+	}
+	if backup, err = s.prepareBackupDirectory(directory); err != nil {
+		return backup, err
+	}
+	lock, err := s.FS.Lock(filepath.Join(directory, backupLockFileName))
+	if err != nil {
+		return backup, fmt.Errorf("lock %s, which another backup may be using: %w", directory, err)
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+
+	startTime := time.Now().UTC()
+	progress, err := s.fetchBackup(ctx, directory, &backup)
+	if err != nil {
+		return backup, err
+	}
+	defer lockBackupContents(directory)()
+	// An interrupted run leaves either ledger, so the description must list the damaged segments of both.
+	backup.DamagedSegmentDigests = slices.Compact(slices.Sorted(slices.Values(
+		slices.Concat(backup.DamagedSegmentDigests, progress.DamagedSegmentDigests))))
+	if err := s.writeBackupFile(directory, backup); err != nil {
+		return backup, err
+	}
+	if err := storage.Install(s.FS, directory); err != nil {
+		return backup, err
+	}
+	options := s.GetStorageOptions()
+	options.State.DisableBackgroundWork = true // A merge would replace files that the next run can reuse.
+	copied, backup, err := s.openBackup(directory, options, backup)
+	if err != nil {
+		return backup, err
+	}
+	removePrevious := func(opened *storage.Storage) error { return opened.RemoveDiscarded(ctx) }
+	if err := copied.UseStorage(removePrevious); err != nil {
+		s.Logger.Warn("the previous backup stays until the next run", "error", err)
+	}
+	if paths, _ := storage.ListDiverged(s.FS, directory); len(paths) > 0 {
+		s.Logger.Warn("earlier backups hold entries that the company does not have; they are kept", "directories", paths)
+	}
+	if err := copied.Close(); err != nil {
+		return backup, err
+	}
+	backup.Time = startTime
+	backup.DownloadedBytes, backup.Source = progress.DownloadedBytes, progress.Source
+	backup.DamagedSegmentDigests = progress.DamagedSegmentDigests
+	return backup, s.writeBackupFile(directory, backup)
+}
+
+func (s *settings) fetchBackup(ctx context.Context, directory string, previous *Description) (catchup.Progress, error) {
+	mesh, err := s.NewDialOnlyMesh()
+	if err != nil {
+		return catchup.Progress{}, err
+	}
+	names, err := s.updateBackupNodes(ctx, mesh, directory, previous)
+	if err != nil {
+		return catchup.Progress{}, err
+	}
+	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true, MustKeepAllIntactBlocks: true,
+		CheckManifest: func(manifest *storage.Manifest) error {
+			if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {
+				return fmt.Errorf("the company's private chain has %d entries, but the backup in %s has %d; use another directory",
+					size, directory, previous.PrivateSize)
+			}
+			return nil
+		}}
+	for _, name := range names {
+		if name == previous.Source {
+			target.Sources, target.HedgeDelay = slices.Insert(target.Sources, 0, name), previousSourceTimeout
+		} else {
+			target.Sources = append(target.Sources, name)
+		}
+	}
+	client := s.NewCatchupClient(mesh, directory, s.GetStorageOptions())
+	// Each attempt resumes, and takes its snapshot from the next node.
+	for attempt := 1; ; attempt++ {
+		progress, err := client.Fetch(ctx, target)
+		if attempt == len(target.Sources) && errors.Is(err, storage.ErrDamaged) {
+			// A lost block must not prevent every later backup. Each run tries to complete its segment.
+			target.AcceptsDamagedSegments = true
+		} else if err == nil || ctx.Err() != nil || attempt >= len(target.Sources) {
+			return progress, err
+		}
+	}
+}
+
+// updateBackupNodes asks the configured peers, and the members that the previous backup in directory found, for the
+// revocations and the current members. It stores both there, gives mesh the members, and returns all names. A node of
+// an earlier release does not answer. It sets backup.HasAbandonedEntries, or fails if the company needs the previous
+// backup to rejoin the shared chain.
+func (s *settings) updateBackupNodes(
+	ctx context.Context, mesh *transport.Mesh, directory string, backup *Description,
+) ([]string, error) {
+	nodesFile := filepath.Join(directory, backupNodesFileName)
+	addresses, members := map[string]string{}, map[string]string{}
+	if data, err := os.ReadFile(nodesFile); err == nil {
+		_ = json.Unmarshal(data, &addresses) // The configured peers remain.
+	}
+	maps.Copy(addresses, s.Config.GetPeerAddresses())
+	mesh.SetPeers(addresses)
+	list, _ := revocation.ReadList(directory) // The nodes' lists replace a damaged one.
+	hasAbandonedEntries := false
+	for _, answer := range revocation.FetchResponses(ctx, mesh, slices.Collect(maps.Keys(addresses))) {
+		hasAbandonedEntries = hasAbandonedEntries || answer.HasAbandonedEntries
+		list = list.Merge(answer.List)
+		maps.Copy(members, answer.Members)
+	}
+	if hasAbandonedEntries && !backup.HasAbandonedEntries && !backup.Time.IsZero() {
+		return nil, fmt.Errorf("an offline recovery has abandoned shared entries of the company, which can rejoin only "+
+			"from a backup without them; keep the backup in %s, and use another directory", directory)
+	}
+	backup.HasAbandonedEntries = hasAbandonedEntries
+	err := revocation.WriteList(s.FS, directory, list)
+	if len(members) > 0 {
+		data, _ := json.Marshal(members) // Strings cannot fail.
+		err = errors.Join(err, durable.WriteBytes(s.FS, nodesFile, data))
+	}
+	// A configured address may be the one that is reachable from this machine.
+	maps.Copy(addresses, members)
+	maps.Copy(addresses, s.Config.GetPeerAddresses())
+	mesh.SetPeers(addresses)
+	return slices.Sorted(maps.Keys(addresses)), err
+}
+
+// lockBackupContents keeps a reader of the backup in directory and a run that replaces it apart. It waits for the lock,
+// and does nothing where locks are not supported.
+func lockBackupContents(directory string) (unlock func()) {
+	unlock, err := configfile.LockDirectoryOf(filepath.Join(directory, backupFileName))
+	if err != nil {
+		return func() {}
+	}
+	return unlock
+}
+
+// prepareBackupDirectory returns the description of the backup in directory. It
+// starts one if directory is absent or empty.
+func (s *settings) prepareBackupDirectory(directory string) (Description, error) {
+	names, err := s.FS.List(directory)
+	// An interrupted first run can leave this file alone.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == backupFileName+durable.TemporarySuffix })
+	if len(names) > 0 || (err != nil && !errors.Is(err, os.ErrNotExist)) {
+		return s.readBackupFile(directory)
+	}
+	backup := Description{Version: backupVersion, Consortium: s.Genesis.ComputeID().String(), Company: s.Config.Company}
+	if err := durable.CreateDirectory(s.FS, directory); err != nil {
+		return backup, err
+	}
+	if err := os.Chmod(directory, 0o700); err != nil {
+		return backup, err
+	}
+	return backup, s.writeBackupFile(directory, backup)
+}
+
+func (s *settings) readBackupFile(directory string) (backup Description, err error) {
+	data, err := os.ReadFile(filepath.Join(directory, backupFileName))
+	if err == nil {
+		err = json.Unmarshal(data, &backup)
+	}
+	switch id := s.Genesis.ComputeID().String(); {
+	case err != nil:
+		err = fmt.Errorf("%s is not a backup directory: %w", directory, err)
+	case backup.Version != backupVersion:
+		err = fmt.Errorf("the backup in %s has version %d, expected %d", directory, backup.Version, backupVersion)
+	case backup.Consortium != id || backup.Company != s.Config.Company:
+		err = fmt.Errorf("the backup in %s is of company %s in consortium %s, expected %s in %s",
+			directory, backup.Company, backup.Consortium, s.Config.Company, id)
+	}
+	return backup, err
+}
+
+func (s *settings) writeBackupFile(directory string, backup Description) error {
+	return durable.WriteFile(s.FS, filepath.Join(directory, backupFileName), func(writer io.Writer) error {
+		encoder := json.NewEncoder(writer)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(backup)
+	})
+}

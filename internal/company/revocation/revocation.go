@@ -1,0 +1,157 @@
+// Package revocation stores and exchanges a company's removed nodes and retired signing keys.
+package revocation
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+const (
+	// FileName holds a List, in a node's storage directory and in a backup.
+	FileName = "revocations.json"
+	// Service is the mesh service on which a node answers with a Response.
+	Service          = "revocations"
+	Timeout          = 5 * time.Second
+	maxResponseBytes = 16 << 20
+)
+
+// List is what must outlast the company log, which a restore replaces. Copies can be merged in any order.
+// It is immutable.
+type List struct {
+	// RemovalTimes holds the last removal of each node name.
+	RemovalTimes map[string]time.Time `json:"removal_times,omitempty"`
+	// RetiredKeys are the signing keys that some node had at its restore.
+	RetiredKeys []ed25519.PublicKey `json:"retired_keys,omitempty"`
+	// RestoreTime is when the first node was restored as Generation. Both are zero if no restore is known.
+	Generation  uint64    `json:"generation,omitempty"`
+	RestoreTime time.Time `json:"restore_time,omitzero"`
+	// ActiveKey is the last signing key of an epoch that this node could use since the restore. It is not merged.
+	ActiveKey ed25519.PublicKey `json:"active_key,omitempty"`
+}
+
+// Response is what a node sends on Service.
+type Response struct {
+	List
+	// UsableKeys are the signing keys that the node has and may use.
+	UsableKeys []ed25519.PublicKey `json:"usable_keys,omitempty"`
+	// Members holds the address of each node in the membership.
+	Members map[string]string `json:"members,omitempty"`
+	// HasAbandonedEntries is the result of replica.Query.HasAbandonedEntries.
+	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
+	// HasCaughtUp is node.hasCaughtUp.
+	HasCaughtUp bool `json:"has_caught_up,omitempty"`
+}
+
+// Merge returns the union of both lists.
+func (l List) Merge(other List) List {
+	merged := List{map[string]time.Time{}, slices.Clone(l.RetiredKeys), l.Generation, l.RestoreTime, l.ActiveKey}
+	maps.Copy(merged.RemovalTimes, l.RemovalTimes)
+	for name, removalTime := range other.RemovalTimes {
+		if removalTime.After(merged.RemovalTimes[name]) {
+			merged.RemovalTimes[name] = removalTime
+		}
+	}
+	for _, key := range other.RetiredKeys {
+		if !ContainsKey(merged.RetiredKeys, key) {
+			merged.RetiredKeys = append(merged.RetiredKeys, key)
+		}
+	}
+	if other.Generation > l.Generation {
+		merged.Generation, merged.RestoreTime, merged.ActiveKey = other.Generation, other.RestoreTime, nil
+	}
+	return merged
+}
+
+// HasActiveKey reports whether the node could use an epoch's signing key after the restore as generation.
+func (l List) HasActiveKey(generation uint64) bool {
+	return l.ActiveKey != nil && l.Generation == generation
+}
+
+// Encode returns the contents of FileName.
+func (l List) Encode() []byte {
+	data, _ := json.Marshal(l) // No field can fail.
+	return append(data, '\n')
+}
+
+// ContainsKey reports whether key is among keys.
+func ContainsKey(keys []ed25519.PublicKey, key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(listed ed25519.PublicKey) bool { return listed.Equal(key) })
+}
+
+// ReadList returns an empty list if directory has none. That of a discarded ledger is beside it.
+func ReadList(directory string) (list List, err error) {
+	if storage.IsDiscarded(vfs.Default, directory) {
+		directory = filepath.Join(directory, "..")
+	}
+	path := filepath.Join(directory, FileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return list, nil
+	} else if err != nil {
+		return list, err
+	}
+	if err := json.Unmarshal(data, &list); err != nil {
+		return List{}, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return list, nil
+}
+
+// WriteList stores list in directory, which it creates if necessary.
+func WriteList(fs vfs.FS, directory string, list List) error {
+	if err := durable.CreateDirectory(fs, directory); err != nil {
+		return err
+	}
+	return durable.WriteBytes(fs, filepath.Join(directory, FileName), list.Encode())
+}
+
+// FetchResponses asks the named nodes, and returns the answers of those that have answered.
+func FetchResponses(ctx context.Context, mesh *transport.Mesh, names []string) map[string]Response {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	answers := map[string]Response{}
+	for _, name := range names {
+		calls.Go(func() {
+			stream, err := mesh.DialStream(ctx, name, Service)
+			if err != nil {
+				return
+			}
+			defer stream.Close()
+			_ = stream.SetDeadline(deadline) // The read reports a closed stream.
+			var answer Response
+			if json.NewDecoder(io.LimitReader(stream, maxResponseBytes)).Decode(&answer) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				answers[name] = answer
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+// ListPublicKeys returns the public key of each of keys.
+func ListPublicKeys(keys []ed25519.PrivateKey) (publicKeys []ed25519.PublicKey) {
+	for _, key := range keys {
+		publicKeys = append(publicKeys, key.Public().(ed25519.PublicKey))
+	}
+	return publicKeys
+}
