@@ -57,8 +57,9 @@ type Description struct {
 // with the credentials of the node of configFile. If directory holds an earlier
 // backup, only the difference is transferred, and that backup stays usable
 // until the new one is complete. Archived segments stay in the archive.
-func Create(ctx context.Context, configFile string, extensions assembly.Extensions, directory string) (backup Description,
-	err error) {
+func Create(
+	ctx context.Context, configFile string, extensions assembly.Extensions, directory string,
+) (backup Description, err error) {
 	s, err := loadSettings(configFile, extensions)
 	if err != nil {
 		return backup, err

@@ -162,7 +162,9 @@ func (j *restoreJob) stageBackup(
 }
 
 // openStagedLedger opens a copy of the backup, or a new ledger if backupDirectory is "".
-func (j *restoreJob) openStagedLedger(ctx context.Context, backupDirectory string) (*replica.Replica, Description, error) {
+func (j *restoreJob) openStagedLedger(
+	ctx context.Context, backupDirectory string,
+) (*replica.Replica, Description, error) {
 	if backupDirectory != "" {
 		return j.openBackupCopy(ctx, backupDirectory, j.stagingDirectory, nil)
 	}

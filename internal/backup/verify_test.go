@@ -22,7 +22,8 @@ func TestAuditOfABackupExecutesItsWovenBlocks(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	options := VerifyOptions{ConfigFile: s.Config.File, Directory: assemblytest.CreateLedger(t, s.Settings), ShouldAudit: true}
+	directory := assemblytest.CreateLedger(t, s.Settings)
+	options := VerifyOptions{ConfigFile: s.Config.File, Directory: directory, ShouldAudit: true}
 	_, err := Verify(ctx, options)
 	require.NoError(t, err)
 }

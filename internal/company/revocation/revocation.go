@@ -26,7 +26,8 @@ const (
 	// FileName holds a List, in a node's storage directory and in a backup.
 	FileName = "revocations.json"
 	// Service is the mesh service on which a node answers with a Response.
-	Service          = "revocations"
+	Service = "revocations"
+	// Timeout limits one exchange on Service.
 	Timeout          = 5 * time.Second
 	maxResponseBytes = 16 << 20
 )
