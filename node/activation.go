@@ -48,13 +48,3 @@ func (n *node) findCommonRules() replica.Rules {
 	}
 	return common
 }
-
-// proposeActivation makes the leader raise active to the versions that all nodes support.
-func (n *node) proposeActivation(active replica.Rules) {
-	if n.getLeader() != n.config.Name {
-		return
-	}
-	if raised, isChanged := active.Raise(n.findCommonRules()); isChanged {
-		n.intake.AddLaneRecords([][]byte{replica.EncodeActivationRecord(raised)})
-	}
-}

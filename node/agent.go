@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -27,8 +25,6 @@ const (
 
 // startAgent makes this node speak for its company until stopAgent.
 func (n *node) startAgent(term uint64) {
-	var nonce [8]byte
-	_, _ = rand.Read(nonce[:]) // It never fails.
 	ctx, cancel := context.WithCancel(n.ctx)
 	var interceptor agent.Interceptor
 	if n.faults != nil {
@@ -39,15 +35,15 @@ func (n *node) startAgent(term uint64) {
 			ID: n.genesis.ComputeID(), Company: n.config.Company,
 			GetKeys: func() []ed25519.PrivateKey { return n.waitForAgentKeys(ctx) },
 			Engines: n.extensions.ListGlobalEngines(),
-			Nonce:   binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
+			Nonce:   systemRandom{}.Uint64(), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
 			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findLastCheckpoint,
 		},
-		Propose:          n.intake.AddAgentRecord,
-		HandleCertified:  n.announceCertificate,
+		Propose:          n.pipeline.AddAgentRecord,
+		HandleCertified:  n.pipeline.AnnounceCertificate,
 		Send:             func(company string, class link.Class, frame []byte) { n.link.Send(company, class, frame) },
-		SetBatchInterval: n.intake.SetMinBatchInterval,
+		SetBatchInterval: n.pipeline.SetMinBatchInterval,
 		SetMembers:       n.setLinkMembers,
 		SubmitEvidence:   func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
 		Chain:            replica.SharedChain{Replica: n.replica},

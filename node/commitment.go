@@ -34,14 +34,8 @@ func (n *node) compareSharedState() error {
 		if divergence.IsNodeAlone {
 			return fmt.Errorf("%w: %w", errWrongState, divergence)
 		}
-		if err := n.stateMachine.pauseSharedLane(divergence); err != nil || !timing.Sleep(n.ctx, supervisionInterval) {
+		if err := n.pipeline.ReportDivergence(divergence); err != nil || !timing.Sleep(n.ctx, supervisionInterval) {
 			return err
 		}
 	}
-}
-
-func (m *stateMachine) pauseSharedLane(cause error) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.deliverLocked(m.replica.ReportDivergence(cause))
 }

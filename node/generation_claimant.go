@@ -200,5 +200,5 @@ func (n *node) stopForUsedGeneration(generation uint64) error {
 	n.service.Stop("its generation was used before")
 	err := fmt.Errorf("another company records that an earlier restore has used generation %d; restore the "+
 		"company with a higher generation, from a backup or from this node's %s", generation, n.GetStorageDirectory())
-	return errors.Join(err, n.stateMachine.flushUpTo(n.ctx, n.stateMachine.GetAppliedIndex()))
+	return errors.Join(err, n.stateMachine.flushUpTo(n.ctx, n.pipeline.GetAppliedIndex()))
 }

@@ -24,7 +24,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/injection"
-	"github.com/nerova-freight/ledger/internal/company/intake"
+	"github.com/nerova-freight/ledger/internal/company/pipeline"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -65,7 +65,7 @@ type node struct {
 	maintenance  maintenance
 	disks        diskMonitor
 	replica      *replica.Replica
-	intake       *intake.Intake
+	pipeline     *pipeline.Pipeline
 	service      *service.Service
 	server       *server.Server
 
@@ -165,11 +165,11 @@ func (n *node) run(ctx context.Context) (err error) {
 	stopParts()
 	if err := n.group.Wait(); err != nil {
 		if isDivergence(err) {
-			_ = n.stateMachine.flushAndWait() // It only lets the operator read the last entries.
+			_ = n.pipeline.FlushAndWait() // It only lets the operator read the last entries.
 		}
 		return n.stateMachine.monitors[contract.Shared].guard.deferRepair(err)
 	}
-	return n.stateMachine.flushAndWait()
+	return n.pipeline.FlushAndWait()
 }
 
 // open creates the parts, and starts none.
@@ -244,22 +244,12 @@ func (s *settings) openListener(ctx context.Context, field, address string) (net
 
 // openLedger creates the replica and what feeds and serves it.
 func (n *node) openLedger() (err error) {
-	requestWindow := time.Duration(n.config.RequestIDWindow)
-	n.intake = intake.New(intake.Options{
-		GetExcessDebt: func() time.Duration { return n.service.GetExcessDebt() },
-		Propose:       func(entry []byte) error { return n.log.Propose(entry) },
-		RequestWindow: requestWindow, MinInterval: time.Duration(n.config.MinCommitInterval), Logger: n.logger,
-	})
-	n.service = service.New(service.Options{
-		GetQuotaStatus: n.getQuotaStatus,
-		NodeName:       n.config.Name, Contracts: n.contracts, RequestWindow: requestWindow,
-		Send: n.sendRequests, CheckWritable: n.checkDiskSpace,
-		ReadIndex: func(ctx context.Context) (uint64, error) { return n.log.ReadIndex(ctx) },
-	})
+	n.pipeline = n.newPipeline()
+	n.service = n.pipeline.GetService()
 	if n.replica, err = n.openDrivenReplica(n.openMaintenance()); err != nil {
 		return err
 	}
-	return n.service.Attach(n.replica)
+	return n.pipeline.Attach(n.replica)
 }
 
 // close releases whatever open created.

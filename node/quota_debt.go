@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
@@ -54,33 +53,4 @@ func (n *node) storeQuotaDebt(previous storedQuotaDebt) storedQuotaDebt {
 		n.logger.Warn("cannot store the quota debt", "error", err)
 	}
 	return current
-}
-
-// getQuotaStatus implements service.Options.GetQuotaStatus.
-func (n *node) getQuotaStatus(epoch uint64) (debt time.Duration, isByteQuotaBinding bool) {
-	if runner := n.agent.Load(); runner != nil {
-		if status := runner.GetStatus(); status.Epoch == epoch {
-			return status.QuotaDebt, status.IsByteQuotaBinding
-		}
-	}
-	return 0, false
-}
-
-// passRetries returns the requests of message that may wait for the quota. It passes the retries among them to the
-// intake, because only the log answers those.
-func (n *node) passRetries(message []byte) []byte {
-	if !replica.IsSharedRecord(message) || n.service.GetExcessDebt() <= 0 {
-		return message
-	}
-	var retries []byte
-	// After an error they wait, and their nodes send them again.
-	_ = n.replica.Query(n.ctx, func(query *replica.Query) error {
-		retries, message = replica.SplitSharedRecords(message, func(request *replica.Request) bool {
-			_, isLogged := query.FindRequest(request.Key)
-			return isLogged
-		})
-		return nil
-	})
-	n.intake.AddRetries(retries)
-	return message
 }

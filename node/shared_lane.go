@@ -6,15 +6,9 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 )
 
-// sharedLane is the state of the goroutine that executes the replica's shared tasks.
-type sharedLane struct {
-	wakeup                   chan struct{}
-	isExecuting, isSuspended bool
-}
-
-func (l *sharedLane) wake() {
+func (m *stateMachine) wakeSharedLane() {
 	select {
-	case l.wakeup <- struct{}{}:
+	case m.sharedLaneWakeup <- struct{}{}:
 	default:
 	}
 }
@@ -28,72 +22,38 @@ func (m *stateMachine) runSharedLane() error {
 		return err
 	case <-m.ctx.Done():
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if !m.suspendSharedLaneLocked() {
+	if !m.suspendSharedLane() {
 		m.monitors[contract.Shared].abandon()
 	}
 	return nil
 }
 
 func (m *stateMachine) executeSharedTasks() error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	for m.ctx.Err() == nil {
-		isExecuted, err := m.executeSharedTaskLocked()
-		if err != nil {
-			return err
-		}
-		if !isExecuted {
-			m.mutex.Unlock()
+		task := m.pipeline.TakeSharedTask()
+		if task == nil {
 			select {
-			case <-m.sharedLane.wakeup:
+			case <-m.sharedLaneWakeup:
 			case <-m.ctx.Done():
 			}
-			m.mutex.Lock()
+			continue
+		}
+		task.Execute()
+		m.monitors[contract.Shared].guard.endSlot()
+		if err := m.pipeline.FinishSharedTask(task); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// executeSharedTaskLocked executes the next task, if there is one, and releases the mutex meanwhile.
-func (m *stateMachine) executeSharedTaskLocked() (isExecuted bool, err error) {
-	lane := &m.sharedLane
-	if lane.isSuspended {
-		return false, nil
-	}
-	task := m.replica.TakeSharedTask()
-	if task == nil {
-		return false, nil
-	}
-	lane.isExecuting = true
-	m.mutex.Unlock()
-	startTime := time.Now()
-	task.Execute()
-	m.monitors[contract.Shared].guard.endSlot()
-	m.mutex.Lock()
-	lane.isExecuting = false
-	m.flusher.busyTime += time.Since(startTime)
-	if err := m.deliverLocked(m.replica.FinishSharedTask(task)); err != nil || lane.isSuspended {
-		return true, err
-	}
-	_, demand := m.replica.GetFlushDemand()
-	return true, m.flushIfDueLocked(demand)
-}
-
-// suspendSharedLaneLocked prevents further tasks, and waits for the current one. It returns false if that hangs.
-func (m *stateMachine) suspendSharedLaneLocked() bool {
-	lane := &m.sharedLane
-	lane.isSuspended = true
-	for lane.isExecuting && m.monitors[contract.Shared].checkProgress() == nil {
-		m.mutex.Unlock()
+// suspendSharedLane prevents further tasks, and waits for the current one. It returns false if that hangs.
+func (m *stateMachine) suspendSharedLane() bool {
+	for m.pipeline.SuspendSharedLane() {
+		if m.monitors[contract.Shared].checkProgress() != nil {
+			return false
+		}
 		time.Sleep(time.Millisecond)
-		m.mutex.Lock()
 	}
-	return !lane.isExecuting
-}
-
-func (m *stateMachine) resumeSharedLaneLocked() {
-	m.sharedLane.isSuspended = false
-	m.sharedLane.wake()
+	return true
 }

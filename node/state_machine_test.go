@@ -20,12 +20,10 @@ func TestRestoreFlushesTheAppliedEntriesEvenIfNoSourceAnswers(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, n.close()) })
 	require.NoError(t, n.openCompanyLog())
 
-	n.stateMachine.mutex.Lock()
-	require.NoError(t, n.stateMachine.deliverLocked(n.stateMachine.applyEntryLocked(companylog.Entry{Index: 1}, nil)))
-	n.stateMachine.mutex.Unlock()
-	require.Zero(t, n.stateMachine.GetDurableIndex())
+	require.NoError(t, n.pipeline.Apply([]companylog.Entry{{Index: 1}}))
+	require.Zero(t, n.pipeline.GetDurableIndex())
 
 	require.ErrorContains(t, n.stateMachine.Restore(t.Context(), 2, nil), "provided a snapshot")
 	require.NoError(t, n.group.Wait())
-	require.EqualValues(t, 1, n.stateMachine.GetDurableIndex())
+	require.EqualValues(t, 1, n.pipeline.GetDurableIndex())
 }

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/pipeline"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
-const supervisionInterval = 250 * time.Millisecond
+const supervisionInterval = pipeline.TickInterval
 
 // superviseReplica performs the periodic duties of the replica's driver.
 func (m *stateMachine) superviseReplica() error {
@@ -20,11 +21,7 @@ func (m *stateMachine) superviseReplica() error {
 		m.logChanges(previous, progress)
 		previous = progress
 		quotaDebt = m.storeQuotaDebt(quotaDebt)
-		m.proposeActivation(progress.Rules)
-		if progress.Rules.AllowsFragments() {
-			m.intake.AllowFragments()
-		}
-		if err := m.superviseLanes(); err != nil {
+		if err := m.pipeline.Tick(m.monitors[contract.Shared].checkProgress); err != nil {
 			return err
 		}
 	}
@@ -38,20 +35,6 @@ func (n *node) logChanges(previous, progress *replica.Progress) {
 	if rules := progress.Rules; !maps.Equal(rules.Contracts, previous.Rules.Contracts) {
 		n.logger.Info("private contracts are active", "versions", rules.Contracts)
 	}
-}
-
-func (m *stateMachine) superviseLanes() error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.replica.ExpireFlushBarrier()
-	m.sharedLane.wake()
-	if hang := m.monitors[contract.Shared].checkProgress(); hang != nil {
-		return m.deliverLocked(m.replica.ReportHang(hang))
-	}
-	if progress := m.service.GetProgress(); progress.Executed.Slot > progress.Applied.Slot {
-		return m.deliverLocked(m.replica.RepeatLostMarkers())
-	}
-	return nil
 }
 
 // describeLaneStall says which contract stops a lane, or returns "".

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 	"time"
@@ -20,7 +21,11 @@ type Options struct {
 	MinInterval time.Duration
 	// GetExcessDebt, unless nil, returns the argument of Core.SetExcessDebt. It must not call the Intake.
 	GetExcessDebt func() time.Duration
-	Logger        *slog.Logger
+	// FixedFragmentBytes is that of the Core.
+	FixedFragmentBytes int
+	// Scheduler defaults to timing.SystemScheduler.
+	Scheduler timing.Scheduler
+	Logger    *slog.Logger
 }
 
 // Intake drives a Core, which documents the methods. It is safe for concurrent use.
@@ -29,17 +34,19 @@ type Intake struct {
 
 	mutex sync.Mutex
 	core  Core
-	timer *timing.DeadlineTimer
+	timer timing.Timer
 	// isProposing reports that an entry is being encoded without the mutex.
 	isProposing bool
 }
 
 // New returns the Intake of a node that does not lead.
 func New(options Options) *Intake {
+	options.Scheduler = cmp.Or(options.Scheduler, timing.SystemScheduler)
 	intake := &Intake{
 		options: options, core: Core{RequestWindow: options.RequestWindow, MinInterval: options.MinInterval},
 	}
-	intake.timer = timing.NewDeadlineTimer(intake.handleDeadline)
+	intake.timer = options.Scheduler.NewTimer(intake.handleDeadline)
+	intake.core.FixedFragmentBytes = options.FixedFragmentBytes
 	return intake
 }
 
@@ -47,7 +54,7 @@ func New(options Options) *Intake {
 func (i *Intake) SetLeader(isLeader bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.core.SetLeader(time.Now(), isLeader)
+	i.core.SetLeader(i.options.Scheduler.GetTime(), isLeader)
 }
 
 // AddRequest queues request records.
@@ -101,7 +108,7 @@ func (i *Intake) AddLaneRecords(records [][]byte) {
 func (i *Intake) HandleApplied() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.core.HandleApplied(time.Now())
+	i.core.HandleApplied(i.options.Scheduler.GetTime())
 	i.armTimer() // The caller has the entry to apply.
 }
 
@@ -140,7 +147,7 @@ func (i *Intake) scheduleEntries() {
 // releases the mutex while it proposes.
 func (i *Intake) proposeDueEntries() {
 	for !i.isProposing {
-		now := time.Now()
+		now := i.options.Scheduler.GetTime()
 		if i.options.GetExcessDebt != nil && i.core.HasOrdinaryRequests() {
 			i.core.SetExcessDebt(now, i.options.GetExcessDebt())
 		}
@@ -151,7 +158,7 @@ func (i *Intake) proposeDueEntries() {
 		}
 		i.isProposing = true
 		i.mutex.Unlock()
-		err := i.options.Propose(proposal.Encode(now))
+		err := i.options.Propose(proposal.Encode(i.options.Scheduler.GetWallTime()))
 		i.mutex.Lock()
 		i.isProposing = false
 		if err != nil {

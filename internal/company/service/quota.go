@@ -116,12 +116,12 @@ func (q *quotaDebt) addDebt(now time.Time, added time.Duration) time.Duration {
 func (s *Service) GetOrderedDebt() time.Duration {
 	s.quota.mutex.Lock()
 	defer s.quota.mutex.Unlock()
-	return max(max(time.Until(s.quota.paidTime), 0)-s.quota.unorderedDebt, 0)
+	return max(max(s.quota.paidTime.Sub(s.getTime()), 0)-s.quota.unorderedDebt, 0)
 }
 
 // RestoreQuotaDebt sets the debt that remains in epoch from before a restart. It is called before any request.
 func (s *Service) RestoreQuotaDebt(epoch uint64, debt time.Duration) {
-	s.quota.restoredEpoch, s.quota.restoredPaidTime = epoch, time.Now().Add(debt)
+	s.quota.restoredEpoch, s.quota.restoredPaidTime = epoch, s.getTime().Add(debt)
 }
 
 // getKnownDebt returns the debt that the log's batches do not show: that from before a restart, and on the leader that
@@ -144,7 +144,7 @@ func (s *Service) getKnownDebt(now time.Time, progress *replica.Progress) (debt 
 
 // GetExcessDebt returns by how much the debt of the applied batches exceeds what an ordinary batch may wait for.
 func (s *Service) GetExcessDebt() time.Duration {
-	now := time.Now()
+	now := s.getTime()
 	debt := max(s.getKnownDebt(now, s.GetProgress()), 0)
 	s.quota.mutex.Lock()
 	defer s.quota.mutex.Unlock()
@@ -161,7 +161,7 @@ func (s *Service) checkQuota(call *Call, request *Request) error {
 	if cost.Ordinary == 0 && cost.Control > 0 {
 		return nil
 	}
-	now, progress := time.Now(), s.GetProgress()
+	now, progress := s.getTime(), s.GetProgress()
 	debt := s.getKnownDebt(now, progress)
 	if debt <= maxQuotaDebt {
 		debt = s.quota.addDebt(now, getAccrualTime(progress, cost))

@@ -5,6 +5,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,8 @@ type Options struct {
 	NodeName      string
 	Contracts     execution.Registry
 	RequestWindow time.Duration
+	// Scheduler defaults to timing.SystemScheduler. Only writes use it.
+	Scheduler timing.Scheduler
 	// Send passes a message to the intake of leader, which may be this node, without
 	// blocking. The message may be lost.
 	Send func(leader string, message []byte)
@@ -73,19 +76,22 @@ type Service struct {
 
 	mutex sync.Mutex
 	core  *Core
-	timer *timing.DeadlineTimer
+	timer timing.Timer
 	// isSending reports that a dispatch is being sent without the mutex.
 	isSending bool
 }
 
 // New returns a Service that is unavailable until Attach and HandleStatus.
 func New(options Options) *Service {
-	service := &Service{options: options, core: NewCore(options.NodeName, time.Now())}
+	options.Scheduler = cmp.Or(options.Scheduler, timing.SystemScheduler)
+	service := &Service{options: options, core: NewCore(options.NodeName, options.Scheduler.GetTime())}
 	service.quota = newQuotaDebt(options.Contracts)
-	service.timer = timing.NewDeadlineTimer(service.handleDeadline)
+	service.timer = options.Scheduler.NewTimer(service.handleDeadline)
 	service.view.Store(new(service.core.View))
 	return service
 }
+
+func (s *Service) getTime() time.Time { return s.options.Scheduler.GetTime() }
 
 // Attach gives the service its replica, whose Options.IsAwaited is the
 // service's IsAwaited. It is called once, before any other use.
@@ -96,7 +102,7 @@ func (s *Service) Attach(attached *replica.Replica) error {
 
 // HandleStatus takes each status of the company log; see Core.HandleStatus.
 func (s *Service) HandleStatus(status companylog.Status) {
-	s.updateView(func() { s.core.HandleStatus(time.Now(), status) })
+	s.updateView(func() { s.core.HandleStatus(s.getTime(), status) })
 }
 
 // Stop refuses new calls for good, with reason. Writes in flight go on.
@@ -108,7 +114,7 @@ func (s *Service) updateView(update func()) {
 	update()
 	s.view.Store(new(s.core.View))
 	s.notifyChange()
-	s.sendDispatch(time.Now())
+	s.sendDispatch(s.getTime())
 }
 
 // HandleConnected reports a new connection to the node called peer.
@@ -133,14 +139,14 @@ func (s *Service) GetProgress() *replica.Progress { return s.progress.Load() }
 
 // HandleApplied takes the output of each log entry, in order.
 func (s *Service) HandleApplied(output replica.Output) {
-	s.quota.handleApplied(time.Now(), &output)
+	s.quota.handleApplied(s.getTime(), &output)
 	progress := output.Progress
 	s.progress.Store(&progress)
 	s.notifyChange()
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
-	s.core.RecordAgentBytes(time.Now(), output.AgentBytes)
-	s.core.HandleApplied(time.Now(), &progress, output.Requests)
+	s.core.RecordAgentBytes(s.getTime(), output.AgentBytes)
+	s.core.HandleApplied(s.getTime(), &progress, output.Requests)
 }
 
 // HandleCertified answers the shared requests below sharedSize, whose verified
@@ -150,14 +156,14 @@ func (s *Service) HandleCertified(sharedSize uint64) (noticeReceivers []string) 
 	defer s.unlockAndAnswer()
 	s.core.HandleCertified(sharedSize)
 	s.certifiedSize.Store(s.core.certifiedSize)
-	return s.core.ListNoticeReceivers(time.Now())
+	return s.core.ListNoticeReceivers(s.getTime())
 }
 
 // HandleForwarded takes each message that another node has sent to this node's intake.
 func (s *Service) HandleForwarded(peer string, message []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.core.HandleForwarded(time.Now(), peer, message)
+	s.core.HandleForwarded(s.getTime(), peer, message)
 }
 
 // GetCertifiedSize returns how many shared entries of progress are known to have

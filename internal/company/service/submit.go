@@ -32,7 +32,7 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 	}
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
-	now := time.Now()
+	now := s.getTime()
 	if err := s.core.Submit(now, call, timeout); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (s *Service) handleDeadline() {
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
 	s.timer.Disarm()
-	now := time.Now()
+	now := s.getTime()
 	s.core.Tick(now)
 	s.sendDispatch(now)
 }
@@ -136,9 +136,13 @@ func (s *Service) unlockAndAnswer() {
 	s.mutex.Unlock()
 	for _, answer := range answers {
 		if answer.needsOutcomes {
-			go answer.Deliver(s.replica)
+			s.deliverInBackground(answer)
 		} else {
 			answer.Deliver(s.replica)
 		}
 	}
+}
+
+func (s *Service) deliverInBackground(answer Answer) {
+	s.options.Scheduler.StartTask(func() { answer.Deliver(s.replica) })
 }

@@ -181,8 +181,13 @@ func (m *Mesh) updatePoolLocked() {
 // Send sends message without blocking. The caller must not modify message afterwards, but may send it to several
 // nodes. Send returns false, and drops the message, if node is not connected or its queue is full.
 func (m *Mesh) Send(node string, channel Channel, message []byte) bool {
+	return m.SendWithPrefix(node, channel, nil, message)
+}
+
+// SendWithPrefix is Send for the concatenation of prefix and message. It copies only prefix.
+func (m *Mesh) SendWithPrefix(node string, channel Channel, prefix, message []byte) bool {
 	c := m.pool.Load().getConnection(node)
-	return c != nil && c.send(channel, nil, message)
+	return c != nil && c.send(channel, prefix, message)
 }
 
 // IsConnected reports whether node has a connection.

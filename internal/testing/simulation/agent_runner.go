@@ -61,8 +61,13 @@ func (a *agentRunner) addInput(input func(now time.Duration)) {
 	}
 }
 
-func (a *agentRunner) handleEvents(events []agentlog.Event) {
+// GetStatus implements pipeline.Agent.
+func (a *agentRunner) GetStatus() agent.Status { return a.core.GetStatus() }
+
+// HandleEvents implements pipeline.Agent.
+func (a *agentRunner) HandleEvents(events ...agentlog.Event) {
 	for _, event := range events {
+		a.checkAnchor(event)
 		a.addInput(func(now time.Duration) { a.core.HandleEvent(now, event) })
 	}
 }
@@ -85,15 +90,15 @@ func (a *agentRunner) runStep() {
 	if output.Record != nil {
 		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
 			w.rememberProposedRecord(a.company, output.Record)
-			a.intake.AddAgentRecord(output.Record, output.HasVote)
+			a.pipeline.AddAgentRecord(output.Record, output.HasVote)
 		}
 	}
-	a.intake.SetMinBatchInterval(output.BatchInterval)
+	a.pipeline.SetMinBatchInterval(output.BatchInterval)
 	for _, frame := range output.Frames {
 		a.sendFrame(frame)
 	}
 	if output.CertifiedSize > 0 {
-		a.announceCertificate(output.CertifiedSize)
+		a.pipeline.AnnounceCertificate(output.CertifiedSize)
 	}
 	for _, read := range output.Reads {
 		a.scheduleSoon(func() {
@@ -106,7 +111,8 @@ func (a *agentRunner) runStep() {
 	for _, proof := range output.Evidence {
 		w.checkEvidence(a.company, proof)
 		transactions := []ledger.Transaction{{Contract: evidence.Name, Payload: proof.Encode()}}
-		_ = a.submitCall(service.Request{ID: w.newRequestID(), Transactions: transactions}, func(service.Response, error) {})
+		report := service.Request{ID: w.newRequestID(), Transactions: transactions}
+		_ = a.service.Submit(report, callTimeout, func(service.Response, error) {})
 	}
 	a.stepTimer.arm(a.process, a.startedAt+output.Deadline, a.runStep)
 }

@@ -128,26 +128,19 @@ func (w *world) retryRequest(retried *request) {
 // the discard of some requests race with the attempts, which stand for its prepared form.
 func (w *world) submitDeferredRequest(company *company, transactions ...ledger.Transaction) *request {
 	submitted := w.newRequest(company, transactions...)
-	header := replica.Request{Scope: contract.Shared, Key: replica.NewRequestKey(submitted.ID)}
-	records := [][]byte{header.EncodeDeferred(transactions, false)}
-	records = append(records, drawItem(w, [][]byte{
-		records[0], replica.EncodeDiscardRecord(header.Key, submitted.ComputeDigest()),
-	}))
-	for index, record := range records {
+	sends := []func(*service.Service, service.Request) error{
+		(*service.Service).DeferRequest, (*service.Service).DiscardDeferredRequest,
+	}
+	sends[1] = drawItem(w, sends)
+	for index, send := range sends {
 		w.schedule(time.Duration(index)*w.drawDuration(0, 2*retryInterval), func() {
 			if p := drawItem(w, company.nodes).process; p != nil {
-				p.schedule(meshLatency, func() { p.sendDeferralRecord(record) })
+				p.schedule(meshLatency, func() { _ = send(p.service, submitted.Request) }) // A refusal equals a loss.
 			}
 		})
 	}
 	w.schedule(w.drawDuration(0, retryInterval), func() { w.retryRequest(submitted) })
 	return submitted
-}
-
-func (p *process) sendDeferralRecord(record []byte) {
-	if p.status.Leader != "" && p.progress.Rules.AllowsDeferral() {
-		p.sendRequests(p.status.Leader, record)
-	}
 }
 
 // countDeferredRequests returns the number of requests that wait in the company log.
@@ -167,7 +160,7 @@ func (n *node) submitRequest(submitted *request) {
 	}
 	p.schedule(meshLatency, func() {
 		// The client retries after a refusal.
-		_ = p.submitCall(submitted.Request, func(response service.Response, err error) {
+		_ = p.service.Submit(submitted.Request, callTimeout, func(response service.Response, err error) {
 			p.world.requireSuccess(err, "P9: answer of "+p.name)
 			if !response.IsPending {
 				p.handleAcknowledgement(submitted, response)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -22,14 +23,17 @@ const (
 	storageDirectory = "/ledger"
 )
 
-// geneses caches consortiumtest.NewWithVersion by its arguments.
+// geneses caches getGenesis.
 var geneses sync.Map
 
-func getGenesis(ruleVersion int, engine string, memberCount, faultCount int) *consortiumtest.Consortium {
-	key := fmt.Sprint(ruleVersion, engine, memberCount, faultCount)
+func getGenesis(options Options, memberCount, faultCount int) *consortiumtest.Consortium {
+	key := fmt.Sprint(options.RuleVersion, options.GlobalEngine.Name, options.Quota, memberCount, faultCount)
 	genesis, isCached := geneses.Load(key)
 	if !isCached {
-		genesis, _ = geneses.LoadOrStore(key, consortiumtest.NewWithVersion(ruleVersion, engine, memberCount, faultCount))
+		created := consortiumtest.NewWithVersion(options.RuleVersion, options.GlobalEngine.Name, memberCount, faultCount)
+		created.Config.Limits.Quota = cmp.Or(options.Quota, created.Config.Limits.Quota)
+		genesis, _ = geneses.LoadOrStore(key,
+			&consortiumtest.Consortium{Config: created.Config, ID: created.Config.ComputeID(), Keys: created.Keys})
 	}
 	return genesis.(*consortiumtest.Consortium)
 }
@@ -133,7 +137,7 @@ func (c *company) findLeader() *node {
 	var leader *node
 	for _, node := range c.nodes {
 		if p := node.process; p != nil && !p.isPaused && p.agent != nil &&
-			(leader == nil || p.service.Term > leader.process.service.Term) {
+			(leader == nil || p.service.GetView().Term > leader.process.service.GetView().Term) {
 			leader = node
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
-	"github.com/nerova-freight/ledger/internal/company/intake"
+	"github.com/nerova-freight/ledger/internal/company/pipeline"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -25,30 +25,28 @@ const (
 	requestWindow = 24 * time.Hour
 )
 
-// process is one run of a node. It stands in for package node, and implements
-// companylog.StateMachine.
+// process is one run of a node. It stands in for package node, and drives the pipeline and the company log.
 type process struct {
 	*node
-	log        *companylog.Core
-	replica    *replica.Replica
-	status     companylog.Status
-	progress   replica.Progress
-	sharedLane sharedLane
-	// commitFlush is nil unless a flush has begun.
-	commitFlush func() error
-	tickTimer   timer
+	log      *companylog.Core
+	pipeline *pipeline.Pipeline
+	service  *service.Service
+	replica  *replica.Replica
+	// The pipeline follows status after a delay, as with OnStatusChange.
+	status   companylog.Status
+	progress replica.Progress
+	// sharedTask is nil unless a shared task has begun.
+	sharedTask *replica.SharedTask
+	agent      *agentRunner
+	tickTimer  timer
 
 	isPaused bool
 	// deferred holds the events that came due during a pause.
 	deferred []func()
 
-	// service and intake follow status after a delay, as OnStatusChange does.
-	service                   *service.Core
-	intake                    intake.Core
-	serviceTimer, intakeTimer timer
-	agent                     *agentRunner
-
-	reads []pendingRead
+	reads         []pendingRead
+	confirmations []confirmationRequest
+	anchors       anchorChecker
 }
 
 // getTime returns the monotonic clock.
@@ -62,9 +60,9 @@ func (n *node) startProcess() {
 	if n.process != nil {
 		return
 	}
-	w, p := n.world, &process{node: n}
-	p.service = service.NewCore(n.name, w.getTime())
-	p.intake.RequestWindow, p.intake.FixedFragmentBytes = requestWindow, p.world.FragmentBytes
+	w, p := n.world, &process{node: n, anchors: anchorChecker{noteIndexes: map[uint64]uint64{}}}
+	p.pipeline = p.newPipeline()
+	p.service = p.pipeline.GetService()
 	w.logger.Info("start", "node", n.name)
 	var err error
 	p.replica, err = replica.Open(replica.Options{
@@ -82,18 +80,23 @@ func (n *node) startProcess() {
 	})
 	w.requireSuccess(err, "open the replica of "+n.name)
 	n.process = p
+	w.requireSuccess(p.pipeline.Attach(p.replica), "attach the replica of "+n.name)
 	p.loadProgress()
 	p.log, err = companylog.OpenCore(companylog.Options{
-		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine, StateMachine: p,
-		GetWallTime: n.getWallTime, IsConfiguredAlone: func() bool { return len(n.company.nodes) == 1 },
+		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine,
+		StateMachine: stateMachine{p.pipeline, p},
+		GetWallTime:  n.getWallTime, IsConfiguredAlone: func() bool { return len(n.company.nodes) == 1 },
 		SyncCounter: n.counter, Now: w.getTime, Random: w.forkRandom(),
 		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10,
 		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10},
 	})
 	w.requireSuccess(err, "open the log of "+n.name)
-	p.schedule(0, func() {})
+	p.schedule(0, p.tickPipeline)
 	for _, peer := range n.company.nodes {
-		n.sendOnMesh(peer, nil, func(receiver *process) { receiver.log.NotifyConnected(n.name) })
+		n.sendOnMesh(peer, nil, func(receiver *process) {
+			receiver.log.NotifyConnected(n.name)
+			receiver.pipeline.HandleConnected(n.name)
+		})
 	}
 }
 
@@ -109,11 +112,7 @@ func (n *node) closeProcess() {
 }
 
 func (p *process) loadProgress() {
-	var err error
-	p.progress, err = p.replica.GetProgress()
-	p.world.requireSuccess(err, "read the progress of "+p.name)
-	p.service.HandleReload(new(p.progress))
-	p.flushedIndex = p.GetDurableIndex()
+	p.progress, p.flushedIndex = *p.service.GetProgress(), p.pipeline.GetDurableIndex()
 }
 
 // schedule runs an event of this process, unless the process has ended by then.
@@ -125,7 +124,8 @@ func (p *process) schedule(delay time.Duration, run func()) {
 			p.deferred = append(p.deferred, run)
 		default:
 			run()
-			p.driveRequests()
+			p.flushedIndex = p.pipeline.GetDurableIndex()
+			p.driveSharedLane()
 			p.driveLog()
 		}
 	})
@@ -174,6 +174,8 @@ func (p *process) driveLog() {
 	for _, packet := range p.log.TakePackets() {
 		p.sendLogMessage(packet.Node, packet.Data)
 	}
+	p.pipeline.PrepareEntries(p.log.TakeAppendedEntries())
+	p.reportConfirmations()
 	if err := p.log.Err(); err != nil {
 		w.fail("the log of %s stopped: %v", p.name, err)
 	}
@@ -209,64 +211,33 @@ func (p *process) sendLogMessage(to string, message []byte) {
 	})
 }
 
-// Apply implements companylog.StateMachine.
-func (p *process) Apply(entries []companylog.Entry) error {
-	for i, entry := range entries {
-		if len(entry.Data) > 0 {
-			p.intake.HandleApplied(p.world.getTime())
-		}
-		output, err := p.replica.Apply(entry.Index, entry.Data)
-		entries[i].StateDigest = p.GetStateDigest()
-		if err != nil {
-			return err
-		}
-		p.progress = output.Progress
-		p.world.checkApply(p, entry, output)
-		p.deliverOutput(output)
-	}
-	if p.commitFlush == nil && p.replica.CanFlush() && p.world.drawChance(p.world.flushPercent) {
-		p.commitFlush = p.replica.BeginFlush()
-		p.schedule(p.diskDelay+p.world.drawDuration(time.Millisecond, 20*time.Millisecond), p.finishFlush)
-	}
-	return nil
+// stateMachine implements companylog.StateMachine.
+type stateMachine struct {
+	*pipeline.Pipeline
+	process *process
 }
 
-func (p *process) finishFlush() {
-	if commit := p.commitFlush; commit != nil {
-		p.commitFlush = nil
-		p.world.requireSuccess(commit(), "flush "+p.name)
-		p.flushedIndex = p.GetDurableIndex()
+// Apply requests flushes at random, because a run is too short for the pipeline's own.
+func (m stateMachine) Apply(entries []companylog.Entry) error {
+	err := m.Pipeline.Apply(entries)
+	if w := m.process.world; err == nil && w.drawChance(w.flushPercent) {
+		m.RequestFlush(true)
 	}
+	return err
 }
 
-// flushState makes everything that is applied durable.
-func (p *process) flushState() {
-	p.finishSharedTask()
-	p.finishFlush()
-	p.commitFlush = p.replica.BeginFlush()
-	p.finishFlush()
-}
-
-// GetAppliedIndex implements companylog.StateMachine.
-func (p *process) GetAppliedIndex() uint64 { return p.progress.AppliedIndex }
-
-// GetStateDigest implements companylog.StateMachine.
-func (p *process) GetStateDigest() uint64 { return p.replica.GetStateDigest() }
-
-// GetDurableIndex implements companylog.StateMachine.
-func (p *process) GetDurableIndex() uint64 { return p.replica.GetDurableIndex() }
-
-// Restore implements companylog.StateMachine. It copies a peer's files at once.
-func (p *process) Restore(_ context.Context, minimumIndex uint64, sourceNodes []string) error {
+// Restore copies a peer's files at once.
+func (m stateMachine) Restore(_ context.Context, minimumIndex uint64, sourceNodes []string) error {
+	p := m.process
 	for _, name := range sourceNodes {
 		source := p.company.findNode(name).process
-		if source == nil || source.isPaused || source.isIsolated || p.isIsolated || source.GetAppliedIndex() < minimumIndex {
+		if source == nil || source.isPaused || source.isIsolated || p.isIsolated ||
+			source.progress.AppliedIndex < minimumIndex {
 			continue
 		}
 		source.flushState()
 		p.finishSharedTask()
-		p.finishFlush()
-		p.world.requireSuccess(p.replica.Reload(func() error {
+		p.world.requireSuccess(p.pipeline.ReloadReplica(func() error {
 			return copyStorage(source.copyDisk(), p.disk)
 		}), "restore "+p.name)
 		p.loadProgress()

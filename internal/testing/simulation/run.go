@@ -26,7 +26,7 @@ const (
 type Statistics struct {
 	EventCount, RequestCount, SlotCount, TransferCount, EpochChangeCount int
 	FaultCount, AgentStartCount, RestoreCount, FetchCount, EvidenceCount int
-	ReportCount, DeferralCount                                           int
+	ReportCount, DeferralCount, ConfirmationCount                        int
 	HighestView                                                          uint64
 }
 
@@ -163,6 +163,8 @@ func (w *world) submitRandomRequest() {
 			index := w.random.IntN(containerCount)
 			return w.newConditionalPut(index, cmp.Or(w.custody.Containers[formatContainer(index)].Holder, company.name))
 		}
+	} else if w.drawChance(30) {
+		newTransaction = w.newNote
 	}
 	var transactions []ledger.Transaction
 	for range 1 + w.random.IntN(3) {

@@ -78,6 +78,7 @@ func (s *summary) addResult(seed uint64, result Result) {
 	s.EvidenceCount += result.EvidenceCount
 	s.ReportCount += result.ReportCount
 	s.DeferralCount += result.DeferralCount
+	s.ConfirmationCount += result.ConfirmationCount
 	s.HighestView = max(s.HighestView, result.HighestView)
 	if result.RecoveryTime > s.longestRecovery {
 		s.longestRecovery, s.slowestSeed = result.RecoveryTime, seed
@@ -126,7 +127,7 @@ func runSeeds(t *testing.T, run func(Options) (Result, error)) {
 	t.Logf("%+v; longest recovery %s (seed %d)", total.Statistics, total.longestRecovery, total.slowestSeed)
 	if *seedCount >= 200 && !t.Failed() {
 		require.Positive(t, min(total.TransferCount, total.EpochChangeCount, total.RestoreCount, total.FetchCount,
-			total.EvidenceCount, total.DeferralCount, int(total.HighestView)),
+			total.EvidenceCount, total.DeferralCount, total.ConfirmationCount, int(total.HighestView)),
 			"the seeds must reach every counted path")
 	}
 }

@@ -2,7 +2,7 @@
 // clock, network and disks, so that a seed replays exactly.
 //
 // The company log with its engines, the agent with the global engines, the
-// request path, the replica with its contracts and storage, and the Byzantine
+// write pipeline, the replica with its contracts and storage, and the Byzantine
 // interceptor are the product's. This package replaces only what owns a goroutine
 // or a socket: the runners, the transports and the transfer of state files.
 //
@@ -44,6 +44,8 @@ type Options struct {
 	GlobalEngine global.Factory
 	// RuleVersion is that of the genesis. 0 means consortium.DefaultRuleVersion.
 	RuleVersion int
+	// Quota, unless 0, is the consortium.Limits.Quota of the genesis.
+	Quota int
 	// FragmentBytes, unless 0, makes each longer agent record enter the company log in fragments of that size.
 	FragmentBytes int
 	// FiltersClockSteps gives each agent the timing.StepFilter that a node has. It is off so that every injected
@@ -90,7 +92,7 @@ func runWorld(options Options, faultCount int, nodeCounts []int, run func(*world
 	w := &world{
 		Options:      options,
 		random:       rand.New(rand.NewPCG(options.Seed, 1)),
-		genesis:      getGenesis(options.RuleVersion, options.GlobalEngine.Name, len(nodeCounts), faultCount),
+		genesis:      getGenesis(options, len(nodeCounts), faultCount),
 		trace:        fnv.New64a(),
 		network:      network{linkLatency: time.Millisecond},
 		checker:      newChecker(),
@@ -111,7 +113,7 @@ func runWorld(options Options, faultCount int, nodeCounts []int, run func(*world
 		}
 	}()
 	w.contracts, err = execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{},
-		governance.Contract{}, evidence.Contract{})
+		governance.Contract{}, evidence.Contract{}, noteContract{})
 	w.requireSuccess(err, "register contracts")
 	for index, nodeCount := range nodeCounts {
 		w.addCompany(w.genesis.Config.Members[index].Name, w.genesis.Keys[index], nodeCount)

@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"bytes"
@@ -24,6 +24,7 @@ const (
 // It is safe for concurrent use.
 type entryPreparer struct {
 	prepareEntry func(data []byte) *replica.PreparedEntry
+	startTask    func(task func())
 
 	mutex sync.Mutex
 	// preparations is sorted by index. Only the first maxPreparationCount are started, so that a node that has
@@ -63,8 +64,9 @@ func (p *entryPreparer) startPreparations() {
 	for index := range min(len(p.preparations), maxPreparationCount) {
 		if next := &p.preparations[index]; next.getResult == nil {
 			data := next.entry.Data
-			next.getResult = sync.OnceValue(func() *replica.PreparedEntry { return p.prepareEntry(data) })
-			go next.getResult()
+			getResult := sync.OnceValue(func() *replica.PreparedEntry { return p.prepareEntry(data) })
+			next.getResult = getResult
+			p.startTask(func() { getResult() })
 		}
 	}
 }

@@ -1,9 +1,8 @@
-package node
+package pipeline
 
 import (
 	"slices"
 
-	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
@@ -14,8 +13,8 @@ import (
 type anchorGate struct {
 	// requiredIndex is the last log index at which a custom private contract may have run.
 	requiredIndex uint64
-	// runner receives held, in order.
-	runner       *agent.Runner
+	// agent receives held, in order.
+	agent        Agent
 	held         []heldEvents
 	isConfirming bool
 }
@@ -34,47 +33,44 @@ func hasAnchor(event agentlog.Event) bool {
 }
 
 // passEventsToAgentLocked delivers or holds the agent's events of output.
-func (m *stateMachine) passEventsToAgentLocked(output replica.Output) {
-	gate := &m.anchorGate
+func (p *Pipeline) passEventsToAgentLocked(output replica.Output) {
+	gate := &p.anchorGate
 	if output.RanCustomContract {
 		gate.requiredIndex = output.Progress.AppliedIndex
 	}
-	if runner := m.agent.Load(); runner != gate.runner {
-		gate.runner, gate.held = runner, nil
+	if current := p.options.GetAgent(); current != gate.agent {
+		gate.agent, gate.held = current, nil
 		if len(output.Progress.Rules.Contracts) > 0 {
 			gate.requiredIndex = output.Progress.AppliedIndex // One may have run before the node started.
 		}
 	}
-	if gate.runner == nil || len(output.Agent) == 0 {
+	if gate.agent == nil || len(output.Agent) == 0 {
 		return
 	}
-	isConfirmed := gate.requiredIndex <= m.log.GetConfirmedIndex()
+	isConfirmed := gate.requiredIndex <= p.options.Log.GetConfirmedIndex()
 	if len(gate.held) == 0 && (isConfirmed || !slices.ContainsFunc(output.Agent, hasAnchor)) {
-		gate.runner.HandleEvents(output.Agent...)
+		gate.agent.HandleEvents(output.Agent...)
 		return
 	}
 	gate.held = append(gate.held, heldEvents{gate.requiredIndex, slices.Clone(output.Agent)})
-	if !gate.isConfirming {
+	p.requestConfirmationLocked()
+}
+
+func (p *Pipeline) requestConfirmationLocked() {
+	if gate := &p.anchorGate; !gate.isConfirming && len(gate.held) > 0 {
 		gate.isConfirming = true
-		go m.releaseConfirmedEvents()
+		index := gate.held[0].requiredIndex
+		p.options.Log.RequestConfirmation(index, func() { p.releaseConfirmedEvents(index) })
 	}
 }
 
-func (m *stateMachine) releaseConfirmedEvents() {
-	gate := &m.anchorGate
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for len(gate.held) > 0 {
-		index := gate.held[0].requiredIndex
-		m.mutex.Unlock()
-		err := m.log.ConfirmState(m.ctx, index)
-		m.mutex.Lock()
-		if err != nil {
-			return // The node is stopping.
-		}
-		for ; len(gate.held) > 0 && gate.held[0].requiredIndex <= index; gate.held = gate.held[1:] {
-			gate.runner.HandleEvents(gate.held[0].events...)
-		}
+func (p *Pipeline) releaseConfirmedEvents(confirmedIndex uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	gate := &p.anchorGate
+	for ; len(gate.held) > 0 && gate.held[0].requiredIndex <= confirmedIndex; gate.held = gate.held[1:] {
+		gate.agent.HandleEvents(gate.held[0].events...)
 	}
 	gate.isConfirming = false
+	p.requestConfirmationLocked()
 }

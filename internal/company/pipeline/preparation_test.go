@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"testing"
@@ -7,10 +7,12 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 func TestNodeThatIsBehindPreparesEachEntryUnlessItWasOverwritten(t *testing.T) {
 	preparer := entryPreparer{prepareEntry: func([]byte) *replica.PreparedEntry { return new(replica.PreparedEntry) }}
+	preparer.startTask = timing.SystemScheduler.StartTask
 	var entries []companylog.Entry
 	for index := range uint64(5 * maxPreparationCount) {
 		entries = append(entries, companylog.Entry{Index: index + 1, Data: make([]byte, minPreparedBytes)})

@@ -1,0 +1,122 @@
+package pipeline
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Amounts of unflushed work, in units of one flush.
+const (
+	// From separateFlushDemand on, the log lane flushes without waiting for the shared lane.
+	separateFlushDemand = 2
+	// At maxFlushDemand a lane waits for the running flush. It bounds memory on a slow disk.
+	maxFlushDemand = 3
+)
+
+// maxReplayTime of work calls for a flush, because a restart repeats that work. A limit on entries alone lets a slow
+// or overloaded node replay for tens of seconds.
+const maxReplayTime = 3 * time.Second
+
+// flush is one flush of the replica.
+type flush struct {
+	// commit makes it durable, or waits for the goroutine that has begun to.
+	commit func() error
+	isDone atomic.Bool
+}
+
+// flusher is the state of a Pipeline's flushes.
+type flusher struct {
+	// last is nil before the first flush.
+	last *flush
+	// isRequested makes the next flush due.
+	isRequested bool
+	// phase, random in [0, 1), advances the first flush. Replicas apply the same entries, so
+	// they would otherwise all flush at once, and no majority would be free of that load.
+	phase float64
+	// busyTime is how long the two lanes have worked since the last flush began.
+	busyTime time.Duration
+}
+
+// isDue is given the higher of the lanes' demands.
+func (f *flusher) isDue(demand float64) bool {
+	return f.isRequested || max(demand, f.busyTime.Seconds()/maxReplayTime.Seconds())+f.phase >= 1
+}
+
+func (f *flusher) isRunning() bool { return f.last != nil && !f.last.isDone.Load() }
+
+// flushIfDueLocked is called by the goroutine of either lane, with that lane's demand. It waits only if that
+// lane is the one with too much unflushed work.
+func (p *Pipeline) flushIfDueLocked(ownDemand float64) error {
+	f := &p.flusher
+	if f.isRunning() && ownDemand < maxFlushDemand {
+		return nil
+	}
+	if err := p.waitForFlushLocked(); err != nil {
+		return err
+	}
+	logDemand, sharedDemand := p.replica.GetFlushDemand()
+	isDue := f.isDue(max(logDemand, sharedDemand))
+	if isDue && p.replica.CanFlushSharedLane() || logDemand >= separateFlushDemand && p.replica.CanFlush() {
+		p.startFlushLocked()
+	}
+	return nil
+}
+
+func (p *Pipeline) startFlushLocked() {
+	started, commit := new(flush), p.replica.BeginFlush()
+	started.commit = sync.OnceValue(func() error {
+		defer started.isDone.Store(true)
+		return commit()
+	})
+	p.flusher = flusher{last: started}
+	p.options.WakeSharedLane() // It may have waited for this flush.
+	p.options.StartFlush(started.commit)
+}
+
+// waitForFlushLocked returns the error of the last flush once none is running, and releases the mutex meanwhile.
+func (p *Pipeline) waitForFlushLocked() error {
+	for p.flusher.isRunning() {
+		running := p.flusher.last
+		p.mutex.Unlock()
+		err := running.commit()
+		p.mutex.Lock()
+		if err != nil {
+			return err
+		}
+	}
+	if p.flusher.last == nil {
+		return nil
+	}
+	return p.flusher.last.commit()
+}
+
+// RequestFlush does nothing while a flush is running. Otherwise it starts one, now or as soon as the shared lane can
+// take part.
+func (p *Pipeline) RequestFlush(mayOmitSharedLane bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.flusher.isRunning() {
+		p.flusher.isRequested = true
+		if p.replica.CanFlushSharedLane() || mayOmitSharedLane && p.replica.CanFlush() {
+			p.startFlushLocked()
+		}
+	}
+}
+
+// WaitForFlush returns the error of the last flush once none is running. It holds up neither lane.
+func (p *Pipeline) WaitForFlush() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.waitForFlushLocked()
+}
+
+// FlushAndWait makes everything that is applied durable. Both lanes must be stopped.
+func (p *Pipeline) FlushAndWait() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.waitForFlushLocked(); err != nil {
+		return err
+	}
+	return p.replica.BeginFlush()()
+}
