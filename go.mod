@@ -38,6 +38,11 @@ require (
 )
 
 require (
+	al.essio.dev/pkg/shellescape v1.6.1
+	github.com/google/shlex v0.0.0-20191202100458-e7afc7fbc510
+)
+
+require (
 	filippo.io/hpke v0.4.0 // indirect
 	github.com/DataDog/zstd v1.5.7 // indirect
 	github.com/RaduBerinde/axisds v0.1.0 // indirect

@@ -33,7 +33,7 @@ The other columns and EDIFACT's references stay in this company's private record
 
 Importing a file again moves nothing twice, and a changed row corrects its move. The exit code is 0 only
 if the ledger now says what the file says.`,
-		Example: `  nerova import gate-out.csv --event-type GTOT --column outside_party=Trucker --dry-run
+		Example: `  nerova import gate-out.csv --event-type GTOT --column 'container=Container No' --dry-run
   nerova import discharge.edi --timezone Europe/Amsterdam --party MSK=carrier1
   nerova import --waiting`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -51,6 +51,10 @@ if the ledger now says what the file says.`,
 	set.BoolVar(&request.DryRun, "dry-run", false, "check every row against the ledger and write nothing")
 	set.BoolVar(&request.Waiting, "waiting", false, "instead of a file, run and list the EDIFACT reports that wait")
 	set.StringArrayVar(&request.PrivateColumn, "private-column", nil, "keep the column with this `HEADER` private")
+	set.StringArrayVar(&request.Pattern, "pattern", nil,
+		"the values that a shared CSV column of free text may have, as `FIELD=REGEXP` or FIELD=any")
+	set.StringArrayVar(&request.LocationCode, "location-code", nil,
+		"the place for a sender's own location code, as `CODE=UN/LOCODE`")
 	set.StringVar(&request.Timezone, "timezone", "",
 		"the `ZONE` of event times without an offset, such as Europe/Amsterdam or +02:00")
 	set.StringVar(&request.DateOrder, "date-order", "",
@@ -72,6 +76,7 @@ if the ledger now says what the file says.`,
 // addFileFlags adds the flags that import and reconcile share.
 func addFileFlags(set *pflag.FlagSet, request *nerovav1.ImportRequest, reportPath *string) {
 	set.StringArrayVar(&request.Column, "column", nil, "fill a field from a CSV column, as `FIELD=HEADER`")
+	set.StringArrayVar(&request.IgnoreRows, "ignore-rows", nil, "skip CSV rows without a container that match `REGEXP`")
 	set.StringVar(&request.Encoding, "encoding", "",
 		"the file's text `ENCODING`, such as windows-1252 (default UTF-8, or what the file declares)")
 	set.StringVar(reportPath, "report", "", "write the results to this CSV `FILE`")

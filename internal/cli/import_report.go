@@ -11,7 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// maxListedRowCount is the size up to which the text output lists the successful rows too.
+// maxListedRowCount is the size up to which the text output lists the successful rows too. A dry run lists all.
 const maxListedRowCount = 50
 
 var importModeDescriptions = map[string]string{
@@ -82,14 +82,22 @@ func formatRowCount(rowCount int) string {
 
 func printImportResults(output io.Writer, results []*nerovav1.ImportResult) {
 	for _, row := range results {
-		if len(results) > maxListedRowCount && importer.IsSuccess(row.Status) {
+		if len(results) > maxListedRowCount && importer.IsSuccess(row.Status) && row.Shared == nil {
 			continue
 		}
 		source := appendLabeled([]string{importer.FormatLocation(row.Line, row.Segment)}, "of ", row.File)
 		details := appendLabeled(appendLabeled(appendLabeled(nil, "", row.Action), "", row.Position), "", row.Reason)
+		details = appendLabeled(details, "read as: ", formatParsedValues(row.Shared))
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", strings.Join(source, " "),
 			escapeText(fmt.Sprintf("%.32s", row.Container)), row.Status, strings.Join(details, ", "))
 	}
+}
+
+// formatParsedValues returns "" if shared is nil.
+func formatParsedValues(shared *nerovav1.CustodyOperation) string {
+	parties := appendLabeled(appendLabeled(nil, "to ", shared.GetTo()), "operator ", shared.GetCompany())
+	event := listEventParts(shared, false, nerovav1.DetailsAccess(0))
+	return strings.Join(slices.Concat(parties, event), ", ")
 }
 
 func (r *importReport) printText(output io.Writer) {

@@ -59,7 +59,13 @@ type ImportRequest struct {
 	// The receiver of CSV rows without one, and of EDIFACT loads whose operator is not a known member.
 	To string `protobuf:"bytes,17,opt,name=to,proto3" json:"to,omitempty"`
 	// "CODE=MEMBER" names the member for an EDIFACT operator's code.
-	Party         []string `protobuf:"bytes,18,rep,name=party,proto3" json:"party,omitempty"`
+	Party []string `protobuf:"bytes,18,rep,name=party,proto3" json:"party,omitempty"`
+	// "FIELD=REGEXP" or "FIELD=any" says which values a shared CSV column of free text may have. Only seal has a default.
+	Pattern []string `protobuf:"bytes,19,rep,name=pattern,proto3" json:"pattern,omitempty"`
+	// A regular expression for CSV rows without a container that are skipped, such as group lines.
+	IgnoreRows []string `protobuf:"bytes,20,rep,name=ignore_rows,json=ignoreRows,proto3" json:"ignore_rows,omitempty"`
+	// "CODE=UN/LOCODE" names the place for a sender's own location code.
+	LocationCode  []string `protobuf:"bytes,21,rep,name=location_code,json=locationCode,proto3" json:"location_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +222,27 @@ func (x *ImportRequest) GetTo() string {
 func (x *ImportRequest) GetParty() []string {
 	if x != nil {
 		return x.Party
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetPattern() []string {
+	if x != nil {
+		return x.Pattern
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetIgnoreRows() []string {
+	if x != nil {
+		return x.IgnoreRows
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetLocationCode() []string {
+	if x != nil {
+		return x.LocationCode
 	}
 	return nil
 }
@@ -663,7 +690,9 @@ type ImportResult struct {
 	Code     string `protobuf:"bytes,7,opt,name=code,proto3" json:"code,omitempty"`
 	Reason   string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The file of a report that was waiting.
-	File          string `protobuf:"bytes,9,opt,name=file,proto3" json:"file,omitempty"`
+	File string `protobuf:"bytes,9,opt,name=file,proto3" json:"file,omitempty"`
+	// In a dry run, the values that were parsed for the shared entry.
+	Shared        *CustodyOperation `protobuf:"bytes,10,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,11 +790,18 @@ func (x *ImportResult) GetFile() string {
 	return ""
 }
 
+func (x *ImportResult) GetShared() *CustodyOperation {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
 var File_nerova_v1_import_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_import_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/import.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\x8f\x04\n" +
+	"\x16nerova/v1/import.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xef\x04\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12(\n" +
 	"\x04rows\x18\x02 \x03(\v2\x14.nerova.v1.ImportRowR\x04rows\x12\x18\n" +
@@ -787,7 +823,11 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\n" +
 	"event_type\x18\x10 \x01(\tR\teventType\x12\x0e\n" +
 	"\x02to\x18\x11 \x01(\tR\x02to\x12\x14\n" +
-	"\x05party\x18\x12 \x03(\tR\x05party\"\xa7\x02\n" +
+	"\x05party\x18\x12 \x03(\tR\x05party\x12\x18\n" +
+	"\apattern\x18\x13 \x03(\tR\apattern\x12\x1f\n" +
+	"\vignore_rows\x18\x14 \x03(\tR\n" +
+	"ignoreRows\x12#\n" +
+	"\rlocation_code\x18\x15 \x03(\tR\flocationCode\"\xa7\x02\n" +
 	"\tImportRow\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\rR\x04line\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\rR\asegment\x12\x12\n" +
@@ -823,7 +863,7 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12<\n" +
 	"\x0eshared_columns\x18\x03 \x03(\v2\x15.nerova.v1.ImportCellR\rsharedColumns\x12'\n" +
 	"\x0fprivate_columns\x18\x04 \x03(\tR\x0eprivateColumns\x12\x14\n" +
-	"\x05notes\x18\x05 \x03(\tR\x05notes\"\xe6\x01\n" +
+	"\x05notes\x18\x05 \x03(\tR\x05notes\"\x9b\x02\n" +
 	"\fImportResult\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\rR\x04line\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\rR\asegment\x12\x1c\n" +
@@ -833,7 +873,9 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\bposition\x18\x06 \x01(\tR\bposition\x12\x12\n" +
 	"\x04code\x18\a \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x12\n" +
-	"\x04file\x18\t \x01(\tR\x04fileB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
+	"\x04file\x18\t \x01(\tR\x04file\x123\n" +
+	"\x06shared\x18\n" +
+	" \x01(\v2\x1b.nerova.v1.CustodyOperationR\x06sharedB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_import_proto_rawDescOnce sync.Once
@@ -860,20 +902,21 @@ var file_nerova_v1_import_proto_goTypes = []any{
 	(Status)(0),              // 8: nerova.v1.Status
 }
 var file_nerova_v1_import_proto_depIdxs = []int32{
-	1, // 0: nerova.v1.ImportRequest.rows:type_name -> nerova.v1.ImportRow
-	7, // 1: nerova.v1.ImportRow.shared:type_name -> nerova.v1.CustodyOperation
-	2, // 2: nerova.v1.ImportRow.private_cells:type_name -> nerova.v1.ImportCell
-	3, // 3: nerova.v1.ImportRow.report:type_name -> nerova.v1.ImportReport
-	8, // 4: nerova.v1.ImportResponse.status:type_name -> nerova.v1.Status
-	6, // 5: nerova.v1.ImportResponse.rows:type_name -> nerova.v1.ImportResult
-	6, // 6: nerova.v1.ImportResponse.resumed_rows:type_name -> nerova.v1.ImportResult
-	5, // 7: nerova.v1.ImportResponse.layout:type_name -> nerova.v1.ImportLayout
-	2, // 8: nerova.v1.ImportLayout.shared_columns:type_name -> nerova.v1.ImportCell
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: nerova.v1.ImportRequest.rows:type_name -> nerova.v1.ImportRow
+	7,  // 1: nerova.v1.ImportRow.shared:type_name -> nerova.v1.CustodyOperation
+	2,  // 2: nerova.v1.ImportRow.private_cells:type_name -> nerova.v1.ImportCell
+	3,  // 3: nerova.v1.ImportRow.report:type_name -> nerova.v1.ImportReport
+	8,  // 4: nerova.v1.ImportResponse.status:type_name -> nerova.v1.Status
+	6,  // 5: nerova.v1.ImportResponse.rows:type_name -> nerova.v1.ImportResult
+	6,  // 6: nerova.v1.ImportResponse.resumed_rows:type_name -> nerova.v1.ImportResult
+	5,  // 7: nerova.v1.ImportResponse.layout:type_name -> nerova.v1.ImportLayout
+	2,  // 8: nerova.v1.ImportLayout.shared_columns:type_name -> nerova.v1.ImportCell
+	7,  // 9: nerova.v1.ImportResult.shared:type_name -> nerova.v1.CustodyOperation
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_import_proto_init() }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"al.essio.dev/pkg/shellescape"
+
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
 
@@ -26,13 +28,16 @@ const (
 	fieldFacility     = "facility"
 )
 
+// maxListedLineCount limits the notes about ignored lines.
+const maxListedLineCount = 20
+
 var (
 	// defaultFields are filled by a column of the same name.
 	defaultFields = []string{fieldContainer, fieldTo, fieldEventType, fieldEventTime, fieldLocation, fieldSeal}
 	allFields     = append(slices.Clip(defaultFields),
 		fieldTimeOfDay, fieldLoad, fieldRemark, fieldOutsideParty, fieldVessel, fieldVoyage, fieldFacility)
 
-	// headerSynonyms lists the normalised headers that terminals' systems use.
+	// headerSynonyms lists the normalised headers that terminals' systems use. An import only suggests them.
 	headerSynonyms = map[string][]string{
 		fieldContainer: strings.Fields(`containerno containernr containernbr containernum containernumber containerid
 			containernummer cntr cntrno cntrnr cntrnumber contno ctrno equipmentno equipmentnumber equipmentid
@@ -69,7 +74,7 @@ type columns struct {
 }
 
 // readColumns reads the table of text, and assigns the columns that request maps or that have a default field's name.
-func readColumns(text []byte, request *nerovav1.ImportRequest) (*columns, error) {
+func readColumns(text []byte, request *nerovav1.ImportRequest, acceptsMarkings bool) (*columns, error) {
 	mappedHeaders, expectedNames := map[string]string{}, map[string]string{}
 	for _, field := range defaultFields {
 		expectedNames[field] = normalizeName(field)
@@ -81,10 +86,15 @@ func readColumns(text []byte, request *nerovav1.ImportRequest) (*columns, error)
 		}
 		mappedHeaders[field], expectedNames[field] = header, normalizeName(header)
 	}
+	ignorePatterns, err := compileIgnorePatterns(request.IgnoreRows)
+	if err != nil {
+		return nil, err
+	}
 	found, err := readTable(text, expectedNames)
 	if err != nil {
 		return nil, err
 	}
+	found.selectRows(rowRules{acceptsMarkings: acceptsMarkings, ignorePatterns: ignorePatterns})
 	c := &columns{table: found, fieldIndexes: map[string]int{}, isDecided: make([]bool, len(found.header.cells))}
 	c.setColumn(fieldContainer, found.containerIndex)
 	if err := c.applyDecisions(mappedHeaders, request.PrivateColumn); err != nil {
@@ -212,11 +222,29 @@ func (c *columns) getCell(cells []string, field string) string {
 	if field == fieldRemark || field == fieldOutsideParty {
 		return cells[index]
 	}
-	// A spreadsheet keeps leading zeros in '007 and ="007".
-	if quoted, isFormula := strings.CutPrefix(cells[index], `="`); isFormula {
+	return unquoteCode(cells[index])
+}
+
+// unquoteCode removes the quotes of '007 and ="007", with which a spreadsheet keeps leading zeros.
+func unquoteCode(cell string) string {
+	if quoted, isFormula := strings.CutPrefix(cell, `="`); isFormula {
 		return strings.TrimSuffix(quoted, `"`)
 	}
-	return strings.TrimPrefix(cells[index], "'")
+	return strings.TrimPrefix(cell, "'")
+}
+
+// formatFlag returns a flag as a POSIX shell needs it.
+func formatFlag(name, value string) string {
+	return "--" + name + " " + shellescape.Quote(shellescape.StripUnsafe(value))
+}
+
+// formatSharingFlags returns the flags that let the column at index fill field.
+func (c *columns) formatSharingFlags(field string, index int) string {
+	flags := formatFlag("column", field+"="+c.header.cells[index])
+	if field != fieldSeal && slices.Contains(freeTextFields, field) {
+		flags += " " + formatFlag("pattern", field+"="+anyPattern)
+	}
+	return flags
 }
 
 // describeLayout lists the columns, with a note for each private one that could fill a field.
@@ -227,8 +255,8 @@ func (c *columns) describeLayout(mode string) *nerovav1.ImportLayout {
 			column := &nerovav1.ImportCell{Name: field, Value: c.header.cells[c.fieldIndexes[field]]}
 			layout.SharedColumns = append(layout.SharedColumns, column)
 		} else if indexes := c.findSynonymColumns(field); len(indexes) > 0 {
-			header := c.header.cells[indexes[0]]
-			layout.Notes = append(layout.Notes, fmt.Sprintf("To share %q, add --column %s=%[1]q.", header, field))
+			layout.Notes = append(layout.Notes,
+				fmt.Sprintf("To share %q, add %s.", c.header.cells[indexes[0]], c.formatSharingFlags(field, indexes[0])))
 		}
 	}
 	for index, name := range c.listPrivateNames() {
@@ -236,8 +264,12 @@ func (c *columns) describeLayout(mode string) *nerovav1.ImportLayout {
 			layout.PrivateColumns = append(layout.PrivateColumns, name)
 		}
 	}
-	for _, line := range c.footerLines {
-		layout.Notes = append(layout.Notes, fmt.Sprintf("Line %d is a total or a page number, and is left out.", line))
+	for _, line := range c.ignoredLines[:min(len(c.ignoredLines), maxListedLineCount)] {
+		layout.Notes = append(layout.Notes,
+			fmt.Sprintf("Line %d is a total, a page number or a match of --ignore-rows, and is left out.", line))
+	}
+	if count := len(c.ignoredLines) - maxListedLineCount; count > 0 {
+		layout.Notes = append(layout.Notes, fmt.Sprintf("Further such lines are left out: %d.", count))
 	}
 	return layout
 }

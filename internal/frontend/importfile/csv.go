@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,18 +29,24 @@ type csvParser struct {
 	times        timetext.Parser
 	mode         string
 	privateNames []string
+	locations    locationCodes
+	// patterns is nil for a yard list, which shares nothing.
+	patterns valuePatterns
 }
 
 func parseCSV(text []byte, request *nerovav1.ImportRequest, times timetext.Parser) (*File, error) {
-	found, err := readColumns(text, request)
+	found, err := readColumns(text, request, request.AsMarked)
 	if err != nil {
 		return nil, err
 	}
-	p := &csvParser{columns: found, request: request, times: times}
-	if err := p.recognizeColumns(); err != nil {
+	patterns, patternErr := compileValuePatterns(request.Pattern)
+	locations, locationErr := parseLocationCodes(request.LocationCode)
+	p := &csvParser{columns: found, request: request, times: times, locations: locations, patterns: patterns}
+	if err := cmp.Or(patternErr, locationErr, p.checkContainerDeclared()); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(p.chooseMode(), p.checkLoadColumn()); err != nil {
+	err = cmp.Or(p.chooseMode(), p.checkLoadColumn(), p.checkPatternsDeclared(), p.checkSingleTable())
+	if err != nil {
 		return nil, err
 	}
 	file := p.parseRows()
@@ -54,12 +61,13 @@ func parseCSV(text []byte, request *nerovav1.ImportRequest, times timetext.Parse
 }
 
 // ParseYardList reads a CSV list of containers. Of their shared fields, the rows have only seals and load.
+// Nothing of it is shared, so synonyms apply, and an unrecognized row fails alone.
 func ParseYardList(request *nerovav1.ImportRequest) (*File, error) {
 	text, err := decodeText(request.File, request.Encoding)
 	if err != nil {
 		return nil, err
 	}
-	found, err := readColumns(text, request)
+	found, err := readColumns(text, request, true)
 	if err != nil {
 		return nil, err
 	}
@@ -80,12 +88,14 @@ func (p *csvParser) hasEventType() bool {
 
 func (p *csvParser) hasReceiver() bool { return p.hasField(fieldTo) || p.request.To != "" }
 
-// recognizeColumns applies the synonyms to a file whose container column has one. In any other file a column with a
-// synonym stays private, so that a command that has kept it private goes on doing so.
-func (p *csvParser) recognizeColumns() error {
+// checkContainerDeclared refuses a file whose container column has only a synonym, and suggests a mapping of all its
+// columns.
+func (p *csvParser) checkContainerDeclared() error {
 	if !p.hasSynonym {
 		return nil
 	}
+	declared := maps.Clone(p.fieldIndexes)
+	delete(declared, fieldContainer)
 	err := p.assignSynonyms(fieldEventType, fieldLocation, fieldSeal, fieldLoad)
 	if err == nil && (p.hasEventType() || p.hasReceiver() || strings.EqualFold(p.request.Mode, ModeMovement)) {
 		err = p.assignSynonyms(fieldEventTime)
@@ -93,7 +103,29 @@ func (p *csvParser) recognizeColumns() error {
 	if err == nil && p.hasField(fieldEventTime) {
 		err = p.assignSynonyms(fieldTimeOfDay)
 	}
-	return err
+	var flags []string
+	for _, field := range allFields {
+		if _, isDeclared := declared[field]; p.hasField(field) && !isDeclared {
+			flags = append(flags, p.formatSharingFlags(field, p.fieldIndexes[field]))
+		}
+	}
+	return cmp.Or(err, fmt.Errorf("line %d: other companies see only the columns that you declare, "+
+		"or that have a field's own name; to accept the suggested mapping, add %s", p.header.line, strings.Join(flags, " ")))
+}
+
+// checkPatternsDeclared fails if a shared free-text field has no pattern.
+func (p *csvParser) checkPatternsDeclared() error {
+	var flags []string
+	for _, field := range freeTextFields {
+		if p.hasField(field) && p.patterns[field] == nil {
+			flags = append(flags, formatFlag("pattern", field+"="+anyPattern))
+		}
+	}
+	if flags == nil {
+		return nil
+	}
+	return fmt.Errorf("a shared column of free text needs --pattern FIELD=REGEXP, which keeps a misplaced private "+
+		"value out of the shared entries; to share any text, add %s", strings.Join(flags, " "))
 }
 
 // chooseMode never takes a file that may list moves for a registration, which only n - f companies can undo.
@@ -128,14 +160,14 @@ func (p *csvParser) checkLoadColumn() error {
 	if len(indexes) == 0 || !p.hasEventType() {
 		return nil
 	}
-	return fmt.Errorf("the column %.40q says laden or empty, which the DCSA feed needs; "+
-		"share it with --column load=%.40[1]q, or keep it private with --private-column %.40[1]q",
-		p.header.cells[indexes[0]])
+	header := p.header.cells[indexes[0]]
+	return fmt.Errorf("the column %.40q says laden or empty, which the DCSA feed needs; share it with %s, "+
+		"or keep it private with %s",
+		header, p.formatSharingFlags(fieldLoad, indexes[0]), formatFlag("private-column", header))
 }
 
 func (p *csvParser) parseRows() *File {
 	p.privateNames = p.listPrivateNames()
-	p.rejectRowsBelowPossibleHeaders()
 	file := &File{Layout: p.describeLayout(p.mode), Rows: make([]*nerovav1.ImportRow, len(p.rows))}
 	for index, source := range p.rows {
 		file.Rows[index] = p.parseRow(source)
@@ -171,26 +203,46 @@ func (p *csvParser) listPrivateCells(cells []string) (private []*nerovav1.Import
 	return private, nil
 }
 
+// parseSharedFields is the only path from a cell to a shared entry.
 func (p *csvParser) parseSharedFields(cells []string) (*nerovav1.CustodyOperation, error) {
 	getCell := func(field string) string { return p.getCell(cells, field) }
 	timeText := strings.TrimSpace(getCell(fieldEventTime) + " " + getCell(fieldTimeOfDay))
 	eventTime, timeErr := parseEventTime(p.times, timeText)
+	eventType, typeErr := parseEventType(cmp.Or(getCell(fieldEventType), p.request.EventType))
 	load, loadErr := parseLoad(getCell(fieldLoad))
-	location, locationErr := custody.ParseLocation(getCell(fieldLocation))
+	location, locationErr := p.locations.parseLocation(getCell(fieldLocation))
 	shared := &nerovav1.CustodyOperation{
 		Container: getCell(fieldContainer), To: strings.ToLower(cmp.Or(getCell(fieldTo), p.request.To)),
-		EventType: parseEventType(cmp.Or(getCell(fieldEventType), p.request.EventType)), EventTime: eventTime,
+		EventType: eventType, EventTime: eventTime,
 		Location: location, Load: load, Seals: splitSeals(getCell(fieldSeal)),
 		Remark: getCell(fieldRemark), OutsideParty: getCell(fieldOutsideParty),
 		Vessel: getCell(fieldVessel), Voyage: getCell(fieldVoyage), Facility: getCell(fieldFacility),
 	}
-	for _, field := range []string{fieldContainer, fieldSeal} {
-		if text := getCell(field); numberPattern.MatchString(text) {
-			return shared, fmt.Errorf("%s %.40q looks like a code that a spreadsheet turned into a number; "+
-				"format the column as text and export it again", field, text)
+	for _, field := range []string{fieldContainer, fieldSeal, fieldVessel, fieldVoyage, fieldFacility} {
+		if err := checkCodeIsText(field, getCell(field)); err != nil {
+			return shared, err
 		}
 	}
-	return shared, cmp.Or(p.checkContainerAndReceiver(shared), timeErr, loadErr, locationErr)
+	return shared, cmp.Or(p.checkContainerAndReceiver(shared), timeErr, typeErr, loadErr, locationErr,
+		p.checkFreeText(shared))
+}
+
+func checkCodeIsText(field, text string) error {
+	if !numberPattern.MatchString(text) {
+		return nil
+	}
+	return fmt.Errorf("%s %.40q looks like a code that a spreadsheet turned into a number; "+
+		"format the column as text and export it again", field, text)
+}
+
+func (p *csvParser) checkFreeText(shared *nerovav1.CustodyOperation) error {
+	if p.patterns == nil {
+		return nil
+	}
+	checkValues := p.patterns.checkValues
+	return cmp.Or(checkValues(fieldSeal, shared.Seals...), checkValues(fieldRemark, shared.Remark),
+		checkValues(fieldOutsideParty, shared.OutsideParty), checkValues(fieldVessel, shared.Vessel),
+		checkValues(fieldVoyage, shared.Voyage), checkValues(fieldFacility, shared.Facility))
 }
 
 func (p *csvParser) checkContainerAndReceiver(shared *nerovav1.CustodyOperation) error {
@@ -206,12 +258,6 @@ func (p *csvParser) checkContainerAndReceiver(shared *nerovav1.CustodyOperation)
 		return nil
 	case !p.request.AsMarked:
 		return err
-	case !hasDigit(text):
-		return fmt.Errorf("container %.40q has no digit, and may be a label such as Total; "+
-			"register such a marking with \"nerova container register --as-marked\"", text)
-	case mayBeLabel(text):
-		return fmt.Errorf("container %.40q may be a label such as a total or a page number; remove the row, "+
-			"or write the marking as %s", text, shared.Container)
 	}
 	shared.AsMarked = true
 	return nil

@@ -104,8 +104,9 @@ func checkOptionSizes(request *nerovav1.ImportRequest) error {
 	if max(len(request.To), len(request.EventType)) > maxOptionBytes {
 		return fmt.Errorf("--to or --event-type has more than %d bytes", maxOptionBytes)
 	}
-	if max(len(request.Column), len(request.PrivateColumn), len(request.Party)) > maxColumnCount {
-		return fmt.Errorf("--column, --private-column or --party occurs more than %d times", maxColumnCount)
+	optionCount := max(len(request.Column), len(request.PrivateColumn), len(request.Party), len(request.LocationCode))
+	if optionCount > maxColumnCount {
+		return fmt.Errorf("--column, --private-column, --party or --location-code occurs more than %d times", maxColumnCount)
 	}
 	for _, mapping := range request.Party {
 		if len(mapping) > maxOptionBytes {

@@ -1,6 +1,7 @@
 package importfile
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -63,7 +64,7 @@ func TestEachBadRowFailsAlone(t *testing.T) {
 	for row, expected := range map[string]string{
 		"CSQU3054383,,,,":                         "to is empty",
 		"CSQU3054383":                             "to is empty",
-		",port1,,,":                               "container is empty",
+		"CSQU3054383,port1,Acme,,":                "does not match",
 		"CSQU3054383,port1,1.23457E+11,,":         "turned into a number",
 		"CSQU3054383,port1,,2026-07-01 14:00,":    "--timezone",
 		"CSQU3054383,port1,,01/07/2026 14:00Z,":   "--date-order",
@@ -98,7 +99,7 @@ func TestJoinedTablesNeedTheSameColumns(t *testing.T) {
 	for _, secondTable := range []string{"container,note,seal\nNRVU0000018,rate 900,2\n",
 		"container,seal,note,location\nNRVU0000018,2,,NLRTM\n"} {
 		_, err := tryParseText(firstTable+secondTable, &options{})
-		require.ErrorContains(t, err, "lines 1 and 4 are headers of tables with different columns")
+		require.ErrorContains(t, err, "unrecognized_row: line 4")
 	}
 	file := parseText(t, firstTable+"Container,Seal,Note\nNRVU0000018,2,\n", &options{})
 	require.Len(t, file.Rows, 2)
@@ -108,7 +109,8 @@ func TestJoinedTablesNeedTheSameColumns(t *testing.T) {
 func TestTotalRowIsNotRegisteredAsMarked(t *testing.T) {
 	file := parseText(t, "container,weight\nDEPOT-17,900\nTotal,900\nDEPOT-18,900\n", &options{AsMarked: true})
 	require.Empty(t, file.Rows[0].Error)
-	require.Contains(t, file.Rows[1].Error, `"Total" has no digit`)
+	require.Len(t, file.Rows, 2)
+	require.Equal(t, "DEPOT18", file.Rows[1].Shared.Container)
 }
 
 func TestOnlyNamedOrMappedColumnsAreShared(t *testing.T) {
@@ -144,15 +146,16 @@ func TestEverydayHeadersAndValues(t *testing.T) {
 		"Cntr No;Event;Date;Time;Status;Seals;Type\nCSQU3054383;GATE-IN;2027-01-05;10:30;Full;007;40HC\n;Total: 1\n",
 		"Unit Nbr,event_type,Time,load,seal,Type\nCSQU3054383,in,5 Jan 2027 10:30,f,007,40HC\nTOTAL,1 container\n",
 	} {
-		file := parseText(t, text, &options{Timezone: "+01:00"})
+		file := parseWithSuggestedFlags(t, text, &options{Timezone: "+01:00"})
 		require.Equal(t, ModeMovement, file.Layout.Mode)
 		require.Equal(t, []string{"Type"}, file.Layout.PrivateColumns)
 		require.Len(t, file.Rows, 1, text)
 		require.JSONEq(t, `{"container":"CSQU3054383","event_type":"GTIN","event_time":"2027-01-05T10:30:00+01:00",
 			"load":"laden","seals":["007"]}`, string(apijson.Marshal(file.Rows[0].Shared)), file.Rows[0].Error)
 	}
-	require.Empty(t, parseText(t, "Container No,Move,Date\n", &options{}).Rows)
-	mostlyUnknown := parseText(t, "Container No,Move\nA1,Shift\nA2,Shift\nA3,Gate Out\n", &options{})
+	require.Empty(t, parseWithSuggestedFlags(t, "Container No,Move,Date\n", &options{}).Rows)
+	mostlyUnknown := parseWithSuggestedFlags(t, "Container No,Move\nA1,Shift\nA2,Shift\nA3,Gate Out\n",
+		&options{AsMarked: true})
 	require.Equal(t, "GTOT", mostlyUnknown.Rows[2].Shared.EventType)
 	file := parseText(t, "shipper,container,location\nTotal Energy,,NLRTM\n", &options{})
 	require.Equal(t, "container is empty", file.Rows[0].Error)
@@ -161,15 +164,15 @@ func TestEverydayHeadersAndValues(t *testing.T) {
 func TestPrivateColumnsNeedTheUsersDecision(t *testing.T) {
 	const text = "container,to,event_type,load,Seal No\nCSQU3054383,port1,DISC,E,007\n"
 	_, err := tryParseText(text, &options{})
-	require.ErrorContains(t, err, `--column load="load", or keep it private with --private-column "load"`)
+	require.ErrorContains(t, err, `--column load=load, or keep it private with --private-column load`)
 	file := parseText(t, text, &options{PrivateColumn: []string{"load"}})
 	require.Equal(t, []string{"load", "Seal No"}, file.Layout.PrivateColumns)
-	require.Contains(t, file.Layout.Notes, `To share "Seal No", add --column seal="Seal No".`)
+	require.Contains(t, file.Layout.Notes, `To share "Seal No", add --column 'seal=Seal No'.`)
 	require.Equal(t, "empty", parseText(t, text, &options{Column: []string{"load=load"}}).Rows[0].Shared.Load)
 }
 
 func TestListOfMovesIsNoRegistration(t *testing.T) {
-	for _, header := range []string{"container,Gate Out", "Container No,Date", "container,Trucker"} {
+	for _, header := range []string{"container,Gate Out", "container,Date", "container,Trucker"} {
 		text := header + "\nCSQU3054383,2027-01-05\n"
 		_, err := tryParseText(text, &options{})
 		require.ErrorContains(t, err, "--mode register", header)
@@ -201,4 +204,31 @@ func TestLongHeaderCellIsNotReadAgainForEachRow(t *testing.T) {
 	require.Len(t, parseText(t, text, &options{}).Rows, rowCount)
 	runtime.ReadMemStats(&after)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(headerCellBytes*rowCount))
+}
+
+func TestMemoryEstimateCoversWhatRowsRepeat(t *testing.T) {
+	const rowCount, headerBytes = 1000, 8000
+	value := strings.Repeat("9", headerBytes)
+	for _, text := range []string{
+		"container," + value + "\n" + strings.Repeat("CSQU3054383,1\n", rowCount),
+		fmt.Sprintf("UNH+1+CODECO'BGM+34'DTM+7:202607011400:203'RFF+BN:%s'%sUNT+%d+1'", value,
+			strings.Repeat("EQD+CN+CSQU3054383'", rowCount), rowCount+5),
+	} {
+		var reservedBytes int
+		_, err := ParseWithBudget(&options{File: []byte(text), Timezone: "UTC"}, func(byteCount int) error {
+			reservedBytes = byteCount
+			return nil
+		})
+		require.NoError(t, err)
+		require.Greater(t, reservedBytes, rowCount*headerBytes)
+	}
+	_, err := tryParseText(cleanFile, &options{To: value})
+	require.ErrorContains(t, err, "more than 256 bytes")
+}
+
+func TestRepeatedPrivateColumnOptionAllocatesLittle(t *testing.T) {
+	const columnCount = 300
+	text := "container" + strings.Repeat(",X", columnCount) + "\nCSQU3054383\n"
+	request := &options{PrivateColumn: strings.Fields(strings.Repeat("x ", columnCount))}
+	require.Less(t, testing.AllocsPerRun(1, func() { parseText(t, text, request) }), float64(columnCount*columnCount))
 }

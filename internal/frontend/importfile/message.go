@@ -1,6 +1,7 @@
 package importfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,7 +38,8 @@ type messageParser struct {
 	request *nerovav1.ImportRequest
 	times   timetext.Parser
 	// members maps operators' codes, in upper case, to members.
-	members map[string]string
+	members   map[string]string
+	locations locationCodes
 	// otherEquipmentCount counts the EQD segments that are no containers.
 	otherEquipmentCount int
 }
@@ -46,7 +48,11 @@ func parseEDIFACT(text string, request *nerovav1.ImportRequest, times timetext.P
 	if len(request.Column)+len(request.PrivateColumn) > 0 || request.Mode != "" || request.EventType != "" {
 		return nil, errors.New("--column, --private-column, --mode and --event-type do not apply to an EDIFACT file")
 	}
-	p := &messageParser{request: request, times: times, members: map[string]string{}}
+	locations, err := parseLocationCodes(request.LocationCode)
+	if err != nil {
+		return nil, err
+	}
+	p := &messageParser{request: request, times: times, members: map[string]string{}, locations: locations}
 	for _, mapping := range request.Party {
 		code, member, _ := strings.Cut(mapping, "=")
 		if code == "" || member == "" {
@@ -185,9 +191,12 @@ func (p *messageParser) parseHeader(message edifact.Message, segments group) (*m
 			return nil, segment.WrapError(fmt.Errorf("%s has no such segment here", messageType))
 		}
 	}
+	if remark, _ := segments.describeDamage(); remark != "" || segments.listSeals() != nil {
+		return nil, start.WrapError(errors.New("a seal or a damage precedes the first EQD, so it has no container"))
+	}
 	var err error
-	header.defaults, err = segments.readValues(header.eventType)
-	return header, err
+	header.defaults, err = segments.readValues(header.eventType, p.locations)
+	return header, cmp.Or(err, segments.checkSingleValues())
 }
 
 // getIssueTime returns the time of DTM+137 or else of UNB as the value of ImportReport.IssueTime, or "".

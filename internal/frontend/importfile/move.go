@@ -34,6 +34,14 @@ var (
 		"303": regexp.MustCompile(`^\d{12}([+-]\d\d(\d\d)?|[A-Z]{1,4})$`),
 		"304": regexp.MustCompile(`^\d{14}([+-]\d\d(\d\d)?|[A-Z]{1,4})$`),
 	}
+	// singleValueSources locate a move's time, location, voyage and operator.
+	singleValueSources = []struct {
+		tag, qualifier     string
+		element, component int
+	}{
+		{"DTM", "7", 1, 1}, {"DTM", "203", 1, 1}, {"LOC", "165", 2, 0}, {"LOC", "175", 2, 0}, {"TDT", "20", 2, 0},
+		{"NAD", "CF", 2, 0},
+	}
 	referenceNames   = map[string]string{"BN": "booking", "BM": "bill_of_lading"}
 	imoNumberPattern = regexp.MustCompile(`^\d{7}$`)
 )
@@ -63,6 +71,21 @@ func (g group) findSegment(tag string, qualifiers ...string) edifact.Segment {
 	return edifact.Segment{}
 }
 
+// checkSingleValues fails if two segments state different values for a field that has only one.
+func (g group) checkSingleValues() error {
+	for _, source := range singleValueSources {
+		first := g.findSegment(source.tag, source.qualifier).GetValue(source.element, source.component)
+		for segment := range g.listSegments(source.tag) {
+			value := segment.GetValue(source.element, source.component)
+			if segment.GetValue(1, 0) == source.qualifier && value != first {
+				return segment.WrapError(fmt.Errorf("its value %.40q contradicts %.40q in an earlier %s+%s",
+					value, first, source.tag, source.qualifier))
+			}
+		}
+	}
+	return nil
+}
+
 // groupValues holds what can stand both in a message's header and in an equipment group.
 type groupValues struct {
 	timeText string
@@ -75,7 +98,8 @@ type groupValues struct {
 	references                           []*nerovav1.ImportCell
 }
 
-func (g group) readValues(eventType string) (groupValues, error) {
+func (g group) readValues(eventType string, locations locationCodes) (groupValues, error) {
+	readLocation := locations.readLocation
 	mainCarriage, inland := g.findSegment("TDT", "20"), g.findSegment("TDT", "1", "30", "10")
 	roadCarrier := g.findSegment("NAD", "GA")
 	values := groupValues{
@@ -195,7 +219,7 @@ func (g group) describeDamage() (remark string, isStated bool) {
 
 // parseMove converts an equipment group. An error refuses its whole message.
 func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nerovav1.ImportRow, error) {
-	values, err := equipment.readValues(header.eventType)
+	values, err := equipment.readValues(header.eventType, p.locations)
 	if err != nil {
 		return nil, err
 	}
@@ -220,8 +244,11 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	if isDamageStated && remark == "" && header.function == FunctionChange {
 		shared.ClearFields = []string{fieldRemark}
 	}
-	shared.Vessel, shared.Voyage = cmp.Or(defaults.vessel, values.vessel), cmp.Or(defaults.voyage, values.voyage)
-	location, locationErr := chooseLocation(defaults, &values)
+	shared.Vessel, shared.Voyage = cmp.Or(defaults.vessel, values.vessel), defaults.voyage
+	if values.vessel == "" || values.vessel == shared.Vessel { // Otherwise the group's voyage is that of another leg.
+		shared.Voyage = cmp.Or(defaults.voyage, values.voyage)
+	}
+	location := chooseLocation(defaults, &values)
 	shared.Location, shared.Facility = location.code, location.facility
 	switch member := p.members[strings.ToUpper(row.Report.OperatorCode)]; header.eventType {
 	case "GTOT":
@@ -240,33 +267,6 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	if _, numberErr := custody.ParseNumber(shared.Container); !p.request.AsMarked {
 		err = cmp.Or(numberErr, err)
 	}
-	setError(row, cmp.Or(normalizeContainer(shared), err, locationErr))
+	setError(row, cmp.Or(normalizeContainer(shared), err, location.err, equipment.checkSingleValues()))
 	return row, nil
-}
-
-// moveLocation is a UN/LOCODE and a facility. Each may be empty.
-type moveLocation struct{ code, facility string }
-
-// readLocation reads a LOC segment. A code that is not a UN/LOCODE is taken as that of the facility.
-func readLocation(segment edifact.Segment) moveLocation {
-	code, relatedCode := segment.GetValue(2, 0), segment.GetValue(3, 0)
-	if location, err := custody.ParseLocation(code); err == nil {
-		return moveLocation{location, relatedCode}
-	}
-	return moveLocation{facility: cmp.Or(relatedCode, code)}
-}
-
-// chooseLocation returns where a move happened. A header can have the ports of the vessel's next or previous leg, and
-// an equipment group those of the container's whole journey.
-func chooseLocation(header, equipment *groupValues) (moveLocation, error) {
-	location := cmp.Or(equipment.activityLocation, header.activityLocation)
-	switch headerCode, ownCode := header.port.code, equipment.port.code; {
-	case location != moveLocation{} || headerCode == "" || ownCode == "" || headerCode == ownCode:
-		return cmp.Or(location, header.port, equipment.port), nil
-	case header.oppositePort.code == ownCode:
-		return equipment.port, nil
-	default:
-		return location, fmt.Errorf("the message names the port %s, and the container's own LOC names %s; "+
-			"add LOC+165 with the port of the move", headerCode, ownCode)
-	}
 }

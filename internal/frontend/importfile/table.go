@@ -2,7 +2,6 @@ package importfile
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -36,8 +35,7 @@ type record struct {
 	unquotedCells []string
 	// continuationLines holds the text after the first line, if a quoted cell has line breaks.
 	continuationLines []string
-	// followsHeader means that the previous record is the table's header or a repetition of it.
-	followsHeader bool
+	kind              rowKind
 }
 
 // getCell returns "" if the record has no cell at index.
@@ -46,15 +44,6 @@ func (r record) getCell(index int) string {
 		return ""
 	}
 	return r.cells[index]
-}
-
-// ignoreQuoteError returns r with its unquotedCells as its cells, unless they have a container number: a quoted
-// delimiter can have moved that to another column.
-func (r record) ignoreQuoteError() record {
-	if r.unquotedCells != nil && !slices.ContainsFunc(r.unquotedCells, hasNumberShape) {
-		r.cells = r.unquotedCells
-	}
-	return r
 }
 
 // readRecords splits text into at most maxCount records that are not blank. After a syntax error it
@@ -144,26 +133,33 @@ func normalizeName(name string) string {
 
 // table is the header of a CSV file and the records below it.
 type table struct {
-	header record
+	header    record
+	delimiter rune
 	// headerNames holds the normalized cells of header.
 	headerNames    []string
 	rows           []record
 	containerIndex int
 	// hasSynonym reports that the container column was found by one of its synonyms.
 	hasSynonym bool
-	// footerLines are those of the closing total rows and page numbers, which rows omits.
-	footerLines []int
+	// ignoredLines are those of the totals, page numbers and declared rows that selectRows has removed.
+	ignoredLines []int
 }
 
 // findHeader returns the record and the delimiter with which a record has one of containerNames, and the most other
-// columnNames. delimiter is 0 if there is none.
+// columnNames. A record below a header's data cannot replace that header. delimiter is 0 if there is none.
 func findHeader(text []byte, containerNames []string, columnNames map[string]string) (header record, delimiter rune) {
 	bestScore := 0
 	for _, tried := range delimiters {
+		hasCandidate := false
 		for _, candidate := range readRecords(text, tried, maxHeaderSearchCount) {
+			isData := candidate.hasContainerNumber()
+			if isData && hasCandidate {
+				break
+			}
 			if findColumns(candidate.cells, containerNames...) == nil {
 				continue
 			}
+			hasCandidate = !isData
 			if score := scoreHeader(candidate.cells, columnNames); score > bestScore {
 				header, delimiter = candidate, tried
 				bestScore = score
@@ -191,7 +187,7 @@ func readTable(text []byte, columnNames map[string]string) (*table, error) {
 	if len(header.cells) > maxColumnCount {
 		return nil, fmt.Errorf("line %d has %d columns, limit %d", header.line, len(header.cells), maxColumnCount)
 	}
-	found := &table{header: header, rows: readRecords(text, delimiter, len(text))}
+	found := &table{header: header, delimiter: delimiter, rows: readRecords(text, delimiter, len(text))}
 	for _, cell := range header.cells {
 		found.headerNames = append(found.headerNames, normalizeName(cell))
 	}
@@ -201,32 +197,7 @@ func readTable(text []byte, columnNames map[string]string) (*table, error) {
 		found.hasSynonym = true
 	}
 	found.containerIndex = indexes[0]
-	err := cmp.Or(checkSingleColumn(header, fieldContainer, indexes), found.checkSingleTable(containerNames))
-	if err != nil {
-		return nil, err
-	}
-	for index := 1; index < len(found.rows); index++ {
-		found.rows[index].followsHeader = found.isHeader(found.rows[index-1].cells)
-	}
-	found.rows = slices.DeleteFunc(found.rows, func(row record) bool {
-		// A header can repeat, as in joined files and printed reports.
-		return (row.line < header.line && !found.isDataRow(row)) || found.isHeader(row.cells)
-	})
-	for _, row := range slices.Backward(found.rows) {
-		if len(found.footerLines) == maxHeaderSearchCount || !isFooterRow(row, found.containerIndex) {
-			break
-		}
-		found.footerLines = slices.Insert(found.footerLines, 0, row.line)
-	}
-	found.rows = found.rows[:len(found.rows)-len(found.footerLines)]
-	for index, row := range found.rows {
-		if row.line < header.line {
-			row.err = fmt.Errorf("the row is above the header in line %d; move the header above it, "+
-				"or remove the row if it is a title", header.line)
-		}
-		found.rows[index].err = cmp.Or(row.err, checkEnclosedRows(row, delimiter, len(header.cells), indexes[0]))
-	}
-	return found, nil
+	return found, checkSingleColumn(header, fieldContainer, indexes)
 }
 
 // checkSingleColumn fails if indexes, the columns that could fill field, are more than one.
@@ -244,15 +215,15 @@ func (t *table) isHeader(cells []string) bool {
 	count := min(len(cells), len(t.headerNames))
 	isSameName := func(cell, name string) bool { return normalizeName(cell) == name }
 	return count > 0 && slices.EqualFunc(cells[:count], t.headerNames[:count], isSameName) &&
-		countValues(cells[count:])+countValues(t.header.cells[count:]) == 0
+		strings.Join(cells[count:], "") == "" && strings.Join(t.header.cells[count:], "") == ""
 }
 
 // checkEnclosedRows fails if a quoted cell of row contains a line that is a row itself. Two stray quotes,
 // such as ditto marks, are valid CSV, and would make the rows between them part of one cell.
-func checkEnclosedRows(row record, delimiter rune, columnCount, containerIndex int) error {
+func (t *table) checkEnclosedRows(row record) error {
 	for offset, line := range row.continuationLines {
-		cells := strings.Split(line, string(delimiter))
-		if len(cells) == columnCount && hasNumberShape(cells[containerIndex]) {
+		cells := strings.Split(line, string(t.delimiter))
+		if len(cells) == len(t.header.cells) && hasNumberShape(cells[t.containerIndex]) {
 			return fmt.Errorf(`a cell starts with " and ends on line %d, but line %d looks like another row, `+
 				`so none of these lines is imported; remove the quotes`,
 				row.line+len(row.continuationLines), row.line+1+offset)

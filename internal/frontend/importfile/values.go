@@ -1,9 +1,10 @@
 package importfile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +25,8 @@ var (
 	loadStatuses = indexSpellings(map[string]string{"laden": "laden full f fcl lcl", "empty": "empty e mt mty"})
 )
 
+var errEmptyContainer = errors.New("container is empty")
+
 func indexSpellings(spellings map[string]string) map[string]string {
 	values := map[string]string{}
 	for value, list := range spellings {
@@ -34,8 +37,14 @@ func indexSpellings(spellings map[string]string) map[string]string {
 	return values
 }
 
-// parseEventType leaves an unknown spelling for the contract's validation to refuse.
-func parseEventType(text string) string { return cmp.Or(eventTypes[normalizeName(text)], text) }
+func parseEventType(text string) (string, error) {
+	eventType := eventTypes[normalizeName(text)]
+	if eventType == "" && text != "" {
+		codes := slices.Compact(slices.Sorted(maps.Values(eventTypes)))
+		return "", fmt.Errorf("event type %.32q is not one of %s", text, strings.Join(codes, ", "))
+	}
+	return eventType, nil
+}
 
 func parseLoad(text string) (string, error) {
 	load := loadStatuses[normalizeName(text)]
@@ -75,7 +84,7 @@ func parseEventTime(parser timetext.Parser, text string) (string, error) {
 // normalizeContainer gives the container of shared its one spelling.
 func normalizeContainer(shared *nerovav1.CustodyOperation) error {
 	if shared.Container == "" {
-		return errors.New("container is empty")
+		return errEmptyContainer
 	}
 	number, err := custody.NormalizeMarking(shared.Container)
 	if err == nil {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -67,6 +68,7 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 		return nil, convertError(err)
 	}
 	node := &importNode{api: a, call: current, grant: grant}
+	parsedValues := listParsedValues(request)
 	response, err := importer.Run(ctx, node, a.options.Company, request)
 	// A client repeats the request on another node after UNAVAILABLE, but that error means that nothing was written.
 	isUnavailable := status.Code(convertError(err)) == codes.Unavailable
@@ -79,9 +81,26 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 		_ = grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
 	}
 	response.Layout = layout
+	for index, shared := range parsedValues {
+		response.Rows[index].Shared = shared
+	}
 	current.isWritten = true
 	setPositionHeader(ctx, a.service.GetProgress())
 	return response, nil
+}
+
+// listParsedValues returns the shared values of each row of a dry run. They are nil for a row with an error.
+func listParsedValues(request *nerovav1.ImportRequest) []*nerovav1.CustodyOperation {
+	if !request.DryRun {
+		return nil
+	}
+	values := make([]*nerovav1.CustodyOperation, len(request.Rows))
+	for index, row := range request.Rows {
+		if row.Error == "" {
+			values[index] = proto.CloneOf(row.Shared)
+		}
+	}
+	return values
 }
 
 // addImportRoute serves Import over REST. The gateway would take the file only as JSON.

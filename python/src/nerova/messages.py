@@ -149,6 +149,12 @@ class ImportRequest:
     to: str = ""
     # "CODE=MEMBER" names the member for an EDIFACT operator's code.
     party: list[str] = dataclasses.field(default_factory=list)
+    # "FIELD=REGEXP" or "FIELD=any" says which values a shared CSV column of free text may have. Only seal has a default.
+    pattern: list[str] = dataclasses.field(default_factory=list)
+    # A regular expression for CSV rows without a container that are skipped, such as group lines.
+    ignore_rows: list[str] = dataclasses.field(default_factory=list)
+    # "CODE=UN/LOCODE" names the place for a sender's own location code.
+    location_code: list[str] = dataclasses.field(default_factory=list)
 
 
 # Put sets a private record.
@@ -396,6 +402,8 @@ class ImportResult:
     reason: str = ""
     # The file of a report that was waiting.
     file: str = ""
+    # In a dry run, the values that were parsed for the shared entry.
+    shared: CustodyOperation | None = None
 
 
 # ImportLayout says how a file was read.
