@@ -182,8 +182,8 @@ func newCompanyRenewCommand(flags *companyFlags) *cobra.Command {
 
 func newRotateKeyCommand(flags *companyFlags) *cobra.Command {
 	var kind string
-	command := flags.newEditCommand("rotate-key", "Generate a new key for governance to approve", 0,
-		func(company *founding.Company, _ []string) (string, error) {
+	command := flags.newSigningKeyCommand("rotate-key", "Generate a new key for governance to approve",
+		func(company *founding.Company) (string, error) {
 			addKey, instruction := company.AddSigningKey, "Copy %s to every node."
 			switch kind {
 			case "signing":

@@ -21,8 +21,8 @@ These cannot be replaced:
   - the earlier encryption keys, which decrypt the details that were shared with the company until now.`
 
 func newRotateCommand(flags *companyFlags) *cobra.Command {
-	return flags.newEditCommand("rotate", "Replace every key that a node holds and that can be replaced", 0,
-		func(company *founding.Company, _ []string) (string, error) {
+	return flags.newSigningKeyCommand("rotate", "Replace every key that a node holds and that can be replaced",
+		func(company *founding.Company) (string, error) {
 			var names []string
 			for _, node := range company.Nodes {
 				names = append(names, node.Name)

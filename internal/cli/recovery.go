@@ -45,8 +45,8 @@ func newRecoveryCommand(flags *globalFlags) *cobra.Command {
 func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	var epoch uint64
-	command := flags.newEditCommand("prepare", "Step 1, at each participant: replace the signing keys", 0,
-		func(company *founding.Company, _ []string) (string, error) {
+	command := flags.newSigningKeyCommand("prepare", "Step 1, at each participant: replace the signing keys",
+		func(company *founding.Company) (string, error) {
 			if err := prepareRecovery(company, epoch); err != nil {
 				return "", err
 			}

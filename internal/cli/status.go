@@ -55,6 +55,10 @@ func (f *globalFlags) fetchCompanyStatus(ctx context.Context) (*companyStatus, e
 	if err != nil {
 		return nil, err
 	}
+	return fetchProfileStatus(ctx, profile)
+}
+
+func fetchProfileStatus(ctx context.Context, profile *client.Profile) (*companyStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	company := &companyStatus{profile: profile, answers: make([]nodeAnswer, len(profile.Nodes))}

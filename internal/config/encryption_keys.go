@@ -21,11 +21,13 @@ func (n *Node) LoadEncryptionKeys() ([]*ecdh.PrivateKey, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return readKeyDirectory[*ecdh.PrivateKey](directory, "X25519")
+	return readKeyDirectory(directory, func(path string, data []byte) (*ecdh.PrivateKey, error) {
+		return parsePrivateKey[*ecdh.PrivateKey](path, data, "X25519")
+	})
 }
 
 // readKeyDirectory returns the keys in the valid *.pem files of directory, and the errors of the others.
-func readKeyDirectory[Key any](directory, algorithm string) ([]Key, error) {
+func readKeyDirectory[Key any](directory string, parseKey func(path string, data []byte) (Key, error)) ([]Key, error) {
 	entries, err := os.ReadDir(directory)
 	problems := []error{err}
 	var keys []Key
@@ -33,7 +35,7 @@ func readKeyDirectory[Key any](directory, algorithm string) ([]Key, error) {
 		if filepath.Ext(entry.Name()) != ".pem" {
 			continue
 		}
-		key, err := readPrivateKey[Key](filepath.Join(directory, entry.Name()), algorithm)
+		key, err := readKeyFile(filepath.Join(directory, entry.Name()), parseKey)
 		if err == nil {
 			keys = append(keys, key)
 		}
@@ -42,11 +44,15 @@ func readKeyDirectory[Key any](directory, algorithm string) ([]Key, error) {
 	return keys, errors.Join(problems...)
 }
 
-func readPrivateKey[Key any](path, algorithm string) (none Key, err error) {
+func readKeyFile[Key any](path string, parseKey func(path string, data []byte) (Key, error)) (none Key, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return none, err
 	}
+	return parseKey(path, data)
+}
+
+func parsePrivateKey[Key any](path string, data []byte, algorithm string) (none Key, err error) {
 	if block, _ := pem.Decode(data); block != nil {
 		parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(Key); ok && err == nil {

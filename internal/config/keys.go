@@ -48,23 +48,36 @@ func (n *Node) LoadCompanySecret() ([SecretSize]byte, error) {
 	return [SecretSize]byte(secret), nil
 }
 
-// LoadSigningKeys returns the Ed25519 keys in the *.pem files of the signing key directory. It reads the directory on
-// each call, so a call at the start of an epoch finds a key that was added for a rotation. If some files are invalid,
-// it returns the other keys with the error.
-func (n *Node) LoadSigningKeys() ([]ed25519.PrivateKey, error) {
-	keys, err := ReadSigningKeys(n.Keys.SigningKeyDirectory)
+// LoadSigningKeyFiles returns the *.pem files of the signing key directory. It reads the directory on each call, so a
+// call at the start of an epoch finds a key that was added for a rotation. If some files are invalid, it returns the
+// others with the error.
+func (n *Node) LoadSigningKeyFiles() ([]SigningKeyFile, error) {
+	files, err := readKeyDirectory(n.Keys.SigningKeyDirectory, parseSigningKeyFile)
 	if err != nil {
 		err = fmt.Errorf("%s: keys.signing_key_directory: %w", n.File, err)
+	}
+	return files, err
+}
+
+// LoadSigningKeys returns the keys of LoadSigningKeyFiles.
+func (n *Node) LoadSigningKeys() (keys []ed25519.PrivateKey, err error) {
+	files, err := n.LoadSigningKeyFiles()
+	for _, file := range files {
+		keys = append(keys, file.Key)
 	}
 	return keys, err
 }
 
 // ReadSigningKeys is ReadSigningKey for each key in directory.
 func ReadSigningKeys(directory string) ([]ed25519.PrivateKey, error) {
-	return readKeyDirectory[ed25519.PrivateKey](directory, "Ed25519")
+	return readKeyDirectory(directory, parseSigningKey)
 }
 
 // ReadSigningKey reads an Ed25519 key from a PKCS #8 PEM file.
 func ReadSigningKey(path string) (ed25519.PrivateKey, error) {
-	return readPrivateKey[ed25519.PrivateKey](path, "Ed25519")
+	return readKeyFile(path, parseSigningKey)
+}
+
+func parseSigningKey(path string, data []byte) (ed25519.PrivateKey, error) {
+	return parsePrivateKey[ed25519.PrivateKey](path, data, "Ed25519")
 }

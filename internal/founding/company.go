@@ -73,6 +73,9 @@ type Settings struct {
 type Company struct {
 	Directory string
 	Settings
+	// FindRestoreID returns the company's restore ID for a new signing key, or 0 to keep that of the member file. Nil
+	// selects ReadLocalRestoreID.
+	FindRestoreID func() consortium.RestoreID
 }
 
 // GetPath returns the path of a file in the company directory.
@@ -89,7 +92,7 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 		return nil, err
 	}
 	settings.Version = settingsVersion
-	company := &Company{directory, settings}
+	company := &Company{Directory: directory, Settings: settings}
 	if err := company.validate(); err != nil {
 		return nil, err
 	}
@@ -112,7 +115,7 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 		writeKeyPair(company.GetPath(authorityFileName), authority),
 		configfile.Write(company.GetPath(caFileName), []byte(member.CACertificates), publicFileMode),
 		configfile.Write(company.GetPath(secretFileName), []byte(hex.EncodeToString(secret)+"\n"), privateFileMode),
-		company.writeSigningKey(signingKey),
+		company.writeSigningKey(signingKey, 0),
 		company.writeMember(member),
 	); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
@@ -30,20 +31,24 @@ func (c *Company) getSigningKeyFile(key ed25519.PublicKey) string {
 	return c.getKeyFile(signingKeyDirectoryName, key)
 }
 
-func (c *Company) writeSigningKey(key ed25519.PrivateKey) error {
-	return writePrivateKey(c.getSigningKeyFile(getPublicKey(key)), key)
+func (c *Company) writeSigningKey(key ed25519.PrivateKey, restoreID consortium.RestoreID) error {
+	return writePrivateKey(c.getSigningKeyFile(getPublicKey(key)), key, config.FormatRestoreIDLine(restoreID))
 }
 
 // AddSigningKey generates a signing key, names it in the member file and returns the path of its file. Nodes sign
 // with the old key until governance approves the new one.
 func (c *Company) AddSigningKey() (string, error) {
-	key := generateSigningKey()
-	if err := c.writeSigningKey(key); err != nil {
+	member, err := ReadMember(c.GetPath(MemberFileName))
+	if err != nil {
 		return "", err
 	}
-	return c.getSigningKeyFile(getPublicKey(key)), c.updateMember(func(member *consortium.Member) {
-		member.SigningKey = getPublicKey(key)
-	})
+	member.RestoreID = c.selectRestoreID(member.RestoreID)
+	key := generateSigningKey()
+	if err := c.writeSigningKey(key, member.RestoreID); err != nil {
+		return "", err
+	}
+	member.SigningKey = getPublicKey(key)
+	return c.getSigningKeyFile(member.SigningKey), c.writeMember(member)
 }
 
 // RotateKeys generates a successor for each key of a node that can have one: the signing key, the encryption key and,

@@ -23,12 +23,13 @@ func (c *Company) getKeyFile(directory string, publicKey []byte) string {
 	return c.GetPath(directory, hex.EncodeToString(publicKey[:8])+".pem")
 }
 
-func writePrivateKey(path string, key any) error {
+// writePrivateKey writes key in PEM format, after the text in preamble.
+func writePrivateKey(path string, key any, preamble []byte) error {
 	data, err := pki.EncodePrivateKey(key)
 	if err != nil {
 		return err
 	}
-	return configfile.Write(path, data, privateFileMode)
+	return configfile.Write(path, append(preamble, data...), privateFileMode)
 }
 
 // AddEncryptionKey generates an encryption key, names it in the member file and returns the path of its file.
@@ -39,7 +40,7 @@ func (c *Company) AddEncryptionKey() (string, error) {
 		return "", err
 	}
 	path := c.getKeyFile(encryptionKeyDirectoryName, key.PublicKey().Bytes())
-	if err := writePrivateKey(path, key); err != nil {
+	if err := writePrivateKey(path, key, nil); err != nil {
 		return "", err
 	}
 	return path, c.updateMember(func(member *consortium.Member) { member.EncryptionKey = key.PublicKey().Bytes() })
@@ -50,7 +51,7 @@ func (c *Company) AddEncryptionKey() (string, error) {
 func (c *Company) AddRecoveryKey() (string, error) {
 	key := generateSigningKey()
 	path := c.getKeyFile(recoveryKeyDirectoryName, getPublicKey(key))
-	if err := writePrivateKey(path, key); err != nil {
+	if err := writePrivateKey(path, key, nil); err != nil {
 		return "", err
 	}
 	recordFile := config.GetRecoveryKeyRecordFile(c.GetPath(signingKeyDirectoryName), getPublicKey(key))
