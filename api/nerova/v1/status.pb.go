@@ -106,7 +106,9 @@ type NodeStatus struct {
 	RestoreId string `protobuf:"bytes,80,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// "unapproved" until an epoch names the restore, then "approved", and "superseded" once a later epoch names another.
 	// Empty for a company that was never restored, unless a restore has superseded it.
-	RestoreState  string `protobuf:"bytes,81,opt,name=restore_state,json=restoreState,proto3" json:"restore_state,omitempty"`
+	RestoreState string `protobuf:"bytes,81,opt,name=restore_state,json=restoreState,proto3" json:"restore_state,omitempty"`
+	// Absent if the node has no continuous backup.
+	Backup        *BackupStatus `protobuf:"bytes,90,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,68 @@ func (x *NodeStatus) GetRestoreState() string {
 	return ""
 }
 
+func (x *NodeStatus) GetBackup() *BackupStatus {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+// BackupStatus describes the continuous backup. Only the leader's is exact.
+type BackupStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The age of the oldest committed write that a restore from the archive would lack.
+	LagSeconds float64 `protobuf:"fixed64,1,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// The time of the newest base backup.
+	BaseTime      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=base_time,json=baseTime,proto3" json:"base_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupStatus) Reset() {
+	*x = BackupStatus{}
+	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupStatus) ProtoMessage() {}
+
+func (x *BackupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
+func (*BackupStatus) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BackupStatus) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *BackupStatus) GetBaseTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BaseTime
+	}
+	return nil
+}
+
 // MemberStatus describes one node of the company.
 type MemberStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +407,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	mi := &file_nerova_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +419,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	mi := &file_nerova_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +432,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -428,7 +492,7 @@ type CompanyStatus struct {
 
 func (x *CompanyStatus) Reset() {
 	*x = CompanyStatus{}
-	mi := &file_nerova_v1_status_proto_msgTypes[3]
+	mi := &file_nerova_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +504,7 @@ func (x *CompanyStatus) String() string {
 func (*CompanyStatus) ProtoMessage() {}
 
 func (x *CompanyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[3]
+	mi := &file_nerova_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +517,7 @@ func (x *CompanyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompanyStatus.ProtoReflect.Descriptor instead.
 func (*CompanyStatus) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompanyStatus) GetName() string {
@@ -495,7 +559,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_nerova_v1_status_proto_msgTypes[4]
+	mi := &file_nerova_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +571,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[4]
+	mi := &file_nerova_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +584,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Latency) GetRequestCount() uint64 {
@@ -549,7 +613,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x98\a\n" +
+	"\x10GetStatusRequest\"\xc9\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -581,7 +645,12 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"non_voting\x18= \x01(\bR\tnonVoting\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18P \x01(\tR\trestoreId\x12#\n" +
-	"\rrestore_state\x18Q \x01(\tR\frestoreState\"\x92\x01\n" +
+	"\rrestore_state\x18Q \x01(\tR\frestoreState\x12/\n" +
+	"\x06backup\x18Z \x01(\v2\x17.nerova.v1.BackupStatusR\x06backup\"h\n" +
+	"\fBackupStatus\x12\x1f\n" +
+	"\vlag_seconds\x18\x01 \x01(\x01R\n" +
+	"lagSeconds\x127\n" +
+	"\tbase_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bbaseTime\"\x92\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -613,26 +682,29 @@ func file_nerova_v1_status_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_status_proto_rawDescData
 }
 
-var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_nerova_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 0: nerova.v1.GetStatusRequest
 	(*NodeStatus)(nil),            // 1: nerova.v1.NodeStatus
-	(*MemberStatus)(nil),          // 2: nerova.v1.MemberStatus
-	(*CompanyStatus)(nil),         // 3: nerova.v1.CompanyStatus
-	(*Latency)(nil),               // 4: nerova.v1.Latency
-	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
+	(*BackupStatus)(nil),          // 2: nerova.v1.BackupStatus
+	(*MemberStatus)(nil),          // 3: nerova.v1.MemberStatus
+	(*CompanyStatus)(nil),         // 4: nerova.v1.CompanyStatus
+	(*Latency)(nil),               // 5: nerova.v1.Latency
+	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
 }
 var file_nerova_v1_status_proto_depIdxs = []int32{
-	3, // 0: nerova.v1.NodeStatus.companies:type_name -> nerova.v1.CompanyStatus
-	5, // 1: nerova.v1.NodeStatus.time:type_name -> google.protobuf.Timestamp
-	4, // 2: nerova.v1.NodeStatus.private_latency:type_name -> nerova.v1.Latency
-	4, // 3: nerova.v1.NodeStatus.shared_latency:type_name -> nerova.v1.Latency
-	2, // 4: nerova.v1.NodeStatus.members:type_name -> nerova.v1.MemberStatus
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: nerova.v1.NodeStatus.companies:type_name -> nerova.v1.CompanyStatus
+	6, // 1: nerova.v1.NodeStatus.time:type_name -> google.protobuf.Timestamp
+	5, // 2: nerova.v1.NodeStatus.private_latency:type_name -> nerova.v1.Latency
+	5, // 3: nerova.v1.NodeStatus.shared_latency:type_name -> nerova.v1.Latency
+	3, // 4: nerova.v1.NodeStatus.members:type_name -> nerova.v1.MemberStatus
+	2, // 5: nerova.v1.NodeStatus.backup:type_name -> nerova.v1.BackupStatus
+	6, // 6: nerova.v1.BackupStatus.base_time:type_name -> google.protobuf.Timestamp
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_status_proto_init() }
@@ -640,14 +712,14 @@ func file_nerova_v1_status_proto_init() {
 	if File_nerova_v1_status_proto != nil {
 		return
 	}
-	file_nerova_v1_status_proto_msgTypes[3].OneofWrappers = []any{}
+	file_nerova_v1_status_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_status_proto_rawDesc), len(file_nerova_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

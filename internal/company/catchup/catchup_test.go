@@ -278,12 +278,12 @@ func FuzzReadInventory(f *testing.F) {
 	fixture.WriteAndFlush(200)
 	snapshot, err := fixture.Storage.CreateSnapshot()
 	require.NoError(f, err)
-	f.Add(appendInventory(nil, &snapshot.Inventory))
+	f.Add(AppendInventory(nil, &snapshot.Inventory))
 	snapshot.Close()
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if inventory, err := readInventory(codec.NewReader(data)); err == nil {
+		if inventory, err := ReadInventory(codec.NewReader(data)); err == nil {
 			_, _ = storage.BeginIncoming(t.Context(), vfs.NewMem(), "copy", inventory, fixture.Options)
-			_, err = readInventory(codec.NewReader(appendInventory(nil, inventory)))
+			_, err = ReadInventory(codec.NewReader(AppendInventory(nil, inventory)))
 			require.NoError(t, err)
 		}
 	})

@@ -129,8 +129,9 @@ func readSize(reader *codec.Reader) int64 {
 	return size
 }
 
-// appendInventory appends the state's manifest, and for each chain the list of (segment, length).
-func appendInventory(buffer []byte, inventory *storage.Inventory) []byte {
+// AppendInventory appends the state's manifest, and for each chain the list of (segment, length).
+// Base backups store this encoding.
+func AppendInventory(buffer []byte, inventory *storage.Inventory) []byte {
 	buffer = codec.AppendBytes(buffer, inventory.Manifest.State.Encode())
 	for _, segments := range inventory.Segments {
 		buffer = codec.AppendList(buffer, segments, func(buffer []byte, listed storage.SegmentSize) []byte {
@@ -140,7 +141,8 @@ func appendInventory(buffer []byte, inventory *storage.Inventory) []byte {
 	return buffer
 }
 
-func readInventory(reader *codec.Reader) (*storage.Inventory, error) {
+// ReadInventory is the inverse of AppendInventory.
+func ReadInventory(reader *codec.Reader) (*storage.Inventory, error) {
 	manifest, inventory := reader.ReadBytes(), &storage.Inventory{}
 	for _, id := range storage.ChainIDs {
 		inventory.Segments[id] = codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) storage.SegmentSize {

@@ -83,7 +83,7 @@ func (c *Client) fetchSalvageSources(ctx context.Context, node string) ([]storag
 	}
 	sources := codec.ReadList(response, math.MaxInt, func(reader *codec.Reader) storage.SalvageSource {
 		name, isReusable := reader.ReadString(), reader.ReadBool()
-		inventory, err := readInventory(codec.NewReader(reader.ReadBytes()))
+		inventory, err := ReadInventory(codec.NewReader(reader.ReadBytes()))
 		if err != nil {
 			reader.Fail("inventory of %s: %v", name, err)
 		}
@@ -168,7 +168,7 @@ func (s *session) sendSalvageSources(ctx context.Context) error {
 	}
 	return s.sendAnswer(codec.AppendList(nil, sources, func(buffer []byte, source storage.SalvageSource) []byte {
 		buffer = codec.AppendBool(codec.AppendString(buffer, source.Name), source.IsReusable)
-		return codec.AppendBytes(buffer, appendInventory(nil, source.Inventory))
+		return codec.AppendBytes(buffer, AppendInventory(nil, source.Inventory))
 	}))
 }
 

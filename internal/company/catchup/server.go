@@ -109,7 +109,7 @@ func (s *session) answerRequest(ctx context.Context, received request) (err erro
 		if err != nil {
 			return s.sendError(err)
 		}
-		return s.sendAnswer(appendInventory(nil, &s.snapshot.Inventory))
+		return s.sendAnswer(AppendInventory(nil, &s.snapshot.Inventory))
 	case received.kind == requestStateFile && s.snapshot != nil:
 		return s.sendFile(func(output io.Writer) error { return s.snapshot.CopyStateFile(received.stateFile, output) })
 	case received.kind == requestStateFile:

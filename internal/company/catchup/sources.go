@@ -158,7 +158,7 @@ func (c *Client) requestSnapshot(ctx context.Context, source string, target Targ
 	if err != nil {
 		return offeredSnapshot{source: source, err: err}
 	}
-	inventory, err := readInventory(response)
+	inventory, err := ReadInventory(response)
 	if err == nil && target.CheckManifest != nil {
 		err = target.CheckManifest(inventory.Manifest)
 	}

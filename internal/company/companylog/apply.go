@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -39,20 +38,11 @@ func (a *Apply) Execute(ctx context.Context) {
 		a.restoredDigest = a.stateMachine.GetStateDigest()
 		return
 	}
-	stored, err := a.log.ReadEntries(a.start, a.end, maxBatchBytes)
-	if err != nil {
-		a.readErr = err
+	if a.entries, a.readErr = readEntries(a.log, a.start, a.end, maxBatchBytes); a.readErr != nil {
 		return
 	}
-	a.entries = make([]Entry, len(stored))
-	for i, entry := range stored {
-		a.entries[i] = Entry{Index: entry.Index, Digest: entry.Digest}
-		if local.EntryKind(entry.Kind) == local.EntryRecord {
-			a.entries[i].Data = entry.Data
-		}
-	}
 	a.err = a.stateMachine.Apply(a.entries)
-	a.appliedIndex, a.durableIndex = a.start+uint64(len(stored))-1, a.stateMachine.GetDurableIndex()
+	a.appliedIndex, a.durableIndex = a.start+uint64(len(a.entries))-1, a.stateMachine.GetDurableIndex()
 }
 
 func (c *Core) isRestoring() bool {
@@ -210,10 +200,8 @@ func (c *Core) trimLog() {
 	}
 	c.applies.trimTime = c.now.Add(c.options.HeartbeatInterval)
 	index := min(c.applies.durableIndex, c.commitIndex, c.applies.appliedIndex)
-	if needed := c.applies.replicatedIndex; needed < index &&
-		c.log.GetBytesAfter(needed)-c.log.GetBytesAfter(index) <= c.options.MaxRetainedBytes {
-		index = needed
-	}
+	index = min(c.limitTrimIndex(index, Retention{c.applies.replicatedIndex, c.options.MaxRetainedBytes}),
+		c.limitTrimIndex(index, c.options.GetRetention()))
 	if index >= c.log.GetFirstIndex() {
 		c.trimTo(c.getLogPoint(index))
 	}

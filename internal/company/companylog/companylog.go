@@ -213,6 +213,9 @@ type Options struct {
 	// MaxRetainedBytes limits the applied log that is kept for a lagging member.
 	// It defaults to 256 MiB.
 	MaxRetainedBytes int64
+	// GetRetention returns what a reader of Log.ReadCommitted still needs. It must not block or call the log. The
+	// default retains nothing.
+	GetRetention func() Retention
 	// WAL configures the write-ahead log. CacheBytes defaults to 8 MiB.
 	WAL wal.Options
 }
@@ -244,6 +247,9 @@ func (o Options) applyDefaults() Options {
 	}
 	if o.MaxRetainedBytes == 0 {
 		o.MaxRetainedBytes = 256 << 20
+	}
+	if o.GetRetention == nil {
+		o.GetRetention = func() Retention { return Retention{Index: maxIndex} }
 	}
 	if o.WAL.CacheBytes == 0 {
 		o.WAL.CacheBytes = maxInflightBytes

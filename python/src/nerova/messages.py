@@ -902,6 +902,15 @@ class MemberStatus:
     release: str = ""
 
 
+# BackupStatus describes the continuous backup. Only the leader's is exact.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class BackupStatus:
+    # The age of the oldest committed write that a restore from the archive would lack.
+    lag_seconds: float = 0.0
+    # The time of the newest base backup.
+    base_time: datetime | None = None
+
+
 # NodeStatus is one node's view of its company and the consortium. It holds no private contents.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class NodeStatus:
@@ -951,3 +960,5 @@ class NodeStatus:
     # "unapproved" until an epoch names the restore, then "approved", and "superseded" once a later epoch names another.
     # Empty for a company that was never restored, unless a restore has superseded it.
     restore_state: str = ""
+    # Absent if the node has no continuous backup.
+    backup: BackupStatus | None = None
