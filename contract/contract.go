@@ -100,8 +100,8 @@ type Context struct {
 	Origin string
 	// Index is the index of the transaction's entry in its chain.
 	Index uint64
-	// Generation is that of the private chain, in a private transaction. After a restore from a backup, Index
-	// repeats and Generation does not. It is 0 on the shared chain, and in the entries of release 0.1.0.
+	// Generation is that of the entry's position, in a private transaction. It is below 2^63. After a restore or a
+	// rollback, Index repeats and the pair does not. It is 0 on the shared chain, and in the entries of release 0.1.0.
 	Generation uint64
 	// Time is the commit time in Unix milliseconds. On the shared chain it
 	// never decreases.

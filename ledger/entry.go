@@ -22,7 +22,7 @@ const (
 	// instead with WriteDigest and RequestListPart as byte strings, which together are longer than WriteDigestBytes.
 	KindShared EntryKind = 3
 	// KindOpening: Origin, Generation, SharedSize. Entry 0 of a private chain,
-	// and the first entry of each later generation.
+	// and the first entry of each later numbered generation.
 	KindOpening EntryKind = 4
 	// KindPrivate: SharedSize, Time, Transaction, Outcome; then RuleVersion and Credential, unless RuleVersion is 0;
 	// then LinkedIndex, unless that is 0.
@@ -36,6 +36,8 @@ const (
 	// KindActivation: SharedSize, Transaction.Contract, ContractVersion. Later
 	// transactions of that private contract run under that version.
 	KindActivation EntryKind = 8
+	// KindLineage: SharedSize, Time, Generation, FirstVersion, IsRestore. The first entry of a Lineage.
+	KindLineage EntryKind = 9
 )
 
 // WriteDigestBytes is the length of an Entry.WriteDigest.
@@ -95,6 +97,10 @@ type Entry struct {
 	SharedRoot  Hash
 	Generation  uint64
 	BatchNumber uint64
+
+	// FirstVersion and IsRestore are those of the Lineage that the entry opens.
+	FirstVersion uint64
+	IsRestore    bool
 }
 
 // Sender is a run of a batch's transactions that one credential sent. Credential is empty for a node's own.
@@ -156,6 +162,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	case KindActivation:
 		buffer = codec.AppendString(codec.AppendUint(buffer, entry.SharedSize), entry.Transaction.Contract)
 		return codec.AppendCount(buffer, entry.ContractVersion)
+	case KindLineage:
+		buffer = codec.AppendUint(codec.AppendInt(codec.AppendUint(buffer, entry.SharedSize), entry.Time), entry.Generation)
+		return codec.AppendBool(codec.AppendUint(buffer, entry.FirstVersion), entry.IsRestore)
 	}
 	panic("ledger: entry has no valid kind")
 }
@@ -258,6 +267,9 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindActivation:
 		entry.SharedSize, entry.Transaction.Contract = reader.ReadUint(), reader.ReadString()
 		entry.ContractVersion = reader.ReadSize(math.MaxInt32)
+	case KindLineage:
+		entry.SharedSize, entry.Time, entry.Generation = reader.ReadUint(), reader.ReadInt(), reader.ReadUint()
+		entry.FirstVersion, entry.IsRestore = reader.ReadUint(), reader.ReadBool()
 	default:
 		reader.Fail("entry has unknown kind %d", entry.Kind)
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -10,9 +11,15 @@ import (
 
 const sharedChainName = "shared"
 
+// AnyGeneration is that of the position "<company>.any:N", which names the private index N in whichever lineage.
+const (
+	AnyGeneration     uint64 = math.MaxUint64
+	anyGenerationName        = "any"
+)
+
 // Position names an entry: "shared:N" or "<company>:N", and "shared.G:N" or
-// "<company>.G:N" in a generation G above 1. A restore starts a generation of a
-// private chain, and an offline recovery one of the shared chain.
+// "<company>.G:N" in a generation G above 1. Each Lineage of a private chain
+// has a generation, and an offline recovery starts one of the shared chain.
 type Position struct {
 	// Company is empty for the shared chain.
 	Company string
@@ -41,7 +48,9 @@ func (p Position) String() string {
 	if p.IsShared() {
 		chain = sharedChainName
 	}
-	if p.Generation > 1 {
+	if p.Generation == AnyGeneration {
+		chain += "." + anyGenerationName
+	} else if p.Generation > 1 {
 		chain += "." + strconv.FormatUint(p.Generation, 10)
 	}
 	return chain + ":" + strconv.FormatUint(p.Index, 10)
@@ -57,7 +66,9 @@ func ParsePosition(text string) (Position, error) {
 		position.Company, position.Generation = name, 1
 		err = consortium.ValidateCompanyName(name)
 	}
-	if err == nil && hasGeneration {
+	if generationText == anyGenerationName && !position.IsShared() {
+		position.Generation = AnyGeneration
+	} else if err == nil && hasGeneration {
 		position.Generation, err = strconv.ParseUint(generationText, 10, 63)
 	}
 	if err != nil || hasGeneration && position.Generation == 0 || position.IsShared() && position.Generation == 1 {

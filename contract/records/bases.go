@@ -37,7 +37,7 @@ type BaseSource struct {
 
 // missingValue is a record that a request increments, and whose value is only in the entry of a put.
 type missingValue struct {
-	version uint64
+	version StoredVersion
 	// first is the request's first increment of the record. It belongs to the transaction at transactionIndex.
 	first            *Increment
 	transactionIndex int
@@ -108,11 +108,14 @@ func decodeIncrementing(contractName string, payload []byte) (operation Operatio
 }
 
 func fillBases(transactions []ledger.Transaction, missing []*missingValue, source BaseSource) error {
-	slices.SortStableFunc(missing, func(left, right *missingValue) int { return cmp.Compare(left.version, right.version) })
+	slices.SortStableFunc(missing,
+		func(left, right *missingValue) int {
+			return cmp.Compare(left.version.GetIndex(), right.version.GetIndex())
+		})
 	var entry entryValues
 	addedBytes, totalBytes, applyReadBytes := make([]int, len(transactions)), 0, 0
 	for _, next := range missing {
-		index := next.version % GenerationStride
+		index := next.version.GetIndex()
 		if next.version != entry.version {
 			stored, err := source.ReadEntry(index)
 			if err != nil {
@@ -131,7 +134,7 @@ func fillBases(transactions []ledger.Transaction, missing []*missingValue, sourc
 			if err := source.ReserveBytes(totalBytes); err != nil {
 				return err
 			}
-			next.first.BaseVersion, next.first.BaseValue = next.version, bytes.Clone(value.data)
+			next.first.BaseVersion, next.first.BaseValue = uint64(next.version), bytes.Clone(value.data)
 			next.first.BaseEncoding = value.encoding
 			continue
 		}

@@ -160,7 +160,7 @@ func TestPageOfIncrementedRecordsEndsAtItsSize(t *testing.T) {
 	f := newIncrementFixture(t)
 	operations := f.putCounters(1000, 7000)
 	f.runRequest(append(operations, operations...))
-	page, next, err := ListRecords(f.chain.GetScanFunc(Name), f.source.ReadEntry, "", "", 1000)
+	page, next, err := listRecords(f.chain.GetScanFunc(Name), f.source.ReadEntry, "", "", 1000)
 	require.NoError(t, err)
 	require.NotEmpty(t, next)
 	require.LessOrEqual(t, len(page)*7000, 2*MaxPageBytes)
@@ -181,7 +181,7 @@ func TestIncrementKeepsTheEncodingFromVersion3On(t *testing.T) {
 			}
 			_, readCount := f.runRequest(operations)
 			require.Equal(t, isPutInRequest, readCount > 0)
-			record, err := ReadRecord(f.source.ReadEntry, "a", 3)
+			record, err := ReadRecord(f.source.ReadEntry, nil, "a", 3)
 			require.NoError(t, err)
 			require.Equal(t, `{"n":3}`, string(record.Value))
 			require.Equal(t, expected, record.Encoding)
@@ -200,7 +200,7 @@ func TestCachedValuesTakeAtMostTwiceTheirEntry(t *testing.T) {
 	entry, err := f.source.ReadEntry(version)
 	require.NoError(t, err)
 
-	indexed := indexEntryValues(&entry, version)
+	indexed := indexEntryValues(&entry, StoredVersion(version))
 	require.LessOrEqual(t, indexed.getByteCount(), 2*len(entry.Transaction.Payload))
 	value, err := indexed.getValue("0")
 	require.NoError(t, err)

@@ -41,13 +41,14 @@ func VisitWrittenKeys(entry *ledger.Entry, visit func(key []byte)) error {
 
 // ListChanges returns the versions that the entry at index gave the records whose keys start with prefix, in key
 // order. Their values alias entry.
-func ListChanges(entry *ledger.Entry, index uint64, prefix string) (changes []Record, err error) {
-	version := GetWrittenVersion(index, entry.Outcome.Output)
-	err = walkWrites(entry, func(next clause) {
+func ListChanges(lineages ledger.Lineages, entry *ledger.Entry, index uint64, prefix string) ([]Record, error) {
+	var changes []Record
+	version := GetWrittenVersion(lineages, index, entry.Outcome.Output)
+	err := walkWrites(entry, func(next clause) {
 		if len(next.key) >= len(prefix) && string(next.key[:len(prefix)]) == prefix {
 			changes = append(changes, Record{
 				Key: string(next.key), Value: next.value, Encoding: next.encoding, IsDeleted: next.kind == clauseDelete,
-				Version: version, Time: entry.Time,
+				Version: version, Index: index, Time: entry.Time,
 			})
 		}
 	})

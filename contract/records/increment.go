@@ -35,7 +35,7 @@ type Increment struct {
 	// Min and Max are inclusive bounds of the result.
 	Min, Max int64
 	// Base, unless its version is 0, is a copy of the record. It spares the request's increments of that record the read
-	// of an old entry, which may be in the archive. See AttachBases.
+	// of an old entry, which may be in the archive. BaseVersion is a StoredVersion. See AttachBases.
 	BaseVersion  uint64
 	BaseValue    []byte
 	BaseEncoding Encoding
@@ -145,7 +145,7 @@ func (i *Increment) readValue(ctx *contract.Context) (value encodedValue, exists
 		return encodedValue{data: []byte("0")}, false
 	case len(stored) > 0:
 		return decodeIncremented(stored), true
-	case version == i.BaseVersion:
+	case uint64(version) == i.BaseVersion:
 		return i.getBase(), true
 	}
 	host, _ := ctx.Host.(entryReader)

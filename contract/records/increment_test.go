@@ -37,6 +37,8 @@ func (c *contractVersion2) ReadPrivateEntry(index uint64) ledger.Entry {
 	return c.Host.(entryReader).ReadPrivateEntry(index)
 }
 
+func (c *contractVersion2) GetLineages() ledger.Lineages { return nil }
+
 func (c *contractVersion2) GetRequest() ([]byte, *any) { return c.list, &c.cache }
 
 func newIncrement(key, field string, by int64) Increment {
@@ -104,10 +106,11 @@ func TestIncrementsAreAtomicWithTheOtherWrites(t *testing.T) {
 	entry, err := chain.GetEntryFunc(contract.Private)(index)
 	require.NoError(t, err)
 	require.Equal(t, []int64{2, 1, 4}, ListNumbers(entry.Outcome.Output))
-	changes, err := ListChanges(&entry, index, "v")
+	changes, err := ListChanges(nil, &entry, index, "v")
 	require.NoError(t, err)
-	require.Equal(t, []Record{{Key: "voyage", Value: []byte(`{"free":1,"sold":4}`), Version: index, Time: entry.Time}},
-		changes)
+	require.Equal(t, []Record{
+		{Key: "voyage", Value: []byte(`{"free":1,"sold":4}`), Version: index, Index: index, Time: entry.Time},
+	}, changes)
 }
 
 func TestOutdatedBaseIsIgnored(t *testing.T) {

@@ -17,25 +17,20 @@ const (
 	sampleRecordCount = 64
 )
 
-// ListRecords returns up to limit records whose keys start with prefix and are
-// greater than the key after, in key order. next is the after argument that
-// continues the list, and is empty on the last page.
-func ListRecords(
-	scan contract.ScanFunc, readEntry contract.EntryFunc, prefix, after string, limit int,
-) (page []Record, next string, err error) {
-	return Lister{Scan: scan, ReadEntry: readEntry}.ListRecords(prefix, after, limit)
-}
-
 // Lister lists records from a source that can read entries in parallel.
 type Lister struct {
 	Scan      contract.ScanFunc
 	ReadEntry contract.EntryFunc
+	// GetLineages, unless nil, covers the rows that Scan has visited.
+	GetLineages func() ledger.Lineages
 	// Prefetch, unless nil, is called with the ascending indexes that ReadEntry gets next. It need not
 	// load more than limitBytes.
 	Prefetch func(indexes []uint64, limitBytes int)
 }
 
-// ListRecords is the function ListRecords.
+// ListRecords returns up to limit records whose keys start with prefix and are
+// greater than the key after, in key order. next is the after argument that
+// continues the list, and is empty on the last page.
 func (l Lister) ListRecords(prefix, after string, limit int) (page []Record, next string, err error) {
 	suffix, hasPrefix := strings.CutPrefix(after, prefix)
 	if !hasPrefix {
@@ -51,8 +46,9 @@ func (l Lister) ListRecords(prefix, after string, limit int) (page []Record, nex
 		if record.Key == after {
 			return true
 		}
-		record.Version, _, readErr = decodeRow(row)
-		if readErr == nil {
+		var stored StoredVersion
+		if stored, _, readErr = decodeRow(row); readErr == nil {
+			record.Version, record.Index = uint64(stored), stored.GetIndex()
 			readErr = reader.addRecord(record)
 		}
 		return readErr == nil && !reader.hasNextPage
@@ -75,7 +71,7 @@ func (l Lister) ListRecords(prefix, after string, limit int) (page []Record, nex
 type pageReader struct {
 	Lister
 	limit int
-	// page[:readCount] has its values. The group after it ends at groupEnd.
+	// page[:readCount] has its values. The group after it ends at groupEnd, and each Version there is a StoredVersion.
 	page                []Record
 	readCount, groupEnd int
 	hasNextPage         bool
@@ -113,21 +109,25 @@ func (r *pageReader) readGroup() (err error) {
 		indexes[offset] = r.readCount + offset
 	}
 	slices.SortStableFunc(indexes,
-		func(left, right int) int { return cmp.Compare(r.page[left].Version, r.page[right].Version) })
+		func(left, right int) int { return cmp.Compare(r.page[left].Index, r.page[right].Index) })
 	if r.Prefetch != nil && len(indexes) > 1 {
 		entryIndexes := make([]uint64, len(indexes))
 		for offset, index := range indexes {
-			entryIndexes[offset] = r.page[index].Version % GenerationStride
+			entryIndexes[offset] = r.page[index].Index
 		}
 		r.Prefetch(slices.Compact(entryIndexes), MaxPageBytes)
 	}
+	var lineages ledger.Lineages
+	if r.GetLineages != nil {
+		lineages = r.GetLineages()
+	}
 	for offset, index := range indexes {
 		record := &r.page[index]
-		if r.byteCount >= 2*MaxPageBytes && record.Version%GenerationStride != r.entryIndex {
+		if r.byteCount >= 2*MaxPageBytes && record.Index != r.entryIndex {
 			r.page, r.hasNextPage = r.page[:slices.Min(indexes[offset:])], true
 			break
 		}
-		if *record, err = ReadRecord(r.readCachedEntry, record.Key, record.Version); err != nil {
+		if *record, err = ReadRecord(r.readCachedEntry, lineages, record.Key, StoredVersion(record.Version)); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,7 @@ func TestListRecordsReadsBoundedPagesInVersionOrder(t *testing.T) {
 			for after, isDone := "", false; !isDone; isDone = after == "" {
 				var lastIndex uint64
 				byteCount, backwardCount := 0, 0
-				page, next, err := ListRecords(chain.GetScanFunc(Name), func(index uint64) (ledger.Entry, error) {
+				page, next, err := listRecords(chain.GetScanFunc(Name), func(index uint64) (ledger.Entry, error) {
 					entry, err := chain.GetEntryFunc(contract.Private)(index)
 					if index < lastIndex {
 						backwardCount++

@@ -1,17 +1,17 @@
 // Package records is the private contract of versioned keys and values.
 //
-// A record's version is the private-chain index of the entry that last wrote
-// it, plus GenerationStride for each earlier restore from a backup. The state
-// holds only that version, and a read takes the value from the entry: a value is
-// stored once, and an unconditional put reads nothing.
+// A record's version follows from the index of the private entry that last wrote
+// it, and from that entry's ledger.Lineage. The state holds only a StoredVersion,
+// and a read takes the value from the entry: a value is stored once, and an
+// unconditional put reads nothing.
 package records
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // Name is the contract's name in a transaction.
@@ -23,11 +23,7 @@ const (
 	CodeHolderMismatch  = "holder_mismatch"
 )
 
-// GenerationStride keeps the versions of a restored chain apart from those that were lost with its previous
-// generation. They stay exact in a JSON number for 90 generations.
-const GenerationStride uint64 = 1e14
-
-// A state row is rowVersion and the record's version, under the record's key. After an increment it is
+// A state row is rowVersion and the StoredVersion, under the record's key. After an increment it is
 // rowVersionWithValue, the version and the value, so that the next increment reads no entry.
 const (
 	rowVersion          = 1
@@ -50,10 +46,10 @@ func (Contract) Scope() contract.Scope { return contract.Private }
 // Apply executes an encoded Operation. The output of a commit is for GetWrittenVersion and ListNumbers.
 func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	var output []byte
-	if ctx.Generation > 1 {
+	if ctx.Generation > 1 && ctx.Generation <= ledger.MaxNumberedGeneration {
 		output = codec.AppendUint(nil, ctx.Generation-1)
 	}
-	version := GetWrittenVersion(ctx.Index, output)
+	version := uint64(decodeStoredVersion(ctx.Index, output))
 	row := codec.AppendUint(append(ctx.Scratch, rowVersion), version)
 	var increments incrementer
 	var outcome contract.Outcome
@@ -66,7 +62,7 @@ func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome 
 		case clauseIncrement:
 			outcome = increments.applyClause(ctx, next, version)
 		case clauseVersion:
-			outcome = checkVersion(ctx.State, next.key, next.version)
+			outcome = checkVersion(ctx, next.key, next.version)
 		case clauseHolder:
 			outcome = c.checkHolder(ctx.Host, string(next.key), string(next.value))
 		}
@@ -76,30 +72,12 @@ func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome 
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}
 	if increments.output != nil {
-		output = append(codec.AppendUint(nil, version/GenerationStride), increments.output...)
+		output = append(codec.AppendUint(nil, version/ledger.GenerationStride), increments.output...)
 	}
 	if outcome.IsCommitted() {
 		outcome.Output = output
 	}
 	return outcome
-}
-
-// GetWrittenVersion returns the version that the committed entry at index, with output, gave its records.
-func GetWrittenVersion(index uint64, output []byte) uint64 {
-	restoreCount, _ := binary.Uvarint(output)
-	return restoreCount*GenerationStride + index
-}
-
-func checkVersion(state contract.Reader, key []byte, expected uint64) contract.Outcome {
-	version, err := getVersion(state, key)
-	contract.FailOnCorruptState(err)
-	switch version {
-	case expected:
-		return contract.Outcome{}
-	case 0:
-		return contract.Reject(CodeVersionMismatch, "record %+q does not exist, expected version %d", key, expected)
-	}
-	return contract.Reject(CodeVersionMismatch, "record %+q has version %d, expected %d", key, version, expected)
 }
 
 func (c Contract) checkHolder(host contract.Host, number, expected string) contract.Outcome {
@@ -116,18 +94,8 @@ func (c Contract) checkHolder(host contract.Host, number, expected string) contr
 	return contract.Outcome{}
 }
 
-// GetVersion returns the version of the record with key, or 0 if it is absent.
-func GetVersion(state contract.Reader, key string) (uint64, error) {
-	return getVersion(state, []byte(key))
-}
-
-func getVersion(state contract.Reader, key []byte) (uint64, error) {
-	version, _, err := readRow(state, key)
-	return version, err
-}
-
 // readRow returns version 0 for an absent record. value is empty unless an increment wrote the record.
-func readRow(state contract.Reader, key []byte) (version uint64, value []byte, err error) {
+func readRow(state contract.Reader, key []byte) (version StoredVersion, value []byte, err error) {
 	row, found := state.Get(key)
 	if !found {
 		return 0, nil, nil
@@ -135,14 +103,14 @@ func readRow(state contract.Reader, key []byte) (version uint64, value []byte, e
 	return decodeRow(row)
 }
 
-func decodeRow(row []byte) (version uint64, value []byte, err error) {
+func decodeRow(row []byte) (version StoredVersion, value []byte, err error) {
 	reader := codec.NewReader(row)
 	if len(row) > 0 && row[0] == rowVersionWithValue {
 		reader.ReadUint8()
-		version, value = reader.ReadUint(), reader.ReadRest()
+		version, value = StoredVersion(reader.ReadUint()), reader.ReadRest()
 	} else {
 		reader.ReadVersion("record row", rowVersion)
-		version = reader.ReadUint()
+		version = StoredVersion(reader.ReadUint())
 	}
 	return version, value, reader.Finish()
 }
@@ -153,19 +121,24 @@ type Record struct {
 	Value    []byte
 	Encoding Encoding
 	Version  uint64
+	// Index is that of the private entry that wrote the version.
+	Index uint64
 	// Time is the commit time in Unix milliseconds.
 	Time int64
 	// IsDeleted is set only by ListChanges.
 	IsDeleted bool
 }
 
-// ReadRecord returns the value that the private entry of version wrote under key.
-func ReadRecord(readEntry contract.EntryFunc, key string, version uint64) (Record, error) {
-	entry, err := readEntry(version % GenerationStride)
+// ReadRecord returns the value that the private entry of stored wrote under key.
+func ReadRecord(
+	readEntry contract.EntryFunc, lineages ledger.Lineages, key string, stored StoredVersion,
+) (Record, error) {
+	entry, err := readEntry(stored.GetIndex())
 	if err != nil {
 		return Record{}, err
 	}
-	record, found := Record{Key: key, Version: version, Time: entry.Time}, false
+	record := Record{Key: key, Version: stored.GetVersion(lineages), Index: stored.GetIndex(), Time: entry.Time}
+	found := false
 	err = walkWrites(&entry, func(next clause) {
 		if string(next.key) == key {
 			record.Value, record.Encoding = next.value, next.encoding
@@ -174,7 +147,7 @@ func ReadRecord(readEntry contract.EntryFunc, key string, version uint64) (Recor
 	})
 	if err == nil && !found {
 		// The key is private, and errors reach logs.
-		err = fmt.Errorf("private entry %d does not write the requested record", version)
+		err = fmt.Errorf("private entry %d does not write the requested record", record.Index)
 	}
 	return record, err
 }

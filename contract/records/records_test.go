@@ -23,9 +23,15 @@ func execute(t *testing.T, chain *contracttest.Ledger, expectedCode string, oper
 func newPut(key, value string) Write { return Write{Key: key, Value: []byte(value)} }
 
 // listValues returns "key=value" for each record under prefix, read in pages of 2.
+func listRecords(
+	scan contract.ScanFunc, readEntry contract.EntryFunc, prefix, after string, limit int,
+) ([]Record, string, error) {
+	return Lister{Scan: scan, ReadEntry: readEntry}.ListRecords(prefix, after, limit)
+}
+
 func listValues(t *testing.T, chain *contracttest.Ledger, prefix string) (values []string) {
 	for after := ""; ; {
-		page, next, err := ListRecords(chain.GetScanFunc(Name), chain.GetEntryFunc(contract.Private), prefix, after, 2)
+		page, next, err := listRecords(chain.GetScanFunc(Name), chain.GetEntryFunc(contract.Private), prefix, after, 2)
 		require.NoError(t, err)
 		for _, record := range page {
 			values = append(values, record.Key+"="+string(record.Value))
@@ -40,9 +46,9 @@ func TestVersionConditionsMakeWritesAtomic(t *testing.T) {
 	chain := contracttest.New(t, Contract{})
 	create := Operation{Writes: []Write{newPut("a", "1")}, VersionConditions: []VersionCondition{{Key: "a"}}}
 	version := execute(t, chain, "", create)
-	stored, err := GetVersion(chain.GetReader(Name), "a")
+	stored, err := GetStoredVersion(chain.GetReader(Name), "a")
 	require.NoError(t, err)
-	require.Equal(t, version, stored)
+	require.EqualValues(t, version, stored)
 	execute(t, chain, CodeVersionMismatch, create)
 
 	update := Operation{
@@ -78,14 +84,14 @@ func TestListRecordsPagesByCountAndBytes(t *testing.T) {
 		newPut("a", "0"), newPut("b/", "1"), newPut("b/1", "2"), newPut("b/2", ""), newPut("b0", "4"),
 	}})
 	require.Equal(t, []string{"b/=1", "b/1=2", "b/2="}, listValues(t, chain, "b/"))
-	page, _, err := ListRecords(chain.GetScanFunc(Name), chain.GetEntryFunc(contract.Private), "b/", "b/", 1)
+	page, _, err := listRecords(chain.GetScanFunc(Name), chain.GetEntryFunc(contract.Private), "b/", "b/", 1)
 	require.NoError(t, err)
 	require.Equal(t, "b/1", page[0].Key)
 
 	for _, key := range []string{"c1", "c2", "c3"} {
 		execute(t, chain, "", Operation{Writes: []Write{newPut(key, strings.Repeat("x", MaxValueBytes))}})
 	}
-	page, next, err := ListRecords(chain.GetScanFunc(Name), chain.GetEntryFunc(contract.Private), "c", "", 100)
+	page, next, err := listRecords(chain.GetScanFunc(Name), chain.GetEntryFunc(contract.Private), "c", "", 100)
 	require.NoError(t, err)
 	require.Len(t, page, 2)
 	require.Equal(t, "c2", next)

@@ -25,12 +25,13 @@ type entryReader interface {
 	// GetRequest returns the transaction list of the running request, if it is known, and a variable that the next
 	// request resets.
 	GetRequest() (list []byte, cache *any)
+	GetLineages() ledger.Lineages
 }
 
 // entryValues holds the values that one entry wrote, as far as an increment needs them. It takes at most twice the size
 // of the entry, however small its writes are.
 type entryValues struct {
-	version    uint64
+	version    StoredVersion
 	entryBytes int
 	// writes holds the key, the Encoding or deletedMark, and the value of each write.
 	writes []byte
@@ -41,7 +42,7 @@ type entryValues struct {
 const deletedMark = 0xff
 
 // indexEntryValues copies the values of the entry of version. An entry that cannot be decoded lacks some.
-func indexEntryValues(entry *ledger.Entry, version uint64) entryValues {
+func indexEntryValues(entry *ledger.Entry, version StoredVersion) entryValues {
 	e := entryValues{version: version, entryBytes: len(entry.Transaction.Payload) + len(entry.Outcome.Output)}
 	_ = walkWrites(entry, func(next clause) {
 		mark := byte(next.encoding)
@@ -78,19 +79,19 @@ func (e entryValues) getValue(key string) (encodedValue, error) {
 		}
 	}
 	// The key is private, and errors reach logs.
-	return encodedValue{}, fmt.Errorf("private entry %d does not write the requested record", e.version%GenerationStride)
+	return encodedValue{}, fmt.Errorf("private entry %d does not write the requested record", e.version.GetIndex())
 }
 
 // valueCache spares the increments of one request the read of an entry, or a second read. It changes no outcome.
 type valueCache struct {
 	// bases holds, by key, the request's increments that have a base.
 	bases     map[string]Increment
-	entries   map[uint64]entryValues
+	entries   map[StoredVersion]entryValues
 	byteCount int
 }
 
 func newValueCache(list []byte) *valueCache {
-	cache := &valueCache{bases: map[string]Increment{}, entries: map[uint64]entryValues{}}
+	cache := &valueCache{bases: map[string]Increment{}, entries: map[StoredVersion]entryValues{}}
 	for reader := codec.NewReader(list); reader.Len() > 0 && reader.Err() == nil; {
 		name, payload := ledger.ReadTransaction(reader)
 		for _, increment := range decodeIncrementing(string(name), payload).Increments {
@@ -103,19 +104,19 @@ func newValueCache(list []byte) *valueCache {
 }
 
 // readPutValue returns the value that the put of version wrote under key.
-func readPutValue(host entryReader, key string, version uint64) encodedValue {
+func readPutValue(host entryReader, key string, version StoredVersion) encodedValue {
 	list, variable := host.GetRequest()
 	cache, isCreated := (*variable).(*valueCache)
 	if !isCreated {
 		cache = newValueCache(list)
 		*variable = cache
 	}
-	if base := cache.bases[key]; base.BaseVersion == version {
+	if base := cache.bases[key]; base.BaseVersion == uint64(version) {
 		return base.getBase()
 	}
 	entry, isCached := cache.entries[version]
 	if !isCached {
-		entry = indexEntryValues(new(host.ReadPrivateEntry(version%GenerationStride)), version)
+		entry = indexEntryValues(new(host.ReadPrivateEntry(version.GetIndex())), version)
 		if cache.byteCount += entry.getByteCount(); cache.byteCount > maxValueCacheBytes {
 			clear(cache.entries)
 			cache.byteCount = entry.getByteCount()

@@ -198,7 +198,8 @@ func (j *restoreJob) startGeneration(
 	err := restored.ActivateLatestRules()
 	// A skipped generation, which a lost restore may have used, gets only its opening entry.
 	for ; current < j.generation && err == nil; current++ {
-		err = restored.StartGeneration(companylog.GetGenerationStart(j.generation).Index)
+		err = restored.StartGeneration(companylog.GetGenerationStart(j.generation).Index,
+			replica.LineageSeed{})
 	}
 	return err
 }

@@ -7,15 +7,15 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
 	// maxExactGeneration is the last generation whose record versions are all exact in an IEEE 754 double.
-	maxExactGeneration = 1 << 53 / records.GenerationStride
+	maxExactGeneration = 1 << 53 / ledger.GenerationStride
 	// maxGenerationIncrease applies above maxExactGeneration. checkSigningKeysKnown can require a skip of one.
 	maxGenerationIncrease = 2
 )

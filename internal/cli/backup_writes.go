@@ -49,7 +49,7 @@ func printWrites(encoder *json.Encoder, index uint64, entry *ledger.Entry) error
 		return nil
 	}
 	line := storedWrite{Index: index, Time: time.UnixMilli(entry.Time).UTC(), Contract: entry.Transaction.Contract}
-	changes, err := records.ListChanges(entry, index, "")
+	changes, err := records.ListChanges(nil, entry, index, "")
 	if line.Contract != records.Name || err != nil {
 		line.Payload = entry.Transaction.Payload
 		return encoder.Encode(line)

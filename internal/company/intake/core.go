@@ -82,9 +82,13 @@ type Core struct {
 	MinInterval time.Duration
 	// FixedFragmentBytes, unless 0, is the size of all fragments. It lets a simulation with small blocks have some.
 	FixedFragmentBytes int
+	// DrawNonce, unless nil, returns the replica.Stamp.Nonce of a new term.
+	DrawNonce func() uint64
 
 	isLeader bool
-	agent    agentQueue
+	// nonce and sequence are those of the term's last stamp.
+	nonce, sequence uint64
+	agent           agentQueue
 	// shared holds the ordinary shared requests, and control those that call only control contracts or are
 	// retries.
 	private, shared, control queue
@@ -132,10 +136,13 @@ func (p Proposal) Encode(wallTime time.Time) []byte {
 func (c *Core) SetLeader(now time.Time, isLeader bool) {
 	*c = Core{
 		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval, FixedFragmentBytes: c.FixedFragmentBytes,
-		isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
+		DrawNonce: c.DrawNonce, isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
 		agent: agentQueue{
 			baseLatency: c.agent.baseLatency, mayFragment: c.agent.mayFragment, fixedLimit: c.FixedFragmentBytes,
 		},
+	}
+	if isLeader && c.DrawNonce != nil {
+		c.nonce = c.DrawNonce()
 	}
 }
 
@@ -262,7 +269,9 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 	}
 	elapsed := now.Sub(c.stampTime).Truncate(time.Millisecond)
 	c.stampTime = c.stampTime.Add(elapsed)
-	return Proposal{replica.Stamp{Elapsed: elapsed, RequestWindow: c.RequestWindow}, c.takeRecords(now)}, true
+	c.sequence++
+	stamp := replica.Stamp{Elapsed: elapsed, RequestWindow: c.RequestWindow, Nonce: c.nonce, Sequence: c.sequence}
+	return Proposal{stamp, c.takeRecords(now)}, true
 }
 
 func (c *Core) takeRecords(now time.Time) [][]byte {

@@ -80,10 +80,11 @@ func (r *Replica) applyEntry(index uint64, data []byte, prepared *PreparedEntry)
 	r.appliedIndex = index
 	r.unflushed.byteCount += len(data)
 	r.unflushed.milliseconds += entry.stamp.elapsed
-	if entry.version >= ruleVersion2 && r.rules.Version < ruleVersion2 {
-		if err := r.activateRuleVersion2(); err != nil {
-			return err
-		}
+	if err := r.raiseRuleVersion(int(entry.version)); err != nil {
+		return err
+	}
+	if entry.version >= ruleVersion5 {
+		r.followStamp(entry.stamp)
 	}
 	if len(entry.frames) > 0 {
 		r.writer.Chain.SetSources(entry.frames)

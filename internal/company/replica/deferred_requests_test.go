@@ -66,7 +66,7 @@ func TestDeferredRequestEndsWithItsDiscardOrARestore(t *testing.T) {
 			replica.EncodeDiscardRecord(listed[1].Key, replica.RequestDigest{}))
 		require.Equal(t, listed[1:], h.listDeferredRequests(), "rule version %d", ruleVersion)
 		if ruleVersion == consortium.RuleVersion2 {
-			require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+			require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 			require.Empty(t, h.listDeferredRequests())
 		}
 	}
@@ -83,7 +83,7 @@ func TestRestoreKeepsADeferredRequest(t *testing.T) {
 
 	h.fs, h.log = backup, h.log[:logLength]
 	require.NoError(t, h.crash())
-	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 	h.applyBarrier()
 	require.Equal(t, listed, h.listDeferredRequests())
 	h.advanceTime(2 * requestWindow)
@@ -99,7 +99,7 @@ func TestRestoreKeepsADeferredRequestUnderRuleVersion2(t *testing.T) {
 	h := newDeferringHarness(t, consortium.RuleVersion2)
 	h.apply(encodeDeferred("in the backup", h.makeRegistration()))
 	require.Len(t, h.listDeferredRequests(), 1)
-	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 	listed := h.listDeferredRequests()
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, listed, 1) })
 }

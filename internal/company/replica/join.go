@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
@@ -34,6 +35,11 @@ func (r *Replica) LoadJoinSnapshot(snapshot *JoinSnapshot, appliedIndex uint64) 
 	if r.certificate.Slot < slot {
 		r.uncertified = []ledger.Checkpoint{position.Checkpoint}
 	}
+	if err := r.raiseRuleVersion(ruleVersion5); err != nil {
+		return err
+	}
+	// A bootstrap from another snapshot has another weave entry.
+	r.openLineage(stampID{nonce: binary.BigEndian.Uint64(position.Checkpoint.Root[:])}, 0, false)
 	r.appendWeaveEntry()
 	flush := func() error { return r.BeginFlush()() }
 	if err := errors.Join(r.startEpoch(), s.lane.LoadSnapshot(snapshot.State, snapshot.Frontier, flush)); err != nil {

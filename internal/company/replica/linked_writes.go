@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/ledger"
@@ -116,7 +115,7 @@ func (r *Replica) AddLinkedConditions(ctx context.Context) error {
 		for key, writes := range r.outbox.linked {
 			var body []byte
 			for _, transaction := range listTransactions(writes.body) {
-				if err := addVersionCondition(&transaction, query.GetState(records.Name), writeCounts); err != nil {
+				if err := addVersionCondition(&transaction, query, writeCounts); err != nil {
 					return err
 				}
 				body = ledger.AppendTransaction(body, transaction)
@@ -138,13 +137,13 @@ func decodeRecordsOperation(transaction ledger.Transaction) records.Operation {
 	return operation
 }
 
-func addVersionCondition(transaction *ledger.Transaction, state contract.Reader, writeCounts map[string]int) error {
+func addVersionCondition(transaction *ledger.Transaction, query *Query, writeCounts map[string]int) error {
 	operation := decodeRecordsOperation(*transaction)
 	if len(operation.Writes) != 1 || len(operation.VersionConditions) > 0 || writeCounts[operation.Writes[0].Key] > 1 {
 		return nil
 	}
 	key := operation.Writes[0].Key
-	version, err := records.GetVersion(state, key)
+	version, err := query.GetRecordVersion(key)
 	if err != nil {
 		return err
 	}

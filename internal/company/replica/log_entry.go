@@ -17,7 +17,7 @@ import (
 
 // A company log entry is:
 //
-//	the version byte, and a Stamp as three varints of milliseconds
+//	the version byte, and a Stamp as three varints of milliseconds, the nonce and the sequence number
 //	a list of frames, each the length of its data and then its Zstandard bytes
 //	the uncompressed length of the rest if that is an S2 block, and otherwise 0
 //	records, up to the entry's end
@@ -27,8 +27,9 @@ import (
 // two transactions and holds no request id, so the private chain stores it
 // unchanged. See journal/precompressed-blocks.md.
 //
-// Version 1 has the same layout, and is applied by ruleVersion1.
-const logEntryVersion = ruleVersion2
+// The version byte is the least rule version that applies the entry. Versions 1 and 2 have no nonce and no sequence
+// number.
+const logEntryVersion = ruleVersion5
 
 const (
 	// minFramedBytes of private transactions go into frames. Smaller frames
@@ -46,7 +47,7 @@ const (
 	maxRecordsBytes = 128 << 20
 )
 
-// Stamp is the leader's view of time when it proposed a log entry.
+// Stamp identifies a log entry, and holds the leader's view of time when it proposed it.
 type Stamp struct {
 	// Time is the wall clock. It dates entries and UUIDv7 request ids.
 	Time time.Time
@@ -55,10 +56,16 @@ type Stamp struct {
 	Elapsed time.Duration
 	// RequestWindow is how long a request id is remembered.
 	RequestWindow time.Duration
+	// Nonce is random for each leadership term, and Sequence counts the term's proposals. A Nonce of 0 gives an entry of
+	// version 2.
+	Nonce, Sequence uint64
 }
 
 // stampMilliseconds is a decoded Stamp.
-type stampMilliseconds struct{ time, elapsed, window int64 }
+type stampMilliseconds struct {
+	time, elapsed, window int64
+	id                    stampID
+}
 
 // logEntryEncoder is the scratch space of EncodeLogEntry.
 type logEntryEncoder struct {
@@ -87,11 +94,15 @@ func EncodeLogEntry(stamp Stamp, records [][]byte) []byte {
 		}
 	}
 
-	encoded := append(encoder.encoded[:0], logEntryVersion)
+	encoded := append(encoder.encoded[:0], ruleVersion2)
 	for _, number := range []int64{
 		stamp.Time.UnixMilli(), stamp.Elapsed.Milliseconds(), stamp.RequestWindow.Milliseconds(),
 	} {
 		encoded = codec.AppendInt(encoded, number)
+	}
+	if stamp.Nonce != 0 {
+		encoded[0] = logEntryVersion
+		encoded = appendStampID(encoded, stampID{stamp.Nonce, stamp.Sequence})
 	}
 	encoded = append(codec.AppendCount(encoded, encoder.frameCount), encoder.frames...)
 	if len(encoder.records) < minCompressedBytes {
@@ -233,10 +244,13 @@ func ExtractRecords(data []byte) ([]byte, error) {
 func (e *logEntry) decode(data []byte) (err error) {
 	reader := codec.NewReader(data)
 	e.version = reader.ReadUint8()
-	if e.version < ruleVersion1 || e.version > logEntryVersion {
-		reader.Fail("log entry has version %d, expected at most %d", e.version, logEntryVersion)
+	if e.version != ruleVersion1 && e.version != ruleVersion2 && e.version != logEntryVersion {
+		reader.Fail("log entry has version %d, expected 1, 2 or %d", e.version, logEntryVersion)
 	}
 	e.stamp = stampMilliseconds{time: reader.ReadInt(), elapsed: reader.ReadInt(), window: reader.ReadInt()}
+	if e.version >= ruleVersion5 {
+		e.stamp.id = readStampID(reader)
+	}
 	clear(e.frames)
 	e.frames, e.transactions = e.frames[:0], e.transactions[:0]
 	for count := reader.ReadCount(reader.Len()); count > 0 && reader.Err() == nil; count-- {

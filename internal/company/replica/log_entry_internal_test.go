@@ -12,7 +12,7 @@ import (
 
 func TestFramesKeepNoOutgrownBuffer(t *testing.T) {
 	const frameCount, frameBytes = 20, 1000
-	data := codec.AppendUint([]byte{logEntryVersion, 0, 0, 0}, frameCount)
+	data := codec.AppendUint([]byte{logEntryVersion, 0, 0, 0, 1, 1}, frameCount)
 	for index := range byte(frameCount) {
 		compressed := chain.CodecZstd.AppendCompressed(nil, bytes.Repeat([]byte{index}, frameBytes))
 		data = codec.AppendBytes(codec.AppendUint(data, frameBytes), compressed)

@@ -16,12 +16,13 @@ import (
 // The metadata's version also covers the layout of the log lane's rows. Version 2 appends fields to
 // version 1, and adds tables. Version 3 appends the requestCounts. It is used from ruleVersion3 on, which shows that
 // every node can open a copy with it. Version 4 likewise appends the deferredRequests and the withheldSenders from
-// ruleVersion4 on.
+// ruleVersion4 on, and version 5 the lineageState from ruleVersion5 on.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
 	metadataVersion3 = 3
 	metadataVersion4 = 4
+	metadataVersion5 = 5
 )
 
 // First bytes of the log lane's store keys. Package execution owns 'p' there, and 'l' and 's' in the shared lane.
@@ -42,7 +43,8 @@ type metadata struct {
 	appliedIndex uint64
 	rules        Rules
 	digest       uint64
-	// generationStarts holds the private index of each generation's opening entry.
+	lineageState
+	// generationStarts is Progress.GenerationStarts.
 	generationStarts []uint64
 	requests         requestTable
 	outbox           outbox
@@ -112,12 +114,16 @@ func (r *Replica) encodeMetadata() []byte {
 		buffer = appendDeferredRequests(buffer, &r.deferred)
 		buffer = appendWithheldSenders(buffer, &r.withheldSenders)
 	}
+	if r.rules.Version >= ruleVersion5 {
+		buffer[0] = metadataVersion5
+		buffer = appendLineageState(buffer, &r.lineageState)
+	}
 	return buffer
 }
 
 func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	reader, stored := codec.NewReader(data), &storedMetadata{}
-	version := min(max(data[0], metadataVersion1), metadataVersion4)
+	version := min(max(data[0], metadataVersion1), metadataVersion5)
 	reader.ReadVersion("replica metadata", version)
 	var id consortium.ID
 	reader.ReadInto(id[:])
@@ -135,6 +141,9 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	if version >= metadataVersion4 {
 		stored.deferred = readDeferredRequests(reader)
 		stored.withheldSenders = readWithheldSenders(reader)
+	}
+	if version >= metadataVersion5 {
+		stored.lineageState = readLineageState(reader)
 	}
 	err := reader.Finish()
 	if err != nil {
@@ -179,7 +188,7 @@ func (m *storedMetadata) readVersion1Fields(reader *codec.Reader) *consortium.Co
 	m.outbox = readOutbox(reader)
 	m.agent = agentlog.ReadState(reader)
 
-	m.rules = Rules{Version: ruleVersion1}
+	m.rules, m.lineageState = Rules{Version: ruleVersion1}, newNumberedLineages(m.generationStarts)
 	m.blocks = blockQueue{lastSlot: m.marked.Checkpoint.Slot}
 	return config
 }

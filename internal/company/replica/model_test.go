@@ -190,8 +190,7 @@ func (m *model) advanceFollower(follower *harness, lanePercent int) {
 }
 
 func readAllRecords(query *replica.Query, prefix string) (values map[string][]byte, err error) {
-	readEntry := func(index uint64) (ledger.Entry, error) { return query.GetEntry(contract.Private, index) }
-	page, _, err := records.ListRecords(query.GetScan(records.Name), readEntry, prefix, "", modelKeyCount)
+	page, _, err := query.NewRecordLister().ListRecords(prefix, "", modelKeyCount)
 	values = map[string][]byte{}
 	for _, record := range page {
 		values[record.Key] = append([]byte{}, record.Value...)

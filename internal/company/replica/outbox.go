@@ -84,7 +84,7 @@ func (r *Replica) finishFormingBatch() {
 // addToOutbox gives batch the next number and an anchor, and records the
 // anchor's opening in the private chain.
 func (r *Replica) addToOutbox(batch outboxBatch) {
-	private, generation := r.writer.Chain, r.getGeneration()
+	private, generation := r.writer.Chain, r.lineages.GetLast().Generation
 	batch.Origin, batch.Number = r.options.Company, r.outbox.lastNumber+1
 	salt := r.options.Secret.DeriveAnchorSalt(generation, batch.Number)
 	batch.Anchor = ledger.ComputeAnchor(salt, private.GetSize(), private.GetRoot())

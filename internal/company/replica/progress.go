@@ -14,8 +14,9 @@ type Progress struct {
 	Company      string
 	AppliedIndex uint64
 	PrivateSize  uint64
-	// GenerationStarts holds the private index of each generation's first entry.
+	// GenerationStarts holds 0, and then the private index of the opening entry of each restore.
 	GenerationStarts []uint64
+	Lineages         ledger.Lineages
 	// Keyring holds the consortium ID and the current configuration.
 	Keyring *consortium.Keyring
 	Rules   Rules
@@ -65,8 +66,7 @@ func (p *Progress) GetPosition(scope contract.Scope, index uint64) ledger.Positi
 	if scope == contract.Shared {
 		return ledger.GetSharedPosition(p.Keyring.Config, index)
 	}
-	generation := sort.Search(len(p.GenerationStarts), func(i int) bool { return p.GenerationStarts[i] > index })
-	return ledger.Position{Company: p.Company, Generation: uint64(generation), Index: index}
+	return p.Lineages.GetPosition(p.Company, index)
 }
 
 // GetEpoch returns the epoch of the shared entry at index.
@@ -79,7 +79,8 @@ func (p *Progress) GetEpoch(index uint64) uint64 {
 // an offline recovery can hold an abandoned entry there.
 func (p *Progress) HasPosition(position ledger.Position) bool {
 	scope, err := p.ResolvePosition(position)
-	return err == nil && position.Index < p.GetSize(scope) && position == p.GetPosition(scope, position.Index)
+	return err == nil && position.Index < p.GetSize(scope) &&
+		(scope == contract.Private || position == p.GetPosition(scope, position.Index))
 }
 
 // IsPositionDecided reports whether the entry at position is applied, or ResolvePosition rules it out.
@@ -90,7 +91,7 @@ func (p *Progress) IsPositionDecided(position ledger.Position) bool {
 
 // ResolvePosition returns the scope of position. It fails for a position of
 // another company or one that this ledger's generations rule out, but not for
-// one that is still to come.
+// one that is still to come. If IsLineageAhead holds, the failure is final only after a linearizable catch-up.
 func (p *Progress) ResolvePosition(position ledger.Position) (contract.Scope, error) {
 	switch {
 	case position.IsShared() && position.Generation <= uint64(len(p.Keyring.Config.Recoveries))+1 &&
@@ -102,9 +103,20 @@ func (p *Progress) ResolvePosition(position ledger.Position) (contract.Scope, er
 		return contract.Shared, nil
 	case position.Company != p.Company:
 		return 0, fmt.Errorf("position %s is not in the ledger of %s", position, p.Company)
-	case position != p.GetPosition(contract.Private, position.Index):
-		return 0, fmt.Errorf("position %s names generation %d, but that index belongs to %s",
-			position, position.Generation, p.GetPosition(contract.Private, position.Index))
+	case !p.Lineages.ContainsPosition(position):
+		return 0, p.NewLossError("position "+position.String(), position.Generation)
 	}
 	return contract.Private, nil
+}
+
+// NewLossError returns the refusal of name, a position or a cursor with a private generation.
+func (p *Progress) NewLossError(name string, generation uint64) error {
+	return fmt.Errorf("%s names generation %d, but %w", name, generation,
+		p.Lineages.NewLossError(p.Company, p.PrivateSize, generation))
+}
+
+// IsLineageAhead reports whether position is in a lineage of the company that this node may have yet to apply.
+func (p *Progress) IsLineageAhead(position ledger.Position) bool {
+	return position.Company == p.Company && position.Generation != ledger.AnyGeneration &&
+		position.Generation > p.Lineages.GetLast().Generation
 }

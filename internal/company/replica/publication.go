@@ -44,7 +44,7 @@ func (r *Replica) publishProgress() Progress {
 	next := &publication{
 		Progress: Progress{
 			Company: r.options.Company, AppliedIndex: r.appliedIndex, Keyring: r.keyring, Rules: r.rules,
-			PrivateSize: r.writer.Chain.GetSize(), GenerationStarts: r.generationStarts,
+			PrivateSize: r.writer.Chain.GetSize(), GenerationStarts: r.generationStarts, Lineages: r.lineages,
 			WovenSlot: r.getWovenSlot(), Executed: s.position.Checkpoint, Verified: s.getVerifiedCheckpoint(),
 			Applied: r.marked.Checkpoint, SharedTime: r.marked.Time, SharedPause: cmp.Or(s.pause, s.hang),
 			Certificate: r.certificate, EpochCertificates: r.epochCertificates,

@@ -7,12 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
 func readBookingVersion(t *testing.T, query *replica.Query) uint64 {
-	version, err := records.GetVersion(query.GetState(records.Name), "booking")
+	version, err := query.GetRecordVersion("booking")
 	require.NoError(t, err)
 	return version
 }

@@ -23,10 +23,10 @@ type chainReplay struct {
 	// flushedSharedSize is the size of the shared chain in the flush.
 	flushedSharedSize uint64
 	private           *lane.Writer
-	// config, versions and generation are those of the next private transaction.
-	config     *consortium.Config
-	versions   map[string]int
-	generation uint64
+	// config, versions and lineages are those of the next private transaction.
+	config   *consortium.Config
+	versions map[string]int
+	lineages ledger.Lineages
 }
 
 // replayChains rebuilds the shared state even if only the private one is lost, because private transactions read it.
@@ -100,8 +100,9 @@ func (r *chainReplay) replayPrivateEntry(ctx context.Context, index uint64, data
 	switch {
 	case err != nil:
 		return err
-	case entry.Kind == ledger.KindOpening:
-		r.generation = entry.Generation
+	case entry.Kind == ledger.KindOpening || entry.Kind == ledger.KindLineage:
+		r.lineages = r.lineages.AppendOpening(index, &entry)
+		r.private.Executor.SetLineages(r.lineages)
 	case entry.Kind == ledger.KindWeave:
 		return r.replayWeave(ctx, entry.SharedSize)
 	case entry.Kind == ledger.KindActivation:
@@ -110,7 +111,7 @@ func (r *chainReplay) replayPrivateEntry(ctx context.Context, index uint64, data
 		return r.decoder.options.Contracts.CheckPrivateSupport(r.versions)
 	case entry.Kind == ledger.KindPrivate && entry.Outcome.IsCommitted():
 		if entry.RuleVersion != 0 {
-			entry.Generation = r.generation // It is not stored in the entry.
+			entry.Generation = r.lineages.GetLast().Generation // It is not stored in the entry.
 		}
 		return r.private.ReplayTransaction(index, entry, data)
 	}

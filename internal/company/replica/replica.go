@@ -157,6 +157,7 @@ func (r *Replica) openLanes() error {
 	}
 	stored.startRequestCounts(private.Chain.GetSize())
 	r.metadata = stored.metadata
+	executor.SetLineages(r.lineages)
 	r.requests.attachStore(private.State)
 	if err := r.openSharedLane(stored.unmarked); err != nil {
 		return err
@@ -185,23 +186,25 @@ func (r *Replica) getGeneration() uint64 { return uint64(len(r.generationStarts)
 
 func (r *Replica) openGeneration() {
 	r.generationStarts = append(r.generationStarts, r.writer.Chain.GetSize())
-	r.appendPrivateEntry(&ledger.Entry{
-		Kind: ledger.KindOpening, Origin: r.options.Company, Generation: r.getGeneration(),
-	})
+	r.appendOpening(&ledger.Entry{Kind: ledger.KindOpening, Origin: r.options.Company, Generation: r.getGeneration()})
 }
 
 // StartGeneration turns a replica that was opened on a backup into the start of
 // a new company log, at appliedIndex, and flushes it. Later private entries
-// belong to the next generation, and the agent's stored votes are dropped. So are the
+// belong to the lineage of seed, and the agent's stored votes are dropped. So are the
 // deferred requests, unless a request list shows this generation which of them the lost one has run.
-func (r *Replica) StartGeneration(appliedIndex uint64) error {
+func (r *Replica) StartGeneration(appliedIndex uint64, seed LineageSeed) error {
 	r.stateMutex.Lock()
 	r.appliedIndex, r.agent = appliedIndex, agentlog.NewState()
 	if !r.usesRequestLists() {
 		clear(r.deferred.byKey)
 	}
 	r.withheldSenders.isActive = r.rules.Version >= ruleVersion4
-	r.openGeneration()
+	if r.rules.HasLineages() && seed.Nonce != 0 {
+		r.openRestoredLineage(seed)
+	} else {
+		r.openGeneration()
+	}
 	r.publishProgress()
 	r.stateMutex.Unlock()
 	return r.BeginFlush()()

@@ -71,7 +71,7 @@ func checkRenumberedBatchIsRecognized(t *testing.T, ruleVersion, expectedRecover
 	h := newHarnessWithVersion(t, ruleVersion)
 	startGeneration := func() {
 		require.NoError(t, h.replica.ActivateLatestRules())
-		require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+		require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 		h.applyBarrier()
 	}
 	submit := func(id string) ledger.Batch {
@@ -107,7 +107,7 @@ func checkRenumberedBatchIsRecognized(t *testing.T, ruleVersion, expectedRecover
 func TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 	h.applyBarrier()
 	h.apply(encodeRequest(contract.Shared, "in the backup", h.makeRegistration()))
 	h.flush()
@@ -119,7 +119,7 @@ func TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered(t *testing.T) {
 	h.fs = backup
 	require.NoError(t, h.crash())
 	require.NoError(t, h.replica.ActivateLatestRules())
-	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 	h.applyBarrier()
 	h.weave(1, displacing)
 	h.weave(2, lost.Batch)
@@ -133,7 +133,7 @@ func TestRestoreOfARuleVersion1LedgerWithholdsSendersAndKeepsRequestIDs(t *testi
 	h.entryVersion = 1
 	firstIndex := h.apply(h.makePut("named", "1")).Requests[0].FirstIndex
 	require.NoError(t, h.replica.ActivateLatestRules())
-	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 	require.NoError(t, h.crash())
 	h.entryVersion = 0
 	require.Equal(t, firstIndex, h.apply(h.makePut("named", "1")).Requests[0].FirstIndex)

@@ -35,7 +35,7 @@ func newRequestListHarness(t *testing.T, ruleVersion int) (h *harness, restore f
 	return h, func() {
 		h.fs = backup
 		require.NoError(t, h.crash())
-		require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+		require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 		h.applyBarrier()
 	}
 }

@@ -42,12 +42,11 @@ func TestNoRecordVersionRepeatsAfterARestore(t *testing.T) {
 	writeVersions := func() {
 		for index := range 5 {
 			event := h.apply(h.makePut(fmt.Sprint(index), "value")).Requests[0]
-			version := records.GetWrittenVersion(event.FirstIndex, event.Outcomes[0].Output)
+			version := records.GetWrittenVersion(nil, event.FirstIndex, event.Outcomes[0].Output)
 			require.False(t, isGivenOut[version])
 			isGivenOut[version] = true
 			require.NoError(t, h.replica.Query(t.Context(), func(query *replica.Query) error {
-				page, _, err := records.ListRecords(query.GetScan(records.Name), query.GetEntryFunc(contract.Private),
-					"", "", 1)
+				page, _, err := query.NewRecordLister().ListRecords("", "", 1)
 				require.Equal(t, version, page[0].Version)
 				return err
 			}))
@@ -56,7 +55,7 @@ func TestNoRecordVersionRepeatsAfterARestore(t *testing.T) {
 	h.flush()
 	writeVersions()
 	require.NoError(t, h.crash())
-	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
 	writeVersions()
 	h.requireAuditPasses()
 }

@@ -22,7 +22,8 @@ const (
 	ruleVersion3 = 3
 	// ruleVersion4 adds deferred requests and withheldSenders, and ends each batch at the limit of a request list.
 	ruleVersion4 = 4
-	// ruleVersion5 adds lineages, and lets a later write supersede a backup's pending linked write.
+	// ruleVersion5 adds lineages, and lets a later write supersede a backup's pending linked write. Like
+	// ruleVersion2, it is activated by the first log entry of its format.
 	ruleVersion5 = 5
 	// LatestRuleVersion is the newest version that this executable supports.
 	LatestRuleVersion = ruleVersion5
@@ -92,19 +93,19 @@ func (r *Replica) applyActivationRecord(data []byte) error {
 func (r *Replica) ActivateLatestRules() error {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	if r.rules.Version < ruleVersion2 {
-		if err := r.activateRuleVersion2(); err != nil {
-			return err
-		}
-	}
-	r.rules, _ = r.rules.Raise(Rules{Version: LatestRuleVersion})
-	return r.passRulesToExecutor()
+	return r.raiseRuleVersion(LatestRuleVersion)
 }
 
-func (r *Replica) activateRuleVersion2() error {
-	r.rules = Rules{Version: ruleVersion2}
-	r.mixHash(r.writer.Chain.GetRoot())
-	r.requests.startBuckets(r.outbox.listQueuedKeys())
+func (r *Replica) raiseRuleVersion(version int) error {
+	if r.rules.Version >= version {
+		return nil
+	}
+	previousVersion := r.rules.Version
+	r.rules, _ = r.rules.Raise(Rules{Version: version})
+	if previousVersion < ruleVersion2 {
+		r.mixHash(r.writer.Chain.GetRoot())
+		r.requests.startBuckets(r.outbox.listQueuedKeys())
+	}
 	return r.passRulesToExecutor()
 }
 

@@ -163,5 +163,7 @@ func isFinal(state replica.RequestState, certifiedSize uint64) bool {
 }
 
 func makeResponse(state replica.RequestState, outcomes []ledger.Outcome, progress *replica.Progress) Response {
-	return Response{First: progress.GetPosition(state.Scope, state.FirstIndex), Outcomes: outcomes}
+	return Response{
+		First: progress.GetPosition(state.Scope, state.FirstIndex), Outcomes: outcomes, Lineages: progress.Lineages,
+	}
 }

@@ -58,6 +58,8 @@ type Response struct {
 	// The last LinkedCount outcomes are those of linked writes. FirstLinked is the position of the first, if they ran.
 	LinkedCount int
 	FirstLinked ledger.Position
+	// Lineages covers the request's private entries.
+	Lineages ledger.Lineages
 }
 
 // Call is one submission of a request to one node. Several calls can have the same request id.

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -278,8 +279,30 @@ func (s *Service) WaitForQueuedBatches(ctx context.Context) error {
 type Consistency struct {
 	// MinimumPositions must all be applied.
 	MinimumPositions []ledger.Position
+	// SessionPosition, unless nil, is a private position that must be applied, or else lost.
+	SessionPosition *ledger.Position
 	// IsLinearizable covers everything that the company committed before the call.
 	IsLinearizable bool
+}
+
+// needsReadIndex also holds for a lineage that progress lacks: only a current node can tell that it is lost.
+func (c Consistency) needsReadIndex(progress *replica.Progress) bool {
+	return c.IsLinearizable || slices.ContainsFunc(c.MinimumPositions, progress.IsLineageAhead) ||
+		c.SessionPosition != nil && progress.IsLineageAhead(*c.SessionPosition)
+}
+
+func (c Consistency) isSessionDecided(progress *replica.Progress) bool {
+	return c.SessionPosition == nil || progress.IsPositionDecided(*c.SessionPosition)
+}
+
+// IsSatisfied reports whether a read at progress needs no wait.
+func (c Consistency) IsSatisfied(progress *replica.Progress) bool {
+	for _, position := range c.MinimumPositions {
+		if !progress.HasPosition(position) {
+			return false
+		}
+	}
+	return !c.needsReadIndex(progress) && c.isSessionDecided(progress)
 }
 
 // Query waits until the node satisfies consistency, then calls read as
@@ -288,8 +311,13 @@ func (s *Service) Query(ctx context.Context, consistency Consistency, read func(
 	if err := s.CheckAvailable(); err != nil {
 		return err
 	}
-	if consistency.IsLinearizable {
+	if consistency.needsReadIndex(s.GetProgress()) {
 		if err := s.WaitForReadIndex(ctx); err != nil {
+			return err
+		}
+	}
+	if !consistency.isSessionDecided(s.GetProgress()) {
+		if _, err := s.WaitForProgress(ctx, consistency.isSessionDecided); err != nil {
 			return err
 		}
 	}

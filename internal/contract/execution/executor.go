@@ -58,6 +58,7 @@ type Executor struct {
 	observer         Observer
 	err              error
 	readPrivateEntry func(index uint64) ([]byte, error)
+	lineages         ledger.Lineages
 	request          requestContext
 	// customContracts names the custom contracts that ran since TakeCustomContracts.
 	customContracts []string

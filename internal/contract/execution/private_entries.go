@@ -14,6 +14,12 @@ func (e *Executor) SetPrivateEntries(read func(index uint64) ([]byte, error)) {
 	e.readPrivateEntry = read
 }
 
+// SetLineages sets those of the private chain, by which the records contract computes versions.
+func (e *Executor) SetLineages(lineages ledger.Lineages) { e.lineages = lineages }
+
+// GetLineages returns the argument of the last SetLineages.
+func (h *host) GetLineages() ledger.Lineages { return h.lineages }
+
 // StartRequest names the private request whose transactions run next, or none with nil. It keeps list.
 func (e *Executor) StartRequest(list []byte) { e.request = requestContext{list: list} }
 

@@ -178,7 +178,7 @@ func (c *containerImport) planStatement(p *planner) error {
 // reads of a query are no snapshot, so a concurrent import can make a row seem to be ruled out.
 func (p *planner) checkUnchanged(lastIndex uint64) error {
 	container, _, containerErr := p.source.GetContainer(p.container)
-	version, err := records.GetVersion(p.source.Query.GetState(records.Name), p.record.key)
+	version, err := p.source.Query.GetRecordVersion(p.record.key)
 	if err == nil && (containerErr != nil || container.LastIndex != lastIndex || version != p.record.version) {
 		return errOutdatedPlan
 	}

@@ -154,20 +154,9 @@ type reader struct {
 	source *custodyquery.Source
 }
 
-// readRecord returns a record with Version 0 if key does not exist.
-func (r reader) readRecord(key string) (records.Record, error) {
-	query := r.source.Query
-	version, err := records.GetVersion(query.GetState(records.Name), key)
-	if err != nil || version == 0 {
-		return records.Record{Key: key}, err
-	}
-	return records.ReadRecord(query.GetEntryFunc(contract.Private), key, version)
-}
-
 func (r reader) visitRecords(prefix string, visit func(records.Record) error) error {
-	scan, readEntry := r.source.Query.GetScan(records.Name), r.source.Query.GetEntryFunc(contract.Private)
 	for after := ""; ; {
-		page, next, err := records.ListRecords(scan, readEntry, prefix, after, contract.MaxPageSize)
+		page, next, err := r.source.Query.NewRecordLister().ListRecords(prefix, after, contract.MaxPageSize)
 		for _, stored := range page {
 			if err := visit(stored); err != nil {
 				return err
@@ -181,7 +170,7 @@ func (r reader) visitRecords(prefix string, visit func(records.Record) error) er
 }
 
 func (r reader) readMoveRecord(key string) (*moveRecord, error) {
-	stored, err := r.readRecord(key)
+	stored, err := r.source.Query.GetRecord(key)
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +201,7 @@ func newRecordError(key string) error {
 
 // readAliasedRecord returns the record whose key is the value of aliasKey.
 func (r reader) readAliasedRecord(aliasKey, container string) (*moveRecord, error) {
-	alias, err := r.readRecord(aliasKey)
+	alias, err := r.source.Query.GetRecord(aliasKey)
 	if err != nil || alias.Version == 0 {
 		return &moveRecord{}, err
 	}

@@ -408,7 +408,7 @@ func (r reader) findMoveRecord(source *row) (*moveRecord, error) {
 		return own, err
 	}
 	if source.Fingerprint != "" && own.exists() {
-		version, err := records.GetVersion(r.source.Query.GetState(records.Name), aliasPrefix+source.Fingerprint)
+		version, err := r.source.Query.GetRecordVersion(aliasPrefix + source.Fingerprint)
 		source.hasAlias = version != 0
 		return own, err
 	}

@@ -35,7 +35,9 @@ func formatSharedPosition(config *consortium.Config, index uint64) string {
 func sanitizeText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // fillResult sets all of result but its position, from the outcome of the entry at index.
-func fillResult(result *nerovav1.Result, contractName string, index uint64, outcome ledger.Outcome) {
+func fillResult(
+	result *nerovav1.Result, contractName string, lineages ledger.Lineages, index uint64, outcome ledger.Outcome,
+) {
 	if !outcome.IsCommitted() {
 		result.Status, result.Code, result.Reason = nerovav1.Status_REJECTED, outcome.Code, sanitizeText(outcome.Reason)
 		return
@@ -43,7 +45,7 @@ func fillResult(result *nerovav1.Result, contractName string, index uint64, outc
 	result.Status = nerovav1.Status_COMMITTED
 	switch contractName {
 	case records.Name:
-		result.Version = records.GetWrittenVersion(index, outcome.Output)
+		result.Version = records.GetWrittenVersion(lineages, index, outcome.Output)
 		result.Numbers = records.ListNumbers(outcome.Output)
 		return
 	case custody.Name:
@@ -98,7 +100,7 @@ func describeStoredEntry(
 		described.Kind, described.Credential = nerovav1.EntryKind_TRANSACTION, entry.Credential
 		described.Transaction = describeTransaction(entry.Transaction, scope)
 		described.Result = &nerovav1.Result{Position: described.Position}
-		fillResult(described.Result, entry.Transaction.Contract, index, entry.Outcome)
+		fillResult(described.Result, entry.Transaction.Contract, progress.Lineages, index, entry.Outcome)
 		if entry.LinkedIndex != 0 {
 			addLink(
 				described,
@@ -110,7 +112,7 @@ func describeStoredEntry(
 		described.Kind, described.Config = nerovav1.EntryKind_CONFIGURATION, entry.Config
 	case ledger.KindSlotHeader:
 		described.Kind, described.Slot = nerovav1.EntryKind_SLOT_HEADER, describeSlot(entry)
-	case ledger.KindOpening:
+	case ledger.KindOpening, ledger.KindLineage:
 		described.Kind = nerovav1.EntryKind_OPENING
 	case ledger.KindWeave:
 		described.Kind = nerovav1.EntryKind_WEAVE

@@ -90,7 +90,6 @@ func (c *viewCursor) readPage(
 	private := chainReader{query: query, scope: contract.Private, nextIndex: c.privateIndex, chunkSize: pageSize}
 	shared := chainReader{query: query, scope: contract.Shared, nextIndex: c.sharedIndex, chunkSize: pageSize}
 	page, progress := &nerovav1.EntryPage{}, query.GetProgress()
-	ambiguousSharedSize := getAmbiguousSharedSize(query)
 	var last resumePoint
 	examinedCount, isAtBoundary := 0, false
 	for byteCount := 0; !isAtBoundary && len(page.Entries) < pageSize &&
@@ -103,8 +102,7 @@ func (c *viewCursor) readPage(
 			break
 		}
 		last = resumePoint{Position: progress.GetPosition(reader.scope, reader.nextIndex)}
-		if c.view != nerovav1.View_SHARED && last.IsShared() && last.Index < ambiguousSharedSize &&
-			private.nextIndex >= progress.GenerationStarts[1] {
+		if c.view != nerovav1.View_SHARED && last.IsShared() {
 			last.markerGeneration = progress.GetPosition(contract.Private, private.nextIndex).Generation
 		}
 		if isTransaction := entry.Kind == ledger.KindShared ||
@@ -165,6 +163,9 @@ func (c *viewCursor) hasNext(progress *replica.Progress) bool {
 // GetEntry implements nerovav1.LedgerServer.
 func (a *ledgerAPI) GetEntry(ctx context.Context, request *nerovav1.GetEntryRequest) (*nerovav1.Entry, error) {
 	position, err := a.parsePosition("position", request.Position)
+	if err == nil {
+		err = a.waitForLineage(ctx, position)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +198,7 @@ func (a *ledgerAPI) ListEntries(
 			return &nerovav1.EntryPage{Cursor: cursor, AtEnd: true, NodePosition: formatEndPosition(&progress)}, nil
 		})
 	}
-	after, err := a.parseAfter(request.View, request.After)
+	after, err := a.parseAfter(ctx, request.View, request.After)
 	if err != nil {
 		return nil, err
 	}

@@ -54,6 +54,7 @@ func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string)
 			m.queueRefusals(newErrorReply(call.Id, err))
 		case !m.api.isSatisfied(service.Consistency{MinimumPositions: own.MinimumPositions}):
 			own.MinimumPositions = append(own.MinimumPositions, session.MinimumPositions...)
+			own.SessionPosition = session.SessionPosition
 			m.deferReads([]*nerovav1.Call{call}, own)
 		default:
 			group := readGroup{isRecordRead(call), own.IsLinearizable}

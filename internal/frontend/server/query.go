@@ -55,8 +55,9 @@ func (a *ledgerAPI) parseConsistency(request readRequest, sessionPosition string
 	if err != nil {
 		return consistency, newInvalidArgument(nerovav1.MinimumPositionHeader, err)
 	}
-	// After a restore from a backup, the end of an earlier generation may be lost for good.
-	if position.IsShared() || position.Generation >= uint64(len(a.service.GetProgress().GenerationStarts)) {
+	if position.Company == a.service.GetProgress().Company {
+		consistency.SessionPosition = &position
+	} else {
 		consistency.MinimumPositions = append(consistency.MinimumPositions, position)
 	}
 	return consistency, nil
@@ -70,13 +71,20 @@ func (a *ledgerAPI) parsePosition(field, text string) (ledger.Position, error) {
 	}
 	// The ledger of a node that is recovering may lack the company's latest generation.
 	availabilityErr := a.service.CheckAvailable()
-	if _, err := a.service.GetProgress().ResolvePosition(position); err != nil {
+	progress := a.service.GetProgress()
+	if _, err := progress.ResolvePosition(position); err != nil && !progress.IsLineageAhead(position) {
 		if availabilityErr != nil {
 			return position, convertError(availabilityErr)
 		}
 		return position, newInvalidArgument(field, err)
 	}
 	return position, nil
+}
+
+// waitForLineage returns once the node has the lineage of position, or else knows that it is lost.
+func (a *ledgerAPI) waitForLineage(ctx context.Context, position ledger.Position) error {
+	isAhead := a.service.GetProgress().IsLineageAhead(position)
+	return convertError(a.waitForConsistency(ctx, service.Consistency{IsLinearizable: isAhead}))
 }
 
 func getScope(position ledger.Position) contract.Scope {
@@ -88,13 +96,7 @@ func getScope(position ledger.Position) contract.Scope {
 
 // isSatisfied reports whether a read under consistency needs no wait.
 func (a *ledgerAPI) isSatisfied(consistency service.Consistency) bool {
-	progress := a.service.GetProgress()
-	for _, position := range consistency.MinimumPositions {
-		if !progress.HasPosition(position) {
-			return false
-		}
-	}
-	return !consistency.IsLinearizable
+	return consistency.IsSatisfied(a.service.GetProgress())
 }
 
 // waitForConsistency returns once any read satisfies consistency.

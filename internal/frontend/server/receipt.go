@@ -42,6 +42,9 @@ func (a *ledgerAPI) getEntryReceipt(
 	ctx context.Context, request *nerovav1.GetReceiptRequest,
 ) (*nerovav1.Receipt, error) {
 	position, err := a.parsePosition("position", request.Position)
+	if err == nil {
+		err = a.waitForLineage(ctx, position)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -185,12 +188,15 @@ func DescribeReceiptEntries(verified *receipt.Verified) []*nerovav1.Entry {
 		}
 	}
 	if entry := verified.Private; entry != nil {
-		// A receipt does not show the generation, so the position is left out.
-		progress.Company, progress.GenerationStarts = entry.Origin, []uint64{0}
+		// A receipt does not show the lineage, so the position and a version that depends on it are left out.
+		progress.Company = entry.Origin
 		private := describeReceiptEntry(progress, contract.Private, entry)
 		private.Position, private.Links = "", nil
 		if private.Result != nil {
 			private.Result.Position = ""
+			if (replica.Rules{Version: entry.RuleVersion}).HasLineages() {
+				private.Result.Version = 0
+			}
 		}
 		described = append(described, private)
 	}

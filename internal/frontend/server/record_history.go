@@ -35,10 +35,9 @@ func (p *changePage) formatPosition(index uint64) string {
 	return p.progress.GetPosition(contract.Private, index).String()
 }
 
-func (p *changePage) addRecord(record records.Record, index uint64) {
-	described := describeRecord(record)
-	described.Value = slices.Clone(record.Value)
-	described.Position, described.Deleted = p.formatPosition(index), &record.IsDeleted
+func (p *changePage) addRecord(record records.Record) {
+	described := describeRecord(record, p.progress.GetPosition(contract.Private, record.Index))
+	described.Value, described.Deleted = slices.Clone(record.Value), &record.IsDeleted
 	p.records = append(p.records, described)
 	p.byteCount += len(record.Key) + len(record.Value)
 }
@@ -101,12 +100,12 @@ func (p *changePage) addVersions(query *replica.Query, key string, end uint64) (
 				return p.formatPosition(index), nil
 			}
 			entry, err := query.GetEntry(contract.Private, index)
-			changes, listErr := records.ListChanges(&entry, index, key)
+			changes, listErr := records.ListChanges(p.progress.Lineages, &entry, index, key)
 			if err := cmp.Or(err, listErr); err != nil {
 				return "", err
 			}
 			if len(changes) > 0 && changes[0].Key == key {
-				p.addRecord(changes[0], index)
+				p.addRecord(changes[0])
 			}
 			end = index
 		}
@@ -178,9 +177,9 @@ func (p *changePage) addChanges(ctx context.Context, query *replica.Query, prefi
 		}
 		scannedBytes += len(data)
 		entry, err := ledger.DecodeEntry(data)
-		changes, listErr := records.ListChanges(&entry, index, prefix)
+		changes, listErr := records.ListChanges(p.progress.Lineages, &entry, index, prefix)
 		for _, change := range changes {
-			p.addRecord(change, index)
+			p.addRecord(change)
 		}
 		return cmp.Or(err, listErr)
 	})

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 var encodingNames = []string{records.EncodingText: "text", records.EncodingBase64: "base64"}
@@ -21,10 +21,10 @@ func parsePut(put *nerovav1.Put) records.Write {
 	return records.Write{Key: put.Key, Value: put.Value, Encoding: encoding}
 }
 
-func describeRecord(record records.Record) *nerovav1.Record {
+func describeRecord(record records.Record, position ledger.Position) *nerovav1.Record {
 	return &nerovav1.Record{
 		Key: record.Key, Value: record.Value, ValueEncoding: encodingNames[record.Encoding],
-		Version: record.Version, Time: newTimestamp(record.Time),
+		Version: record.Version, Time: newTimestamp(record.Time), Position: position.String(),
 	}
 }
 
@@ -32,15 +32,14 @@ func readRecord(query *replica.Query, key string) (*nerovav1.Record, error) {
 	if err := records.CheckKey(key); err != nil {
 		return nil, newInvalidArgument("key", err)
 	}
-	version, err := records.GetVersion(query.GetState(records.Name), key)
+	record, err := query.GetRecord(key)
 	if err != nil {
 		return nil, err
 	}
-	if version == 0 {
+	if record.Version == 0 {
 		return nil, status.Errorf(codes.NotFound, "record %q not found", key)
 	}
-	record, err := records.ReadRecord(query.GetEntryFunc(contract.Private), key, version)
-	return describeRecord(record), err
+	return describeRecord(record, query.GetPrivatePosition(record.Index)), nil
 }
 
 // GetRecord implements nerovav1.LedgerServer.
@@ -63,22 +62,12 @@ func (a *ledgerAPI) ListRecords(
 		return nil, err
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListRecordsResponse, error) {
-		page, next, err := newRecordLister(query).ListRecords(request.Prefix, after, pageSize)
+		page, next, err := query.NewRecordLister().ListRecords(request.Prefix, after, pageSize)
 		response := &nerovav1.ListRecordsResponse{NextPageToken: formatPageToken(request, next)}
 		response.Position = formatEndPosition(new(query.GetProgress()))
 		for _, record := range page {
-			response.Records = append(response.Records, describeRecord(record))
+			response.Records = append(response.Records, describeRecord(record, query.GetPrivatePosition(record.Index)))
 		}
 		return response, err
 	})
-}
-
-func newRecordLister(query *replica.Query) records.Lister {
-	return records.Lister{
-		Scan:      query.GetScan(records.Name),
-		ReadEntry: query.GetEntryFunc(contract.Private),
-		Prefetch: func(indexes []uint64, limitBytes int) {
-			query.PrefetchEntries(contract.Private, indexes, limitBytes)
-		},
-	}
 }

@@ -1,8 +1,8 @@
 package server
 
 import (
+	"context"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
@@ -19,8 +19,8 @@ const generationSeparator = "@"
 // resumePoint is the value of the parameter after.
 type resumePoint struct {
 	ledger.Position
-	// markerGeneration is the private generation of a shared entry's weave marker, or 0 if it is not given. A restored
-	// company weaves the entries since its backup again, at other indexes than the lost generation did.
+	// markerGeneration is the private generation of a shared entry's weave marker, or 0 if it is not given. After a
+	// restore or a rollback, a company weaves shared entries again, at other indexes than before.
 	markerGeneration uint64
 }
 
@@ -33,7 +33,7 @@ func (p resumePoint) String() string {
 
 // parseAfter checks that view is known and contains the chain of the position after. It returns nil
 // for the start of the view.
-func (a *ledgerAPI) parseAfter(view nerovav1.View, after string) (*resumePoint, error) {
+func (a *ledgerAPI) parseAfter(ctx context.Context, view nerovav1.View, after string) (*resumePoint, error) {
 	if nerovav1.View_name[int32(view)] == "" {
 		return nil, newInvalidArgument("view", fmt.Errorf("%d is not LEDGER, SHARED or PRIVATE", view))
 	}
@@ -52,7 +52,19 @@ func (a *ledgerAPI) parseAfter(view nerovav1.View, after string) (*resumePoint, 
 	if hasGeneration && (err != nil || generation == 0 || !position.IsShared()) {
 		return nil, newInvalidArgument("after", fmt.Errorf("cursor %.80q is not of the form shared:N@<generation>", after))
 	}
-	return &resumePoint{position, generation}, nil
+	parsed := &resumePoint{position, generation}
+	if !hasGeneration || view == nerovav1.View_SHARED {
+		return parsed, a.waitForLineage(ctx, position)
+	}
+	if err := a.waitForLineage(ctx, ledger.Position{Company: a.options.Company, Generation: generation}); err != nil {
+		return nil, err
+	}
+	// Only the last lineage can still get the marker.
+	progress := a.service.GetProgress()
+	if position.Index >= progress.Applied.Size && generation != progress.Lineages.GetLast().Generation {
+		return nil, newInvalidArgument("after", progress.NewLossError("cursor "+parsed.String(), generation))
+	}
+	return parsed, nil
 }
 
 // findCursor returns the cursor that follows after, for which replica.Progress.IsPositionDecided must hold.
@@ -65,6 +77,7 @@ func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (c
 	}
 	cursor.position = after.String()
 	if !after.IsShared() {
+		cursor.position = query.GetPrivatePosition(after.Index).String()
 		entry, err := query.GetEntry(contract.Private, after.Index)
 		cursor.privateIndex, cursor.sharedIndex = after.Index+1, entry.SharedSize
 		return cursor, err
@@ -80,6 +93,7 @@ func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (c
 	if err != nil {
 		return cursor, err
 	}
+	cursor.position = resumePoint{after.Position, query.GetPrivatePosition(cursor.privateIndex).Generation}.String()
 	return cursor, checkMarkerGeneration(query, *after, cursor.privateIndex)
 }
 
@@ -88,12 +102,12 @@ func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (c
 func checkMarkerGeneration(query *replica.Query, after resumePoint, markerIndex uint64) error {
 	progress := query.GetProgress()
 	generation := progress.GetPosition(contract.Private, markerIndex).Generation
-	if max(after.markerGeneration, 1) == generation {
+	marker := ledger.Position{Company: progress.Company, Generation: max(after.markerGeneration, 1), Index: markerIndex}
+	if progress.Lineages.ContainsPosition(marker) {
 		return nil
 	}
 	if after.markerGeneration != 0 {
-		return newInvalidArgument("after", fmt.Errorf("cursor %s names generation %d, but its weave marker is %s",
-			after, after.markerGeneration, progress.GetPosition(contract.Private, markerIndex)))
+		return newInvalidArgument("after", progress.NewLossError("cursor "+after.String(), after.markerGeneration))
 	}
 	config, err := query.GetEpochConfig(progress.GetEpoch(after.Index))
 	if err != nil || !mayPrecedeRestore(query, config) {
@@ -109,17 +123,4 @@ func checkMarkerGeneration(query *replica.Query, after resumePoint, markerIndex 
 func mayPrecedeRestore(query *replica.Query, config *consortium.Config) bool {
 	member := config.GetMember(query.GetProgress().Company)
 	return member == nil || query.IsKeyRetired(member.SigningKey)
-}
-
-// getAmbiguousSharedSize returns a shared index from which on checkMarkerGeneration needs no generation. It reads no
-// entry, so it includes every ended epoch of a restored company.
-func getAmbiguousSharedSize(query *replica.Query) uint64 {
-	switch progress := query.GetProgress(); {
-	case len(progress.GenerationStarts) == 1:
-		return 0
-	case len(progress.EpochCertificates) == 0 || mayPrecedeRestore(query, progress.Keyring.Config):
-		return math.MaxUint64
-	default:
-		return progress.EpochCertificates[len(progress.EpochCertificates)-1].Size
-	}
 }

@@ -326,7 +326,7 @@ func describeResponse(
 		if linkedOffset := offset - (len(results) - response.LinkedCount); linkedOffset >= 0 {
 			result.Position, index = locateLinkedWrite(response.FirstLinked, linkedOffset)
 		}
-		fillResult(result, contractNames[offset], index, response.Outcomes[offset])
+		fillResult(result, contractNames[offset], response.Lineages, index, response.Outcomes[offset])
 		if described.Results[offset] = result; result.Status == nerovav1.Status_COMMITTED {
 			described.CommittedCount++
 		} else {

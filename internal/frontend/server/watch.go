@@ -83,7 +83,7 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 	if err != nil {
 		return viewCursor{}, err
 	}
-	after, err := a.parseAfter(request.View, resolveAfterNow(a.service.GetProgress(), request.View, request.After))
+	after, err := a.parseAfter(ctx, request.View, resolveAfterNow(a.service.GetProgress(), request.View, request.After))
 	if err != nil {
 		return viewCursor{}, err
 	}

@@ -40,7 +40,7 @@ type Options struct {
 	OnProgress func(checkedCount, totalCount uint64)
 }
 
-// Report counts what an audit has checked.
+// Report counts what an audit has checked. Generation is the number of restores in the private chain, plus 1.
 type Report struct {
 	Consortium          string `json:"consortium"`
 	Company             string `json:"company"`
@@ -82,6 +82,7 @@ type auditor struct {
 	executor        *execution.Executor
 	keyring         *consortium.Keyring
 
+	lineages ledger.Lineages
 	// privateVersions holds the custom private contracts that an entry has activated.
 	privateVersions map[string]int
 	// markedSize is the shared size in the last weave marker.
@@ -195,11 +196,9 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 		wovenSize = 0 // The first marker places the genesis entry.
 	}
 	switch {
-	case entry.Kind == ledger.KindOpening:
-		a.anchorViolation = nil
-		if a.report.Generation++; entry.Origin != a.summary.Company || entry.Generation != a.report.Generation {
-			return a.private.fail("it opens generation %d of %q, expected %d of %q", entry.Generation, entry.Origin,
-				a.report.Generation, a.summary.Company)
+	case entry.Kind == ledger.KindOpening || entry.Kind == ledger.KindLineage && a.report.Generation > 0:
+		if err := a.checkOpening(entry); err != nil {
+			return err
 		}
 	case a.report.Generation == 0:
 		return a.private.fail("it is not an opening entry")
@@ -224,7 +223,7 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 		}
 		if entry.RuleVersion != 0 {
 			expected.RuleVersion, expected.Credential = entry.RuleVersion, entry.Credential
-			expected.Generation, expected.LinkedIndex = a.report.Generation, entry.LinkedIndex
+			expected.Generation, expected.LinkedIndex = a.lineages.GetLast().Generation, entry.LinkedIndex
 		}
 		if err := a.checkTransaction(contract.Private, a.private, expected); err != nil {
 			return err
@@ -235,6 +234,29 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 	if entry.SharedSize != wovenSize {
 		return a.private.fail("it records shared size %d, expected %d", entry.SharedSize, wovenSize)
 	}
+	return nil
+}
+
+// checkOpening starts the lineage of entry. Only a restore excuses the anchors of lost batches.
+func (a *auditor) checkOpening(entry *ledger.Entry) error {
+	index, last := a.private.index, a.lineages.GetLast()
+	if entry.Kind == ledger.KindOpening || entry.IsRestore {
+		a.anchorViolation = nil
+		a.report.Generation++
+	}
+	minGeneration := last.Generation + ledger.MaxNumberedGeneration
+	switch {
+	case entry.Kind == ledger.KindLineage || !last.IsNumbered():
+		if entry.Generation < minGeneration || entry.FirstVersion < last.GetVersion(index) {
+			return a.private.fail("it opens generation %d at version %d, expected at least %d and %d", entry.Generation,
+				entry.FirstVersion, minGeneration, last.GetVersion(index))
+		}
+	case entry.Origin != a.summary.Company || entry.Generation != a.report.Generation:
+		return a.private.fail("it opens generation %d of %q, expected %d of %q", entry.Generation, entry.Origin,
+			a.report.Generation, a.summary.Company)
+	}
+	a.lineages = a.lineages.AppendOpening(index, entry)
+	a.executor.SetLineages(a.lineages)
 	return nil
 }
 

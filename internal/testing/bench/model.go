@@ -47,6 +47,8 @@ type recordState struct {
 	serial uint64
 	// version is the highest acknowledged version; 0 until this process has written the record.
 	version uint64
+	// index is that of the write of version.
+	index uint64
 	// pendingCount counts writes in flight, and those whose outcome stayed unknown.
 	pendingCount uint32
 	writeCount   uint32
@@ -132,7 +134,7 @@ func (m *recordModel) finishPut(put *Operation) {
 		m.violations.addViolation("%s: put of %s got version %d after version %d was acknowledged", m.company, put.Key,
 			result.Version, put.minimumVersion)
 	case result.Status == StatusOK:
-		record.version = max(record.version, result.Version)
+		record.version, record.index = max(record.version, result.Version), max(record.index, result.Index)
 	case result.Status == StatusRejected && (!put.IsConditional() || record.writeCount == put.writeCount):
 		m.violations.addViolation("%s: put of %s was rejected with no competing write: %s", m.company, put.Key, result.Reason)
 	}

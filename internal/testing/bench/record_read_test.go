@@ -76,8 +76,8 @@ func (s recordStore) measureRandomReads(b *testing.B) {
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {
 			key := s.drawKey()
-			version, _ := records.GetVersion(s, key)
-			if _, err := records.ReadRecord(s.readEntry, key, version); err != nil {
+			version, _ := records.GetStoredVersion(s, key)
+			if _, err := records.ReadRecord(s.readEntry, nil, key, version); err != nil {
 				b.Error(err)
 			}
 		}

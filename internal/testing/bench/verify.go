@@ -227,10 +227,10 @@ func (r *Runner) verifyState(ctx context.Context) error {
 		for _, company := range r.senders {
 			records, log := r.records[company].records, r.privateLogs[company]
 			for rank := 0; rank < len(records); rank += 1 + rank*16/maxSampledRecordCount {
-				if record := records[rank]; record.pendingCount == 0 && log.fingerprints.getValue(record.version) != 0 {
+				if record := records[rank]; record.pendingCount == 0 && log.fingerprints.getValue(record.index) != 0 {
 					read := &Operation{
-						minimumVersion: record.version,
-						Request:        Request{Kind: KindReadRecord, Company: company, Key: r.data.formatKey(record.serial)},
+						minimumVersion: record.version, rank: int32(rank),
+						Request: Request{Kind: KindReadRecord, Company: company, Key: r.data.formatKey(record.serial)},
 					}
 					if !yield(read) {
 						return
@@ -252,7 +252,7 @@ func (r *Runner) verifyState(ctx context.Context) error {
 // checkRecord compares a record with the last acknowledged put of its key.
 func (r *Runner) checkRecord(read *Operation) {
 	put := Request{Company: read.Company, Key: read.Key, Value: read.result.Value}
-	expected := r.privateLogs[read.Company].fingerprints.getValue(read.minimumVersion)
+	expected := r.privateLogs[read.Company].fingerprints.getValue(r.records[read.Company].records[read.rank].index)
 	if read.result.Version != read.minimumVersion || computeFingerprint(hashRequest(&put), &read.result) != expected {
 		r.violations.addViolation("%s: record %s has version %d, expected the value acknowledged with version %d %s",
 			r.config.Companies[read.Company], read.Key, read.result.Version, read.minimumVersion, read.result.Reason)

@@ -104,7 +104,10 @@ func (r *recorder) scanChain(
 			return fmt.Errorf("the chain ends at %s, expected %s", position, end)
 		}
 		for _, entry := range page.Entries[:min(uint64(len(page.Entries)), end.Index-position.Index)] {
-			position.Index++
+			expectedIndex := position.Index + 1
+			if position, err = ledger.ParsePosition(entry.Position); err != nil || position.Index != expectedIndex {
+				return fmt.Errorf("the chain continues at %q, expected index %d", entry.Position, expectedIndex)
+			}
 			hasher.Write(entry.Raw)
 			if position.Index%digestRunLength == 0 || position.Index == end.Index {
 				result.Digests[position.String()] = hex.EncodeToString(hasher.Sum(nil)[:16])

@@ -73,13 +73,9 @@ func connect(
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDialCount)
 	for company, clients := range t.clients {
-		for index, opened := range clients {
+		for _, opened := range clients {
 			group.Go(func() error {
-				page, err := opened.ListEntries(ctx, &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, PageSize: 1})
-				if err == nil && index == 0 {
-					position, _ := ledger.ParsePosition(page.NodePosition) // The node has formatted it.
-					t.generations.observePosition(ledger.Position{Company: position.Company, Generation: position.Generation})
-				}
+				_, err := opened.ListEntries(ctx, &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, PageSize: 1})
 				if err != nil {
 					return fmt.Errorf("connect to %s: %w", t.names[company], err)
 				}
@@ -207,7 +203,7 @@ func (t *target) convertResult(result *nerovav1.Result) bench.Result {
 	// A malformed position gives index 0, which the model reports.
 	position := result.GetPosition()
 	index, _ := strconv.ParseUint(position[strings.LastIndexByte(position, ':')+1:], 10, 64)
-	if strings.Contains(position, ".") {
+	if strings.HasPrefix(position, "shared.") {
 		parsed, _ := ledger.ParsePosition(position)
 		t.generations.observePosition(parsed)
 	}
