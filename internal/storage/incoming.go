@@ -29,12 +29,20 @@ type Incoming struct {
 	inventory *Inventory
 	// firstLocal is the number of leading segments that stay in the archive.
 	firstLocal [chainCount]uint64
+	// localMarks holds the marks of each local storage whose manifest is readable, by its name.
+	localMarks map[string][chainCount]*chain.Mark
 }
 
 // BeginIncoming starts or resumes a copy of what inventory lists.
 func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *Inventory,
 	options Options) (*Incoming, error) {
 	incoming := &Incoming{layout: layout{fs: fs, directory: directory}, options: options, inventory: inventory}
+	incoming.localMarks = map[string][chainCount]*chain.Mark{}
+	for _, name := range incoming.layout.listLocalNames() {
+		if manifest, err := incoming.layout.readManifest(name); err == nil {
+			incoming.localMarks[name] = manifest.Marks
+		}
+	}
 	for _, id := range ChainIDs {
 		err := options.checkMark(id, inventory.Manifest.Marks[id])
 		if err != nil {
@@ -99,11 +107,16 @@ func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize {
 // ReuseSegment takes a sealed segment from the local disk if it is there, and reports whether it was. It checks the
 // checksums of a discarded storage's segment, and with mustCheck those of any other too.
 func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.Segment, mustCheck bool) bool {
-	target := i.chains[id]
 	linkSegment := func(name string) bool {
-		return target.LinkSegment(ctx, segment, i.layout.getChainPath(name, id), mustCheck || name != currentName)
+		return i.linkSegment(ctx, name, id, segment, mustCheck || name != currentName)
 	}
-	return target.HasSegment(ctx, segment, mustCheck) || slices.ContainsFunc(i.layout.listLocalNames(), linkSegment)
+	return i.chains[id].HasSegment(ctx, segment, mustCheck) || slices.ContainsFunc(i.layout.listLocalNames(), linkSegment)
+}
+
+func (i *Incoming) linkSegment(
+	ctx context.Context, name string, id ChainID, segment chain.Segment, mustCheck bool,
+) bool {
+	return i.chains[id].LinkSegment(ctx, segment, i.layout.getChainPath(name, id), i.localMarks[name][id], mustCheck)
 }
 
 // ReuseDamagedSegment is ReuseSegment for a file of which only the header and the index must be intact. Without such
@@ -111,9 +124,7 @@ func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.S
 func (i *Incoming) ReuseDamagedSegment(
 	ctx context.Context, id ChainID, segment chain.Segment, otherCopies []chain.OpenCopyFunc,
 ) bool {
-	linkSegment := func(name string) bool {
-		return i.chains[id].LinkSegment(ctx, segment, i.layout.getChainPath(name, id), false)
-	}
+	linkSegment := func(name string) bool { return i.linkSegment(ctx, name, id, segment, false) }
 	writeSegment := func(open chain.OpenCopyFunc) bool { return i.chains[id].WriteDamagedSegment(ctx, segment, open) }
 	return ctx.Err() == nil &&
 		(slices.ContainsFunc(i.layout.listLocalNames(), linkSegment) || slices.ContainsFunc(otherCopies, writeSegment))

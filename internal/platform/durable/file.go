@@ -23,6 +23,18 @@ func Rename(fs vfs.FS, oldPath, newPath string) error {
 	return SyncDirectory(fs, fs.PathDir(newPath))
 }
 
+// CreateFile replaces the file at path with an empty one that supports WriteAt, unlike the result of fs.Create.
+func CreateFile(fs vfs.FS, path string) (vfs.File, error) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+}
+
 // WriteFile atomically replaces the file at path with what write produces. If
 // write fails, the file is unchanged. Calls for one path must not overlap.
 func WriteFile(fs vfs.FS, path string, write func(io.Writer) error) error {
@@ -47,6 +59,27 @@ func WriteBytes(fs vfs.FS, path string, data []byte) error {
 	})
 }
 
+// RewriteFile makes the file at path durable as it reads, even if an earlier sync of it has failed. Linux then keeps
+// the unwritten pages readable but marks them clean, so that only another write stores them. An unreadable page is
+// not cached, and is skipped.
+func RewriteFile(fs vfs.FS, path string) error {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	page := make([]byte, pageBytes)
+	for offset := int64(0); offset < info.Size() && err == nil; offset += pageBytes {
+		if count, _ := file.ReadAt(page, offset); count > 0 {
+			_, err = file.WriteAt(page[:count], offset)
+		}
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
 // PendingFile is a buffered file that gets its final name only once it is complete.
 type PendingFile struct {
 	*bufio.Writer
@@ -57,7 +90,7 @@ type PendingFile struct {
 
 // CreatePendingFile creates a file at temporaryPath. The caller calls Commit or Abort.
 func CreatePendingFile(fs vfs.FS, temporaryPath string) (*PendingFile, error) {
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := CreateFile(fs, temporaryPath)
 	if err != nil {
 		return nil, err
 	}

@@ -88,6 +88,9 @@ func (a *Archive) moveSegment(ctx context.Context, source *chain.Chain, segment 
 	if errors.Is(err, chain.ErrDamaged) || errors.Is(err, errOfflineObject) {
 		err = a.uploadSegment(ctx, source, segment)
 	}
+	if err == nil {
+		err = a.store.SyncObject(ctx, a.getKey(segment))
+	}
 	if err != nil {
 		return err
 	}

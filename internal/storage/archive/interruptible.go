@@ -73,6 +73,10 @@ func (s interruptibleStore) GetSize(ctx context.Context, key string) (int64, err
 	return size, nil
 }
 
+func (s interruptibleStore) SyncObject(ctx context.Context, key string) error {
+	return s.runCall(ctx, putTimeout, func() error { return s.store.SyncObject(ctx, key) })
+}
+
 func (s interruptibleStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
 	data := make([]byte, len(buffer))
 	err := s.runCall(ctx, readTimeout, func() error { return s.store.ReadRange(ctx, key, data, offset) })

@@ -109,6 +109,9 @@ func (s *S3Store) GetSize(ctx context.Context, key string) (int64, error) {
 	return info.Size, s.wrapError("find", key, err)
 }
 
+// SyncObject implements Store. S3 shows only durable objects.
+func (*S3Store) SyncObject(context.Context, string) error { return nil }
+
 // errOfflineObject means that a lifecycle rule has moved an object to a storage class that cannot be read.
 var errOfflineObject = errors.New("the object is in an offline storage class, and must be restored")
 

@@ -32,6 +32,8 @@ type Store interface {
 	Put(ctx context.Context, key string, source io.Reader, size int64) error
 	// GetSize returns chain.ErrNotArchived if the store works and lacks the object.
 	GetSize(ctx context.Context, key string) (int64, error)
+	// SyncObject makes a visible object durable. The Put that stored it may have failed, or may still be running.
+	SyncObject(ctx context.Context, key string) error
 	// ReadRange fills buffer, which must not be empty, from offset of an object, in one request.
 	ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error
 }
@@ -87,6 +89,17 @@ func (d DirectoryStore) GetSize(_ context.Context, key string) (int64, error) {
 		return 0, d.classifyError(key, err)
 	}
 	return info.Size(), nil
+}
+
+// SyncObject implements Store. Put syncs the contents before it gives the file its name.
+func (d DirectoryStore) SyncObject(_ context.Context, key string) error {
+	for directory := key; directory != "."; {
+		directory = d.FS.PathDir(directory)
+		if err := durable.SyncDirectory(d.FS, d.FS.PathJoin(d.Root, directory)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadRange implements Store.

@@ -39,13 +39,13 @@ func (d Directory) ListFileNames() (map[string]bool, error) {
 }
 
 // RemoveUnlistedFiles removes all complete and partial blobs but the listed ones. It syncs the directory first, so
-// that the file that lists them is durable.
+// that the file that lists them is durable even if its writer failed after the rename.
 func (d Directory) RemoveUnlistedFiles(listed []Descriptor) error {
 	names, err := d.ListFileNames()
 	for _, descriptor := range listed {
 		delete(names, descriptor.GetName())
 	}
-	if err != nil || len(names) == 0 {
+	if err != nil {
 		return err
 	}
 	if err := durable.SyncDirectory(d.FS, d.Path); err != nil {

@@ -127,6 +127,8 @@ type Chain struct {
 	catalogMutex    sync.RWMutex
 	catalog         vfs.File
 	isCatalogClosed bool
+	// catalogSyncMutex is held from a sync of catalog until its error is recorded.
+	catalogSyncMutex sync.Mutex
 
 	// repairMutex serializes the calls of RepairSegment. It is taken before writeMutex.
 	repairMutex sync.Mutex

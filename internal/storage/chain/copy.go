@@ -60,10 +60,10 @@ func (c *Copy) HasSegment(ctx context.Context, segment Segment, mustCheck bool) 
 	return c.checkFile(ctx, c.directory, segment, mustCheck) == nil
 }
 
-// LinkSegment hard-links a sealed segment from the chain in directory, and
-// reports whether that chain held it. With mustCheck all checksums are checked
-// first; otherwise only those of the header and the index are.
-func (c *Copy) LinkSegment(ctx context.Context, segment Segment, directory string, mustCheck bool) bool {
+// LinkSegment hard-links a sealed segment from the chain in directory, and reports whether that chain held it.
+// flushed is a stored mark of that chain, or nil. With mustCheck all checksums are checked first; otherwise only those
+// of the header and the index are.
+func (c *Copy) LinkSegment(ctx context.Context, segment Segment, directory string, flushed *Mark, mustCheck bool) bool {
 	if c.checkFile(ctx, directory, segment, mustCheck) != nil {
 		return false
 	}
@@ -71,9 +71,8 @@ func (c *Copy) LinkSegment(ctx context.Context, segment Segment, directory strin
 	if err := c.fs.Remove(target); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return false
 	}
-	// The other chain may have sealed the segment after its last flush.
-	file, err := c.fs.Open(source)
-	return err == nil && errors.Join(file.Sync(), file.Close()) == nil && c.fs.Link(source, target) == nil
+	isDurable := flushed != nil && segment.Number < flushed.sealedCount
+	return (isDurable || durable.RewriteFile(c.fs, source) == nil) && c.fs.Link(source, target) == nil
 }
 
 func (c *Copy) checkFile(ctx context.Context, directory string, segment Segment, mustCheck bool) error {

@@ -65,8 +65,7 @@ func (c *Chain) create() (err error) {
 	if err := c.removeSegmentsFrom(0); err != nil {
 		return err
 	}
-	if c.catalog, err = c.fs.Create(c.fs.PathJoin(c.directory, catalogFileName),
-		vfs.WriteCategoryUnspecified); err != nil {
+	if c.catalog, err = durable.CreateFile(c.fs, c.fs.PathJoin(c.directory, catalogFileName)); err != nil {
 		return err
 	}
 	c.hasNewFiles = true

@@ -107,7 +107,8 @@ func (c *Chain) RepairCatalog(segment Segment) error {
 	if previousErr == nil && previous.End != segment.Start || nextErr == nil && next.Start != segment.End {
 		return fmt.Errorf("the entries [%d, %d) cannot be segment %d", segment.Start, segment.End, segment.Number)
 	}
-	return c.useCatalog(func(catalog vfs.File) error {
-		return errors.Join(writeCatalogRecord(catalog, segment), catalog.SyncData())
-	})
+	if err := c.useCatalog(func(catalog vfs.File) error { return writeCatalogRecord(catalog, segment) }); err != nil {
+		return err
+	}
+	return c.syncCatalog()
 }

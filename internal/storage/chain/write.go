@@ -14,7 +14,7 @@ func (h *segmentHandle) getWritableFile() vfs.File { return h.file.(localFile).F
 
 // createSegment starts a segment at the end of tree.
 func (c *Chain) createSegment(number uint64, tree *frontier) (segmentView, error) {
-	file, err := c.fs.Create(getSegmentPath(c.fs, c.directory, number), vfs.WriteCategoryUnspecified)
+	file, err := durable.CreateFile(c.fs, getSegmentPath(c.fs, c.directory, number))
 	if err != nil {
 		return segmentView{}, err
 	}
@@ -127,7 +127,7 @@ func (f *Flush) Commit() error {
 	}
 	f.handles = nil
 	if f.hasNewFiles {
-		c.recordError(c.useCatalog(vfs.File.SyncData))
+		_ = c.syncCatalog() // Err returns its error.
 		c.recordError(durable.SyncDirectory(c.fs, c.directory))
 	}
 	return c.Err()
@@ -142,6 +142,15 @@ func (f *Flush) Confirm() {
 	if end := f.chain.truncatedEnd; end != 0 && end <= f.Mark.GetSize() {
 		f.chain.removeTruncatedBlocks()
 	}
+}
+
+// syncCatalog stops the chain if it fails. Linux reports a lost write to only one sync, whichever caller wrote it.
+func (c *Chain) syncCatalog() error {
+	c.catalogSyncMutex.Lock()
+	defer c.catalogSyncMutex.Unlock()
+	err := c.useCatalog(vfs.File.SyncData)
+	c.recordError(err)
+	return err
 }
 
 // useCatalog calls use unless the chain is closed.

@@ -59,8 +59,8 @@ type countingFile struct {
 	writtenBytes *atomic.Int64
 }
 
-func (f countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
+func (f countingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category)
 	return countingFile{file, f.writtenBytes}, err
 }
 

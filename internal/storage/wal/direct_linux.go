@@ -7,18 +7,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// supportsDirectIO reports whether file accepts direct I/O that is aligned to blockBytes.
+// supportsDirectIO reports whether blockBytes is a sufficient alignment for direct I/O on file. A file system
+// without direct I/O refuses O_DIRECT.
 func supportsDirectIO(file vfs.File) bool {
 	if file.Fd() == vfs.InvalidFd {
 		return false
 	}
 	var status unix.Statx_t
-	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) != nil {
-		return false
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN|unix.STATX_SIZE, &status)
+	return err == nil && isAlignmentSufficient(&status, unix.Getpagesize())
+}
+
+func isAlignmentSufficient(status *unix.Statx_t, pageBytes int) bool {
+	alignment := int(max(status.Dio_offset_align, status.Dio_mem_align))
+	if status.Mask&unix.STATX_DIOALIGN == 0 {
+		alignment = pageBytes // Linux before 6.1 reports no alignment, and has no logical block larger than a page.
 	}
-	return status.Mask&unix.STATX_DIOALIGN != 0 && status.Dio_offset_align != 0 &&
-		status.Dio_offset_align <= blockBytes && status.Dio_mem_align <= blockBytes &&
-		status.Size%blockBytes == 0
+	return alignment != 0 && alignment <= blockBytes && status.Size%blockBytes == 0
 }
 
 // enableDirectReads makes reads of file bypass the page cache, where the file system supports it.

@@ -63,6 +63,9 @@ type recovery struct {
 	supersededSegments []segment
 	// firstIndex is the index of locations[0] during replay.
 	firstIndex uint64
+	// lastFrame is the last complete frame as it was read, and lastFrameOffset its offset in the last segment.
+	lastFrame       frame
+	lastFrameOffset int64
 
 	// isSalvaging skips the invalid frames that precede a valid one, and lists them in gaps.
 	isSalvaging bool
@@ -236,7 +239,7 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 			if frame.number != nextNumber {
 				r.recordGap(frame.firstIndex, location{segmentStart: live.start, offset: offset})
 			}
-			nextNumber = frame.number + 1
+			nextNumber, r.lastFrame, r.lastFrameOffset = frame.number+1, frame, offset
 			return r.replayFrame(frame, live.start, offset)
 		})
 		switch {
@@ -307,8 +310,7 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 	return nil
 }
 
-// prepareForWriting removes the torn files, whose frame number will be used again, and syncs the
-// last segment: a killed process may have written a complete frame that is not yet durable.
+// prepareForWriting removes the torn files, whose frame number will be used again, and makes the log durable.
 func (r *recovery) prepareForWriting() error {
 	for _, torn := range slices.Concat(r.supersededSegments, r.tornSegments) {
 		if r.isSalvaging && torn.start == 0 {
@@ -318,13 +320,28 @@ func (r *recovery) prepareForWriting() error {
 			return err
 		}
 	}
-	if len(r.segments) > 0 {
-		if err := r.openForWriting(r.segments[len(r.segments)-1].fileNumber); err != nil {
-			return err
-		}
-		if err := r.writer.file.SyncData(); err != nil {
+	if err := durable.SyncDirectory(r.fs, r.directory); err != nil || len(r.segments) == 0 {
+		return err
+	}
+	if err := r.openForWriting(r.segments[len(r.segments)-1].fileNumber); err != nil {
+		return err
+	}
+	return r.repeatLastSync()
+}
+
+// repeatLastSync writes the last frame and the end marker again, because the caller may now acknowledge that frame.
+// A sync alone does not suffice: after a failed one, Linux keeps the unwritten pages readable and marks them clean.
+// Each earlier frame was durable before its successor was written, and so was the frame of the end marker.
+func (r *recovery) repeatLastSync() error {
+	if r.syncCount < r.endMarkerAtOpen {
+		return nil // The marker is the evidence of the lost frames.
+	}
+	if r.syncCount > r.endMarkerAtOpen {
+		buffer := r.writer.getBuffer(r.lastFrame.getFrameBytes())
+		r.lastFrame.encode(buffer)
+		if err := r.writer.writeDurably(buffer, r.lastFrameOffset); err != nil {
 			return err
 		}
 	}
-	return durable.SyncDirectory(r.fs, r.directory)
+	return r.writeEndMarker(r.syncCount)
 }

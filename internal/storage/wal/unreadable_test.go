@@ -33,8 +33,12 @@ func createMarkedLog(t *testing.T) (*vfs.MemFS, *Log, logContents) {
 }
 
 func TestTemporaryReadErrorLeavesTheLogUnchanged(t *testing.T) {
+	unmarked, log, contents := createRecycledLog(t)
 	checkReadError := func(image vfs.FS, path string, contents logContents, isSkippable bool) {
 		for _, endOffset := range []int64{blockBytes, math.MaxInt64} {
+			if image == unmarked { // Each successful Open writes a marker.
+				require.NoError(t, image.RemoveAll(image.PathJoin(testDirectory, endMarkerFileName)))
+			}
 			failing := failReads(image, path, endOffset)
 			_, openErr := Open(failing, testDirectory, testOptions)
 			salvaged, _, salvageErr := Salvage(failing, testDirectory, testOptions)
@@ -51,7 +55,6 @@ func TestTemporaryReadErrorLeavesTheLogUnchanged(t *testing.T) {
 			require.Equal(t, contents, recoverContents(t, image), "after the error has passed")
 		}
 	}
-	unmarked, log, contents := createRecycledLog(t)
 	for index, live := range log.segments {
 		marked, _, _ := createMarkedLog(t)
 		checkReadError(marked, log.getSegmentPath(live.fileNumber), contents, index < len(log.segments)-1)
