@@ -153,11 +153,34 @@ func (c *Core) startRemoval(name string) error {
 	next := current.enterJoint()
 	next.members[index].voterID, next.members[index].learnerID = 0, 0
 	next.members[index].isLeaving = true
-	if !c.wouldHaveQuorum(next) {
+	if !c.wouldHaveQuorum(next, 0) {
 		return fmt.Errorf("cannot remove node %s: no majority of the remaining voters is healthy", name)
 	}
-	c.proposeConfiguration(next)
+	if l := c.leadership; l.removal == nil {
+		l.removal, l.isRoundNeeded = &pendingRemoval{next: next, baseVersion: current.version, round: l.round + 1}, true
+	}
 	return nil
+}
+
+// pendingRemoval waits for a heartbeat round that started after its request arrived, because a node that has just
+// crashed counts as active for an election timeout.
+type pendingRemoval struct {
+	// next is the joint configuration that follows the one with baseVersion.
+	next               configuration
+	baseVersion, round uint64
+}
+
+// advanceRemoval proposes the pending removal once a quorum has responded, or drops it.
+func (c *Core) advanceRemoval() {
+	l := c.leadership
+	switch removal := l.removal; {
+	case !c.canChangeConfiguration() || c.saved.configuration.version != removal.baseVersion ||
+		!c.wouldHaveQuorum(removal.next, 0):
+		l.removal = nil
+	case c.wouldHaveQuorum(removal.next, removal.round):
+		l.removal = nil
+		c.proposeConfiguration(removal.next)
+	}
 }
 
 func (c *Core) startTransfer(name string) error {
@@ -178,11 +201,12 @@ func (c *Core) startTransfer(name string) error {
 	}
 }
 
-// wouldHaveQuorum reports whether the active, verified nodes form a quorum of next.
-func (c *Core) wouldHaveQuorum(next configuration) bool {
+// wouldHaveQuorum reports whether the active, verified nodes that have responded to minRound form a quorum of next.
+func (c *Core) wouldHaveQuorum(next configuration, minRound uint64) bool {
 	return next.buildMembership().HasQuorum(func(id local.ReplicaID) bool {
 		follower := c.findPeerByID(id)
-		return id == c.saved.replicaID || follower != nil && c.isActive(follower) && follower.diskState == diskVerified
+		return id == c.saved.replicaID ||
+			follower != nil && c.isActive(follower) && follower.round >= minRound && follower.diskState == diskVerified
 	})
 }
 
@@ -212,7 +236,7 @@ func (c *Core) reconcileMember(follower *peer) {
 	case follower.replicaID == member.learnerID && follower.diskState == diskVerified && follower.isServing:
 		next := current.enterJoint()
 		next.members[index].voterID, next.members[index].learnerID = member.learnerID, 0
-		if c.wouldHaveQuorum(next) && (!c.isSoleVoter() || !c.options.IsConfiguredAlone()) {
+		if c.wouldHaveQuorum(next, 0) && (!c.isSoleVoter() || !c.options.IsConfiguredAlone()) {
 			c.proposeConfiguration(next)
 		}
 	}

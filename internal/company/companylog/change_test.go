@@ -107,6 +107,66 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	})
 }
 
+func TestChangeRightAfterACrashKeepsTheQuorum(t *testing.T) {
+	// crashMinority returns the leader, a running follower and a follower that has just crashed.
+	crashMinority := func(c *cluster) (leader, running, crashed *testNode) {
+		followers := c.listFollowers()
+		for _, follower := range followers[1:][:(len(c.nodes)-1)/2] {
+			follower.kill()
+		}
+		return c.findLeader(), followers[0], followers[1]
+	}
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, nodeCount := range []int{3, 5} {
+			for _, isLeaderRemoved := range []bool{false, true} {
+				c := startCluster(t, engine, nodeCount)
+				caller, removed, crashed := crashMinority(c)
+				if isLeaderRemoved {
+					caller, removed = removed, caller
+				}
+				require.ErrorContains(t, c.applyChange(caller, Change{ChangeRemoveNode, Member{Name: removed.name}}),
+					"no majority")
+				c.commitRecords(1)
+				crashed.start()
+				c.runFor(2 * time.Second)
+				require.Len(t, c.findLeader().core.membership.Voters, nodeCount, "a refused removal must not start later")
+			}
+
+			c := startCluster(t, engine, nodeCount)
+			_, running, crashed := crashMinority(c)
+			require.ErrorContains(t, c.applyChange(running, Change{ChangeTransferLeadership, Member{Name: crashed.name}}),
+				"not a healthy voter")
+			c.commitRecords(1)
+
+			c = startCluster(t, engine, nodeCount)
+			_, running, crashed = crashMinority(c)
+			require.NoError(t, c.applyChange(running, Change{ChangeRemoveNode, Member{Name: crashed.name}}))
+			c.commitRecords(1)
+		}
+	})
+}
+
+// A learner is promoted on its own heartbeat reply, so it adds a running voter with each vote that the quorum gains.
+func TestPromotionRightAfterACrashKeepsTheQuorum(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		leader, followers, added := c.findLeader(), c.listFollowers(), c.createNode()
+		followers[0].kill()
+		require.NoError(t, c.applyChange(leader, Change{ChangeAddNode, Member{Name: added.name, Address: added.name}}))
+		added.start()
+		c.waitUntil("the added node votes", func() bool { return added.getRole() == RoleFollower })
+		c.commitRecords(1)
+
+		c = startCluster(t, engine, 5)
+		followers = c.listFollowers()
+		followers[0].wipe()
+		followers[0].start()
+		followers[1].kill()
+		c.waitUntil("the replaced node votes", func() bool { return followers[0].getRole() == RoleFollower })
+		c.commitRecords(1)
+	})
+}
+
 func TestTransferAwayFromANodeIsNotPassedToItsSuccessor(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)

@@ -39,6 +39,7 @@ type leadership struct {
 	wasNamed bool
 	// changeFailureTime is when a Change began to fail.
 	changeFailureTime time.Time
+	removal           *pendingRemoval
 
 	// pendingProposals lists the proposals that are uncommitted or unsynced.
 	pendingProposals []pendingProposal
@@ -188,6 +189,8 @@ func (c *Core) advanceLeadership() {
 	case c.saved.configuration.conflictsWith(c.conflicting) && c.canChangeConfiguration():
 		// The other node adopts a higher version.
 		c.proposeConfiguration(c.saved.configuration.buildSuccessor())
+	case l.removal != nil:
+		c.advanceRemoval()
 	}
 }
 
