@@ -33,12 +33,13 @@ func (n *node) startAgent(term uint64) {
 	runner := agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
 			ID: n.genesis.ComputeID(), Company: n.config.Company,
-			GetKeys: func() []ed25519.PrivateKey { return n.waitForAgentKeys(ctx) },
+			GetKeys: func(*consortium.Config) []ed25519.PrivateKey { return n.waitForAgentKeys(ctx) },
 			Engines: n.extensions.ListGlobalEngines(),
 			Nonce:   systemRandom{}.Uint64(), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
 			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findLastCheckpoint,
+			GetCheckedSlot: n.rollbackSearch.getSlotReader(),
 		},
 		Propose:          n.pipeline.AddAgentRecord,
 		HandleCertified:  n.pipeline.AnnounceCertificate,
@@ -47,7 +48,6 @@ func (n *node) startAgent(term uint64) {
 		SetMembers:       n.setLinkMembers,
 		SubmitEvidence:   func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
 		Chain:            replica.SharedChain{Replica: n.replica},
-		GetCheckedSlot:   n.rollbackSearch.getSlotReader(),
 	})
 	n.agent.Store(runner)
 	n.link.Activate(term, runner)

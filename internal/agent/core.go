@@ -56,9 +56,12 @@ const Window = 64
 type Options struct {
 	ID      consortium.ID
 	Company string
-	// GetKeys returns the company's signing keys, at the start of each epoch. If
-	// its configuration names none of them, the company follows without voting.
-	GetKeys func() []ed25519.PrivateKey
+	// GetKeys returns the signing keys that the company may use in the epoch of config, at its start. If
+	// config names none of them, the company follows without voting.
+	GetKeys func(config *consortium.Config) []ed25519.PrivateKey
+	// GetCheckedSlot, unless nil, makes the Core withhold the company's signatures until it has ruled out a rollback
+	// of the company's disks. It returns the slot up to which the shared chain has no batch that the company has lost.
+	GetCheckedSlot func() uint64
 	// Engines holds at least the engine that each epoch's configuration names.
 	Engines []global.Factory
 	// CostModel prices batches for the quotas and the shares of a block.
@@ -140,6 +143,8 @@ type Core struct {
 	output          Output
 	viewChangeCount uint64
 	err             error
+	// rollbackCheck is nil once signatures may leave.
+	rollbackCheck *rollbackCheck
 }
 
 // NewCore returns a Core whose first Step proposes a barrier.
@@ -160,6 +165,8 @@ func NewCore(options Options) *Core {
 		random:  rand.NewChaCha8(seed),
 		log:     recordLog{nonce: options.Nonce},
 		peers:   map[string]*peer{},
+
+		rollbackCheck: newRollbackCheck(options.GetCheckedSlot),
 	}
 }
 
@@ -167,6 +174,9 @@ func NewCore(options Options) *Core {
 func (c *Core) HandleEvent(now time.Duration, event agentlog.Event) {
 	c.now = now
 	if barrier, isBarrier := event.(agentlog.BarrierApplied); isBarrier {
+		if c.rollbackCheck != nil {
+			c.rollbackCheck.observeBarrier(barrier.Snapshot)
+		}
 		switch {
 		case c.epoch != nil:
 			c.restart("another barrier was applied")
@@ -274,6 +284,7 @@ func (c *Core) GetSuspension(company string) time.Duration {
 // Step runs the timers and returns the effects of all inputs since the last
 // call. After an error the Core is unusable.
 func (c *Core) Step(now time.Duration) (Output, error) {
+	c.advanceRollbackCheck(now)
 	c.clock = clock{now: now, deadline: never}
 	if c.epoch == nil {
 		c.output.Record = c.log.takeBarrier(now)
@@ -287,6 +298,10 @@ func (c *Core) Step(now time.Duration) (Output, error) {
 		c.output.Evidence, c.epoch.evidence.unsubmitted = c.epoch.evidence.unsubmitted, nil
 	}
 	c.scheduleStep(c.log.retryAt)
+	if c.rollbackCheck != nil {
+		c.output.Frames = removeSignedMessages(c.output.Frames)
+		c.scheduleStep(now + rollbackCheckInterval)
+	}
 	output := c.output
 	output.Deadline, output.BatchInterval = c.deadline, c.batchInterval
 	c.output = Output{}

@@ -76,7 +76,7 @@ func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
 }
 
 func (e *epoch) selectSigner() {
-	for _, key := range e.options.GetKeys() {
+	for _, key := range e.options.GetKeys(e.config) {
 		if self := e.group.self; self >= 0 && e.config.Members[self].SigningKey.Equal(key.Public()) {
 			e.signer = consortium.NewSigner(e.options.ID, key)
 		}

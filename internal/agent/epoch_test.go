@@ -203,7 +203,8 @@ func TestRemovedCompanyIsServedNothingAfterItsLastEpoch(t *testing.T) {
 	last := ledger.Checkpoint{Epoch: 1, Slot: 5, Size: 10}
 	genesis := consortiumtest.New("pbft", 4, 1)
 	core := agent.NewCore(agent.Options{
-		ID: genesis.ID, Company: "company0", Engines: engines, GetKeys: func() []ed25519.PrivateKey { return nil },
+		ID: genesis.ID, Company: "company0", Engines: engines,
+		GetKeys:            func(*consortium.Config) []ed25519.PrivateKey { return nil },
 		FindLastCheckpoint: func(company string) (ledger.Checkpoint, bool) { return last, company == "removed" },
 	})
 	core.HandleEvent(0, agentlog.BarrierApplied{Barrier: 1, Snapshot: agentlog.Snapshot{Config: genesis.Config}})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
@@ -134,7 +135,7 @@ func BenchmarkCostlyMessages(b *testing.B) {
 		b.Run(fmt.Sprintf("kind=%d", message.Kind), func(b *testing.B) {
 			core := agent.NewCore(agent.Options{
 				ID: genesis.ID, Company: "company1", Engines: engines, GetWallTime: time.Now,
-				GetKeys: func() []ed25519.PrivateKey { return genesis.Keys[1:2] },
+				GetKeys: func(*consortium.Config) []ed25519.PrivateKey { return genesis.Keys[1:2] },
 			})
 			_, err := core.Step(0)
 			require.NoError(b, err)

@@ -309,7 +309,7 @@ func (c *company) startAgent() {
 	options := agent.Options{
 		ID:      c.ID,
 		Company: c.name,
-		GetKeys: func() []ed25519.PrivateKey { return c.keys },
+		GetKeys: func(*consortium.Config) []ed25519.PrivateKey { return c.keys },
 		Nonce:   uint64(c.serial) << 20,
 		Engines: append(slices.Clone(engines), viewPerBlockFactory),
 		GetWallTime: func() time.Time {

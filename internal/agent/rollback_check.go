@@ -41,7 +41,20 @@ type rollbackCheck struct {
 	requestAt time.Duration
 }
 
+// advanceRollbackCheck sends the withheld signatures once the check has passed.
+func (c *Core) advanceRollbackCheck(now time.Duration) {
+	if c.rollbackCheck != nil && c.epoch != nil && c.rollbackCheck.isPassed(now, c.epoch) {
+		c.rollbackCheck = nil
+		for _, other := range c.epoch.group.all {
+			other.resend.requestResend()
+		}
+	}
+}
+
 func newRollbackCheck(getCheckedSlot func() uint64) *rollbackCheck {
+	if getCheckedSlot == nil {
+		return nil
+	}
 	return &rollbackCheck{getCheckedSlot: getCheckedSlot, claimedSlots: map[string]uint64{}, timeoutAt: never}
 }
 

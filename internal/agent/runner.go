@@ -32,9 +32,6 @@ type RunnerOptions struct {
 	// SubmitEvidence submits evidence as a shared transaction.
 	SubmitEvidence func(evidence consortium.Evidence)
 	Chain          Chain
-	// GetCheckedSlot, unless nil, makes the Runner withhold the company's signatures until it has ruled out a rollback
-	// of the company's disks. It returns the slot up to which the shared chain has no batch that the company has lost.
-	GetCheckedSlot func() uint64
 }
 
 // input is an event or a call of the Core.
@@ -54,8 +51,6 @@ type Runner struct {
 	// otherCount is the number of other members, and batchInterval the last Output.BatchInterval.
 	otherCount    int
 	batchInterval time.Duration
-	// rollbackCheck is nil once signatures may leave.
-	rollbackCheck *rollbackCheck
 
 	mutex sync.Mutex
 	// drained is signalled when frames are taken and when Run ends.
@@ -75,9 +70,6 @@ func NewRunner(options RunnerOptions) *Runner {
 		options: options, core: NewCore(options.Options), start: time.Now(),
 		wakeup: make(chan struct{}, 1), batchInterval: -1,
 	}
-	if options.GetCheckedSlot != nil {
-		r.rollbackCheck = newRollbackCheck(options.GetCheckedSlot)
-	}
 	r.drained.L = &r.mutex
 	r.publishStatus()
 	return r
@@ -88,10 +80,6 @@ func (r *Runner) GetStatus() Status { return *r.status.Load() }
 
 func (r *Runner) publishStatus() {
 	status := r.core.GetStatus()
-	status.HasCaughtUp = r.rollbackCheck == nil
-	if r.rollbackCheck != nil && r.rollbackCheck.hasLostBatch {
-		status.StallCause, status.LostBatchNumber = lostBatchCause, r.rollbackCheck.lostNumber
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index := range status.Companies {
@@ -231,7 +219,7 @@ func (r *Runner) Run(ctx context.Context) error {
 			resumeAt = min(resumeAt, r.deliverFrames(queue))
 		}
 		now := time.Since(r.start)
-		output, err := r.stepCore(now)
+		output, err := r.core.Step(now)
 		if err != nil {
 			return err
 		}
@@ -248,21 +236,6 @@ func (r *Runner) Run(ctx context.Context) error {
 	}
 }
 
-func (r *Runner) stepCore(now time.Duration) (Output, error) {
-	if e := r.core.epoch; r.rollbackCheck != nil && e != nil && r.rollbackCheck.isPassed(now, e) {
-		r.rollbackCheck = nil
-		for _, other := range e.group.all {
-			other.resend.requestResend()
-		}
-	}
-	output, err := r.core.Step(now)
-	if r.rollbackCheck != nil {
-		output.Frames = removeSignedMessages(output.Frames)
-		output.Deadline = min(output.Deadline, now+rollbackCheckInterval)
-	}
-	return output, err
-}
-
 func (r *Runner) stop() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -273,9 +246,6 @@ func (r *Runner) stop() {
 func (r *Runner) deliverInputs(inputs []input) {
 	now := time.Since(r.start)
 	for _, next := range inputs {
-		if barrier, isBarrier := next.event.(agentlog.BarrierApplied); isBarrier && r.rollbackCheck != nil {
-			r.rollbackCheck.observeBarrier(barrier.Snapshot)
-		}
 		if next.event != nil {
 			r.core.HandleEvent(now, next.event)
 		} else {

@@ -43,12 +43,12 @@ func startRunnerWithCheck(
 	var runner *agent.Runner
 	runner = agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
-			ID: genesis.ID, Company: "company0", GetKeys: func() []ed25519.PrivateKey { return genesis.Keys[:1] },
+			ID: genesis.ID, Company: "company0", GetCheckedSlot: getCheckedSlot,
+			GetKeys: func(*consortium.Config) []ed25519.PrivateKey { return genesis.Keys[:1] },
 			Engines: engines, Interceptor: interceptor,
 		},
 		Send:             send,
 		Chain:            shared,
-		GetCheckedSlot:   getCheckedSlot,
 		SetBatchInterval: func(time.Duration) {},
 		SetMembers:       func([]consortium.Member) {},
 		Propose: func(data []byte, _ bool) {

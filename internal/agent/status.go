@@ -41,9 +41,9 @@ type Status struct {
 	IsByteQuotaBinding bool
 	// StallCause is empty, or says why shared writes do not complete.
 	StallCause string
-	// LostBatchNumber, unless 0, is a batch that the company has signed and its log lacks. Only a Runner sets it.
+	// LostBatchNumber, unless 0, is a batch that the company has signed and its log lacks.
 	LostBatchNumber uint64
-	// HasCaughtUp reports that the company has applied what was certified at the node's start. Only a Runner sets it.
+	// HasCaughtUp reports that the company has applied what was certified at the node's start.
 	HasCaughtUp bool
 	// Companies holds all members, this company too, in configuration order.
 	Companies []CompanyStatus
@@ -90,6 +90,10 @@ func (c *Core) GetStatus() Status {
 		status.Companies = append(status.Companies, e.describeCompany(index))
 	}
 	status.StallCause = e.describeStall(&status)
+	status.HasCaughtUp = c.rollbackCheck == nil
+	if c.rollbackCheck != nil && c.rollbackCheck.hasLostBatch {
+		status.StallCause, status.LostBatchNumber = lostBatchCause, c.rollbackCheck.lostNumber
+	}
 	if self := e.group.self; self >= 0 {
 		status.QuotaDebt = max(0, e.sequence.getCursors()[self].ordinaryAt-e.now)
 		status.IsByteQuotaBinding = e.isByteQuotaBinding(status.Companies)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
@@ -34,7 +35,8 @@ type agentRunner struct {
 func (p *process) startAgent() {
 	w := p.world
 	options := agent.Options{
-		ID: w.genesis.ID, Company: p.company.name, GetKeys: func() []ed25519.PrivateKey { return p.company.keys },
+		ID: w.genesis.ID, Company: p.company.name,
+		GetKeys:       func(*consortium.Config) []ed25519.PrivateKey { return p.company.keys },
 		Engines:       []global.Factory{w.GlobalEngine},
 		GetLinkStatus: func(company string) link.Status { return p.agent.getLink(company).GetStatus() },
 		Nonce:         w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),
