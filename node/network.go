@@ -20,7 +20,7 @@ const epochCheckInterval = 250 * time.Millisecond
 func (n *node) openNetwork(credentials *pki.Credentials) {
 	options := n.GetTransportOptions(credentials)
 	options.Faults = n.faults
-	options.GetGeneration = n.getGeneration
+	options.GetRestoreID = func() consortium.RestoreID { return consortium.RestoreID(n.getGeneration()) }
 
 	meshOptions := options
 	meshOptions.Listener = n.listeners.company

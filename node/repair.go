@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
@@ -13,8 +14,8 @@ import (
 func (n *node) bindStorage() error {
 	n.maintenance.bindMutex.Lock()
 	defer n.maintenance.bindMutex.Unlock()
-	generation := uint64(len(n.service.GetProgress().GenerationStarts))
-	return storage.BindIdentity(n.fs, n.GetStorageDirectory(), n.GetStorageOptions().Identity.WithGeneration(generation))
+	generation := consortium.RestoreID(len(n.service.GetProgress().GenerationStarts))
+	return storage.BindIdentity(n.fs, n.GetStorageDirectory(), n.GetStorageOptions().Identity.WithRestoreID(generation))
 }
 
 // listStorageProblems describes what needs an operator's attention, but does not stop the node.

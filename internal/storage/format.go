@@ -77,7 +77,7 @@ func (l layout) checkFormat(owner identity.Identity) (format, error) {
 // refuses any other owner before it changes a file.
 func BindIdentity(fs vfs.FS, directory string, owner identity.Identity) error {
 	paths := layout{fs: fs, directory: directory}
-	stored, err := paths.checkFormat(owner.WithGeneration(0))
+	stored, err := paths.checkFormat(owner.WithRestoreID(0))
 	if err != nil || stored.owner == owner {
 		return err
 	}

@@ -147,13 +147,13 @@ func TestDirectoryOfAnotherOwnerIsRefusedUnchanged(t *testing.T) {
 	require.ErrorIs(t, requireRefusal(t, memory, storage.Options{Secret: otherSecret}), chain.ErrWrongSalt)
 
 	requireReleasedContents(t, memory)
-	owner := identity.New(consortium.ID{1}, "carrier1", options.Secret).WithGeneration(2)
+	owner := identity.New(consortium.ID{1}, "carrier1", options.Secret).WithRestoreID(2)
 	require.NoError(t, storage.BindIdentity(memory, storagetest.Directory, owner))
 	// Damage must not lead another owner to replace the ledger.
 	require.NoError(t, memory.Remove(storagetest.Directory+"/current/tables/manifest"))
 	for _, other := range []identity.Identity{
 		identity.New(consortium.ID{2}, "carrier1", options.Secret), identity.New(consortium.ID{1}, "port1", options.Secret),
-		identity.New(consortium.ID{1}, "carrier1", otherSecret), owner.WithGeneration(3),
+		identity.New(consortium.ID{1}, "carrier1", otherSecret), owner.WithRestoreID(3),
 	} {
 		options.Identity = other
 		require.ErrorIs(t, requireRefusal(t, memory, options), identity.ErrMismatch)

@@ -62,7 +62,7 @@ func TestBackupRestoredOnOneNodeErasesNothing(t *testing.T) {
 	clustertest.RunCommand(t, c.Cluster,
 		"backup", "restore", "--config", restored.ConfigFile, "--generation", "2", "--from", directory)
 	require.NoError(t, c.Start(c.newContext(), restored))
-	c.waitForLogMessage(restored, "generation is 1, expected 2")
+	c.waitForLogMessage(restored, "restore id is 1, expected 2")
 
 	c.commit(sender, client.Put("last", nil))
 	_, err := sender.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "after"})

@@ -113,7 +113,7 @@ func (c *Core) bindLog() error {
 		return fmt.Errorf("the log belongs to node %s, expected %s; use the data directory of %[2]s, or an empty one",
 			owner, c.options.NodeName)
 	}
-	c.saved.engineName, c.saved.identity = c.options.Engine.Name, c.options.Identity.WithGeneration(0)
+	c.saved.engineName, c.saved.identity = c.options.Engine.Name, c.options.Identity.WithRestoreID(0)
 	return nil
 }
 

@@ -25,25 +25,24 @@ func (f Fingerprint) String() string { return hex.EncodeToString(f[:4]) }
 type Identity struct {
 	Consortium consortium.ID
 	Company    string
-	// Generation is the company's number of restores from a backup, plus 1. It is 0 while a node with an empty data
-	// directory has not learned it.
-	Generation uint64
-	Secret     Fingerprint
+	// RestoreID is 0 while a node with an empty data directory has not learned it, and a wildcard while only its log has.
+	RestoreID consortium.RestoreID
+	Secret    Fingerprint
 }
 
-// New returns the identity of a company, with an unknown generation.
+// New returns the identity of a company, with an unknown restore ID.
 func New(id consortium.ID, company string, secret *ledger.Secret) Identity {
 	key := secret.DeriveKey("secret fingerprint v1")
 	return Identity{Consortium: id, Company: company, Secret: Fingerprint(key[:])}
 }
 
-// WithGeneration returns a copy of the identity with the given generation.
-func (i Identity) WithGeneration(generation uint64) Identity {
-	i.Generation = generation
+// WithRestoreID returns a copy of the identity with the given restore ID.
+func (i Identity) WithRestoreID(id consortium.RestoreID) Identity {
+	i.RestoreID = id
 	return i
 }
 
-// Check returns an error that names the first field in which actual differs. An unknown generation matches any.
+// Check returns an error that names the first field in which actual differs. An unknown restore ID matches any.
 func (i Identity) Check(actual Identity) error {
 	switch {
 	case actual.Consortium != i.Consortium:
@@ -52,19 +51,19 @@ func (i Identity) Check(actual Identity) error {
 		return fmt.Errorf("%w: company is %q, expected %q", ErrMismatch, actual.Company, i.Company)
 	case actual.Secret != i.Secret:
 		return fmt.Errorf("%w: company secret has fingerprint %s, expected %s", ErrMismatch, actual.Secret, i.Secret)
-	case actual.Generation != i.Generation && actual.Generation != 0 && i.Generation != 0:
-		return fmt.Errorf("%w: generation is %d, expected %d", ErrMismatch, actual.Generation, i.Generation)
+	case !actual.RestoreID.Matches(i.RestoreID):
+		return fmt.Errorf("%w: restore id is %s, expected %s", ErrMismatch, actual.RestoreID, i.RestoreID)
 	}
 	return nil
 }
 
 // Append appends the encoding of the identity. The format that contains it carries the version.
 //
-//	32-byte consortium id | length-prefixed company | uvarint generation | 16-byte fingerprint
+//	32-byte consortium id | length-prefixed company | uvarint restore id | 16-byte fingerprint
 func (i Identity) Append(buffer []byte) []byte {
 	buffer = append(buffer, i.Consortium[:]...)
 	buffer = codec.AppendString(buffer, i.Company)
-	buffer = codec.AppendUint(buffer, i.Generation)
+	buffer = codec.AppendUint(buffer, uint64(i.RestoreID))
 	return append(buffer, i.Secret[:]...)
 }
 
@@ -73,7 +72,7 @@ func Read(reader *codec.Reader) Identity {
 	var decoded Identity
 	reader.ReadInto(decoded.Consortium[:])
 	decoded.Company = reader.ReadString()
-	decoded.Generation = reader.ReadUint()
+	decoded.RestoreID = consortium.RestoreID(reader.ReadUint())
 	reader.ReadInto(decoded.Secret[:])
 	return decoded
 }

@@ -28,8 +28,8 @@ type Options struct {
 	Consortium  consortium.ID
 	// Secret is required for a Mesh. A Link does not keep it.
 	Secret *ledger.Secret
-	// GetGeneration returns the company's generation, or 0 while it is unknown.
-	GetGeneration func() uint64
+	// GetRestoreID returns identity.Identity.RestoreID.
+	GetRestoreID func() consortium.RestoreID
 	// Versions are announced to each peer, beside the version of the protocol.
 	Versions identity.Versions
 	// CheckRevocation returns an error if a Mesh must refuse the certificate that node got at issueTime. isStream is

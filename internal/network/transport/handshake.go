@@ -210,10 +210,10 @@ func (e *endpoint) sendHello(c *connection, own hello) error {
 }
 
 func (e *endpoint) getIdentity() identity.Identity {
-	if e.GetGeneration == nil {
+	if e.GetRestoreID == nil {
 		return e.identity
 	}
-	return e.identity.WithGeneration(e.GetGeneration())
+	return e.identity.WithRestoreID(e.GetRestoreID())
 }
 
 // computeSecretProof returns a MAC of the TLS session and the prover's role, so it is valid on no other connection.

@@ -25,13 +25,13 @@ func TestMeshRefusesAnotherIdentityAtBothEnds(t *testing.T) {
 	for expected, change := range map[string]func(*Options){
 		"consortium is":          func(options *Options) { options.Consortium = consortium.ID{2} },
 		"company secret has":     func(options *Options) { options.Secret = ledger.NewSecret([32]byte{2}) },
-		"generation is":          useGeneration(2),
+		"restore id is":          useRestoreID(2),
 		"protocol version is":    func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 4, Max: 5}} },
 		"upgrade the older node": func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 2, Max: 2}} },
 	} {
 		runOnVirtualClock(t, func(t *testing.T, onNetwork func(*Options)) {
 			authority := pkitest.NewAuthority(t, "carrier1")
-			first := startMeshNode(t, authority, "node1", onNetwork, useGeneration(1))
+			first := startMeshNode(t, authority, "node1", onNetwork, useRestoreID(1))
 			second := startMeshNode(t, authority, "node2", onNetwork, change)
 			for peer, node := range map[string]*testNode{"node2": first, "node1": second} {
 				node.mesh.SetPeers(map[string]string{"node1": first.address, "node2": second.address})
@@ -72,9 +72,11 @@ func TestMeshDisconnectsOnceItLearnsAnotherGeneration(t *testing.T) {
 	runOnVirtualClock(t, func(t *testing.T, onNetwork func(*Options)) {
 		authority := pkitest.NewAuthority(t, "carrier1")
 		var generation atomic.Uint64
-		empty := startMeshNode(t, authority, "node1", onNetwork, func(o *Options) { o.GetGeneration = generation.Load })
-		original := startMeshNode(t, authority, "node2", onNetwork, useGeneration(1))
-		restored := startMeshNode(t, authority, "node3", onNetwork, useGeneration(2))
+		empty := startMeshNode(t, authority, "node1", onNetwork, func(o *Options) {
+			o.GetRestoreID = func() consortium.RestoreID { return consortium.RestoreID(generation.Load()) }
+		})
+		original := startMeshNode(t, authority, "node2", onNetwork, useRestoreID(1))
+		restored := startMeshNode(t, authority, "node3", onNetwork, useRestoreID(2))
 		empty.mesh.SetPeers(map[string]string{"node2": original.address, "node3": restored.address})
 		empty.waitForConnection(t, "node2", true)
 		empty.waitForConnection(t, "node3", true)

@@ -65,8 +65,8 @@ func useNetwork(network *memoryNetwork) func(*Options) {
 	}
 }
 
-func useGeneration(generation uint64) func(*Options) {
-	return func(options *Options) { options.GetGeneration = func() uint64 { return generation } }
+func useRestoreID(id consortium.RestoreID) func(*Options) {
+	return func(options *Options) { options.GetRestoreID = func() consortium.RestoreID { return id } }
 }
 
 func newTestNode(t testing.TB, authority *pkitest.Authority, name string, changes ...func(*Options)) *testNode {

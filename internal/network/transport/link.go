@@ -203,25 +203,24 @@ func (l *Link) Activate(term uint64, handler LinkHandler) {
 	peers.setAddresses(l.addresses)
 }
 
-// admitLeader chooses between two nodes that both claim to lead a company. Within a generation the higher term wins.
-// A restored company has a higher generation and higher terms, but may be a test of a backup. It wins only once it
-// alone can sign with the approved key, which takes a governance change.
+// admitLeader chooses between two nodes that both claim to lead a company. Within a restore the higher term wins.
+// Another restore may be a test of a backup. Unless it has a lower generation, it wins only once it alone can sign with
+// the approved key, which takes a governance change.
 func (l *Link) admitLeader(current, candidate *connection) error {
-	currentGeneration, generation := current.peerHello.identity.Generation, candidate.peerHello.identity.Generation
-	if generation == currentGeneration {
+	currentID, candidateID := current.peerHello.identity.RestoreID, candidate.peerHello.identity.RestoreID
+	if candidateID.Matches(currentID) {
 		if candidate.peerHello.term < current.peerHello.term {
 			return errRedundant
 		}
 		return nil
 	}
-	isBetter := generation < currentGeneration
+	isBetter := candidateID.GetGeneration() < currentID.GetGeneration()
 	if l.canSign(candidate) != l.canSign(current) {
 		isBetter = l.canSign(candidate)
 	}
 	if !isBetter {
-		return fmt.Errorf("generation %d of %s is connected, "+
-			"and generation %d does not alone hold the approved signing key",
-			currentGeneration, current.peer.Company, generation)
+		return fmt.Errorf("restore %s of %s is connected, and restore %s does not alone hold the approved signing key",
+			currentID, current.peer.Company, candidateID)
 	}
 	return nil
 }

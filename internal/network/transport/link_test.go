@@ -49,8 +49,8 @@ func TestRestoredCopyTakesTheLinkOnlyWithTheApprovedKey(t *testing.T) {
 		productionKey, restoredKey := ed25519.PublicKey{1}, ed25519.PublicKey{2}
 		companies := newTestConsortium(t, onNetwork)
 		companies.members[carrierIndex].SigningKey = productionKey
-		production := companies.startNode(carrierIndex, "node1", useGeneration(1), useKey(productionKey))
-		restored := companies.startNode(carrierIndex, "node1", useGeneration(2), useKey(restoredKey))
+		production := companies.startNode(carrierIndex, "node1", useRestoreID(1), useKey(productionKey))
+		restored := companies.startNode(carrierIndex, "node1", useRestoreID(2), useKey(restoredKey))
 		remote := companies.startNode(portIndex, "node1")
 		requireReceiver := func(expected *testNode) {
 			t.Helper()
@@ -65,7 +65,7 @@ func TestRestoredCopyTakesTheLinkOnlyWithTheApprovedKey(t *testing.T) {
 		production.link.Activate(1, production)
 		requireReceiver(production)
 		require.Zero(t, production.disconnectCount.Load())
-		require.ErrorContains(t, restored.link.GetRefusal("port1"), "generation 1 of carrier1 is connected")
+		require.ErrorContains(t, restored.link.GetRefusal("port1"), "restore 1 of carrier1 is connected")
 
 		companies.members[carrierIndex].SigningKey = restoredKey
 		remote.link.SetMembers(companies.members)

@@ -117,7 +117,7 @@ func TestRestoredCopyDoesNotTakeOverTheLinks(t *testing.T) {
 	clustertest.RunCommand(t, copied,
 		"backup", "restore", "--config", restored.ConfigFile, "--generation", "2", "--from", backupDirectory)
 	require.NoError(t, copied.Start(ctx, restored))
-	waitForLogText(t, "generation 1 of "+company.Name+" is connected", restored)
+	waitForLogText(t, "restore 1 of "+company.Name+" is connected", restored)
 	writer.waitForProgress()
 	writer.verify(testCluster.ListNodes()...)
 }
