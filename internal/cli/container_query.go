@@ -120,17 +120,20 @@ func newContainerListCommand(flags *globalFlags) *cobra.Command {
 	var request nerovav1.ListContainersRequest
 	var isAll bool
 	command := newReadCommand(flags, &cobra.Command{
-		Use: "list", Short: "List the containers that a company holds", Args: cobra.NoArgs,
+		Use: "list", Short: "List the containers that a company holds, or those under a customs hold", Args: cobra.NoArgs,
 	}, func(ctx context.Context, call *clientCall, _ []string) (err error) {
-		if request.Holder == "" && !isAll {
+		var emptyNotice string
+		if request.Holder == "" && !isAll && !request.OnHold {
 			request.Holder, err = call.getCompany(ctx)
+			emptyNotice = request.Holder + " holds no container; --all lists those of every company."
 		}
 		if err != nil {
 			return err
 		}
-		return printContainers(ctx, call, &paging, &request)
+		return printContainers(ctx, call, &paging, &request, emptyNotice)
 	})
-	command.Flags().StringVar(&request.Holder, "holder", "", "the `COMPANY` (default: this company)")
+	command.Flags().StringVar(&request.Holder, "holder", "",
+		"the `COMPANY` (default: this company, or with --on-hold every company)")
 	command.Flags().BoolVar(&isAll, "all", false, "list every company's containers")
 	command.Flags().BoolVar(&request.OnHold, "on-hold", false, "list only the containers under a customs hold")
 	command.MarkFlagsMutuallyExclusive("holder", "all")
@@ -162,7 +165,8 @@ func newAwaitingListCommand(
 		if err != nil {
 			return err
 		}
-		return printContainers(ctx, call, &paging, newRequest(company))
+		return printContainers(ctx, call, &paging, newRequest(company),
+			fmt.Sprintf("No %s await %s. Those that it has sent are not listed.", command.Name(), company))
 	})
 	return paging.register(command)
 }
@@ -176,8 +180,10 @@ func (c *clientCall) getCompany(ctx context.Context) (string, error) {
 	return status.GetCompany(), err
 }
 
+// printContainers writes emptyNotice, which names an implicit filter, to standard error if the table is empty.
 func printContainers(
 	ctx context.Context, call *clientCall, paging *pagingFlags, request *nerovav1.ListContainersRequest,
+	emptyNotice string,
 ) error {
 	request.MinimumPosition, request.Linearizable = call.minimumPosition, !call.isLocal
 	readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Container, string, error) {
@@ -195,6 +201,9 @@ func printContainers(
 		for _, container := range containers {
 			notes := strings.Join(listContainerNotes(container), "; ")
 			fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", container.Container, container.Holder, container.Version, notes)
+		}
+		if len(containers) == 0 && emptyNotice != "" && !call.command.Flags().Changed("page-token") {
+			call.command.PrintErrln(emptyNotice)
 		}
 		printNextPage(output, pageToken)
 	})
