@@ -16,8 +16,7 @@ type change struct {
 	replacedIndex uint64
 }
 
-// mayChangeEvents reports whether listChanges can return a change for entry, which is committed and decrypted if
-// possible. It spares most of the other companies' entries a projection.
+// mayChangeEvents reports whether listChanges can return a change for entry, which is committed.
 func mayChangeEvents(entry *custody.HistoryEntry) bool {
 	switch entry.Output.Action {
 	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed, custody.ActionAnnulled,
@@ -25,8 +24,7 @@ func mayChangeEvents(entry *custody.HistoryEntry) bool {
 		return true
 	case custody.ActionRegistered, custody.ActionTransferred, custody.ActionReceived, custody.ActionMoved,
 		custody.ActionRemarked:
-		return entry.Operation.Event.Type != "" && entry.Access != custody.AccessConfidential &&
-			!entry.Output.IsExcessRemark
+		return entry.Operation.Event.Type != "" && !entry.Output.IsExcessRemark
 	default:
 		return false
 	}

@@ -1,7 +1,6 @@
 package dcsa
 
 import (
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"math"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -55,33 +53,6 @@ type filter struct {
 	// earliest and latest bound the commit time, inclusively, in Unix milliseconds.
 	earliest, latest int64
 	matchesNothing   bool
-}
-
-// cursor is where a page ends.
-type cursor struct {
-	// last is the last shared entry whose changes were all examined.
-	last ledger.Position
-	// changeCount is the number of the next entry's changes that were examined.
-	changeCount int
-}
-
-// encodeCursor encodes the index, the count and, after an offline recovery, the generation, with full stops between.
-func encodeCursor(c cursor) string {
-	data := fmt.Appendf(nil, "%d.%d", c.last.Index, c.changeCount)
-	if c.last.Generation != 0 {
-		data = fmt.Appendf(data, ".%d", c.last.Generation)
-	}
-	return base64.RawURLEncoding.EncodeToString(data)
-}
-
-func decodeCursor(text string) (decoded cursor, err error) {
-	// The comparison below reports a failure of either step.
-	data, _ := base64.RawURLEncoding.DecodeString(text)
-	_, _ = fmt.Sscanf(string(data), "%d.%d.%d", &decoded.last.Index, &decoded.changeCount, &decoded.last.Generation)
-	if encodeCursor(decoded) != text || decoded.last.Index > math.MaxInt64 {
-		return cursor{}, fmt.Errorf("%.40q is not the cursor of an earlier page", text)
-	}
-	return decoded, nil
 }
 
 func parseFilter(query url.Values) (*filter, error) {
@@ -175,12 +146,16 @@ func (f *filter) containsTime(commitTime int64) bool {
 	return commitTime >= f.earliest && commitTime <= f.latest
 }
 
-func (f *filter) matches(candidate *event) bool {
+// matches reports whether candidate can match. Only its event type is compared unless areDetailsKnown is set.
+func (f *filter) matches(candidate *event, areDetailsKnown bool) bool {
+	isTypeMatch := f.eventCodes == nil || slices.Contains(f.eventCodes, candidate.EquipmentEventTypeCode)
+	if !isTypeMatch || !areDetailsKnown {
+		return isTypeMatch
+	}
 	for name, value := range f.callValues {
 		if callParameters[name](&candidate.TransportCall) != value {
 			return false
 		}
 	}
-	return (f.eventCodes == nil || slices.Contains(f.eventCodes, candidate.EquipmentEventTypeCode)) &&
-		(f.locationCode == "" || f.locationCode == candidate.EventLocation.UNLocationCode)
+	return f.locationCode == "" || f.locationCode == candidate.EventLocation.UNLocationCode
 }

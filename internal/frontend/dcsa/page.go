@@ -24,6 +24,8 @@ type page struct {
 	// retractedIDs are the identifiers of earlier events that the page's entries correct or withdraw.
 	retractedIDs []string
 	omittedCount int
+	// isOwnContainer holds, for each examined container, whether the company registered it or owns its prefix.
+	isOwnContainer map[string]bool
 	cursor
 	hasMore bool
 }
@@ -34,7 +36,7 @@ func (p *page) deriveEventID(index uint64) string {
 
 // moveCursor marks the entries through lastIndex, and changeCount changes of the next one, as examined.
 func (p *page) moveCursor(lastIndex uint64, changeCount int) {
-	p.cursor = cursor{ledger.GetSharedPosition(p.keyring.Config, lastIndex), changeCount}
+	p.cursor = cursor{last: ledger.GetSharedPosition(p.keyring.Config, lastIndex), changeCount: changeCount}
 }
 
 // addEntry adds the changes of the entry at index, which is in projection. It sets hasMore if they do not all fit.
@@ -60,8 +62,9 @@ func (p *page) retractVersion(index uint64) {
 // addChange reports false if the page is full.
 func (p *page) addChange(next change, commitTime int64) bool {
 	built := newEvent(p.keyring.ID.String(), next.record)
-	isMatch := next.versionIndex != 0 && next.record.EventAccess != custody.AccessConfidential &&
-		p.filter.matches(built)
+	number, access := next.record.Operation.Container, next.record.EventAccess
+	isExpected := access != custody.AccessConfidential || p.isOwnContainer[number] || number == p.filter.container
+	isMatch := next.versionIndex != 0 && isExpected && p.filter.matches(built, access.IsReadable())
 	isListed := isMatch && built.isConformant()
 	// Another node of the company may have listed an event that this one cannot decrypt.
 	isRetracted := next.replacedIndex != 0 && next.record.Access != custody.AccessConfidential

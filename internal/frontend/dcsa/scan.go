@@ -40,10 +40,10 @@ type history struct {
 
 func (p *page) fill(ctx context.Context, source *custodyquery.Source) error {
 	progress := source.Query.GetProgress()
-	p.keyring = progress.Keyring
+	p.keyring, p.isOwnContainer = progress.Keyring, map[string]bool{}
 	s := &scan{p, ctx, source, progress.Applied.Size, custodyquery.GetClock(&progress), map[string]history{}, 0}
-	if p.filter.matchesNothing {
-		return nil
+	if err := p.checkVersion(source); err != nil || p.filter.matchesNothing {
+		return err
 	}
 	if p.filter.container != "" {
 		// A history that is too long is found in the whole chain instead, which has no limit.
@@ -149,10 +149,7 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 	if err != nil || (s.filter.container != "" && number != s.filter.container) {
 		return err
 	}
-	if entry.Access == custody.AccessConfidential && entry.Operation.Event.Type != "" {
-		err = s.source.Open(&entry)
-	}
-	if err != nil || !mayChangeEvents(&entry) {
+	if isNeeded, err := s.needsProjection(&entry); err != nil || !isNeeded {
 		return err
 	}
 	subjectIndex := getSubjectIndex(&entry)
@@ -177,6 +174,41 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 	if err == nil {
 		s.addEntry(known.projection, index)
 	}
+	return err
+}
+
+// needsProjection reports whether entry can change the page. Most of the other companies' entries cannot.
+func (s *scan) needsProjection(entry *custody.HistoryEntry) (bool, error) {
+	if !mayChangeEvents(entry) {
+		return false, nil
+	}
+	number := entry.Operation.Container
+	if number == s.filter.container {
+		return true, nil
+	}
+	if err := s.loadOwnership(number); err != nil {
+		return false, err
+	}
+	isSelfContained := getSubjectIndex(entry) == entry.Index && entry.Output.Action != custody.ActionAccepted
+	if !isSelfContained || entry.Access != custody.AccessConfidential || s.isOwnContainer[number] {
+		return true, nil
+	}
+	err := s.source.Open(entry)
+	return entry.Access != custody.AccessConfidential, err
+}
+
+// loadOwnership adds the container number to isOwnContainer.
+func (s *scan) loadOwnership(number string) error {
+	if _, isKnown := s.isOwnContainer[number]; isKnown {
+		return nil
+	}
+	container, _, err := s.source.GetContainer(number)
+	if err != nil {
+		return err
+	}
+	company := s.source.Query.GetProgress().Company
+	registrant, err := s.source.FindRegistrant(s.source.Query.GetState(custody.Name), &container)
+	s.isOwnContainer[number] = registrant == company || custody.FindPrefixOwner(s.keyring.Config, number) == company
 	return err
 }
 
