@@ -14,6 +14,10 @@ type Custody struct {
 	HolderChange *Record
 	// LatestMove is the holder's latest movement by that time, or else HolderChange or the request that it accepted.
 	LatestMove *Record
+
+	projection *Projection
+	// unixMilli is the requested event time.
+	unixMilli int64
 }
 
 // OutsideParty is the trucker or depot that has a container.
@@ -161,7 +165,7 @@ func (p *Projection) FindCustody(unixMilli int64) (custody Custody, found bool) 
 	for _, current := range slices.Backward(p.tenures) {
 		if current.start <= unixMilli {
 			holderChange, move := current.holderChange, p.findLatestMove(&current, unixMilli)
-			return Custody{holderChange.Output.Holder, move.OutsideParty, holderChange, move}, true
+			return Custody{holderChange.Output.Holder, move.OutsideParty, holderChange, move, p, unixMilli}, true
 		}
 	}
 	return Custody{}, false

@@ -106,6 +106,7 @@ func newContainerHolderCommand(flags *globalFlags) *cobra.Command {
 				name := cmp.Or(escapeText(holder.OutsideParty), accessNotes[holder.DetailsAccess])
 				fmt.Fprintf(output, "outside party\t%s\n", name)
 			}
+			printHolderSources(output, holder)
 		})
 	})
 	command.Flags().StringVar(&timeText, "at", "",

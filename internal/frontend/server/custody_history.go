@@ -182,18 +182,7 @@ func (a *ledgerAPI) GetHolder(ctx context.Context, request *nerovav1.GetHolderRe
 			return nil, status.Errorf(codes.NotFound, "%s was registered after %s",
 				container.Number, apijson.FormatTime(request.Time))
 		}
-		index := found.HolderChange.Index
-		entry, err := source.ReadEntry(index)
-		if err != nil {
-			return nil, err
-		}
-		described, err := a.newDescriber(query).describeEntry(contract.Shared, index, &entry, false)
-		return &nerovav1.Holder{
-			Container: container.Number, Holder: found.Holder, Version: found.HolderChange.Output.Version,
-			Entry: described, OutsideParty: found.OutsideParty.Name, WithOutsideParty: found.OutsideParty.IsPresent,
-			DetailsAccess: nerovav1.DetailsAccess(found.OutsideParty.Access),
-			Event:         describeEvent(&found.LatestMove.Event),
-		}, err
+		return describeHolder(source, &found)
 	})
 }
 
