@@ -101,6 +101,9 @@ func formatEntryLine(entry *nerovav1.Entry, separator string) string {
 		commitTime = apijson.FormatTime(entry.Time)
 	}
 	switch {
+	case entry.EquivocatingCompany != "":
+		summary = fmt.Sprintf("evidence that %s signed conflicting messages, reported by %s: %s",
+			entry.EquivocatingCompany, entry.Origin, entry.Result.Status)
 	case entry.Transaction != nil:
 		summary = fmt.Sprintf("%s: %s %s", summarizeTransaction(entry.Transaction), entry.Result.Status,
 			summarizeResult(entry.Result))

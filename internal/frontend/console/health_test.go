@@ -1,38 +1,15 @@
 package console_test
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/evidence"
-	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
-
-// signConflictingStatements returns evidence against company, made with its own key.
-func signConflictingStatements(t *testing.T, testCluster *cluster.Cluster, company *cluster.Company) []byte {
-	data, err := os.ReadFile(testCluster.GetGenesisFile())
-	require.NoError(t, err)
-	genesis, err := consortium.ParseConfig(data)
-	require.NoError(t, err)
-	nodeConfig, err := config.Load(company.Nodes[0].ConfigFile)
-	require.NoError(t, err)
-	keys, err := nodeConfig.LoadSigningKeys()
-	require.NoError(t, err)
-	signer := consortium.NewSigner(genesis.ComputeID(), keys[0])
-	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: 1000}
-	other := statement
-	other.Digest[0] = 1
-	return consortium.Evidence{
-		Company: company.Name, Statement: statement, Signature: signer.Sign(statement),
-		OtherDigest: other.Digest, OtherSignature: signer.Sign(other),
-	}.Encode()
-}
 
 func TestFailedCompaniesAndStalledWritesAreShown(t *testing.T) {
 	members := startConsortium(t)
@@ -42,7 +19,7 @@ func TestFailedCompaniesAndStalledWritesAreShown(t *testing.T) {
 	tab.waitForText("#figures", "/s")
 	tab.waitForText("#evidence", "None is recorded")
 
-	statements := signConflictingStatements(t, testCluster, companies[1])
+	statements := clustertest.SignEvidence(t, testCluster, companies[1])
 	commitTransaction(t, members.carrier, client.Call(evidence.Name, statements, true))
 	tab.waitForText("#figures", "median")
 	tab.waitForText("#evidence", "carrier2 signed conflicting messages")

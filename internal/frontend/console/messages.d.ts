@@ -46,6 +46,7 @@ interface Entry {
   activation?: { contract: string; version: number };
   anchor_batch_number?: number;
   credential?: string;
+  equivocating_company?: string;
   giver?: string;
   receiver?: string;
   details_access: DetailsAccess;

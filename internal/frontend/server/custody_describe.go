@@ -7,6 +7,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -27,6 +28,11 @@ func (d *describer) describeEntry(
 	scope contract.Scope, index uint64, entry *ledger.Entry, includeRaw bool,
 ) (*nerovav1.Entry, error) {
 	described := describeStoredEntry(&d.progress, scope, index, entry, includeRaw)
+	if scope == contract.Shared && entry.Transaction.Contract == evidence.Name && entry.Outcome.IsCommitted() {
+		proof, err := consortium.DecodeEvidence(entry.Transaction.Payload)
+		described.EquivocatingCompany = proof.Company
+		return described, err
+	}
 	if entry.Transaction.Contract != custody.Name {
 		return described, nil
 	}

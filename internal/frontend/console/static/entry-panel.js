@@ -26,6 +26,7 @@ function describeOutcome(entry) {
  */
 export function showEntry(entry, json) {
   const { container } = getOperation(entry);
+  const accused = entry.equivocating_company;
   const { isShared } = parsePosition(entry.position);
   /** @type {[string, Node][]} */
   const links = entry.links.map((link) => [
@@ -35,10 +36,11 @@ export function showEntry(entry, json) {
     createElement("h2", "", `${entry.position}: ${describeEntry(entry).title}`),
     createFieldList([
       ["Container", container && createContainerLink(container)],
+      ["Evidence", accused && createElement("strong", "bad", `${accused} signed conflicting messages`)],
       ["Outcome", describeOutcome(entry)],
       ["From", entry.giver],
       ["To", entry.receiver],
-      ["Entered by", entry.origin],
+      [accused ? "Reported by" : "Entered by", entry.origin],
       ["Credential", entry.credential],
       ["Commit time", entry.time && formatTime(entry.time)],
       ...links,

@@ -29,6 +29,9 @@ export function getOperation(entry) {
 
 /** @param {Entry} entry */
 export function describeEntry(entry) {
+  if (entry.equivocating_company) {
+    return { title: "equivocation", subject: entry.equivocating_company };
+  }
   if (entry.transaction) {
     const { container, key, company, contract } = getOperation(entry);
     const [name = "transaction"] = Object.keys(entry.transaction);

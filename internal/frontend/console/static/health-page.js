@@ -126,6 +126,10 @@ async function refreshHealth(signal) {
     createLatencyFigure("private", "Private write latency, p99", status),
     createLatencyFigure("shared", "Shared write latency, p99", status),
   ]);
+}
+
+/** @param {AbortSignal} signal */
+async function refreshEvidence(signal) {
   const { evidence = [] } = /** @type {ListPage} */ (await fetchJson(signal, "evidence"));
   const items = evidence.map(createEvidenceItem);
   updateChildren(getElement("evidence"), items.length ? items : [createElement("li", "muted", "None is recorded.")]);
@@ -134,4 +138,5 @@ async function refreshHealth(signal) {
 /** @param {AbortSignal} signal */
 export function openHealthPage(signal) {
   startRefreshLoop(signal, getElement("health-problem"), refreshHealth);
+  startRefreshLoop(signal, getElement("evidence-problem"), refreshEvidence);
 }

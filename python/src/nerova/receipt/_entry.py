@@ -12,6 +12,7 @@ from nerova.receipt._json import ProvenEntry
 from nerova.receipt._records_payload import RecordClause, decode_records_payload
 
 _SHARED_KINDS = ("configuration", "slot_header", "transaction")
+_EVIDENCE_VERSION = 1
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -30,6 +31,8 @@ class VerifiedTransaction:
     custody_output: CustodyOutput | None = None
     # The decoded payload of the contract records.
     record_clauses: tuple[RecordClause, ...] = ()
+    # The company that signed conflicting messages. Set only for committed evidence, whose sender is its reporter.
+    equivocating_company: str = ""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -80,4 +83,13 @@ def read_execution(reader: Reader, sender: str, details_key: DetailsKey | None =
             raise
     if is_custody and not transaction.rejection_code:
         transaction.custody_output = decode_custody_output(transaction.output)
+    if transaction.contract == "evidence" and not transaction.rejection_code:
+        transaction.equivocating_company = _decode_accused_company(transaction.payload)
     return transaction
+
+
+def _decode_accused_company(payload: bytes) -> str:
+    reader = Reader(payload)
+    version = reader.read_byte()
+    require_valid(version == _EVIDENCE_VERSION, f"evidence version {version} is unknown to this verifier")
+    return reader.read_string()
