@@ -186,7 +186,7 @@ func checkResponse(response *nerovav1.SubmitResponse) error {
 	case len(response.Results) == 1:
 		return fmt.Errorf("rejected: %s", summarizeResult(response.Results[0]))
 	}
-	return fmt.Errorf("%d of %d transactions were rejected", response.RejectedCount, len(response.Results))
+	return errors.New(response.FormatCounts())
 }
 
 func summarizeResult(result *nerovav1.Result) string {

@@ -143,7 +143,8 @@ func (r *importReport) checkRows() error {
 	}
 	switch total := formatRowCount(len(r.Rows)); {
 	case failureCount > 0:
-		return fmt.Errorf("%d of %s failed; importing the file again is safe", failureCount, total)
+		return fmt.Errorf("%d of %s failed, and %d committed; importing the file again is safe", failureCount, total,
+			r.Counts[importer.StatusCommitted])
 	case waitingCount > 0:
 		return fmt.Errorf("%d of %s must wait for another company or an earlier move; repeat the command to check",
 			waitingCount, total)

@@ -503,7 +503,7 @@ type ImportResponse struct {
 	NextContainer string `protobuf:"bytes,5,opt,name=next_container,json=nextContainer,proto3" json:"next_container,omitempty"`
 	// The error that stopped the import and left rows FAILED or PENDING, if any.
 	StopReason string `protobuf:"bytes,6,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
-	// The number of rows and resumed_rows that are COMMITTED. They took effect, whatever status is.
+	// The number of rows that are COMMITTED. They took effect, whatever status is.
 	CommittedCount uint32 `protobuf:"varint,20,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"`
 	// The number of those that make status REJECTED: the INVALID, REJECTED and FAILED ones.
 	RejectedCount uint32 `protobuf:"varint,21,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`

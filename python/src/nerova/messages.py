@@ -439,7 +439,7 @@ class ImportResponse:
     next_container: str = ""
     # The error that stopped the import and left rows FAILED or PENDING, if any.
     stop_reason: str = ""
-    # The number of rows and resumed_rows that are COMMITTED. They took effect, whatever status is.
+    # The number of rows that are COMMITTED. They took effect, whatever status is.
     committed_count: int = 0
     # The number of those that make status REJECTED: the INVALID, REJECTED and FAILED ones.
     rejected_count: int = 0
