@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,7 +10,9 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract/evidence"
+	"github.com/nerova-freight/ledger/internal/cli"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/node"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -38,8 +42,14 @@ func (f *custodyFixture) testListOfHolds(t *testing.T, number string) {
 	f.commit(t, f.customs, "container hold --remark scan", number)
 	require.Contains(t, f.customs.requireSuccess(t, "container list --on-hold"), number)
 	require.NotContains(t, f.customs.requireSuccess(t, "container list --on-hold --holder port1"), number)
-	require.Contains(t, clustertest.RunCommand(t, f.Cluster, "container", "list", "--profile", f.customs.profileFile),
-		"customs1 holds no container; --all lists")
+
+	var notice strings.Builder
+	root := cli.NewRootCommand(node.Extensions{})
+	root.SetOut(io.Discard)
+	root.SetErr(&notice)
+	root.SetArgs([]string{"container", "list", "--profile", f.customs.profileFile})
+	require.NoError(t, root.ExecuteContext(t.Context()))
+	require.Contains(t, notice.String(), "customs1 holds no container; --all lists")
 }
 
 func (f *custodyFixture) testPartlyCommittedRequest(t *testing.T, number string) {
