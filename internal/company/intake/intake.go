@@ -21,8 +21,9 @@ type Options struct {
 	MinInterval time.Duration
 	// GetExcessDebt, unless nil, returns the argument of Core.SetExcessDebt. It must not call the Intake.
 	GetExcessDebt func() time.Duration
-	// FixedFragmentBytes is that of the Core.
+	// FixedFragmentBytes and DrawNonce are those of the Core.
 	FixedFragmentBytes int
+	DrawNonce          func() uint64
 	// Scheduler defaults to timing.SystemScheduler.
 	Scheduler timing.Scheduler
 	Logger    *slog.Logger
@@ -46,7 +47,7 @@ func New(options Options) *Intake {
 		options: options, core: Core{RequestWindow: options.RequestWindow, MinInterval: options.MinInterval},
 	}
 	intake.timer = options.Scheduler.NewTimer(intake.handleDeadline)
-	intake.core.FixedFragmentBytes = options.FixedFragmentBytes
+	intake.core.FixedFragmentBytes, intake.core.DrawNonce = options.FixedFragmentBytes, options.DrawNonce
 	return intake
 }
 
