@@ -15,13 +15,16 @@ const (
 	// ProposalAllowance is the number of holds, requests, corrections, retractions and late movements.
 	// Further ones are rejected.
 	ProposalAllowance = 32
+	// DisclosureAllowance is the number of disclosures beside the pending ones. Further ones are rejected.
+	DisclosureAllowance = 32
 )
 
 // allowance counts one company's entries on one container. It is stored as rowFormat2 and the fields in order.
+// A disclosureCount of 0 is left out.
 type allowance struct {
 	// holderIndex is Container.HolderIndex at the company's latest counted entry.
-	holderIndex                uint64
-	remarkCount, proposalCount uint8
+	holderIndex                                 uint64
+	remarkCount, proposalCount, disclosureCount uint8
 }
 
 // useAllowance calls take on the sender's allowance, and stores the result if take reports that some was left.
@@ -36,7 +39,10 @@ func (e *execution) useAllowance(take func(allowance) (allowance, bool)) bool {
 	if value, found := e.State.Get(key); found {
 		reader := codec.NewReader(value)
 		reader.ReadVersion("allowance row", rowFormat2)
-		used = allowance{reader.ReadUint(), reader.ReadUint8(), reader.ReadUint8()}
+		used = allowance{reader.ReadUint(), reader.ReadUint8(), reader.ReadUint8(), 0}
+		if reader.Len() > 0 {
+			used.disclosureCount = reader.ReadUint8()
+		}
 		contract.FailOnCorruptState(reader.Finish())
 	}
 	if used.holderIndex != container.HolderIndex &&
@@ -46,7 +52,11 @@ func (e *execution) useAllowance(take func(allowance) (allowance, bool)) bool {
 	used, isAllowed := take(used)
 	if isAllowed {
 		value := codec.AppendUint(append(e.scratch, rowFormat2), container.HolderIndex)
-		e.State.Put(key, append(value, used.remarkCount, used.proposalCount))
+		value = append(value, used.remarkCount, used.proposalCount)
+		if used.disclosureCount > 0 {
+			value = append(value, used.disclosureCount)
+		}
+		e.State.Put(key, value)
 	}
 	return isAllowed
 }
@@ -75,6 +85,18 @@ func (e *execution) useProposalAllowance() contract.Outcome {
 	return contract.Reject(CodeTooManyEntries,
 		"%s has sent %d holds, requests, corrections and late movements for %s without holding it, which is the limit",
 		e.Origin, ProposalAllowance, e.container.Number)
+}
+
+func (e *execution) useDisclosureAllowance() contract.Outcome {
+	isAllowed := e.useAllowance(func(used allowance) (allowance, bool) {
+		used.disclosureCount++
+		return used, used.disclosureCount <= DisclosureAllowance
+	})
+	if isAllowed {
+		return contract.Outcome{}
+	}
+	return contract.Reject(CodeTooManyEntries, "%s has sent %d disclosures for %s without holding it, which is the limit",
+		e.Origin, DisclosureAllowance, e.container.Number)
 }
 
 func (e *execution) renewAllowance(company string) {

@@ -337,7 +337,7 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 		e.correctLiveReports(index, event)
 	}
 	isDeparture := event.isDeparture() || e.operation.MayRestoreDeparture ||
-		(correction.mayRestoreDeparture && e.container.flags.has(flagWasOutside))
+		(correction.mayRestoreDeparture && e.container.flags.has(flagWasOutside)) || e.isUncheckedConfirmation(correction)
 	if outcome := e.amendCustody(index, event, isDeparture); !outcome.IsCommitted() {
 		return outcome
 	}
@@ -345,6 +345,13 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 		e.renewAllowance(correction.Proposer)
 	}
 	return e.commit(ActionCorrected)
+}
+
+// isUncheckedConfirmation reports, from rule version 4 on, whether the operation confirms a new time, and neither it
+// nor the proposal was prepared with MayRestoreDeparture, which rule version 2 lacks.
+func (e *execution) isUncheckedConfirmation(correction *Correction) bool {
+	return e.isVersion4 && correction.event.time != 0 && !e.operation.IsDepartureChecked &&
+		!e.isQueuedForExpiry(correction.Index)
 }
 
 func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {

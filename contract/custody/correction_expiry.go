@@ -14,13 +14,7 @@ func (e *execution) queueForExpiry() {
 	if !e.isVersion3 {
 		return
 	}
-	var head, tail uint64
-	if value, found := e.State.Get([]byte(expiryQueuePrefix)); found {
-		reader := codec.NewReader(value)
-		reader.ReadVersion("expiry queue row", rowFormat2)
-		head, tail = reader.ReadUint(), reader.ReadUint()
-		contract.FailOnCorruptState(reader.Finish())
-	}
+	head, tail := e.loadExpiryQueue()
 	for end := min(head+expiredPerProposal, tail); head < end && e.deleteIfEnded(head); {
 		head++
 	}
@@ -28,18 +22,38 @@ func (e *execution) queueForExpiry() {
 	e.State.Put([]byte(expiryQueuePrefix), codec.AppendUint(codec.AppendUint([]byte{rowFormat2}, head), tail+1))
 }
 
-// deleteIfEnded removes the queue's element at sequenceNumber, and its proposal, unless that is still open.
-func (e *execution) deleteIfEnded(sequenceNumber uint64) (isDeleted bool) {
-	key := encodeIndexKey(expiryQueuePrefix, sequenceNumber)
-	reader := e.openValue(key)
+// loadExpiryQueue returns the first sequence number in use, and the next one.
+func (e *execution) loadExpiryQueue() (head, tail uint64) {
+	if value, found := e.State.Get([]byte(expiryQueuePrefix)); found {
+		reader := codec.NewReader(value)
+		reader.ReadVersion("expiry queue row", rowFormat2)
+		head, tail = reader.ReadUint(), reader.ReadUint()
+		contract.FailOnCorruptState(reader.Finish())
+	}
+	return head, tail
+}
+
+func (e *execution) loadQueuedIndex(sequenceNumber uint64) uint64 {
+	reader := e.openValue(encodeIndexKey(expiryQueuePrefix, sequenceNumber))
 	index := reader.ReadUint()
 	contract.FailOnCorruptState(reader.Finish())
-	if correction := e.loadCorrection(index); correction.Index != 0 {
+	return index
+}
+
+// isQueuedForExpiry reports whether the open proposal at index is in the queue, and so of rule version 3 or later.
+func (e *execution) isQueuedForExpiry(index uint64) bool {
+	head, tail := e.loadExpiryQueue()
+	return head < tail && e.loadQueuedIndex(head) <= index
+}
+
+// deleteIfEnded removes the queue's element at sequenceNumber, and its proposal, unless that is still open.
+func (e *execution) deleteIfEnded(sequenceNumber uint64) (isDeleted bool) {
+	if correction := e.loadCorrection(e.loadQueuedIndex(sequenceNumber)); correction.Index != 0 {
 		if !e.getClock().hasPassed(correction.Index, correction.Expiry, CorrectionLifetime) {
 			return false
 		}
 		e.deleteCorrection(&correction)
 	}
-	e.State.Delete(key)
+	e.State.Delete(encodeIndexKey(expiryQueuePrefix, sequenceNumber))
 	return true
 }

@@ -38,8 +38,10 @@ type execution struct {
 	output    Output
 	// ids are those of the container's holders, once it is in the table.
 	ids holderIDs
-	// isVersion2 and isVersion3 report that the rules have at least that version.
-	isVersion2, isVersion3 bool
+	// isVersion2, isVersion3 and isVersion4 report that the rules have at least that version.
+	isVersion2, isVersion3, isVersion4 bool
+	// isOutsideHistory keeps the entry out of the container's lists.
+	isOutsideHistory bool
 	// isReceiverNameStored saves a handoff the lookup of storeMemberName.
 	isReceiverNameStored bool
 }
@@ -51,6 +53,7 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	e.state, e.scratch = ctx.State, ctx.Scratch
 	e.isVersion2 = ctx.Config.HasRuleVersion(consortium.RuleVersion2)
 	e.isVersion3 = ctx.Config.HasRuleVersion(consortium.RuleVersion3)
+	e.isVersion4 = ctx.Config.HasRuleVersion(consortium.RuleVersion4)
 	if err := e.decodeOperation(payload); err != nil {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}
@@ -58,7 +61,7 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 		return e.setAgreement()
 	}
 	e.loadContainer()
-	previousVersion := e.container.Version
+	previousVersion, previousHolder := e.container.Version, e.container.Holder
 	if outcome := e.checkConditions(); !outcome.IsCommitted() {
 		return outcome
 	}
@@ -68,6 +71,7 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	if outcome := e.checkReaders(); !outcome.IsCommitted() {
 		return outcome
 	}
+	e.queueDisclosures(previousHolder)
 	e.linkEntry(previousVersion)
 	if outcome := e.storeContainer(); !outcome.IsCommitted() {
 		return outcome
@@ -81,7 +85,7 @@ func (e *execution) decodeOperation(payload []byte) error {
 		return e.operation.decodeFormat1(payload, false)
 	}
 	numberBuffer := e.reserve(append(e.scratch, make([]byte, NumberLength)...))
-	return e.operation.decode(payload, numberBuffer[:0], e.isVersion3)
+	return e.operation.decode(payload, numberBuffer[:0], e.Config.Version)
 }
 
 func (e *execution) loadContainer() {
@@ -105,7 +109,8 @@ func (e *execution) checkConditions() contract.Outcome {
 	needsHolder := operation.Kind == KindHandoff || (operation.Kind == KindMovement && !operation.IsLateMovement()) ||
 		(operation.Kind == KindCancel && e.findRequest(e.Origin) < 0)
 	switch {
-	case operation.Kind == KindRegister || (operation.Kind == KindCarryOver && container.LastIndex != 0):
+	case operation.Kind == KindRegister:
+	case (operation.Kind == KindCarryOver || operation.Kind == KindDisclose) && container.LastIndex != 0:
 	case container.Holder == "":
 		return contract.Reject(CodeUnknownContainer, "%s", DescribeUnknown(container.Number))
 	case operation.Deadline != 0 && e.Time > operation.Deadline:
@@ -161,7 +166,10 @@ func (e *execution) dispatch() contract.Outcome {
 	case KindAnnul:
 		return e.approveAnnulment()
 	case KindCarryOver:
+		e.isOutsideHistory = true
 		return e.commit(ActionCarriedOver)
+	case KindDisclose:
+		return e.disclose()
 	default:
 		e.output.IsExcessRemark = !e.useRemarkAllowance()
 		return e.commit(ActionRemarked)
@@ -183,7 +191,7 @@ func (e *execution) linkEntry(previousVersion uint64) {
 		container.HasExcessRemarks = true
 		key := e.reserve(appendKey(e.scratch, excessRemarkPrefix, container.Number))
 		e.State.Put(key, codec.AppendUint(append(e.scratch, rowFormat2), e.Index))
-	case e.output.Action != ActionCarriedOver:
+	case !e.isOutsideHistory:
 		e.output.PreviousIndex = container.LastIndex
 		container.LastIndex = e.Index
 	}

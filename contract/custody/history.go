@@ -30,7 +30,7 @@ const (
 	AccessConfidential
 	// AccessUndecryptable means that a party or a reader cannot open the details.
 	AccessUndecryptable
-	// AccessUnavailable means that the entry with the details' key cannot be read at present.
+	// AccessUnavailable means that the details' key cannot be read at present, or has not been disclosed yet.
 	AccessUnavailable
 )
 
@@ -48,6 +48,8 @@ type HistoryEntry struct {
 	Output Output
 	// Access is AccessConfidential for encrypted details until someone tries to open them.
 	Access Access
+	// DisclosedBy is the disclosure whose key has opened the details, or 0.
+	DisclosedBy uint64
 	// IsHolderRemoved marks an annulment that freed the container of a removed company; see SetMembership.
 	IsHolderRemoved bool
 
@@ -305,6 +307,9 @@ func (r *HistoryReader) projectWithReferences(meter *projectionMeter, entries []
 	for position := 0; position < len(entries); position++ {
 		if err := r.openEntry(&entries[position]); err != nil {
 			return nil, err
+		}
+		if entries[position].Output.Action == ActionDisclosed {
+			continue // It changes no record, and its sender can name any entry.
 		}
 		for _, index := range []uint64{entries[position].Operation.Reference, entries[position].Output.Reference} {
 			if index == 0 || index >= oldestIndex || isAdded[index] {

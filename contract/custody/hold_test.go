@@ -3,6 +3,7 @@ package custody
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,8 +123,18 @@ func TestHoldCoversAConfirmationThatWasPreparedBeforeTheUpgrade(t *testing.T) {
 	proposalIndex, _ := s.commit(port, s.newCorrection(0, Event{Time: s.getTimeBefore(day)}))
 	// Rule version 2 admits no further field in a confirmation.
 	prepared := Operation{Kind: KindConfirmCorrection, Reference: proposalIndex}
-	s.Config.Version = consortium.RuleVersion3
+	s.Config.Version = max(scenarioRuleVersion, consortium.RuleVersion3)
 	s.commit(customs, Operation{Kind: KindHold})
 	_, outcome := s.execute(carrier, prepared)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, CodeOnHold, outcome.Code) })
+	if s.Config.Version == consortium.RuleVersion3 {
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, CodeOnHold, outcome.Code) })
+		return
+	}
+	require.Equal(t, CodeOnHold, outcome.Code)
+
+	laterIndex, _ := s.commit(port, s.newCorrection(0, Event{Time: s.getTimeBefore(2*day + time.Hour)}))
+	s.requireRejection(CodeOnHold, carrier, prepared)
+	s.commit(carrier, Operation{Kind: KindConfirmCorrection, Reference: laterIndex})
+	prepared.IsDepartureChecked = true
+	s.commit(carrier, prepared)
 }

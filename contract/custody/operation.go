@@ -68,6 +68,9 @@ const (
 	// KindCarryOver moves a container of rule version 1 into the container table, as any other committed operation
 	// would. It is not part of the container's history.
 	KindCarryOver
+	// KindDisclose is sent by a reader of the entry at Reference, and lets Company read its details. It needs rule
+	// version 4.
+	KindDisclose
 )
 
 // Presence bits of an encoded Operation.
@@ -89,13 +92,20 @@ const (
 	hasEarliestTime
 	hasProof
 	hasAudience
-	// The remaining bits need rule version 3.
+	// The next bits need rule version 3.
 	hasRejectionExpected
 	hasPrefixOwnerOmitted
 	hasTransferDistance
 	hasAnswersOffer
 	hasRestorableDeparture
+	// The remaining bits need rule version 4.
+	hasRecoveryID
+	hasDisclosesToInvolved
+	hasDisclosedKeys
+	hasReaderRole
+	hasDepartureChecked
 
+	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked
 	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer |
 		hasRestorableDeparture
 )
@@ -105,7 +115,8 @@ var fieldNames = []string{
 	"container", "company", "expected version", "event", "deadline", "offer expiry", "reference", "as marked",
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
-	"may restore departure",
+	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
+	"departure checked",
 }
 
 const (
@@ -139,6 +150,18 @@ var kindSpecs = [...]struct {
 	KindReceive:           {"receive", hasContainer, transferOptions, hasCompany | hasImmediate | hasEarliestTime},
 	KindRetract:           {"retract", hasContainer | hasReference, hasEvent, hasProof},
 	KindCarryOver:         {"carry_over", hasContainer, 0, 0},
+	KindDisclose:          {"disclose", hasContainer | hasCompany | hasReference, 0, 0},
+}
+
+// GetFirstRuleVersion returns the rule version that introduced the kind.
+func (k Kind) GetFirstRuleVersion() int {
+	switch {
+	case k <= KindAnnul:
+		return consortium.RuleVersion1
+	case k <= KindCarryOver:
+		return consortium.RuleVersion2
+	}
+	return consortium.RuleVersion4
 }
 
 func (k Kind) isValid() bool { return k >= KindRegister && int(k) < len(kindSpecs) }
@@ -200,7 +223,7 @@ type Operation struct {
 	// where the row's bound is too early.
 	EarliestTime int64
 
-	// The remaining fields need rule version 3.
+	// The next fields need rule version 3.
 
 	// IsRejectionExpected means that the other party is no reader, because the node expects a rejection.
 	// OmitsPrefixOwner means that the node knew of no third party that owns the prefix. The contract rejects the
@@ -216,6 +239,18 @@ type Operation struct {
 	// container's row does not show that. A hold then blocks it. On a proposed correction it counts only if the row shows
 	// a departure at the confirmation.
 	MayRestoreDeparture bool
+
+	// The remaining fields need rule version 4.
+
+	// DisclosesToInvolved means that the sender chose VisibilityInvolved for a kind that IsDisclosedAfterCommit.
+	DisclosesToInvolved bool
+	// IsDepartureChecked means that the node has computed MayRestoreDeparture for this confirmation.
+	IsDepartureChecked bool
+	// ReaderRole, unless 0, selects the PendingDisclosure of Reference that the disclosure completes.
+	ReaderRole ReaderRole
+	// RecoveryID is the ID of the last offline recovery before the entry at Reference, or 0 if that has none.
+	RecoveryID    uint64
+	DisclosedKeys []DisclosedKey
 }
 
 // HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
@@ -234,7 +269,7 @@ func (o Operation) Append(buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	bits := o.getPresenceBits()
-	if err := o.validate(bits, consortium.RuleVersion3); err != nil {
+	if err := o.validate(bits, consortium.LatestRuleVersion); err != nil {
 		return nil, err
 	}
 	if o.needsFormat2(bits) {
@@ -246,22 +281,19 @@ func (o Operation) Append(buffer []byte) ([]byte, error) {
 // DecodeOperation reads and validates what Operation.Encode wrote.
 func DecodeOperation(payload []byte) (Operation, error) {
 	var operation Operation
-	if err := operation.decode(bytes.Clone(payload), nil, true); err != nil {
+	if err := operation.decode(bytes.Clone(payload), nil, consortium.LatestRuleVersion); err != nil {
 		return Operation{}, err
 	}
 	return operation, nil
 }
 
-// decode fills the zero Operation o with strings that alias payload, or are appended to numberBuffer. Unless
-// isVersion3, it refuses the fields of that rule version, and may drop the seals.
-func (o *Operation) decode(payload, numberBuffer []byte, isVersion3 bool) error {
-	switch {
-	case !NeedsRuleVersion2(payload):
-		return o.decodeFormat1(payload, isVersion3)
-	case isVersion3:
-		return o.decodeFormat2(payload, numberBuffer, consortium.RuleVersion3)
+// decode fills the zero Operation o with strings that alias payload, or are appended to numberBuffer. It refuses
+// the fields of a version after ruleVersion, which is at least 2. Before rule version 3, it may drop the seals.
+func (o *Operation) decode(payload, numberBuffer []byte, ruleVersion int) error {
+	if !NeedsRuleVersion2(payload) {
+		return o.decodeFormat1(payload, ruleVersion >= consortium.RuleVersion3)
 	}
-	return o.decodeFormat2(payload, numberBuffer, consortium.RuleVersion2)
+	return o.decodeFormat2(payload, numberBuffer, ruleVersion)
 }
 
 // NeedsRuleVersion2 reports whether payload has the format that rule version 1 rejects as malformed.
@@ -318,7 +350,9 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(len(o.Readers) > 0 || o.Visibility != VisibilityInvolved, hasAudience) |
 		selectBit(o.IsRejectionExpected, hasRejectionExpected) | selectBit(o.OmitsPrefixOwner, hasPrefixOwnerOmitted) |
 		selectBit(o.TransferDistance != 0, hasTransferDistance) | selectBit(o.AnswersOffer, hasAnswersOffer) |
-		selectBit(o.MayRestoreDeparture, hasRestorableDeparture)
+		selectBit(o.MayRestoreDeparture, hasRestorableDeparture) | selectBit(o.RecoveryID != 0, hasRecoveryID) |
+		selectBit(o.DisclosesToInvolved, hasDisclosesToInvolved) | selectBit(o.ReaderRole != 0, hasReaderRole) |
+		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked)
 }
 
 // getAllowedBits returns the fields that the kind takes under ruleVersion.
@@ -352,12 +386,26 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 		default:
 		}
 	}
+	if ruleVersion < consortium.RuleVersion4 {
+		return allowed
+	}
+	if allowed&hasReference != 0 {
+		allowed |= hasRecoveryID
+	}
+	switch {
+	case k.IsDisclosedAfterCommit():
+		allowed |= hasDisclosesToInvolved
+	case k == KindDisclose:
+		allowed |= hasDisclosedKeys | hasReaderRole
+	case k == KindConfirmCorrection:
+		allowed |= hasDepartureChecked
+	}
 	return allowed
 }
 
 // validate checks everything that does not depend on the state. Payload format 1 has the fields of ruleVersion 1.
 func (o *Operation) validate(bits uint64, ruleVersion int) error {
-	if !o.Kind.isValid() || (ruleVersion == consortium.RuleVersion1 && o.Kind > KindAnnul) {
+	if !o.Kind.isValid() || ruleVersion < o.Kind.GetFirstRuleVersion() {
 		return fmt.Errorf("custody operation has unknown kind %d", uint8(o.Kind))
 	}
 	spec := &kindSpecs[o.Kind]
@@ -372,6 +420,8 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 		return errors.New("deadline or offer expiry is outside the years 1970 to 9999")
 	case o.Reference > math.MaxInt64:
 		return fmt.Errorf("reference %d is not an index of the shared chain", o.Reference)
+	case o.RecoveryID > math.MaxInt64 || (o.RecoveryID != 0 && o.Reference == 0):
+		return fmt.Errorf("recovery ID %d exceeds 63 bits, or is set without a reference", o.RecoveryID)
 	case o.TransferDistance >= ledger.MaxBatchTransactionCount || (o.TransferDistance != 0 && o.Reference != 0):
 		return fmt.Errorf("transfer distance %d exceeds a request, or is set with a reference", o.TransferDistance)
 	case o.HoldScope > HoldAll || o.Visibility > VisibilityPublic:
@@ -382,6 +432,10 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 		return errors.New("correct both sets and clears a field")
 	case o.Kind == KindRemark && o.Event.Remark == "" && !o.Envelope.IsPresent():
 		return errors.New("remark requires the field \"remark\"")
+	case o.Kind == KindDisclose:
+		if err := o.validateDisclosure(); err != nil {
+			return err
+		}
 	case o.Kind == KindRegister && !o.AsMarked:
 		if err := checkNumber(o.Container); err != nil {
 			return err

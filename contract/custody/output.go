@@ -40,15 +40,20 @@ const (
 	ActionRequested
 	ActionRetracted
 	ActionCarriedOver
+	// ActionDisclosed has no PreviousIndex if it is not in the container's history.
+	ActionDisclosed
 )
 
-// outputExcessRemark is set in the action byte of an encoded Output with IsExcessRemark.
-const outputExcessRemark = 0x80
+// Flags in the action byte of an encoded Output, for IsExcessRemark and HasExplicitExpiry.
+const (
+	outputExcessRemark   = 0x80
+	outputExplicitExpiry = 0x40
+)
 
 var actionNames = []string{
 	"registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
 	"released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
-	"annulment_approved", "annulled", "received", "requested", "retracted", "carried_over",
+	"annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed",
 }
 
 func (a Action) isValid() bool { return a >= 1 && int(a) <= len(actionNames) }
@@ -98,6 +103,9 @@ type Output struct {
 	Reference uint64
 	// IsExcessRemark marks a remark beyond its sender's RemarkAllowance, which is not in the container's history.
 	IsExcessRemark bool
+	// HasExplicitExpiry marks, from rule version 4 on, an offer or a request with an OfferExpiry. A correction of the
+	// shared time does not shorten it.
+	HasExplicitExpiry bool
 }
 
 // appendOutput appends the action byte, Version, PreviousIndex and Holder,
@@ -108,6 +116,9 @@ func appendOutput(buffer []byte, output *Output) []byte {
 	actionByte := byte(output.Action)
 	if output.IsExcessRemark {
 		actionByte |= outputExcessRemark
+	}
+	if output.HasExplicitExpiry {
+		actionByte |= outputExplicitExpiry
 	}
 	buffer = codec.AppendUint(append(buffer, actionByte), output.Version)
 	buffer = codec.AppendString(codec.AppendUint(buffer, output.PreviousIndex), output.Holder)
@@ -131,7 +142,8 @@ func DecodeOutput(data []byte) (Output, error) {
 	reader := codec.NewReader(bytes.Clone(data))
 	actionByte := reader.ReadUint8()
 	output := Output{
-		Action: Action(actionByte &^ outputExcessRemark), IsExcessRemark: actionByte&outputExcessRemark != 0,
+		Action:         Action(actionByte &^ (outputExcessRemark | outputExplicitExpiry)),
+		IsExcessRemark: actionByte&outputExcessRemark != 0, HasExplicitExpiry: actionByte&outputExplicitExpiry != 0,
 		Version: reader.ReadUint(), PreviousIndex: reader.ReadUint(), Holder: readText(reader),
 	}
 	if reader.Len() > 0 {

@@ -112,6 +112,15 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasTransferDistance != 0 {
 		buffer = codec.AppendUint(buffer, o.TransferDistance)
 	}
+	if bits&hasRecoveryID != 0 {
+		buffer = codec.AppendUint(buffer, o.RecoveryID)
+	}
+	if bits&hasDisclosedKeys != 0 {
+		buffer = codec.AppendList(buffer, o.DisclosedKeys, appendDisclosedKey)
+	}
+	if bits&hasReaderRole != 0 {
+		buffer = append(buffer, byte(o.ReaderRole))
+	}
 	return buffer
 }
 
@@ -120,11 +129,14 @@ func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int)
 	o.Kind = Kind(reader.ReadUint8())
 	bits := reader.ReadUint()
 	eventBits := o.readLeadingFields(reader, bits)
+	knownBits := bits
 	if ruleVersion < consortium.RuleVersion3 {
-		o.readArguments(reader, bits&^version3Bits, numberBuffer)
-	} else {
-		o.readArguments(reader, bits, numberBuffer)
+		knownBits &^= version3Bits
 	}
+	if ruleVersion < consortium.RuleVersion4 {
+		knownBits &^= version4Bits
+	}
+	o.readArguments(reader, knownBits, numberBuffer)
 	if o.Envelope.IsPresent() {
 		o.Envelope.HasOutsideParty = eventBits&namesOutsideParty != 0
 		o.Envelope.publicPart = payload[:len(payload)-reader.Len()]
@@ -197,6 +209,16 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	if bits&hasTransferDistance != 0 {
 		o.TransferDistance = reader.ReadUint()
 	}
+	if bits&hasRecoveryID != 0 {
+		o.RecoveryID = reader.ReadUint()
+	}
+	if bits&hasDisclosedKeys != 0 {
+		o.DisclosedKeys = readDisclosedKeys(reader)
+	}
+	if bits&hasReaderRole != 0 {
+		o.ReaderRole = ReaderRole(reader.ReadUint8())
+	}
+	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0
 	o.AnswersOffer, o.MayRestoreDeparture = bits&hasAnswersOffer != 0, bits&hasRestorableDeparture != 0
 	if bits&hasHoldScope != 0 {

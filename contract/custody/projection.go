@@ -42,6 +42,8 @@ type Record struct {
 	Event Event
 	// EventAccess is the least access to the entries that form Event, which has no details unless it is readable.
 	EventAccess Access
+	// EventDisclosedBy is the greatest DisclosedBy of the entries that form Event.
+	EventDisclosedBy uint64
 	// OutsideParty is that of Event, with the access to the one entry that named it.
 	OutsideParty OutsideParty
 	// IsEffective reports whether Event stands as something that happened.
@@ -67,7 +69,7 @@ func (r *Record) overlay(source *HistoryEntry) {
 	} else if operation.ClearedFields&FieldOutsideParty != 0 {
 		r.OutsideParty = OutsideParty{}
 	}
-	r.EventAccess = max(r.EventAccess, source.Access)
+	r.EventAccess, r.EventDisclosedBy = max(r.EventAccess, source.Access), max(r.EventDisclosedBy, source.DisclosedBy)
 	if !r.EventAccess.IsReadable() {
 		r.Event = Event{Type: r.Event.Type, Time: r.Event.Time}
 	}
@@ -148,7 +150,7 @@ func (r *Record) IsOverdue(clock Clock) bool { return r.State == StateOpen && r.
 func (r *Record) hasExpired(clock Clock) bool {
 	switch r.Output.Action {
 	case ActionOffered, ActionRequested:
-		return clock.hasPassed(r.Index, r.Operation.getOfferExpiry(r.Time), DefaultOfferLifetime)
+		return clock.hasPassed(r.Index, r.Operation.getOfferExpiry(r.Time), getOfferLifetime(r.Output.HasExplicitExpiry))
 	case ActionCorrectionProposed:
 		return clock.hasPassed(r.Index, r.Time+CorrectionLifetime.Milliseconds(), CorrectionLifetime)
 	default:
@@ -261,7 +263,7 @@ func (p *Projection) applyAcceptance(acceptance, offer *Record) {
 	offer.IsEffective = areSeparateEvents(offer.Event.Type, acceptance.Event.Type)
 	if !offer.IsEffective {
 		acceptance.Event, acceptance.EventAccess = offer.Event, offer.EventAccess
-		acceptance.OutsideParty = offer.OutsideParty
+		acceptance.OutsideParty, acceptance.EventDisclosedBy = offer.OutsideParty, offer.EventDisclosedBy
 		acceptance.overlay(&acceptance.HistoryEntry)
 	}
 	acceptance.IsEffective = true

@@ -29,6 +29,8 @@ const (
 	CodeRegistrationLimit = "registration_limit"
 	CodeTooManyEntries    = "too_many_entries"
 	CodeReadersChanged    = "readers_changed"
+	CodeNotDisclosable    = "not_disclosable"
+	CodeAlreadyDisclosed  = "already_disclosed"
 )
 
 // getPosition returns the position of the shared entry at index, for the reason of a rejection.

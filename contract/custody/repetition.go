@@ -32,11 +32,16 @@ type liveReport struct {
 // hasMilliseconds reports whether eventTime identifies a transfer. Several true ones can share a whole second.
 func hasMilliseconds(eventTime int64) bool { return eventTime%time.Second.Milliseconds() != 0 }
 
-// hasComparableReport reports whether the public fields of o suffice to recognize its repetition. Plain details count
-// like encrypted ones, because a Forecast runs before the encryption.
-func (o *Operation) hasComparableReport() bool {
+// hasComparableReport reports whether the public fields of the operation suffice to recognize its repetition.
+func (e *execution) hasComparableReport() bool {
+	return !e.operation.Event.Time.IsZero() && (e.isVersion4 || !e.operation.HasDetailsInWholeSecond())
+}
+
+// HasDetailsInWholeSecond reports whether o has details and an event time without milliseconds. Rule version 3 does not
+// compare such a report. Plain details count like encrypted ones, because a Forecast runs before the encryption.
+func (o *Operation) HasDetailsInWholeSecond() bool {
 	eventTime := o.getPublicEvent().time
-	return eventTime != 0 && (hasMilliseconds(eventTime) || !o.Envelope.IsPresent() && !o.Event.HasDetails())
+	return eventTime != 0 && !hasMilliseconds(eventTime) && (o.Envelope.IsPresent() || o.Event.HasDetails())
 }
 
 // liveReportBuffer keeps the liveReports of a container, and one more, on the stack.
@@ -69,7 +74,7 @@ func (e *execution) storeLiveReports(reports []liveReport) {
 // version knows of that transfer.
 func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 	event := e.operation.getPublicEvent()
-	if !e.isVersion3 || !e.operation.hasComparableReport() || e.operation.ExpectedVersion != 0 {
+	if !e.isVersion3 || !e.hasComparableReport() || e.operation.ExpectedVersion != 0 {
 		return contract.Outcome{}
 	}
 	for _, report := range e.loadLiveReports(new(liveReportBuffer)) {
@@ -101,7 +106,7 @@ func (e *execution) recordLiveReports(receiver string, offer publicEvent) {
 		offered.isOfferOnly = report.separateType != "" || event.completeWith(offer).time != offer.time
 		e.addLiveReport(offered, offer)
 	}
-	if e.operation.hasComparableReport() {
+	if e.hasComparableReport() {
 		e.addLiveReport(report, event)
 	}
 }

@@ -60,6 +60,13 @@ const (
 	// expiryQueuePrefix + a sequence number: from rule version 3 on, the index of a proposed correction. With no
 	// number, the first sequence number in use and the next one.
 	expiryQueuePrefix = "v"
+
+	// pendingDisclosurePrefix + sender + 0 + index + the ReaderRole byte: from rule version 4 on, a PendingDisclosure.
+	pendingDisclosurePrefix = "j"
+	// receivedKeysPrefix + recipient + 0 + index + number: from rule version 4 on, the ReceivedKey of each discloser.
+	receivedKeysPrefix = "g"
+	// disclosureBitmapPrefix + recipient + 0 + index / bitmapEntryCount: from rule version 4 on, a disclosureBitmap.
+	disclosureBitmapPrefix = "i"
 )
 
 // Each value outside the container table starts with its format, which is the rule version that introduced it.
@@ -138,16 +145,28 @@ type Offer struct {
 	Expiry int64
 
 	event publicEvent
+	// hasExplicitExpiry is Output.HasExplicitExpiry of the entry at Index.
+	hasExplicitExpiry bool
+}
+
+// explicitLifetime is the lifetime argument of correctExpiry for an expiry that derives from no commit time.
+const explicitLifetime time.Duration = 0
+
+func getOfferLifetime(hasExplicitExpiry bool) time.Duration {
+	if hasExplicitExpiry {
+		return explicitLifetime
+	}
+	return DefaultOfferLifetime
 }
 
 // IsOpen reports whether the offer exists and has not expired.
 func (o Offer) IsOpen(clock Clock) bool {
-	return o.Index != 0 && !clock.hasPassed(o.Index, o.Expiry, DefaultOfferLifetime)
+	return o.Index != 0 && !clock.hasPassed(o.Index, o.Expiry, getOfferLifetime(o.hasExplicitExpiry))
 }
 
 // GetExpiry returns Expiry, or the earlier expiry that a correction of the shared time has set.
 func (o Offer) GetExpiry(clock Clock) int64 {
-	expiry, _ := clock.correctExpiry(o.Index, o.Expiry, DefaultOfferLifetime)
+	expiry, _ := clock.correctExpiry(o.Index, o.Expiry, getOfferLifetime(o.hasExplicitExpiry))
 	return expiry
 }
 
@@ -209,7 +228,7 @@ func (c Clock) correctExpiry(createdIndex uint64, expiry int64, lifetime time.Du
 		case createdIndex > correction.Index:
 		case expiry < correction.From:
 			return expiry, true
-		case expiry <= correction.From+lifetime.Milliseconds():
+		case lifetime != explicitLifetime && expiry <= correction.From+lifetime.Milliseconds():
 			expiry = min(expiry, correction.To+lifetime.Milliseconds())
 		}
 	}

@@ -170,7 +170,7 @@ func TestTimeCorrectionKeepsTheSendersOfferExpiry(t *testing.T) {
 	s.Time += 8 * day.Milliseconds()
 	_, outcome := s.execute(insurer, Operation{Kind: KindAccept})
 	requireCommit := func(t require.TestingT) { require.Empty(t, outcome.Code, outcome.Reason) }
-	if s.Config.HasRuleVersion(consortium.RuleVersion3) {
+	if s.Config.Version == consortium.RuleVersion3 {
 		knownbug.ExpectFailure(t, requireCommit)
 	} else {
 		requireCommit(t)

@@ -122,7 +122,9 @@ func (e *execution) newOffer(receiver string) (Offer, contract.Outcome) {
 			formatTime(expiry), formatTime(e.Time))
 	}
 	offer := Offer{Index: e.Index, Receiver: receiver, Expiry: expiry, event: e.operation.getPublicEvent()}
-	offer.event.isComparable = e.isVersion3 && e.operation.hasComparableReport()
+	offer.event.isComparable = e.isVersion3 && e.hasComparableReport()
+	offer.hasExplicitExpiry = e.isVersion4 && e.operation.OfferExpiry != 0
+	e.output.HasExplicitExpiry = offer.hasExplicitExpiry
 	return offer, contract.Outcome{}
 }
 
@@ -318,12 +320,16 @@ func storeList[Item any](e *execution, key []byte, items []Item, appendItem func
 	e.State.Put(key, codec.AppendList(append(e.scratch, rowFormat2), items, appendItem))
 }
 
-// appendOffer appends the fields in order.
+// appendOffer appends the fields in order. A negated Expiry stands for hasExplicitExpiry.
 func appendOffer(buffer []byte, offer Offer) []byte {
+	if offer.hasExplicitExpiry {
+		offer.Expiry = -offer.Expiry
+	}
 	buffer = codec.AppendString(codec.AppendUint(buffer, offer.Index), offer.Receiver)
 	return appendPublicEvent(codec.AppendInt(buffer, offer.Expiry), offer.event)
 }
 
 func readOffer(reader *codec.Reader) Offer {
-	return Offer{reader.ReadUint(), readText(reader), reader.ReadInt(), readPublicEvent(reader)}
+	index, receiver, expiry := reader.ReadUint(), readText(reader), reader.ReadInt()
+	return Offer{index, receiver, max(expiry, -expiry), readPublicEvent(reader), expiry < 0}
 }

@@ -309,7 +309,8 @@ func (s scenario) getLiveTime(offsetMillis int64) EventTime {
 }
 
 func TestDistinctTransfersOfOneSecondCommit(t *testing.T) {
-	s := newScenario(t)
+	// See TestWholeSecondAndTypeIdentifyATransfer for rule version 4.
+	s := newScenarioWithVersion(t, min(scenarioRuleVersion, consortium.RuleVersion3))
 	eventTime := s.getLiveTime(0)
 	for _, event := range []Event{
 		{Type: "DISC", Seals: []string{"S1"}}, {Type: "DISC"}, {Type: "DISC", Seals: []string{"S2"}}, {Type: "GTIN"},

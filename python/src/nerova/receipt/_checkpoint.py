@@ -52,17 +52,20 @@ class Configuration:
         later_corrections = (item for item in self.time_corrections if size <= item.index or time == item.from_time)
         return min([time, *(correction.to_time for correction in later_corrections)])
 
-    def has_expired(self, index: int, expiry: datetime, lifetime: timedelta, time: datetime) -> bool:
+    def has_expired(self, index: int, expiry: datetime, lifetime: timedelta | None, time: datetime) -> bool:
         """Return whether the shared time, which is now time, has exceeded the expiry of the entry at index.
 
         From rule version 3 on, an expiry that can be a false time plus lifetime is the corrected time plus lifetime.
+        lifetime is None for an explicit expiry of rule version 4.
         """
         for correction in self.time_corrections:
             if index > correction.index:
                 continue
             if expiry < correction.from_time:
                 return True
-            if self.rule_version >= _CORRECTED_EXPIRY_RULE_VERSION and expiry - correction.from_time <= lifetime:
+            if lifetime is None or self.rule_version < _CORRECTED_EXPIRY_RULE_VERSION:
+                continue
+            if expiry - correction.from_time <= lifetime:
                 expiry = min(expiry, correction.to_time + lifetime)
         return expiry < time
 

@@ -2,15 +2,15 @@
 
 import dataclasses
 
-from nerova.receipt._binary import Reader, get_enum_name
+from nerova.receipt._binary import Reader, get_enum_name, has_bit
 
 _ACTIONS = (
     "registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
     "released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
-    "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over",
+    "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed",
 )  # fmt: skip
 _HOLDER_CHANGES = {"registered", "transferred", "accepted", "reversed", "annulled", "received"}
-_EXCESS_REMARK_FLAG = 128
+_ACTION_MASK = 63
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -19,6 +19,8 @@ class CustodyOutput:
 
     action: str
     is_excess_remark: bool
+    # Whether a correction of the shared time keeps the expiry of this offer or request.
+    has_explicit_expiry: bool = False
     # The container's version afterwards.
     version: int
     # The container's previous entry.
@@ -34,10 +36,11 @@ class CustodyOutput:
 
 def decode_custody_output(data: bytes) -> CustodyOutput:
     reader = Reader(data)
-    is_excess_remark, action = divmod(reader.read_byte(), _EXCESS_REMARK_FLAG)
+    action_byte = reader.read_byte()
     output = CustodyOutput(
-        action=get_enum_name("action", _ACTIONS, action),
-        is_excess_remark=bool(is_excess_remark),
+        action=get_enum_name("action", _ACTIONS, action_byte & _ACTION_MASK),
+        is_excess_remark=has_bit(action_byte, 7),
+        has_explicit_expiry=has_bit(action_byte, 6),
         version=reader.read_uint(),
         previous_index=reader.read_uint(),
         holder=reader.read_string(),

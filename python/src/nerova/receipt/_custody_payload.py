@@ -9,10 +9,11 @@ from nerova.receipt._details import Details, DetailsKey, decrypt_details, read_d
 
 _OPERATIONS = (
     "register", "handoff", "accept", "decline", "cancel", "agree", "revoke", "hold", "release", "remark", "movement",
-    "correct", "confirm_correction", "decline_correction", "annul", "receive", "retract", "carry_over",
+    "correct", "confirm_correction", "decline_correction", "annul", "receive", "retract", "carry_over", "disclose",
 )  # fmt: skip
 _EVENT_TYPES = ("LOAD", "DISC", "GTIN", "GTOT", "STUF", "STRP", "PICK", "DROP", "INSP", "RSEA", "RMVD")
 _MARKING_FLAG = 128
+_WRAPPED_KEY_BYTES = 80
 # ISO 6346 counts letters from 10, and skips the multiples of 11.
 _LETTER_VALUES = dict(zip(string.ascii_uppercase, (value for value in range(10, 39) if value % 11), strict=True))
 _MINUTES_PER_DAY = 24 * 60
@@ -24,7 +25,7 @@ class CustodyPayload:
 
     operation: str
     container: str = ""
-    # The receiver of a handoff, or the other party that the operation names.
+    # The receiver of a handoff, the recipient of a disclosure, or the other party that the operation names.
     company: str = ""
     event_type: str = ""
     event_time: datetime | None = None
@@ -42,6 +43,8 @@ class CustodyPayload:
     blocks_all_moves: bool = False
     receiver_reports: bool = False
     clear_fields: tuple[str, ...] = ()
+    # The entries whose keys a disclosure claims to hold. Only its recipient can check them.
+    disclosed_indexes: tuple[int, ...] = ()
 
 
 def decode_custody_payload(data: bytes, details_key: DetailsKey | None) -> CustodyPayload:
@@ -104,6 +107,10 @@ def _read_format_2(reader: Reader, bits: int, payload: CustodyPayload) -> None:
         field.name for bit_index, field in enumerate(dataclasses.fields(Details)) if has_bit(cleared_bits, bit_index)
     )
     _skip_node_fields(reader, bits)
+    if has_bit(bits, 23):
+        payload.disclosed_indexes = tuple(reader.read_list(_read_disclosed_index))
+    if has_bit(bits, 24):
+        reader.read_byte()  # The reader role of an automatic disclosure.
     if has_bit(event_bits, 3):
         payload.details = read_details(reader)
     elif is_encrypted:
@@ -122,7 +129,7 @@ def _skip_grant(reader: Reader, event_bits: int) -> bool:
 
 
 def _skip_node_fields(reader: Reader, bits: int) -> None:
-    """Skip the earliest event time, the proof, the visibility with the readers, and the transfer distance."""
+    """Skip the earliest time, the proof, the visibility and readers, the transfer distance and the recovery id."""
     if has_bit(bits, 13):
         reader.read_time()
     if has_bit(bits, 14):
@@ -132,6 +139,14 @@ def _skip_node_fields(reader: Reader, bits: int) -> None:
         reader.read_list(Reader.read_string)
     if has_bit(bits, 18):
         reader.read_uint()
+    if has_bit(bits, 21):
+        reader.read_uint()
+
+
+def _read_disclosed_index(reader: Reader) -> int:
+    index = reader.read_uint()
+    reader.read_fixed(_WRAPPED_KEY_BYTES)
+    return index
 
 
 def _read_times_and_reference(reader: Reader, bits: int, payload: CustodyPayload) -> None:

@@ -73,7 +73,9 @@ class _Record:
         if lifetime is None:
             return False
         expiry = self.payload.offer_expiry or self.commit_time + lifetime
-        return configuration.has_expired(self.index, expiry, lifetime, time)
+        return configuration.has_expired(
+            self.index, expiry, None if self.output.has_explicit_expiry else lifetime, time
+        )
 
     def get_parties(self) -> set[str]:
         """Return the giver and the receiver of a transfer, and no company for any other entry."""

@@ -1,0 +1,202 @@
+package custody
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/contract"
+)
+
+const (
+	// WrappedKeyBytes is the length of an X25519 encapsulation, a key of 32 bytes and an AES-GCM tag.
+	WrappedKeyBytes = 32 + 32 + 16
+	// MaxDisclosedKeyCount limits the keys of one disclosure: those of an entry, its offer and its corrections.
+	MaxDisclosedKeyCount = 64
+	// bitmapEntryCount is the number of consecutive entries that one row under disclosureBitmapPrefix covers.
+	bitmapEntryCount = 1024
+)
+
+// DisclosedKey is the EntryKey of the entry at Index, encrypted for the recipient of a disclosure. The contract cannot
+// check it. The recipient does, since no other key opens that entry.
+type DisclosedKey struct {
+	Index   uint64
+	Wrapped [WrappedKeyBytes]byte
+}
+
+// ReceivedKey is a DisclosedKey as the state stores it for its recipient.
+type ReceivedKey struct {
+	// DisclosureIndex is the entry in which Discloser sent the key.
+	DisclosureIndex uint64
+	Discloser       string
+	Wrapped         [WrappedKeyBytes]byte
+}
+
+func appendDisclosedKey(buffer []byte, key DisclosedKey) []byte {
+	return append(codec.AppendUint(buffer, key.Index), key.Wrapped[:]...)
+}
+
+func readDisclosedKeys(reader *codec.Reader) []DisclosedKey {
+	keys := make([]DisclosedKey, reader.ReadCount(MaxDisclosedKeyCount))
+	for position := range keys {
+		keys[position].Index = reader.ReadUint()
+		reader.ReadInto(keys[position].Wrapped[:])
+	}
+	return keys
+}
+
+func (o *Operation) validateDisclosure() error {
+	isOtherEntry := func(key DisclosedKey) bool { return key.Index != o.Reference }
+	switch {
+	case len(o.DisclosedKeys) > MaxDisclosedKeyCount:
+		return fmt.Errorf("disclose needs the keys of %d entries, limit is %d; name its corrections one at a time",
+			len(o.DisclosedKeys), MaxDisclosedKeyCount)
+	case o.ReaderRole > RolePrefixOwner:
+		return fmt.Errorf("reader role %d is unknown", o.ReaderRole)
+	case o.ReaderRole != 0 && slices.ContainsFunc(o.DisclosedKeys, isOtherEntry):
+		return errors.New("disclose with a reader role takes only the key of its reference")
+	}
+	return nil
+}
+
+// disclose executes KindDisclose. The first key that a company sends for an entry and a recipient is final, so no
+// company can revoke a disclosure, or replace another company's key with a wrong one.
+func (e *execution) disclose() contract.Outcome {
+	operation, container := &e.operation, &e.container
+	e.output.Reference = operation.Reference
+	if operation.ReaderRole != 0 {
+		return e.completePendingDisclosure()
+	}
+	lastIndex := container.LastIndex
+	isUnknown := func(key DisclosedKey) bool { return key.Index == 0 || key.Index > lastIndex }
+	switch {
+	case operation.Company == e.Origin:
+		return contract.Reject(CodeSameCompany, "%s cannot disclose an entry to itself", e.Origin)
+	case e.Config.GetAnyMember(operation.Company) == nil:
+		return rejectNonMember(operation.Company)
+	case len(operation.DisclosedKeys) == 0 || operation.Reference > lastIndex ||
+		slices.ContainsFunc(operation.DisclosedKeys, isUnknown):
+		return contract.Reject(CodeNotDisclosable,
+			"%s is not in the history of %s, or has no encrypted details that %s can read",
+			e.getPosition(operation.Reference), container.Number, e.Origin)
+	case !e.storeDisclosedKeys():
+		return e.rejectRepeatedDisclosure()
+	}
+	e.output.Action = ActionDisclosed
+	return e.useDisclosureAllowance()
+}
+
+func (e *execution) rejectRepeatedDisclosure() contract.Outcome {
+	return contract.Reject(CodeAlreadyDisclosed, "%s has disclosed %s to %s already",
+		e.Origin, e.getPosition(e.operation.Reference), e.operation.Company)
+}
+
+// storeDisclosedKeys reports whether the sender had not sent one of the keys to the recipient before.
+func (e *execution) storeDisclosedKeys() (hasNewKey bool) {
+	discloser, recipient := e.Origin, e.operation.Company
+	for _, key := range e.operation.DisclosedKeys {
+		rowKey := encodeReceivedKeysKey(recipient, e.container.Number, key.Index)
+		received, err := loadReceivedKeys(e.State, rowKey)
+		contract.FailOnCorruptState(err)
+		if slices.ContainsFunc(received, func(stored ReceivedKey) bool { return stored.Discloser == discloser }) {
+			continue
+		}
+		hasNewKey = true
+		received = append(received, ReceivedKey{DisclosureIndex: e.Index, Discloser: discloser, Wrapped: key.Wrapped})
+		e.State.Put(rowKey, codec.AppendList([]byte{rowFormat2}, received, appendReceivedKey))
+
+		bitmapKey := encodeBitmapKey(recipient, key.Index)
+		bitmap := loadBitmap(e.State, bitmapKey)
+		offset, mask := locateBit(key.Index)
+		bitmap[offset] |= mask
+		e.State.Put(bitmapKey, append([]byte{rowFormat2}, bitmap[:]...))
+	}
+	return hasNewKey
+}
+
+func encodeCompanyIndexKey(prefix, company string, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendPairKey(nil, prefix, company, ""), index)
+}
+
+func encodeReceivedKeysKey(recipient, number string, index uint64) []byte {
+	return append(encodeCompanyIndexKey(receivedKeysPrefix, recipient, index), number...)
+}
+
+func appendReceivedKey(buffer []byte, key ReceivedKey) []byte {
+	return append(codec.AppendString(codec.AppendUint(buffer, key.DisclosureIndex), key.Discloser), key.Wrapped[:]...)
+}
+
+func loadReceivedKeys(state contract.Reader, rowKey []byte) ([]ReceivedKey, error) {
+	value, found := state.Get(rowKey)
+	if !found {
+		return nil, nil
+	}
+	reader := codec.NewReader(bytes.Clone(value))
+	reader.ReadVersion("received keys row", rowFormat2)
+	keys := codec.ReadList(reader, reader.Len(), func(reader *codec.Reader) ReceivedKey {
+		key := ReceivedKey{DisclosureIndex: reader.ReadUint(), Discloser: readText(reader)}
+		reader.ReadInto(key.Wrapped[:])
+		return key
+	})
+	return keys, reader.Finish()
+}
+
+// disclosureBitmap has a bit for each of bitmapEntryCount entries, which is set if a company has received its key.
+type disclosureBitmap [bitmapEntryCount / 8]byte
+
+func locateBit(index uint64) (offset uint64, mask byte) {
+	return index % bitmapEntryCount / 8, 1 << (index % 8)
+}
+
+func encodeBitmapKey(recipient string, index uint64) []byte {
+	return encodeCompanyIndexKey(disclosureBitmapPrefix, recipient, index/bitmapEntryCount)
+}
+
+func loadBitmap(state contract.Reader, key []byte) (bitmap disclosureBitmap) {
+	value, _ := state.Get(key)
+	copy(bitmap[:], value[min(1, len(value)):])
+	return bitmap
+}
+
+// ReceivedKeyReader finds the keys that were disclosed to Recipient. It serves one query. A feed asks for every entry
+// that its company cannot read, and needs one read of State for bitmapEntryCount of them.
+type ReceivedKeyReader struct {
+	State     contract.Reader
+	Recipient string
+
+	// bitmap covers the bitmapEntryCount entries before bitmapEnd.
+	bitmap    disclosureBitmap
+	bitmapEnd uint64
+}
+
+// ListKeys returns the keys of the entry at index of container number, oldest first. Any of them can be wrong.
+func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey, error) {
+	if end := index - index%bitmapEntryCount + bitmapEntryCount; end != r.bitmapEnd {
+		r.bitmap, r.bitmapEnd = loadBitmap(r.State, encodeBitmapKey(r.Recipient, index)), end
+	}
+	if offset, mask := locateBit(index); r.bitmap[offset]&mask == 0 {
+		return nil, nil
+	}
+	return loadReceivedKeys(r.State, encodeReceivedKeysKey(r.Recipient, number, index))
+}
+
+// ListEventSources returns the records whose operations form the Event of record: itself, the offer or request that it
+// includes, and its corrections.
+func (p *Projection) ListEventSources(record *Record) []*Record {
+	sources := []*Record{record}
+	if offer := p.getRecord(record.Output.Reference); record.Output.Action == ActionAccepted &&
+		!areSeparateEvents(offer.Operation.Event.Type, record.Operation.Event.Type) {
+		sources = append(sources, offer)
+	}
+	for _, index := range record.CorrectedBy {
+		correction := p.getRecord(index)
+		if correction.Operation.Kind == KindConfirmCorrection {
+			correction = p.getRecord(correction.Operation.Reference)
+		}
+		sources = append(sources, correction)
+	}
+	return sources
+}

@@ -1,0 +1,111 @@
+package custody
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/contract"
+)
+
+// A batch is broadcast before it is ordered, so whoever a payload names as a reader can decrypt it, whatever its
+// outcome. From rule version 4 on, an operation that commits under any holder therefore has no reader from the state.
+// The contract stores a PendingDisclosure for each of those, and the sender's leader sends the entry's key.
+
+// ReaderRole says why a company is the recipient of a PendingDisclosure.
+type ReaderRole uint8
+
+const (
+	// RoleParty is the holder or, for the holder's own remark, the company that handed it the container.
+	RoleParty ReaderRole = iota + 1
+	// RolePrefixOwner is the member for which the container's prefix is reserved.
+	RolePrefixOwner
+)
+
+// PendingDisclosure is a disclosure that the sender of the entry at Index has yet to send.
+type PendingDisclosure struct {
+	Index     uint64
+	Role      ReaderRole
+	Container string
+	// Recipient is empty if it is the holder's giver and a reversal has removed that from the container's row.
+	Recipient string
+
+	isExcessRemark bool
+}
+
+// IsDisclosedAfterCommit reports whether, from rule version 4 on, an operation of this kind gets the readers that its
+// sender does not name by a PendingDisclosure.
+func (k Kind) IsDisclosedAfterCommit() bool {
+	return k == KindHold || k == KindRelease || k == KindRemark || k == KindAnnul
+}
+
+// queueDisclosures stores the pending disclosures of the committed operation. holder had the container before it.
+func (e *execution) queueDisclosures(holder string) {
+	operation, container := &e.operation, &e.container
+	if !e.isVersion4 || !operation.Kind.IsDisclosedAfterCommit() || !operation.Envelope.IsPresent() {
+		return
+	}
+	party := holder
+	if holder != e.Origin {
+		e.storePendingDisclosure(RoleParty, party)
+	} else if operation.Kind == KindRemark && operation.DisclosesToInvolved {
+		if party = container.GetGiver(); party != "" || container.IsAfterReversal() {
+			e.storePendingDisclosure(RoleParty, party)
+		}
+	}
+	owner := FindPrefixOwner(e.Config, container.Number)
+	if operation.DisclosesToInvolved && owner != "" && owner != party && owner != e.Origin {
+		e.storePendingDisclosure(RolePrefixOwner, owner)
+	}
+}
+
+func encodePendingDisclosureKey(sender string, index uint64, role ReaderRole) []byte {
+	return append(encodeCompanyIndexKey(pendingDisclosurePrefix, sender, index), byte(role))
+}
+
+// storePendingDisclosure stores rowFormat2, Container, Recipient and isExcessRemark.
+func (e *execution) storePendingDisclosure(role ReaderRole, recipient string) {
+	value := codec.AppendString(codec.AppendString(append(e.scratch, rowFormat2), e.container.Number), recipient)
+	e.State.Put(encodePendingDisclosureKey(e.Origin, e.Index, role), codec.AppendBool(value, e.output.IsExcessRemark))
+}
+
+func decodePendingDisclosure(index uint64, role ReaderRole, value []byte) (PendingDisclosure, error) {
+	reader := codec.NewReader(bytes.Clone(value))
+	reader.ReadVersion("pending disclosure row", rowFormat2)
+	pending := PendingDisclosure{index, role, readText(reader), readText(reader), reader.ReadBool()}
+	return pending, reader.Finish()
+}
+
+// completePendingDisclosure executes a disclosure with a ReaderRole. It uses no allowance, because its entry has used
+// one. It has no key if the recipient is no member any more, or if there is none.
+func (e *execution) completePendingDisclosure() contract.Outcome {
+	operation := &e.operation
+	key := encodePendingDisclosureKey(e.Origin, operation.Reference, operation.ReaderRole)
+	value, isPending := e.State.Get(key)
+	if !isPending {
+		return e.rejectRepeatedDisclosure()
+	}
+	pending, err := decodePendingDisclosure(operation.Reference, operation.ReaderRole, value)
+	contract.FailOnCorruptState(err)
+	switch {
+	case pending.Container != operation.Container || (pending.Recipient != "" && pending.Recipient != operation.Company):
+		return contract.Reject(CodeNotDisclosable, "the pending disclosure of %s has another container or recipient",
+			e.getPosition(operation.Reference))
+	case len(operation.DisclosedKeys) > 0 && e.Config.GetAnyMember(operation.Company) == nil:
+		return rejectNonMember(operation.Company)
+	}
+	e.State.Delete(key)
+	e.isOutsideHistory = !e.storeDisclosedKeys() || pending.isExcessRemark
+	return e.commit(ActionDisclosed)
+}
+
+// ListPendingDisclosures returns the disclosures that sender has yet to send, oldest first. Page.Next is binary.
+func ListPendingDisclosures(scan contract.ScanFunc, sender, after string, limit int) (Page[PendingDisclosure], error) {
+	prefix := string(appendPairKey(nil, pendingDisclosurePrefix, sender, ""))
+	scanRows := func(visit rowVisitor) error { return scan.ScanPrefix(prefix, after, visit) }
+	return listPage(scanRows, limit, func(suffix, value []byte) (PendingDisclosure, bool, error) {
+		role := ReaderRole(suffix[len(suffix)-1])
+		pending, err := decodePendingDisclosure(binary.BigEndian.Uint64(suffix), role, value)
+		return pending, true, err
+	})
+}
