@@ -128,3 +128,9 @@ func Receive(arguments *Custody) *nerovav1.Transaction {
 func Retract(arguments *Custody) *nerovav1.Transaction {
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Retract{Retract: arguments}}
 }
+
+// Disclose returns a transaction that lets the member arguments.To read the details of the entry at
+// arguments.Reference, and of its corrections. It needs rule version 4.
+func Disclose(arguments *Custody) *nerovav1.Transaction {
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Disclose{Disclose: arguments}}
+}

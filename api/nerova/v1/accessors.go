@@ -51,6 +51,8 @@ func (x *Transaction) GetCustody() (operationName string, arguments *CustodyOper
 		return "receive", operation.Receive
 	case *Transaction_Retract:
 		return "retract", operation.Retract
+	case *Transaction_Disclose:
+		return "disclose", operation.Disclose
 	}
 	return "", nil
 }

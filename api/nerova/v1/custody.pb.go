@@ -34,7 +34,8 @@ const (
 	DetailsAccess_CONFIDENTIAL DetailsAccess = 2
 	// The company is a party or a reader, but its keys do not open the details, or these are invalid.
 	DetailsAccess_UNDECRYPTABLE DetailsAccess = 3
-	// The node cannot read the archived entry with the details' key at present. A later read can succeed.
+	// The sender has yet to disclose the details' key, or the archived entry with that key cannot be read at present.
+	// A later read can succeed.
 	DetailsAccess_UNAVAILABLE DetailsAccess = 4
 )
 
@@ -84,7 +85,7 @@ func (DetailsAccess) EnumDescriptor() ([]byte, []int) {
 }
 
 // CustodyOperation holds the arguments of any custody operation; Transaction says which each takes. All
-// but agree and revoke need container, and all but those and confirm_correction take the event fields.
+// but agree and revoke need container, and all but those, confirm_correction and disclose take the event fields.
 //
 // The details are location, load, seals, remark, outside_party, vessel, voyage, facility and clear_fields.
 // The node encrypts them for the entry's readers. Every member of the consortium sees the other fields.
@@ -92,7 +93,7 @@ type CustodyOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ISO 6346 or ILU number. Case, spaces, hyphens and slashes are ignored.
 	Container string `protobuf:"bytes,1,opt,name=container,proto3" json:"container,omitempty"`
-	// The receiver of a handoff.
+	// The receiver of a handoff, or the recipient of a disclosure.
 	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// The other party of an agreement, a correction or a receive, or the sender of the request to answer.
 	Company string `protobuf:"bytes,3,opt,name=company,proto3" json:"company,omitempty"`
@@ -136,7 +137,8 @@ type CustodyOperation struct {
 	HoldScope string `protobuf:"bytes,22,opt,name=hold_scope,json=holdScope,proto3" json:"hold_scope,omitempty"`
 	// Makes agree or revoke concern company's right to report that it received containers from the sender.
 	ReceiverReports bool `protobuf:"varint,23,opt,name=receiver_reports,json=receiverReports,proto3" json:"receiver_reports,omitempty"`
-	// Members that can read the details, beside the default readers. An entry lists all of its readers.
+	// Members that can read the details, beside the default readers. An entry lists all of its readers, apart from
+	// the recipients of disclosures.
 	Readers []string `protobuf:"bytes,24,rep,name=readers,proto3" json:"readers,omitempty"`
 	// Who reads the details beside readers. The default, "involved", is the parties, the owner of the container's
 	// prefix and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".

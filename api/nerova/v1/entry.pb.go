@@ -185,6 +185,10 @@ type Entry struct {
 	WithOutsideParty bool `protobuf:"varint,21,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
 	// Set in a container's history.
 	CustodyStatus *CustodyStatus `protobuf:"bytes,22,opt,name=custody_status,json=custodyStatus,proto3" json:"custody_status,omitempty"`
+	// The position of the disclosure through which the company reads the details of this entry.
+	DisclosedBy *string `protobuf:"bytes,23,opt,name=disclosed_by,json=disclosedBy,proto3,oneof" json:"disclosed_by,omitempty"`
+	// The entries that this disclosure has made readable for the company.
+	Disclosed *DisclosedEntries `protobuf:"bytes,24,opt,name=disclosed,proto3" json:"disclosed,omitempty"`
 	// The entry's edges in the DAG. They point to earlier entries.
 	Links []*Link `protobuf:"bytes,11,rep,name=links,proto3" json:"links,omitempty"`
 	// The entry as the chain stores and hashes it. Set if the request has include_raw.
@@ -348,6 +352,20 @@ func (x *Entry) GetCustodyStatus() *CustodyStatus {
 	return nil
 }
 
+func (x *Entry) GetDisclosedBy() string {
+	if x != nil && x.DisclosedBy != nil {
+		return *x.DisclosedBy
+	}
+	return ""
+}
+
+func (x *Entry) GetDisclosed() *DisclosedEntries {
+	if x != nil {
+		return x.Disclosed
+	}
+	return nil
+}
+
 func (x *Entry) GetLinks() []*Link {
 	if x != nil {
 		return x.Links
@@ -383,6 +401,50 @@ func (x *Entry) GetEquivocatingCompany() string {
 	return ""
 }
 
+type DisclosedEntries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisclosedEntries) Reset() {
+	*x = DisclosedEntries{}
+	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisclosedEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisclosedEntries) ProtoMessage() {}
+
+func (x *DisclosedEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisclosedEntries.ProtoReflect.Descriptor instead.
+func (*DisclosedEntries) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DisclosedEntries) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // Activation names the version under which later transactions of a private contract run.
 type Activation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -394,7 +456,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	mi := &file_nerova_v1_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +468,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	mi := &file_nerova_v1_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +481,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{1}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Activation) GetContract() string {
@@ -445,7 +507,7 @@ type Senders struct {
 
 func (x *Senders) Reset() {
 	*x = Senders{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	mi := &file_nerova_v1_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +519,7 @@ func (x *Senders) String() string {
 func (*Senders) ProtoMessage() {}
 
 func (x *Senders) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	mi := &file_nerova_v1_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +532,7 @@ func (x *Senders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Senders.ProtoReflect.Descriptor instead.
 func (*Senders) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Senders) GetSenders() []*Sender {
@@ -492,7 +554,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[3]
+	mi := &file_nerova_v1_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +566,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[3]
+	mi := &file_nerova_v1_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +579,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Sender) GetCredential() string {
@@ -539,8 +601,8 @@ type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "previous": the preceding entry of the same chain. "shared": the last shared entry that a private
 	// entry follows. "container": the container's preceding entry. "reference": the offer, request, hold or move
-	// that a custody entry resolves, corrects or retracts. "transfer": the handoff or receive that was in the same
-	// request as a private write.
+	// that a custody entry resolves, corrects, retracts or discloses.
+	// "transfer": the handoff or receive that was in the same request as a private write.
 	Relation      string `protobuf:"bytes,1,opt,name=relation,proto3" json:"relation,omitempty"`
 	Position      string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -549,7 +611,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[4]
+	mi := &file_nerova_v1_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +623,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[4]
+	mi := &file_nerova_v1_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +636,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Link) GetRelation() string {
@@ -602,7 +664,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[5]
+	mi := &file_nerova_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +676,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[5]
+	mi := &file_nerova_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +689,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Slot) GetEpoch() uint64 {
@@ -665,7 +727,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[6]
+	mi := &file_nerova_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +739,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[6]
+	mi := &file_nerova_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +752,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Batch) GetOrigin() string {
@@ -734,7 +796,7 @@ type Weave struct {
 
 func (x *Weave) Reset() {
 	*x = Weave{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[7]
+	mi := &file_nerova_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +808,7 @@ func (x *Weave) String() string {
 func (*Weave) ProtoMessage() {}
 
 func (x *Weave) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[7]
+	mi := &file_nerova_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +821,7 @@ func (x *Weave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weave.ProtoReflect.Descriptor instead.
 func (*Weave) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Weave) GetSharedStart() uint64 {
@@ -795,7 +857,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[8]
+	mi := &file_nerova_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +869,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[8]
+	mi := &file_nerova_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +882,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetEntryRequest) GetPosition() string {
@@ -869,7 +931,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[9]
+	mi := &file_nerova_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +943,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[9]
+	mi := &file_nerova_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +956,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListEntriesRequest) GetView() View {
@@ -960,7 +1022,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[10]
+	mi := &file_nerova_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1034,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[10]
+	mi := &file_nerova_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1047,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRequest) GetView() View {
@@ -1033,7 +1095,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[11]
+	mi := &file_nerova_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1107,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[11]
+	mi := &file_nerova_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1120,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EntryPage) GetEntries() []*Entry {
@@ -1105,7 +1167,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[12]
+	mi := &file_nerova_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1179,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[12]
+	mi := &file_nerova_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1192,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetHistoryRequest) GetContainer() string {
@@ -1189,7 +1251,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[13]
+	mi := &file_nerova_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1263,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[13]
+	mi := &file_nerova_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1276,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHistoryResponse) GetEntries() []*Entry {
@@ -1253,7 +1315,7 @@ type GetHolderRequest struct {
 
 func (x *GetHolderRequest) Reset() {
 	*x = GetHolderRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[14]
+	mi := &file_nerova_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1327,7 @@ func (x *GetHolderRequest) String() string {
 func (*GetHolderRequest) ProtoMessage() {}
 
 func (x *GetHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[14]
+	mi := &file_nerova_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1340,7 @@ func (x *GetHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHolderRequest.ProtoReflect.Descriptor instead.
 func (*GetHolderRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHolderRequest) GetContainer() string {
@@ -1342,7 +1404,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[15]
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1416,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[15]
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1429,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Holder) GetContainer() string {
@@ -1464,7 +1526,7 @@ type AppliedCorrection struct {
 
 func (x *AppliedCorrection) Reset() {
 	*x = AppliedCorrection{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	mi := &file_nerova_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1538,7 @@ func (x *AppliedCorrection) String() string {
 func (*AppliedCorrection) ProtoMessage() {}
 
 func (x *AppliedCorrection) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	mi := &file_nerova_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1551,7 @@ func (x *AppliedCorrection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedCorrection.ProtoReflect.Descriptor instead.
 func (*AppliedCorrection) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AppliedCorrection) GetPosition() string {
@@ -1571,7 +1633,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[17]
+	mi := &file_nerova_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1645,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[17]
+	mi := &file_nerova_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1658,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetReceiptRequest) GetPosition() string {
@@ -1644,7 +1706,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[18]
+	mi := &file_nerova_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1718,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[18]
+	mi := &file_nerova_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1731,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipt) GetDocument() []byte {
@@ -1683,7 +1745,7 @@ var File_nerova_v1_entry_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xc4\a\n" +
+	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xb8\b\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.nerova.v1.EntryKindR\x04kind\x12\x16\n" +
@@ -1704,17 +1766,22 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\breceiver\x18\x0e \x01(\tR\breceiver\x12?\n" +
 	"\x0edetails_access\x18\x14 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12,\n" +
 	"\x12with_outside_party\x18\x15 \x01(\bR\x10withOutsideParty\x12?\n" +
-	"\x0ecustody_status\x18\x16 \x01(\v2\x18.nerova.v1.CustodyStatusR\rcustodyStatus\x12%\n" +
+	"\x0ecustody_status\x18\x16 \x01(\v2\x18.nerova.v1.CustodyStatusR\rcustodyStatus\x12&\n" +
+	"\fdisclosed_by\x18\x17 \x01(\tH\x02R\vdisclosedBy\x88\x01\x01\x129\n" +
+	"\tdisclosed\x18\x18 \x01(\v2\x1b.nerova.v1.DisclosedEntriesR\tdisclosed\x12%\n" +
 	"\x05links\x18\v \x03(\v2\x0f.nerova.v1.LinkR\x05links\x12\x10\n" +
 	"\x03raw\x18\f \x01(\fR\x03raw\x125\n" +
 	"\n" +
 	"activation\x18( \x01(\v2\x15.nerova.v1.ActivationR\n" +
 	"activation\x12\x1b\n" +
-	"\x06cursor\x18) \x01(\tH\x02R\x06cursor\x88\x01\x01\x121\n" +
+	"\x06cursor\x18) \x01(\tH\x03R\x06cursor\x88\x01\x01\x121\n" +
 	"\x14equivocating_company\x18< \x01(\tR\x13equivocatingCompanyB\t\n" +
 	"\a_configB\x16\n" +
-	"\x14_anchor_batch_numberB\t\n" +
-	"\a_cursor\"B\n" +
+	"\x14_anchor_batch_numberB\x0f\n" +
+	"\r_disclosed_byB\t\n" +
+	"\a_cursor\">\n" +
+	"\x10DisclosedEntries\x12*\n" +
+	"\aentries\x18\x01 \x03(\v2\x10.nerova.v1.EntryR\aentries\"B\n" +
 	"\n" +
 	"Activation\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x18\n" +
@@ -1853,66 +1920,69 @@ func file_nerova_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_nerova_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_nerova_v1_entry_proto_goTypes = []any{
 	(EntryKind)(0),                // 0: nerova.v1.EntryKind
 	(View)(0),                     // 1: nerova.v1.View
 	(*Entry)(nil),                 // 2: nerova.v1.Entry
-	(*Activation)(nil),            // 3: nerova.v1.Activation
-	(*Senders)(nil),               // 4: nerova.v1.Senders
-	(*Sender)(nil),                // 5: nerova.v1.Sender
-	(*Link)(nil),                  // 6: nerova.v1.Link
-	(*Slot)(nil),                  // 7: nerova.v1.Slot
-	(*Batch)(nil),                 // 8: nerova.v1.Batch
-	(*Weave)(nil),                 // 9: nerova.v1.Weave
-	(*GetEntryRequest)(nil),       // 10: nerova.v1.GetEntryRequest
-	(*ListEntriesRequest)(nil),    // 11: nerova.v1.ListEntriesRequest
-	(*WatchRequest)(nil),          // 12: nerova.v1.WatchRequest
-	(*EntryPage)(nil),             // 13: nerova.v1.EntryPage
-	(*GetHistoryRequest)(nil),     // 14: nerova.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),    // 15: nerova.v1.GetHistoryResponse
-	(*GetHolderRequest)(nil),      // 16: nerova.v1.GetHolderRequest
-	(*Holder)(nil),                // 17: nerova.v1.Holder
-	(*AppliedCorrection)(nil),     // 18: nerova.v1.AppliedCorrection
-	(*GetReceiptRequest)(nil),     // 19: nerova.v1.GetReceiptRequest
-	(*Receipt)(nil),               // 20: nerova.v1.Receipt
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*Transaction)(nil),           // 22: nerova.v1.Transaction
-	(*Result)(nil),                // 23: nerova.v1.Result
-	(DetailsAccess)(0),            // 24: nerova.v1.DetailsAccess
-	(*CustodyStatus)(nil),         // 25: nerova.v1.CustodyStatus
-	(*CustodyOperation)(nil),      // 26: nerova.v1.CustodyOperation
+	(*DisclosedEntries)(nil),      // 3: nerova.v1.DisclosedEntries
+	(*Activation)(nil),            // 4: nerova.v1.Activation
+	(*Senders)(nil),               // 5: nerova.v1.Senders
+	(*Sender)(nil),                // 6: nerova.v1.Sender
+	(*Link)(nil),                  // 7: nerova.v1.Link
+	(*Slot)(nil),                  // 8: nerova.v1.Slot
+	(*Batch)(nil),                 // 9: nerova.v1.Batch
+	(*Weave)(nil),                 // 10: nerova.v1.Weave
+	(*GetEntryRequest)(nil),       // 11: nerova.v1.GetEntryRequest
+	(*ListEntriesRequest)(nil),    // 12: nerova.v1.ListEntriesRequest
+	(*WatchRequest)(nil),          // 13: nerova.v1.WatchRequest
+	(*EntryPage)(nil),             // 14: nerova.v1.EntryPage
+	(*GetHistoryRequest)(nil),     // 15: nerova.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 16: nerova.v1.GetHistoryResponse
+	(*GetHolderRequest)(nil),      // 17: nerova.v1.GetHolderRequest
+	(*Holder)(nil),                // 18: nerova.v1.Holder
+	(*AppliedCorrection)(nil),     // 19: nerova.v1.AppliedCorrection
+	(*GetReceiptRequest)(nil),     // 20: nerova.v1.GetReceiptRequest
+	(*Receipt)(nil),               // 21: nerova.v1.Receipt
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*Transaction)(nil),           // 23: nerova.v1.Transaction
+	(*Result)(nil),                // 24: nerova.v1.Result
+	(DetailsAccess)(0),            // 25: nerova.v1.DetailsAccess
+	(*CustodyStatus)(nil),         // 26: nerova.v1.CustodyStatus
+	(*CustodyOperation)(nil),      // 27: nerova.v1.CustodyOperation
 }
 var file_nerova_v1_entry_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.Entry.kind:type_name -> nerova.v1.EntryKind
-	21, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	22, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
-	23, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
-	7,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
-	9,  // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
-	4,  // 6: nerova.v1.Entry.anchor_senders:type_name -> nerova.v1.Senders
-	24, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
-	25, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
-	6,  // 9: nerova.v1.Entry.links:type_name -> nerova.v1.Link
-	3,  // 10: nerova.v1.Entry.activation:type_name -> nerova.v1.Activation
-	5,  // 11: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
-	8,  // 12: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
-	1,  // 13: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
-	1,  // 14: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
-	2,  // 15: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
-	2,  // 16: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
-	21, // 17: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
-	2,  // 18: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
-	24, // 19: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
-	26, // 20: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
-	2,  // 21: nerova.v1.Holder.move_entry:type_name -> nerova.v1.Entry
-	18, // 22: nerova.v1.Holder.corrections:type_name -> nerova.v1.AppliedCorrection
-	21, // 23: nerova.v1.AppliedCorrection.commit_time:type_name -> google.protobuf.Timestamp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	22, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	23, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
+	24, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
+	8,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
+	10, // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
+	5,  // 6: nerova.v1.Entry.anchor_senders:type_name -> nerova.v1.Senders
+	25, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
+	26, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
+	3,  // 9: nerova.v1.Entry.disclosed:type_name -> nerova.v1.DisclosedEntries
+	7,  // 10: nerova.v1.Entry.links:type_name -> nerova.v1.Link
+	4,  // 11: nerova.v1.Entry.activation:type_name -> nerova.v1.Activation
+	2,  // 12: nerova.v1.DisclosedEntries.entries:type_name -> nerova.v1.Entry
+	6,  // 13: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
+	9,  // 14: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
+	1,  // 15: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
+	1,  // 16: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
+	2,  // 17: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
+	2,  // 18: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
+	22, // 19: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
+	2,  // 20: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
+	25, // 21: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
+	27, // 22: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
+	2,  // 23: nerova.v1.Holder.move_entry:type_name -> nerova.v1.Entry
+	19, // 24: nerova.v1.Holder.corrections:type_name -> nerova.v1.AppliedCorrection
+	22, // 25: nerova.v1.AppliedCorrection.commit_time:type_name -> google.protobuf.Timestamp
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_entry_proto_init() }
@@ -1929,7 +1999,7 @@ func file_nerova_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_entry_proto_rawDesc), len(file_nerova_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

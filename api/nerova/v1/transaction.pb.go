@@ -103,6 +103,7 @@ type Transaction struct {
 	//	*Transaction_Annul
 	//	*Transaction_Receive
 	//	*Transaction_Retract
+	//	*Transaction_Disclose
 	//	*Transaction_Propose
 	//	*Transaction_Approve
 	//	*Transaction_Withdraw
@@ -338,6 +339,15 @@ func (x *Transaction) GetRetract() *CustodyOperation {
 	return nil
 }
 
+func (x *Transaction) GetDisclose() *CustodyOperation {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Disclose); ok {
+			return x.Disclose
+		}
+	}
+	return nil
+}
+
 func (x *Transaction) GetPropose() *GovernanceOperation {
 	if x != nil {
 		if x, ok := x.Operation.(*Transaction_Propose); ok {
@@ -486,6 +496,12 @@ type Transaction_Retract struct {
 	Retract *CustodyOperation `protobuf:"bytes,20,opt,name=retract,proto3,oneof"`
 }
 
+type Transaction_Disclose struct {
+	// By a reader of the entry at reference. Lets the member in the field to read its details, and those of its
+	// corrections. Needs rule version 4.
+	Disclose *CustodyOperation `protobuf:"bytes,25,opt,name=disclose,proto3,oneof"`
+}
+
 type Transaction_Propose struct {
 	// Publishes and approves a change of the consortium's configuration. Needs change.
 	Propose *GovernanceOperation `protobuf:"bytes,30,opt,name=propose,proto3,oneof"`
@@ -546,6 +562,8 @@ func (*Transaction_Annul) isTransaction_Operation() {}
 func (*Transaction_Receive) isTransaction_Operation() {}
 
 func (*Transaction_Retract) isTransaction_Operation() {}
+
+func (*Transaction_Disclose) isTransaction_Operation() {}
 
 func (*Transaction_Propose) isTransaction_Operation() {}
 
@@ -749,7 +767,7 @@ var File_nerova_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnerova/v1/transaction.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\"\x94\v\n" +
+	"\x1bnerova/v1/transaction.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\"\xcf\v\n" +
 	"\vTransaction\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.nerova.v1.PutH\x00R\x03put\x12+\n" +
 	"\x06delete\x18\x02 \x01(\v2\x11.nerova.v1.DeleteH\x00R\x06delete\x12+\n" +
@@ -772,7 +790,8 @@ const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\x12decline_correction\x18\x11 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x11declineCorrection\x123\n" +
 	"\x05annul\x18\x12 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x05annul\x127\n" +
 	"\areceive\x18\x13 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\areceive\x127\n" +
-	"\aretract\x18\x14 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\aretract\x12:\n" +
+	"\aretract\x18\x14 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\aretract\x129\n" +
+	"\bdisclose\x18\x19 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\bdisclose\x12:\n" +
 	"\apropose\x18\x1e \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\apropose\x12:\n" +
 	"\aapprove\x18\x1f \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\aapprove\x12<\n" +
 	"\bwithdraw\x18  \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\bwithdraw\x12-\n" +
@@ -849,17 +868,18 @@ var file_nerova_v1_transaction_proto_depIdxs = []int32{
 	8,  // 18: nerova.v1.Transaction.annul:type_name -> nerova.v1.CustodyOperation
 	8,  // 19: nerova.v1.Transaction.receive:type_name -> nerova.v1.CustodyOperation
 	8,  // 20: nerova.v1.Transaction.retract:type_name -> nerova.v1.CustodyOperation
-	9,  // 21: nerova.v1.Transaction.propose:type_name -> nerova.v1.GovernanceOperation
-	9,  // 22: nerova.v1.Transaction.approve:type_name -> nerova.v1.GovernanceOperation
-	9,  // 23: nerova.v1.Transaction.withdraw:type_name -> nerova.v1.GovernanceOperation
-	2,  // 24: nerova.v1.Transaction.call:type_name -> nerova.v1.ContractCall
-	0,  // 25: nerova.v1.Result.status:type_name -> nerova.v1.Status
-	10, // 26: nerova.v1.Result.approvals:type_name -> nerova.v1.Approvals
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 21: nerova.v1.Transaction.disclose:type_name -> nerova.v1.CustodyOperation
+	9,  // 22: nerova.v1.Transaction.propose:type_name -> nerova.v1.GovernanceOperation
+	9,  // 23: nerova.v1.Transaction.approve:type_name -> nerova.v1.GovernanceOperation
+	9,  // 24: nerova.v1.Transaction.withdraw:type_name -> nerova.v1.GovernanceOperation
+	2,  // 25: nerova.v1.Transaction.call:type_name -> nerova.v1.ContractCall
+	0,  // 26: nerova.v1.Result.status:type_name -> nerova.v1.Status
+	10, // 27: nerova.v1.Result.approvals:type_name -> nerova.v1.Approvals
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_transaction_proto_init() }
@@ -892,6 +912,7 @@ func file_nerova_v1_transaction_proto_init() {
 		(*Transaction_Annul)(nil),
 		(*Transaction_Receive)(nil),
 		(*Transaction_Retract)(nil),
+		(*Transaction_Disclose)(nil),
 		(*Transaction_Propose)(nil),
 		(*Transaction_Approve)(nil),
 		(*Transaction_Withdraw)(nil),

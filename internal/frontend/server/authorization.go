@@ -104,6 +104,9 @@ func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error
 			return err
 		}
 	}
+	if transaction.GetDisclose() != nil {
+		return grant.CheckOperation(token.ReadShared) // A credential cannot pass on what it may not read.
+	}
 	return protorange.Range(transaction.ProtoReflect(), func(path protopath.Values) error {
 		if part, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
 			return authorizeRecordAccess(grant, part.Interface())

@@ -28,17 +28,22 @@ var (
 // custodyKinds maps the names of Transaction's custody fields, which are the contract's own names.
 var custodyKinds = func() map[string]custody.Kind {
 	kinds := map[string]custody.Kind{}
-	for kind := custody.KindRegister; kind <= custody.KindRetract; kind++ {
+	for kind := custody.KindRegister; kind <= custody.KindDisclose; kind++ {
 		kinds[kind.String()] = kind
 	}
 	return kinds
 }()
 
+// takesFieldTo reports whether the API has custody.Operation.Company of kind in the field "to".
+func takesFieldTo(kind custody.Kind) bool {
+	return kind == custody.KindHandoff || kind == custody.KindDisclose
+}
+
 func appendCustody(buffer []byte, kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error) {
-	switch isHandoff := kind == custody.KindHandoff; {
-	case isHandoff && (arguments.To == "" || arguments.Company != ""):
-		return nil, errors.New(`handoff names its receiver in the field "to"`)
-	case !isHandoff && arguments.To != "":
+	switch {
+	case takesFieldTo(kind) && (arguments.To == "" || arguments.Company != ""):
+		return nil, fmt.Errorf(`%s names its receiver in the field "to"`, kind)
+	case !takesFieldTo(kind) && arguments.To != "":
 		return nil, fmt.Errorf(`%s does not take the field "to"`, kind)
 	case arguments.ExpectedVersion != nil && *arguments.ExpectedVersion == 0:
 		return nil, errors.New("expected_version is 0, but a container's first version is 1; omit it for no condition")

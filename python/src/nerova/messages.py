@@ -11,7 +11,7 @@ from nerova.document import Document
 
 
 # CustodyOperation holds the arguments of any custody operation; Transaction says which each takes. All
-# but agree and revoke need container, and all but those and confirm_correction take the event fields.
+# but agree and revoke need container, and all but those, confirm_correction and disclose take the event fields.
 #
 # The details are location, load, seals, remark, outside_party, vessel, voyage, facility and clear_fields.
 # The node encrypts them for the entry's readers. Every member of the consortium sees the other fields.
@@ -19,7 +19,7 @@ from nerova.document import Document
 class CustodyOperation:
     # An ISO 6346 or ILU number. Case, spaces, hyphens and slashes are ignored.
     container: str = ""
-    # The receiver of a handoff.
+    # The receiver of a handoff, or the recipient of a disclosure.
     to: str = ""
     # The other party of an agreement, a correction or a receive, or the sender of the request to answer.
     company: str = ""
@@ -63,7 +63,8 @@ class CustodyOperation:
     hold_scope: str = ""
     # Makes agree or revoke concern company's right to report that it received containers from the sender.
     receiver_reports: bool = False
-    # Members that can read the details, beside the default readers. An entry lists all of its readers.
+    # Members that can read the details, beside the default readers. An entry lists all of its readers, apart from
+    # the recipients of disclosures.
     readers: list[str] = dataclasses.field(default_factory=list)
     # Who reads the details beside readers. The default, "involved", is the parties, the owner of the container's
     # prefix and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".
@@ -287,6 +288,9 @@ class Transaction:
     receive: CustodyOperation | None = None
     # Withdraws the sender's own movement or remark at reference.
     retract: CustodyOperation | None = None
+    # By a reader of the entry at reference. Lets the member in the field to read its details, and those of its
+    # corrections. Needs rule version 4.
+    disclose: CustodyOperation | None = None
     # Publishes and approves a change of the consortium's configuration. Needs change.
     propose: GovernanceOperation | None = None
     # Approves a proposal. Needs proposal_id.
@@ -618,13 +622,18 @@ class CustodyStatus:
     with_outside_party: bool = False
 
 
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class DisclosedEntries:
+    entries: list[Entry] = dataclasses.field(default_factory=list)
+
+
 # Link is an edge of the DAG.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class Link:
     # "previous": the preceding entry of the same chain. "shared": the last shared entry that a private
     # entry follows. "container": the container's preceding entry. "reference": the offer, request, hold or move
-    # that a custody entry resolves, corrects or retracts. "transfer": the handoff or receive that was in the same
-    # request as a private write.
+    # that a custody entry resolves, corrects, retracts or discloses.
+    # "transfer": the handoff or receive that was in the same request as a private write.
     relation: str = ""
     position: str = ""
 
@@ -686,6 +695,10 @@ class Entry:
     with_outside_party: bool = False
     # Set in a container's history.
     custody_status: CustodyStatus | None = None
+    # The position of the disclosure through which the company reads the details of this entry.
+    disclosed_by: str | None = None
+    # The entries that this disclosure has made readable for the company.
+    disclosed: DisclosedEntries | None = None
     # The entry's edges in the DAG. They point to earlier entries.
     links: list[Link] = dataclasses.field(default_factory=list)
     # The entry as the chain stores and hashes it. Set if the request has include_raw.
