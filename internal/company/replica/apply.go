@@ -218,7 +218,7 @@ func (r *Replica) newPrivateEntry(credential string) *ledger.Entry {
 	}
 	if r.rules.Version >= ruleVersion2 {
 		entry.RuleVersion, entry.Credential = r.rules.Version, credential
-		entry.Generation = r.getGeneration()
+		entry.Generation = r.lineages.GetLast().Generation
 	}
 	return entry
 }

@@ -128,6 +128,7 @@ func (h *harness) flush() { require.NoError(h, h.replica.BeginFlush()()) }
 
 // tryApply applies one log entry, and leaves the shared lane alone.
 func (h *harness) tryApply(records ...[]byte) (replica.Output, error) {
+	h.stamp.Sequence++
 	data := replica.EncodeLogEntry(h.stamp, records)
 	data[0] = cmp.Or(h.entryVersion, data[0])
 	h.log, h.stamp.Elapsed = append(h.log, data), 0
