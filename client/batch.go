@@ -173,7 +173,6 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 	requestID := NewRequestID()
 	batchCall := newSubmitCall(requestID, sealed.lane, sealed.encoded, len(sealed.callbacks))
 	batchCall.deadline, batchCall.batchLength = sealed.deadline, len(sealed.callbacks)
-	batchCall.isVersionDependent = sealed.isolationKey == proposalKey
 	batchCall.complete = func(reply *nerovav1.Reply, err error) {
 		var response *nerovav1.SubmitResponse
 		if err == nil {

@@ -66,9 +66,6 @@ type call struct {
 	deadline     time.Time
 	// batchLength is the number of transactions in an automatic batch, and 0 in any other call.
 	batchLength int
-	// isVersionDependent is set for a submit that an earlier version may call invalid although a later one admits it:
-	// one with linked writes, or with a proposal, whose JSON gains fields.
-	isVersionDependent bool
 	// complete is called exactly once, without the mutex. Either reply or err is nil.
 	complete func(reply *nerovav1.Reply, err error)
 
@@ -409,7 +406,7 @@ func (c *Client) handleReplyLocked(
 		return completion{}, false
 	}
 	// invalid_transactions under INVALID_ARGUMENT come from checks that every node makes without reading any state.
-	isRefusedEverywhere := code == codes.InvalidArgument && namedCount > 0 && !answered.isVersionDependent ||
+	isRefusedEverywhere := code == codes.InvalidArgument && namedCount > 0 ||
 		code == codes.Unimplemented && len(answered.unansweredNodes) == 0
 	if code == codes.AlreadyExists || isRefusedEverywhere && !answered.isAdmitted {
 		// No earlier attempt was written either.

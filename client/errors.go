@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"regexp"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -66,9 +65,6 @@ func convertError(err error) *StatusError {
 	converted := status.Convert(err)
 	return &StatusError{Code: converted.Code(), Message: converted.Message()}
 }
-
-// unsupportedCursorPattern matches the error with which a node of release 0.2.0 refuses an Entry's Cursor.
-var unsupportedCursorPattern = regexp.MustCompile(`^after: position "shared(\.\d+)?:\d+@\d+" is not of the form `)
 
 // isRetryable reports whether a later attempt can succeed after an error with this code.
 func isRetryable(code codes.Code) bool {

@@ -8,20 +8,13 @@ import (
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
-const (
-	// deepValueKey is the isolation key of a transaction with a value that is nested too deeply.
-	deepValueKey = "depth"
-	// proposalKey is the isolation key of a governance proposal.
-	proposalKey = "proposal"
-)
+// deepValueKey is the isolation key of a transaction with a value that is nested too deeply.
+const deepValueKey = "depth"
 
-// getIsolationKeyLocked returns a key that all transactions of a batch share. A refusal of a reader, a deep value or a
-// proposal does not prove that an unanswered attempt was refused too, so after a failover the batch could not be
-// divided. The key of a transaction with readers lists those that no node has accepted yet.
+// getIsolationKeyLocked returns a key that all transactions of a batch share. A refusal of a reader or a deep value
+// does not prove that an unanswered attempt was refused too, so after a failover the batch could not be divided. The
+// key of a transaction with readers lists those that no node has accepted yet.
 func (c *Client) getIsolationKeyLocked(transaction *nerovav1.Transaction) (key string, newReaders []string) {
-	if isProposal(transaction) {
-		return proposalKey, nil
-	}
 	_, custody := transaction.GetCustody()
 	for _, reader := range custody.GetReaders() {
 		if !c.acceptedReaders[reader] {
@@ -36,8 +29,6 @@ func (c *Client) getIsolationKeyLocked(transaction *nerovav1.Transaction) (key s
 	}
 	return "", nil
 }
-
-func isProposal(transaction *nerovav1.Transaction) bool { return transaction.GetPropose() != nil }
 
 func hasDeepValue(put *nerovav1.Put) bool {
 	return put.GetValueEncoding() == "" && apijson.IsNestedTooDeeply(put.GetValue())

@@ -228,11 +228,6 @@ func (c *Client) retryOnNodes(
 			if !c.leaveOutdatedNode(current, unsupportedCount) {
 				return failure
 			}
-		case unsupportedCursorPattern.MatchString(failure.Message):
-			// One round does not end the retries, because the node that returned the cursor can be restarting.
-			unsupportedCount++
-			c.leaveOutdatedNode(current, unsupportedCount)
-			failure = &StatusError{Code: codes.Unavailable, Message: "after: this cursor needs an upgraded node"}
 		case !isRetryable(failure.Code) && current.lifetime.Err() == nil:
 			return failure
 		}

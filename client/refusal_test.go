@@ -105,7 +105,7 @@ func loseAnswers(t *testing.T, node *fakeNode, profile *client.Profile) {
 	node.startServer(t, listener)
 }
 
-func TestRefusalByAnEarlierVersionLeavesAnUnansweredLinkedWritePending(t *testing.T) {
+func TestInvalidLinkedWriteIsRefusedAfterAnUnansweredAttempt(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	failures := make(chan error, 1)
 	transactions := []*nerovav1.Transaction{client.Handoff(&client.Custody{}), client.PutIfVersion("booking", nil, 0)}
@@ -114,25 +114,9 @@ func TestRefusalByAnEarlierVersionLeavesAnUnansweredLinkedWritePending(t *testin
 	receive(t, nodes[0].frames)
 	loseAnswers(t, nodes[0], profile)
 	receive(t, nodes[0].frames).refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 1})
-	require.ErrorIs(t, receive(t, failures), client.ErrPending)
-}
-
-func TestRefusalByAnEarlierVersionLeavesAnUnansweredProposalPending(t *testing.T) {
-	proposal := &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: &nerovav1.GovernanceOperation{}}}
-	for _, isAutomatic := range []bool{false, true} {
-		nodes, profile := startFakeNodes(t, "node0")
-		ledgerClient, failures := newClient(t, profile, client.Options{BatchInterval: time.Hour}), make(chan error, 1)
-		if isAutomatic {
-			require.NoError(t, ledgerClient.Enqueue(t.Context(), proposal, func(_ client.Result, err error) { failures <- err }))
-		} else {
-			require.NoError(t, ledgerClient.SubmitAsync("proposal", []*nerovav1.Transaction{proposal},
-				func(_ *nerovav1.SubmitResponse, err error) { failures <- err }))
-		}
-		receive(t, nodes[0].frames)
-		loseAnswers(t, nodes[0], profile)
-		receive(t, nodes[0].frames).refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 0})
-		require.ErrorIs(t, receive(t, failures), client.ErrPending)
-	}
+	err := receive(t, failures)
+	require.NotErrorIs(t, err, client.ErrPending)
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
 }
 
 // listBatchLengths sends transactions together, commits them, and returns the length of each of their requests.
@@ -165,7 +149,7 @@ func TestUnverifiedReaderOrDeepValueSharesNoBatchWithOtherTransactions(t *testin
 	deepPut := client.Put("key", []byte(strings.Repeat("[", 9950)+strings.Repeat("]", 9950)))
 	require.Equal(t, []int{2, 1, 1}, listBatchLengths(t, ledgerClient, nodes[0], put, put, deepPut, put))
 	proposal := &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: &nerovav1.GovernanceOperation{}}}
-	require.Equal(t, []int{2, 1, 1}, listBatchLengths(t, ledgerClient, nodes[0], plain, plain, proposal, plain))
+	require.Equal(t, []int{4}, listBatchLengths(t, ledgerClient, nodes[0], plain, plain, proposal, plain))
 }
 
 func TestRemovedReaderFailsAloneAfterAnUnansweredAttempt(t *testing.T) {

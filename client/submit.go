@@ -92,10 +92,7 @@ func newExplicitCall(requestID string, transactions []*nerovav1.Transaction) (*c
 	for _, transaction := range transactions {
 		encoded = appendTransaction(encoded, transaction, transaction.SizeVT())
 	}
-	submitCall := newSubmitCall(requestID, getLane(transactions[0]), encoded, len(transactions))
-	hasLinkedWrites := submitCall.lane == laneShared && getLane(transactions[len(transactions)-1]) == lanePrivate
-	submitCall.isVersionDependent = hasLinkedWrites || slices.ContainsFunc(transactions, isProposal)
-	return submitCall, nil
+	return newSubmitCall(requestID, getLane(transactions[0]), encoded, len(transactions)), nil
 }
 
 // getFieldBytes returns the most that appendTransaction appends for a transaction of encodedBytes.

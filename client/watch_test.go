@@ -29,13 +29,7 @@ func watchWithRefusal(t *testing.T, after string) (*nerovav1.Entry, error) {
 	return entry, err
 }
 
-func TestWatchLeavesANodeThatCannotParseCursors(t *testing.T) {
-	for _, after := range []string{"shared:7@2", "shared.2:7@3"} {
-		entry, err := watchWithRefusal(t, after)
-		require.NoError(t, err)
-		require.Equal(t, "node2", entry.Origin)
-		require.Equal(t, after, entry.GetCursor())
-	}
+func TestWatchDoesNotRetryAMalformedPosition(t *testing.T) {
 	_, err := watchWithRefusal(t, "shared:seven")
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 }

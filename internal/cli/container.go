@@ -221,20 +221,11 @@ func (f *custodyFlags) restoreRelativeTimes(ctx context.Context, call *clientCal
 	if first.Status == nerovav1.Status_PENDING {
 		return call.printResponse(first, nil)
 	}
-	arguments := &client.Custody{Deadline: first.Deadline, OfferExpiry: first.OfferExpiry}
-	if first.Deadline == nil && first.OfferExpiry == nil {
-		// A node of an earlier version shows them only in the entry.
-		entry, err := call.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: first.Results[0].Position})
-		if err != nil && status.Code(err) != codes.PermissionDenied {
-			return err
-		}
-		_, arguments = entry.GetTransaction().GetCustody()
-	}
 	if isDuration(f.deadline) {
-		f.arguments.Deadline = cmp.Or(arguments.GetDeadline(), f.arguments.Deadline)
+		f.arguments.Deadline = cmp.Or(first.Deadline, f.arguments.Deadline)
 	}
 	if isDuration(f.offerExpiry) {
-		f.arguments.OfferExpiry = cmp.Or(arguments.GetOfferExpiry(), f.arguments.OfferExpiry)
+		f.arguments.OfferExpiry = cmp.Or(first.OfferExpiry, f.arguments.OfferExpiry)
 	}
 	return nil
 }

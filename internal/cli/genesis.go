@@ -71,6 +71,7 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 			"number of companies that may misbehave (default: the most that the engine tolerates)")
 	command.Flags().StringVar(&outputFile, "output", "genesis.json", "`FILE` to write")
 	command.Flags().IntVar(&terms.Version, "rule-version", getDefaultRuleVersion(), "version of the shared rules")
+	command.Flag("rule-version").Hidden = true // Only the sandbox and tests found a consortium under another version.
 	addContractsFlag(command, &terms.Contracts, extensions)
 	addLimitFlags(command, &terms.Limits)
 	requireFlags(command, "name")

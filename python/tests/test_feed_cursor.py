@@ -24,7 +24,7 @@ def test_feed_resumes_after_the_cursor_of_an_entry(tmp_path: Path) -> None:
 
 
 def read_after_refusal(directory: Path, after: str) -> Entry:
-    """Return the first entry of a feed whose first attempt is refused, as release 0.2.0 refuses a cursor."""
+    """Return the first entry of a feed whose first attempt is refused as malformed."""
     message = f'after: position "{after}" is not of the form shared:N or <company>:N'
     refusals = [{"code": StatusCode.INVALID_ARGUMENT, "message": message}]
 
@@ -36,11 +36,6 @@ def read_after_refusal(directory: Path, after: str) -> Entry:
 
     with open_fake_client(directory, handle_request) as client, client.watch_entries(after=after) as feed:
         return next(feed)
-
-
-@pytest.mark.parametrize("after", ["shared:7@2", "shared.2:7@3"])
-def test_feed_leaves_a_node_that_cannot_parse_cursors(tmp_path: Path, after: str) -> None:
-    assert read_after_refusal(tmp_path, after).position == "shared:8"
 
 
 def test_feed_does_not_retry_a_malformed_position(tmp_path: Path) -> None:

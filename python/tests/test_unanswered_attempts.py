@@ -139,12 +139,12 @@ def test_malformed_transaction_fails_alone_after_an_unanswered_attempt(tmp_path:
     )
 
 
-def test_refusal_by_an_earlier_version_leaves_an_unanswered_proposal_pending(tmp_path: Path) -> None:
+def test_malformed_proposal_fails_alone_after_an_unanswered_attempt(tmp_path: Path) -> None:
     remark = Transaction(remark=CustodyOperation())
     proposal = Transaction(propose=GovernanceOperation(change={"refused": True}))
     futures = submit_batch(tmp_path, remark, proposal, StatusCode.INVALID_ARGUMENT, is_named=True, first_answer="lost")
     assert_fails_alone(futures)
-    assert isinstance(futures[1].exception(), PendingError)
+    assert not isinstance(futures[1].exception(), PendingError)
 
 
 def test_batch_that_a_node_has_admitted_is_not_divided(tmp_path: Path) -> None:

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/local"
 )
 
@@ -123,20 +122,10 @@ func TestCopiesDoNotCompleteAMajority(t *testing.T) {
 	}
 }
 
-func TestSecondReleaseReadsTheDigestOfACopy(t *testing.T) {
+func TestStateReportKeepsItsCopyFlag(t *testing.T) {
 	bundle := []message{&stateReport{statePoint{5, 6}, false, true}}
 	data := encodeBundle(sampleHeader, bundle)
 	decoded, err := decodeBundle(sampleHeader, data)
 	require.NoError(t, err)
 	require.Equal(t, bundle, decoded)
-
-	// The leader of 0.2.0 keeps the last report of a bundle.
-	reader := codec.NewReader(data[len(encodeBundle(sampleHeader, nil)):])
-	var last stateReport
-	for reader.Len() > 0 {
-		require.Equal(t, typeStateReport, messageType(reader.ReadUint8()))
-		last.index, last.digest, last.isVouched = reader.ReadUint(), reader.ReadUint(), reader.ReadBool()
-	}
-	require.NoError(t, reader.Finish())
-	require.Equal(t, stateReport{statePoint: statePoint{5, 6}}, last)
 }

@@ -129,7 +129,7 @@ type placementReport struct{ placement.Report }
 type entryRequest struct{ index uint64 }
 
 // entryReply has the entry at point. Without one, point is the sender's trim point, which configuration covers.
-// With a zero point, it has entries that the sender does not know to be committed, and that 0.2.0 ignores.
+// With a zero point, it has entries that the sender does not know to be committed.
 type entryReply struct {
 	point         logPoint
 	entries       []local.Entry
@@ -307,29 +307,9 @@ func (m *changeRefusal) visitFields(c *fieldCoder) {
 	c.visitStrings(&m.reason)
 }
 
-// visitFields prefixes the report of a copy with a vouched report at index 0, which no node sends otherwise.
-// A leader of 0.2.0 keeps only the last report, so it counts the copy's digest like any other.
 func (m *stateReport) visitFields(c *fieldCoder) {
-	prefix, first := stateReport{isVouched: true}, *m
-	if m.isCopy {
-		first = prefix
-	}
-	if first.visitBaseFields(c); first != prefix {
-		*m = first
-		return
-	}
-	secondType := uint8(typeStateReport)
-	c.visitEnum(&secondType, secondType)
-	m.visitBaseFields(c)
-	if messageType(secondType) != typeStateReport {
-		c.reader.Fail("the prefix of a copy's state report is not followed by a state report")
-	}
-	m.isCopy = true
-}
-
-func (m *stateReport) visitBaseFields(c *fieldCoder) {
 	c.visitUints(&m.index, &m.digest)
-	c.visitBools(&m.isVouched)
+	c.visitBools(&m.isVouched, &m.isCopy)
 }
 
 func (m *placementReport) visitFields(c *fieldCoder) {

@@ -3,7 +3,6 @@
 import dataclasses
 import os
 import random
-import re
 import ssl
 import threading
 import time
@@ -31,8 +30,6 @@ _RETRYABLE_CODES = {
     StatusCode.UNAVAILABLE,
     StatusCode.UNIMPLEMENTED,
 }
-# The error with which a node of release 0.2.0 refuses an Entry's cursor.
-_UNSUPPORTED_CURSOR_PATTERN = re.compile(r'after: position "shared(\.\d+)?:\d+@\d+" is not of the form ')
 # An attempt may take longer than the previous one did, so that a slow link or a large response still succeeds.
 _INITIAL_ATTEMPT_SECONDS = 3.0
 _ATTEMPT_GROWTH_FACTOR = 1.5
@@ -65,8 +62,6 @@ def format_target(path: str, parameters: Mapping[str, object]) -> str:
 
 
 def create_status_error(error: Error) -> StatusError:
-    if _UNSUPPORTED_CURSOR_PATTERN.match(error.message):
-        return StatusError(StatusCode.UNAVAILABLE, "after: this cursor needs an upgraded node")
     error_type = NotFoundError if error.code == StatusCode.NOT_FOUND else StatusError
     return error_type(error.code, error.message, error.invalid_transactions)
 

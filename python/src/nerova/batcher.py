@@ -142,13 +142,11 @@ class _SubmitQueue:
         return batch
 
     def _can_share_batch(self, first: _QueuedTransaction, second: _QueuedTransaction) -> bool:
-        """Keep a proposal, or a transaction with an unknown reader or too deep a value, apart from the others.
+        """Keep a transaction with an unknown reader or too deep a value apart from the others.
 
         Its refusal does not prove that an unanswered attempt was refused too, so after a failover the batch could not
         be divided.
         """
-        if first.transaction.propose is not None or second.transaction.propose is not None:
-            return False  # An earlier version calls a proposal with a new JSON field invalid.
         has_same_new_readers = first.readers ^ second.readers <= self._accepted_readers
         return has_same_new_readers and not first.may_be_too_deep and not second.may_be_too_deep
 
