@@ -82,21 +82,25 @@ func (l Lineages) ContainsPosition(position Position) bool {
 	return false
 }
 
-// NewLossError returns ErrLost with the last position that a chain of size entries has in common with a lost history
-// that ended in generation.
+// NewLossError returns ErrLost with the result of describeCommonPosition.
+func (l Lineages) NewLossError(company string, size, generation uint64) error {
+	return fmt.Errorf("%w; %s", ErrLost, l.describeCommonPosition(company, size, generation))
+}
+
+// describeCommonPosition names the last position that a chain of size entries has in common with a lost history that
+// ended in generation.
 //
 // If the chain lacks that generation, the result is an upper bound, because all ancestors of a lineage have lower
 // generations. It is exact if the lost history has that position too.
-func (l Lineages) NewLossError(company string, size, generation uint64) error {
+func (l Lineages) describeCommonPosition(company string, size, generation uint64) string {
 	if next := sort.Search(len(l), func(i int) bool { return l[i].Generation > generation }); next < len(l) {
 		size = min(size, l[next].Start)
 	}
 	common := l.GetPosition(company, max(size, 1)-1)
 	if common.Generation == generation {
-		return fmt.Errorf("%w; the last common position is %s", ErrLost, common)
+		return "the last common position is " + common.String()
 	}
-	return fmt.Errorf("%w; unless you have read another position at that index, the last common position is %s",
-		ErrLost, common)
+	return "unless you have read another position at that index, the last common position is " + common.String()
 }
 
 // FindIndexBeforeLostVersion returns the last index whose record version is below version, if that version lies

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -33,10 +34,34 @@ func GetSharedPosition(config *consortium.Config, index uint64) Position {
 	position := Position{Index: index}
 	for recoveryIndex, recovery := range config.Recoveries {
 		if index >= recovery.Index {
-			position.Generation = uint64(recoveryIndex) + 2
+			position.Generation = cmp.Or(recovery.ID, uint64(recoveryIndex)+2)
 		}
 	}
 	return position
+}
+
+// CheckSharedPosition returns an error if the recoveries in config rule out a shared position. The chain has size
+// entries. A higher generation than theirs may still come.
+func CheckSharedPosition(config *consortium.Config, size uint64, position Position) error {
+	actual := GetSharedPosition(config, position.Index)
+	if position == actual || position.Generation > GetSharedPosition(config, math.MaxUint64).Generation {
+		return nil
+	}
+	lineages := Lineages{{}}
+	for _, recovery := range config.Recoveries {
+		start := GetSharedPosition(config, recovery.Index)
+		lineages = append(lineages, Lineage{Generation: start.Generation, Start: start.Index})
+	}
+	return fmt.Errorf("position %s is not in the shared chain: since an offline recovery, that index belongs to %s; %s",
+		position, actual, lineages.describeCommonPosition("", size, position.Generation))
+}
+
+// GetRecoveryID returns the consortium.Recovery.ID in a shared position, or 0 if its generation is a number.
+func (p Position) GetRecoveryID() uint64 {
+	if p.Generation <= consortium.MaxNumberedRecovery {
+		return 0
+	}
+	return p.Generation
 }
 
 // IsShared reports whether the position is on the shared chain.

@@ -127,8 +127,7 @@ func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return "", err
 			}
-			base.UsableKeys = nil
-			plan := recovery.Plan{Base: base}
+			plan := recovery.NewPlan(base, time.Now())
 			for _, path := range requestFiles {
 				request, err := readJSONFile[recovery.Request](path)
 				if err != nil {

@@ -149,10 +149,11 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	return heartbeat, reader.Finish()
 }
 
-// EncodeRecoveries returns a list of each recovery's epoch, slot and index.
+// EncodeRecoveries returns a list of each recovery's epoch, slot, index and ID.
 func EncodeRecoveries(recoveries []consortium.Recovery) []byte {
 	return codec.AppendList(nil, recoveries, func(buffer []byte, recovery consortium.Recovery) []byte {
-		return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, recovery.Epoch), recovery.Slot), recovery.Index)
+		buffer = codec.AppendUint(codec.AppendUint(buffer, recovery.Epoch), recovery.Slot)
+		return codec.AppendUint(codec.AppendUint(buffer, recovery.Index), recovery.ID)
 	})
 }
 
@@ -160,7 +161,9 @@ func EncodeRecoveries(recoveries []consortium.Recovery) []byte {
 func DecodeRecoveries(body []byte) ([]consortium.Recovery, error) {
 	reader := codec.NewReader(body)
 	recoveries := codec.ReadList(reader, maxRecoveryCount, func(reader *codec.Reader) consortium.Recovery {
-		return consortium.Recovery{Epoch: reader.ReadUint(), Slot: reader.ReadUint(), Index: reader.ReadUint()}
+		return consortium.Recovery{
+			Epoch: reader.ReadUint(), Slot: reader.ReadUint(), Index: reader.ReadUint(), ID: reader.ReadUint(),
+		}
 	})
 	return recoveries, reader.Finish()
 }

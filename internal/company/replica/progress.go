@@ -94,13 +94,8 @@ func (p *Progress) IsPositionDecided(position ledger.Position) bool {
 // one that is still to come. If IsLineageAhead holds, the failure is final only after a linearizable catch-up.
 func (p *Progress) ResolvePosition(position ledger.Position) (contract.Scope, error) {
 	switch {
-	case position.IsShared() && position.Generation <= uint64(len(p.Keyring.Config.Recoveries))+1 &&
-		position != p.GetPosition(contract.Shared, position.Index):
-		return 0, fmt.Errorf(
-			"position %s is not in the shared chain: since an offline recovery, that index belongs to %s", position,
-			p.GetPosition(contract.Shared, position.Index))
 	case position.IsShared():
-		return contract.Shared, nil
+		return contract.Shared, ledger.CheckSharedPosition(p.Keyring.Config, p.Applied.Size, position)
 	case position.Company != p.Company:
 		return 0, fmt.Errorf("position %s is not in the ledger of %s", position, p.Company)
 	case !p.Lineages.ContainsPosition(position):

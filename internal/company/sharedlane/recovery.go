@@ -18,8 +18,9 @@ func ExecuteRecovery(
 	if err != nil {
 		return nil, err
 	}
-	expected := consortium.Recovery{Epoch: current.Epoch + 1, Slot: slot, Index: index}
-	if recovery, _ := next.GetStartingRecovery(); recovery != expected {
+	recovery, _ := next.GetStartingRecovery()
+	expected := consortium.Recovery{Epoch: current.Epoch + 1, Slot: slot, Index: index, ID: recovery.ID}
+	if recovery != expected {
 		return nil, fmt.Errorf("the configuration records the recovery %+v, expected %+v", recovery, expected)
 	}
 	executor.UpdateSharedState(governance.Name,

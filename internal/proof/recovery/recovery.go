@@ -9,9 +9,12 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/governance"
@@ -54,6 +57,16 @@ type Plan struct {
 	Base Ledger `json:"base"`
 	// Requests have no effect if Base ends its epoch.
 	Requests []Request `json:"requests,omitempty"`
+	// ID becomes consortium.Recovery.ID.
+	ID uint64 `json:"id,omitempty,string"`
+}
+
+// NewPlan returns a plan without requests, with a new ID.
+func NewPlan(base Ledger, now time.Time) Plan {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	base.UsableKeys = nil
+	return Plan{Base: base, ID: base.Config.ComputeRecoveryID(now, binary.BigEndian.Uint64(random[:]))}
 }
 
 // Signature is one company's approval of a Plan.
@@ -104,7 +117,7 @@ func (p *Plan) buildNextConfig() (*consortium.Config, error) {
 	if count := len(ListParticipants(current, next)); count < current.GetQuorum() {
 		return nil, fmt.Errorf("%d companies have a new signing key, expected at least %d", count, current.GetQuorum())
 	}
-	recovery := consortium.Recovery{Epoch: next.Epoch, Slot: p.Base.Slot + 1, Index: p.Base.Size}
+	recovery := consortium.Recovery{Epoch: next.Epoch, Slot: p.Base.Slot + 1, Index: p.Base.Size, ID: p.ID}
 	next.Recoveries = append(next.Recoveries, recovery)
 	return next, next.Validate()
 }

@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"encoding/json"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
@@ -185,4 +187,33 @@ func FuzzPlan(f *testing.F) {
 			require.Equal(t, own.Base.Root, plan.Base.Root)
 		}
 	})
+}
+
+func TestPlanOfRuleVersion4SignsANewRecoveryID(t *testing.T) {
+	plan, _ := newPlan()
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	require.Zero(t, NewPlan(plan.Base, now).ID)
+	plan.ID = 1 << 40
+	_, _, err := plan.BuildSlot()
+	require.ErrorContains(t, err, "expected 0 to 0")
+
+	plan.Base.Config.SetRuleVersion(consortium.RuleVersion4)
+	for _, invalidID := range []uint64{0, 2, consortium.MaxNumberedRecovery, math.MaxInt64} {
+		plan.ID = invalidID
+		_, _, err = plan.BuildSlot()
+		require.ErrorContains(t, err, "recoveries[0] has id")
+	}
+	plan.ID = NewPlan(plan.Base, now).ID
+	checkpoint, next, err := plan.BuildSlot()
+	require.NoError(t, err)
+	next, err = consortium.ParseConfig(next.Encode())
+	require.NoError(t, err)
+	require.Equal(t, plan.ID, ledger.GetSharedPosition(next, plan.Base.Size).Generation)
+
+	firstID := plan.ID
+	plan.ID = NewPlan(plan.Base, now.Add(time.Second)).ID
+	require.Greater(t, plan.ID, firstID)
+	otherCheckpoint, _, err := plan.BuildSlot()
+	require.NoError(t, err)
+	require.NotEqual(t, checkpoint.Root, otherCheckpoint.Root)
 }
