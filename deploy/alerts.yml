@@ -77,6 +77,16 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} cannot archive segments, so its disk is filling." }
+      - alert: NerovaBackupLagging
+        expr: nerova_backup_lag_seconds > 5
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has writes that a restore from the archive would lose; see nerova status." }
+      - alert: NerovaBackupFailing
+        expr: nerova_backup_failing == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot upload backups or delete expired ones; see nerova status." }
       - alert: NerovaLedgerDiverged
         expr: nerova_diverged_ledgers > 0
         labels: { severity: warning }

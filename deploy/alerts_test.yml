@@ -47,3 +47,26 @@ tests:
         exp_alerts:
           - exp_labels: { job: nerova, instance: a, severity: warning }
             exp_annotations: { summary: "a has restarted more than 3 times in 15 minutes." }
+  - name: a lasting backup lag alerts, and neither the normal lag nor that of one election does
+    interval: 1m
+    input_series:
+      - { series: 'nerova_backup_lag_seconds{instance="a"}', values: "0+60x5" }
+      - { series: 'nerova_backup_lag_seconds{instance="b"}', values: "1 1 9 1 1 1" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: NerovaBackupLagging, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: NerovaBackupLagging
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: "a has writes that a restore from the archive would lose; see nerova status." }
+  - name: a failing backup alerts after 30 minutes
+    interval: 1m
+    input_series:
+      - { series: 'nerova_backup_failing{instance="a"}', values: "1x40" }
+    alert_rule_test:
+      - { eval_time: 29m, alertname: NerovaBackupFailing, exp_alerts: [] }
+      - eval_time: 31m
+        alertname: NerovaBackupFailing
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a cannot upload backups or delete expired ones; see nerova status." }

@@ -35,7 +35,7 @@ func (n *node) openCompanyLog() (err error) {
 		OnStatusChange: n.handleStatusChange, Logger: n.logger,
 		Identity: identity.New(n.genesis.ComputeID(), n.config.Company, n.secret), IsConfiguredAlone: n.isConfiguredAlone,
 		OnAppend: n.pipeline.PrepareEntries, GetCertificateTime: n.mesh.GetCertificateTime,
-		StateDirectory: n.GetStorageDirectory(),
+		StateDirectory: n.GetStorageDirectory(), GetRetention: n.getLogRetention,
 	})
 	if err != nil {
 		return err

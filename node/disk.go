@@ -25,6 +25,8 @@ type diskMonitor struct {
 	// ownError is set while this node's disk is nearly full, and majorityError
 	// while no majority of the voters has room.
 	ownError, majorityError atomic.Pointer[error]
+	// spareBytes is the free space above the reserve, or nil before the first measurement.
+	spareBytes atomic.Pointer[int64]
 	// reportTimes maps a peer's name to the time.Time of its last report.
 	reportTimes sync.Map
 }
@@ -56,6 +58,7 @@ func (n *node) monitorDisk() error {
 
 func (n *node) recordFreeDiskBytes(freeBytes uint64) {
 	reserve := n.config.Storage.GetDiskReserve()
+	n.disks.spareBytes.Store(new(int64(freeBytes) - int64(reserve)))
 	if freeBytes >= uint64(reserve) {
 		if n.disks.ownError.Swap(nil) != nil {
 			n.logger.Info("the disk has room again; accepting writes")

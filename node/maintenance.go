@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
@@ -20,7 +21,10 @@ type maintenance struct {
 	repairer *catchup.Repairer
 	// archiver runs only if an archive is configured.
 	archiver *archive.Archiver
-	users    storageUsers
+	// uploader is nil without a continuous backup.
+	uploader     *continuous.Uploader
+	rebuildState storage.RebuildFunc
+	users        storageUsers
 	// bindMutex serializes the calls of bindStorage.
 	bindMutex sync.Mutex
 }
@@ -44,6 +48,8 @@ func (n *node) openMaintenance() storage.Options {
 		Archives: n.Archives, LocalBytes: int64(n.config.Archive.GetLocalSize()),
 		UseStorage: n.stateMachine.UseStorage, Logger: n.logger,
 	}
+	n.openContinuousBackup()
+	n.maintenance.rebuildState = n.newStateRebuilder()
 	return options
 }
 
@@ -64,6 +70,7 @@ func (n *node) startMaintenance() {
 	})
 	n.group.Go(n.monitorDisk)
 	n.group.Go(n.reportCondition)
+	n.startContinuousBackup()
 	if n.config.Archive.URL != "" {
 		n.group.Go(func() error {
 			n.maintenance.archiver.Run(n.ctx)

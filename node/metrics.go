@@ -50,6 +50,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	sink.AddGauge("catchup_size_bytes", "Size of the running state transfer.", float64(transfer.TotalBytes))
 	sink.AddGauge("catchup_remaining_seconds", "Estimated time left in the running state transfer.",
 		transfer.TimeLeft.Seconds())
+	n.collectBackupMetrics(sink)
 	n.collectLinkMetrics(sink)
 	if logStatus.Role == companylog.RoleLeader {
 		collectMemberMetrics(sink, logStatus)

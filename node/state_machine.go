@@ -67,7 +67,7 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 	}
 	target := catchup.Target{
 		MinimumIndex: minimumIndex, Sources: sourceNodes, IgnoresDiscarded: m.hasContractReportedDamage,
-		RebuildState: m.GetReplicaOptions("", storage.Options{}).RebuildState, SharedPrefix: m.history,
+		RebuildState: m.maintenance.rebuildState, SharedPrefix: m.history,
 		AcceptsDamagedSegments: true,
 	}
 	if !m.log.Status().IsRestoring {

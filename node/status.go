@@ -109,7 +109,7 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	if obstacle := r.node.readiness.GetObstacle(); obstacle != "" {
 		status.Warnings = append(status.Warnings, obstacle)
 	}
-	status.StorageProblems = r.node.listStorageProblems()
+	status.StorageProblems, status.Backup = r.node.listStorageProblems(), r.node.getBackupStatus()
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.stateMachine.describeLaneStall(), r.node.describeLocalStall(logStatus),
 		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason())

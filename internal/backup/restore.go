@@ -24,6 +24,8 @@ type RestoreOptions struct {
 	Extensions assembly.Extensions
 	// Directory is the backup, or "" on a node that copies the ledger when it starts.
 	Directory string
+	// Archive, unless nil, replaces Directory. Only the first node uses it.
+	Archive *ArchiveSource
 	// HasNoBackup starts the company with no private records. It replays the shared chain, for which another founder
 	// must still be a member.
 	HasNoBackup bool
@@ -54,7 +56,7 @@ func Restore(ctx context.Context, options RestoreOptions) (err error) {
 		return fmt.Errorf("generation is %d, expected 2 to %d", generation, companylog.MaxGeneration)
 	}
 	firstNode := slices.Min(slices.Collect(maps.Keys(s.Config.GetPeerAddresses())))
-	if !options.HasNoBackup && (backupDirectory != "") != (s.Config.Name == firstNode) {
+	if !options.HasNoBackup && options.Archive == nil && (backupDirectory != "") != (s.Config.Name == firstNode) {
 		return fmt.Errorf("node %s, and only that node, is restored from the backup directory; the others copy from it",
 			firstNode)
 	}
@@ -152,6 +154,9 @@ func (j *restoreJob) stageBackup(
 		return err
 	}
 	var list revocation.List
+	if j.options.Archive != nil {
+		backupDirectory = j.stagingDirectory
+	}
 	if backupDirectory != "" {
 		if list, err = revocation.ReadList(backupDirectory); err != nil {
 			return err
@@ -165,6 +170,9 @@ func (j *restoreJob) stageBackup(
 func (j *restoreJob) openStagedLedger(
 	ctx context.Context, backupDirectory string,
 ) (*replica.Replica, Description, error) {
+	if j.options.Archive != nil {
+		return j.openArchiveCopy(ctx, j.options.Archive, j.stagingDirectory, nil)
+	}
 	if backupDirectory != "" {
 		return j.openBackupCopy(ctx, backupDirectory, j.stagingDirectory, nil)
 	}

@@ -25,7 +25,10 @@ type VerifyOptions struct {
 	Extensions assembly.Extensions
 	// Directory is a backup, the ledger directory of a stopped node, or a diverged or discarded ledger in that.
 	Directory string
-	// WorkDirectory holds a temporary copy of the backup. The default is the parent of Directory.
+	// Archive, unless nil, replaces Directory.
+	Archive *ArchiveSource
+	// WorkDirectory holds a temporary copy of the backup. The default is the parent of Directory, or else the current
+	// directory.
 	WorkDirectory string
 	// ShouldAudit also executes every entry again, the archived ones included, and compares the state.
 	ShouldAudit bool
@@ -47,6 +50,9 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 		return backup, storage.SalvagePrivateEntries(ctx, s.FS, options.Directory, options.FirstIndex, options.visitEncoded)
 	}
 	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
+	if options.Archive != nil {
+		parent = cmp.Or(options.WorkDirectory, ".")
+	}
 	workDirectory, lock, err := s.createWorkDirectory(parent, options.Directory)
 	if err != nil {
 		return backup, err
@@ -54,7 +60,12 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 	defer func() { err = errors.Join(err, removeWorkDirectory(workDirectory), lock.Close()) }()
 	history := &backupHistory{}
 	copyDirectory := filepath.Join(workDirectory, workDataDirectoryName, "ledger")
-	restored, backup, err := s.openBackupCopy(ctx, options.Directory, copyDirectory, history)
+	var restored *replica.Replica
+	if options.Archive != nil {
+		restored, backup, err = s.openArchiveCopy(ctx, options.Archive, copyDirectory, history)
+	} else {
+		restored, backup, err = s.openBackupCopy(ctx, options.Directory, copyDirectory, history)
+	}
 	if err != nil {
 		return backup, err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -8,13 +9,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerova-freight/ledger/internal/backup"
+	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/node"
 )
 
 func newBackupCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	return newGroupCommand("backup", "Back up a running company, verify a backup, or restore from one",
 		newBackupCreateCommand(flags, extensions), newBackupVerifyCommand(flags, extensions),
-		newBackupWritesCommand(extensions), newBackupRestoreCommand(flags, extensions))
+		newBackupListCommand(flags, extensions), newBackupWritesCommand(extensions),
+		newBackupRestoreCommand(flags, extensions))
 }
 
 func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
@@ -49,29 +52,41 @@ func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cob
 
 func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	options := backup.VerifyOptions{Extensions: extensions}
+	var archive archiveFlags
 	command := &cobra.Command{
-		Use:   "verify --config FILE DIRECTORY",
+		Use:   "verify --config FILE {DIRECTORY | --from-archive [--until TIME]}",
 		Short: "Prove that a backup can be restored, without contacting any node",
 		Long: "Restore the backup in a temporary directory, check every file and open the ledger.\n" +
 			"The command does not change the backup, and is safe while the company runs.",
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Directory = arguments[0]
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if archive.isSelected == (len(arguments) == 1) {
+				return errors.New("expected either a backup DIRECTORY or --from-archive")
+			}
+			if options.Archive, err = archive.parseSource(command); err != nil {
+				return err
+			} else if options.Archive == nil {
+				options.Directory = arguments[0]
+			}
 			description, err := backup.Verify(command.Context(), options)
 			if err != nil {
 				return err
 			}
 			return flags.printResult(command, description, func(output io.Writer) {
-				condition := "is intact"
+				subject, condition := options.Directory, "is intact"
+				if options.Archive != nil {
+					subject = "The continuous backup up to " + continuous.FormatTime(description.Time)
+				}
 				if len(description.DamagedSegmentDigests) > 0 {
 					condition = "lacks only the blocks that no reachable node had"
 				}
-				fmt.Fprintf(output, "%s %s, and %s can be restored from it.\n", arguments[0], condition, description.Company)
+				fmt.Fprintf(output, "%s %s, and %s can be restored from it.\n", subject, condition, description.Company)
 				printBackupContents(output, description)
 			})
 		},
 	}
 	addVerifyFlags(command, &options)
+	archive.addFlags(command)
 	command.Flags().BoolVar(&options.ShouldAudit, "audit", false,
 		"also execute every entry again, archived ones included, and compare the state")
 	return command
@@ -80,7 +95,7 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 func addVerifyFlags(command *cobra.Command, options *backup.VerifyOptions) {
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "the configuration `FILE` of any of the company's nodes")
 	command.Flags().StringVar(&options.WorkDirectory, "work-directory", "",
-		"a `DIRECTORY` with room for a copy of the backup (default: the backup's parent)")
+		"a `DIRECTORY` with room for a copy of the backup (default: the backup's parent, or the current directory)")
 	requireFlags(command, "config")
 }
 
@@ -94,20 +109,24 @@ func printBackupContents(output io.Writer, description backup.Description) {
 
 func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	options := backup.RestoreOptions{Extensions: extensions, FetchWitnessRecords: node.FetchWitnessRecords}
+	var archive archiveFlags
 	command := &cobra.Command{
-		Use:   "restore --config FILE --generation N [--from DIRECTORY | --without-backup]",
+		Use:   "restore --config FILE --generation N [--from DIRECTORY | --from-archive [--until TIME] | --without-backup]",
 		Short: "Prepare a node of a company that has lost every node",
-		Long: "Run this once on each node, with the same --generation, and with --from on the " +
+		Long: "Run this once on each node, with the same --generation, and with --from or --from-archive on the " +
 			"node whose name sorts first.\n" +
 			"Private writes made after the backup are lost. " +
 			"If a majority of the nodes still have their data, do not restore.\n" +
 			"To test a backup, use \"nerova backup verify\" instead.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Archive, err = archive.parseSource(command); err != nil {
+				return err
+			}
 			if err := backup.Restore(command.Context(), options); err != nil {
 				return err
 			}
-			return flags.printMessage(command, fmt.Sprintf("The node is ready to start in generation %d. "+
+			return archive.printRestoreMessage(flags, command, fmt.Sprintf("The node is ready to start in generation %d. "+
 				"When all nodes are prepared, run "+
 				"\"nerova company rotate-key\" and have governance approve the new key: "+
 				"the company neither votes nor sends shared writes until then.", options.Generation))
@@ -120,7 +139,8 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 		"a number above every generation that the company has used; 2 for its first restore")
 	command.Flags().BoolVar(&options.HasNoBackup, "without-backup", false,
 		"in place of --from, if no backup exists: start with no private records, and replay the shared chain")
-	command.MarkFlagsMutuallyExclusive("from", "without-backup")
+	archive.addFlags(command)
+	command.MarkFlagsMutuallyExclusive("from", "from-archive", "without-backup")
 	requireFlags(command, "config", "generation")
 	return command
 }

@@ -177,6 +177,7 @@ func (s *companyStatus) printText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "Consortium %.12s, epoch %d, %d certified shared entries.\n", best.GetConsortiumId(),
 		best.GetEpoch(), best.GetCertifiedSize())
+	printBackupStatus(output, best.GetBackup())
 
 	fmt.Fprintln(output, "\nNODE\tROLE\tPOSITION\tPROBLEM")
 	for _, row := range s.summarizeNodes() {

@@ -7,11 +7,15 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 const (
 	defaultDiskReserve ByteSize = 512 << 20
 	defaultLocalSize   ByteSize = 64 << 30
+
+	defaultBaseBackupInterval = 24 * time.Hour
+	defaultBackupRetention    = 7 * 24 * time.Hour
 
 	minimumSegmentSize ByteSize = 64 << 10
 	maximumSegmentSize ByteSize = 1 << 30
@@ -55,7 +59,7 @@ func (s Storage) validate(checkField func(name string, err error)) {
 	}
 }
 
-// Archive configures the store that sealed segments move to. An empty URL disables archiving.
+// Archive configures the store of the sealed segments and the continuous backup. An empty URL disables both.
 type Archive struct {
 	// URL is s3://BUCKET/PREFIX, or the path of an existing directory.
 	URL string `toml:"url,omitempty"`
@@ -67,6 +71,24 @@ type Archive struct {
 	// CredentialsFile is an AWS shared credentials file. If it is empty, the credentials come from
 	// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 	CredentialsFile string `toml:"credentials_file,omitempty"`
+	// BaseBackupInterval is the time between base backups, and BackupRetention how far back a restore can go. Zero
+	// selects the default.
+	BaseBackupInterval Duration `toml:"base_backup_interval,omitempty"`
+	BackupRetention    Duration `toml:"backup_retention,omitempty"`
+	// DisableBackup saves one upload a second, and the store's space for the state and the retained log. It is off
+	// because a lost site then loses every write since the last "nerova backup create". Set it if the store would be
+	// lost together with the nodes anyway (journal/continuous-backup.md).
+	DisableBackup bool `toml:"disable_backup,omitempty"`
+}
+
+// GetBaseBackupInterval returns BaseBackupInterval or its default.
+func (a *Archive) GetBaseBackupInterval() time.Duration {
+	return cmp.Or(time.Duration(a.BaseBackupInterval), defaultBaseBackupInterval)
+}
+
+// GetBackupRetention returns BackupRetention or its default.
+func (a *Archive) GetBackupRetention() time.Duration {
+	return cmp.Or(time.Duration(a.BackupRetention), defaultBackupRetention)
 }
 
 // GetLocalSize returns LocalSize or its default.
@@ -98,6 +120,15 @@ func (a *Archive) validate(checkField func(name string, err error)) {
 	if a.URL == "" && a.LocalSize != 0 {
 		checkField("archive.local_size", errors.New("requires archive.url"))
 	}
+	checkDuration := func(name string, value time.Duration) {
+		if value != 0 && value < time.Second {
+			checkField(name, fmt.Errorf("is %s, expected at least 1s", value))
+		} else if value != 0 && a.URL == "" {
+			checkField(name, errors.New("requires archive.url"))
+		}
+	}
+	checkDuration("archive.base_backup_interval", time.Duration(a.BaseBackupInterval))
+	checkDuration("archive.backup_retention", time.Duration(a.BackupRetention))
 	bucket, _, isS3 := a.GetBucket()
 	if (isS3 && bucket == "") || (!isS3 && strings.Contains(a.URL, "://")) {
 		checkField("archive.url", fmt.Errorf("is %q, expected s3://BUCKET/PREFIX or a directory path", a.URL))

@@ -14,15 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-func TestRestoreKeepsThePrivateWritesThatFollowedTheBackup(t *testing.T) {
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useDefaultConfig)
-	company := c.Companies[0]
-	c.restoreAfterWrites(func() { c.commit(c.clients[company], client.Put("later", nil)) })
-	c.startAndConnect()
-	isKept := c.hasRecord(company, "later")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isKept) })
-}
-
 func TestRestoreRecognizesALostSharedRequestUnderRuleVersion2(t *testing.T) {
 	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion2}
 	c := startTestCluster(t, spec, useDefaultConfig)

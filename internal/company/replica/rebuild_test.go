@@ -41,6 +41,8 @@ type damagedCompany struct {
 	flushedRows []map[string]string
 	// editRebuild, unless nil, is called before each rebuild of fetchState.
 	editRebuild func(*storage.Rebuild)
+	// rebuildState, unless nil, replaces replica.Options.RebuildState.
+	rebuildState storage.RebuildFunc
 }
 
 // newDamagedCompany runs the first version1StepCount of stepCount steps under rule version 1. No flush has counts of
@@ -188,6 +190,9 @@ func (c *damagedCompany) fetchState(index int, sources ...string) error {
 		MinimumIndex: 1, Sources: sources, RebuildState: func(ctx context.Context, target *storage.Rebuild) error {
 			if c.editRebuild != nil {
 				c.editRebuild(target)
+			}
+			if c.rebuildState != nil {
+				return c.rebuildState(ctx, target)
 			}
 			return c.getRebuildOptions().RebuildState(ctx, target)
 		},

@@ -71,9 +71,9 @@ func (a *Archive) OpenSegment(ctx context.Context, segment chain.Segment) (chain
 	return opened, nil
 }
 
-// copySegment uploads a sealed segment of source, unless the archive has it. Cached edges are no proof of that, since
+// CopySegment uploads a sealed segment of source, unless the archive has it. Cached edges are no proof of that, since
 // they may be those of another store.
-func (a *Archive) copySegment(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
+func (a *Archive) CopySegment(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
 	if err := a.FindSegment(ctx, segment); !errors.Is(err, chain.ErrNotArchived) {
 		return err
 	}

@@ -104,6 +104,27 @@ func (s *faultyStore) ReadRange(ctx context.Context, key string, buffer []byte, 
 
 // checkStore holds the tests that both stores pass.
 func checkStore(t *testing.T, store Store) {
+	t.Run("objects are listed by range and deleted", func(t *testing.T) {
+		for _, key := range []string{"listed/1/a", "listed/1/b", "listed/2/a", "listed/2/b", "listed-other/a"} {
+			require.NoError(t, store.Put(t.Context(), key, bytes.NewReader([]byte{1}), 1))
+		}
+		listNames := func(keys KeyRange) (names []string) {
+			objects, err := store.List(t.Context(), keys)
+			require.NoError(t, err)
+			for _, object := range objects {
+				require.NotZero(t, object.ModificationTime)
+				names = append(names, object.Name)
+			}
+			return names
+		}
+		require.Equal(t, []string{"1/b", "2/a"}, listNames(KeyRange{"listed", "1/a", "2/b"}))
+		require.Empty(t, listNames(KeyRange{Directory: "absent"}))
+		for _, key := range []string{"listed/1/a", "listed/1/a", "listed/1/b", "listed/2/a"} {
+			require.NoError(t, store.Delete(t.Context(), key))
+		}
+		require.Equal(t, []string{"2/b"}, listNames(KeyRange{Directory: "listed"}))
+	})
+
 	t.Run("local size levels off and archived entries are read and proved", func(t *testing.T) {
 		counted := &faultyStore{Store: store}
 		fixture, archiver := newNode(t, counted)

@@ -145,7 +145,7 @@ func (a *Archiver) moveOldestSegment(ctx context.Context, local *localSegments) 
 func (a *Archiver) uploadSegments(ctx context.Context, local *localSegments) error {
 	start, _ := slices.BinarySearch(local.numbers, a.uploadedCounts[local.id])
 	for _, number := range local.numbers[start:] {
-		if err := local.archiveSegment(ctx, number, a.Archives[local.id].copySegment); err != nil {
+		if err := local.archiveSegment(ctx, number, a.Archives[local.id].CopySegment); err != nil {
 			return err
 		}
 		a.uploadedCounts[local.id] = number + 1

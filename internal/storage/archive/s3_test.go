@@ -2,113 +2,37 @@ package archive
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
-const (
-	s3StartTimeout = 2 * time.Minute
-	s3Identities   = `{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
-		"credentials": [{"accessKey": "test-id", "secretKey": "test-secret"}]}]}`
-)
-
-func writeCredentials(t *testing.T, secret string) string {
-	path := filepath.Join(t.TempDir(), "credentials")
-	require.NoError(t,
-		os.WriteFile(path, []byte("[default]\naws_access_key_id = test-id\naws_secret_access_key = "+secret+"\n"), 0o600))
-	return path
-}
-
-// findFreePorts returns ports that stay free until the server binds them: they lie below the kernel's ephemeral
-// range and below the ports of the test clusters.
-func findFreePorts(t *testing.T, count int) (ports []int) {
-	const lowestPort, portCount = 8000, 2000
-	for _, offset := range rand.Perm(portCount) {
-		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp",
-			fmt.Sprint("127.0.0.1:", lowestPort+offset)); err == nil {
-			require.NoError(t, listener.Close())
-			if ports = append(ports, lowestPort+offset); len(ports) == count {
-				break
-			}
-		}
-	}
-	require.Len(t, ports, count)
-	return ports
-}
-
-// startSeaweedFS starts an S3 server on loopback ports, and returns its
-// endpoint and a function that kills it.
-func startSeaweedFS(t *testing.T) (endpoint string, stop func()) {
-	executable, err := exec.LookPath("weed")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("the S3 test needs SeaweedFS: put weed on PATH (conda-forge package seaweedfs)")
-	}
-	require.NoError(t, err)
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(s3Identities), 0o600))
-	arguments := strings.Fields(`server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false
-		-master.raftHashicorp -master.electionTimeout=1s -master.volumeSizeLimitMB=64 -volume.max=20
-		-volume.minFreeSpace=1MiB -filer.localSocket=filer.sock
-		-s3 -s3.config=s3.json -s3.localSocket=s3.sock -s3.port.iceberg=0`)
-	ports := findFreePorts(t, 8)
-	for index, service := range []string{"s3", "master", "volume", "filer"} {
-		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, ports[2*index]),
-			fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*index+1]))
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	var output bytes.Buffer
-	server := exec.CommandContext(ctx, executable, arguments...)
-	server.Dir, server.Stdout, server.Stderr = directory, &output, &output
-	require.NoError(t, server.Start())
-	stop = func() {
-		cancel()
-		_ = server.Wait() // It reports the kill, or a second call.
-	}
-	t.Cleanup(func() {
-		if stop(); t.Failed() {
-			t.Log(output.String())
-		}
-	})
-	return fmt.Sprintf("http://127.0.0.1:%d", ports[0]), stop
-}
-
 func TestS3Store(t *testing.T) {
-	endpoint, stop := startSeaweedFS(t)
+	endpoint, stop := s3test.StartServer(t, "ledger")
 	options := S3Options{Endpoint: endpoint, Region: "us-east-1", Bucket: "ledger", Prefix: "some/prefix",
-		CredentialsFile: writeCredentials(t, "test-secret")}
+		CredentialsFile: s3test.WriteCredentials(t, "test-secret")}
 	store, err := NewS3Store(options)
 	require.NoError(t, err)
-	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-		_ = store.client.MakeBucket(t.Context(), options.Bucket,
-			minio.MakeBucketOptions{}) // It may exist from an earlier attempt.
-		require.NoError(attempt, store.Put(t.Context(), "probe", strings.NewReader("x"), 1))
-	}, s3StartTimeout, 100*time.Millisecond)
+	require.NoError(t, store.Put(t.Context(), "probe", strings.NewReader("x"), 1))
 	checkStore(t, store)
 
-	options.CredentialsFile = writeCredentials(t, "wrong-secret")
+	options.CredentialsFile = s3test.WriteCredentials(t, "wrong-secret")
 	denied, err := NewS3Store(options)
 	require.NoError(t, err)
 	_, err = denied.GetSize(t.Context(), "probe")
@@ -134,7 +58,7 @@ func newMockStore(t *testing.T, handler http.HandlerFunc) *S3Store {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	store, err := NewS3Store(S3Options{Endpoint: server.URL, Region: "us-east-1", Bucket: "ledger",
-		CredentialsFile: writeCredentials(t, "test-secret")})
+		CredentialsFile: s3test.WriteCredentials(t, "test-secret")})
 	require.NoError(t, err)
 	return store
 }

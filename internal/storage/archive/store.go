@@ -36,6 +36,10 @@ type Store interface {
 	SyncObject(ctx context.Context, key string) error
 	// ReadRange fills buffer, which must not be empty, from offset of an object, in one request.
 	ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error
+	// List returns the objects in keys, in the order of their names.
+	List(ctx context.Context, keys KeyRange) ([]ObjectInfo, error)
+	// Delete succeeds if the object is absent.
+	Delete(ctx context.Context, key string) error
 }
 
 // MarkerFileName is the file with which an operator marks a directory as an archive. An unmounted

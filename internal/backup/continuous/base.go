@@ -1,0 +1,139 @@
+package continuous
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+// A base backup's object is the version byte, the inventory, the id and size of each chain's active segment, and the
+// revocations. It is stored after all that it refers to. Its name holds its point and its time in Unix
+// milliseconds.
+const (
+	baseVersion    = 1
+	baseNameFormat = baseDirectory + "/%016x-%016x-%d.base"
+)
+
+// baseBackup is the ledger at a point.
+type baseBackup struct {
+	point point
+	// time is the leader's clock after the snapshot, which therefore holds no later write.
+	time time.Time
+}
+
+func (b baseBackup) getName() string {
+	return fmt.Sprintf(baseNameFormat, b.point.index, b.point.tag, b.time.UnixMilli())
+}
+
+func parseBaseName(name string) (base baseBackup, isValid bool) {
+	var milliseconds int64
+	_, err := fmt.Sscanf(name, baseNameFormat, &base.point.index, &base.point.tag, &milliseconds)
+	base.time = time.UnixMilli(milliseconds).UTC()
+	return base, err == nil && base.getName() == name
+}
+
+// baseManifest is the contents of a base backup's object. The sealed segments are in the chains' archives.
+type baseManifest struct {
+	inventory      *storage.Inventory
+	activeSegments [len(storage.ChainIDs)]storedFile
+	revocations    []byte
+}
+
+func (m *baseManifest) encode() []byte {
+	data := codec.AppendBytes([]byte{baseVersion}, catchup.AppendInventory(nil, m.inventory))
+	for _, file := range m.activeSegments {
+		data = codec.AppendInt(codec.AppendString(data, file.id), file.size)
+	}
+	return codec.AppendBytes(data, m.revocations)
+}
+
+func (r *Repository) readManifest(ctx context.Context, base baseBackup) (*baseManifest, error) {
+	data, err := r.objects.ReadObject(ctx, base.getName())
+	if err != nil {
+		return nil, err
+	}
+	reader, manifest := codec.NewReader(data), &baseManifest{}
+	reader.ReadVersion("base backup", baseVersion)
+	inventory := reader.ReadBytes()
+	for id := range manifest.activeSegments {
+		manifest.activeSegments[id] = storedFile{reader.ReadString(), reader.ReadInt()}
+	}
+	manifest.revocations = reader.ReadBytes()
+	if err = reader.Finish(); err == nil {
+		manifest.inventory, err = catchup.ReadInventory(codec.NewReader(inventory))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("archive object %s: %w", base.getName(), err)
+	}
+	return manifest, nil
+}
+
+func (r *Repository) listFiles(manifest *baseManifest) (files []storedFile) {
+	for _, descriptor := range manifest.inventory.Manifest.State.ListFiles() {
+		files = append(files, r.getStateFile(descriptor))
+	}
+	return append(files, manifest.activeSegments[:]...)
+}
+
+// uploadBase stores snapshot, which is of source, as base. It uploads only the files that the archive lacks.
+func (r *Repository) uploadBase(
+	ctx context.Context, base baseBackup, source catchup.Source, snapshot *storage.Snapshot, revocations []byte,
+) error {
+	manifest := baseManifest{inventory: &snapshot.Inventory, revocations: revocations}
+	parts, err := r.listIntactParts(ctx, r.listFiles(&manifest))
+	if err != nil {
+		return err
+	}
+	for _, descriptor := range snapshot.Manifest.State.ListFiles() {
+		if file := r.getStateFile(descriptor); !parts.containsFiles(file) {
+			copyFile := func(output io.Writer) error { return snapshot.CopyStateFile(descriptor, output) }
+			if _, err := r.uploadFile(ctx, file.id, copyFile); err != nil {
+				return fmt.Errorf("state file %s: %w", descriptor.GetName(), err)
+			}
+		}
+	}
+	for _, id := range storage.ChainIDs {
+		err := source.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) (err error) {
+			manifest.activeSegments[id], err = r.uploadChain(ctx, id, opened.GetChain(id), snapshot.Segments[id])
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s chain: %w", id, err)
+		}
+	}
+	return r.writeObject(ctx, base.getName(), manifest.encode())
+}
+
+// uploadChain archives the local ones among the sealed segments, and returns a copy of the segment after them.
+func (r *Repository) uploadChain(
+	ctx context.Context, id storage.ChainID, source *chain.Chain, sealed []storage.SegmentSize,
+) (storedFile, error) {
+	for _, segment := range sealed {
+		if segment.Size == 0 {
+			continue
+		}
+		// A block that no node has must not prevent every later backup. A restore reports its segment.
+		if err := r.segments[id].CopySegment(ctx, source, segment.Segment); ignoreCorruption(err) != nil {
+			return storedFile{}, fmt.Errorf("segment %d: %w", segment.Number, err)
+		}
+	}
+	return r.uploadFile(ctx, rand.Text(), func(output io.Writer) error {
+		return source.CheckSegment(ctx, uint64(len(sealed)), output)
+	})
+}
+
+// ignoreCorruption returns nil for the error of a missing or corrupt object or file.
+func ignoreCorruption(err error) error {
+	if errors.Is(err, storage.ErrDamaged) {
+		return nil
+	}
+	return err
+}

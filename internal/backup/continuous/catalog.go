@@ -1,0 +1,121 @@
+package continuous
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/storage/archive"
+)
+
+// catalog is the graph of a repository: the points that can be restored, and the log objects between them.
+type catalog struct {
+	// bases is sorted by index, and then by time.
+	bases []baseBackup
+	// addedBase, unless zero, was taken after the listing. It ends bases, and is not in the graph.
+	addedBase  baseBackup
+	logObjects []logObject
+	unparsed   []archive.ObjectInfo
+	// storeTime is the store's clock at the last upload.
+	storeTime time.Time
+
+	// outgoing has a key for each point that can be restored.
+	outgoing, incoming map[point][]edge
+}
+
+// edge is the entries of object after start, which is the object's start or a point within it.
+type edge struct {
+	start  point
+	object logObject
+}
+
+func (r *Repository) loadCatalog(ctx context.Context) (*catalog, error) {
+	bases, err := listDirectory(ctx, r, archive.KeyRange{Directory: baseDirectory}, parseBaseName)
+	if err != nil {
+		return nil, err
+	}
+	log, err := listDirectory(ctx, r, archive.KeyRange{Directory: logDirectory}, parseLogName)
+	if err != nil {
+		return nil, err
+	}
+	c := &catalog{
+		bases: bases.objects, logObjects: log.objects, unparsed: slices.Concat(bases.unparsed, log.unparsed),
+		storeTime: getLaterTime(bases.lastModificationTime, log.lastModificationTime),
+		outgoing:  map[point][]edge{}, incoming: map[point][]edge{},
+	}
+	slices.SortFunc(c.bases, func(a, b baseBackup) int {
+		return cmp.Or(cmp.Compare(a.point.index, b.point.index), a.time.Compare(b.time))
+	})
+	return c, r.linkPoints(ctx, c)
+}
+
+// linkPoints follows the log from each base backup. The names link most objects.
+func (r *Repository) linkPoints(ctx context.Context, c *catalog) (err error) {
+	namedEdges := map[point][]edge{}
+	for _, object := range c.logObjects {
+		namedEdges[object.start] = append(namedEdges[object.start], edge{object.start, object})
+	}
+	visitPoints(listPoints(c.bases), func(current point) (next []point) {
+		edges := namedEdges[current]
+		if len(edges) == 0 && err == nil {
+			edges, err = r.findEnclosingObjects(ctx, c.logObjects, current)
+		}
+		c.outgoing[current] = edges
+		for _, found := range edges {
+			c.incoming[found.object.end] = append(c.incoming[found.object.end], found)
+			next = append(next, found.object.end)
+		}
+		return next
+	})
+	return err
+}
+
+// findEnclosingObjects reads the objects that span the index of start. Such a point is that of a base backup, or the
+// end of what a deposed leader has uploaded.
+func (r *Repository) findEnclosingObjects(ctx context.Context, objects []logObject, start point) ([]edge, error) {
+	var edges []edge
+	for _, object := range objects {
+		if start.index <= object.start.index || object.end.index <= start.index {
+			continue
+		}
+		entries, err := r.readLogObject(ctx, object)
+		if ignoreCorruption(err) != nil {
+			return nil, err
+		}
+		if err == nil && r.makePoint(start.index, entries[start.index-object.start.index-1].Digest) == start {
+			edges = append(edges, edge{start, object})
+		}
+	}
+	return edges, nil
+}
+
+// visitPoints calls visit once for each of pending, and for each point that a call returns.
+func visitPoints(pending []point, visit func(point) []point) {
+	for isVisited := map[point]bool{}; len(pending) > 0; pending = pending[1:] {
+		if current := pending[0]; !isVisited[current] {
+			isVisited[current] = true
+			pending = append(pending, visit(current)...)
+		}
+	}
+}
+
+func listPoints(bases []baseBackup) (points []point) {
+	for _, base := range bases {
+		points = append(points, base.point)
+	}
+	return points
+}
+
+// listUnreachableObjects returns the log objects that none of bases leads to.
+func (c *catalog) listUnreachableObjects(bases []baseBackup) []logObject {
+	isReachable := map[logObject]bool{}
+	visitPoints(listPoints(bases), func(current point) (next []point) {
+		for _, found := range c.outgoing[current] {
+			isReachable[found.object] = true
+			next = append(next, found.object.end)
+		}
+		return next
+	})
+	return slices.DeleteFunc(slices.Clone(c.logObjects), func(object logObject) bool { return isReachable[object] })
+}

@@ -1,0 +1,82 @@
+package continuous
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+)
+
+// A log object is the version byte, and then the digest and the length-prefixed data of each entry.
+const logObjectVersion = 1
+
+// A log object's name holds its end point, its start point and its time in Unix milliseconds. Names sort by the end
+// index, whose upper bits form a subdirectory.
+const (
+	logIndexFormat = "%012x/%04x"
+	logNameFormat  = logDirectory + "/" + logIndexFormat + "-%016x-%016x-%016x-%d.log"
+	logShardBits   = 16
+)
+
+// logObject holds the entries after start, up to end.
+type logObject struct {
+	start, end point
+	// time is the latest stamp of its entries, or the Unix epoch if none has one.
+	time time.Time
+}
+
+func (o logObject) getName() string {
+	return fmt.Sprintf(logNameFormat, o.end.index>>logShardBits, o.end.index%(1<<logShardBits), o.end.tag,
+		o.start.index, o.start.tag, o.time.UnixMilli())
+}
+
+// formatLogBound returns a bound of an archive.KeyRange, just below the objects that end at index.
+func formatLogBound(index uint64) string {
+	return fmt.Sprintf(logIndexFormat, index>>logShardBits, index%(1<<logShardBits))
+}
+
+func parseLogName(name string) (object logObject, isValid bool) {
+	var shard uint64
+	var milliseconds int64
+	_, err := fmt.Sscanf(name, logNameFormat,
+		&shard, &object.end.index, &object.end.tag, &object.start.index, &object.start.tag, &milliseconds)
+	object.end.index |= shard << logShardBits
+	object.time = time.UnixMilli(milliseconds).UTC()
+	return object, err == nil && object.getName() == name && object.start.index < object.end.index
+}
+
+// encodeLogObject takes the entries that follow start.
+func (r *Repository) encodeLogObject(start point, entries []companylog.Entry) (logObject, []byte) {
+	last := entries[len(entries)-1]
+	object := logObject{start: start, end: r.makePoint(last.Index, last.Digest), time: time.UnixMilli(0)}
+	const maxEntryHeaderBytes = 15
+	capacity := 1
+	for _, entry := range entries {
+		capacity += maxEntryHeaderBytes + len(entry.Data)
+	}
+	data := append(make([]byte, 0, capacity), logObjectVersion)
+	for _, entry := range entries {
+		data = codec.AppendBytes(codec.AppendUint(data, entry.Digest), entry.Data)
+		object.time = getLaterTime(object.time, replica.GetLogEntryTime(entry.Data))
+	}
+	return object, data
+}
+
+func (r *Repository) readLogObject(ctx context.Context, object logObject) (entries []companylog.Entry, _ error) {
+	data, err := r.objects.ReadObject(ctx, object.getName())
+	if err != nil {
+		return nil, err
+	}
+	reader := codec.NewReader(data)
+	reader.ReadVersion("archived log", logObjectVersion)
+	for index := object.start.index + 1; index <= object.end.index && reader.Err() == nil; index++ {
+		entries = append(entries, companylog.Entry{Index: index, Digest: reader.ReadUint(), Data: reader.ReadBytes()})
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("archive object %s: %w", object.getName(), err)
+	}
+	return entries, nil
+}

@@ -1,0 +1,157 @@
+package continuous
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func TestRestoreEndsAtEachRequestedTime(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		_, _, err := c.restoreLedger(Target{})
+		require.ErrorContains(c, err, "no base backup")
+		node := c.startNode(leader)
+		first := c.commitWrites(1, testBaseInterval-3*time.Second, node)[0]
+		writes := c.commitWrites(20, 310*time.Millisecond, node)
+		time.Sleep(uploadInterval)
+		require.Len(c, c.listTimelines()[0].BaseTimes, 2)
+		for _, expected := range writes {
+			c.requireRestoreEndsWith(expected, Target{Until: expected.time})
+			c.requireRestoreEndsWith(expected, Target{Until: expected.time.Add(309 * time.Millisecond)})
+		}
+		_, _, err = c.restoreLedger(Target{Until: first.time.Add(-time.Second)})
+		require.ErrorContains(c, err, "precedes the first base backup")
+	})
+}
+
+// createBranches rolls a company back to the middle of a log object, and returns the last write of each branch.
+func (c *testCompany) createBranches() (lost, current write, node *testNode) {
+	node = c.startNode(leader)
+	writes := c.commitWrites(20, 300*time.Millisecond, node)
+	time.Sleep(testBaseInterval)
+	node.stop()
+	node = c.startNode(leader, writes[:9]...)
+	return getLast(writes), getLast(c.commitWrites(3, time.Second, node)), node
+}
+
+func TestOperatorChoosesAmongTheBranchesOfARollback(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		lost, current, node := c.createBranches()
+		timelines := c.listTimelines()
+		require.Len(c, timelines, 2)
+		_, _, err := c.restoreLedger(Target{})
+		require.ErrorContains(c, err, "--timeline among "+timelines[0].ID)
+		_, _, err = c.restoreLedger(Target{TimelineID: "other"})
+		require.ErrorContains(c, err, `no timeline "other"`)
+		c.requireRestoreEndsWith(lost, Target{TimelineID: timelines[0].ID})
+		c.requireRestoreEndsWith(current, Target{TimelineID: timelines[1].ID})
+		c.requireRestoreEndsWith(getLast(c.commitWrites(20, time.Second, node)), Target{TimelineID: timelines[1].ID})
+	})
+}
+
+func TestLogThatFollowsAnotherIsTheDefault(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		earlier := c.commitWrites(5, time.Second, node)
+		node.stop()
+		later := c.commitWrites(3, time.Second, c.startNode(leader))
+		c.requireRestoreEndsWith(getLast(later), Target{})
+		c.requireRestoreEndsWith(earlier[2], Target{Until: earlier[2].time})
+		c.requireRestoreEndsWith(getLast(earlier), Target{TimelineID: c.listTimelines()[0].ID})
+	})
+}
+
+func TestLossOfAnyObjectShortensNoRestoreSilently(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		writes := c.commitWrites(14, 7*time.Second, node)
+		node.stop()
+		refusalCount, lastLogPath := 0, getLast(c.listPaths("backup/log"))
+		for _, path := range c.listPaths("") {
+			original := c.readFile(path)
+			flipped := slices.Clone(original)
+			flipped[len(flipped)-20] ^= 1
+			for _, contents := range [][]byte{nil, {}, flipped, original[:len(original)-1]} {
+				require.NoError(c, c.store.FS.Remove(path))
+				if contents != nil {
+					require.NoError(c, durable.WriteBytes(c.store.FS, path, contents))
+				}
+				stateDigest, _, err := c.restoreLedger(Target{})
+				switch {
+				case contents == nil && path == lastLogPath: // Nothing shows that the newest object has existed.
+					require.Equal(c, writes[len(writes)-2].stateDigest, stateDigest)
+				case err == nil:
+					require.Equal(c, getLast(writes).stateDigest, stateDigest, path)
+				case strings.HasSuffix(path, ".log"):
+					refusalCount++
+					until, parseErr := time.Parse(time.RFC3339, getLast(strings.Fields(err.Error())))
+					require.NoError(c, parseErr, err)
+					lostIndex := slices.IndexFunc(writes, func(w write) bool { return w.time.After(until) })
+					require.Contains(c, path, formatLogBound(uint64(lostIndex+1)))
+					c.requireRestoreEndsWith(writes[lostIndex-1], Target{Until: until})
+				default: // Both base backups have this state file.
+					require.Contains(c, path, fileDirectory)
+					require.ErrorContains(c, err, strings.TrimPrefix(path, c.store.Root+"/"))
+				}
+				require.NoError(c, durable.WriteBytes(c.store.FS, path, original))
+			}
+		}
+		require.Positive(c, refusalCount)
+	})
+}
+
+func TestLostSegmentNeedsTheOperatorsConsent(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(follower)
+		c.commitWrites(20, 0, node)
+		node.SetRole(leader, "self")
+		last := getLast(c.commitWrites(3, time.Second, node))
+		require.NoError(c, c.store.FS.Remove(getLast(c.listPaths("private"))))
+		_, _, err := c.restoreLedger(Target{})
+		require.ErrorContains(c, err, "--accept-lost-segments")
+		c.requireRestoreEndsWith(last, Target{AcceptsLostSegments: true})
+	})
+}
+
+func TestRestoreNeedsTheCompanySecret(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		c.commitWrites(3, time.Second, c.startNode(leader))
+		c.options.Secret = ledger.NewSecret([32]byte{2})
+		c.repository = c.newRepository(c.store)
+		_, _, err := c.restoreLedger(Target{})
+		require.ErrorContains(c, err, "another company secret")
+	})
+}
+
+func TestFileIsCompleteOnlyIfItsSourceWasIntact(t *testing.T) {
+	for _, size := range []int{1, partBytes, partBytes + 1} {
+		runWithCompany(t, func(c *testCompany) {
+			expected := bytes.Repeat([]byte("0123456"), size/7+1)[:size]
+			for _, sourceErr := range []error{storage.ErrDamaged, nil} {
+				file, err := c.repository.uploadFile(c.Context(), "id", func(output io.Writer) error {
+					_, err := output.Write(expected)
+					require.NoError(c, err)
+					return sourceErr
+				})
+				require.Equal(c, sourceErr, err)
+				parts, err := c.repository.listParts(c.Context())
+				require.NoError(c, err)
+				require.Equal(c, sourceErr == nil, parts.containsFiles(storedFile{"id", int64(size)}))
+				require.NoError(c, c.repository.readFile(c.Context(), file, func(open func() io.Reader) error {
+					actual, err := io.ReadAll(open())
+					require.Equal(c, sourceErr == nil, bytes.Equal(expected, actual))
+					return err
+				}))
+			}
+		})
+	}
+}

@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"path"
+
+	"filippo.io/age"
+
+	"github.com/nerova-freight/ledger/internal/storage/damage"
+)
+
+// maxObjectBytes limits the memory of ReadObject.
+const maxObjectBytes = 1 << 30
+
+// WriteObject encrypts data, and stores it under name, which is relative to the archive's prefix.
+func (a *Archive) WriteObject(ctx context.Context, name string, data []byte) error {
+	key := path.Join(a.prefix, name)
+	contents, size, err := keyWrapper{aead: a.aead, objectKey: key}.encrypt(bytes.NewReader(data), int64(len(data)))
+	if err != nil {
+		return err
+	}
+	return a.store.Put(ctx, key, contents, size)
+}
+
+// ReadObject returns the data of WriteObject. The error for a missing or altered object wraps chain.ErrDamaged.
+func (a *Archive) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	key := path.Join(a.prefix, name)
+	size, err := a.store.GetSize(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxObjectBytes {
+		return nil, damage.Errorf("archive object %s has %d bytes, the limit is %d", key, size, maxObjectBytes)
+	}
+	encrypted := make([]byte, size)
+	for offset := int64(0); offset < size; offset += salvageWindowBytes {
+		if err := a.store.ReadRange(ctx, key, encrypted[offset:min(offset+salvageWindowBytes, size)], offset); err != nil {
+			return nil, err
+		}
+	}
+	data := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	plaintext, err := age.Decrypt(bytes.NewReader(encrypted), keyWrapper{aead: a.aead, objectKey: key})
+	if err == nil {
+		_, err = io.Copy(data, plaintext)
+	}
+	if err != nil {
+		return nil, damage.Errorf("archive object %s is corrupt, or belongs to another company secret: %w", key, err)
+	}
+	return data.Bytes(), nil
+}
+
+// ListObjects is Store.List for a directory that is relative to the archive's prefix.
+func (a *Archive) ListObjects(ctx context.Context, keys KeyRange) ([]ObjectInfo, error) {
+	keys.Directory = path.Join(a.prefix, keys.Directory)
+	return a.store.List(ctx, keys)
+}
+
+// DeleteObject deletes an object of WriteObject.
+func (a *Archive) DeleteObject(ctx context.Context, name string) error {
+	return a.store.Delete(ctx, path.Join(a.prefix, name))
+}

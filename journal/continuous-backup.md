@@ -1,0 +1,43 @@
+# Continuous backup
+
+## Problem
+
+A company that lost its site lost every private write since its last `nerova backup create`. The archive held only sealed
+segments: no state, no request ids, and nothing of the last 128 MiB. The goal was to lose at most 5 s, for under 5% of the
+processor time, with no operator's step beyond configuring the archive.
+
+## Decisions
+
+Only the chosen options were built and measured. The others were rejected by argument.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What to upload | The committed company log. Replay gives the same state, request ids and outbox. Large entries are compressed already. | The chains' new blocks: they hold no request ids, so a retry would run twice. |
+| Where to read it | From the log, on a goroutine of its own. The write path has no hook. | A queue that apply fills: it needs its own limit, and is empty after a restart. |
+| Fencing | None. An object holds only committed entries, and is named after the (index, digest) points at which it starts and ends. A deposed leader can only duplicate entries. | A lease or a head object needs conditional writes, which directories and many S3 servers lack. |
+| Branches | They follow from the digests. | A restore id or term in the name: a rollback keeps both. |
+| The key | The archive has always been encrypted under a key that derives from the company secret, which a restore needs anyway. | A second key is one more file to lose. A public key would stop nodes from reading their own backup. |
+| Digests in names | Keyed with the company secret. | The plain XXH64 chain: with both ends known, the store could test guesses of a one-entry object. |
+| Base backups | State files named after their contents, in parts of 16 MiB, and the active segments. Sealed segments are in the archive already. | A copy of the backup directory uploads the chains again. One object for each file meets S3's limit of 5 GiB, and is buffered whole. |
+| What followers retain | They list the archive every 10 s while it is behind. That also shows a leader that has no archive configured. | A message from the leader saves those requests, but adds a protocol and trusts that both have one store. |
+| A long outage | Keep 1 GiB of log, or less on a nearly full disk. Then leave a gap, and take a base backup. | Unlimited retention lets the store stop writes. |
+| A missing object | Refuse, and print the `--until` that works. | A warning: the restored company would start on a shorter history before anyone has read it. |
+
+A node without a leader uploads too. Otherwise a company that first loses its majority, and its site a minute later, would lose
+writes that are older than 5 s.
+
+## Wrong guesses
+
+- The first pruning rule expired other timelines by their age. After eight days of downtime, a restore with a wrong `--until`
+  would then have deleted the right history at once. Another timeline now stays until the current one has outlived the retention.
+- Pruning used the listing from before the new base backup, so it could delete a file that only that backup reused.
+- Receiving a state file treats a read error as corruption, for parity to repair. A failed download so looked like a corrupt base
+  backup. The test that damages each object in turn found that the error named no object.
+- Sharing state files means that one corrupt object breaks every base backup, also future ones. Each base backup now reads back a
+  sample of what it reuses.
+
+## Limits
+
+- Each node merges its state differently, so a node's first base backup uploads its whole state. A change of leader alone starts none.
+- Nothing shows that the store has hidden its newest objects. The restore prints the last time, for the operator to judge.
+- A purge must delete whole base backups and log objects, and the noncurrent versions of a versioned bucket, which `Delete` leaves.
