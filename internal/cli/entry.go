@@ -2,7 +2,9 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -44,9 +46,16 @@ func newEntryCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newEntryGetCommand(flags *globalFlags) *cobra.Command {
-	return newReadCommand(flags,
-		&cobra.Command{Use: "get POSITION", Short: "Show an entry with its links in the DAG", Args: cobra.ExactArgs(1)},
+	var index indexFlag
+	command := &cobra.Command{
+		Use: "get {POSITION | --index INDEX}", Short: "Show an entry with its links in the DAG", Args: cobra.MaximumNArgs(1),
+	}
+	return newReadCommand(flags, index.register(command),
 		func(ctx context.Context, call *clientCall, arguments []string) error {
+			arguments, err := index.resolveArguments(ctx, call, arguments)
+			if err != nil || len(arguments) == 0 {
+				return cmp.Or(err, errors.New("pass a POSITION, such as shared:42, or --index INDEX"))
+			}
 			entry, err := call.GetEntry(ctx, &nerovav1.GetEntryRequest{
 				Position: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
 			})

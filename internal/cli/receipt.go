@@ -30,13 +30,18 @@ func newReceiptCommand(flags *globalFlags) *cobra.Command {
 func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 	var container, outputFile string
 	var disclosed []string
+	var index indexFlag
 	command := newReadCommand(flags, &cobra.Command{
-		Use:   "get {POSITION | --container ID}",
+		Use:   "get {POSITION | --index INDEX | --container ID}",
 		Short: "Write the receipt of an entry, or of a container's history",
 		Long: "Write a receipt as JSON. The receipt of a private position discloses that entry, and the size of the\n" +
 			"private chain, to whoever receives it. A custody entry's details stay encrypted without --disclose.",
 		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
+		arguments, err := index.resolveArguments(ctx, call, arguments)
+		if err != nil {
+			return err
+		}
 		if (len(arguments) == 0) == (container == "") || len(arguments) == 1 && !strings.Contains(arguments[0], ":") {
 			return errors.New("pass either a POSITION, such as shared:42, or --container ID")
 		}
@@ -57,7 +62,7 @@ func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 	command.Flags().StringSliceVar(&disclosed, "disclose", nil,
 		"reveal the encrypted details of the entry at this `POSITION`, or with all, of every readable entry")
 	command.Flags().StringVarP(&outputFile, "output", "o", "", "write to this `FILE` (default: standard output)")
-	return command
+	return index.register(command)
 }
 
 func newReceiptVerifyCommand(flags *globalFlags) *cobra.Command {

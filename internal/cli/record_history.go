@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -91,8 +90,11 @@ func printChanges(output io.Writer, page *nerovav1.ListRecordChangesResponse, is
 	var lines bytes.Buffer
 	if !isJSON {
 		for _, record := range page.Changes {
-			fmt.Fprintf(&lines, "%s  %s  %s\n", cmp.Or(record.Position, "listed"), escapeText(record.Key),
-				formatValue(record))
+			position := record.Position
+			if record.Deleted == nil { // Only the position of a change is a valid --after.
+				position = "listed"
+			}
+			fmt.Fprintf(&lines, "%s  %s  %s\n", position, escapeText(record.Key), formatValue(record))
 		}
 	} else if err := apijson.WriteLine(&lines, page); err != nil {
 		return err

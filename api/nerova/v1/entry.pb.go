@@ -32,7 +32,7 @@ const (
 	EntryKind_CONFIGURATION EntryKind = 2
 	// The start of a decided block. The transactions of its batches follow.
 	EntryKind_SLOT_HEADER EntryKind = 3
-	// The first entry of a private chain's generation.
+	// The first entry of a private chain's generation. Each new leader and each restore starts one.
 	EntryKind_OPENING EntryKind = 4
 	// The position of a range of shared entries in the company ledger.
 	EntryKind_WEAVE EntryKind = 5
@@ -153,7 +153,7 @@ func (View) EnumDescriptor() ([]byte, []int) {
 // Entry is one entry of the shared chain or of the company's private chain.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "shared:N" or "<company>:N".
+	// Such as "shared:N" or "<company>.G:N": the chain, its generation unless that is the first, and the index.
 	Position string    `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Kind     EntryKind `protobuf:"varint,2,opt,name=kind,proto3,enum=nerova.v1.EntryKind" json:"kind,omitempty"`
 	// The company that sent the transaction or owns the private chain.
@@ -195,7 +195,7 @@ type Entry struct {
 	Raw []byte `protobuf:"bytes,12,opt,name=raw,proto3" json:"raw,omitempty"`
 	// Set if kind is ACTIVATION.
 	Activation *Activation `protobuf:"bytes,40,opt,name=activation,proto3" json:"activation,omitempty"`
-	// If set, pass it as after in place of position. Only shared entries in a restored company's view LEDGER have one.
+	// If set, pass it as after in place of position. Each shared entry in the view LEDGER has one.
 	Cursor *string `protobuf:"bytes,41,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	// The company that signed conflicting messages. Set only for committed evidence, whose origin is its reporter.
 	EquivocatingCompany string `protobuf:"bytes,60,opt,name=equivocating_company,json=equivocatingCompany,proto3" json:"equivocating_company,omitempty"`

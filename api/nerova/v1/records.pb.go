@@ -420,15 +420,16 @@ type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// The index, in the company's private chain, of the entry that last wrote the record.
+	// Names the entry that last wrote the record. It grows with each write, and is below 2^53.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The commit time of that entry.
 	Time *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	// The value_encoding of the put.
 	ValueEncoding string `protobuf:"bytes,5,opt,name=value_encoding,json=valueEncoding,proto3" json:"value_encoding,omitempty"`
-	// In a list of versions or changes: the position of the entry, and whether it deleted the record.
-	Position      string `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
-	Deleted       *bool  `protobuf:"varint,7,opt,name=deleted,proto3,oneof" json:"deleted,omitempty"`
+	// The position of that entry.
+	Position string `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	// Set only in a list of versions or changes: whether the entry deleted the record.
+	Deleted       *bool `protobuf:"varint,7,opt,name=deleted,proto3,oneof" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

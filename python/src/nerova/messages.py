@@ -454,14 +454,15 @@ class ImportResponse:
 class Record:
     key: str = ""
     value: Document = b""
-    # The index, in the company's private chain, of the entry that last wrote the record.
+    # Names the entry that last wrote the record. It grows with each write, and is below 2^53.
     version: int = 0
     # The commit time of that entry.
     time: datetime | None = None
     # The value_encoding of the put.
     value_encoding: str = ""
-    # In a list of versions or changes: the position of the entry, and whether it deleted the record.
+    # The position of that entry.
     position: str = ""
+    # Set only in a list of versions or changes: whether the entry deleted the record.
     deleted: bool | None = None
 
 
@@ -648,7 +649,7 @@ class Activation:
 # Entry is one entry of the shared chain or of the company's private chain.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class Entry:
-    # "shared:N" or "<company>:N".
+    # Such as "shared:N" or "<company>.G:N": the chain, its generation unless that is the first, and the index.
     position: str = ""
     kind: Literal[
         "ENTRY_KIND_UNSPECIFIED",
@@ -705,7 +706,7 @@ class Entry:
     raw: bytes = b""
     # Set if kind is ACTIVATION.
     activation: Activation | None = None
-    # If set, pass it as after in place of position. Only shared entries in a restored company's view LEDGER have one.
+    # If set, pass it as after in place of position. Each shared entry in the view LEDGER has one.
     cursor: str | None = None
     # The company that signed conflicting messages. Set only for committed evidence, whose origin is its reporter.
     equivocating_company: str = ""
