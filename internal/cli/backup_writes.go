@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/backup"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/node"
 )
@@ -25,7 +26,7 @@ type storedWrite struct {
 }
 
 func newBackupWritesCommand(extensions node.Extensions) *cobra.Command {
-	options := node.VerifyOptions{Extensions: extensions}
+	options := backup.VerifyOptions{Extensions: extensions}
 	command := &cobra.Command{
 		Use:   "writes --config FILE DIRECTORY",
 		Short: "Print the committed private writes of a backup, or a diverged or discarded ledger, as JSON lines",
@@ -35,7 +36,7 @@ func newBackupWritesCommand(extensions node.Extensions) *cobra.Command {
 			encoder := json.NewEncoder(output)
 			options.Directory = arguments[0]
 			options.VisitEntry = func(index uint64, entry *ledger.Entry) error { return printWrites(encoder, index, entry) }
-			_, err := node.VerifyBackup(command.Context(), options)
+			_, err := backup.Verify(command.Context(), options)
 			return errors.Join(err, output.Flush())
 		},
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -47,6 +48,9 @@ func TestWriteFixtureOfBackup(t *testing.T) {
 		return len(listFirstSegments(t, filepath.Join(node.DataDirectory, "ledger"))) == 0
 	}, recoveryTimeout, pollInterval)
 	c.createBackup(company, filepath.Join(c.Directory, backupDirectoryName))
+	c.waitForUpload()
+	c.commit(c.connect(company.Profile), client.Put("in the archived log", nil))
+	c.waitForUpload()
 	require.NoError(t, c.Wipe(c.newContext(), node))
 	require.NoError(t, os.MkdirAll(node.DataDirectory, 0o700))
 	require.NoError(t, os.WriteFile(node.ConfigFile, originalConfig, 0o600))
@@ -69,6 +73,10 @@ func TestBackupsOfEveryVersionAreRestored(t *testing.T) {
 			company, node := c.Companies[0], c.ListNodes()[0]
 			c.configureArchive(filepath.Join(fixture.Directory, archiveDirectoryName))
 			clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", node.ConfigFile, backupDirectory)
+			if name := filepath.Base(path); name != "0.2.0.zip" && name != "rules-3.zip" { // Those have no continuous backup.
+				clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", node.ConfigFile,
+					"--from-archive", "--work-directory", t.TempDir())
+			}
 			require.NoError(t, os.Remove(node.DataDirectory))
 			clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", node.ConfigFile, "--generation", "2",
 				"--from", backupDirectory)

@@ -120,8 +120,8 @@ func (r *Repository) uploadChain(
 		if segment.Size == 0 {
 			continue
 		}
-		// A block that no node has must not prevent every later backup. A restore reports its segment.
-		if err := r.segments[id].CopySegment(ctx, source, segment.Segment); ignoreCorruption(err) != nil {
+		// A corrupt segment is not skipped: a catch-up takes an archived segment as proof that all earlier ones are.
+		if err := r.segments[id].CopySegment(ctx, source, segment.Segment); err != nil {
 			return storedFile{}, fmt.Errorf("segment %d: %w", segment.Number, err)
 		}
 	}
