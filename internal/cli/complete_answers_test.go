@@ -61,6 +61,7 @@ func (f *custodyFixture) testPartlyCommittedRequest(t *testing.T, number string)
 	response, err := sender.GetRequest(t.Context(), &nerovav1.GetRequestRequest{RequestId: "partial"})
 	require.NoError(t, err)
 	require.Equal(t, nerovav1.Status_REJECTED, response.Status)
+	require.Equal(t, summary, response.Reason)
 
 	file := "container\n" + clustertest.FormatContainerNumber(102) + "\n" + clustertest.FormatContainerNumber(103) +
 		"\nCSQU3054384\n"

@@ -335,6 +335,9 @@ func describeResponse(
 	}
 	if described.Status = nerovav1.Status_COMMITTED; described.RejectedCount > 0 {
 		described.Status = nerovav1.Status_REJECTED
+		if len(results) > 1 {
+			described.Reason = described.FormatCounts()
+		}
 	}
 	if countOutcomeBytes(response.Outcomes) > targetReplyFrameBytes {
 		omitExcessOutputs(described)
