@@ -38,6 +38,10 @@ const (
 	KindActivation EntryKind = 8
 	// KindLineage: SharedSize, Time, Generation, FirstVersion, IsRestore. The first entry of a Lineage.
 	KindLineage EntryKind = 9
+	// KindAbandonedState: SharedSize, AbandonedSize, and Config and SharedRows as byte strings. It follows the opening
+	// entry of a Rewind, and holds what private transactions read while the shared chain had AbandonedSize entries.
+	// An empty Config is that of the previous entry.
+	KindAbandonedState EntryKind = 10
 )
 
 // WriteDigestBytes is the length of an Entry.WriteDigest.
@@ -101,6 +105,10 @@ type Entry struct {
 	// FirstVersion and IsRestore are those of the Lineage that the entry opens.
 	FirstVersion uint64
 	IsRestore    bool
+
+	AbandonedSize uint64
+	// SharedRows is a list of rows of the shared state: the key, whether the row exists, and the value.
+	SharedRows []byte
 }
 
 // Sender is a run of a batch's transactions that one credential sent. Credential is empty for a node's own.
@@ -165,6 +173,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	case KindLineage:
 		buffer = codec.AppendUint(codec.AppendInt(codec.AppendUint(buffer, entry.SharedSize), entry.Time), entry.Generation)
 		return codec.AppendBool(codec.AppendUint(buffer, entry.FirstVersion), entry.IsRestore)
+	case KindAbandonedState:
+		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.SharedSize), entry.AbandonedSize)
+		return codec.AppendBytes(codec.AppendBytes(buffer, entry.Config), entry.SharedRows)
 	}
 	panic("ledger: entry has no valid kind")
 }
@@ -270,6 +281,9 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindLineage:
 		entry.SharedSize, entry.Time, entry.Generation = reader.ReadUint(), reader.ReadInt(), reader.ReadUint()
 		entry.FirstVersion, entry.IsRestore = reader.ReadUint(), reader.ReadBool()
+	case KindAbandonedState:
+		entry.SharedSize, entry.AbandonedSize = reader.ReadUint(), reader.ReadUint()
+		entry.Config, entry.SharedRows = reader.ReadBytes(), reader.ReadBytes()
 	default:
 		reader.Fail("entry has unknown kind %d", entry.Kind)
 	}

@@ -127,6 +127,10 @@ func printAuditReport(output io.Writer, nodeName string, report *audit.Report, h
 		fmt.Fprintf(output, "%d anchors commit to private entries that a restore from backup did not recover.\n",
 			report.UnopenedAnchorCount)
 	}
+	if report.AbandonedWeaveCount > 0 {
+		fmt.Fprintf(output, "%d markers are of shared entries that an offline recovery abandoned, and are not checked.\n",
+			report.AbandonedWeaveCount)
+	}
 	if !hasGenesis {
 		fmt.Fprintln(output, "The consortium ID is the node's own claim; pass --genesis FILE to check it.")
 	}

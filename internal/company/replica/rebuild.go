@@ -57,10 +57,15 @@ type rebuildStep struct {
 	isOptional bool
 }
 
-func (b *rebuilder) run(ctx context.Context, options Options) (err error) {
+// readFlush sets decoder and flushed.
+func (b *rebuilder) readFlush(options Options) (err error) {
 	b.decoder = &Replica{options: options, id: options.Genesis.ComputeID()}
 	b.flushed, err = b.decoder.decodeMetadata(b.GetLane(storage.PrivateChain).GetMetadata())
-	if err != nil {
+	return err
+}
+
+func (b *rebuilder) run(ctx context.Context, options Options) error {
+	if err := b.readFlush(options); err != nil {
 		return err
 	}
 	b.flushed.startRequestCounts(b.Private.GetSize())

@@ -29,22 +29,28 @@ type chainReplay struct {
 	lineages ledger.Lineages
 }
 
-// replayChains rebuilds the shared state even if only the private one is lost, because private transactions read it.
-func (b *rebuilder) replayChains(ctx context.Context) error {
+// startReplay clears the shared state.
+func (b *rebuilder) startReplay() (*chainReplay, error) {
 	options, target := &b.decoder.options, b.GetLane(storage.SharedChain)
 	position, err := b.decoder.decodeSharedPosition(target.GetMetadata())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	sharedParts := lsm.Parts{Keyspaces: sharedKeyspaces}
 	sharedParts.Attachments[storage.SharedChain] = true
 	if err := b.ClearParts(sharedParts); err != nil {
-		return err
+		return nil, err
 	}
 	replay := &chainReplay{rebuilder: b, flushedSharedSize: b.Shared.GetSize(), versions: map[string]int{}}
 	replay.shared, err = sharedlane.NewReplayer(sharedlane.Options{
 		Company: options.Company, Genesis: options.Genesis, Contracts: options.Contracts, CheckEngine: options.CheckEngine,
 	}, target, position)
+	return replay, err
+}
+
+// replayChains rebuilds the shared state even if only the private one is lost, because private transactions read it.
+func (b *rebuilder) replayChains(ctx context.Context) error {
+	replay, err := b.startReplay()
 	if err == nil && b.isLost(execution.PrivateKeyPrefix) {
 		err = replay.replayPrivateChain(ctx)
 	}

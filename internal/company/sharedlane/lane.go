@@ -64,10 +64,7 @@ func Open(options Options, target *storage.Lane, position *Position) (*Lane, err
 	}
 	if position == nil {
 		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: options.Genesis.Encode()})
-		position = &Position{
-			Config: options.Genesis, LastBatchNumbers: map[string]uint64{},
-			Checkpoint: ledger.Checkpoint{Size: 1, Root: target.Chain.GetRoot()},
-		}
+		position = new(ComputeGenesisPosition(options.Genesis))
 	} else {
 		// Replay and catch-up would otherwise read most rows from the disk.
 		target.State.Preload([]byte{execution.SharedKeyPrefix}, []byte{execution.SharedKeyPrefix + 1})
@@ -134,4 +131,4 @@ func (l *Lane) NewView() *state.View { return l.writer.State.NewView() }
 func (l *Lane) GetFlushDemand() float64 { return l.writer.GetFlushDemand() }
 
 // BeginFlush captures the lane. Its metadata is the encoded Position.
-func (l *Lane) BeginFlush() *storage.Flush { return l.writer.BeginFlush(l.position.encodeMetadata()) }
+func (l *Lane) BeginFlush() *storage.Flush { return l.writer.BeginFlush(l.position.EncodeMetadata()) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -22,6 +23,14 @@ type Position struct {
 	Checkpoint ledger.Checkpoint
 	// LastBatchNumbers holds each origin's last batch; absent means 0.
 	LastBatchNumbers map[string]uint64
+}
+
+// ComputeGenesisPosition returns the position after the first entry.
+func ComputeGenesisPosition(genesis *consortium.Config) Position {
+	tree := chain.NewTree(nil)
+	tree.Append(ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: genesis.Encode()}))
+	checkpoint := ledger.Checkpoint{Size: 1, Root: tree.GetRoot()}
+	return Position{Config: genesis, Checkpoint: checkpoint, LastBatchNumbers: map[string]uint64{}}
 }
 
 // Clone returns a copy that Advance does not change.
@@ -59,7 +68,8 @@ func ReadPosition(reader *codec.Reader) Position {
 	return position
 }
 
-func (p *Position) encodeMetadata() []byte { return AppendPosition([]byte{metadataVersion}, p) }
+// EncodeMetadata returns the metadata of a flush at the position.
+func (p *Position) EncodeMetadata() []byte { return AppendPosition([]byte{metadataVersion}, p) }
 
 // DecodeMetadata returns the position in the metadata of a flush by Lane.BeginFlush.
 func DecodeMetadata(data []byte) (*Position, error) {

@@ -8,7 +8,8 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// Replayer rebuilds an empty shared state from the entries of its chain.
+// Replayer rebuilds an empty shared state from the entries of its chain. Before the end, its position has no
+// valid root.
 type Replayer struct {
 	*Lane
 	// end is the position at the end of the chain.
@@ -21,9 +22,7 @@ type Replayer struct {
 // NewReplayer returns a Replayer of target, whose chain ends at end. Once it has replayed the whole chain, its Lane
 // can execute further blocks.
 func NewReplayer(options Options, target *storage.Lane, end *Position) (*Replayer, error) {
-	start := end.Clone()
-	start.Config = options.Genesis
-	opened, err := Open(options, target, &start)
+	opened, err := Open(options, target, new(ComputeGenesisPosition(options.Genesis)))
 	return &Replayer{Lane: opened, end: end.Clone(), size: 1}, err
 }
 
@@ -48,7 +47,7 @@ func (r *Replayer) ReplayTo(ctx context.Context, size uint64, afterEntry func() 
 		err = r.endSlot()
 	}
 	if size == r.end.Checkpoint.Size {
-		r.position = r.end
+		r.position = r.end.Clone()
 	}
 	return err
 }
@@ -65,6 +64,11 @@ func (r *Replayer) replayEntry(data []byte) error {
 			return err
 		}
 		r.slot++
+		r.position.Time = r.getSlotTime(entry.Time)
+		r.position.Checkpoint = ledger.Checkpoint{Epoch: r.position.Config.Epoch, Slot: r.slot, Size: index + 1}
+		for _, batch := range entry.Batches {
+			r.position.LastBatchNumbers[batch.Origin] = batch.Number
+		}
 	}
 	r.size++
 	switch {

@@ -57,6 +57,9 @@ type Report struct {
 	// lost, whose private entries are not in this ledger.
 	UnopenedAnchorCount uint64 `json:"unopened_anchor_count"`
 	StateRowCount       uint64 `json:"state_row_count"`
+	// AbandonedWeaveCount counts the markers of shared entries that an offline recovery has abandoned. Their roots and
+	// the rows that private transactions have read from them cannot be checked.
+	AbandonedWeaveCount uint64 `json:"abandoned_weave_count,omitempty"`
 }
 
 // Violation is a fault of the ledger, as opposed to a failure to read it. It
@@ -85,7 +88,9 @@ type auditor struct {
 	lineages ledger.Lineages
 	// privateVersions holds the custom private contracts that an entry has activated.
 	privateVersions map[string]int
-	// markedSize is the shared size in the last weave marker.
+	abandoned       execution.AbandonedStates
+	rewindCount     int
+	// markedSize is the shared size in the last weave marker or rewind.
 	markedSize       uint64
 	slot             uint64
 	sharedTime       int64
@@ -142,6 +147,9 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	a.shared = newCursor(options.Source, storage.SharedChain, a.summary.SharedSize)
 	a.report = Report{Company: a.summary.Company, PrivateSize: a.summary.PrivateSize, SharedSize: a.summary.SharedSize}
 	a.certificates = a.summary.Certificates
+	a.abandoned = execution.AbandonedStates{Rewinds: a.summary.Rewinds, ReadEntry: func(index uint64) ([]byte, error) {
+		return a.private.fetchEntry(ctx, index)
+	}}
 	a.privateVersions = map[string]int{}
 
 	err = a.checkGenesis(ctx)
@@ -191,9 +199,12 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 	if err := a.private.readEntry(ctx); err != nil {
 		return err
 	}
-	entry, wovenSize := &a.private.entry, a.shared.tree.GetSize()
-	if a.report.WeaveCount == 0 {
-		wovenSize = 0 // The first marker places the genesis entry.
+	entry := &a.private.entry
+	for _, rewind := range a.summary.Rewinds {
+		if rewind.Start == a.private.index && (entry.IsRestore || entry.Kind == ledger.KindOpening) {
+			a.markedSize = min(a.markedSize, rewind.SharedSize)
+			a.rewindCount++
+		}
 	}
 	switch {
 	case entry.Kind == ledger.KindOpening || entry.Kind == ledger.KindLineage && a.report.Generation > 0:
@@ -203,7 +214,8 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 	case a.report.Generation == 0:
 		return a.private.fail("it is not an opening entry")
 	case entry.Kind == ledger.KindWeave:
-		return a.checkWeave(ctx, wovenSize)
+		return a.checkWeave(ctx)
+	case entry.Kind == ledger.KindAbandonedState: // The transactions before it have used it.
 	case entry.Kind == ledger.KindAnchor:
 		a.openedAnchors[entry.BatchNumber] = append(a.openedAnchors[entry.BatchNumber],
 			openedAnchor{a.private.anchor, a.report.Generation})
@@ -225,14 +237,15 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 			expected.RuleVersion, expected.Credential = entry.RuleVersion, entry.Credential
 			expected.Generation, expected.LinkedIndex = a.lineages.GetLast().Generation, entry.LinkedIndex
 		}
-		if err := a.checkTransaction(contract.Private, a.private, expected); err != nil {
+		check := func() error { return a.checkTransaction(contract.Private, a.private, expected) }
+		if err := a.abandoned.RunTransaction(a.executor, a.private.index, entry, check); err != nil {
 			return err
 		}
 	default:
 		return a.private.fail("it has kind %d, which only the shared chain holds", entry.Kind)
 	}
-	if entry.SharedSize != wovenSize {
-		return a.private.fail("it records shared size %d, expected %d", entry.SharedSize, wovenSize)
+	if entry.SharedSize != a.markedSize {
+		return a.private.fail("it records shared size %d, expected %d", entry.SharedSize, a.markedSize)
 	}
 	return nil
 }
@@ -271,17 +284,20 @@ func (a *auditor) selectSharedReads(entry *ledger.Entry) {
 	a.executor.SetSharedReads(reads)
 }
 
-func (a *auditor) checkWeave(ctx context.Context, wovenSize uint64) error {
+func (a *auditor) checkWeave(ctx context.Context) error {
 	marker := &a.private.entry
-	if marker.SharedStart != wovenSize {
-		return a.private.fail("it weaves from shared:%d, expected shared:%d", marker.SharedStart, wovenSize)
+	if marker.SharedStart != a.markedSize {
+		return a.private.fail("it weaves from shared:%d, expected shared:%d", marker.SharedStart, a.markedSize)
 	}
-	for a.shared.tree.GetSize() < marker.SharedSize {
+	keptSize := a.summary.Rewinds.GetKeptSize(a.private.index, marker.SharedSize)
+	for a.shared.tree.GetSize() < keptSize {
 		if err := a.checkSlot(ctx); err != nil {
 			return err
 		}
 	}
-	if a.shared.tree.GetSize() != marker.SharedSize || a.shared.getRoot() != marker.SharedRoot {
+	if keptSize < marker.SharedSize {
+		a.report.AbandonedWeaveCount++
+	} else if a.shared.tree.GetSize() != marker.SharedSize || a.shared.getRoot() != marker.SharedRoot {
 		return a.private.fail("its size %d and root do not match the end of a slot of the shared chain",
 			marker.SharedSize)
 	}
@@ -454,6 +470,8 @@ func (a *auditor) checkEnd() error {
 	switch {
 	case a.anchorViolation != nil:
 		return a.anchorViolation
+	case a.rewindCount != len(a.summary.Rewinds):
+		return &Violation{"the node reports abandoned shared entries that no restore has removed"}
 	case a.report.CertifiedSize > a.markedSize:
 		return &Violation{fmt.Sprintf("no weave marker places the entries from shared:%d", a.markedSize)}
 	case len(a.certificates) > 0:

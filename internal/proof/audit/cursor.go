@@ -86,6 +86,11 @@ func (c *cursor) readEarlierEntry(ctx context.Context, index uint64) ([]byte, er
 			return entries[index-start], nil
 		}
 	}
+	return c.fetchEntry(ctx, index)
+}
+
+// fetchEntry returns any entry from the source.
+func (c *cursor) fetchEntry(ctx context.Context, index uint64) ([]byte, error) {
 	page, err := c.source.ReadPage(ctx, c.id, index)
 	reader := codec.NewReader(page)
 	reader.ReadVersion("audit page", formatVersion)

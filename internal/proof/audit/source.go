@@ -44,13 +44,18 @@ type Summary struct {
 	Certificates []ledger.Certificate
 	// StateDigest is that of stateHasher.
 	StateDigest ledger.Hash
+	// Rewinds is encoded only if there are any.
+	Rewinds ledger.Rewinds
 }
 
 func (s *Summary) encode() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(codec.AppendString([]byte{formatVersion}, s.Company), s.PrivateSize),
 		s.SharedSize)
 	buffer = codec.AppendList(append(buffer, s.PrivateRoot[:]...), s.Certificates, ledger.AppendCertificate)
-	return append(buffer, s.StateDigest[:]...)
+	if buffer = append(buffer, s.StateDigest[:]...); len(s.Rewinds) == 0 {
+		return buffer
+	}
+	return ledger.AppendRewinds(buffer, s.Rewinds)
 }
 
 func decodeSummary(data []byte) (*Summary, error) {
@@ -60,6 +65,9 @@ func decodeSummary(data []byte) (*Summary, error) {
 	reader.ReadInto(summary.PrivateRoot[:])
 	summary.Certificates = codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
 	reader.ReadInto(summary.StateDigest[:])
+	if reader.Len() > 0 {
+		summary.Rewinds = ledger.ReadRewinds(reader)
+	}
 	return summary, reader.Finish()
 }
 

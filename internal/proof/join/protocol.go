@@ -36,6 +36,8 @@ const (
 	requestChunk
 	// requestRange asks for the entries [start, end), with their proof in the tree of size.
 	requestRange
+	// requestRecoveries asks for the offline recoveries, as wire.EncodeRecoveries writes them.
+	requestRecoveries
 )
 
 // The first byte of a response. The requested data or the text of an error follows.

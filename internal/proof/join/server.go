@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -91,6 +92,12 @@ func (s *Server) readRequested(ctx context.Context, company string, message []by
 			return nil, err
 		}
 		return s.Files.ReadChunk(asked.size, uint32(asked.start), progress.Keyring.Config.FindMember(company) < 0)
+	case asked.kind == requestRecoveries:
+		progress, err := s.Replica.GetProgress()
+		if err != nil {
+			return nil, err
+		}
+		return wire.EncodeRecoveries(progress.Keyring.Config.Recoveries), nil
 	case asked.kind == requestRange && asked.end-asked.start <= maxRangeEntryCount:
 		proved, err := proveRange(ctx, s.getChain(), asked.start, asked.end, asked.size)
 		return appendRange(nil, proved), err
