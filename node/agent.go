@@ -33,13 +33,13 @@ func (n *node) startAgent(term uint64) {
 	runner := agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
 			ID: n.genesis.ComputeID(), Company: n.config.Company,
-			GetKeys: func(*consortium.Config) []ed25519.PrivateKey { return n.waitForAgentKeys(ctx) },
+			GetKeys: func(config *consortium.Config) []ed25519.PrivateKey { return n.waitForEpochKeys(ctx, config) },
 			Engines: n.extensions.ListGlobalEngines(),
 			Nonce:   systemRandom{}.Uint64(), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
 			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findLastCheckpoint,
-			GetCheckedSlot: n.rollbackSearch.getSlotReader(),
+			GetCheckedSlot: n.generation.GetSlotReader(),
 		},
 		Propose:          n.pipeline.AddAgentRecord,
 		HandleCertified:  n.pipeline.AnnounceCertificate,

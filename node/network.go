@@ -20,7 +20,7 @@ const epochCheckInterval = 250 * time.Millisecond
 func (n *node) openNetwork(credentials *pki.Credentials) {
 	options := n.GetTransportOptions(credentials)
 	options.Faults = n.faults
-	options.GetRestoreID = func() consortium.RestoreID { return consortium.RestoreID(n.getGeneration()) }
+	options.GetRestoreID = n.getRestoreID
 
 	meshOptions := options
 	meshOptions.Listener = n.listeners.company
@@ -36,7 +36,6 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	linkOptions.CongestionControl = n.config.LinkCongestionControl
 	n.link = transport.NewLink(linkOptions)
 	n.loadRevocations()
-	n.serveGenerationClaims()
 }
 
 func (n *node) startNetwork() {
@@ -46,9 +45,6 @@ func (n *node) startNetwork() {
 	n.group.Go(n.followFormerMembers)
 	n.group.Go(n.followContacts)
 	n.group.Go(n.maintainRevocations)
-	n.group.Go(n.confirmKeys)
-	n.group.Go(n.monitorCatchUp)
-	n.group.Go(n.repeatGenerationClaim)
 }
 
 // listConsortiumVersions returns what the other companies are told. It must name nothing private.
@@ -60,8 +56,6 @@ func (n *node) listConsortiumVersions() identity.Versions {
 func (n *node) listCompanyVersions() identity.Versions {
 	return n.addPrivateVersions(n.listConsortiumVersions())
 }
-
-func (n *node) getGeneration() uint64 { return n.log.Status().Generation }
 
 // followEpochs tells a follower's link the current members, which it probes and serves. On a leader, the agent does.
 func (n *node) followEpochs() error {

@@ -4,13 +4,11 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +21,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/generation"
 	"github.com/nerova-freight/ledger/internal/company/injection"
 	"github.com/nerova-freight/ledger/internal/company/pipeline"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -76,16 +75,9 @@ type node struct {
 
 	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
 	revocations atomic.Pointer[revocation.List]
-	// unconfirmedKeys is the content of unconfirmedKeysFileName, or nil.
-	unconfirmedKeys      atomic.Pointer[[]ed25519.PublicKey]
-	keyConfirmationMutex sync.Mutex
-
-	rollbackSearch rollbackSearch
-	// hasCaughtUp is set by monitorCatchUp.
-	hasCaughtUp atomic.Bool
-	// hasApprovedKey is set by detectApprovedKey.
-	hasApprovedKey atomic.Bool
-	removalTracker removalTracker
+	generation  *generation.Core
+	// storedRestoreID is the result of config.ReadRestoreID.
+	storedRestoreID atomic.Uint64
 	// lastCheckpoints holds the end of each removed company's last epoch.
 	lastCheckpoints atomic.Pointer[map[string]ledger.Checkpoint]
 
@@ -146,7 +138,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.group.Go(func() error { return n.log.Run(n.ctx) })
 	n.group.Go(n.stateMachine.runSharedLane)
 	n.group.Go(n.stateMachine.superviseReplica)
-	n.group.Go(n.stateMachine.monitorRollback)
+	n.group.Go(n.stateMachine.runGeneration)
 	n.group.Go(n.stateMachine.waitForDeferredRepair)
 	n.startMaintenance()
 	n.startCommitter()
@@ -184,21 +176,21 @@ func (n *node) open() error {
 	if err != nil {
 		return err
 	}
-	signingKeys, err := n.config.LoadSigningKeys()
-	if err != nil {
+	if _, err := n.config.LoadSigningKeys(); err != nil {
 		return err
 	}
 	n.openNetwork(credentials)
 	if err := n.openLedger(); err != nil {
 		return err
 	}
+	n.generation = generation.NewCore(time.Now(), n.service.GetProgress())
 	n.getBlockTime() // Steps are measured from the first reading.
 	n.loadQuotaDebt()
 	n.openReadiness(credentials)
 	if err := n.openCompanyLog(); err != nil {
 		return err
 	}
-	if err := n.loadUnconfirmedKeys(signingKeys); err != nil {
+	if err := n.loadRestoreID(); err != nil {
 		return err
 	}
 	return n.openServer(credentials)

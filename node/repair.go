@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
@@ -14,8 +13,8 @@ import (
 func (n *node) bindStorage() error {
 	n.maintenance.bindMutex.Lock()
 	defer n.maintenance.bindMutex.Unlock()
-	generation := consortium.RestoreID(len(n.service.GetProgress().GenerationStarts))
-	return storage.BindIdentity(n.fs, n.GetStorageDirectory(), n.GetStorageOptions().Identity.WithRestoreID(generation))
+	id := n.service.GetProgress().Restore.ID
+	return storage.BindIdentity(n.fs, n.GetStorageDirectory(), n.GetStorageOptions().Identity.WithRestoreID(id))
 }
 
 // listStorageProblems describes what needs an operator's attention, but does not stop the node.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -34,8 +33,7 @@ func (n *node) getRevocations(status companylog.Status) revocation.List {
 }
 
 // maintainRevocations stores the log's removals beside the ledger, from which a restore may start. In a restored
-// company it also merges the list of each other node once, since each has its own retired keys, and only the first had
-// the backup.
+// company it also merges the list of each other node once, since only the first had the backup.
 func (n *node) maintainRevocations() error {
 	startTime := time.Now()
 	stored, isMerged := n.revocations.Load().Encode(), map[string]bool{n.config.Name: true}
@@ -48,17 +46,11 @@ func (n *node) maintainRevocations() error {
 				names = append(names, member.Name)
 			}
 		}
-		list.ActiveKey = n.updateActiveKey(list.ActiveKey)
-		activeKeys := []ed25519.PublicKey{list.ActiveKey}
 		for name, answer := range revocation.FetchResponses(n.ctx, n.mesh, names) {
-			activeKeys = append(activeKeys, answer.ActiveKey)
 			// The first node may be gone, so one that does not know of the restore yet is asked again.
 			list = list.Merge(answer.List)
 			isMerged[name] = list.Generation >= status.Generation || time.Since(startTime) > restoreNoticeTimeout
 		}
-		// A node that was restored late, and reached no peer, lists the key with which the company signs by now.
-		list.RetiredKeys = slices.DeleteFunc(list.RetiredKeys,
-			func(key ed25519.PublicKey) bool { return revocation.ContainsKey(activeKeys, key) })
 		n.revocations.Store(&list)
 		// A failed write, as on a full disk, is repeated.
 		if encoded := list.Encode(); !bytes.Equal(encoded, stored) &&
@@ -122,8 +114,7 @@ func isMember(status companylog.Status, name string) bool {
 func (n *node) serveRevocations(_ string, stream net.Conn) {
 	status := n.log.Status()
 	answer := revocation.Response{
-		List: n.getRevocations(status), UsableKeys: n.listPublicSigningKeys(), Members: map[string]string{},
-		HasCaughtUp: n.hasCaughtUp.Load(),
+		List: n.getRevocations(status), Members: map[string]string{},
 	}
 	// A node that cannot read its state serves no backup either.
 	_ = n.replica.Query(n.ctx, func(query *replica.Query) error {

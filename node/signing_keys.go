@@ -1,49 +1,64 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
-	"slices"
 
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/company/generation"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
-func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey {
-	return ed25519.PublicKey(key[ed25519.SeedSize:])
-}
-
-// removeRetiredKeys returns the keys that no lost generation can have used. It fails if the state cannot be read.
-func (n *node) removeRetiredKeys(keys []ed25519.PrivateKey) ([]ed25519.PrivateKey, error) {
-	err := n.replica.Query(context.WithoutCancel(n.ctx), func(query *replica.Query) error {
-		keys = slices.DeleteFunc(keys, func(key ed25519.PrivateKey) bool {
-			publicKey := getPublicKey(key)
-			return query.IsKeyRetired(publicKey) || revocation.ContainsKey(n.revocations.Load().RetiredKeys, publicKey) ||
-				n.isKeyUnconfirmed(publicKey)
-		})
+// migrateKeyFiles converts the result of a restore that retired keys instead of drawing an ID: each other key names
+// that restore. It fails if the state cannot be read.
+func (n *node) migrateKeyFiles(files []config.SigningKeyFile) (migrated []config.SigningKeyFile, err error) {
+	restore := n.service.GetProgress().Restore
+	if !restore.HasRetiredKeys() {
+		return files, nil
+	}
+	err = n.replica.Query(context.WithoutCancel(n.ctx), func(query *replica.Query) error {
+		for _, file := range files {
+			key := file.Key.Public().(ed25519.PublicKey)
+			if !query.IsKeyRetired(key) && !revocation.ContainsKey(n.revocations.Load().RetiredKeys, key) {
+				file.RestoreID = cmp.Or(file.RestoreID, restore.ID)
+				migrated = append(migrated, file)
+			}
+		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return keys, nil
+	return migrated, nil
 }
 
-// waitForSigningKeys returns the usable keys once the state can be read, or none once ctx has ended. It reads the files
-// again, so that a rotation needs no restart. An unreadable key must not stop the node, which still commits private
-// transactions without it.
-func (n *node) waitForSigningKeys(ctx context.Context) []ed25519.PrivateKey {
-	keys, err := n.config.LoadSigningKeys()
+// waitForKeyFiles returns the signing keys, or none once ctx has ended. It reads the files again, so that a rotation
+// needs no restart. An unreadable key must not stop the node, which still commits private transactions without it.
+func (n *node) waitForKeyFiles(ctx context.Context) []config.SigningKeyFile {
+	files, err := n.config.LoadSigningKeyFiles()
 	if err != nil {
 		n.logger.Error("a signing key is unreadable", "error", err)
 	}
 	for {
-		usable, err := n.removeRetiredKeys(slices.Clone(keys))
+		migrated, err := n.migrateKeyFiles(files)
 		if err == nil || !timing.Sleep(ctx, supervisionInterval) {
-			return usable
+			return migrated
 		}
 	}
+}
+
+// waitForEpochKeys returns the keys of waitForKeyFiles that are usable from the epoch of current on.
+func (n *node) waitForEpochKeys(ctx context.Context, current *consortium.Config) []ed25519.PrivateKey {
+	return generation.ListUsableKeys(n.service.GetProgress(), current, n.waitForKeyFiles(ctx))
+}
+
+// waitForSigningKeys is waitForEpochKeys for the node's epoch.
+func (n *node) waitForSigningKeys(ctx context.Context) []ed25519.PrivateKey {
+	return n.waitForEpochKeys(ctx, n.service.GetProgress().Keyring.Config)
 }
 
 // loadSigningKeys is waitForSigningKeys for a caller that may wait until the node stops.
@@ -51,19 +66,8 @@ func (n *node) loadSigningKeys() []ed25519.PrivateKey { return n.waitForSigningK
 
 // listPublicSigningKeys returns the keys that are known to be usable now.
 func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
-	keys, _ := n.config.LoadSigningKeys() // The agent logs the error.
-	keys, _ = n.removeRetiredKeys(keys)
-	return revocation.ListPublicKeys(keys)
-}
-
-// updateActiveKey returns the key of the current epoch if the node has a restored company's ledger and may use it.
-// Otherwise it returns previous.
-func (n *node) updateActiveKey(previous ed25519.PublicKey) ed25519.PublicKey {
+	files, _ := n.config.LoadSigningKeyFiles() // waitForKeyFiles logs the error.
+	files, _ = n.migrateKeyFiles(files)
 	progress := n.service.GetProgress()
-	member, generation := progress.Keyring.Config.GetMember(n.config.Company), uint64(len(progress.GenerationStarts))
-	if member == nil || generation <= 1 || generation != n.getGeneration() || member.SigningKey.Equal(previous) ||
-		!revocation.ContainsKey(n.listPublicSigningKeys(), member.SigningKey) {
-		return previous
-	}
-	return member.SigningKey
+	return revocation.ListPublicKeys(generation.ListUsableKeys(progress, progress.Keyring.Config, files))
 }

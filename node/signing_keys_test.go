@@ -6,16 +6,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/internal/assembly/assemblytest"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 )
 
-func TestUnreadableStateIsNotTakenForALackOfSigningKeys(t *testing.T) {
+// openNodeWithRetiredKeys returns a node whose ledger was restored before the apply rules had restore IDs.
+func openNodeWithRetiredKeys(t *testing.T) *node {
 	s := createTestSettings(t, "node1")
-	opened, err := s.OpenReplicaIn(assemblytest.CreateLedger(t, s.Settings), s.GetStorageOptions(), nil)
+	opened, err := s.OpenReplicaIn(t.TempDir(), s.GetStorageOptions(), nil)
 	require.NoError(t, err)
-	n := &node{settings: s, replica: opened}
+	require.NoError(t, opened.StartGeneration(1, replica.LineageSeed{}))
+	n := &node{settings: s, replica: opened, ctx: t.Context()}
+	n.service = n.newPipeline().GetService()
+	require.NoError(t, n.service.Attach(opened))
 	n.revocations.Store(&revocation.List{})
+	return n
+}
+
+func TestUnreadableStateIsNotTakenForALackOfSigningKeys(t *testing.T) {
+	n := openNodeWithRetiredKeys(t)
+	opened := n.replica
 	require.NoError(t, opened.Close())
 	synctest.Test(t, func(t *testing.T) {
 		n.ctx = t.Context()
@@ -30,12 +40,8 @@ func TestUnreadableStateIsNotTakenForALackOfSigningKeys(t *testing.T) {
 }
 
 func TestKeyThatAnotherNodeHasRetiredIsNotUsed(t *testing.T) {
-	s := createTestSettings(t, "node1")
-	opened, err := s.OpenReplicaIn(assemblytest.CreateLedger(t, s.Settings), s.GetStorageOptions(), nil)
-	require.NoError(t, err)
-	defer opened.Close()
-	n := &node{settings: s, replica: opened, ctx: t.Context()}
-	n.revocations.Store(&revocation.List{})
+	n := openNodeWithRetiredKeys(t)
+	defer n.replica.Close()
 	require.Len(t, n.loadSigningKeys(), 1)
 	n.revocations.Store(&revocation.List{RetiredKeys: n.listPublicSigningKeys()})
 	require.Empty(t, n.loadSigningKeys())

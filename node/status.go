@@ -113,6 +113,7 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.stateMachine.describeLaneStall(), r.node.describeLocalStall(logStatus),
 		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason())
+	r.node.describeRestore(status)
 	status.Members, status.Proposer, status.View = report.GetMembers(), report.GetProposer(), report.GetView()
 	for _, company := range status.GetCompanies() {
 		for _, reported := range report.GetCompanies() {

@@ -38,7 +38,15 @@ func GetWrittenVersion(lineages ledger.Lineages, index uint64, output []byte) ui
 	return decodeStoredVersion(index, output).GetVersion(lineages)
 }
 
+// SupersededVersion is an expected version that never matches, from version 5 of the contract on. A node gives it to a
+// write that was pending in a backup, if its record has been written since the restore.
+const SupersededVersion = 1<<53 - 1
+
 func checkVersion(ctx *contract.Context, key []byte, expected uint64) (outcome contract.Outcome) {
+	if expected == SupersededVersion && ctx.Version >= 5 {
+		return contract.Reject(CodeVersionMismatch,
+			"this write was pending in a backup, and record %+q has been written since the restore", key)
+	}
 	stored, _, err := readRow(ctx.State, key)
 	contract.FailOnCorruptState(err)
 	lineages := ctx.Host.(entryReader).GetLineages()

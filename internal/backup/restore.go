@@ -1,11 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -29,75 +30,62 @@ type RestoreOptions struct {
 	// HasNoBackup starts the company with no private records. It replays the shared chain, for which another founder
 	// must still be a member.
 	HasNoBackup bool
-	Generation  uint64
-	// FetchWitnessRecords returns the highest generation and the signing keys that other members know of the company.
-	FetchWitnessRecords func(
-		ctx context.Context, configFile string, extensions assembly.Extensions, config *consortium.Config,
-	) (uint64, []ed25519.PublicKey, error)
+	// RestoreID is the result of Restore on the first node. Each other node needs it, or else Generation.
+	RestoreID consortium.RestoreID
+	// Generation, unless 0, is the lowest generation that the first node may select. Another node then accepts any
+	// restore as exactly that generation.
+	Generation uint64
 }
 
-// Restore prepares the empty data directory of the node of options.ConfigFile, for
-// a company that has lost every node. It is called once for each configured
-// peer, with the same generation, which must exceed every generation that the
-// company has used. The peer whose name sorts first takes options.Directory; the
-// others pass "" and copy its ledger when they start, so that no two nodes can
-// start from different backups. The storage directory of a stopped node can
-// stand in for a backup. An interrupted call can be repeated.
+// Restore prepares the empty data directory of the node of options.ConfigFile, for a company that has lost every node,
+// and returns the ID of the restore. It is called once for each configured peer. The peer whose name sorts first takes
+// the backup and draws the ID. The others copy its ledger when they start, so that no two nodes can start from
+// different backups. The storage directory of a stopped node can stand in for a backup. An interrupted call can be
+// repeated.
 //
-// The company then signs nothing until governance has approved a signing key
-// that was generated after the restore.
-func Restore(ctx context.Context, options RestoreOptions) (err error) {
-	configFile, backupDirectory, generation := options.ConfigFile, options.Directory, options.Generation
-	s, err := loadSettings(configFile, options.Extensions)
+// The company then signs nothing until an epoch names the ID; see package generation.
+func Restore(ctx context.Context, options RestoreOptions) (id consortium.RestoreID, err error) {
+	s, err := loadSettings(options.ConfigFile, options.Extensions)
 	if err != nil {
-		return err
-	}
-	if generation < 2 || generation > companylog.MaxGeneration {
-		return fmt.Errorf("generation is %d, expected 2 to %d", generation, companylog.MaxGeneration)
+		return 0, err
 	}
 	firstNode := slices.Min(slices.Collect(maps.Keys(s.Config.GetPeerAddresses())))
-	if !options.HasNoBackup && options.Archive == nil && (backupDirectory != "") != (s.Config.Name == firstNode) {
+	if err := options.checkForNode(s.Config.Name, firstNode); err != nil {
+		return 0, err
+	}
+	job := restoreJob{s, options, s.GetStorageDirectory() + durable.TemporarySuffix}
+	if err := job.prepareDataDirectory(); err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, s.FS.RemoveAll(job.stagingDirectory)) }()
+	if s.Config.Name == firstNode {
+		id, err = job.stageBackup(ctx)
+	} else {
+		id = cmp.Or(options.RestoreID, consortium.NewWildcardRestoreID(uint16(options.Generation)))
+		err = durable.CreateDirectory(s.FS, job.stagingDirectory)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return id, s.RunSetup(id.GetGeneration(), func() error { return job.installLedger(id) })
+}
+
+func (o *RestoreOptions) checkForNode(node, firstNode string) error {
+	switch isFirst := node == firstNode; {
+	case o.Generation == 1 || o.Generation > companylog.MaxGeneration:
+		return fmt.Errorf("generation is %d, expected 2 to %d", o.Generation, companylog.MaxGeneration)
+	case !o.HasNoBackup && o.Archive == nil && (o.Directory != "") != isFirst:
 		return fmt.Errorf("node %s, and only that node, is restored from the backup directory; the others copy from it",
 			firstNode)
+	case isFirst && o.RestoreID != 0:
+		return fmt.Errorf("node %s draws a new restore id, so only the other nodes take --restore-id", firstNode)
+	case !isFirst && !o.RestoreID.IsRandom() && (o.RestoreID != 0 || o.Generation == 0):
+		return fmt.Errorf("node %s needs --restore-id, with the id that this command has printed for node %s",
+			node, firstNode)
+	case o.RestoreID != 0 && o.RestoreID.GetGeneration() < max(2, o.Generation):
+		return fmt.Errorf("restore id is %s, expected a generation of at least %d", o.RestoreID, max(2, o.Generation))
 	}
-	interruptedGeneration, err := s.DiscardInterruptedSetup()
-	if err != nil {
-		return err
-	}
-	for _, directory := range []string{s.GetLogDirectory(), s.GetStorageDirectory()} {
-		if _, err := s.FS.Stat(directory); !errors.Is(err, os.ErrNotExist) {
-			return errors.Join(fmt.Errorf("%s must not exist: a restore is only for a company that has lost every node",
-				directory), err)
-		}
-	}
-	stagingDirectory := s.GetStorageDirectory() + durable.TemporarySuffix
-	if err := s.FS.RemoveAll(stagingDirectory); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.FS.RemoveAll(stagingDirectory)) }()
-	keys, err := s.Config.LoadSigningKeys()
-	if err != nil {
-		return err
-	}
-	job := restoreJob{s, options, stagingDirectory, generation, revocation.ListPublicKeys(keys)}
-	var records []string
-	if s.Config.Name == firstNode {
-		records = s.listGenerationRecords(configFile, backupDirectory)
-		err = job.stageBackup(ctx, backupDirectory, records, interruptedGeneration)
-	} else {
-		err = job.stageRetiredKeys(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	return s.RunSetup(generation, func() error {
-		if err := durable.Rename(s.FS, stagingDirectory, s.GetStorageDirectory()); err != nil {
-			return err
-		}
-		s.writeGenerationRecords(records, generation)
-		return companylog.BootstrapAt(s.FS, s.GetLogDirectory(), s.Config.Name, s.ListFounders(),
-			companylog.GetGenerationStart(generation))
-	})
+	return nil
 }
 
 // restoreJob prepares one node's storage directory in stagingDirectory.
@@ -105,53 +93,32 @@ type restoreJob struct {
 	*settings
 	options          RestoreOptions
 	stagingDirectory string
-	generation       uint64
-	// signingKeys are the node's. A lost generation may have used any of them.
-	signingKeys []ed25519.PublicKey
 }
 
-// stageRetiredKeys prepares a node that copies the ledger later. If the restored company runs already, the keys that it
-// uses are from after the restore, and are not retired.
-func (j *restoreJob) stageRetiredKeys(ctx context.Context) error {
-	answers, err := j.fetchPeerRevocations(ctx)
-	if err != nil {
+// prepareDataDirectory deletes the remains of an interrupted restore, and refuses any other data.
+func (j *restoreJob) prepareDataDirectory() error {
+	if _, err := j.DiscardInterruptedSetup(); err != nil {
 		return err
 	}
-	keys := j.signingKeys
-	for _, answer := range answers {
-		keys = slices.DeleteFunc(keys, func(key ed25519.PublicKey) bool {
-			return answer.Generation == j.generation && revocation.ContainsKey(answer.UsableKeys, key)
-		})
+	for _, directory := range []string{j.GetLogDirectory(), j.GetStorageDirectory()} {
+		if _, err := j.FS.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+			return errors.Join(fmt.Errorf("%s must not exist: a restore is only for a company that has lost every node",
+				directory), err)
+		}
 	}
-	return revocation.WriteList(j.FS, j.stagingDirectory, revocation.List{RetiredKeys: keys})
+	return j.FS.RemoveAll(j.stagingDirectory)
 }
 
-func (j *restoreJob) stageBackup(
-	ctx context.Context, backupDirectory string, records []string, interruptedGeneration uint64,
-) error {
-	recordedGeneration, err := checkGenerationRecords(records, j.generation, interruptedGeneration)
-	if err != nil {
-		return err
-	}
+// stageBackup returns the ID that it has drawn.
+func (j *restoreJob) stageBackup(ctx context.Context) (consortium.RestoreID, error) {
+	backupDirectory := j.options.Directory
 	restored, backup, err := j.openStagedLedger(ctx, backupDirectory)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	progress, err := restored.GetProgress()
-	var claimedGeneration uint64
-	var approvedKeys []ed25519.PublicKey
-	if err == nil {
-		claimedGeneration, approvedKeys, err = j.options.FetchWitnessRecords(
-			ctx, j.options.ConfigFile, j.Extensions, progress.Keyring.Config)
-	}
-	if err == nil {
-		err = checkGenerationClaims(j.generation, claimedGeneration, max(recordedGeneration, backup.Generation), records[0])
-	}
-	if err == nil {
-		err = j.startGeneration(ctx, restored, backup.Generation, approvedKeys)
-	}
+	id, err := j.startGeneration(restored, backup.Generation)
 	if err := errors.Join(err, restored.Close()); err != nil {
-		return err
+		return 0, err
 	}
 	var list revocation.List
 	if j.options.Archive != nil {
@@ -159,11 +126,11 @@ func (j *restoreJob) stageBackup(
 	}
 	if backupDirectory != "" {
 		if list, err = revocation.ReadList(backupDirectory); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	list.Generation, list.RestoreTime, list.ActiveKey = j.generation, time.Now().UTC(), nil
-	return revocation.WriteList(j.FS, j.stagingDirectory, list.Merge(revocation.List{RetiredKeys: j.signingKeys}))
+	list.Generation, list.RestoreTime, list.RetiredKeys = id.GetGeneration(), time.Now().UTC(), nil
+	return id, revocation.WriteList(j.FS, j.stagingDirectory, list)
 }
 
 // openStagedLedger opens a copy of the backup, or a new ledger if backupDirectory is "".
@@ -187,36 +154,35 @@ func (j *restoreJob) openStagedLedger(
 	return j.openBackup(j.stagingDirectory, j.GetStorageOptions(), Description{})
 }
 
-// startGeneration moves restored, whose generation is current, to that of the job. It retires approvedKeys too.
-func (j *restoreJob) startGeneration(
-	ctx context.Context, restored *replica.Replica, current uint64, approvedKeys []ed25519.PublicKey,
-) error {
-	if j.generation <= current {
-		return fmt.Errorf("generation is %d, but the backup is of generation %d already", j.generation, current)
+// startGeneration gives restored, which is of backupGeneration, a new ID and a later generation.
+func (j *restoreJob) startGeneration(restored *replica.Replica, backupGeneration uint64) (consortium.RestoreID, error) {
+	minGeneration := j.options.Generation
+	generation := max(minGeneration, backupGeneration+1)
+	switch {
+	case generation > math.MaxUint16:
+		return 0, fmt.Errorf("the backup is of generation %d, which is the last one", backupGeneration)
+	// The other nodes may have been prepared for minGeneration.
+	case minGeneration != 0 && generation != minGeneration && len(j.Config.Peers) > 1:
+		return 0, fmt.Errorf("generation is %d, but the backup is of generation %d already; "+
+			"omit --generation, and pass --restore-id on the other nodes", minGeneration, backupGeneration)
 	}
-	if j.generation == current+1 {
-		if err := checkSigningKeysKnown(ctx, restored, j.signingKeys); err != nil {
-			return err
-		}
+	id := consortium.NewRestoreID(uint16(generation), replica.DrawNonce()>>1) // The lowest bit is not random.
+	if err := restored.BeginRestore(id); err != nil {
+		return 0, err
 	}
-	if err := restored.AddLinkedConditions(ctx); err != nil {
-		return err
-	}
-	restored.RetireKeys(slices.Concat(j.signingKeys, approvedKeys))
-	err := restored.ActivateLatestRules()
-	// A skipped generation, which a lost restore may have used, gets only its opening entry.
-	for ; current < j.generation && err == nil; current++ {
-		err = restored.StartGeneration(companylog.GetGenerationStart(j.generation).Index,
-			replica.LineageSeed{})
-	}
-	return err
+	startIndex := companylog.GetGenerationStart(generation).Index
+	return id, restored.StartGeneration(startIndex, replica.NewLineageSeed(minGeneration))
 }
 
-// fetchPeerRevocations is revocation.FetchResponses of the configured peers, for a command that runs no mesh.
-func (s *settings) fetchPeerRevocations(ctx context.Context) (map[string]revocation.Response, error) {
-	mesh, err := s.NewDialOnlyMesh()
-	if err != nil {
-		return nil, err
+// installLedger moves the staged ledger into place, and creates the log of the restore id.
+func (j *restoreJob) installLedger(id consortium.RestoreID) error {
+	if err := durable.Rename(j.FS, j.stagingDirectory, j.GetStorageDirectory()); err != nil {
+		return err
 	}
-	return revocation.FetchResponses(ctx, mesh, slices.Collect(maps.Keys(s.Config.GetPeerAddresses()))), nil
+	start := companylog.GetGenerationStart(id.GetGeneration())
+	err := companylog.BootstrapAt(j.FS, j.GetLogDirectory(), j.Config.Name, j.ListFounders(), start)
+	if err != nil || id.IsWildcard() {
+		return err
+	}
+	return j.WriteRestoreID(id)
 }

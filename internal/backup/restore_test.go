@@ -1,26 +1,24 @@
 package backup
 
 import (
-	"context"
-	"crypto/ed25519"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/assembly/assemblytest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/config"
 )
 
 func TestInterruptedRestoreCanBeRepeatedButNotStarted(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	backupDirectory := assemblytest.CreateLedger(t, s.Settings)
 	restore := func() error {
-		return Restore(t.Context(), RestoreOptions{
-			ConfigFile: s.Config.File, Directory: backupDirectory, Generation: 2, FetchWitnessRecords: fetchNoRecords,
-		})
+		_, err := Restore(t.Context(), RestoreOptions{ConfigFile: s.Config.File, Directory: backupDirectory})
+		return err
 	}
 	require.NoError(t, restore())
 	// Each round leaves one step less of the restore.
@@ -39,13 +37,39 @@ func TestInterruptedRestoreCanBeRepeatedButNotStarted(t *testing.T) {
 
 func TestRestoreWithoutABackupNeedsAnotherFounder(t *testing.T) {
 	s := createTestSettings(t, "node1")
-	options := RestoreOptions{ConfigFile: s.Config.File, HasNoBackup: true, Generation: 2}
-	require.ErrorContains(t, Restore(t.Context(), options), "under another name")
+	_, err := Restore(t.Context(), RestoreOptions{ConfigFile: s.Config.File, HasNoBackup: true})
+	require.ErrorContains(t, err, "under another name")
 	require.NoDirExists(t, s.GetLogDirectory())
 }
 
-func fetchNoRecords(
-	context.Context, string, assembly.Extensions, *consortium.Config,
-) (uint64, []ed25519.PublicKey, error) {
-	return 0, nil, nil
+func TestEachRestoreDrawsAnIDAboveTheGenerationOfItsBackup(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	options := RestoreOptions{ConfigFile: s.Config.File, Directory: assemblytest.CreateLedger(t, s.Settings)}
+	for _, step := range []struct{ minimum, expected uint64 }{{0, 2}, {0, 3}, {500, 500}, {2, 501}} {
+		options.Generation = step.minimum
+		id, err := Restore(t.Context(), options)
+		require.NoError(t, err)
+		require.True(t, id.IsRandom())
+		require.Equal(t, step.expected, id.GetGeneration())
+		stored, err := config.ReadRestoreID(s.Config.DataDirectory)
+		require.NoError(t, err)
+		require.Equal(t, id, stored)
+		options.Directory = filepath.Join(t.TempDir(), "ledger")
+		require.NoError(t, os.Rename(s.GetStorageDirectory(), options.Directory))
+		require.NoError(t, os.RemoveAll(s.GetLogDirectory()))
+	}
+}
+
+func TestOnlyTheOtherNodesTakeARestoreID(t *testing.T) {
+	id := consortium.NewRestoreID(3, 7)
+	require.ErrorContains(t, (&RestoreOptions{HasNoBackup: true, RestoreID: id}).checkForNode("node1", "node1"), "draws")
+	for options, expected := range map[*RestoreOptions]string{
+		{}: "needs --restore-id", {RestoreID: 3, Generation: 3}: "needs --restore-id", {Generation: 1}: "expected 2 to",
+		{RestoreID: id, Generation: 4}: "at least 4", {RestoreID: consortium.NewRestoreID(1, 7)}: "at least 2",
+	} {
+		require.ErrorContains(t, options.checkForNode("node2", "node1"), expected)
+	}
+	for _, options := range []RestoreOptions{{RestoreID: id}, {Generation: 3}, {RestoreID: id, Generation: 2}} {
+		require.NoError(t, options.checkForNode("node2", "node1"))
+	}
 }

@@ -217,7 +217,7 @@ func (s *settings) describeBackup(opened *replica.Replica, backup Description) (
 	if err != nil {
 		return nil, backup, errors.Join(err, opened.Close())
 	}
-	backup.Version, backup.Generation = backupVersion, uint64(len(progress.GenerationStarts))
+	backup.Version, backup.Generation = backupVersion, progress.Restore.ID.GetGeneration()
 	backup.Consortium, backup.Company = s.Genesis.ComputeID().String(), s.Config.Company
 	backup.PrivateSize, backup.SharedSize = progress.PrivateSize, progress.Applied.Size
 	return opened, backup, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/backup"
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/node"
@@ -108,13 +109,13 @@ func printBackupContents(output io.Writer, description backup.Description) {
 }
 
 func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	options := backup.RestoreOptions{Extensions: extensions, FetchWitnessRecords: node.FetchWitnessRecords}
+	options := backup.RestoreOptions{Extensions: extensions}
 	var archive archiveFlags
 	command := &cobra.Command{
-		Use:   "restore --config FILE --generation N [--from DIRECTORY | --from-archive [--until TIME] | --without-backup]",
+		Use:   "restore --config FILE {--from DIRECTORY | --from-archive | --without-backup | --restore-id ID}",
 		Short: "Prepare a node of a company that has lost every node",
-		Long: "Run this once on each node, with the same --generation, and with --from or --from-archive on the " +
-			"node whose name sorts first.\n" +
+		Long: "Run this with --from or --from-archive on the node whose name sorts first, which prints a restore id.\n" +
+			"Then run it with that --restore-id on each other node.\n" +
 			"Private writes made after the backup are lost. " +
 			"If a majority of the nodes still have their data, do not restore.\n" +
 			"To test a backup, use \"nerova backup verify\" instead.",
@@ -123,24 +124,32 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 			if options.Archive, err = archive.parseSource(command); err != nil {
 				return err
 			}
-			if err := backup.Restore(command.Context(), options); err != nil {
+			id, err := backup.Restore(command.Context(), options)
+			if err != nil {
 				return err
 			}
-			return archive.printRestoreMessage(flags, command, fmt.Sprintf("The node is ready to start in generation %d. "+
-				"When all nodes are prepared, run "+
-				"\"nerova company rotate-key\" and have governance approve the new key: "+
-				"the company neither votes nor sends shared writes until then.", options.Generation))
+			return archive.printRestoreMessage(flags, command, id)
 		},
 	}
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "the node's configuration `FILE`")
 	command.Flags().StringVar(&options.Directory, "from", "",
 		"the backup `DIRECTORY`, or the ledger or discarded-N directory of a stopped node that survived")
 	command.Flags().Uint64Var(&options.Generation, "generation", 0,
-		"a number above every generation that the company has used; 2 for its first restore")
+		"a lower bound for the new generation; the same number on all nodes can replace --restore-id")
+	addRestoreIDFlag(command, &options.RestoreID, "on the other nodes, the `ID` that the first node has printed")
 	command.Flags().BoolVar(&options.HasNoBackup, "without-backup", false,
 		"in place of --from, if no backup exists: start with no private records, and replay the shared chain")
 	archive.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("from", "from-archive", "without-backup")
-	requireFlags(command, "config", "generation")
+	requireFlags(command, "config")
 	return command
+}
+
+func describeRestore(id consortium.RestoreID) string {
+	subject := fmt.Sprintf("restore %s. Each other node needs --restore-id %[1]s", id)
+	if id.IsWildcard() {
+		subject = fmt.Sprint("generation ", id.GetGeneration())
+	}
+	return "The node is ready to start in " + subject + ".\nStart the nodes, run \"nerova company rotate-key\" and have " +
+		"governance approve the new key. Shared writes and linearizable reads of shared data wait until then."
 }

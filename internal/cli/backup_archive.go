@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/backup"
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
@@ -49,17 +50,19 @@ func (f *archiveFlags) parseSource(command *cobra.Command) (_ *backup.ArchiveSou
 	return &f.source, nil
 }
 
-// printRestoreMessage prints message, after the last restored time if the command has read the archive.
-func (f *archiveFlags) printRestoreMessage(flags *globalFlags, command *cobra.Command, message string) error {
-	result := f.source.Result
-	if result.LastTime.IsZero() {
-		return flags.printMessage(command, message)
+// printRestoreMessage describes the restore id, after the last restored time if the command has read the archive.
+func (f *archiveFlags) printRestoreMessage(flags *globalFlags, command *cobra.Command, id consortium.RestoreID) error {
+	message := describeRestore(id)
+	document := map[string]string{"message": message}
+	if !id.IsWildcard() {
+		document["restore_id"] = id.String()
 	}
-	lastTime := continuous.FormatTime(result.LastTime)
-	document := map[string]string{"message": message, "timeline": result.TimelineID, "last_restored_time": lastTime}
-	return flags.printResult(command, document, func(output io.Writer) {
-		fmt.Fprintf(output, "The last restored time is %s, on timeline %s.\n%s\n", lastTime, result.TimelineID, message)
-	})
+	if result := f.source.Result; !result.LastTime.IsZero() {
+		lastTime := continuous.FormatTime(result.LastTime)
+		document["timeline"], document["last_restored_time"] = result.TimelineID, lastTime
+		message = fmt.Sprintf("The last restored time is %s, on timeline %s.\n%s", lastTime, result.TimelineID, message)
+	}
+	return flags.printResult(command, document, func(output io.Writer) { fmt.Fprintln(output, message) })
 }
 
 func newBackupListCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {

@@ -17,18 +17,14 @@ import (
 
 func TestLinearizableReadWaitsForTheCatchUpAfterARestore(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCount: 3}, useDefaultConfig)
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 3}, useDefaultConfig)
 	company, receiver, backupDirectory := c.Companies[0], c.Companies[1], filepath.Join(t.TempDir(), "backup")
 	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
 	c.commit(c.clients[company], client.Put("booking", nil))
 	c.createBackup(company, backupDirectory)
-	position := c.handOff(company, receiver).Position
-	// Only an offline recovery could pass on an entry whose certificate the receiver lacks.
-	require.Eventually(t, func() bool {
-		_, err := c.clients[receiver].GetReceipt(c.newContext(), &nerovav1.GetReceiptRequest{Position: position})
-		return err == nil
-	}, recoveryTimeout, pollInterval)
-	require.NoError(t, c.Kill(c.newContext(), receiver.Nodes...))
+	c.handOff(company, receiver)
+	otherNodes := c.ListOtherNodes(company.Nodes)
+	require.NoError(t, c.Kill(c.newContext(), otherNodes...))
 	require.NoError(t, c.Wipe(c.newContext(), company.Nodes...))
 	for index, source := range []string{backupDirectory, "", ""} {
 		clustertest.RunCommand(t, c.Cluster,
@@ -49,8 +45,8 @@ func TestLinearizableReadWaitsForTheCatchUpAfterARestore(t *testing.T) {
 	_, err := c.connect(company.Profile).GetContainer(ctx, request)
 	require.Error(t, err)
 
-	// No new signing key is approved.
-	c.startAndWaitUntilVoting(receiver.Nodes...)
+	c.startAndWaitUntilVoting(otherNodes...)
+	c.approveNewKey()
 	for _, node := range company.Nodes {
 		reader := c.connectToNode(node)
 		var container *nerovav1.Container
@@ -123,6 +119,7 @@ func TestAcknowledgedRequestIsNeitherPendingNorUnknownAfterARestore(t *testing.T
 	}
 
 	c.startAndWaitUntilVoting(otherNodes...)
+	c.approveNewKey()
 	for _, requestID := range requestIDs {
 		var statusCode int
 		require.Eventually(t, func() bool {

@@ -18,7 +18,6 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // restoreAfterWrites takes a backup of the first company, calls write, and restores the backup on that company's only
@@ -173,8 +172,7 @@ func TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore(t *testing.T) {
 	require.Equal(t, "delivered", getValue("repeated"))
 	require.Equal(t, "booked", getValue(provedContainer))
 	c.auditNode(company.Nodes[0])
-	value := getValue("repeated and changed")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "invoiced", value) })
+	require.Equal(t, "invoiced", getValue("repeated and changed"))
 }
 
 func TestRestoreWithoutABackupNamesNoSenderUnderALostBatchNumber(t *testing.T) {

@@ -160,6 +160,8 @@ func (r *Replica) applyRecord(next *record) error {
 		return r.applyDeferredRecord(next.data)
 	case recordDiscard:
 		return r.applyDiscardRecord(next.data)
+	case recordApproval:
+		return r.applyApprovalRecord(next.data)
 	}
 	return nil
 }
@@ -233,6 +235,7 @@ func (r *Replica) executePrivateRequest(request *Request) {
 	r.writer.Executor.StartRequest(request.Body)
 	event.Outcomes = r.writer.ExecuteTransactions(entry, codec.NewReader(request.Body), request.Count, isAwaited)
 	r.writer.Executor.StartRequest(nil)
+	r.restoredWrites.supersedeWrites(request.Body, r.writer.RejectedOffsets)
 	r.storeRequest(event, isAwaited)
 }
 

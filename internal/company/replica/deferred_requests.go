@@ -103,6 +103,7 @@ func (r *Replica) applyDiscardRecord(data []byte) error {
 	reader.ReadInto(digest[:])
 	if request := r.deferred.byKey[key]; request != nil && request.Digest == digest {
 		delete(r.deferred.byKey, key)
+		r.restoredWrites.removeRequest(key)
 	}
 	return reader.Finish()
 }

@@ -12,3 +12,9 @@ func (r *Replica) WaitUntilApplyWaits() {
 
 // SetFlushDemand replaces the flush demand that an executed task reports.
 func (t *SharedTask) SetFlushDemand(demand float64) { t.flushDemand = demand }
+
+// RetireKeys writes the row with which a restore before ruleVersion5 retired the company's signing key.
+func (r *Replica) RetireKeys() {
+	key := r.keyring.Config.GetMember(r.options.Company).SigningKey
+	r.writer.State.Put(append([]byte{tableRetiredKeys}, key...), nil)
+}

@@ -2,11 +2,9 @@ package replica
 
 import (
 	"bytes"
-	"context"
 	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
-	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -92,64 +90,12 @@ func (r *Replica) finishLinkedRequests() {
 			entry.LinkedIndex = event.FirstIndex
 			event.FirstLinkedIndex = r.writer.Chain.GetSize()
 			r.writer.Executor.SetSharedReads(noSharedReads)
-			r.writer.ExecuteTransactions(entry, codec.NewReader(writes.body), writes.count, false)
+			r.executeLinkedWrites(event.Key, writes, entry)
 		}
+		r.restoredWrites.removeRequest(event.Key)
 		r.storeRequest(event, r.options.IsAwaited(event.Key))
 	}
 	r.outbox.markedLinked = nil
-}
-
-// AddLinkedConditions is called before StartGeneration. It makes each pending linked write conditional on its record's
-// current version, because the lost generation may have acknowledged the write, which then precedes all later ones. It
-// omits a record with several such writes, the first of which would reject the others.
-func (r *Replica) AddLinkedConditions(ctx context.Context) error {
-	writeCounts := map[string]int{}
-	for _, writes := range r.outbox.linked {
-		for _, transaction := range listTransactions(writes.body) {
-			for _, write := range decodeRecordsOperation(transaction).Writes {
-				writeCounts[write.Key]++
-			}
-		}
-	}
-	return r.Query(ctx, func(query *Query) error {
-		for key, writes := range r.outbox.linked {
-			var body []byte
-			for _, transaction := range listTransactions(writes.body) {
-				if err := addVersionCondition(&transaction, query, writeCounts); err != nil {
-					return err
-				}
-				body = ledger.AppendTransaction(body, transaction)
-			}
-			r.outbox.byteCount += len(body) - len(writes.body)
-			writes.body = body
-			r.outbox.linked[key] = writes
-		}
-		return nil
-	})
-}
-
-// decodeRecordsOperation returns an empty operation unless transaction is a valid one of the records contract.
-func decodeRecordsOperation(transaction ledger.Transaction) records.Operation {
-	operation, err := records.DecodeOperation(transaction.Payload)
-	if err != nil || transaction.Contract != records.Name {
-		return records.Operation{}
-	}
-	return operation
-}
-
-func addVersionCondition(transaction *ledger.Transaction, query *Query, writeCounts map[string]int) error {
-	operation := decodeRecordsOperation(*transaction)
-	if len(operation.Writes) != 1 || len(operation.VersionConditions) > 0 || writeCounts[operation.Writes[0].Key] > 1 {
-		return nil
-	}
-	key := operation.Writes[0].Key
-	version, err := query.GetRecordVersion(key)
-	if err != nil {
-		return err
-	}
-	operation.VersionConditions = []records.VersionCondition{{Key: key, Version: version}}
-	transaction.Payload, err = operation.Encode()
-	return err
 }
 
 func (o *outbox) isMarkedLinked(key RequestKey) bool {

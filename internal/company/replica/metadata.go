@@ -16,7 +16,7 @@ import (
 // The metadata's version also covers the layout of the log lane's rows. Version 2 appends fields to
 // version 1, and adds tables. Version 3 appends the requestCounts. It is used from ruleVersion3 on, which shows that
 // every node can open a copy with it. Version 4 likewise appends the deferredRequests and the withheldSenders from
-// ruleVersion4 on, and version 5 the lineageState from ruleVersion5 on.
+// ruleVersion4 on, and version 5 the lineageState, the Restore and the restoredWrites from ruleVersion5 on.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
@@ -50,6 +50,8 @@ type metadata struct {
 	outbox           outbox
 	deferred         deferredRequests
 	withheldSenders  withheldSenders
+	restore          Restore
+	restoredWrites   restoredWrites
 	unknownBatches   []UnknownBatch
 	agent            *agentlog.State
 	// keyring is that of the agent's epoch.
@@ -117,6 +119,7 @@ func (r *Replica) encodeMetadata() []byte {
 	if r.rules.Version >= ruleVersion5 {
 		buffer[0] = metadataVersion5
 		buffer = appendLineageState(buffer, &r.lineageState)
+		buffer = appendRestoredWrites(appendRestore(buffer, r.restore), &r.restoredWrites)
 	}
 	return buffer
 }
@@ -144,6 +147,7 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	}
 	if version >= metadataVersion5 {
 		stored.lineageState = readLineageState(reader)
+		stored.restore, stored.restoredWrites = readRestore(reader), readRestoredWrites(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

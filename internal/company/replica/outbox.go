@@ -165,6 +165,7 @@ func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
 			continue
 		}
 		r.requests.store(event.Key, event.RequestState)
+		r.restoredWrites.removeRequest(event.Key)
 		if r.options.IsAwaited(event.Key) {
 			awaited = append(awaited, event)
 		}

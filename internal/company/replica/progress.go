@@ -51,6 +51,7 @@ type Progress struct {
 	// with a later date has never taken effect, and any other is refused.
 	ForgottenIDTime int64
 	UnknownBatches  []UnknownBatch
+	Restore         Restore
 }
 
 // GetSize returns the number of entries in the chain of scope.

@@ -49,6 +49,7 @@ func (r *Replica) publishProgress() Progress {
 			Applied: r.marked.Checkpoint, SharedTime: r.marked.Time, SharedPause: cmp.Or(s.pause, s.hang),
 			Certificate: r.certificate, EpochCertificates: r.epochCertificates,
 			OutboxBatchCount: len(r.outbox.batches), OutboxBytes: r.outbox.byteCount, UnknownBatches: r.unknownBatches,
+			Restore:          r.getRestore(),
 			OpenExpiryBucket: r.requests.clock.getOpenUndatedBucket(), ForgottenIDTime: r.requests.getForgottenTime(),
 			LastBatchNumber: r.outbox.lastNumber, DeferralCount: r.deferred.lastNumber,
 		},

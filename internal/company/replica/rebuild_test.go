@@ -269,7 +269,7 @@ func TestRetiredKeysAreTakenFromAnotherNode(t *testing.T) {
 	c := newDamagedCompany(t, 1, 5, 0)
 	for index, node := range c.nodes {
 		c.advanceFollower(node, 100)
-		node.replica.RetireKeys(nil)
+		node.replica.RetireKeys()
 		node.flush()
 		c.flushedRows[index] = node.readRows()
 	}

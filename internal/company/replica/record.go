@@ -23,6 +23,7 @@ import (
 //	recordLinked:                the fields of a recordShared, and linkedWrites
 //	recordDeferred:              the length and the encoding of the fields of a recordShared, and of HasLinkedWrites
 //	recordDiscard:               the length and the encoding of the key and the digest of a DeferredRequest
+//	recordApproval:              the length and the encoding of Restore.ApprovalEpoch
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -37,6 +38,7 @@ const (
 	recordLinked
 	recordDeferred
 	recordDiscard
+	recordApproval
 )
 
 // credentialFlag is added to the transaction count of a request that has a credential.
@@ -70,7 +72,7 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 		parsed.request = readRequest(reader, reader, contract.Shared)
 	case recordLinked:
 		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
-	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard:
+	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard, recordApproval:
 		parsed.data = reader.ReadBytes()
 	default:
 		reader.Fail("record has unknown kind %d", parsed.kind)

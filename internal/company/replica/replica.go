@@ -200,7 +200,8 @@ func (r *Replica) StartGeneration(appliedIndex uint64, seed LineageSeed) error {
 		clear(r.deferred.byKey)
 	}
 	r.withheldSenders.isActive = r.rules.Version >= ruleVersion4
-	if r.rules.HasLineages() && seed.Nonce != 0 {
+	if r.rules.HasLineages() {
+		r.trackPendingWrites()
 		r.openRestoredLineage(seed)
 	} else {
 		r.openGeneration()

@@ -37,31 +37,25 @@ const (
 type List struct {
 	// RemovalTimes holds the last removal of each node name.
 	RemovalTimes map[string]time.Time `json:"removal_times,omitempty"`
-	// RetiredKeys are the signing keys that some node had at its restore.
+	// RetiredKeys are the signing keys that some node had at a restore that drew no ID.
 	RetiredKeys []ed25519.PublicKey `json:"retired_keys,omitempty"`
 	// RestoreTime is when the first node was restored as Generation. Both are zero if no restore is known.
 	Generation  uint64    `json:"generation,omitempty"`
 	RestoreTime time.Time `json:"restore_time,omitzero"`
-	// ActiveKey is the last signing key of an epoch that this node could use since the restore. It is not merged.
-	ActiveKey ed25519.PublicKey `json:"active_key,omitempty"`
 }
 
 // Response is what a node sends on Service.
 type Response struct {
 	List
-	// UsableKeys are the signing keys that the node has and may use.
-	UsableKeys []ed25519.PublicKey `json:"usable_keys,omitempty"`
 	// Members holds the address of each node in the membership.
 	Members map[string]string `json:"members,omitempty"`
 	// HasAbandonedEntries is the result of replica.Query.HasAbandonedEntries.
 	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
-	// HasCaughtUp is node.hasCaughtUp.
-	HasCaughtUp bool `json:"has_caught_up,omitempty"`
 }
 
 // Merge returns the union of both lists.
 func (l List) Merge(other List) List {
-	merged := List{map[string]time.Time{}, slices.Clone(l.RetiredKeys), l.Generation, l.RestoreTime, l.ActiveKey}
+	merged := List{map[string]time.Time{}, slices.Clone(l.RetiredKeys), l.Generation, l.RestoreTime}
 	maps.Copy(merged.RemovalTimes, l.RemovalTimes)
 	for name, removalTime := range other.RemovalTimes {
 		if removalTime.After(merged.RemovalTimes[name]) {
@@ -74,14 +68,9 @@ func (l List) Merge(other List) List {
 		}
 	}
 	if other.Generation > l.Generation {
-		merged.Generation, merged.RestoreTime, merged.ActiveKey = other.Generation, other.RestoreTime, nil
+		merged.Generation, merged.RestoreTime = other.Generation, other.RestoreTime
 	}
 	return merged
-}
-
-// HasActiveKey reports whether the node could use an epoch's signing key after the restore as generation.
-func (l List) HasActiveKey(generation uint64) bool {
-	return l.ActiveKey != nil && l.Generation == generation
 }
 
 // Encode returns the contents of FileName.

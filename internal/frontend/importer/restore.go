@@ -94,7 +94,5 @@ func (p *planner) hasFormerSigningKey(entry *custody.Record) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	sender, present := config.GetMember(p.company), p.source.Clock.Config.GetMember(p.company)
-	return sender == nil || present == nil || !sender.SigningKey.Equal(present.SigningKey) ||
-		p.source.Query.IsKeyRetired(present.SigningKey), nil
+	return p.source.Query.MayPrecedeRestore(config), nil
 }

@@ -44,8 +44,8 @@ func (a *ledgerAPI) waitForCatchUp(ctx context.Context) error {
 		return err
 	}
 	if !a.options.WaitForCatchUp(ctx, consistencyTimeout) {
-		return status.Errorf(codes.DeadlineExceeded, "the restored company did not catch up with the shared chain within "+
-			"%s; a read that is not linearizable (--local) shows its earlier state", consistencyTimeout)
+		return status.Errorf(codes.DeadlineExceeded, "the restored company did not catch up within %s with an epoch "+
+			"that approves its restore; a read that is not linearizable (--local) shows the state so far", consistencyTimeout)
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
@@ -110,17 +109,10 @@ func checkMarkerGeneration(query *replica.Query, after resumePoint, markerIndex 
 		return newInvalidArgument("after", progress.NewLossError("cursor "+after.String(), after.markerGeneration))
 	}
 	config, err := query.GetEpochConfig(progress.GetEpoch(after.Index))
-	if err != nil || !mayPrecedeRestore(query, config) {
+	if err != nil || !query.MayPrecedeRestore(config) {
 		return err
 	}
 	return newInvalidArgument("after", fmt.Errorf("%s is ambiguous in the view LEDGER since the restore of "+
 		"generation %d: if you read it before that restore, discard your copy and read from the start; otherwise pass %s",
 		after, generation, resumePoint{after.Position, generation}))
-}
-
-// mayPrecedeRestore reports whether the epoch of config can have started before a restore of the company. A restore
-// retires the signing keys of all such epochs.
-func mayPrecedeRestore(query *replica.Query, config *consortium.Config) bool {
-	member := config.GetMember(query.GetProgress().Company)
-	return member == nil || query.IsKeyRetired(member.SigningKey)
 }

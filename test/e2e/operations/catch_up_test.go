@@ -1,11 +1,7 @@
 package operations
 
 import (
-	"bytes"
-	"encoding/json"
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +9,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // submitLinkedHandoff sends one attempt of a handoff with a put as the first company, and returns the HTTP status.
@@ -51,11 +46,8 @@ func TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp(t *testing.T) {
 	planArguments := o.prepareRecovery(participants)
 	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(intact.Nodes)...))
 	o.runAs(company, "record", "put", "booking", `"invoiced"`)
-	var readStatus int
-	waitUntil(t, "the read is answered", func() bool {
-		readStatus = o.getLinearizableStatus(container)
-		return readStatus < http.StatusInternalServerError
-	})
+	o.waitForStatusText(company, "lacks its signing key")
+	require.Equal(t, http.StatusGatewayTimeout, o.getLinearizableStatus(container))
 	require.Equal(t, http.StatusServiceUnavailable, o.submitLinkedHandoff(container))
 
 	require.NoError(t, o.StartAndWait(ctx, intact.Nodes...))
@@ -63,7 +55,7 @@ func TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp(t *testing.T) {
 	o.runAs(participants[0], applyArguments...)
 	o.commitLinkedHandoff(container)
 	o.requireOutput(company, "invoiced", "record", "get", "booking")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, http.StatusNotFound, readStatus) })
+	o.waitForLinearizableRead(container)
 }
 
 func TestKeyThatAnIsolatedRestoreMissedDoesNotCountAsNew(t *testing.T) {
@@ -79,7 +71,7 @@ func TestKeyThatAnIsolatedRestoreMissedDoesNotCountAsNew(t *testing.T) {
 	require.NoError(t, o.StartAndWait(ctx, o.ListNodes()...))
 	waitForPosition(t, company, position)
 
-	// The restart holds the company in the epoch of the key that the restore has not retired.
+	// The restart holds the company in the epoch of the key that the restore did not know.
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
 	o.runAs(company, "record", "put", "booking", `"invoiced"`)
@@ -89,8 +81,7 @@ func TestKeyThatAnIsolatedRestoreMissedDoesNotCountAsNew(t *testing.T) {
 	require.NoError(t, o.StartAndWait(ctx, otherNodes...))
 	o.rotateSigningKey(company)
 	o.commitLinkedHandoff(container)
-	listStatus := o.getHTTP(company, "/v1/entries?after="+position).StatusCode
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusBadRequest, listStatus) })
+	require.Equal(t, http.StatusBadRequest, o.getHTTP(company, "/v1/entries?after="+position).StatusCode)
 
 	// With an approved key, a read needs no other company.
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
@@ -106,30 +97,11 @@ func TestRestoreStaysCompleteAfterTheLossOfTheSigningKey(t *testing.T) {
 	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
 	o.rotateSigningKey(company)
 	container, _ := o.registerContainer(company)
-	listFile := filepath.Join(company.Nodes[0].DataDirectory, "ledger", "revocations.json")
-	var list []byte
-	waitUntil(t, "the node has stored its active key", func() bool {
-		var err error
-		list, err = os.ReadFile(listFile)
-		return err == nil && bytes.Contains(list, []byte("active_key"))
-	})
+	o.waitForLinearizableRead(container)
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	require.NoError(t, company.Files.ReplaceSigningKeys())
 	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
 	o.waitForLinearizableRead(container)
-
-	// Release 0.2.0 stored no active key.
-	require.NoError(t, o.Kill(ctx, company.Nodes...))
-	var fields map[string]any
-	require.NoError(t, json.Unmarshal(list, &fields))
-	delete(fields, "active_key")
-	list, err := json.Marshal(fields)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(listFile, list, 0o600))
-	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
-	o.runAs(company, "record", "put", "booking", "1")
-	readStatus := o.getLinearizableStatus(container)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, readStatus) })
 }
 
 func TestRestoredFormerMemberKnowsOfItsReturnWhileTheOthersAreDown(t *testing.T) {
@@ -148,8 +120,12 @@ func TestRestoredFormerMemberKnowsOfItsReturnWhileTheOthersAreDown(t *testing.T)
 	o.restoreBackup(company)
 	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
 
-	// A company that is still removed has the same state and messages, and must be able to read.
-	o.waitForLinearizableRead(earlierContainer)
-	readStatus := o.getLinearizableStatus(laterContainer)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, http.StatusNotFound, readStatus) })
+	// A company that is still removed has the same state and messages, so only a plain read can be answered.
+	o.runAs(company, "record", "put", "booking", "1")
+	require.Equal(t, http.StatusOK, o.getHTTP(company, "/v1/containers/"+earlierContainer).StatusCode)
+	require.Equal(t, http.StatusGatewayTimeout, o.getLinearizableStatus(laterContainer))
+
+	require.NoError(t, o.StartAndWait(ctx, o.ListNodes()...))
+	o.rotateSigningKey(company)
+	o.waitForLinearizableRead(laterContainer)
 }
