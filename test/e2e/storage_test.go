@@ -211,9 +211,11 @@ func checkRestore(c *testCluster) {
 	// The old client has seen positions of the lost generation.
 	c.clients[lost] = c.connect(lost.Profile)
 	c.requireBookings(c.clients[lost], 9100)
-	require.Regexp(t, "^"+lost.Name+`\.2:`, c.putBookings(lost, 9200, 9210)[0].Position)
+	lostGeneration := clustertest.ParsePosition(t, lostWrite.Position).Generation
+	written := c.putBookings(lost, 9200, 9210)[0]
+	require.Greater(t, clustertest.ParsePosition(t, written.Position).Generation, lostGeneration)
 	_, err := c.clients[lost].GetEntry(c.newContext(), &nerovav1.GetEntryRequest{Position: lostWrite.Position})
-	require.ErrorContains(t, err, "names generation 1")
+	require.ErrorContains(t, err, fmt.Sprintf("names generation %d,", lostGeneration))
 
 	// The old key is still in the nodes' directory, but signs nothing.
 	output, err := c.RunCommand(c.newContext(), "container", "handoff", provedContainer, "--to", other.Name,

@@ -23,8 +23,8 @@ const (
 	maxVersionsPerSecond      = 1_000_000
 	// versionLimit is the first integer whose successor is not exact in an IEEE 754 double.
 	versionLimit = 1 << 53
-	// maxVersionBase is the offset of the last numbered generation whose versions are all below versionLimit.
-	maxVersionBase = (versionLimit/ledger.GenerationStride - 1) * ledger.GenerationStride
+	// maxExactGeneration is the last numbered generation whose versions are all below versionLimit.
+	maxExactGeneration = versionLimit / ledger.GenerationStride
 )
 
 // randomRange says how many random bits are added to a number that follows the clock, or else its predecessor.
@@ -68,7 +68,8 @@ func DrawNonce() uint64 {
 type LineageSeed struct {
 	Nonce uint64
 	Time  time.Time
-	// MinGeneration, unless 0, raises the record versions to at least those of that numbered generation.
+	// MinGeneration, unless 0, raises the record versions to at least those of that numbered generation. It does not
+	// affect a chain that has left the numbered ones, whose versions would otherwise fall at a restore with a lower value.
 	MinGeneration uint64
 }
 
@@ -113,8 +114,9 @@ func (r *Replica) followStamp(stamp stampMilliseconds) {
 }
 
 func (r *Replica) openRestoredLineage(seed LineageSeed) {
-	restoreCount := min(max(seed.MinGeneration, 1)-1, maxVersionBase/ledger.GenerationStride)
-	r.versionBase = max(r.versionBase, restoreCount*ledger.GenerationStride)
+	if r.lineages.GetLast().IsNumbered() && seed.MinGeneration > 0 {
+		r.versionBase = max(r.versionBase, (min(seed.MinGeneration, maxExactGeneration)-1)*ledger.GenerationStride)
+	}
 	r.generationStarts = append(r.generationStarts, r.writer.Chain.GetSize())
 	r.openLineage(stampID{nonce: seed.Nonce}, seed.Time.UnixMilli(), true)
 }

@@ -158,14 +158,14 @@ func TestNumberedGenerationsKeepTheirPositionsAndVersions(t *testing.T) {
 }
 
 func TestVersionsGrowAndStayExactWithAnyClockAndRestoreCount(t *testing.T) {
-	for _, year := range []int{1970, 2030, 9999} {
+	for year, minGeneration := range map[int]uint64{1970: 3, 2030: 1, 2031: 10_000, 9998: 1, 9999: 90} {
 		h := newLineageHarness(t)
 		h.stamp.Time = time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)
 		var previousVersion uint64
-		for generation := range uint64(100) {
-			h.restoreLastFlush(generation)
+		for range 100 {
+			h.restoreLastFlush(minGeneration)
 			position, version := h.putBooking()
-			require.Greater(t, version, max(previousVersion, (min(max(generation, 1), 90)-1)*ledger.GenerationStride))
+			require.Greater(t, version, max(previousVersion, (min(minGeneration, 90)-1)*ledger.GenerationStride))
 			require.Less(t, version, uint64(1<<53))
 			parsed, err := ledger.ParsePosition(position.String())
 			require.NoError(t, err)
@@ -173,6 +173,20 @@ func TestVersionsGrowAndStayExactWithAnyClockAndRestoreCount(t *testing.T) {
 			previousVersion = version
 			h.flush()
 		}
+	}
+}
+
+func TestRestoreWithALowerGenerationLowersNoVersion(t *testing.T) {
+	h := newLineageHarness(t)
+	_, previousVersion := h.putBooking()
+	h.flush()
+	backup := h.fs.CrashClone(h.survival)
+	for _, minGeneration := range []uint64{500, 3, 0} {
+		h.fs = backup
+		h.restoreLastFlush(minGeneration)
+		_, version := h.putBooking()
+		require.Greater(t, version, previousVersion)
+		previousVersion = version
 	}
 }
 

@@ -52,20 +52,23 @@ func TestDAGPagesBackToTheFirstEntry(t *testing.T) {
 	}
 	last := clustertest.Commit(t, members.carrier, puts...)
 	tab := signIn(t, members.cluster.Companies[0], "#/entries/"+last.Position)
+	end := clustertest.ParsePosition(t, last.Position)
 	waitForIndex := func(index uint64) {
 		t.Helper()
-		tab.waitForText("#dag [aria-current=true]", fmt.Sprintf("carrier1:%d: put", index))
+		position := end
+		position.Index = index
+		tab.waitForText("#dag [aria-current=true]", position.String()+": put")
 	}
 	const laneLength = 11
-	waitForIndex(last.Version)
+	waitForIndex(end.Index)
 	tab.activateByKeyboard("#private-lane a:first-of-type")
-	waitForIndex(last.Version - laneLength)
+	waitForIndex(end.Index - laneLength)
 	tab.pressKeys(kb.Enter)
-	waitForIndex(last.Version - 2*laneLength)
+	waitForIndex(end.Index - 2*laneLength)
 	tab.waitForText("#dag .private", "carrier1:0: opening")
 	tab.waitForNoText("#private-lane", "Older")
 	tab.activateByKeyboard("#private-lane a")
-	waitForIndex(last.Version - laneLength)
+	waitForIndex(end.Index - laneLength)
 }
 
 func TestDAGIsOneTabStopUnderLoad(t *testing.T) {
@@ -118,8 +121,10 @@ func TestDAGShowsAnEntryThatARestoreHasWovenAgain(t *testing.T) {
 	_, err := clustertest.NewClient(t, company).GetEntry(t.Context(),
 		&nerovav1.GetEntryRequest{Position: position, MinimumPosition: position})
 	require.NoError(t, err)
+	written := clustertest.Commit(t, clustertest.NewClient(t, company), client.Put("booking", nil))
+	restoredChain, _, _ := strings.Cut(written.Position, ":")
 
 	tab := signIn(t, company, "#/entries/"+position)
 	tab.waitForText("#dag .shared[aria-current=true]", "register")
-	tab.waitForText("#dag", company.Name+".2:")
+	tab.waitForText("#dag", restoredChain+":")
 }

@@ -74,7 +74,8 @@ func TestReturningCompanyReusesNoPositionVersionOrRequestID(t *testing.T) {
 
 			sender = clustertest.NewClient(t, returning)
 			written := clustertest.Commit(t, sender, client.Put("booking", nil))
-			require.Contains(t, written.Position, returning.Name+".2:")
+			require.Greater(t, clustertest.ParsePosition(t, written.Position).Generation,
+				clustertest.ParsePosition(t, lost.Position).Generation)
 			require.Greater(t, written.Version, lost.Version)
 			repeated, err := sender.SubmitWithID(ctx, requestID, remark)
 			require.NoError(t, err)
