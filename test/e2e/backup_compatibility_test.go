@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,7 +74,8 @@ func TestBackupsOfEveryVersionAreRestored(t *testing.T) {
 			company, node := c.Companies[0], c.ListNodes()[0]
 			c.configureArchive(filepath.Join(fixture.Directory, archiveDirectoryName))
 			clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", node.ConfigFile, backupDirectory)
-			if name := filepath.Base(path); name != "0.2.0.zip" && name != "rules-3.zip" { // Those have no continuous backup.
+			hasContinuousBackup := !slices.Contains([]string{"0.2.0.zip", "rules-3.zip", "0.3.0.zip"}, filepath.Base(path))
+			if hasContinuousBackup {
 				clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", node.ConfigFile,
 					"--from-archive", "--work-directory", t.TempDir())
 			}
