@@ -2,11 +2,9 @@ package simulation
 
 import (
 	"context"
-	"crypto/ed25519"
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
@@ -36,7 +34,7 @@ func (p *process) startAgent() {
 	w := p.world
 	options := agent.Options{
 		ID: w.genesis.ID, Company: p.company.name,
-		GetKeys:       func(*consortium.Config) []ed25519.PrivateKey { return p.company.keys },
+		GetKeys:       p.listUsableKeys,
 		Engines:       []global.Factory{w.GlobalEngine},
 		GetLinkStatus: func(company string) link.Status { return p.agent.getLink(company).GetStatus() },
 		Nonce:         w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),
@@ -49,6 +47,8 @@ func (p *process) startAgent() {
 	}
 	if p.company.isFaulty {
 		options.Interceptor = byzantine.New(func() fault.Byzantine { return p.company.behavior })
+	} else {
+		options.GetCheckedSlot = p.generation.GetSlotReader()
 	}
 	p.agent = &agentRunner{process: p, core: agent.NewCore(options), startedAt: w.now}
 	p.agent.addInput(func(time.Duration) {})

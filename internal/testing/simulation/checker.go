@@ -70,11 +70,19 @@ type companyHistory struct {
 	// proposedRecords holds the agents' records by nonce and sequence, if a log entry may have only a part of one.
 	proposedRecords map[[2]uint64][]byte
 	// digests maps each signed statement, without its digest, to that digest.
-	digests map[consortium.Statement]consortium.Hash
+	digests map[signedStatement]consortium.Hash
+	// acknowledgedSize is the end of the last shared request that a node has acknowledged.
+	acknowledgedSize uint64
+}
+
+// signedStatement names the restore of its signing key, because a new key may sign a lost batch's number again.
+type signedStatement struct {
+	consortium.Statement
+	restoreID consortium.RestoreID
 }
 
 func newCompanyHistory() companyHistory {
-	return companyHistory{states: map[uint64]logState{}, digests: map[consortium.Statement]consortium.Hash{}}
+	return companyHistory{states: map[uint64]logState{}, digests: map[signedStatement]consortium.Hash{}}
 }
 
 func (h *companyHistory) getSharedSize() uint64 { return h.executedSize }
@@ -201,6 +209,7 @@ func (w *world) checkAcknowledgement(p *process, sent *request, response service
 	if markedSize := p.progress.Applied.Size; firstIndex+uint64(count) > markedSize {
 		w.fail("P6: %s acknowledges shared index %d, but its ledger has %d shared entries", p.name, firstIndex, markedSize)
 	}
+	p.company.history.acknowledgedSize = max(p.company.history.acknowledgedSize, firstIndex+uint64(count))
 	// A faulty company counts, since it may have signed.
 	holders := map[string]bool{}
 	for _, company := range w.companies {
@@ -261,7 +270,7 @@ func (w *world) checkFrame(sender *company, frame []byte, messages []wire.Messag
 			batch, err := wire.DecodeBatch(message.Body)
 			w.requireSuccess(err, "decode a batch")
 			if batch.Origin == sender.name {
-				w.checkStatement(sender, batch.ComputeStatement(w.genesis.Config), nil)
+				w.checkStatement(sender, message.Epoch, batch.ComputeStatement(w.genesis.Config), nil)
 			}
 		case wire.KindShare:
 			share, err := wire.DecodeShare(message.Body)
@@ -281,9 +290,9 @@ func (w *world) checkEngineMessage(sender *company, message wire.Message) {
 	w.requireSuccess(err, "decode an engine message")
 	switch decoded := decoded.(type) {
 	case bft.Proposal:
-		w.checkStatement(sender, decoded.GetStatement(message.Epoch), decoded.Signature[:])
+		w.checkStatement(sender, message.Epoch, decoded.GetStatement(message.Epoch), decoded.Signature[:])
 	case bft.ViewChange:
-		w.checkStatement(sender, decoded.Report.GetStatement(message.Epoch), decoded.Report.Signature[:])
+		w.checkStatement(sender, message.Epoch, decoded.Report.GetStatement(message.Epoch), decoded.Report.Signature[:])
 		w.statistics.ReportCount++
 		w.statistics.HighestView = max(w.statistics.HighestView, decoded.Report.View)
 	case bft.Vote:
@@ -291,17 +300,19 @@ func (w *world) checkEngineMessage(sender *company, message wire.Message) {
 		if decoded.Kind == bft.KindEndorsement {
 			signature = nil // The selection is stored instead.
 		}
-		w.checkStatement(sender, decoded.GetStatement(message.Epoch), signature)
+		w.checkStatement(sender, message.Epoch, decoded.GetStatement(message.Epoch), signature)
 	}
 }
 
 // checkStatement checks a signed statement against the sender's earlier ones.
 // An accepted record must hold storedSignature, which may be nil.
-func (w *world) checkStatement(sender *company, statement consortium.Statement, storedSignature []byte) {
-	key := statement
+func (w *world) checkStatement(sender *company, epoch uint64, statement consortium.Statement, storedSignature []byte) {
+	key := signedStatement{statement, sender.findKeyRestore(w.getEpochConfig(epoch))}
 	key.Digest = consortium.Hash{}
 	digest, isRepeated := sender.history.digests[key]
 	switch {
+	case sender.isRolledBack:
+		w.fail("P8: %s signs a statement of kind %d after the rollback of its disks", sender.name, key.Kind)
 	case isRepeated && digest != statement.Digest:
 		w.fail("P8: %s signs two digests of kind %d in epoch %d, view %d, slot %d", sender.name, key.Kind, key.Epoch,
 			key.View, key.Slot)

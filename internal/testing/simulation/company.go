@@ -14,6 +14,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -42,7 +43,7 @@ func getGenesis(options Options, memberCount, faultCount int) *consortiumtest.Co
 // name and one key.
 type company struct {
 	name   string
-	keys   []ed25519.PrivateKey
+	keys   []config.SigningKeyFile
 	secret *ledger.Secret
 	nodes  []*node
 	// isFaulty exempts the company from the promises.
@@ -56,6 +57,13 @@ type company struct {
 	damagedNode          *node
 	diskReplacementCount int
 	history              companyHistory
+	// losesDisks makes the company count toward f, although it keeps the promises.
+	losesDisks bool
+	// isRolledBack is set while all disks lack a batch of the company. stoppedDisk is that of a node which has found it.
+	isRolledBack bool
+	stoppedDisk  *vfs.MemFS
+	// lostSharedSize is history.acknowledgedSize at the last restore.
+	lostSharedSize uint64
 }
 
 // node is one machine: what outlives a process.
@@ -84,28 +92,33 @@ type node struct {
 // addCompany bootstraps and starts a company.
 func (w *world) addCompany(name string, key ed25519.PrivateKey, nodeCount int) *company {
 	added := &company{
-		name: name, keys: []ed25519.PrivateKey{key}, history: newCompanyHistory(),
+		name: name, keys: []config.SigningKeyFile{{Key: key}}, history: newCompanyHistory(),
 		secret: ledger.NewSecret(sha256.Sum256(fmt.Append(nil, "secret", len(w.companies)))),
 	}
-	var members []companylog.Member
 	for index := range nodeCount {
 		nodeName := fmt.Sprintf("c%d-n%d", len(w.companies), index)
-		members = append(members, companylog.Member{Name: nodeName})
 		added.nodes = append(added.nodes, &node{
 			world: w, company: added, name: nodeName, disk: vfs.NewCrashableMem(), counter: new(companylog.MemorySyncCounter),
 		})
 	}
 	w.companies = append(w.companies, added)
 	for _, node := range added.nodes {
-		w.requireSuccess(companylog.Bootstrap(node.disk, logDirectory, node.name, members), "bootstrap")
+		w.requireSuccess(companylog.Bootstrap(node.disk, logDirectory, node.name, added.listMembers()), "bootstrap")
 		node.startProcess()
 	}
 	return added
 }
 
+func (c *company) listMembers() (members []companylog.Member) {
+	for _, node := range c.nodes {
+		members = append(members, companylog.Member{Name: node.name})
+	}
+	return members
+}
+
 // addTwin makes original faulty, and starts a second company under its key.
 func (w *world) addTwin(original *company) *company {
-	twin := w.addCompany(original.name, original.keys[0], 1)
+	twin := w.addCompany(original.name, original.keys[0].Key, 1)
 	original.isFaulty, twin.isFaulty = true, true
 	return twin
 }
@@ -119,7 +132,7 @@ func (w *world) listNodes() []*node {
 }
 
 func (w *world) hasFaultyCompany() bool {
-	return slices.ContainsFunc(w.companies, func(company *company) bool { return company.isFaulty })
+	return slices.ContainsFunc(w.companies, func(company *company) bool { return company.isFaulty || company.losesDisks })
 }
 
 // findNode returns nil if the company has no node called name.

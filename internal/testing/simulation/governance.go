@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -54,7 +55,7 @@ func (w *world) prepareRotation(keyName string) governance.Change {
 	).name
 	for _, company := range w.companies {
 		if company.name == name {
-			company.keys = append(company.keys, key)
+			company.keys = append(company.keys, config.SigningKeyFile{Key: key})
 		}
 	}
 	return governance.Change{Update: []governance.Update{{Name: name, SigningKey: member.SigningKey}}}
@@ -126,7 +127,7 @@ func (w *world) signReadiness(signer *company) (statement ledger.Transaction, is
 	}
 	next, err := proposals[0].Change.BuildConfig(config)
 	w.requireSuccess(err, "build an approved configuration")
-	for _, key := range signer.keys {
+	for _, key := range leader.listUsableKeys(config) {
 		if member := next.GetMember(signer.name); member != nil && member.SigningKey.Equal(key.Public()) {
 			operation := proposals[0].SignReadiness(signer.name, consortium.NewSigner(w.genesis.ID, key))
 			return w.newTransaction(governance.Name, operation), true

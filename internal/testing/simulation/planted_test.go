@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -22,6 +23,8 @@ type plantedBug struct {
 	original, replacement string
 	// promise matches the start of the violation that the simulator must report.
 	promise string
+	// test finds the bug. It defaults to TestSeeds.
+	test string
 }
 
 var plantedBugs = []plantedBug{
@@ -73,6 +76,18 @@ var plantedBugs = []plantedBug{
 		original:    "r.executePrivateRequest(request)",
 		replacement: "r.queueSharedRequest(request); r.executePrivateRequest(request)",
 	},
+	{
+		name: "signature with a key from before the restore", file: "internal/company/generation/keys.go", promise: "P8",
+		original: " && progress.Restore.IsApprovedIn(current.Epoch)", test: "TestRestoreSeeds",
+	},
+	{
+		name: "shared read before the approval of a restore", file: "internal/company/generation/core.go", promise: "P6",
+		original: "progress.Restore.IsApprovedIn(progress.Keyring.Config.Epoch) && ", test: "TestRestoreSeeds",
+	},
+	{
+		name: "signature before the search for a rollback", file: "internal/company/generation/core.go", promise: "P8",
+		original: "if c.isSearchComplete.Load() {", replacement: "if true {", test: "TestRestoreSeeds",
+	},
 }
 
 func TestEachPlantedBugMatchesOneSourceLine(t *testing.T) {
@@ -88,7 +103,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", bug.writeOverlay(t), "-vet=off", ".", "-run",
-				"^TestSeeds$", "-seeds", "5000")
+				"^"+cmp.Or(bug.test, "TestSeeds")+"$", "-seeds", "5000")
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "the simulator passes with the bug")
 			finding := regexp.MustCompile(`seed \d+ \S+ at \S+: ` + bug.promise + `: .{0,120}`).Find(output)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/generation"
 	"github.com/nerova-freight/ledger/internal/company/pipeline"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -28,10 +29,11 @@ const (
 // process is one run of a node. It stands in for package node, and drives the pipeline and the company log.
 type process struct {
 	*node
-	log      *companylog.Core
-	pipeline *pipeline.Pipeline
-	service  *service.Service
-	replica  *replica.Replica
+	log        *companylog.Core
+	pipeline   *pipeline.Pipeline
+	service    *service.Service
+	replica    *replica.Replica
+	generation *generation.Core
 	// The pipeline follows status after a delay, as with OnStatusChange.
 	status   companylog.Status
 	progress replica.Progress
@@ -64,10 +66,36 @@ func (n *node) startProcess() {
 	p.pipeline = p.newPipeline()
 	p.service = p.pipeline.GetService()
 	w.logger.Info("start", "node", n.name)
+	p.replica = n.openReplica(p.service.IsAwaited)
+	n.process = p
+	w.requireSuccess(p.pipeline.Attach(p.replica), "attach the replica of "+n.name)
+	p.loadProgress()
+	p.generation = generation.NewCore(n.getWallTime(), p.service.GetProgress())
 	var err error
-	p.replica, err = replica.Open(replica.Options{
+	p.log, err = companylog.OpenCore(companylog.Options{
+		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine,
+		StateMachine: stateMachine{p.pipeline, p},
+		GetWallTime:  n.getWallTime, IsConfiguredAlone: func() bool { return len(n.company.nodes) == 1 },
+		SyncCounter: n.counter, Now: w.getTime, Random: w.forkRandom(),
+		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10,
+		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10},
+	})
+	w.requireSuccess(err, "open the log of "+n.name)
+	p.schedule(0, p.tickPipeline)
+	p.schedule(0, p.stepGeneration)
+	for _, peer := range n.company.nodes {
+		n.sendOnMesh(peer, nil, func(receiver *process) {
+			receiver.log.NotifyConnected(n.name)
+			receiver.pipeline.HandleConnected(n.name)
+		})
+	}
+}
+
+func (n *node) openReplica(isAwaited func(replica.RequestKey) bool) *replica.Replica {
+	w := n.world
+	opened, err := replica.Open(replica.Options{
 		Company: n.company.name, Genesis: w.genesis.Config, Secret: n.company.secret, Contracts: w.contracts,
-		IsAwaited: p.service.IsAwaited,
+		IsAwaited: isAwaited,
 		CheckEngine: func(config *consortium.Config) error {
 			return w.GlobalEngine.CheckBound(len(config.Members), config.FaultCount)
 		},
@@ -79,25 +107,7 @@ func (n *node) startProcess() {
 		},
 	})
 	w.requireSuccess(err, "open the replica of "+n.name)
-	n.process = p
-	w.requireSuccess(p.pipeline.Attach(p.replica), "attach the replica of "+n.name)
-	p.loadProgress()
-	p.log, err = companylog.OpenCore(companylog.Options{
-		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine,
-		StateMachine: stateMachine{p.pipeline, p},
-		GetWallTime:  n.getWallTime, IsConfiguredAlone: func() bool { return len(n.company.nodes) == 1 },
-		SyncCounter: n.counter, Now: w.getTime, Random: w.forkRandom(),
-		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10,
-		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10},
-	})
-	w.requireSuccess(err, "open the log of "+n.name)
-	p.schedule(0, p.tickPipeline)
-	for _, peer := range n.company.nodes {
-		n.sendOnMesh(peer, nil, func(receiver *process) {
-			receiver.log.NotifyConnected(n.name)
-			receiver.pipeline.HandleConnected(n.name)
-		})
-	}
+	return opened
 }
 
 func (n *node) closeProcess() {

@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -321,7 +322,7 @@ func TestEpochEndsBelowDecidedSlots(t *testing.T) {
 		runScenario(t, options, 4, 1, func(w *world) {
 			origin := w.companies[1]
 			member, key := consortiumtest.NewMember("rotated")
-			origin.keys = append(origin.keys, key)
+			origin.keys = append(origin.keys, config.SigningKeyFile{Key: key})
 			origin.findLeader().killProcess() // An agent reads its keys when it starts.
 			w.runFor(time.Second)
 			w.healFaults()
