@@ -180,7 +180,7 @@ func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T
 
 	c.restoreFromNode(company.Nodes[0], "ledger/discarded-1")
 	c.requireBookings(c.connect(company.Profile), bookingCount)
-	c.runAs(company, "container", "show", provedContainer)
+	c.runAs(company, "container", "show", provedContainer, "--local")
 	require.Equal(t, expected, put())
 }
 

@@ -120,5 +120,5 @@ func TestDiscardedLedgerIsRestoredWithTheHistoryAfterTheFounderHasLeft(t *testin
 	history := os.DirFS(filepath.Join(oldDirectory, "history"))
 	require.NoError(t, os.CopyFS(filepath.Join(node.DataDirectory, "history"), history))
 	require.NoError(t, o.StartAndWait(newTestContext(t), node))
-	o.runAs(joined, "container", "show", container)
+	o.runAs(joined, "container", "show", container, "--local")
 }
