@@ -260,6 +260,10 @@ func (n *importNode) Submit(
 	}
 }
 
+// importRecordWrites holds an import's writes of its own records, which authorizeImport has covered. A credential with
+// a list of operations cannot send them itself.
+type importRecordWrites struct{ decodedTransactions }
+
 func (n *importNode) submitOnce(
 	ctx context.Context, request *nerovav1.SubmitRequest, transactions decodedTransactions,
 ) (*nerovav1.SubmitResponse, error) {
@@ -268,7 +272,11 @@ func (n *importNode) submitOnce(
 		return nil, convertError(err)
 	}
 	done := make(chan *submission, 1)
-	err := n.api.startSubmission(ctx, request, transactions, func(finished *submission) { done <- finished })
+	var list transactionList = transactions
+	if !transactions[0].IsShared() {
+		list = importRecordWrites{transactions}
+	}
+	err := n.api.startSubmission(ctx, request, list, func(finished *submission) { done <- finished })
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -169,7 +169,7 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 		l.refusalCode = codes.Unimplemented
 		return nil, fmt.Errorf("no contract is named %.40q", call.Contract)
 	}
-	if err == nil {
+	if _, isAuthorized := l.transactionList.(importRecordWrites); err == nil && !isAuthorized {
 		err = authorizeWrite(l.grant, transaction)
 	}
 	if err == nil && l.deferredRefusal == nil {
