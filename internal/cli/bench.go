@@ -40,6 +40,7 @@ func (f *consortiumFlags) register(command *cobra.Command) {
 	registerSpecFlags(flags, &f.spec)
 	for _, name := range []string{
 		"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval", "cache-size",
+		"round-trips",
 	} {
 		command.MarkFlagsMutuallyExclusive("dir", name)
 		if name != "profiles" {
@@ -55,8 +56,8 @@ func (f *consortiumFlags) withConsortium(
 	ctx context.Context, log io.Writer, use func(*cluster.Cluster, []*client.Profile) error,
 ) error {
 	if f.isTemporary() {
-		fmt.Fprintf(log, "Starting a temporary cluster of %d companies with %d nodes each...\n", f.spec.CompanyCount,
-			f.spec.NodeCount)
+		fmt.Fprintf(log, "Starting a temporary cluster of %d companies with %s nodes each...\n", f.spec.CompanyCount,
+			f.spec.FormatNodeCounts())
 		temporary, err := ledgerbench.StartTemporaryCluster(ctx, f.spec)
 		if err != nil {
 			return err
@@ -218,7 +219,10 @@ func (f *benchFlags) runSearch(command *cobra.Command) (err error) {
 // registerSpecFlags adds the flags that describe a new cluster.
 func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 	flags.IntVar(&spec.CompanyCount, "companies", cluster.DefaultCompanyCount, "number of companies")
-	flags.IntVar(&spec.NodeCount, "nodes", cluster.DefaultNodeCount, "number of nodes in each company")
+	flags.IntSliceVar(&spec.NodeCounts, "nodes", []int{cluster.DefaultNodeCount},
+		"number of nodes in each company, or a list that is assigned to the companies in rotation")
+	flags.TextVar(&spec.RoundTrips, "round-trips", cluster.RoundTrips(nil),
+		"`MATRIX` of milliseconds between regions, such as 0,80/80,0; the companies are assigned to them in rotation")
 	flags.StringSliceVar(&spec.LocalEngines, "local-engine", []string{"raft"},
 		"local engines, assigned to the companies in rotation: raft, paxos")
 	flags.StringVar(&spec.GlobalEngine, "global-engine", "pbft", "global engine: pbft, fastbft")

@@ -48,9 +48,9 @@ func newClusterUpCommand(flags *clusterFlags) *cobra.Command {
 			"All keys are in one directory, so use it for development and tests only.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if spec.CompanyCount < 1 || spec.NodeCount < 1 {
-				return fmt.Errorf("--companies is %d and --nodes is %d, expected at least 1 each", spec.CompanyCount,
-					spec.NodeCount)
+			if spec.CompanyCount < 1 || slices.Min(spec.NodeCounts) < 1 {
+				return fmt.Errorf("--companies is %d and --nodes is %s, expected at least 1 each", spec.CompanyCount,
+					spec.FormatNodeCounts())
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
@@ -92,7 +92,8 @@ func checkSpecFlags(command *cobra.Command, requested, existing cluster.Spec) er
 		existing any
 	}{
 		{"companies", requested.CompanyCount == existing.CompanyCount, existing.CompanyCount},
-		{"nodes", requested.NodeCount == existing.NodeCount, existing.NodeCount},
+		{"nodes", requested.FormatNodeCounts() == existing.FormatNodeCounts(), existing.FormatNodeCounts()},
+		{"round-trips", requested.RoundTrips.String() == existing.RoundTrips.String(), existing.RoundTrips},
 		{
 			"local-engine", slices.Equal(requested.LocalEngines, existing.LocalEngines),
 			strings.Join(existing.LocalEngines, ","),

@@ -20,7 +20,7 @@ import (
 const (
 	DefaultCompanyCount = 9
 	DefaultNodeCount    = 5
-	MaxCompanyCount     = 31
+	MaxCompanyCount     = 100
 	MaxNodeCount        = 9
 )
 
@@ -33,8 +33,12 @@ const (
 // Spec describes a new cluster. A zero field takes its default.
 type Spec struct {
 	CompanyCount int `json:"company_count"`
-	// NodeCount is the number of nodes in each company.
+	// NodeCount is the number of nodes in each company. With NodeCounts, Create sets it to the smallest of those.
 	NodeCount int `json:"node_count"`
+	// NodeCounts, if set, replace NodeCount, and are assigned to the companies in rotation.
+	NodeCounts []int `json:"node_counts,omitempty"`
+	// RoundTrips, if set, define regions, to which the companies are assigned in rotation.
+	RoundTrips RoundTrips `json:"round_trips_ms,omitempty"`
 	// LocalEngines are assigned to the companies in rotation. The default is raft.
 	LocalEngines []string `json:"local_engines"`
 	// GlobalEngine defaults to pbft.
@@ -56,10 +60,32 @@ func (s *Spec) normalize() error {
 	if s.CompanyCount < 1 || s.CompanyCount > MaxCompanyCount {
 		return fmt.Errorf("company count is %d, expected 1 to %d", s.CompanyCount, MaxCompanyCount)
 	}
-	if s.NodeCount < 1 || s.NodeCount > MaxNodeCount {
-		return fmt.Errorf("node count is %d, expected 1 to %d", s.NodeCount, MaxNodeCount)
+	if len(s.NodeCounts) > s.CompanyCount {
+		return fmt.Errorf("the list has %d node counts for %d companies", len(s.NodeCounts), s.CompanyCount)
 	}
-	return nil
+	for _, nodeCount := range s.ListNodeCounts() {
+		if nodeCount < 1 || nodeCount > MaxNodeCount {
+			return fmt.Errorf("node count is %d, expected 1 to %d", nodeCount, MaxNodeCount)
+		}
+	}
+	s.NodeCount = slices.Min(s.ListNodeCounts())
+	return s.RoundTrips.validate()
+}
+
+// ListNodeCounts returns the node counts that are assigned to the companies in rotation.
+func (s *Spec) ListNodeCounts() []int {
+	if len(s.NodeCounts) == 0 {
+		return []int{s.NodeCount}
+	}
+	return s.NodeCounts
+}
+
+// FormatNodeCounts returns ListNodeCounts as the value of --nodes.
+func (s *Spec) FormatNodeCounts() string { return formatList(s.ListNodeCounts()) }
+
+func (s *Spec) getNodeCount(companyIndex int) int {
+	counts := s.ListNodeCounts()
+	return counts[companyIndex%len(counts)]
 }
 
 // generateCompanyNames returns carrier1-4, port1-3, customs1 and insurer1 for a count of 9. A count of 4 or more
@@ -103,16 +129,17 @@ func (c *Cluster) Create(ctx context.Context, spec Spec) error {
 	return err
 }
 
-func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
-	companyPortCount := c.Spec.NodeCount * founding.PortCount
-	firstPort, err := c.reservePorts(len(names) * companyPortCount)
-	if err != nil {
-		return err
+func (c *Cluster) foundConsortium(ctx context.Context, names []string) (err error) {
+	firstPorts := make([]int, len(names))
+	for index := range names {
+		if firstPorts[index], err = c.reservePorts(c.Spec.getNodeCount(index) * founding.PortCount); err != nil {
+			return err
+		}
 	}
 	if err := runForEach(names, func(name string) error {
 		index := slices.Index(names, name)
-		return c.createCompany(name, c.Spec.LocalEngines[index%len(c.Spec.LocalEngines)],
-			firstPort+index*companyPortCount, names)
+		return c.createCompany(name, c.Spec.LocalEngines[index%len(c.Spec.LocalEngines)], c.Spec.getNodeCount(index),
+			firstPorts[index], names)
 	}); err != nil {
 		return err
 	}
@@ -138,16 +165,19 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 	}); err != nil {
 		return err
 	}
+	if err := c.assignRegions(ctx); err != nil {
+		return err
+	}
 	return c.writeManifest()
 }
 
 // createCompany generates a company directory with standing agreements to accept containers from partners.
-func (c *Cluster) createCompany(name, localEngine string, firstPort int, partners []string) error {
+func (c *Cluster) createCompany(name, localEngine string, nodeCount, firstPort int, partners []string) error {
 	settings := founding.Settings{
 		Name: name, LocalEngine: localEngine, MinCommitInterval: config.Duration(c.Spec.MinCommitInterval),
 	}
 	settings.CacheSize = c.Spec.CacheSize
-	for index := range c.Spec.NodeCount {
+	for index := range nodeCount {
 		settings.Nodes = append(settings.Nodes,
 			founding.Node{Name: formatNodeName(name, index+1), Host: loopbackHost, Port: firstPort + index*founding.PortCount})
 	}
@@ -189,7 +219,7 @@ func (c *Cluster) CreateCompany(ctx context.Context, name string) (*Company, err
 		return nil, err
 	}
 	names := c.ListCompanyNames()
-	if err := c.createCompany(name, c.Spec.LocalEngines[0], firstPort, names); err != nil {
+	if err := c.createCompany(name, c.Spec.LocalEngines[0], c.Spec.NodeCount, firstPort, names); err != nil {
 		return nil, err
 	}
 	if err := c.loadCompanies(append(names, name)); err != nil {
@@ -199,7 +229,7 @@ func (c *Cluster) CreateCompany(ctx context.Context, name string) (*Company, err
 	if err := c.bootstrapCompany(ctx, company); err != nil {
 		return nil, err
 	}
-	return company, c.writeManifest()
+	return company, errors.Join(c.assignRegions(ctx), c.writeManifest())
 }
 
 // CreateNode generates the directory of one more node of a company, and reloads the cluster. The caller must then add
@@ -227,5 +257,5 @@ func (c *Cluster) CreateNode(companyName string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nodes[0], nil
+	return nodes[0], c.assignRegions(context.Background())
 }

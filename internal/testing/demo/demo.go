@@ -52,8 +52,8 @@ func Run(ctx context.Context, options Options, output io.Writer) (report *bench.
 		return nil, err
 	}
 	fmt.Fprintf(output,
-		"1. Starting %d companies with %d nodes each: one process a node, with TLS, signatures and synced disks\n",
-		options.Spec.CompanyCount, options.Spec.NodeCount)
+		"1. Starting %d companies with %s nodes each: one process a node, with TLS, signatures and synced disks\n",
+		options.Spec.CompanyCount, options.Spec.FormatNodeCounts())
 	startTime := time.Now()
 	temporary, err := ledgerbench.StartTemporaryCluster(ctx, options.Spec)
 	if err != nil {

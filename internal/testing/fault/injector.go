@@ -78,7 +78,10 @@ func (i *Injector) reloadState() error {
 
 // GetCondition implements transport.Faults.
 func (i *Injector) GetCondition(peer pki.Identity) transport.Condition {
-	return i.current.Load().conditions[peer]
+	state := i.current.Load()
+	condition := state.conditions[peer]
+	condition.Delay += state.RegionDelays[peer.Company]
+	return condition
 }
 
 // GetByzantine returns the current misbehavior. The caller must not modify its slices.

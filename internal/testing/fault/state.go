@@ -41,6 +41,8 @@ type State struct {
 	DropsFrom []string `json:"drops_from,omitempty"`
 	// Delays are added to the messages sent to each peer.
 	Delays map[string]time.Duration `json:"delays_ns,omitempty"`
+	// RegionDelays are added to the messages sent to each company. They model distance, so they are never cleared.
+	RegionDelays map[string]time.Duration `json:"region_delays_ns,omitempty"`
 	// Bandwidths limit the bytes per second sent to each peer.
 	Bandwidths map[string]int64 `json:"bytes_per_second,omitempty"`
 	// DiskDelay is added to each sync and each positional write.

@@ -50,7 +50,10 @@ func TestClusterUpRefusesInvalidInput(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 	requireError("no cluster found", "status")
-	requireError("expected 1 to 31", "up", "--companies", "32")
+	requireError("expected 1 to 100", "up", "--companies", "101")
+	requireError("node count is 10", "up", "--nodes", "3,10")
+	requireError("are 80 and 70 ms", "up", "--round-trips", "0,80/70,0")
+	requireError("has 1 values, expected 2", "up", "--round-trips", "0,80/80")
 	requireError(`global_engine is "pfbt"`, "up", "--companies", "1", "--global-engine", "pfbt")
 	requireError(`local_engine is "rft"`, "up", "--companies", "1", "--local-engine", "rft")
 

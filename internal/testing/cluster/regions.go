@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/testing/fault"
+)
+
+const maxRoundTripMilliseconds = 10_000
+
+// RoundTrips is a symmetric matrix of the milliseconds between regions. Its diagonal applies between different
+// companies of one region. The text form separates values with commas and rows with slashes, as in "0,80/80,0".
+type RoundTrips [][]float64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *RoundTrips) UnmarshalText(text []byte) error {
+	var matrix RoundTrips
+	for rowText := range strings.SplitSeq(string(text), "/") {
+		var row []float64
+		for cell := range strings.SplitSeq(rowText, ",") {
+			value, err := strconv.ParseFloat(strings.TrimSuffix(strings.TrimSpace(cell), "ms"), 64)
+			if err != nil {
+				return fmt.Errorf("round trip is %q, expected a number of milliseconds", cell)
+			}
+			row = append(row, value)
+		}
+		matrix = append(matrix, row)
+	}
+	*r = matrix
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r RoundTrips) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+func (r RoundTrips) String() string {
+	var rows []string
+	for _, row := range r {
+		rows = append(rows, formatList(row))
+	}
+	return strings.Join(rows, "/")
+}
+
+func formatList[Number int | float64](values []Number) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(values), "[]"), " ", ",")
+}
+
+func (r RoundTrips) validate() error {
+	for rowIndex, row := range r {
+		if len(row) != len(r) {
+			return fmt.Errorf("row %d of the round trips has %d values, expected %d", rowIndex+1, len(row), len(r))
+		}
+		for columnIndex, value := range row[:rowIndex+1] {
+			if isInRange := value >= 0 && value <= maxRoundTripMilliseconds; !isInRange || value != r[columnIndex][rowIndex] {
+				return fmt.Errorf("round trips between regions %d and %d are %v and %v ms, expected one value from 0 to %d",
+					columnIndex+1, rowIndex+1, r[columnIndex][rowIndex], value, maxRoundTripMilliseconds)
+			}
+		}
+	}
+	return nil
+}
+
+// assignRegions assigns the companies to the regions in rotation, and gives each node its delays.
+func (c *Cluster) assignRegions(ctx context.Context) error {
+	matrix := c.Spec.RoundTrips
+	if len(matrix) == 0 {
+		return nil
+	}
+	return c.UpdateFaults(ctx, c.ListNodes(), func(node *Node, state *fault.State) {
+		row := matrix[slices.Index(c.Companies, node.Company)%len(matrix)]
+		for index, other := range c.Companies {
+			if other != node.Company {
+				delay := time.Duration(row[index%len(row)] / 2 * float64(time.Millisecond))
+				state.RegionDelays = setEntry(state.RegionDelays, other.Name, delay)
+			}
+		}
+	})
+}
