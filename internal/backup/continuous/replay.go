@@ -14,7 +14,7 @@ import (
 )
 
 // prefetchCount log objects are downloaded at once, because a day has up to 86,400.
-const prefetchCount = 32
+const prefetchCount = 16
 
 // replayLog applies the entries of timeline to the downloaded base, and flushes them.
 func (j *restoreJob) replayLog(ctx context.Context, timeline Timeline, base baseBackup) error {

@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// maxGapEntryCount tells a gap in one log from a restore, whose log starts at a multiple of 2^44.
+const maxGapEntryCount = 1 << 40
+
 // Timeline is one history of the company that can be restored, at any time from Start to End. A rollback, a restore
 // and a gap in the archived log each begin another.
 type Timeline struct {
@@ -129,12 +132,25 @@ func (c Contents) selectTimeline(target Target) (Timeline, error) {
 		return Timeline{}, fmt.Errorf("the company's history has branched, as after a rollback; "+
 			"choose with --timeline among %s", describeTimelines(candidates))
 	}
-	isLast := selected.end == c.Timelines[len(c.Timelines)-1].end
-	if id == "" && isLast && !c.UnreachableEnd.IsZero() && target.includesTime(selected.End.Add(time.Millisecond)) {
-		return Timeline{}, fmt.Errorf("the archive has writes up to %s, but an object that leads to them is missing or "+
-			"corrupt; %s", FormatTime(c.UnreachableEnd), adviseUntil(selected.End))
+	if id != "" || !target.includesTime(selected.End.Add(time.Millisecond)) {
+		return selected, nil
 	}
-	return selected, nil
+	return selected, c.checkNoWriteFollows(selected)
+}
+
+// checkNoWriteFollows returns an error if the archive shows that the log of selected went on after its end.
+func (c Contents) checkNoWriteFollows(selected Timeline) error {
+	for _, later := range c.Timelines {
+		index := later.bases[0].point.index
+		if later.Start.After(selected.End) && index > selected.end.index && index-selected.end.index < maxGapEntryCount {
+			return fmt.Errorf("the archived log has a gap up to %s; %s", FormatTime(later.Start), adviseUntil(selected.End))
+		}
+	}
+	if selected.end == c.Timelines[len(c.Timelines)-1].end && !c.UnreachableEnd.IsZero() {
+		return fmt.Errorf("the archive has writes up to %s, but an object that leads to them is missing or corrupt; %s",
+			FormatTime(c.UnreachableEnd), adviseUntil(selected.End))
+	}
+	return nil
 }
 
 func adviseUntil(lastTime time.Time) string {

@@ -23,7 +23,7 @@ const (
 	// tickInterval is how soon a node acts on a change of its role.
 	tickInterval = 100 * time.Millisecond
 	// maxLogObjectBytes is exceeded only by an object with one entry.
-	maxLogObjectBytes = 4 << 20
+	maxLogObjectBytes = 16 << 20
 )
 
 // Log is the part of a companylog.Log that an Uploader reads.

@@ -141,7 +141,9 @@ func TestTrimmedLogLagsUntilANewBaseBackup(t *testing.T) {
 		require.Zero(c, node.uploader.GetStatus().Lag)
 		require.Len(c, c.listTimelines(), 2)
 		c.requireRestoreEndsWith(last, Target{})
-		require.Equal(c, beforeGap.time, c.requireRestoreEndsWith(beforeGap, Target{Until: inGap[5].time}).LastTime)
+		c.requireRestoreEndsWith(beforeGap, Target{Until: beforeGap.time})
+		_, _, err = c.restoreLedger(Target{Until: inGap[5].time})
+		require.ErrorContains(c, err, "has a gap")
 	})
 }
 
