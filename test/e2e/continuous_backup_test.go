@@ -129,6 +129,27 @@ func TestLogIsRetainedAcrossRestartsDuringAnArchiveOutage(t *testing.T) {
 	c.requireBookings(c.clients[company], 1001)
 }
 
+func TestNodesTakeTheirLostRequestIDsFromTheArchive(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useArchive(createArchiveDirectory(t)))
+	company := c.Companies[0]
+	c.waitForUpload()
+	first := c.commitAndRecord(client.Put("once", nil))
+	c.putBookings(company, 0, 1000)
+	c.waitForUpload()
+	require.NoError(t, c.Stop(c.newContext(), company.Nodes...)) // flushes
+	for _, member := range company.Nodes {
+		clustertest.RemoveStateFiles(t, member, "plshdn")
+	}
+	c.startAndWaitUntilVoting(company.Nodes...)
+	retry, err := c.clients[company].SubmitWithID(c.newContext(), first.RequestID, client.Put("once", nil))
+	require.NoError(t, err)
+	require.Equal(t, first.Version, retry.Results[0].Version)
+	for _, member := range company.Nodes {
+		c.auditNode(member)
+	}
+}
+
 // blockingProxy forwards requests to an S3 server, except that it blocks the next one that matches a step.
 type blockingProxy struct {
 	server  http.Handler
