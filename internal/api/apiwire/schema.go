@@ -38,14 +38,26 @@ type fieldSchema struct {
 // schemas maps a protoreflect.MessageDescriptor to its *Schema.
 var schemas sync.Map
 
-// GetSchema returns the schema of message. No message of the API is recursive, which bounds the depth of Check.
-func GetSchema(message proto.Message) *Schema { return getSchema(message.ProtoReflect().Descriptor()) }
-
-func getSchema(descriptor protoreflect.MessageDescriptor) *Schema {
+// GetSchema returns the schema of message. No request of the API is recursive, which bounds the depth of Check.
+func GetSchema(message proto.Message) *Schema {
+	descriptor := message.ProtoReflect().Descriptor()
 	if cached, isCached := schemas.Load(descriptor); isCached {
 		return cached.(*Schema)
 	}
+	schema := buildSchema(descriptor, map[protoreflect.MessageDescriptor]*Schema{})
+	schemas.Store(descriptor, schema)
+	return schema
+}
+
+// buildSchema adds each schema to started before its fields, because a response can be recursive.
+func buildSchema(
+	descriptor protoreflect.MessageDescriptor, started map[protoreflect.MessageDescriptor]*Schema,
+) *Schema {
+	if schema := started[descriptor]; schema != nil {
+		return schema
+	}
 	schema := &Schema{name: descriptor.Name()}
+	started[descriptor] = schema
 	for index := range descriptor.Fields().Len() {
 		field := descriptor.Fields().Get(index)
 		described := fieldSchema{
@@ -54,12 +66,11 @@ func getSchema(descriptor protoreflect.MessageDescriptor) *Schema {
 			isList: field.IsList(),
 		}
 		if field.Message() != nil {
-			described.message = getSchema(field.Message())
+			described.message = buildSchema(field.Message(), started)
 		}
 		schema.fields = append(schema.fields, make([]fieldSchema, max(0, int(field.Number())+1-len(schema.fields)))...)
 		schema.fields[field.Number()] = described
 	}
-	schemas.Store(descriptor, schema)
 	return schema
 }
 
