@@ -20,6 +20,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		return err
 	}
 	reporter := &statusReporter{node: n, tokens: tokens}
+	n.mesh.HandleStream(idleSlotService, n.serveIdleSlot)
 	n.mesh.HandleStream(statusService, reporter.serveReport)
 	n.mesh.HandleStream(foundedService, n.serveFounded)
 	metrics := monitor.NewMetrics(func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
@@ -40,6 +41,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	}
 	n.mesh.HandleStream(server.PageService, n.server.ServePage)
 	n.server.RegisterService(&nerovav1.Admin_ServiceDesc, &adminAPI{node: n}, token.LevelAdmin)
+	n.server.HandleFeed(n.waitForProposedBlocks)
 	n.server.Handle("GET "+monitor.HealthPath, 0, http.HandlerFunc(monitor.ServeHealth))
 	n.server.Handle("GET "+monitor.ReadinessPath, 0, monitor.NewReadinessHandler(reporter.getReadiness))
 	n.server.HandleOperation("GET "+monitor.MetricsPath, token.LevelRead, token.ReadStatus, metrics.NewHandler())

@@ -150,7 +150,8 @@ func TestNonVotingMemberFollowsAndThenVotes(t *testing.T) {
 		submitReconfiguration(n, func(next *consortium.Config) { next.NonVotingMembers = []consortium.Member{member} })
 		n.runLoad(3*time.Second, 20*time.Millisecond, 2, 3)
 		require.InDelta(t, n.companies[2].progress.Executed.Slot, joiner.progress.Executed.Slot, 15)
-		require.Contains(t, joiner.core.GetStatus().StallCause, "non-voting")
+		require.False(t, joiner.core.GetStatus().IsVoting)
+		require.Empty(t, joiner.core.GetStatus().StallCause)
 
 		submitReconfiguration(n, func(next *consortium.Config) {
 			next.Members, next.NonVotingMembers = append(next.Members, member), nil

@@ -40,6 +40,8 @@ type peerReport struct {
 	isKnown    bool
 	epoch      uint64
 	receivedAt time.Duration
+	// sentAfter is the time of the last own heartbeat that the peer had echoed before this one.
+	sentAfter time.Duration
 	// isForked reports that an offline recovery has abandoned entries of the peer, or of this company. In the second case
 	// missedRecovery is that recovery.
 	isForked       bool
@@ -95,7 +97,7 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
 	*report = peerReport{
 		Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now,
-		ordinaryEpoch: report.ordinaryEpoch,
+		sentAfter: sender.roundTrip.answeredAt, ordinaryEpoch: report.ordinaryEpoch,
 	}
 	e.group.send(sender, wire.KindEcho, heartbeat.Nonce[:])
 	return nil
@@ -146,7 +148,7 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 	heartbeat := wire.Heartbeat{
 		Incarnation: e.incarnation, ReplacementCount: e.view.ReplacementCount, IsViewActive: e.view.IsActive,
 		IsAbleToPropose: e.signer != nil && !e.isLagging(), SuspectsProposer: e.suspicion != "",
-		AppliedSlot: e.weaver.applied.Slot, CertifiedSlot: e.certifier.getHighest().Slot,
+		AppliedSlot: e.weaver.applied.Slot, CertifiedSlot: e.certifier.getHighest().Slot, HighestSlot: e.view.HighestSlot,
 		CommitLatency: e.log.latency.value, IsCongested: e.group.isCongested(), LacksSigningKey: e.signer == nil,
 	}
 	if !recipient.isObserver {

@@ -25,6 +25,8 @@ type Status struct {
 	IsViewActive    bool
 	ViewChangeCount uint64
 	AppliedSlot     uint64
+	// IdleAt, unless 0, is a time on the Core's clock at which no block after AppliedSlot had been proposed.
+	IdleAt time.Duration
 	// HasRefusedFutureBlock reports that a block for a slot after AppliedSlot was too far ahead of the clock.
 	HasRefusedFutureBlock bool
 	// CertifiedSlot is that of the highest known certificate, applied or not.
@@ -81,7 +83,7 @@ func (c *Core) GetStatus() Status {
 		IsReady: true, IsVoting: e.signer != nil, IsFrozen: e.isFreezeCommitted, Epoch: e.config.Epoch,
 		NonParticipants: e.committedNonParticipants, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
-		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot,
+		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot, IdleAt: e.getIdleTime(),
 		HasRefusedFutureBlock: e.host.futureBlockSlot > applied.Slot,
 		MissingEntryCount:     highest.Size - min(highest.Size, applied.Size),
 		PendingBatchCount:     len(e.batches.outbox) + len(e.batches.sender.own),
@@ -156,6 +158,7 @@ func (e *epoch) describeStall(status *Status) string {
 		}
 	}
 	threshold := stallThreshold + e.group.latency.getDecisionTime()
+	isMember, isVoter := e.config.GetAnyMember(e.options.Company) != nil, e.group.self >= 0
 	switch {
 	case e.abandonedIndex != 0:
 		return fmt.Sprintf("an offline recovery has abandoned this company's shared entries from index %d; "+
@@ -163,15 +166,13 @@ func (e *epoch) describeStall(status *Status) string {
 	case e.certifier.isFrozen && !e.certifier.hasRecovery():
 		return fmt.Sprintf(`this company has signed a plan that ends epoch %d, and waits for "nerova recovery apply"`,
 			status.Epoch)
-	case e.group.self < 0 && e.config.GetAnyMember(e.options.Company) != nil:
-		return fmt.Sprintf("this company is a non-voting member in epoch %d", status.Epoch)
-	case e.group.self < 0 && len(unreachable) == len(status.Companies) && !slices.ContainsFunc(e.config.FormerMembers,
+	case !isMember && len(unreachable) == len(status.Companies) && !slices.ContainsFunc(e.config.FormerMembers,
 		func(former consortium.FormerMember) bool { return former.Name == e.options.Company }):
 		return fmt.Sprintf("this company is not a member in epoch %d, and reaches no member of that epoch; "+
 			"if they have all left, a new company must bootstrap with --from-snapshot", status.Epoch)
-	case e.group.self < 0:
+	case !isMember:
 		return fmt.Sprintf("this company is not a member in epoch %d", status.Epoch)
-	case e.signer == nil:
+	case isVoter && e.signer == nil:
 		return fmt.Sprintf("this node does not have the company's signing key of epoch %d", status.Epoch)
 	case e.log.getWaitTime(e.now) > stallThreshold:
 		return "the company log is not committing the agent's records"
@@ -185,6 +186,8 @@ func (e *epoch) describeStall(status *Status) string {
 		return fmt.Sprintf("this company is catching up from epoch %d to epoch %d", status.Epoch, e.findReportedEpoch())
 	case e.isLagging():
 		return fmt.Sprintf("this company is catching up on %d shared entries", status.MissingEntryCount)
+	case !isVoter:
+		return ""
 	case !e.view.IsActive:
 		return fmt.Sprintf("the change to view %d, with proposer %s, is incomplete", status.View, status.Proposer)
 	case len(saturated)+len(unreachable) > e.config.FaultCount && status.PendingBatchCount > 0:

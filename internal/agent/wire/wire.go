@@ -113,6 +113,8 @@ type Heartbeat struct {
 	IsCongested   bool
 	AppliedSlot   uint64
 	CertifiedSlot uint64
+	// HighestSlot is that of the sender's global.Status.
+	HighestSlot uint64
 	// HeldBatchNumber is the number up to which the sender has received or
 	// applied all batches of the recipient.
 	HeldBatchNumber uint64
@@ -129,7 +131,7 @@ func (h Heartbeat) Encode() []byte {
 	for _, flag := range flags {
 		buffer = codec.AppendBool(buffer, flag)
 	}
-	for _, number := range []uint64{h.AppliedSlot, h.CertifiedSlot, h.HeldBatchNumber} {
+	for _, number := range []uint64{h.AppliedSlot, h.CertifiedSlot, h.HeldBatchNumber, h.HighestSlot} {
 		buffer = codec.AppendUint(buffer, number)
 	}
 	return append(codec.AppendInt(buffer, int64(h.CommitLatency)), h.Nonce[:]...)
@@ -143,6 +145,7 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 		IsViewActive: reader.ReadBool(), IsAbleToPropose: reader.ReadBool(),
 		SuspectsProposer: reader.ReadBool(), IsCongested: reader.ReadBool(), LacksSigningKey: reader.ReadBool(),
 		AppliedSlot: reader.ReadUint(), CertifiedSlot: reader.ReadUint(), HeldBatchNumber: reader.ReadUint(),
+		HighestSlot:   reader.ReadUint(),
 		CommitLatency: time.Duration(reader.ReadInt()),
 	}
 	reader.ReadInto(heartbeat.Nonce[:])

@@ -42,32 +42,39 @@ func NewHandler(runQuery QueryFunc, waitForTime WaitFunc) http.Handler {
 				request.Method, request.URL.Path, eventsPath))
 			return
 		}
-		result := &page{events: []*event{}}
+		var parsed *filter
 		query, err := url.ParseQuery(request.URL.RawQuery)
 		if err == nil {
-			result.filter, err = parseFilter(query)
+			parsed, err = parseFilter(query)
 		}
 		if err != nil {
 			WriteError(writer, request, status.New(codes.InvalidArgument, err.Error()))
 			return
 		}
-		// A poller's next period starts where this one ends, or now, so no event of this one may appear later.
-		if result.filter.earliest > 0 {
-			endTime := min(result.filter.latest, time.Now().UnixMilli()) + 1
-			if err := waitForTime(request.Context(), endTime); err != nil {
-				WriteError(writer, request, status.Convert(err))
-				return
-			}
-		}
-		result.cursor = result.filter.start
-		fill := func(source *custodyquery.Source) error { return result.fill(request.Context(), source) }
-		if err := runQuery(request.Context(), result.last.String(), fill); err != nil {
+		result, err := readPage(request.Context(), parsed, runQuery, waitForTime)
+		if err != nil {
 			WriteError(writer, request, status.Convert(err))
 			return
 		}
 		result.setHeaders(writer.Header(), request, query)
 		_ = json.NewEncoder(writer).Encode(result.events) // A failed write means that the client is gone.
 	})
+}
+
+func readPage(ctx context.Context, parsed *filter, runQuery QueryFunc, waitForTime WaitFunc) (result *page, err error) {
+	fill := func(source *custodyquery.Source) error {
+		result = &page{filter: parsed, cursor: parsed.start, events: []*event{}}
+		return result.fill(ctx, source)
+	}
+	endTime := min(parsed.latest, time.Now().UnixMilli()) + 1
+	if err := runQuery(ctx, parsed.start.last.String(), fill); err != nil || result.hasMore || parsed.earliest <= 0 {
+		return result, err
+	}
+	// A poller's next period starts where this one ends, or now, so no event of this one may follow its last page.
+	if err = waitForTime(ctx, endTime); err == nil {
+		err = runQuery(ctx, parsed.start.last.String(), fill)
+	}
+	return result, err
 }
 
 func (p *page) setHeaders(header http.Header, request *http.Request, query url.Values) {

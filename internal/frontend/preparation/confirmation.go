@@ -27,6 +27,8 @@ type epochConfirmations struct {
 	sendMutex sync.Mutex
 	// leaseStart is the sendTime of the last confirmation that showed no imminent change of readers or keys.
 	leaseStart atomic.Pointer[time.Time]
+	// clockLead is nil until the shared time has stayed behind this node's clock.
+	clockLead atomic.Pointer[clockLead]
 }
 
 type confirmation struct {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -120,18 +121,18 @@ func (a *ledgerAPI) GetContainer(
 func (a *ledgerAPI) ListContainers(
 	ctx context.Context, request *nerovav1.ListContainersRequest,
 ) (*nerovav1.ListContainersResponse, error) {
-	var isRemainderOverdue bool
+	lookahead := &expiryLookahead{api: a, startTime: time.Now()}
 	isOverdue := func(page *nerovav1.ListContainersResponse) bool {
-		return isRemainderOverdue || slices.ContainsFunc(page.Containers, hasOverdueOffer)
+		return lookahead.isOverdue || slices.ContainsFunc(page.Containers, hasOverdueOffer)
 	}
-	return readWithFinalExpiry(ctx, a, isOverdue, func(ctx context.Context) (*nerovav1.ListContainersResponse, error) {
-		return a.listContainers(ctx, request, &isRemainderOverdue)
-	})
+	read := func(ctx context.Context) (*nerovav1.ListContainersResponse, error) {
+		return a.listContainers(ctx, request, lookahead)
+	}
+	return readWithExpiryAt(ctx, a, lookahead.startTime, isOverdue, read)
 }
 
-// listContainers sets isRemainderOverdue to the result of mayHaveOverdueItem on the first of several pages.
 func (a *ledgerAPI) listContainers(
-	ctx context.Context, request *nerovav1.ListContainersRequest, isRemainderOverdue *bool,
+	ctx context.Context, request *nerovav1.ListContainersRequest, lookahead *expiryLookahead,
 ) (*nerovav1.ListContainersResponse, error) {
 	pageSize, after, err := parsePage(request)
 	if err != nil {
@@ -178,9 +179,7 @@ func (a *ledgerAPI) listContainers(
 		}
 		response.NextPageToken = formatPageToken(request, page.Next)
 		if after == "" && page.Next != "" {
-			page, err = custody.ListContainers(
-				query.GetScan(custody.Name), source.GetContainer, filter, page.Next, lookaheadItemCount)
-			*isRemainderOverdue = mayHaveOverdueItem(page, source.Clock, isContainerOverdue)
+			err = lookahead.scanOffers(source)
 		}
 		return response, err
 	})
@@ -190,19 +189,19 @@ func (a *ledgerAPI) listContainers(
 func (a *ledgerAPI) ListCorrections(
 	ctx context.Context, request *nerovav1.ListCorrectionsRequest,
 ) (*nerovav1.ListCorrectionsResponse, error) {
-	var isRemainderOverdue bool
+	lookahead := &expiryLookahead{api: a, startTime: time.Now()}
 	isOverdue := func(page *nerovav1.ListCorrectionsResponse) bool {
-		return isRemainderOverdue ||
+		return lookahead.isOverdue ||
 			slices.ContainsFunc(page.Corrections, func(next *nerovav1.Correction) bool { return hasPassed(next.Expiry) })
 	}
-	return readWithFinalExpiry(ctx, a, isOverdue, func(ctx context.Context) (*nerovav1.ListCorrectionsResponse, error) {
-		return a.listCorrections(ctx, request, &isRemainderOverdue)
-	})
+	read := func(ctx context.Context) (*nerovav1.ListCorrectionsResponse, error) {
+		return a.listCorrections(ctx, request, lookahead)
+	}
+	return readWithExpiryAt(ctx, a, lookahead.startTime, isOverdue, read)
 }
 
-// listCorrections sets isRemainderOverdue as listContainers does.
 func (a *ledgerAPI) listCorrections(
-	ctx context.Context, request *nerovav1.ListCorrectionsRequest, isRemainderOverdue *bool,
+	ctx context.Context, request *nerovav1.ListCorrectionsRequest, lookahead *expiryLookahead,
 ) (*nerovav1.ListCorrectionsResponse, error) {
 	pageSize, after, err := parsePage(request)
 	if err != nil {
@@ -235,8 +234,7 @@ func (a *ledgerAPI) listCorrections(
 			})
 		}
 		if err == nil && after == "" && page.Next != "" {
-			page, err = custody.ListCorrections(query.GetScan(custody.Name), company, clock, page.Next, lookaheadItemCount)
-			*isRemainderOverdue = mayHaveOverdueItem(page, clock, isCorrectionOverdue)
+			err = lookahead.scanCorrections(source, company, page.Next)
 		}
 		return response, err
 	})

@@ -12,12 +12,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
-const (
-	// expiryWaitTimeout is short, because a read has a true answer without the wait.
-	expiryWaitTimeout = 3 * time.Second
-	// feedWaitTimeout covers several rounds of consensus on slow links, because a feed query fails after it.
-	feedWaitTimeout = 20 * time.Second
-)
+// expiryWaitTimeout is short, because a read has a true answer without the wait.
+const expiryWaitTimeout = 3 * time.Second
 
 // newExpirySource returns a Source in which only the shared time ends offers, requests and proposals. An expiry by the
 // node's clock is not final: an acceptance that an outage has delayed can still commit with an earlier time.
@@ -33,18 +29,26 @@ func (a *ledgerAPI) newExpirySource(query *replica.Query) *custodyquery.Source {
 func readWithFinalExpiry[Response any](
 	ctx context.Context, a *ledgerAPI, isOverdue func(Response) bool, read func(context.Context) (Response, error),
 ) (Response, error) {
+	return readWithExpiryAt(ctx, a, time.Now(), isOverdue, read)
+}
+
+// readWithExpiryAt is readWithFinalExpiry for a call that arrived at startTime.
+func readWithExpiryAt[Response any](
+	ctx context.Context, a *ledgerAPI, startTime time.Time,
+	isOverdue func(Response) bool, read func(context.Context) (Response, error),
+) (Response, error) {
 	ctx, setHeader := deferPositionHeader(ctx)
 	defer setHeader()
 	response, err := read(ctx)
-	if err == nil && isOverdue(response) && a.advanceSharedTime(ctx) {
+	if err == nil && isOverdue(response) && a.advanceSharedTime(ctx, startTime) {
 		return read(ctx)
 	}
 	return response, err
 }
 
-// advanceSharedTime reports whether the shared time has reached the present within expiryWaitTimeout.
-func (a *ledgerAPI) advanceSharedTime(ctx context.Context) bool {
-	return a.preparer.WaitForSharedTime(ctx, time.Now().UnixMilli(), expiryWaitTimeout) == nil
+// advanceSharedTime reports whether the shared time has reached target within expiryWaitTimeout.
+func (a *ledgerAPI) advanceSharedTime(ctx context.Context, target time.Time) bool {
+	return a.preparer.WaitForSharedTime(ctx, target.UnixMilli(), expiryWaitTimeout) == nil
 }
 
 func hasPassed(expiry *timestamppb.Timestamp) bool {
@@ -54,15 +58,4 @@ func hasPassed(expiry *timestamppb.Timestamp) bool {
 func hasOverdueOffer(container *nerovav1.Container) bool {
 	isOverdue := func(request *nerovav1.TransferRequest) bool { return hasPassed(request.Expiry) }
 	return hasPassed(container.GetOffer().GetExpiry()) || slices.ContainsFunc(container.GetRequests(), isOverdue)
-}
-
-// waitForSharedTime implements dcsa.WaitFunc.
-func (a *ledgerAPI) waitForSharedTime(ctx context.Context, unixMilli int64) error {
-	if err := a.checkRead(ctx, &nerovav1.GetHistoryRequest{}); err != nil {
-		return err
-	}
-	if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
-		return convertError(err)
-	}
-	return convertError(a.preparer.WaitForSharedTime(ctx, unixMilli, feedWaitTimeout))
 }

@@ -2,30 +2,44 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 )
 
-// lookaheadItemCount is how many items after a list's first page are checked for an overdue one.
-const lookaheadItemCount = 1000
-
-// mayHaveOverdueItem reports whether the later pages of a list, which start with lookahead, may have an item that is
-// open at clock although the node's clock has passed its expiry. They use the shared time of the first page, so that
-// time must advance before the first page is read.
-func mayHaveOverdueItem[Item any](
-	lookahead custody.Page[Item], clock custody.Clock, isOverdue func(Item, custody.Clock) bool,
-) bool {
-	return lookahead.Next != "" ||
-		slices.ContainsFunc(lookahead.Items, func(item Item) bool { return isOverdue(item, clock) })
+// expiryLookahead decides whether the first of several pages must be read again at a later shared time. The later pages
+// keep the shared time of the first, so they would show an item as open although its expiry had passed by then.
+type expiryLookahead struct {
+	api       *ledgerAPI
+	startTime time.Time
+	isOverdue bool
 }
 
-func isContainerOverdue(container custody.Container, clock custody.Clock) bool {
-	isOverdue := func(offer custody.Offer) bool {
-		return offer.IsOpen(clock) && hasPassed(newTimestamp(offer.GetExpiry(clock)))
+// scanOffers examines the offers and requests of all containers, which are far fewer than the containers.
+func (l *expiryLookahead) scanOffers(source *custodyquery.Source) (err error) {
+	if l.isOverdue {
+		return nil
 	}
-	return isOverdue(container.Offer) || slices.ContainsFunc(container.Requests, isOverdue)
+	l.isOverdue, err = custody.ContainsOffer(source.Query.GetScan(custody.Name), source.GetContainer,
+		l.api.preparer.HasVersion1History, func(offer custody.Offer) bool {
+			// Once other writes have advanced the shared time, a second read is cheaper than the rest of the scan.
+			return l.api.service.GetProgress().GetPresentSharedTime() >= l.startTime.UnixMilli() ||
+				offer.IsOpen(source.Clock) && offer.GetExpiry(source.Clock) < l.startTime.UnixMilli()
+		})
+	return err
 }
 
-func isCorrectionOverdue(correction custody.Correction, clock custody.Clock) bool {
-	return hasPassed(newTimestamp(correction.GetExpiry(clock)))
+// scanCorrections examines the open corrections of company that follow the cursor after.
+func (l *expiryLookahead) scanCorrections(source *custodyquery.Source, company, after string) error {
+	for after != "" && !l.isOverdue {
+		page, err := custody.ListCorrections(source.Query.GetScan(custody.Name), company, source.Clock, after, 0)
+		if err != nil {
+			return err
+		}
+		after, l.isOverdue = page.Next, slices.ContainsFunc(page.Items, func(correction custody.Correction) bool {
+			return correction.GetExpiry(source.Clock) < l.startTime.UnixMilli()
+		})
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -14,15 +15,29 @@ import (
 )
 
 func TestLaterPageOmitsAnOfferThatExpiredBeforeTheFirst(t *testing.T) {
+	for _, openCount := range []int{1, 1500} {
+		t.Run(strconv.Itoa(openCount), func(t *testing.T) {
+			t.Parallel()
+			checkLaterPageOmitsExpiredOffer(t, openCount)
+		})
+	}
+}
+
+// checkLaterPageOmitsExpiredOffer lists openCount open offers, which precede an expired one.
+func checkLaterPageOmitsExpiredOffer(t *testing.T, openCount int) {
 	testCluster, ctx := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1}), t.Context()
 	giver, receiver := testCluster.Companies[0], testCluster.Companies[1]
 	sender := clustertest.NewClient(t, giver)
 	clustertest.Commit(t, clustertest.NewClient(t, receiver), client.Revoke(&client.Custody{Company: giver.Name}))
-	open, expiring := clustertest.FormatContainerNumber(1), clustertest.FormatContainerNumber(2)
+	open, expiring := clustertest.FormatContainerNumber(0), clustertest.FormatContainerNumber(openCount)
 	require.Less(t, open, expiring)
-	clustertest.Commit(t, sender,
-		client.Register(&client.Custody{Container: open}), client.Register(&client.Custody{Container: expiring}),
-		client.Handoff(&client.Custody{Container: open, To: receiver.Name}))
+	transactions := []*nerovav1.Transaction{client.Register(&client.Custody{Container: expiring})}
+	for serialNumber := range openCount {
+		number := clustertest.FormatContainerNumber(serialNumber)
+		transactions = append(transactions, client.Register(&client.Custody{Container: number}),
+			client.Handoff(&client.Custody{Container: number, To: receiver.Name}))
+	}
+	clustertest.Commit(t, sender, transactions...)
 	// On a slow machine, a short offer expires before it commits.
 	for lifetime, isCommitted := 2*time.Second, false; !isCommitted; lifetime *= 2 {
 		expiry := time.Now().Add(lifetime)
@@ -42,8 +57,9 @@ func TestLaterPageOmitsAnOfferThatExpiredBeforeTheFirst(t *testing.T) {
 	require.Len(t, page.Containers, 1)
 	require.Equal(t, open, page.Containers[0].Container)
 	if request.PageToken = page.NextPageToken; request.PageToken != "" {
+		request.PageSize = 10_000
 		page, err = sender.ListContainers(ctx, request)
 		require.NoError(t, err)
-		require.True(t, len(page.Containers) == 0 || hasWaitTimedOut, page)
+		require.True(t, len(page.Containers) == openCount-1 || hasWaitTimedOut, len(page.Containers))
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -107,7 +108,7 @@ func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 		replies, progress, err := readNextGroup()
 		// See readWithFinalExpiry.
 		isOverdue := func(reply *nerovav1.Reply) bool { return hasOverdueOffer(reply.GetContainer()) }
-		if err == nil && slices.ContainsFunc(replies, isOverdue) && m.api.advanceSharedTime(m.ctx) {
+		if err == nil && slices.ContainsFunc(replies, isOverdue) && m.api.advanceSharedTime(m.ctx, time.Now()) {
 			replies, progress, err = readNextGroup()
 		}
 		if err == nil {

@@ -17,6 +17,8 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/preparation"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
@@ -51,7 +53,7 @@ type historyProver struct {
 }
 
 // getHistoryReceipt asks the consortium to certify the container table, unless a recent one includes the container's
-// latest entry. That writes nothing of the caller's, so a credential of level read is enough.
+// latest entry. For a credential of level read, a table of any age suffices, so that repeated calls write nothing.
 func (a *ledgerAPI) getHistoryReceipt(
 	ctx context.Context, request *nerovav1.GetReceiptRequest,
 ) (*nerovav1.Receipt, error) {
@@ -70,7 +72,7 @@ func (a *ledgerAPI) getHistoryReceipt(
 				return nil, convertError(err)
 			}
 		}
-		a.pointRequests.request(a.lifetime, a.service)
+		a.pointRequests.request(a.lifetime, a.preparer)
 		select {
 		case <-time.After(commitmentPollInterval):
 		case <-waitContext.Done():
@@ -105,7 +107,7 @@ func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*recei
 		return nil, err
 	}
 	isOld := certified.Size > 0 && h.startTime.Sub(time.UnixMilli(certified.Time)) > maxCommitmentAge
-	if isOld && time.Since(h.startTime) < refreshTimeout {
+	if isOld && time.Since(h.startTime) < refreshTimeout && getCredential(ctx).checkLevel(token.LevelWrite) == nil {
 		h.needsPoint = true
 		return nil, prover.ErrNoCommitment
 	}
@@ -131,12 +133,12 @@ func (a *ledgerAPI) carryOver(ctx context.Context, number string) error {
 // callers.
 type pointRequester struct{ isBusy atomic.Bool }
 
-func (p *pointRequester) request(lifetime context.Context, sender *service.Service) {
+func (p *pointRequester) request(lifetime context.Context, sender *preparation.Preparer) {
 	if p.isBusy.Swap(true) {
 		return
 	}
 	go func() {
-		_ = sender.SendEmptyBatch(lifetime) // A caller that still waits asks again.
+		_ = sender.ConfirmState(lifetime, time.Now()) // A caller that still waits asks again.
 		time.AfterFunc(pointRequestInterval, func() { p.isBusy.Store(false) })
 	}()
 }

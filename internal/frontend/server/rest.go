@@ -91,10 +91,6 @@ func (s *Server) addHTTPRoutes() error {
 	s.httpRoutes.Handle("/v1/", s.gateway)
 	// The gateway cannot call a streaming method in the same process.
 	s.httpRoutes.Handle("GET /v1/watch", s.authenticateRequest(checkParameters(http.HandlerFunc(s.serveWatch))))
-	s.httpRoutes.Handle(
-		dcsa.PathPrefix,
-		s.authenticateRequest(limitMemory(checkParameters(dcsa.NewHandler(s.api.queryCustody, s.api.waitForSharedTime)))),
-	)
 	// The console's files hold no data; its requests carry the token that the user enters.
 	s.Handle("GET "+console.Path, 0, console.NewHandler())
 	s.Handle("GET /{$}", 0, http.RedirectHandler(console.Path, http.StatusFound))
