@@ -30,8 +30,13 @@ groups:
         expr: max by (job) (changes(nerova_log_term[15m])) > 5
         labels: { severity: warning }
         annotations: { summary: "The company had more than 5 elections in 15 minutes." }
+      - alert: NerovaPrivateWritesStalled
+        expr: nerova_private_stalled == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} commits none of its pending writes." }
       - alert: NerovaSharedWritesStalled
-        expr: nerova_shared_stalled == 1
+        expr: max by (job) (nerova_shared_stalled) == 1
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "Shared writes are stalled; nerova status gives the cause." }

@@ -70,3 +70,21 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "a cannot upload backups or delete expired ones; see nerova status." }
+  - name: a private stall alerts for its node, and a shared one once for the company
+    interval: 15s
+    input_series:
+      - { series: 'nerova_private_stalled{job="nerova", instance="a"}', values: "1x10" }
+      - { series: 'nerova_private_stalled{job="nerova", instance="b"}', values: "0x10" }
+      - { series: 'nerova_shared_stalled{job="nerova", instance="a"}', values: "1x10" }
+      - { series: 'nerova_shared_stalled{job="nerova", instance="b"}', values: "1x10" }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: NerovaPrivateWritesStalled
+        exp_alerts:
+          - exp_labels: { job: nerova, instance: a, severity: critical }
+            exp_annotations: { summary: "a commits none of its pending writes." }
+      - eval_time: 2m
+        alertname: NerovaSharedWritesStalled
+        exp_alerts:
+          - exp_labels: { job: nerova, severity: critical }
+            exp_annotations: { summary: "Shared writes are stalled; nerova status gives the cause." }

@@ -8,12 +8,14 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/release"
 )
 
 // collectMetrics adds the samples of one scrape. deploy/alerts.yml and docs/operate/monitoring.md use these names.
 func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, tokens *token.Store) {
 	logStatus, progress := n.log.Status(), n.service.GetProgress()
-	sink.AddFlag("ready", "Whether the node has caught up and has a leader.", n.describeLocalStall(logStatus) == "")
+	sink.WithLabel("release", release.GetVersion()).AddGauge("build_info", "Version of the node's program.", 1)
+	n.collectStallMetrics(sink, logStatus)
 	sink.AddFlag("leader", "Whether the node leads its company.", logStatus.Role == companylog.RoleLeader)
 	sink.AddCounter("log_term", "Term of the company log, which rises with each election.", logStatus.Term)
 	sink.AddCounter("log_commit_index", "Last committed index of the company log.", logStatus.CommitIndex)
@@ -60,6 +62,16 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	}
 }
 
+func (n *node) collectStallMetrics(sink monitor.Sink, logStatus companylog.Status) {
+	isPrivateStalled := n.stalls.describeStall(contract.Private) != ""
+	runner := n.agent.Load()
+	isSharedStalled := n.stalls.describeStall(contract.Shared) != "" || n.service.GetProgress().SharedPause != nil ||
+		runner != nil && (isPrivateStalled || runner.GetStatus().StallCause != "")
+	sink.AddFlag("ready", "Whether the node has caught up and commits writes.", n.describeLocalStall(logStatus) == "")
+	sink.AddFlag("private_stalled", "Whether the pending private writes make no progress.", isPrivateStalled)
+	sink.AddFlag("shared_stalled", "Whether shared writes are stalled.", isSharedStalled)
+}
+
 func collectMemberMetrics(sink monitor.Sink, logStatus companylog.Status) {
 	for _, member := range logStatus.Members {
 		memberSink := sink.WithLabel("member", member.Name)
@@ -71,7 +83,6 @@ func collectMemberMetrics(sink monitor.Sink, logStatus companylog.Status) {
 }
 
 func collectAgentMetrics(sink monitor.Sink, status agent.Status) {
-	sink.AddFlag("shared_stalled", "Whether shared writes are stalled.", status.StallCause != "")
 	sink.AddGauge("global_view", "View of the global engine.", float64(status.View))
 	sink.AddCounter("global_view_changes_total", "View changes since this node became leader.", status.ViewChangeCount)
 	sink.AddGauge("global_missing_entries", "Certified shared entries that the company has not applied.",

@@ -63,6 +63,7 @@ type node struct {
 	stateMachine *stateMachine
 	maintenance  maintenance
 	disks        diskMonitor
+	stalls       stallMonitor
 	replica      *replica.Replica
 	pipeline     *pipeline.Pipeline
 	service      *service.Service
@@ -143,6 +144,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.startMaintenance()
 	n.startCommitter()
 	n.group.Go(n.backfillHistory)
+	n.group.Go(n.monitorStalls)
 	n.group.Go(n.server.RunReplication)
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
 	n.logger.Info("node started", "local_engine", n.localEngine.Name, "applied_index", n.replica.GetDurableIndex())

@@ -13,11 +13,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
+	"github.com/nerova-freight/ledger/internal/platform/release"
 )
 
 const (
@@ -69,7 +71,7 @@ func (n *node) describeLocalStall(logStatus companylog.Status) string {
 	if err := n.service.CheckAvailable(); err != nil {
 		return cmp.Or(logStatus.Reason, err.Error())
 	}
-	return logStatus.Reason
+	return cmp.Or(logStatus.Reason, n.stalls.describeStall(contract.Private))
 }
 
 // describeTransfer gives no size, because the readiness endpoint needs no credential.
@@ -112,7 +114,11 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	status.StorageProblems, status.Backup = r.node.listStorageProblems(), r.node.getBackupStatus()
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.stateMachine.describeLaneStall(), r.node.describeLocalStall(logStatus),
-		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason())
+		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason(),
+		r.node.stalls.describeStall(contract.Shared))
+	config := r.node.service.GetProgress().Keyring.Config
+	status.Release = release.GetVersion()
+	status.NonVoting = config.FindMember(status.Company) < 0 && config.GetAnyMember(status.Company) != nil
 	r.node.describeRestore(status)
 	status.Members, status.Proposer, status.View = report.GetMembers(), report.GetProposer(), report.GetView()
 	for _, company := range status.GetCompanies() {
@@ -130,6 +136,10 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 	for _, member := range logStatus.Members {
 		memberStatus := &nerovav1.MemberStatus{
 			Name: member.Name, Address: member.Address, Voter: member.IsVoter, Role: string(member.Role),
+			Release: n.mesh.GetPeerRelease(member.Name),
+		}
+		if member.Name == n.config.Name {
+			memberStatus.Release = release.GetVersion()
 		}
 		if member.Role != "" {
 			memberStatus.Lag = getLag(logStatus.CommitIndex, member.AppliedIndex)
@@ -154,7 +164,7 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 			})
 		}
 	}
-	report.StallReason = cmp.Or(n.describeDiskStall(), report.GetStallReason())
+	report.StallReason = cmp.Or(n.describeDiskStall(), n.stalls.describeStall(contract.Private), report.GetStallReason())
 	return report
 }
 

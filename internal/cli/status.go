@@ -112,6 +112,7 @@ type nodeSummary struct {
 	Name     string `json:"name"`
 	Role     string `json:"role"`
 	Position string `json:"position,omitempty"`
+	Release  string `json:"release,omitempty"`
 	Problem  string `json:"problem,omitempty"`
 }
 
@@ -122,6 +123,7 @@ func (s *companyStatus) summarizeNodes() []nodeSummary {
 		row := nodeSummary{Name: answer.node.Name, Role: "unreachable", Problem: answer.failure}
 		if answer.status != nil {
 			row.Role, row.Position = answer.status.GetRole(), answer.status.GetPosition()
+			row.Release = answer.status.GetRelease()
 			if answer.status.GetStallReason() != s.best.status.GetStallReason() {
 				row.Problem = answer.status.GetStallReason()
 			}
@@ -139,7 +141,9 @@ func (s *companyStatus) summarizeNodes() []nodeSummary {
 	}
 	for _, member := range s.best.status.GetMembers() {
 		if !slices.ContainsFunc(rows, func(row nodeSummary) bool { return row.Name == member.GetName() }) {
-			rows = append(rows, nodeSummary{Name: member.GetName(), Role: member.GetRole(), Problem: "not in the profile"})
+			rows = append(rows, nodeSummary{
+				Name: member.GetName(), Role: member.GetRole(), Release: member.GetRelease(), Problem: "not in the profile",
+			})
 		}
 	}
 	return rows
@@ -175,13 +179,16 @@ func (s *companyStatus) printText(output io.Writer) {
 	} else {
 		fmt.Fprintf(output, "%s: STALLED: %s.\n", best.GetCompany(), best.GetStallReason())
 	}
+	if best.GetNonVoting() {
+		fmt.Fprintln(output, "It is a non-voting member, which reads the shared chain but cannot write to it.")
+	}
 	fmt.Fprintf(output, "Consortium %.12s, epoch %d, %d certified shared entries.\n", best.GetConsortiumId(),
 		best.GetEpoch(), best.GetCertifiedSize())
 	printBackupStatus(output, best.GetBackup())
 
-	fmt.Fprintln(output, "\nNODE\tROLE\tPOSITION\tPROBLEM")
+	fmt.Fprintln(output, "\nNODE\tROLE\tPOSITION\tRELEASE\tPROBLEM")
 	for _, row := range s.summarizeNodes() {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", row.Name, row.Role, row.Position, row.Problem)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", row.Name, row.Role, row.Position, row.Release, row.Problem)
 	}
 	fmt.Fprintln(output, "\nCOMPANY\tROLE\tSTATE")
 	for _, company := range best.GetCompanies() {

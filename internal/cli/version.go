@@ -4,9 +4,10 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nerova-freight/ledger/internal/platform/release"
 )
 
 func newVersionCommand(flags *globalFlags) *cobra.Command {
@@ -24,9 +25,5 @@ func newVersionCommand(flags *globalFlags) *cobra.Command {
 
 // getVersion returns the module version that the Go toolchain stamped into the binary, with the platform.
 func getVersion() string {
-	version := "(devel)"
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		version = info.Main.Version
-	}
-	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s %s %s/%s", release.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

@@ -92,8 +92,12 @@ func (c *Core) checkCapacity(now time.Time, call *Call) error {
 	if call.scope == contract.Shared {
 		// An added company is not a member on its own nodes until it has caught up, so a retry can succeed.
 		if config := progress.Keyring.Config; config.FindMember(progress.Company) < 0 {
-			return fmt.Errorf("%w for shared writes: %s is not a member in epoch %d",
-				ErrUnavailable, progress.Company, config.Epoch)
+			membership := "not a member"
+			if config.GetAnyMember(progress.Company) != nil {
+				membership = "a non-voting member"
+			}
+			return fmt.Errorf("%w for shared writes: %s is %s in epoch %d",
+				ErrUnavailable, progress.Company, membership, config.Epoch)
 		}
 		if progress.OutboxBytes >= limitFactor*maxOutboxBytes ||
 			progress.OutboxBatchCount >= limitFactor*maxOutboxBatchCount {

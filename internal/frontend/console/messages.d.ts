@@ -99,6 +99,7 @@ interface MemberStatus {
   name: string;
   role?: string;
   lag: number;
+  release?: string;
 }
 
 interface NodeStatus {
@@ -112,6 +113,7 @@ interface NodeStatus {
   epoch: number;
   proposer?: string;
   stall_reason?: string;
+  non_voting: boolean;
   companies: CompanyStatus[];
   time: string;
   private_latency: Latency;

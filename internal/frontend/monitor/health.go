@@ -14,7 +14,7 @@ const (
 
 // Readiness is the body of a response from ReadinessPath. The status code is 200 if IsReady is set, and 503 otherwise.
 type Readiness struct {
-	// IsReady reports whether the node has caught up since its start and its company has a leader.
+	// IsReady reports whether the node has caught up and has a leader, and commits its pending private writes.
 	IsReady bool   `json:"ready"`
 	Role    string `json:"role"`
 	// Detail says why the node is not ready.

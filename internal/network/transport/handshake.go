@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/release"
 )
 
 // ALPN names make a connection to the wrong listener fail.
@@ -201,6 +202,7 @@ func (e *endpoint) sendHello(c *connection, own hello) error {
 	own.uptime = time.Since(e.startTime)
 	if e.Secret != nil {
 		own.secretProof = e.computeSecretProof(c, c.isDialer)
+		own.release = release.GetVersion()
 	}
 	isFirstOfLink := c.getProtocol() == linkProtocol && own.service == "" && c.peerHello.service == ""
 	if isFirstOfLink && own.verdict == verdictAccepted && e.ListSigningKeys != nil {

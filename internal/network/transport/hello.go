@@ -26,7 +26,7 @@ var protocolVersions = identity.Range{Min: 3, Max: 3}
 //
 //	uint8 helloVersion | versions | identity | length-prefixed secret proof | list of length-prefixed signing keys |
 //	uvarint term | uvarint session | uvarint uptime in ms | uvarint dial number | length-prefixed service |
-//	length-prefixed target | uint8 verdict | length-prefixed refusal
+//	length-prefixed target | uint8 verdict | length-prefixed refusal | length-prefixed release
 type hello struct {
 	versions identity.Versions
 	// identity.Secret and secretProof are sent only to the sender's own company.
@@ -47,6 +47,8 @@ type hello struct {
 	// verdict and refusal are the acceptor's answer.
 	verdict verdict
 	refusal string
+	// release is the version of the sender's program. It is sent only to the sender's own company.
+	release string
 }
 
 type verdict uint8
@@ -73,6 +75,7 @@ func writeHello(destination io.Writer, message hello) error {
 	payload = codec.AppendString(payload, message.target)
 	payload = append(payload, byte(message.verdict))
 	payload = codec.AppendString(payload, message.refusal[:min(len(message.refusal), maxRefusalBytes)])
+	payload = codec.AppendString(payload, message.release)
 	_, err := destination.Write(append(appendFrameHeader(nil, controlChannel, len(payload)), payload...))
 	return err
 }
@@ -99,6 +102,9 @@ func readHello(source io.Reader) (hello, error) {
 		target:     reader.ReadString(),
 		verdict:    verdict(reader.ReadUint8()),
 		refusal:    string(reader.ReadLimitedBytes(maxRefusalBytes)),
+	}
+	if reader.Len() > 0 { // A hello without the field must still reach the comparison of the protocol versions.
+		message.release = reader.ReadString()
 	}
 	return message, reader.Err()
 }

@@ -198,6 +198,14 @@ func (m *Mesh) GetPeerVersions(node string) identity.Versions {
 	return m.pool.Load().getPeerVersions(node)
 }
 
+// GetPeerRelease returns the version of the program that node runs, or "" if it is not connected.
+func (m *Mesh) GetPeerRelease(node string) string {
+	if c := m.pool.Load().getConnection(node); c != nil {
+		return c.peerHello.release
+	}
+	return ""
+}
+
 // GetRefusal returns why a recent handshake with node was refused by either end, or nil.
 func (m *Mesh) GetRefusal(node string) error { return m.endpoint.getRefusal(node) }
 

@@ -100,6 +100,7 @@ function createCompanyTile(company, status) {
 /** @param {MemberStatus} member */
 function createNodeTile(member) {
   return createTile(member.name, member.role ?? "unknown",
+    member.release && createElement("span", "muted", member.release),
     member.lag >= MIN_SHOWN_LAG && createElement("span", "muted", `${formatNumber(member.lag)} log entries behind`));
 }
 

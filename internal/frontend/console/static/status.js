@@ -82,7 +82,8 @@ function describeStall(status) {
 
 /** @param {NodeStatus} status */
 function showStatus(status) {
-  showText(getElement("identity"), `${status.company} · ${status.node} · epoch ${status.epoch}`);
+  const membership = status.non_voting ? " (non-voting)" : "";
+  showText(getElement("identity"), `${status.company}${membership} · ${status.node} · epoch ${status.epoch}`);
   const problemCount = listWarnings(status).length
     + status.members.filter((member) => member.role === "down").length
     + status.companies.filter((company) => company.problem !== undefined || company.proven_dishonest).length;
