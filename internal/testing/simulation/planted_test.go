@@ -77,7 +77,7 @@ var plantedBugs = []plantedBug{
 		replacement: "r.queueSharedRequest(request); r.executePrivateRequest(request)",
 	},
 	{
-		name: "signature with a key from before the restore", file: "internal/company/generation/keys.go", promise: "P8",
+		name: "usable key from before the restore", file: "internal/company/generation/keys.go", promise: "P13",
 		original: " && progress.Restore.IsApprovedIn(current.Epoch)", test: "TestRestoreSeeds",
 	},
 	{
