@@ -42,7 +42,8 @@ a key is old unless it proves to be new. It needs no other company and no clock,
 Linearizable reads of shared data and imports now wait for the approval, not only for the catch-up. A restored company that stays removed gets
 only plain reads. Its state and messages equal those of one that has returned meanwhile, so no rule can serve the first and refuse the second.
 
-Before rule version 4, a superseded restore learns of its successor only from that one's key file or batches. Otherwise it only lacks its key.
+A superseded restore may never see its successor's epoch, key file or batches, because the other companies drop its links. Its leader therefore
+also counts their refusals, and believes more than f. Its followers do not learn of those.
 
 ## Pending linked writes
 

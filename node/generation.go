@@ -24,6 +24,7 @@ func (m *stateMachine) runGeneration() error {
 		m.storeRestoreID()
 		input := generation.Input{LostBatchNumber: m.getLostBatchNumber(), LoadKeys: loadKeys}
 		input.Time, input.Progress = time.Now(), m.service.GetProgress()
+		input.RefusalCount = m.link.CountSupersededRefusals(input.Progress.Keyring.Config)
 		record, err := m.generation.Step(input)
 		if err != nil {
 			m.service.Stop("its company's disks were rolled back")

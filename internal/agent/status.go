@@ -45,8 +45,6 @@ type Status struct {
 	StallCause string
 	// LostBatchNumber, unless 0, is a batch that the company has signed and its log lacks.
 	LostBatchNumber uint64
-	// HasCaughtUp reports that the company has applied what was certified at the node's start.
-	HasCaughtUp bool
 	// Companies holds all members, this company too, in configuration order.
 	Companies []CompanyStatus
 }
@@ -92,7 +90,6 @@ func (c *Core) GetStatus() Status {
 		status.Companies = append(status.Companies, e.describeCompany(index))
 	}
 	status.StallCause = e.describeStall(&status)
-	status.HasCaughtUp = c.rollbackCheck == nil
 	if c.rollbackCheck != nil && c.rollbackCheck.hasLostBatch {
 		status.StallCause, status.LostBatchNumber = lostBatchCause, c.rollbackCheck.lostNumber
 	}

@@ -71,13 +71,16 @@ type Input struct {
 	LoadKeys func() []config.SigningKeyFile
 	// LostBatchNumber is that of the agent's status, if a majority has confirmed since that the node leads.
 	LostBatchNumber uint64
+	// RefusalCount is the number of members that refuse this node because another restore has the approved signing key.
+	RefusalCount int
 }
 
-// statusKey holds the parts of a replica.Progress on which a Status depends.
+// statusKey holds the parts of an Input on which a Status depends.
 type statusKey struct {
 	restore           replica.Restore
 	epoch             uint64
 	unknownBatchCount int
+	isRefused         bool
 }
 
 // Core is the state of one run of a node. One goroutine calls Step; the other methods are safe for concurrent use.
@@ -106,7 +109,8 @@ func (c *Core) Step(input Input) (record []byte, err error) {
 	if input.LostBatchNumber != 0 {
 		return nil, RollbackError{"another company", progress.Company, input.LostBatchNumber}
 	}
-	current := statusKey{progress.Restore, progress.Keyring.Config.Epoch, len(progress.UnknownBatches)}
+	isRefused := input.RefusalCount > progress.Keyring.Config.FaultCount
+	current := statusKey{progress.Restore, progress.Keyring.Config.Epoch, len(progress.UnknownBatches), isRefused}
 	if current != c.evaluated || c.GetStatus().State != StateApproved && now.Sub(c.evaluationTime).Abs() >= retryInterval {
 		keys := input.LoadKeys()
 		if err := checkUnknownBatches(progress, keys); err != nil {
@@ -115,6 +119,9 @@ func (c *Core) Step(input Input) (record []byte, err error) {
 		status := computeStatus(progress, keys)
 		if status.State != StateApproved && status.NamedID == status.RestoreID {
 			record = replica.EncodeApprovalRecord(status.Epoch)
+		}
+		if isRefused && status.State == StateApproved {
+			status.State, status.NamedID = StateSuperseded, 0 // The node cannot reach the epoch that names the other restore.
 		}
 		c.status.Store(&status)
 		c.evaluated, c.evaluationTime = current, now

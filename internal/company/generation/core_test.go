@@ -130,3 +130,15 @@ func TestSlotWithALostBatchIsNeverChecked(t *testing.T) {
 	require.Equal(t, RollbackError{"the shared chain", "carrier1", 7}, err)
 	require.Zero(t, core.GetSlotReader()())
 }
+
+func TestRestoreIsSupersededWhileMoreThanFMembersRefuseIt(t *testing.T) {
+	input := newInput(replica.Restore{ID: ownID, ApprovalEpoch: 5}, 0, ownID)
+	input.Progress.Keyring.Config.FaultCount = 1
+	core := NewCore(startTime, input.Progress)
+	for _, input.RefusalCount = range []int{1, 2, 0} {
+		record, err := core.Step(input)
+		require.NoError(t, err)
+		require.Nil(t, record)
+		require.Equal(t, input.RefusalCount == 2, core.GetStatus().State == StateSuperseded)
+	}
+}

@@ -127,7 +127,9 @@ func (e *endpoint) exchangeHellosAsDialer(c *connection, own hello) (err error) 
 	case verdict == verdictDuplicateNode && c.getProtocol() == meshProtocol:
 		err = fmt.Errorf("node %q reports that %w: %s", c.peer.Node, ErrDuplicateNode, c.peerHello.refusal)
 	default:
-		err = fmt.Errorf("it refuses this node: %q", c.peerHello.refusal)
+		if err = fmt.Errorf("it refuses this node: %q", c.peerHello.refusal); verdict == verdictSuperseded {
+			err = supersededError{error: err, isLocal: true}
+		}
 	}
 	return e.recordRefusal(c, err)
 }
@@ -184,7 +186,10 @@ func (e *endpoint) exchangeHellosAsAcceptor(c *connection, chosen *acceptor) (er
 	}
 	answer := chosen.hello
 	duplicate, isDuplicate := errors.AsType[duplicateNodeError](err)
+	_, isSuperseded := errors.AsType[supersededError](err)
 	switch {
+	case isSuperseded:
+		answer.verdict, answer.refusal = verdictSuperseded, err.Error()
 	case errors.Is(err, errRedundant):
 		answer.verdict = verdictRedundant
 	case isDuplicate:

@@ -59,6 +59,7 @@ const (
 	// verdictRedundant means that the acceptor is not the target, or has a better connection to the dialer.
 	verdictRedundant
 	verdictDuplicateNode
+	verdictSuperseded
 )
 
 func writeHello(destination io.Writer, message hello) error {

@@ -145,6 +145,7 @@ func newLinkAcceptor(peers *pool) *acceptor {
 // SetMembers replaces the companies to connect to, and closes connections that their CAs no longer cover. A member
 // whose CAs do not parse is logged and left out, so that it cannot stop the others.
 func (l *Link) SetMembers(members []consortium.Member) {
+	l.endpoint.clearSupersededRefusals()
 	trusted, addresses := map[string]linkMember{}, map[string][]string{}
 	for _, member := range members {
 		anchors, err := pki.ParseTrustAnchors([]byte(member.CACertificates))
@@ -218,11 +219,15 @@ func (l *Link) admitLeader(current, candidate *connection) error {
 	if l.canSign(candidate) != l.canSign(current) {
 		isBetter = l.canSign(candidate)
 	}
-	if !isBetter {
-		return fmt.Errorf("restore %s of %s is connected, and restore %s does not alone hold the approved signing key",
-			currentID, current.peer.Company, candidateID)
+	if isBetter {
+		return nil
 	}
-	return nil
+	err := fmt.Errorf("restore %s of %s is connected, and restore %s does not alone hold the approved signing key",
+		currentID, current.peer.Company, candidateID)
+	if l.canSign(current) && !l.canSign(candidate) {
+		return supersededError{error: err}
+	}
+	return err
 }
 
 func (l *Link) canSign(c *connection) bool {

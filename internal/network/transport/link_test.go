@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
@@ -66,10 +67,15 @@ func TestRestoredCopyTakesTheLinkOnlyWithTheApprovedKey(t *testing.T) {
 		requireReceiver(production)
 		require.Zero(t, production.disconnectCount.Load())
 		require.ErrorContains(t, restored.link.GetRefusal("port1"), "restore 1 of carrier1 is connected")
+		config := &consortium.Config{Members: companies.members}
+		require.Equal(t, 1, restored.link.CountSupersededRefusals(config))
+		require.Zero(t, production.link.CountSupersededRefusals(config))
 
 		companies.members[carrierIndex].SigningKey = restoredKey
 		remote.link.SetMembers(companies.members)
 		requireReceiver(restored)
+		require.Zero(t, restored.link.CountSupersededRefusals(config))
+		require.Equal(t, 1, production.link.CountSupersededRefusals(config))
 	})
 }
 
