@@ -52,7 +52,7 @@ func (o *Operation) validateDisclosure() error {
 	isOtherEntry := func(key DisclosedKey) bool { return key.Index != o.Reference }
 	switch {
 	case len(o.DisclosedKeys) > MaxDisclosedKeyCount:
-		return fmt.Errorf("disclose needs the keys of %d entries, limit is %d; name its corrections one at a time",
+		return fmt.Errorf("disclose needs the keys of %d entries, limit is %d; disclose them in a receipt",
 			len(o.DisclosedKeys), MaxDisclosedKeyCount)
 	case o.ReaderRole > RolePrefixOwner:
 		return fmt.Errorf("reader role %d is unknown", o.ReaderRole)
@@ -183,20 +183,74 @@ func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey
 	return loadReceivedKeys(r.State, encodeReceivedKeysKey(r.Recipient, number, index))
 }
 
-// ListEventSources returns the records whose operations form the Event of record: itself, the offer or request that it
-// includes, and its corrections.
-func (p *Projection) ListEventSources(record *Record) []*Record {
-	sources := []*Record{record}
-	if offer := p.getRecord(record.Output.Reference); record.Output.Action == ActionAccepted &&
-		!areSeparateEvents(offer.Operation.Event.Type, record.Operation.Event.Type) {
-		sources = append(sources, offer)
-	}
-	for _, index := range record.CorrectedBy {
-		correction := p.getRecord(index)
-		if correction.Operation.Kind == KindConfirmCorrection {
-			correction = p.getRecord(correction.Operation.Reference)
+// AppendRecipients appends the members to which one of readers, or of those members, has disclosed the entry at index
+// of container number.
+func (f *Forecast) AppendRecipients(readers []string, number string, index uint64) ([]string, error) {
+	recipients := map[string][]string{}
+	for _, member := range slices.Concat(f.Clock.Config.Members, f.Clock.Config.NonVotingMembers) {
+		keys, err := loadReceivedKeys(f.state, encodeReceivedKeysKey(member.Name, number, index))
+		if err != nil {
+			return nil, err
 		}
-		sources = append(sources, correction)
+		for _, key := range keys {
+			recipients[key.Discloser] = append(recipients[key.Discloser], member.Name)
+		}
 	}
-	return sources
+	for position := 0; position < len(readers); position++ {
+		readers = append(readers, recipients[readers[position]]...)
+		delete(recipients, readers[position])
+	}
+	return readers, nil
 }
+
+// ReadEventSources returns the entries whose operations form the event of the entry at index: itself, the offer or
+// request that it includes, and its corrections. It returns none unless that entry is in the history of container.
+func (r *HistoryReader) ReadEventSources(container *Container, index uint64) ([]HistoryEntry, error) {
+	if index > container.LastIndex {
+		return nil, nil
+	}
+	projection, err := r.ReadSubjectProjection(container.Number, container.LastIndex, index)
+	if err != nil || projection.FindRecord(index) == nil {
+		return nil, err
+	}
+	// The corrections of an offer's own event refer to its acceptance.
+	isAcceptance := func(later Record) bool {
+		return later.Output.Action == ActionAccepted && later.Output.Reference == index
+	}
+	if position := slices.IndexFunc(projection.Records, isAcceptance); position >= 0 {
+		acceptanceIndex := projection.Records[position].Index
+		if projection, err = r.ReadSubjectProjection(container.Number, container.LastIndex, acceptanceIndex); err != nil {
+			return nil, err
+		}
+	}
+	record := projection.getRecord(index)
+	sources := []HistoryEntry{record.HistoryEntry}
+	if offer := projection.getRecord(record.Output.Reference); record.Output.Action == ActionAccepted &&
+		!areSeparateEvents(offer.Operation.Event.Type, record.Operation.Event.Type) {
+		sources = append(sources, offer.HistoryEntry)
+	}
+	for _, correctionIndex := range record.CorrectedBy {
+		correction := projection.getRecord(correctionIndex)
+		if correction.Operation.Kind == KindConfirmCorrection {
+			correction = projection.getRecord(correction.Operation.Reference)
+		}
+		sources = append(sources, correction.HistoryEntry)
+	}
+	return sources, nil
+}
+
+// addDisclosedRecords adds the events that reporter makes count to disclosures. That of an offer or a request counts
+// from its acceptance on.
+func (p *Projection) addDisclosedRecords(reporter *Record) {
+	if action := reporter.Output.Action; action == ActionOffered || action == ActionRequested {
+		return
+	}
+	for _, record := range []*Record{p.findSeparateOffer(reporter), reporter} {
+		if record != nil && record.EventDisclosedBy > reporter.Index {
+			p.disclosures[record.EventDisclosedBy] = append(p.disclosures[record.EventDisclosedBy], record)
+		}
+	}
+}
+
+// ListDisclosedRecords returns the records of the earlier events whose EventDisclosedBy is index.
+func (p *Projection) ListDisclosedRecords(index uint64) []*Record { return p.disclosures[index] }

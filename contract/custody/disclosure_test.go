@@ -18,9 +18,9 @@ func (s scenario) executeSealed(origin string, kind Kind, isInvolved bool) (uint
 }
 
 func (s scenario) listPendingDisclosures(sender string) []PendingDisclosure {
-	page, err := ListPendingDisclosures(s.GetScanFunc(Name), sender, "", 0)
+	pending, _, err := ListPendingDisclosures(s.GetScanFunc(Name), sender, "", 0)
 	require.NoError(s.t, err)
-	return page.Items
+	return pending
 }
 
 // requireRecipients commits an operation as executeSealed does, and compares the recipients of its pending disclosures.

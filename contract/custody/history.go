@@ -285,13 +285,13 @@ func (r *HistoryReader) ReadSubjectProjection(number string, lastIndex, subjectI
 		// Project needs the transfer of each reversal to find the custody that it withdraws.
 		mayWithdraw := action == ActionReversed || action == ActionAnnulled || isReversed[entry.Index]
 		refersToSubject := entry.Output.Reference == subjectIndex && entry.Operation.Kind != KindMovement
-		if entry.Index == lastIndex || refersToSubject || mayWithdraw {
+		if entry.Index == lastIndex || entry.Index == subjectIndex || refersToSubject || mayWithdraw {
 			entries, meterErr = append(entries, entry), meter.keepLastEntry()
 		}
 		if len(entries) > MaxScannedEntryCount {
 			meterErr = fmt.Errorf("%w: over %d entries concern shared:%d", ErrHistoryTooLong, MaxScannedEntryCount, subjectIndex)
 		}
-		return meterErr == nil && entry.Output.PreviousIndex > subjectIndex
+		return meterErr == nil && entry.Output.PreviousIndex >= subjectIndex
 	})
 	if err = cmp.Or(err, meterErr); err != nil {
 		return nil, err

@@ -59,14 +59,15 @@ func (e *execution) queueDisclosures(holder string) {
 	}
 }
 
-func encodePendingDisclosureKey(sender string, index uint64, role ReaderRole) []byte {
+// EncodePendingDisclosureKey returns the state key that exists until sender has sent that disclosure.
+func EncodePendingDisclosureKey(sender string, index uint64, role ReaderRole) []byte {
 	return append(encodeCompanyIndexKey(pendingDisclosurePrefix, sender, index), byte(role))
 }
 
 // storePendingDisclosure stores rowFormat2, Container, Recipient and isExcessRemark.
 func (e *execution) storePendingDisclosure(role ReaderRole, recipient string) {
 	value := codec.AppendString(codec.AppendString(append(e.scratch, rowFormat2), e.container.Number), recipient)
-	e.State.Put(encodePendingDisclosureKey(e.Origin, e.Index, role), codec.AppendBool(value, e.output.IsExcessRemark))
+	e.State.Put(EncodePendingDisclosureKey(e.Origin, e.Index, role), codec.AppendBool(value, e.output.IsExcessRemark))
 }
 
 func decodePendingDisclosure(index uint64, role ReaderRole, value []byte) (PendingDisclosure, error) {
@@ -80,7 +81,7 @@ func decodePendingDisclosure(index uint64, role ReaderRole, value []byte) (Pendi
 // one. It has no key if the recipient is no member any more, or if there is none.
 func (e *execution) completePendingDisclosure() contract.Outcome {
 	operation := &e.operation
-	key := encodePendingDisclosureKey(e.Origin, operation.Reference, operation.ReaderRole)
+	key := EncodePendingDisclosureKey(e.Origin, operation.Reference, operation.ReaderRole)
 	value, isPending := e.State.Get(key)
 	if !isPending {
 		return e.rejectRepeatedDisclosure()
@@ -99,13 +100,18 @@ func (e *execution) completePendingDisclosure() contract.Outcome {
 	return e.commit(ActionDisclosed)
 }
 
-// ListPendingDisclosures returns the disclosures that sender has yet to send, oldest first. Page.Next is binary.
-func ListPendingDisclosures(scan contract.ScanFunc, sender, after string, limit int) (Page[PendingDisclosure], error) {
-	prefix := string(appendPairKey(nil, pendingDisclosurePrefix, sender, ""))
-	scanRows := func(visit rowVisitor) error { return scan.ScanPrefix(prefix, after, visit) }
-	return listPage(scanRows, limit, func(suffix, value []byte) (PendingDisclosure, bool, error) {
+// ListPendingDisclosures returns up to limit disclosures that sender has yet to send, oldest first. cursor is empty, or
+// the nextCursor of an earlier call.
+func ListPendingDisclosures(
+	scan contract.ScanFunc, sender, cursor string, limit int,
+) (_ []PendingDisclosure, nextCursor string, _ error) {
+	prefix, nextCursor := string(appendPairKey(nil, pendingDisclosurePrefix, sender, "")), cursor
+	scanRows := func(visit rowVisitor) error { return scan.ScanPrefix(prefix, cursor, visit) }
+	page, err := listPage(scanRows, limit, func(suffix, value []byte) (PendingDisclosure, bool, error) {
+		nextCursor = string(suffix)
 		role := ReaderRole(suffix[len(suffix)-1])
 		pending, err := decodePendingDisclosure(binary.BigEndian.Uint64(suffix), role, value)
 		return pending, true, err
 	})
+	return page.Items, nextCursor, err
 }

@@ -93,6 +93,8 @@ type Projection struct {
 	claimMoves []*Record
 	// withdrawals holds the withdrawn records by their ChangedBy.
 	withdrawals map[uint64][]*Record
+	// disclosures holds the records by their EventDisclosedBy.
+	disclosures map[uint64][]*Record
 	// needsRuleVersion holds the indexes of the entries whose effect depends on their isBeforeVersion3.
 	needsRuleVersion map[uint64]bool
 }
@@ -103,7 +105,7 @@ func Project(entries []HistoryEntry, clock Clock) *Projection {
 	p := &Projection{
 		Records: make([]Record, len(entries)), config: clock.Config,
 		correctionProposals: map[uint64][]*Record{}, withdrawals: map[uint64][]*Record{},
-		needsRuleVersion: map[uint64]bool{},
+		disclosures: map[uint64][]*Record{}, needsRuleVersion: map[uint64]bool{},
 	}
 	for index := range slices.Backward(entries) {
 		record := &p.Records[index]
@@ -119,9 +121,11 @@ func Project(entries []HistoryEntry, clock Clock) *Projection {
 		p.apply(&p.Records[index])
 	}
 	for index := range p.Records {
-		if record := &p.Records[index]; record.IsOverdue(clock) {
+		record := &p.Records[index]
+		if record.IsOverdue(clock) {
 			record.State = StateExpired
 		}
+		p.addDisclosedRecords(record)
 	}
 	p.setTenureStarts()
 	return p

@@ -74,6 +74,10 @@ var custodyCommands = []struct {
 		client.Retract, noteFlagNames, "reference",
 	},
 	{
+		"disclose", "Let the company --to read the details of the entry at --reference; needs rule version 4",
+		client.Disclose, "", "reference to",
+	},
+	{
 		"confirm-correction", "Agree to the correction proposed at --reference",
 		client.ConfirmCorrection, "", "reference",
 	},

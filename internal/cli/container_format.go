@@ -65,13 +65,21 @@ func summarizeEvent(entry *nerovav1.Entry) string {
 	if entry.Giver != "" {
 		parts = append(parts, entry.Giver+" to "+entry.Receiver)
 	}
+	parts = appendLabeled(parts, "to ", entry.Transaction.GetDisclose().GetTo())
 	if status := entry.CustodyStatus; status != nil {
 		parts = append(parts, listEventParts(status.Event, status.WithOutsideParty, status.DetailsAccess)...)
 	} else {
 		_, arguments := entry.Transaction.GetCustody()
 		parts = append(parts, listEventParts(arguments, entry.WithOutsideParty, entry.DetailsAccess)...)
 	}
-	return strings.Join(appendLabeled(parts, "refers to ", entry.FindLink(nerovav1.RelationReference)), ", ")
+	parts = appendLabeled(parts, "refers to ", entry.FindLink(nerovav1.RelationReference))
+	parts = appendLabeled(parts, "disclosed by ", entry.GetDisclosedBy())
+	for _, disclosed := range entry.GetDisclosed().GetEntries() {
+		_, arguments := disclosed.Transaction.GetCustody()
+		event := listEventParts(arguments, disclosed.WithOutsideParty, disclosed.DetailsAccess)
+		parts = append(parts, fmt.Sprintf("opens %s (%s)", disclosed.Position, strings.Join(event, ", ")))
+	}
+	return strings.Join(parts, ", ")
 }
 
 // summarizeStatus returns what later entries made of a custody entry, such as "released by shared:9", or "".

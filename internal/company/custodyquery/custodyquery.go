@@ -24,12 +24,19 @@ type Source struct {
 	custody.HistoryReader
 	Query *replica.Query
 	state contract.Reader
+
+	opener             *groupkey.Opener
+	receivedKeys       custody.ReceivedKeyReader
+	isSharedLanePaused bool
 }
 
 // NewSource returns the Source of query. It is valid until the query ends.
 func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 	progress := query.GetProgress()
-	source := &Source{Query: query, state: query.GetState(custody.Name)}
+	source := &Source{
+		Query: query, state: query.GetState(custody.Name), opener: opener, isSharedLanePaused: progress.SharedPause != nil,
+	}
+	source.receivedKeys = custody.ReceivedKeyReader{State: source.state, Recipient: progress.Company}
 	source.ReadEntry = query.GetEntryFunc(contract.Shared)
 	source.Clock = GetClock(&progress)
 	source.GetConfig = func(index uint64) (*consortium.Config, error) {
@@ -44,7 +51,7 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 		return nil
 	}
 	source.Open = func(entry *custody.HistoryEntry) error {
-		_, err := opener.Open(source.ReadEntry, entry)
+		_, err := source.OpenDetails(entry)
 		return err
 	}
 	return source
@@ -66,6 +73,7 @@ func GetClock(progress *replica.Progress) custody.Clock {
 // GetContainer implements custody.ContainerFunc. A container consists of several rows, and the shared lane can run
 // while one is read from the disk, so a container with rows outside the table is read until two results agree.
 func (s *Source) GetContainer(number string) (container custody.Container, found bool, err error) {
+	s.resetReceivedKeys() // The keys must include those of each disclosure in the container's history.
 	s.Query.GroupReads(func() {
 		for range maxReadAttemptCount {
 			previousIndex := container.LastIndex

@@ -12,19 +12,31 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
-// wrappedKeyBytes is the length of an X25519 encapsulation, a group key and an AES-GCM tag.
-const wrappedKeyBytes = 32 + len(custody.GroupKey{}) + 16
+const groupKeyLabel = "nerova group key v1"
 
-// wrappedKey is one element of a grant, which is a list of the reader's name and wrappedKeyBytes bytes.
+// wrappedKey is one element of a grant, which is a list of the reader's name and custody.WrappedKeyBytes bytes.
 type wrappedKey struct {
 	reader string
 	data   []byte
 }
 
 // encodeInfo returns HPKE's info parameter. It stops another sender from presenting the wrapped key as its own.
-func encodeInfo(sender custody.Sender, reader string) []byte {
-	info := append([]byte("nerova group key v1"), sender.Consortium[:]...)
+func encodeInfo(label string, sender custody.Sender, reader string) []byte {
+	info := append([]byte(label), sender.Consortium[:]...)
 	return codec.AppendString(codec.AppendString(info, sender.Company), reader)
+}
+
+// wrapKey encrypts key for the member reader.
+func wrapKey(config *consortium.Config, reader string, info, key []byte) ([]byte, error) {
+	member := config.GetAnyMember(reader)
+	if member == nil {
+		return nil, fmt.Errorf("reader %.40q is not a member of the consortium", reader)
+	}
+	publicKey, err := member.GetEncryptionKey()
+	if err != nil {
+		return nil, err
+	}
+	return hpke.Seal(publicKey, hpke.HKDFSHA256(), hpke.AES256GCM(), info, key)
 }
 
 // encodeGrant wraps key for each of readers, which are members in config.
@@ -33,15 +45,7 @@ func encodeGrant(
 ) ([]byte, error) {
 	grant := codec.AppendCount(nil, len(readers))
 	for _, reader := range readers {
-		member := config.GetAnyMember(reader)
-		if member == nil {
-			return nil, fmt.Errorf("reader %.40q is not a member of the consortium", reader)
-		}
-		publicKey, err := member.GetEncryptionKey()
-		if err != nil {
-			return nil, err
-		}
-		data, err := hpke.Seal(publicKey, hpke.HKDFSHA256(), hpke.AES256GCM(), encodeInfo(sender, reader), key[:])
+		data, err := wrapKey(config, reader, encodeInfo(groupKeyLabel, sender, reader), key[:])
 		if err != nil {
 			return nil, err
 		}
@@ -54,7 +58,7 @@ func encodeGrant(
 func decodeGrant(grant []byte) []wrappedKey {
 	reader := codec.NewReader(grant)
 	wrapped := codec.ReadList(reader, consortium.MaxMemberCount, func(reader *codec.Reader) wrappedKey {
-		element := wrappedKey{reader.ReadString(), reader.ReadFixed(wrappedKeyBytes)}
+		element := wrappedKey{reader.ReadString(), reader.ReadFixed(custody.WrappedKeyBytes)}
 		if err := consortium.ValidateCompanyName(element.reader); err != nil {
 			reader.Fail("%v", err)
 		}
@@ -66,16 +70,16 @@ func decodeGrant(grant []byte) []wrappedKey {
 	return wrapped
 }
 
-// unwrap returns the group key, or nil if none of privateKeys opens it.
-func (w wrappedKey) unwrap(sender custody.Sender, privateKeys []*ecdh.PrivateKey) *custody.GroupKey {
+// unwrapKey returns the key in data, which has custody.WrappedKeyBytes, or nil if none of privateKeys opens it.
+func unwrapKey(privateKeys []*ecdh.PrivateKey, info, data []byte) *[32]byte {
 	for _, privateKey := range privateKeys {
 		converted, err := hpke.NewDHKEMPrivateKey(privateKey)
 		if err != nil {
 			continue
 		}
-		key, err := hpke.Open(converted, hpke.HKDFSHA256(), hpke.AES256GCM(), encodeInfo(sender, w.reader), w.data)
+		key, err := hpke.Open(converted, hpke.HKDFSHA256(), hpke.AES256GCM(), info, data)
 		if err == nil {
-			return (*custody.GroupKey)(key)
+			return (*[32]byte)(key)
 		}
 	}
 	return nil

@@ -20,7 +20,8 @@ func FuzzGrantOpensToItsOwnKeyOrNone(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, grant []byte) {
 		for _, wrapped := range decodeGrant(grant) {
-			if key := wrapped.unwrap(custody.Sender{}, []*ecdh.PrivateKey{privateKey}); key != nil {
+			info := encodeInfo(groupKeyLabel, custody.Sender{}, wrapped.reader)
+			if key := (*custody.GroupKey)(unwrapKey([]*ecdh.PrivateKey{privateKey}, info, wrapped.data)); key != nil {
 				require.Equal(t, expected, key)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -29,10 +30,11 @@ type Opener struct {
 	// LoadKeys returns all of the company's private encryption keys, retired ones included. It may be nil.
 	LoadKeys func() []*ecdh.PrivateKey
 
-	mutex       sync.Mutex
-	privateKeys []*ecdh.PrivateKey
-	reloadTime  time.Time
-	groups      map[grantID]receivedGroup
+	mutex         sync.Mutex
+	privateKeys   []*ecdh.PrivateKey
+	reloadTime    time.Time
+	groups        map[grantID]receivedGroup
+	disclosedKeys map[disclosedKeyID]*custody.EntryKey
 	// distantReads counts each sender's distant grants that were read since distantReadsStart.
 	distantReads      map[string]int
 	distantReadsStart time.Time
@@ -91,22 +93,15 @@ func (o *Opener) findGroup(readEntry contract.EntryFunc, entry *custody.HistoryE
 	}
 	grant := reference.Grant
 	if grant == nil {
-		isDistant := entry.Index-id.index > distantGrantDistance
-		if isDistant && !o.admitDistantRead(id.sender) {
-			return receivedGroup{isUnavailable: true}, nil
+		stored, isAvailable, err := o.ReadEarlierEntry(readEntry, entry, id.index)
+		if !isAvailable {
+			return receivedGroup{isUnavailable: true}, err
 		}
-		var err error
-		grant, err = readGrant(readEntry, id.index, id.sender)
-		if err != nil && isDistant {
-			return receivedGroup{isUnavailable: true}, nil
-		}
-		if err != nil {
-			return group, err
-		}
+		grant = getGrant(id.index, &stored, id.sender)
 	}
 	for _, wrapped := range decodeGrant(grant) {
 		if wrapped.reader == o.Company && !slices.Contains(group.readers, o.Company) {
-			group.key = o.unwrap(id.sender, wrapped)
+			group.key = o.unwrapGroupKey(id.sender, wrapped)
 		}
 		group.readers = append(group.readers, wrapped.reader)
 	}
@@ -115,6 +110,21 @@ func (o *Opener) findGroup(readEntry contract.EntryFunc, entry *custody.HistoryE
 		o.cacheGroup(id, group)
 	}
 	return group, nil
+}
+
+// ReadEarlierEntry returns the entry at index, which the sender of referrer has named. A distant one can be unavailable
+// without an error.
+func (o *Opener) ReadEarlierEntry(
+	readEntry contract.EntryFunc, referrer *custody.HistoryEntry, index uint64,
+) (entry ledger.Entry, isAvailable bool, err error) {
+	isDistant := referrer.Index-index > distantGrantDistance
+	if isDistant && !o.admitDistantRead(referrer.Origin) {
+		return entry, false, nil
+	}
+	if entry, err = readEntry(index); err != nil && isDistant {
+		return entry, false, nil
+	}
+	return entry, err == nil, err
 }
 
 func (o *Opener) admitDistantRead(sender string) bool {
@@ -130,18 +140,28 @@ func (o *Opener) admitDistantRead(sender string) bool {
 func (o *Opener) cacheGroup(id grantID, group receivedGroup) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.groups == nil || len(o.groups) == maxGroupCount {
-		o.groups = map[grantID]receivedGroup{}
-	}
-	o.groups[id] = group
+	o.groups = addToCache(o.groups, id, group)
 }
 
-func (o *Opener) unwrap(company string, wrapped wrappedKey) *custody.GroupKey {
-	sender := custody.Sender{Consortium: o.Consortium, Company: company}
-	if key := wrapped.unwrap(sender, o.getPrivateKeys(false)); key != nil {
+// addToCache returns cache with value, or a new map with it if cache is nil or full.
+func addToCache[Key comparable, Value any](cache map[Key]Value, key Key, value Value) map[Key]Value {
+	if cache == nil || len(cache) == maxGroupCount {
+		cache = map[Key]Value{}
+	}
+	cache[key] = value
+	return cache
+}
+
+func (o *Opener) unwrapGroupKey(company string, wrapped wrappedKey) *custody.GroupKey {
+	info := encodeInfo(groupKeyLabel, custody.Sender{Consortium: o.Consortium, Company: company}, wrapped.reader)
+	return (*custody.GroupKey)(o.unwrapKey(info, wrapped.data))
+}
+
+func (o *Opener) unwrapKey(info, data []byte) *[32]byte {
+	if key := unwrapKey(o.getPrivateKeys(false), info, data); key != nil {
 		return key
 	}
-	return wrapped.unwrap(sender, o.getPrivateKeys(true))
+	return unwrapKey(o.getPrivateKeys(true), info, data)
 }
 
 // HasKeys reports whether the node has a private encryption key.

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -123,18 +124,18 @@ func (r *Request) ConfirmGrants(readEntry contract.EntryFunc, firstIndex uint64)
 			continue // A concurrent request has confirmed it.
 		}
 		index := firstIndex + uint64(offset)
-		if grant, _ := readGrant(readEntry, index, r.sender.Company); bytes.Equal(grant, group.grant) {
+		entry, err := readEntry(index)
+		if err == nil && bytes.Equal(getGrant(index, &entry, r.sender.Company), group.grant) {
 			group.grantIndex.Store(index)
 		}
 	}
 }
 
-// readGrant returns the grant in the entry at index, or nil if that is no custody entry of company.
-func readGrant(readEntry contract.EntryFunc, index uint64, company string) ([]byte, error) {
-	entry, err := readEntry(index)
-	if err != nil || entry.Origin != company {
-		return nil, err
+// getGrant returns the grant in the entry at index, or nil if that is no custody entry of company.
+func getGrant(index uint64, entry *ledger.Entry, company string) []byte {
+	if entry.Origin != company {
+		return nil
 	}
-	decoded, _ := custody.DecodeEntry(index, &entry) // A malformed entry has no grant.
-	return decoded.Operation.Envelope.Grant, nil
+	decoded, _ := custody.DecodeEntry(index, entry) // A malformed entry has no grant.
+	return decoded.Operation.Envelope.Grant
 }

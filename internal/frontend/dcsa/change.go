@@ -25,6 +25,8 @@ func mayChangeEvents(entry *custody.HistoryEntry) bool {
 	case custody.ActionRegistered, custody.ActionTransferred, custody.ActionReceived, custody.ActionMoved,
 		custody.ActionRemarked:
 		return entry.Operation.Event.Type != "" && !entry.Output.IsExcessRemark
+	case custody.ActionDisclosed:
+		return entry.Output.PreviousIndex != 0
 	default:
 		return false
 	}
@@ -37,6 +39,11 @@ func getSubjectIndex(entry *custody.HistoryEntry) uint64 {
 		return entry.Output.Reference
 	case custody.ActionAnnulled:
 		return 1
+	case custody.ActionDisclosed:
+		if entry.Operation.ReaderRole != 0 {
+			return entry.Output.Reference
+		}
+		return 1 // It can hold the last missing key of a correction of any event.
 	default:
 		return entry.Index
 	}
@@ -46,6 +53,9 @@ func getSubjectIndex(entry *custody.HistoryEntry) uint64 {
 func listChanges(projection *custody.Projection, index uint64) (changes []change) {
 	entry := projection.FindRecord(index)
 	action := entry.Output.Action
+	if action == custody.ActionDisclosed {
+		return listDisclosedEvents(projection, index)
+	}
 	isWithdrawal := action == custody.ActionRetracted || action == custody.ActionReversed ||
 		action == custody.ActionAnnulled
 	var records []*custody.Record
@@ -55,7 +65,7 @@ func listChanges(projection *custody.Projection, index uint64) (changes []change
 		records = listEventRecords(projection, projection.FindRecord(getSubjectIndex(&entry.HistoryEntry)))
 	}
 	for _, record := range records {
-		versions := append([]uint64{record.Index}, record.CorrectedBy...)
+		versions := listVersions(record)
 		next := change{record: record, versionIndex: record.Index}
 		switch position := slices.Index(versions, index); {
 		case record.Event.Type == "":
@@ -67,12 +77,33 @@ func listChanges(projection *custody.Projection, index uint64) (changes []change
 		case action == custody.ActionCorrected:
 			continue
 		}
-		if !isEquipmentEvent(record) || next.versionIndex != versions[len(versions)-1] {
+		if !isEquipmentEvent(record) || next.versionIndex != versions[len(versions)-1] || isDisclosedAfter(record, index) {
 			next.versionIndex = 0
 		}
 		changes = append(changes, next)
 	}
 	return changes
+}
+
+// isDisclosedAfter reports whether a disclosure after index has made the event readable. The feed lists it there.
+func isDisclosedAfter(record *custody.Record, index uint64) bool {
+	return record.EventAccess.IsReadable() && record.EventDisclosedBy > index
+}
+
+// listDisclosedEvents returns the events that the disclosure at index has made readable, unless a later entry reports
+// or corrects them.
+func listDisclosedEvents(projection *custody.Projection, index uint64) (changes []change) {
+	for _, record := range projection.ListDisclosedRecords(index) {
+		versionIndex := slices.Max(listVersions(record))
+		if record.Event.Type != "" && isEquipmentEvent(record) && isDisclosedAfter(record, versionIndex) {
+			changes = append(changes, change{record: record, versionIndex: versionIndex})
+		}
+	}
+	return changes
+}
+
+func listVersions(record *custody.Record) []uint64 {
+	return append([]uint64{record.Index}, record.CorrectedBy...)
 }
 
 // listEventRecords returns the records of the events that subject, which may be nil, reports. An offer's event counts

@@ -179,7 +179,7 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 
 // needsProjection reports whether entry can change the page. Most of the other companies' entries cannot.
 func (s *scan) needsProjection(entry *custody.HistoryEntry) (bool, error) {
-	if !mayChangeEvents(entry) {
+	if !mayChangeEvents(entry) || s.isDisclosureToOthers(entry) {
 		return false, nil
 	}
 	number := entry.Operation.Container
@@ -195,6 +195,11 @@ func (s *scan) needsProjection(entry *custody.HistoryEntry) (bool, error) {
 	}
 	err := s.source.Open(entry)
 	return entry.Access != custody.AccessConfidential, err
+}
+
+func (s *scan) isDisclosureToOthers(entry *custody.HistoryEntry) bool {
+	return entry.Output.Action == custody.ActionDisclosed &&
+		entry.Operation.Company != s.source.Query.GetProgress().Company
 }
 
 // loadOwnership adds the container number to isOwnContainer.

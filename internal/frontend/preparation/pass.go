@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
@@ -19,6 +20,7 @@ import (
 type pass struct {
 	*Preparer
 	query    *replica.Query
+	source   *custodyquery.Source
 	forecast *custody.Forecast
 	now      time.Time
 	// unflaggedDepartures caches ListUnflaggedDepartures by the container's HolderIndex.
@@ -34,7 +36,7 @@ func (p *pass) completeItems(ctx context.Context, items []item) error {
 	readEnds := map[string]int{}
 	for index := range items {
 		operation := &items[index].operation
-		if config := p.forecast.Clock.Config; dependsOnCustody(operation, config) || mayBeStale(operation, p.now) ||
+		if config := p.forecast.Clock.Config; dependsOnCustody(operation, config) || mayBeStale(&items[index], p.now) ||
 			p.mayAcceptVersion1Offer(operation, config) || p.mayConfirmAcrossUpgrade(operation) {
 			readEnds[operation.Container], readEnds[""] = index+1, index+1
 		}
@@ -63,7 +65,11 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasSuccessor bool) 
 	if operation.Container != "" {
 		p.query.GroupReads(func() { container, err = p.forecast.GetContainer(operation.Container) })
 	}
-	if err == nil && container.Holder != "" {
+	switch {
+	case err != nil:
+	case operation.Kind == custody.KindDisclose:
+		err = p.prepareDisclosure(next, &container)
+	case container.Holder != "":
 		err = p.readHistory(ctx, next, &container)
 	}
 	if concernsEntry(operation) && needsSealing(operation) && dependsOnCustody(operation, config) && next.readers == nil {
@@ -99,7 +105,7 @@ func ignoreLongHistory(err error) error {
 func (p *pass) readHistory(ctx context.Context, next *item, container *custody.Container) error {
 	operation := &next.operation
 	p.blockAcceptanceDuringOffer(operation, container)
-	if err := ignoreLongHistory(p.setEarliestTime(operation, container)); err != nil {
+	if err := ignoreLongHistory(p.setEarliestTime(next, container)); err != nil {
 		return err
 	}
 	switch {
@@ -133,13 +139,14 @@ func (p *pass) blockAcceptanceDuringOffer(operation *custody.Operation, containe
 	}
 }
 
-// setEarliestTime sets the bound on the event time of operation where the container's row lacks it.
-func (p *pass) setEarliestTime(operation *custody.Operation, container *custody.Container) (err error) {
+// setEarliestTime sets the bound on the event time of next where the container's row lacks it.
+func (p *pass) setEarliestTime(next *item, container *custody.Container) (err error) {
+	operation := &next.operation
 	clock, eventTime := p.forecast.Clock, operation.Event.Time
 	// Rule version 3 drops the bound after a correction, which a container that has only been registered cannot need.
 	isDropped := p.hasRuleVersion3() && container.Version > 1
 	mayLackBound := isDropped || p.HasVersion1History || len(clock.Config.TimeCorrections) > 0
-	isMove := mayBeStale(operation, p.now) &&
+	isMove := mayBeStale(next, p.now) &&
 		(operation.Kind != custody.KindMovement || container.Holder == p.Opener.Company)
 	isNewTime := isDropped && operation.Kind == custody.KindCorrect && !eventTime.IsZero()
 	if operation.Reverse || ((isMove || isNewTime) && mayLackBound && !container.HasEarliestTime(clock)) {
@@ -181,7 +188,8 @@ func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *c
 func (p *pass) prepareCorrection(ctx context.Context, next *item, container *custody.Container) error {
 	operation := &next.operation
 	index := cmp.Or(operation.Reference, container.TransferIndex)
-	if index == 0 || (operation.Reference == 0 && !needsSealing(operation) && operation.Event.Time.IsZero()) {
+	needsReaders := needsSealing(operation) || namesReadersWithoutDetails(operation)
+	if index == 0 || (operation.Reference == 0 && !needsReaders && operation.Event.Time.IsZero()) {
 		return nil
 	}
 	stored, err := p.forecast.ReadEntry(index)
@@ -194,6 +202,11 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 	target, _ := custody.DecodeHistoryEntry(index, &stored)
 	isParty := (target.Origin == p.Opener.Company || target.GetOtherParty() == p.Opener.Company) &&
 		target.Operation.Container == container.Number
+	if isParty && namesReadersWithoutDetails(operation) {
+		if err := p.checkCorrectionReaders(next, container, &target); err != nil {
+			return err
+		}
+	}
 	if isParty && p.hasRuleVersion3() {
 		operation.MayRestoreDeparture, err = p.mayRestoreDeparture(operation, container, &target)
 		if err = ignoreLongHistory(err); err != nil {
@@ -248,6 +261,7 @@ func (p *pass) prepareConfirmation(operation *custody.Operation, container *cust
 	}
 	proposal, _ := custody.DecodeHistoryEntry(operation.Reference, &stored)
 	operation.MayRestoreDeparture, err = p.forecast.MayConfirmDeparture(container, &proposal)
+	operation.IsDepartureChecked = err == nil && p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion4)
 	return err
 }
 

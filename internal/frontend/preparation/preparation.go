@@ -36,6 +36,7 @@ type Preparer struct {
 	deferred      deferredRequests
 	confirmations epochConfirmations
 	adoption      adoption
+	recentReports recentReports
 }
 
 // item is one custody operation of a request.
@@ -45,6 +46,8 @@ type item struct {
 	operation custody.Operation
 	// readers are those that the state or the history adds.
 	readers []string
+	// mayBeRepeated means that the node has received an equal live report; see recentReports.
+	mayBeRepeated bool
 }
 
 // Submit is service.Service.Submit for a request whose custody operations still have their details in plain text. It

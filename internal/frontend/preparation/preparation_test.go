@@ -118,9 +118,13 @@ func (s *scenario) reject(code, sender string, transaction *nerovav1.Transaction
 
 // listReaders returns the companies that can read the details of the entry of result.
 func (s *scenario) listReaders(result *nerovav1.Result) (readers []string) {
+	endPosition := result.Position
+	if s.ruleVersion >= consortium.RuleVersion4 {
+		endPosition = clustertest.WaitForDisclosures(s.t, s.clients[carrier], result.Position)
+	}
 	for _, company := range companies {
 		entry, err := s.clients[company].GetEntry(s.t.Context(),
-			&nerovav1.GetEntryRequest{Position: result.Position, MinimumPosition: result.Position})
+			&nerovav1.GetEntryRequest{Position: result.Position, MinimumPosition: endPosition})
 		require.NoError(s.t, err)
 		if custody.Access(entry.DetailsAccess).IsReadable() {
 			readers = append(readers, company)
@@ -225,7 +229,7 @@ var preparationCases = map[string]func(s *scenario){
 		result := s.commit(port, newHandoff(customs, 5), client.Correct(&client.Custody{Seals: []string{"S2"}}))
 		s.requireReaders(result, port, customs)
 		require.Equal(s.t, customs, s.readOperation(result).Company)
-		if s.ruleVersion == consortium.RuleVersion3 {
+		if s.ruleVersion >= consortium.RuleVersion3 {
 			require.Equal(s.t, uint64(1), s.readOperation(result).TransferDistance)
 		}
 	},
@@ -395,7 +399,7 @@ var preparationCases = map[string]func(s *scenario){
 		s.reject(custody.CodeNotAuthorized, port, afterArrival)
 		results := s.submit(rival, afterArrival, client.Remark(&client.Custody{Remark: "dent"}), beforeArrival)
 		expected := map[int][]string{2: {contract.CodeMalformed, "", ""}, 3: {custody.CodeOnHold, "", custody.CodeOnHold}}
-		require.Equal(s.t, expected[s.ruleVersion], []string{results[0].Code, results[1].Code, results[2].Code})
+		require.Equal(s.t, expected[min(s.ruleVersion, 3)], []string{results[0].Code, results[1].Code, results[2].Code})
 		s.commit(customs, client.Release(&client.Custody{}))
 		s.commit(rival, afterArrival)
 	},
@@ -411,7 +415,7 @@ var preparationCases = map[string]func(s *scenario){
 		gateOut := s.commit(port, newMovement("GTOT", 3))
 		gateIn := s.commit(port, newMovement("GTIN", 4))
 		s.commit(customs, client.Hold(&client.Custody{}))
-		code := map[int]string{2: custody.CodeNotCorrectable, 3: custody.CodeOnHold}[s.ruleVersion]
+		code := map[int]string{2: custody.CodeNotCorrectable, 3: custody.CodeOnHold}[min(s.ruleVersion, 3)]
 		s.reject(code, port, client.Retract(&client.Custody{Reference: gateIn.Position}))
 		s.reject(code, port, client.Correct(&client.Custody{Reference: gateIn.Position, EventTime: formatDay(2)}))
 		s.commit(port, newSealCorrection(gateIn.Position), client.Retract(&client.Custody{Reference: gateOut.Position}))
@@ -420,7 +424,7 @@ var preparationCases = map[string]func(s *scenario){
 		s.startAtPort()
 		gateOut := s.commit(port, newMovement("LOAD", 2), newMovement("GTOT", 3))
 		s.commit(customs, client.Hold(&client.Custody{}))
-		code := map[int]string{2: custody.CodeNotCorrectable, 3: custody.CodeOnHold}[s.ruleVersion]
+		code := map[int]string{2: custody.CodeNotCorrectable, 3: custody.CodeOnHold}[min(s.ruleVersion, 3)]
 		s.reject(code, port, client.Retract(&client.Custody{Reference: gateOut.Position}))
 	},
 }
@@ -448,7 +452,8 @@ var version3Cases = map[string]func(s *scenario){
 	},
 	"contract checks what the choice of readers assumed": func(s *scenario) {
 		hold := s.reject(custody.CodeUnknownContainer, customs, client.Hold(&client.Custody{Remark: "x"}))
-		require.True(s.t, s.readOperation(hold).IsRejectionExpected)
+		require.Equal(s.t, s.ruleVersion == consortium.RuleVersion3, s.readOperation(hold).IsRejectionExpected)
+		s.requireReaders(hold, customs)
 		handoff := client.Handoff(&client.Custody{To: port, Seals: []string{"S1"}})
 		require.True(s.t, s.readOperation(s.commit(carrier, client.Register(&client.Custody{}), handoff)).OmitsPrefixOwner)
 	},
@@ -516,19 +521,17 @@ var version3Cases = map[string]func(s *scenario){
 }
 
 func TestOperationsArePreparedForTheStateInWhichTheyRun(t *testing.T) {
-	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
-		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
-			newScenario := startConsortium(t, ruleVersion)
-			for name, run := range preparationCases {
+	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+		newScenario := startConsortium(t, ruleVersion)
+		for name, run := range preparationCases {
+			t.Run(name, func(t *testing.T) { run(newScenario(t)) })
+		}
+		for name, run := range version3Cases {
+			if ruleVersion >= consortium.RuleVersion3 {
 				t.Run(name, func(t *testing.T) { run(newScenario(t)) })
 			}
-			for name, run := range version3Cases {
-				if ruleVersion == consortium.RuleVersion3 {
-					t.Run(name, func(t *testing.T) { run(newScenario(t)) })
-				}
-			}
-		})
-	}
+		}
+	})
 }
 
 func TestHoldCoversADepartureOfRuleVersion2AfterTheUpgrade(t *testing.T) {
@@ -583,13 +586,14 @@ func TestHoldCoversANewTimeOfARequestOfRuleVersion2AfterTheUpgrade(t *testing.T)
 
 // upgradeRules returns once every company runs rule version 3.
 func (s *scenario) upgradeRules() {
+	s.ruleVersion++
 	for _, company := range s.Companies[:3] {
 		clustertest.RunCommand(s.t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile)
 	}
 	for _, company := range s.Companies {
 		require.Eventually(s.t, func() bool {
 			shown := clustertest.RunCommand(s.t, s.Cluster, "governance", "show", "--profile", company.ProfileFile)
-			return strings.Contains(shown, "Rule version 3")
+			return strings.Contains(shown, fmt.Sprint("Rule version ", s.ruleVersion))
 		}, clustertest.Timeout, 100*time.Millisecond)
 	}
 }
@@ -632,11 +636,30 @@ func TestRoundsOfOneSecondWithOtherSealsCommit(t *testing.T) {
 }
 
 func TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated(t *testing.T) {
-	s, eventTime := startConsortium(t, consortium.RuleVersion3)(t), formatLiveTime(0)
+	runUnderRuleVersions3And4(t, testLiveReportWithDetailsAndAWholeSecondIsNotRepeated)
+}
+
+func runUnderRuleVersions3And4(t *testing.T, test func(s *scenario)) {
+	for _, ruleVersion := range []int{consortium.RuleVersion3, consortium.RuleVersion4} {
+		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) { test(startConsortium(t, ruleVersion)(t)) })
+	}
+}
+
+// requireFromRuleVersion4 runs check, and expects it to fail under an earlier rule version.
+func (s *scenario) requireFromRuleVersion4(check func(t require.TestingT)) {
+	if s.ruleVersion < consortium.RuleVersion4 {
+		knownbug.ExpectFailure(s.t, check)
+	} else {
+		check(s.t)
+	}
+}
+
+func testLiveReportWithDetailsAndAWholeSecondIsNotRepeated(s *scenario) {
+	eventTime := formatLiveTime(0)
 	s.commit(carrier, client.Register(&client.Custody{}))
 	s.passRound(eventTime, "S1")
 	code := s.submit(carrier, newReport(port, eventTime, "S1"))[0].Code
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, custody.CodeStaleEvent, code) })
+	s.requireFromRuleVersion4(func(t require.TestingT) { require.Equal(t, custody.CodeStaleEvent, code) })
 }
 
 func TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies(t *testing.T) {
@@ -672,7 +695,11 @@ func TestLateMovementFollowsTwoTransfersInOneRequest(t *testing.T) {
 
 // A node does not prepare an encrypted payload again, so sending one after a transfer equals being overtaken by it.
 func TestOvertakenHoldReleaseAndRemarkReachTheNewHolder(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion3)(t)
+	runUnderRuleVersions3And4(t, testOvertakenHoldReleaseAndRemarkReachTheNewHolder)
+}
+
+func testOvertakenHoldReleaseAndRemarkReachTheNewHolder(s *scenario) {
+	t := s.t
 	s.commit(carrier, client.Register(&client.Custody{}))
 	prepared := s.submit(customs, client.Hold(&client.Custody{Remark: "scan"}),
 		client.Release(&client.Custody{Remark: "cleared"}), client.Remark(&client.Custody{Remark: "dent"}))
@@ -689,7 +716,7 @@ func TestOvertakenHoldReleaseAndRemarkReachTheNewHolder(t *testing.T) {
 		require.Empty(t, result.Code, result.Reason)
 		readers := s.listReaders(result)
 		require.Contains(t, readers, customs)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.ElementsMatch(t, []string{customs, port}, readers) })
+		s.requireFromRuleVersion4(func(t require.TestingT) { require.ElementsMatch(t, []string{customs, port}, readers) })
 	}
 }
 

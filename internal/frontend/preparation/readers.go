@@ -13,6 +13,11 @@ func needsSealing(operation *custody.Operation) bool {
 	return operation.Event.HasDetails() && operation.Visibility != custody.VisibilityPublic
 }
 
+// hasSealedDetails also covers an operation of the same request, which is still in plain text.
+func hasSealedDetails(entry *custody.HistoryEntry) bool {
+	return entry.Operation.Envelope.IsPresent() || (custody.IsForecastIndex(entry.Index) && needsSealing(&entry.Operation))
+}
+
 // concernsEntry reports whether the parties of operation are those of an earlier entry.
 func concernsEntry(operation *custody.Operation) bool {
 	return isCorrection(operation) || operation.Kind == custody.KindDeclineCorrection
@@ -22,7 +27,7 @@ func concernsEntry(operation *custody.Operation) bool {
 func hasUnnamedReaders(operation *custody.Operation, config *consortium.Config) bool {
 	isUnnamed := func(member consortium.Member) bool { return !slices.Contains(operation.Readers, member.Name) }
 	return operation.Company == "" && operation.Kind != custody.KindRegister && needsSealing(operation) &&
-		slices.ContainsFunc(config.Members, isUnnamed)
+		!isDisclosedAfterCommit(operation, config) && slices.ContainsFunc(config.Members, isUnnamed)
 }
 
 // namesNonVoter reports whether operation names a company that is no voting member of config. Governance can add such a
@@ -36,6 +41,7 @@ func namesNonVoter(operation *custody.Operation, config *consortium.Config) bool
 // reason alone. Governance can end that ownership at once, so no lease covers it.
 func addsPrefixOwner(operation *custody.Operation, sender string, config *consortium.Config) bool {
 	return operation.Visibility == custody.VisibilityInvolved && operation.HasThirdPartyOwner(config, sender) &&
+		!isDisclosedAfterCommit(operation, config) &&
 		!slices.Contains(operation.Readers, custody.FindPrefixOwner(config, operation.Container))
 }
 
@@ -47,16 +53,20 @@ func (p *Preparer) addContractChecks(operation *custody.Operation, config *conso
 	}
 	operation.OmitsPrefixOwner = operation.Visibility == custody.VisibilityInvolved && operation.Company != "" &&
 		readerCount < len(config.Members) && !operation.HasThirdPartyOwner(config, p.Opener.Company)
+	operation.DisclosesToInvolved = operation.Visibility == custody.VisibilityInvolved &&
+		isDisclosedAfterCommit(operation, config)
 }
 
 // listReaders appends the members that can read the details of next, which sender sends, to the empty list readers.
 func listReaders(readers []string, sender string, config *consortium.Config, next *item) []string {
 	operation := &next.operation
-	readers = append(append(readers, sender, operation.Company), next.readers...)
-	if operation.Visibility == custody.VisibilityInvolved {
-		readers = append(readers, custody.FindPrefixOwner(config, operation.Container))
+	readers = append(append(readers, sender, operation.Company), operation.Readers...)
+	if !isDisclosedAfterCommit(operation, config) {
+		readers = append(readers, next.readers...)
+		if operation.Visibility == custody.VisibilityInvolved {
+			readers = append(readers, custody.FindPrefixOwner(config, operation.Container))
+		}
 	}
-	readers = append(readers, operation.Readers...)
 	slices.Sort(readers)
 	return slices.DeleteFunc(slices.Compact(readers), func(name string) bool { return config.GetAnyMember(name) == nil })
 }
@@ -151,14 +161,15 @@ func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container,
 	if err != nil {
 		return err
 	}
-	hasPublicDetails, hasSealedDetails := false, false
+	hasPublicDetails, hasSealedSource := false, false
 	for _, source := range sources {
 		next.readers = append(next.readers, source.Operation.Readers...)
-		// An operation of the same request is still in plain text.
-		isSealed := source.Operation.Envelope.IsPresent() ||
-			(custody.IsForecastIndex(source.Index) && needsSealing(&source.Operation))
-		hasSealedDetails = hasSealedDetails || isSealed
-		if !isSealed && source.Operation.Event.HasDetails() {
+		if hasSealedDetails(&source) {
+			hasSealedSource = true
+			if err := p.addDisclosureRecipients(next, container, &source); err != nil {
+				return err
+			}
+		} else if source.Operation.Event.HasDetails() {
 			// Under rule version 1 the sender had no choice, so that entry does not publish later details.
 			config, err := p.forecast.GetConfig(source.Index)
 			if err != nil {
@@ -168,7 +179,7 @@ func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container,
 		}
 	}
 	switch {
-	case hasSealedDetails:
+	case hasSealedSource:
 	case hasPublicDetails && operation.Kind == custody.KindCorrect && !operation.Reverse:
 		operation.Visibility = custody.VisibilityPublic
 	case target.Output.Action == custody.ActionMoved:

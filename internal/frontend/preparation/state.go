@@ -40,10 +40,13 @@ type requirements struct {
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
 func (p *Preparer) findRequirements(items []item, now time.Time) (found requirements) {
 	config, hasDetails := p.Service.GetProgress().Keyring.Config, false
+	if !config.HasRuleVersion(consortium.RuleVersion4) {
+		p.recentReports.markRepetitions(items, now)
+	}
 	for index := range items {
 		operation := &items[index].operation
 		found.needsPresentState = found.needsPresentState || dependsOnCustody(operation, config) ||
-			mayBeStale(operation, now) || p.mayConfirmAcrossUpgrade(operation)
+			mayBeStale(&items[index], now) || p.mayConfirmAcrossUpgrade(operation)
 		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation, config)
 		if needsSealing(operation) {
 			hasDetails = true
@@ -59,11 +62,12 @@ func isCorrection(operation *custody.Operation) bool {
 	return operation.Kind == custody.KindCorrect || operation.Kind == custody.KindRetract
 }
 
-// dependsOnCustody reports whether the readers, the reference or the proof of operation depend on its container.
+// dependsOnCustody reports whether the readers, the reference, the proof or the keys of operation depend on its
+// container.
 func dependsOnCustody(operation *custody.Operation, config *consortium.Config) bool {
 	mayBeLate := operation.Kind == custody.KindMovement && !operation.Event.Time.IsZero()
 	return isCorrection(operation) || hasUnnamedReaders(operation, config) || mayBeLate ||
-		mayPassOpenOffer(operation, config)
+		mayPassOpenOffer(operation, config) || operation.Kind == custody.KindDisclose
 }
 
 // mayPassOpenOffer reports whether operation can be the acceptance of a request under rules that do not check the
@@ -85,11 +89,11 @@ func (p *Preparer) mayConfirmAcrossUpgrade(operation *custody.Operation) bool {
 	return p.HasHistoryBeforeVersion3 && operation.Kind == custody.KindConfirmCorrection
 }
 
-// mayBeStale reports whether operation, which arrived at now, is a move that only the history may show to be stale.
-func mayBeStale(operation *custody.Operation, now time.Time) bool {
-	switch eventTime := operation.Event.Time; operation.Kind {
+// mayBeStale reports whether next, which arrived at now, is a move that only the history may show to be stale.
+func mayBeStale(next *item, now time.Time) bool {
+	switch eventTime := next.operation.Event.Time; next.operation.Kind {
 	case custody.KindHandoff, custody.KindReceive, custody.KindAccept, custody.KindMovement:
-		return !eventTime.IsZero() && eventTime.UnixMilli < now.Add(-liveEventAge).UnixMilli()
+		return next.mayBeRepeated || (!eventTime.IsZero() && eventTime.UnixMilli < now.Add(-liveEventAge).UnixMilli())
 	default:
 		return false
 	}
@@ -101,12 +105,13 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest) ([]item,
 		items := slices.Clone(r.items)
 		var requiredSize uint64
 		err := p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
-			forecast := custodyquery.NewSource(query, p.Opener).NewForecast()
+			source := custodyquery.NewSource(query, p.Opener)
+			forecast := source.NewForecast()
 			if r.needsPresentState {
 				// The confirmation has just shown the shared time, which the node's own clock may miss.
 				forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
 			}
-			err := (&pass{p, query, forecast, r.arrivalTime, map[uint64][]uint64{}}).completeItems(ctx, items)
+			err := (&pass{p, query, source, forecast, r.arrivalTime, map[uint64][]uint64{}}).completeItems(ctx, items)
 			requiredSize = query.GetProgress().Applied.Size
 			return err
 		})

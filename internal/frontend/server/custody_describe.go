@@ -8,6 +8,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/evidence"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -17,10 +18,13 @@ type describer struct {
 	progress replica.Progress
 	// open is custody.HistoryReader.Open.
 	open func(*custody.HistoryEntry) error
+	// source is nil unless a disclosure is described with the entries that it has made readable.
+	source *custodyquery.Source
 }
 
 func (a *ledgerAPI) newDescriber(query *replica.Query) *describer {
-	return &describer{progress: query.GetProgress(), open: a.newCustodySource(query).Open}
+	source := a.newCustodySource(query)
+	return &describer{progress: query.GetProgress(), open: source.Open, source: source}
 }
 
 // describeEntry converts the entry at index of the chain of scope.
@@ -57,7 +61,33 @@ func (d *describer) describeEntry(
 	if reference := decoded.Output.Reference; reference != 0 {
 		addLink(described, nerovav1.RelationReference, formatSharedPosition(config, reference))
 	}
-	return described, nil
+	if decoded.DisclosedBy != 0 {
+		described.DisclosedBy = new(formatSharedPosition(config, decoded.DisclosedBy))
+	}
+	if d.source != nil && decoded.Output.Action == custody.ActionDisclosed {
+		described.Disclosed, err = d.describeDisclosedEntries(&decoded)
+	}
+	return described, err
+}
+
+// describeDisclosedEntries returns nil if disclosure has made no entry readable for the company.
+func (d *describer) describeDisclosedEntries(disclosure *custody.HistoryEntry) (*nerovav1.DisclosedEntries, error) {
+	var entries []*nerovav1.Entry
+	err := d.source.VisitDisclosedEntries(disclosure, func(index uint64, stored *ledger.Entry) (err error) {
+		described := &nerovav1.Entry{
+			Position: formatSharedPosition(d.progress.Keyring.Config, index), Kind: nerovav1.EntryKind_TRANSACTION,
+			DetailsAccess: nerovav1.DetailsAccess_UNAVAILABLE,
+		}
+		if stored != nil {
+			described, err = d.describeEntry(contract.Shared, index, stored, false)
+		}
+		entries = append(entries, described)
+		return err
+	})
+	if len(entries) == 0 {
+		return nil, err
+	}
+	return &nerovav1.DisclosedEntries{Entries: entries}, err
 }
 
 func describeEvent(event *custody.Event) *nerovav1.CustodyOperation {
@@ -79,7 +109,7 @@ func describeCustodyOperation(config *consortium.Config, operation *custody.Oper
 	arguments.AsMarked, arguments.Reverse = operation.AsMarked, operation.Reverse
 	arguments.Immediate, arguments.ReceiverReports = operation.IsImmediate, operation.ReceiverReports
 	arguments.ClearFields, arguments.Readers = operation.ClearedFields.ListNames(), operation.Readers
-	if operation.Kind == custody.KindHandoff {
+	if takesFieldTo(operation.Kind) {
 		arguments.To, arguments.Company = operation.Company, ""
 	}
 	if operation.ExpectedVersion != 0 {

@@ -143,7 +143,7 @@ func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt
 		}
 		isNamed[index] = true
 	}
-	disclosesAll, readEntry := slices.Contains(positions, discloseAll), query.GetEntryFunc(contract.Shared)
+	disclosesAll, source := slices.Contains(positions, discloseAll), a.newCustodySource(query)
 	for index := range built.Entries {
 		proved := &built.Entries[index]
 		if !disclosesAll && !isNamed[proved.Index] {
@@ -155,7 +155,7 @@ func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt
 			delete(isNamed, proved.Index)
 			continue
 		}
-		key, err := a.preparer.Opener.Open(readEntry, &decoded)
+		key, err := source.OpenDetails(&decoded)
 		if err != nil {
 			return err
 		}

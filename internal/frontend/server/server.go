@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -190,9 +191,12 @@ func New(options Options) (*Server, error) {
 	return server, nil
 }
 
-// RunReplication runs preparation.Preparer.RunReplication until Serve ends.
+// RunReplication runs the background tasks of preparation.Preparer until Serve ends.
 func (s *Server) RunReplication() error {
-	s.api.preparer.RunReplication()
+	var tasks sync.WaitGroup
+	tasks.Go(s.api.preparer.RunReplication)
+	tasks.Go(func() { s.api.preparer.RunDisclosures(s.options.Logger) })
+	tasks.Wait()
 	return nil
 }
 

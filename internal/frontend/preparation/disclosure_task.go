@@ -1,0 +1,169 @@
+package preparation
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// The pending disclosures are rows of the shared state, and every node of the company can derive their keys from the
+// chain. The task therefore stores nothing itself, and the contract rejects what a former leader has sent already.
+
+const (
+	// maxDisclosureCount limits the pending disclosures of one request.
+	maxDisclosureCount = 1000
+	// disclosureScanInterval is the minimum time between two scans that find nothing.
+	disclosureScanInterval = 50 * time.Millisecond
+	// disclosureRetryInterval separates the attempts for an entry that the node could not decrypt.
+	disclosureRetryInterval = 10 * time.Second
+)
+
+// RunDisclosures sends the company's pending disclosures while this node leads, until Lifetime ends.
+func (p *Preparer) RunDisclosures(logger *slog.Logger) {
+	for timing.Sleep(p.Lifetime, retryInterval) {
+		if !p.maySendDisclosures() {
+			continue
+		}
+		if err := p.sendDisclosuresAsLeader(logger); err != nil {
+			logger.Debug("the pending disclosures are delayed", "error", err)
+		}
+	}
+}
+
+func (p *Preparer) maySendDisclosures() bool {
+	return p.Service.CheckAvailable() == nil && p.Service.IsLeader() &&
+		p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion4)
+}
+
+// sendDisclosuresAsLeader returns after a failure, or once the node may send no disclosures.
+func (p *Preparer) sendDisclosuresAsLeader(logger *slog.Logger) error {
+	// The outbox can hold the disclosures of a former leader, or of a request that has timed out.
+	if err := p.Service.WaitForQueuedBatches(p.Lifetime); err != nil {
+		return err
+	}
+	// cursor skips the rows that have failed since cursorResetTime.
+	cursor, cursorResetTime := "", time.Now()
+	for p.maySendDisclosures() && p.Lifetime.Err() == nil {
+		scannedSize := p.Service.GetProgress().Applied.Size
+		var pending []custody.PendingDisclosure
+		err := p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) (err error) {
+			pending, cursor, err = custody.ListPendingDisclosures(
+				query.GetScan(custody.Name), p.Opener.Company, cursor, maxDisclosureCount)
+			return err
+		})
+		if err == nil && len(pending) > 0 {
+			err = p.sendDisclosures(pending, logger)
+		}
+		if err != nil {
+			return err
+		}
+		if len(pending) == 0 {
+			p.waitForSharedEntries(scannedSize)
+		}
+		if len(pending) < maxDisclosureCount && time.Since(cursorResetTime) >= disclosureRetryInterval {
+			cursor, cursorResetTime = "", time.Now()
+		}
+	}
+	return nil
+}
+
+// waitForSharedEntries waits until the shared chain's size differs from size, for at most disclosureRetryInterval.
+func (p *Preparer) waitForSharedEntries(size uint64) {
+	ctx, cancel := context.WithTimeout(p.Lifetime, disclosureRetryInterval)
+	defer cancel()
+	timing.Sleep(ctx, disclosureScanInterval)
+	// After a failure, the caller finds the node unavailable.
+	_, _ = p.Service.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.Applied.Size != size })
+}
+
+// sendDisclosures submits one request for pending, and waits for its outcome.
+func (p *Preparer) sendDisclosures(pending []custody.PendingDisclosure, logger *slog.Logger) error {
+	if now := time.Now(); !p.useLease(now) {
+		if err := p.ConfirmState(p.Lifetime, now); err != nil {
+			return err
+		}
+	}
+	request := service.Request{ID: p.Service.NewRequestID()}
+	var lastFailure error
+	err := p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) error {
+		source := custodyquery.NewSource(query, p.Opener)
+		for _, next := range pending {
+			payload, err := p.encodePendingDisclosure(source, next)
+			if err != nil {
+				lastFailure = err
+				continue
+			}
+			request.Transactions = append(request.Transactions, ledger.Transaction{Contract: custody.Name, Payload: payload})
+		}
+		return nil
+	})
+	if err == nil && lastFailure != nil {
+		logger.Warn("the node cannot prepare some pending disclosures",
+			"count", len(pending)-len(request.Transactions), "error", lastFailure)
+	}
+	if err != nil || len(request.Transactions) == 0 {
+		return err
+	}
+	response, err := p.Service.SubmitAndWait(p.Lifetime, request, minDeliveryTimeout)
+	if err == nil && response.IsPending {
+		return errNoOutcome
+	}
+	return err
+}
+
+func (p *Preparer) encodePendingDisclosure(
+	source *custodyquery.Source, pending custody.PendingDisclosure,
+) ([]byte, error) {
+	recipient, err := findRecipient(source, pending)
+	if err != nil {
+		return nil, err
+	}
+	keyring := source.Query.GetProgress().Keyring
+	operation := custody.Operation{
+		Kind: custody.KindDisclose, Container: pending.Container, Company: cmp.Or(recipient, p.Opener.Company),
+		Reference: pending.Index, ReaderRole: pending.Role,
+	}
+	if keyring.Config.GetAnyMember(recipient) == nil {
+		return operation.Encode()
+	}
+	entry, err := source.GetEntry(pending.Container, pending.Index)
+	if err != nil {
+		return nil, err
+	}
+	key, err := source.OpenDetails(&entry)
+	if key == nil {
+		return nil, fmt.Errorf("%s: %w", ledger.GetSharedPosition(keyring.Config, pending.Index),
+			cmp.Or(err, custody.ErrUndecryptable))
+	}
+	wrapped, err := groupkey.WrapEntryKey(keyring, p.Opener.Company, recipient, pending.Index, key)
+	if err != nil {
+		return nil, err
+	}
+	operation.DisclosedKeys = []custody.DisclosedKey{wrapped}
+	return operation.Encode()
+}
+
+// findRecipient returns "" if pending has no recipient.
+func findRecipient(source *custodyquery.Source, pending custody.PendingDisclosure) (string, error) {
+	if pending.Recipient != "" {
+		return pending.Recipient, nil
+	}
+	container, _, err := source.GetContainer(pending.Container)
+	if err != nil {
+		return "", err
+	}
+	holderChange, err := source.FindHolderChange(&container, pending.Index)
+	giver, _ := holderChange.GetParties()
+	return giver, err
+}
