@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
-	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -116,11 +115,6 @@ func (n *node) serveRevocations(_ string, stream net.Conn) {
 	answer := revocation.Response{
 		List: n.getRevocations(status), Members: map[string]string{},
 	}
-	// A node that cannot read its state serves no backup either.
-	_ = n.replica.Query(n.ctx, func(query *replica.Query) error {
-		answer.HasAbandonedEntries = query.HasAbandonedEntries()
-		return nil
-	})
 	for _, member := range status.Members {
 		answer.Members[member.Name] = member.Address
 	}

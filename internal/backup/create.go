@@ -47,8 +47,6 @@ type Description struct {
 	DownloadedBytes int64 `json:"downloaded_bytes"`
 	// Source is the node whose state files the backup has. The next run asks it first, to reuse them.
 	Source string `json:"source,omitempty"`
-	// HasAbandonedEntries reports that the company knew that an offline recovery has abandoned some of its shared entries.
-	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
 	// DamagedSegmentDigests has the SHA-256 of each sealed segment's file with a block that no reachable node had intact.
 	DamagedSegmentDigests []string `json:"damaged_segment_digests,omitempty"`
 }
@@ -115,7 +113,7 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous *
 	if err != nil {
 		return catchup.Progress{}, err
 	}
-	names, err := s.updateBackupNodes(ctx, mesh, directory, previous)
+	names, err := s.updateBackupNodes(ctx, mesh, directory)
 	if err != nil {
 		return catchup.Progress{}, err
 	}
@@ -148,12 +146,8 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous *
 }
 
 // updateBackupNodes asks the configured peers, and the members that the previous backup in directory found, for the
-// revocations and the current members. It stores both there, gives mesh the members, and returns all names. A node of
-// an earlier release does not answer. It sets backup.HasAbandonedEntries, or fails if the company needs the previous
-// backup to rejoin the shared chain.
-func (s *settings) updateBackupNodes(
-	ctx context.Context, mesh *transport.Mesh, directory string, backup *Description,
-) ([]string, error) {
+// revocations and the current members. It stores both there, gives mesh the members, and returns all names.
+func (s *settings) updateBackupNodes(ctx context.Context, mesh *transport.Mesh, directory string) ([]string, error) {
 	nodesFile := filepath.Join(directory, backupNodesFileName)
 	addresses, members := map[string]string{}, map[string]string{}
 	if data, err := os.ReadFile(nodesFile); err == nil {
@@ -162,17 +156,10 @@ func (s *settings) updateBackupNodes(
 	maps.Copy(addresses, s.Config.GetPeerAddresses())
 	mesh.SetPeers(addresses)
 	list, _ := revocation.ReadList(directory) // The nodes' lists replace a damaged one.
-	hasAbandonedEntries := false
 	for _, answer := range revocation.FetchResponses(ctx, mesh, slices.Collect(maps.Keys(addresses))) {
-		hasAbandonedEntries = hasAbandonedEntries || answer.HasAbandonedEntries
 		list = list.Merge(answer.List)
 		maps.Copy(members, answer.Members)
 	}
-	if hasAbandonedEntries && !backup.HasAbandonedEntries && !backup.Time.IsZero() {
-		return nil, fmt.Errorf("an offline recovery has abandoned shared entries of the company, which can rejoin only "+
-			"from a backup without them; keep the backup in %s, and use another directory", directory)
-	}
-	backup.HasAbandonedEntries = hasAbandonedEntries
 	err := revocation.WriteList(s.FS, directory, list)
 	if len(members) > 0 {
 		data, _ := json.Marshal(members) // Strings cannot fail.

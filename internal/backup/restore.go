@@ -113,6 +113,9 @@ func (j *restoreJob) prepareDataDirectory() error {
 func (j *restoreJob) stageBackup(ctx context.Context) (consortium.RestoreID, error) {
 	backupDirectory := j.options.Directory
 	restored, backup, err := j.openStagedLedger(ctx, backupDirectory)
+	if err == nil {
+		restored, err = j.removeAbandonedEntries(ctx, restored, j.stagingDirectory)
+	}
 	if err != nil {
 		return 0, err
 	}

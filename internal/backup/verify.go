@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
@@ -200,6 +201,15 @@ func (s *settings) newContactSources() (join.Sources, error) {
 	return s.NewDialOnlySources(cmp.Or(contacts, s.Genesis))
 }
 
+// newMemberSources returns the other members of known, or of the contacts file if that is later.
+func (s *settings) newMemberSources(known *consortium.Config) (join.Sources, error) {
+	config, err := s.SelectContacts(known)
+	if err != nil {
+		return join.Sources{}, err
+	}
+	return s.NewDialOnlySources(config)
+}
+
 // openBackup opens the ledger in directory, and returns backup with that ledger's owner and sizes.
 func (s *settings) openBackup(
 	directory string, options storage.Options, backup Description,
@@ -232,11 +242,7 @@ func (h *backupHistory) connectSources(s *settings, restored *replica.Replica) e
 	if size, _ := assembly.GetSkippedTree(restored); size == 0 || err != nil {
 		return err
 	}
-	config, err := s.SelectContacts(progress.Keyring.Config)
-	if err != nil {
-		return err
-	}
-	sources, err := s.NewDialOnlySources(config)
+	sources, err := s.newMemberSources(progress.Keyring.Config)
 	h.History = join.NewHistory(join.HistoryOptions{Sources: sources})
 	return err
 }

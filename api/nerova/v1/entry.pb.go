@@ -40,6 +40,8 @@ const (
 	EntryKind_ANCHOR EntryKind = 6
 	// The start of a new version of a private contract.
 	EntryKind_ACTIVATION EntryKind = 7
+	// For audits: the shared rows that private transactions read from entries that an offline recovery has abandoned.
+	EntryKind_ABANDONED_STATE EntryKind = 8
 )
 
 // Enum value maps for EntryKind.
@@ -53,6 +55,7 @@ var (
 		5: "WEAVE",
 		6: "ANCHOR",
 		7: "ACTIVATION",
+		8: "ABANDONED_STATE",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_UNSPECIFIED": 0,
@@ -63,6 +66,7 @@ var (
 		"WEAVE":                  5,
 		"ANCHOR":                 6,
 		"ACTIVATION":             7,
+		"ABANDONED_STATE":        8,
 	}
 )
 
@@ -1887,7 +1891,7 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
 	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"%\n" +
 	"\aReceipt\x12\x1a\n" +
-	"\bdocument\x18\x01 \x01(\fR\bdocument*\x90\x01\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument*\xa5\x01\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTRANSACTION\x10\x01\x12\x11\n" +
@@ -1898,7 +1902,8 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"\x06ANCHOR\x10\x06\x12\x0e\n" +
 	"\n" +
-	"ACTIVATION\x10\a*A\n" +
+	"ACTIVATION\x10\a\x12\x13\n" +
+	"\x0fABANDONED_STATE\x10\b*A\n" +
 	"\x04View\x12\x14\n" +
 	"\x10VIEW_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

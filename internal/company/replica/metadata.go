@@ -61,6 +61,7 @@ type metadata struct {
 	// marked is the position of the last marker, and wovenSize the shared size in the last weave entry.
 	marked    sharedlane.Position
 	wovenSize uint64
+	rewinds   ledger.Rewinds
 	// uncertified holds the marked checkpoints after certificate.
 	uncertified       []ledger.Checkpoint
 	certificate       ledger.Certificate
@@ -118,7 +119,7 @@ func (r *Replica) encodeMetadata() []byte {
 	}
 	if r.rules.Version >= ruleVersion5 {
 		buffer[0] = metadataVersion5
-		buffer = appendLineageState(buffer, &r.lineageState)
+		buffer = ledger.AppendRewinds(appendLineageState(buffer, &r.lineageState), r.rewinds)
 		buffer = appendRestoredWrites(appendRestore(buffer, r.restore), &r.restoredWrites)
 	}
 	return buffer
@@ -146,7 +147,7 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 		stored.withheldSenders = readWithheldSenders(reader)
 	}
 	if version >= metadataVersion5 {
-		stored.lineageState = readLineageState(reader)
+		stored.lineageState, stored.rewinds = readLineageState(reader), ledger.ReadRewinds(reader)
 		stored.restore, stored.restoredWrites = readRestore(reader), readRestoredWrites(reader)
 	}
 	err := reader.Finish()

@@ -17,6 +17,7 @@ type Progress struct {
 	// GenerationStarts holds 0, and then the private index of the opening entry of each restore.
 	GenerationStarts []uint64
 	Lineages         ledger.Lineages
+	Rewinds          ledger.Rewinds
 	// Keyring holds the consortium ID and the current configuration.
 	Keyring *consortium.Keyring
 	Rules   Rules

@@ -23,6 +23,7 @@ type chainReplay struct {
 	// flushedSharedSize is the size of the shared chain in the flush.
 	flushedSharedSize uint64
 	private           *lane.Writer
+	abandoned         execution.AbandonedStates
 	// config, versions and lineages are those of the next private transaction.
 	config   *consortium.Config
 	versions map[string]int
@@ -90,7 +91,9 @@ func (r *chainReplay) replayPrivateChain(ctx context.Context) error {
 	}
 	options := &r.decoder.options
 	executor := execution.NewExecutor(options.Contracts, r.State, options.CheckEngine)
-	executor.SetPrivateEntries(func(index uint64) ([]byte, error) { return r.Private.Get(ctx, index) })
+	r.abandoned.Rewinds = r.flushed.rewinds
+	r.abandoned.ReadEntry = func(index uint64) ([]byte, error) { return r.Private.Get(ctx, index) }
+	executor.SetPrivateEntries(r.abandoned.ReadEntry)
 	executor.SetSharedStore(r.shared)
 	r.private = lane.NewWriter(contract.Private, r.GetLane(storage.PrivateChain), executor)
 	return r.Private.Read(ctx, 0, r.Private.GetSize(), func(index uint64, data []byte) error {
@@ -110,7 +113,7 @@ func (r *chainReplay) replayPrivateEntry(ctx context.Context, index uint64, data
 		r.lineages = r.lineages.AppendOpening(index, &entry)
 		r.private.Executor.SetLineages(r.lineages)
 	case entry.Kind == ledger.KindWeave:
-		return r.replayWeave(ctx, entry.SharedSize)
+		return r.replayWeave(ctx, r.flushed.rewinds.GetKeptSize(index, entry.SharedSize))
 	case entry.Kind == ledger.KindActivation:
 		r.versions[entry.Transaction.Contract] = entry.ContractVersion
 		r.private.Executor.SetPrivateVersions(r.versions, 1)
@@ -119,7 +122,8 @@ func (r *chainReplay) replayPrivateEntry(ctx context.Context, index uint64, data
 		if entry.RuleVersion != 0 {
 			entry.Generation = r.lineages.GetLast().Generation // It is not stored in the entry.
 		}
-		return r.private.ReplayTransaction(index, entry, data)
+		execute := func() error { return r.private.ReplayTransaction(index, entry, data) }
+		return r.abandoned.RunTransaction(r.private.Executor, index, &entry, execute)
 	}
 	return nil
 }

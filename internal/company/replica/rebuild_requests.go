@@ -210,6 +210,7 @@ func (b *rebuilder) checkPeriod(ctx context.Context, start, end ledgerSizes, pri
 	}
 	return b.Private.Read(ctx, start.private, end.private, func(index uint64, data []byte) error {
 		entry, err := ledger.DecodeEntry(data)
+		entry.SharedSize = b.flushed.rewinds.GetKeptSize(index, entry.SharedSize)
 		wovenStart, wovenEnd := max(entry.SharedStart, start.shared), min(entry.SharedSize, end.shared)
 		isInPeriod := start.shared <= entry.SharedSize && entry.SharedSize <= end.shared
 		switch {

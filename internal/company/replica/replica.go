@@ -89,6 +89,8 @@ type Replica struct {
 	unresolved unresolvedQueue
 	// pendingBarrier is a barrier whose event waits for the shared lane, or nil.
 	pendingBarrier *agentlog.BarrierApplied
+	// abandonedStates holds the entries that OpenRewound leaves to StartGeneration.
+	abandonedStates []ledger.Entry
 
 	err       error
 	output    Output
@@ -206,6 +208,7 @@ func (r *Replica) StartGeneration(appliedIndex uint64, seed LineageSeed) error {
 	} else {
 		r.openGeneration()
 	}
+	r.appendAbandonedStates()
 	r.publishProgress()
 	r.stateMutex.Unlock()
 	return r.BeginFlush()()

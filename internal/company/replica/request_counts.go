@@ -60,6 +60,17 @@ func (c *bucketCounts) addID(bucket uint64, maxBucketCount int) {
 	count.idCount++
 }
 
+// removeSharedID reverses the counting of a shared request whose row has the given keyspace and bucket.
+func (c *requestCounts) removeSharedID(keyspace byte, bucket uint64) {
+	// If addID has merged the bucket into another, that count stays too high.
+	index := slices.IndexFunc(c.dated, func(count bucketCount) bool { return count.bucket == bucket && count.idCount > 0 })
+	if keyspace == tableDatedRequests && index >= 0 {
+		c.dated[index].idCount--
+	} else if keyspace == tableUndatedRequests && c.permanentCount > 0 {
+		c.permanentCount--
+	}
+}
+
 func (c *bucketCounts) dropBucketsBefore(firstLiveBucket uint64) {
 	for len(*c) > 0 && (*c)[0].bucket < firstLiveBucket {
 		*c = (*c)[1:]

@@ -40,22 +40,30 @@ func (w *weaveSearch) advanceTo(sharedSize uint64) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), flushedEntryReadTimeout)
 	defer cancel()
+	if _, first, err := w.findFirstEntry(ctx, nil, sharedSize); err == nil {
+		w.found = wovenRoot{first.SharedSize, first.SharedRoot}
+	}
+}
+
+// findFirstEntry returns the first private entry that covers sharedSize entries of the present shared chain.
+func (w *weaveSearch) findFirstEntry(
+	ctx context.Context, rewinds ledger.Rewinds, sharedSize uint64,
+) (uint64, ledger.Entry, error) {
 	// Each private entry has the shared size of the last weave entry.
 	var first ledger.Entry
-	_, err := searchLocalFirst(0, w.privateSize, w.private.IsLocal, func(index uint64) (bool, error) {
+	index, err := searchLocalFirst(0, w.privateSize, w.private.IsLocal, func(index uint64) (bool, error) {
 		data, err := w.private.Get(ctx, index)
 		if err != nil {
 			return false, err
 		}
 		entry, err := ledger.DecodeEntry(data)
-		if entry.SharedSize >= sharedSize {
+		isReached := rewinds.GetKeptSize(index, entry.SharedSize) >= sharedSize
+		if isReached {
 			first = entry // The search continues only below index.
 		}
-		return entry.SharedSize >= sharedSize, err
+		return isReached, err
 	})
-	if err == nil {
-		w.found = wovenRoot{first.SharedSize, first.SharedRoot}
-	}
+	return index, first, err
 }
 
 // compareWeave verifies the last executed slot, own, if weave is at its end. It fails as addExecuted does.

@@ -49,8 +49,6 @@ type Response struct {
 	List
 	// Members holds the address of each node in the membership.
 	Members map[string]string `json:"members,omitempty"`
-	// HasAbandonedEntries is the result of replica.Query.HasAbandonedEntries.
-	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
 }
 
 // Merge returns the union of both lists.

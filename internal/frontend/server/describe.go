@@ -83,13 +83,11 @@ func describeStoredEntry(
 	if index > 0 {
 		addLink(described, nerovav1.RelationPrevious, progress.GetPosition(scope, index-1).String())
 	}
+	// The index of an abandoned entry now belongs to another one, so no link names it.
+	keptSize := progress.Rewinds.GetKeptSize(index, entry.SharedSize)
 	if scope == contract.Private {
-		if described.Origin = progress.Company; entry.SharedSize > 0 {
-			addLink(
-				described,
-				nerovav1.RelationShared,
-				formatSharedPosition(progress.Keyring.Config, entry.SharedSize-1),
-			)
+		if described.Origin = progress.Company; keptSize > 0 {
+			addLink(described, nerovav1.RelationShared, formatSharedPosition(progress.Keyring.Config, keptSize-1))
 		}
 	}
 	if includeRaw {
@@ -101,7 +99,7 @@ func describeStoredEntry(
 		described.Transaction = describeTransaction(entry.Transaction, scope)
 		described.Result = &nerovav1.Result{Position: described.Position}
 		fillResult(described.Result, entry.Transaction.Contract, progress.Lineages, index, entry.Outcome)
-		if entry.LinkedIndex != 0 {
+		if entry.LinkedIndex != 0 && entry.LinkedIndex < keptSize {
 			addLink(
 				described,
 				nerovav1.RelationTransfer,
@@ -124,6 +122,8 @@ func describeStoredEntry(
 	case ledger.KindAnchor:
 		described.Kind, described.AnchorBatchNumber = nerovav1.EntryKind_ANCHOR, new(entry.BatchNumber)
 		described.AnchorSenders = describeSenders(entry.Senders)
+	case ledger.KindAbandonedState:
+		described.Kind = nerovav1.EntryKind_ABANDONED_STATE
 	case ledger.KindActivation:
 		described.Kind = nerovav1.EntryKind_ACTIVATION
 		described.Activation = &nerovav1.Activation{

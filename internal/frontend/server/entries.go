@@ -94,7 +94,7 @@ func (c *viewCursor) readPage(
 	examinedCount, isAtBoundary := 0, false
 	for byteCount := 0; !isAtBoundary && len(page.Entries) < pageSize &&
 		byteCount < maxPageBytes && examinedCount < maxExaminedEntryCount; examinedCount++ {
-		reader, entry, err := c.selectNext(&private, &shared)
+		reader, entry, err := c.selectNext(&private, &shared, progress.Rewinds)
 		if err != nil {
 			return nil, err
 		}
@@ -102,7 +102,9 @@ func (c *viewCursor) readPage(
 			break
 		}
 		last = resumePoint{Position: progress.GetPosition(reader.scope, reader.nextIndex)}
-		if c.view != nerovav1.View_SHARED && last.IsShared() {
+		if !last.IsShared() {
+			last = getPrivateResumePoint(&progress, c.view, reader.nextIndex, entry)
+		} else if c.view != nerovav1.View_SHARED {
 			last.markerGeneration = progress.GetPosition(contract.Private, private.nextIndex).Generation
 		}
 		if isTransaction := entry.Kind == ledger.KindShared ||
@@ -139,13 +141,16 @@ func countRetainedBytes(described *nerovav1.Entry, entry *ledger.Entry) int {
 }
 
 // selectNext returns the view's next entry with its chain's reader. The entry is nil at the end.
-func (c *viewCursor) selectNext(private, shared *chainReader) (*chainReader, *ledger.Entry, error) {
+func (c *viewCursor) selectNext(
+	private, shared *chainReader, rewinds ledger.Rewinds,
+) (*chainReader, *ledger.Entry, error) {
 	if c.view == nerovav1.View_SHARED {
 		entry, err := shared.peek()
 		return shared, entry, err
 	}
 	entry, err := private.peek()
-	if entry == nil || c.view == nerovav1.View_PRIVATE || shared.nextIndex >= entry.SharedSize {
+	if entry == nil || c.view == nerovav1.View_PRIVATE ||
+		shared.nextIndex >= rewinds.GetKeptSize(private.nextIndex, entry.SharedSize) {
 		return private, entry, err
 	}
 	entry, err = shared.peekExisting()

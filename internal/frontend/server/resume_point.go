@@ -12,14 +12,15 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// generationSeparator joins a shared position and resumePoint.markerGeneration, as in "shared:42@2".
+// generationSeparator joins a position and resumePoint.markerGeneration, as in "shared:42@2".
 const generationSeparator = "@"
 
 // resumePoint is the value of the parameter after.
 type resumePoint struct {
 	ledger.Position
 	// markerGeneration is the private generation of a shared entry's weave marker, or 0 if it is not given. After a
-	// restore or a rollback, a company weaves shared entries again, at other indexes than before.
+	// restore or a rollback, a company weaves shared entries again, at other indexes than before. For a private
+	// entry that followed abandoned shared entries, it is the generation of the restore that removed them.
 	markerGeneration uint64
 }
 
@@ -48,8 +49,9 @@ func (a *ledgerAPI) parseAfter(ctx context.Context, view nerovav1.View, after st
 		return nil, newInvalidArgument("after", fmt.Errorf("%s is not in the view %s", position, view))
 	}
 	generation, err := strconv.ParseUint(generationText, 10, 63)
-	if hasGeneration && (err != nil || generation == 0 || !position.IsShared()) {
-		return nil, newInvalidArgument("after", fmt.Errorf("cursor %.80q is not of the form shared:N@<generation>", after))
+	if hasGeneration && (err != nil || generation == 0) {
+		return nil, newInvalidArgument("after",
+			fmt.Errorf("cursor %.80q is not of the form <position>@<generation>", after))
 	}
 	parsed := &resumePoint{position, generation}
 	if !hasGeneration || view == nerovav1.View_SHARED {
@@ -60,7 +62,8 @@ func (a *ledgerAPI) parseAfter(ctx context.Context, view nerovav1.View, after st
 	}
 	// Only the last lineage can still get the marker.
 	progress := a.service.GetProgress()
-	if position.Index >= progress.Applied.Size && generation != progress.Lineages.GetLast().Generation {
+	if position.IsShared() && position.Index >= progress.Applied.Size &&
+		generation != progress.Lineages.GetLast().Generation {
 		return nil, newInvalidArgument("after", progress.NewLossError("cursor "+parsed.String(), generation))
 	}
 	return parsed, nil
@@ -76,10 +79,7 @@ func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (c
 	}
 	cursor.position = after.String()
 	if !after.IsShared() {
-		cursor.position = query.GetPrivatePosition(after.Index).String()
-		entry, err := query.GetEntry(contract.Private, after.Index)
-		cursor.privateIndex, cursor.sharedIndex = after.Index+1, entry.SharedSize
-		return cursor, err
+		return findPrivateCursor(query, view, *after)
 	}
 	if cursor.sharedIndex = after.Index + 1; view == nerovav1.View_SHARED {
 		return cursor, nil
@@ -87,13 +87,41 @@ func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (c
 	cursor.privateIndex, err = query.SearchChain(contract.Private, 0, query.GetProgress().PrivateSize,
 		func(index uint64) (bool, error) {
 			entry, err := query.GetEntry(contract.Private, index)
-			return entry.SharedSize > after.Index, err
+			return query.GetProgress().Rewinds.GetKeptSize(index, entry.SharedSize) > after.Index, err
 		})
 	if err != nil {
 		return cursor, err
 	}
 	cursor.position = resumePoint{after.Position, query.GetPrivatePosition(cursor.privateIndex).Generation}.String()
 	return cursor, checkMarkerGeneration(query, *after, cursor.privateIndex)
+}
+
+// findPrivateCursor refuses after if its client has read abandoned shared entries before it.
+func findPrivateCursor(query *replica.Query, view nerovav1.View, after resumePoint) (viewCursor, error) {
+	progress := query.GetProgress()
+	entry, err := query.GetEntry(contract.Private, after.Index)
+	current := getPrivateResumePoint(&progress, view, after.Index, &entry)
+	keptSize := progress.Rewinds.GetKeptSize(after.Index, entry.SharedSize)
+	if current.markerGeneration != 0 && current.markerGeneration != after.markerGeneration {
+		err = newInvalidArgument("after", fmt.Errorf("%s follows shared entries that an offline recovery has abandoned; "+
+			"the last common position is %s", after, progress.GetPosition(contract.Shared, keptSize-1)))
+	} else if view != nerovav1.View_PRIVATE && current.markerGeneration != after.markerGeneration && err == nil {
+		err = newInvalidArgument("after", progress.NewLossError("cursor "+after.String(), after.markerGeneration))
+	}
+	return viewCursor{view: view, privateIndex: after.Index + 1, sharedIndex: keptSize, position: current.String()}, err
+}
+
+// getPrivateResumePoint returns that of the private entry at index.
+func getPrivateResumePoint(
+	progress *replica.Progress, view nerovav1.View, index uint64, entry *ledger.Entry,
+) resumePoint {
+	point := resumePoint{Position: progress.GetPosition(contract.Private, index)}
+	for _, rewind := range progress.Rewinds {
+		if view != nerovav1.View_PRIVATE && index < rewind.Start && entry.SharedSize > rewind.SharedSize {
+			point.markerGeneration = progress.GetPosition(contract.Private, rewind.Start).Generation
+		}
+	}
+	return point
 }
 
 // checkMarkerGeneration refuses after if a lost generation can have returned it. The client would keep the lost private

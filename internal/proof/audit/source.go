@@ -115,7 +115,7 @@ func encodeSummary(ctx context.Context, query *replica.Query) ([]byte, error) {
 	}
 	summary := &Summary{
 		Company: progress.Company, PrivateSize: progress.PrivateSize, SharedSize: progress.GetSize(contract.Shared),
-		StateDigest: hasher.computeDigest(),
+		StateDigest: hasher.computeDigest(), Rewinds: progress.Rewinds,
 	}
 	if progress.Certificate.Slot > 0 {
 		summary.Certificates = append(slices.Clone(progress.EpochCertificates), progress.Certificate)

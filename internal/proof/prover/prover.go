@@ -149,10 +149,14 @@ func (b *builder) disclose(ctx context.Context, index uint64) (*receipt.Receipt,
 }
 
 // openAnchor returns nil if a lost generation's batch took the number of the
-// anchor's batch.
+// anchor's batch, or if an offline recovery has abandoned it.
 func (b *builder) openAnchor(
 	ctx context.Context, index, anchorIndex uint64, opening *ledger.Entry,
 ) (*receipt.Receipt, error) {
+	if b.progress.Rewinds.IsBatchRemoved(anchorIndex, opening.BatchNumber) {
+		return nil, nil
+	}
+	opening.SharedSize = b.progress.Rewinds.GetKeptSize(anchorIndex, opening.SharedSize)
 	disclosure := &receipt.Disclosure{
 		Company: b.progress.Company, BatchNumber: opening.BatchNumber, Size: anchorIndex,
 		AnchorSalt: b.query.GetAnchorSalt(opening),

@@ -660,6 +660,7 @@ class Entry:
         "WEAVE",
         "ANCHOR",
         "ACTIVATION",
+        "ABANDONED_STATE",
     ] = "ENTRY_KIND_UNSPECIFIED"
     # The company that sent the transaction or owns the private chain.
     origin: str = ""

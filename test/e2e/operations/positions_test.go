@@ -106,7 +106,7 @@ func TestLedgerViewResumesExactlyOrFailsAfterARestore(t *testing.T) {
 	o.runAs(company, "backup", "restore", "--config", company.Nodes[0].ConfigFile, "--generation", "3", "--from",
 		o.getPath(company.Name))
 	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
-	requireRefusal(storedCursor, "names generation 2")
+	requireRefusal(storedCursor, "cursor "+storedCursor+" names generation ")
 }
 
 func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {

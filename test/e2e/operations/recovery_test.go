@@ -392,47 +392,6 @@ func TestCompanyCatchesUpAfterMostOfItsEpochHasLeft(t *testing.T) {
 	o.registerContainer(lagging)
 }
 
-func TestBackupOfAbandonedEntriesReplacesNoEarlierBackup(t *testing.T) {
-	o := startWithBackups(t, "pbft")
-	ctx, holder := newTestContext(t), o.Companies[3]
-	lostContainer, _ := o.registerContainer(holder)
-	o.recoverFromBackups(3)
-	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
-	o.waitForStatusText(holder, "an offline recovery has abandoned")
-	o.runAs(holder, "record", "put", "booking", "1") // It commits after the record of the abandonment.
-
-	arguments := []string{"backup", "create", "--config", holder.Nodes[0].ConfigFile}
-	o.requireOutput(holder, "use another directory", append(arguments, o.getPath(holder.Name))...)
-	for range 2 {
-		o.runAs(holder, append(arguments, o.getPath("later-backup"))...)
-	}
-
-	require.NoError(t, o.Kill(ctx, holder.Nodes...))
-	o.restoreBackup(holder)
-	o.runAs(holder, "company", "rotate-key", "--dir", holder.Files.Directory)
-	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
-	enactChange(t, o.Cluster, o.Companies[:3], "update-company", holder.Files.GetPath(founding.MemberFileName))
-	o.registerContainer(holder)
-	o.requireOutput(holder, "not registered", "container", "show", lostContainer)
-}
-
-func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
-	o := startWithBackups(t, "pbft")
-	holder := o.Companies[3]
-	lostContainer, _ := o.registerContainer(holder)
-	o.runAs(holder, "backup", "create", o.getPath(holder.Name), "--config", holder.Nodes[0].ConfigFile)
-	o.recoverFromBackups(3)
-
-	o.restoreBackup(holder)
-	require.NoError(t, o.StartAndWait(newTestContext(t), holder.Nodes...))
-	waitUntil(t, "the company has learned of the recovery", func() bool {
-		return strings.Contains(tryAs(t, o.Cluster, holder, "status"), "an offline recovery has abandoned") ||
-			strings.Contains(tryAs(t, o.Cluster, holder, "container", "show", lostContainer), "not registered")
-	})
-	output := tryAs(t, o.Cluster, holder, "status")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "has abandoned") })
-}
-
 func TestRecoveryFromBackupsThatPrecedeAnotherRecoveryReusesNoPosition(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	ctx, participants := newTestContext(t), slices.Clone(o.Companies[:3])

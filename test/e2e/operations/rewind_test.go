@@ -1,0 +1,104 @@
+package operations
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, participants, holder := newTestContext(t), o.Companies[:3], o.Companies[3]
+	lostContainer := generateContainerNumber("TSTU")
+	registerLostContainer := func() {
+		response := clustertest.RequestHTTP(t, holder.Nodes[0], holder.Profile.Token, "/v1/submit", fmt.Sprintf(
+			`{"request_id":"lost","timeout_ms":60000,"transactions":[{"register":{"container":%q}}]}`, lostContainer))
+		require.Contains(t, response.Body, "COMMITTED")
+	}
+	registerLostContainer()
+	enactChange(t, o.Cluster, participants, "set", holder.Name, "--quota", "5000")
+	_, lostPosition := o.registerContainer(holder)
+	booking := clustertest.Commit(t, clustertest.NewClient(t, holder), &nerovav1.Transaction{
+		Operation: &nerovav1.Transaction_Update{Update: &nerovav1.Update{
+			Puts:             []*nerovav1.Put{{Key: "booking", Value: []byte("1")}},
+			HolderConditions: []*nerovav1.HolderCondition{{Container: lostContainer, Holder: holder.Name}},
+		}},
+	})
+	backupArguments := []string{"backup", "create", o.getPath(holder.Name), "--config", holder.Nodes[0].ConfigFile}
+	o.runAs(holder, backupArguments...)
+	o.recoverFromBackups(3)
+
+	o.restoreBackup(holder)
+	o.runAs(holder, "company", "rotate-key", "--dir", holder.Files.Directory)
+	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
+	position := enactChange(t, o.Cluster, participants, "update-company", holder.Files.GetPath(founding.MemberFileName))
+	waitForPosition(t, holder, position)
+	require.NotContains(t, tryAs(t, o.Cluster, holder, "status"), "has abandoned")
+	o.requireOutput(holder, "not registered", "container", "show", lostContainer)
+	o.requireOutput(holder, "the last common position is", "entry", "get", lostPosition)
+	require.Contains(t, o.getHTTP(holder, "/v1/records/booking").Body, fmt.Sprint(booking.Version))
+	require.Equal(t, http.StatusNotFound, o.getHTTP(holder, "/v1/requests/lost").StatusCode)
+
+	// Every quorum now needs the company.
+	require.NoError(t, o.Kill(ctx, participants[2].Nodes...))
+	registerLostContainer()
+	verifyReceipt(t, o.Cluster, holder, booking.Position)
+	verifyReceipt(t, o.Cluster, holder, "--container="+lostContainer)
+	require.Contains(t, o.runAs(holder, "audit", "--genesis", o.GetGenesisFile()), "an offline recovery abandoned")
+	checkLedgerViewAfterRewind(t, clustertest.NewClient(t, holder), booking.Position)
+	o.runAs(holder, backupArguments...)
+	o.runAs(holder, "backup", "verify", o.getPath(holder.Name), "--config", holder.Nodes[0].ConfigFile, "--audit")
+}
+
+// checkLedgerViewAfterRewind requires that only a new follower can resume at position, which follows abandoned entries.
+func checkLedgerViewAfterRewind(t *testing.T, reader *client.Client, position string) {
+	ctx := newTestContext(t)
+	_, err := reader.ListEntries(ctx, &nerovav1.ListEntriesRequest{After: position})
+	require.ErrorContains(t, err, "the last common position is")
+	_, err = reader.ListEntries(ctx, &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, After: position})
+	require.NoError(t, err)
+
+	all, err := reader.ListEntries(ctx, &nerovav1.ListEntriesRequest{PageSize: nerovav1.MaxPageSize})
+	require.NoError(t, err)
+	var after, lastShared string
+	for _, expected := range all.Entries {
+		page, err := reader.ListEntries(ctx, &nerovav1.ListEntriesRequest{After: after, PageSize: 1})
+		require.NoError(t, err)
+		require.Equal(t, expected.Position, page.Entries[0].Position)
+		after = cmp.Or(expected.GetCursor(), expected.Position)
+		if strings.HasPrefix(expected.Position, "shared") {
+			lastShared = expected.Position
+		} else {
+			require.Equal(t, lastShared, expected.FindLink(nerovav1.RelationShared), expected.Position)
+		}
+	}
+}
+
+func TestCompanyThatKnowsOfItsAbandonedEntriesRejoinsWithItsLaterRecords(t *testing.T) {
+	o := startWithBackups(t, "fastbft")
+	ctx, holder := newTestContext(t), o.Companies[3]
+	lostContainer, _ := o.registerContainer(holder)
+	o.recoverFromBackups(3)
+	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
+	o.waitForStatusText(holder, "an offline recovery has abandoned")
+	o.runAs(holder, "record", "put", "booking", "12345") // It commits after the record of the abandonment.
+	o.runAs(holder, "backup", "create", "--config", holder.Nodes[0].ConfigFile, o.getPath(holder.Name))
+
+	require.NoError(t, o.Kill(ctx, holder.Nodes...))
+	o.restoreBackup(holder)
+	o.runAs(holder, "company", "rotate-key", "--dir", holder.Files.Directory)
+	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
+	enactChange(t, o.Cluster, o.Companies[:3], "update-company", holder.Files.GetPath(founding.MemberFileName))
+	o.registerContainer(holder)
+	o.requireOutput(holder, "not registered", "container", "show", lostContainer)
+	o.requireOutput(holder, "12345", "record", "get", "booking")
+}
