@@ -75,6 +75,10 @@ func (n *node) waitForCatchUp(ctx context.Context, timeout time.Duration) bool {
 
 func (n *node) describeRestore(status *nerovav1.NodeStatus) {
 	restore := n.generation.GetStatus()
+	if id := n.service.GetProgress().Restore.ID; id != restore.RestoreID {
+		status.RestoreId = id.String() // The ledger has been replaced since the last step.
+		return
+	}
 	if restore.RestoreID != consortium.FoundingRestoreID || restore.State != generation.StateApproved {
 		status.RestoreId, status.RestoreState = restore.RestoreID.String(), string(restore.State)
 	}
