@@ -9,9 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 var restoreIDPattern = regexp.MustCompile(`\b\d+-[0-9a-f]{12}\b`)
@@ -98,15 +101,16 @@ func requireLostPositionIsRefused(t *testing.T, generations ...string) {
 	o := startWithBackups(t, "pbft")
 	ctx, company := newTestContext(t), o.Companies[0]
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
-	var positions []string
+	var writes []*nerovav1.Result
 	for _, generation := range generations {
 		require.Contains(t, o.restoreWithoutRecords(company, generation), "ready to start")
 		require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
-		arguments := []string{"record", "put", "booking", "1", "--profile", company.ProfileFile, "--timeout", "1m"}
-		positions = append(positions, runJSON[governanceOutput](t, o.Cluster, arguments...).Position)
+		writes = append(writes, clustertest.Commit(t, clustertest.NewClient(t, company), client.Put("booking", nil)))
 	}
-	require.NotEqual(t, positions[0], positions[1])
-	response := o.getHTTP(company, "/v1/entries?after="+positions[0])
+	require.NotEqual(t, writes[0].Position, writes[1].Position)
+	require.Greater(t, writes[1].Version, writes[0].Version)
+	response := o.getHTTP(company, "/v1/entries?after="+writes[0].Position)
+	require.Contains(t, response.Body, "the last common position is")
 	require.Equal(t, http.StatusBadRequest, response.StatusCode, response.Body)
 }
 
