@@ -31,13 +31,14 @@ All pages show the state and the shared time of the first page, which must there
 | **Scan the rows of offers and requests** | Exact. It reads no container, and ends once other writes have advanced the shared time. |
 
 The cost is one sequential scan of the stored offers, expired ones included, for the first page of a longer list in an idle consortium.
+With 100,000 open offers, three first pages took 30 to 63 ms.
 
 ## The DCSA feed
 
 A poller starts its next period at the time of its last poll, so no event with an earlier commit time may appear later. That needs no new block,
 only the knowledge that no block is in flight. It is Raft's read index, between companies.
 
-Each heartbeat now carries the sender's highest slot. A heartbeat that follows the echo of our own was sent after ours, so no two clocks are
+Each heartbeat now says whether its sender knows of an unapplied slot. A heartbeat that follows the echo of our own was sent after ours, so no two clocks are
 compared. Once the proposer and n - f companies in our view have reported no slot beyond our applied one, the consortium was idle at that time.
 Without the proposer, that time counts 10 s earlier, since the voters refuse an older block. A follower asks its leader. In a busy consortium,
 the shared time passes first.
@@ -45,6 +46,12 @@ the shared time passes first.
 An idle poll now waits for two heartbeat intervals of 200 ms instead of one round of consensus, so only the last page of a query waits.
 The guarantee is weaker against a dishonest proposer: it can date its next block up to 10 s back, before a poll that was already answered.
 The empty batch gave up after two attempts against such a proposer too. A poller that uses the cursor or the last event's time is not affected.
+
+With nine companies of one node on a shared machine, five idle polls took 0.43 to 0.58 s and added no entry. With the proposer paused, two took
+10.4 s each, because an idle consortium does not replace it.
+
+Our first heartbeat carried the highest slot as a number. With those one or two more bytes, a company fell over 2 s behind in the simulated test of
+unequal 20 kB/s links, so that test has almost no margin. One flag suffices, and with all flags in one byte, a heartbeat is four bytes shorter than before.
 
 We did not use this for expiries. A proposer with a slow clock could then accept an offer that a reader has seen as expired.
 

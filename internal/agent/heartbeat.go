@@ -148,8 +148,9 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 	heartbeat := wire.Heartbeat{
 		Incarnation: e.incarnation, ReplacementCount: e.view.ReplacementCount, IsViewActive: e.view.IsActive,
 		IsAbleToPropose: e.signer != nil && !e.isLagging(), SuspectsProposer: e.suspicion != "",
-		AppliedSlot: e.weaver.applied.Slot, CertifiedSlot: e.certifier.getHighest().Slot, HighestSlot: e.view.HighestSlot,
-		CommitLatency: e.log.latency.value, IsCongested: e.group.isCongested(), LacksSigningKey: e.signer == nil,
+		AppliedSlot: e.weaver.applied.Slot, CertifiedSlot: e.certifier.getHighest().Slot,
+		HasUnappliedSlot: e.view.HighestSlot > e.weaver.applied.Slot,
+		CommitLatency:    e.log.latency.value, IsCongested: e.group.isCongested(), LacksSigningKey: e.signer == nil,
 	}
 	if !recipient.isObserver {
 		heartbeat.HeldBatchNumber = e.batches.pool.origins[recipient.index].heldNumber

@@ -18,7 +18,7 @@ func (e *epoch) getIdleTime() time.Duration {
 	for _, other := range e.group.others {
 		report := &other.report
 		if report.isKnown && report.epoch == e.config.Epoch && report.IsViewActive &&
-			report.ReplacementCount == e.view.ReplacementCount && report.HighestSlot <= appliedSlot {
+			report.ReplacementCount == e.view.ReplacementCount && !report.HasUnappliedSlot && report.AppliedSlot <= appliedSlot {
 			idleTimes = append(idleTimes, report.sentAfter)
 			if other.index == e.view.Proposer {
 				proposerTime = report.sentAfter

@@ -6,6 +6,7 @@
 package wire
 
 import (
+	"fmt"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -113,8 +114,8 @@ type Heartbeat struct {
 	IsCongested   bool
 	AppliedSlot   uint64
 	CertifiedSlot uint64
-	// HighestSlot is that of the sender's global.Status.
-	HighestSlot uint64
+	// HasUnappliedSlot reports that the sender has proposed or voted on a slot after AppliedSlot.
+	HasUnappliedSlot bool
 	// HeldBatchNumber is the number up to which the sender has received or
 	// applied all batches of the recipient.
 	HeldBatchNumber uint64
@@ -124,14 +125,23 @@ type Heartbeat struct {
 	Nonce Nonce
 }
 
-// Encode returns the fields in order, with durations in nanoseconds.
+func (h *Heartbeat) listFlags() []*bool {
+	return []*bool{
+		&h.IsViewActive, &h.IsAbleToPropose, &h.SuspectsProposer, &h.IsCongested, &h.LacksSigningKey, &h.HasUnappliedSlot,
+	}
+}
+
+// Encode returns the fields in order, with the flags in one byte and durations in nanoseconds.
 func (h Heartbeat) Encode() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), h.Incarnation), h.ReplacementCount)
-	flags := []bool{h.IsViewActive, h.IsAbleToPropose, h.SuspectsProposer, h.IsCongested, h.LacksSigningKey}
-	for _, flag := range flags {
-		buffer = codec.AppendBool(buffer, flag)
+	var flagBits byte
+	for bitIndex, flag := range h.listFlags() {
+		if *flag {
+			flagBits |= 1 << bitIndex
+		}
 	}
-	for _, number := range []uint64{h.AppliedSlot, h.CertifiedSlot, h.HeldBatchNumber, h.HighestSlot} {
+	buffer = append(buffer, flagBits)
+	for _, number := range []uint64{h.AppliedSlot, h.CertifiedSlot, h.HeldBatchNumber} {
 		buffer = codec.AppendUint(buffer, number)
 	}
 	return append(codec.AppendInt(buffer, int64(h.CommitLatency)), h.Nonce[:]...)
@@ -140,14 +150,16 @@ func (h Heartbeat) Encode() []byte {
 // DecodeHeartbeat reads what Heartbeat.Encode wrote.
 func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	reader := codec.NewReader(body)
-	heartbeat := Heartbeat{
-		Incarnation: reader.ReadUint(), ReplacementCount: reader.ReadUint(),
-		IsViewActive: reader.ReadBool(), IsAbleToPropose: reader.ReadBool(),
-		SuspectsProposer: reader.ReadBool(), IsCongested: reader.ReadBool(), LacksSigningKey: reader.ReadBool(),
-		AppliedSlot: reader.ReadUint(), CertifiedSlot: reader.ReadUint(), HeldBatchNumber: reader.ReadUint(),
-		HighestSlot:   reader.ReadUint(),
-		CommitLatency: time.Duration(reader.ReadInt()),
+	heartbeat := Heartbeat{Incarnation: reader.ReadUint(), ReplacementCount: reader.ReadUint()}
+	flagBits, flags := reader.ReadUint8(), heartbeat.listFlags()
+	if flagBits>>len(flags) != 0 {
+		return Heartbeat{}, fmt.Errorf("heartbeat has unknown flags in %#x", flagBits)
 	}
+	for bitIndex, flag := range flags {
+		*flag = flagBits&(1<<bitIndex) != 0
+	}
+	heartbeat.AppliedSlot, heartbeat.CertifiedSlot = reader.ReadUint(), reader.ReadUint()
+	heartbeat.HeldBatchNumber, heartbeat.CommitLatency = reader.ReadUint(), time.Duration(reader.ReadInt())
 	reader.ReadInto(heartbeat.Nonce[:])
 	return heartbeat, reader.Finish()
 }
