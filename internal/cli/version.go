@@ -23,7 +23,7 @@ func newVersionCommand(flags *globalFlags) *cobra.Command {
 	}
 }
 
-// getVersion returns the module version that the Go toolchain stamped into the binary, with the platform.
+// getVersion returns the release, with the Go version and the platform.
 func getVersion() string {
 	return fmt.Sprintf("%s %s %s/%s", release.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
