@@ -25,7 +25,7 @@ func TestResponsesOmitNoFactThatChangesTheirMeaning(t *testing.T) {
 		name string
 		run  func(t *testing.T, number string)
 	}{
-		{"list of holds", f.testListOfHolds},
+		{"empty lists", f.testEmptyLists},
 		{"partly committed request", f.testPartlyCommittedRequest},
 		{"corrections of a holder", f.testCorrectionsOfAHolder},
 		{"evidence", f.testEvidence},
@@ -38,10 +38,13 @@ func TestResponsesOmitNoFactThatChangesTheirMeaning(t *testing.T) {
 	}
 }
 
-func (f *custodyFixture) testListOfHolds(t *testing.T, number string) {
+func (f *custodyFixture) testEmptyLists(t *testing.T, number string) {
 	f.commit(t, f.customs, "container hold --remark scan", number)
 	require.Contains(t, f.customs.requireSuccess(t, "container list --on-hold"), number)
 	require.NotContains(t, f.customs.requireSuccess(t, "container list --on-hold --holder port1"), number)
+	_, err := clustertest.NewClient(t, f.Companies[0]).ListCorrections(t.Context(),
+		&nerovav1.ListCorrectionsRequest{Company: "prot1"})
+	require.ErrorContains(t, err, `"prot1" is not a member`)
 
 	var notice strings.Builder
 	root := cli.NewRootCommand(node.Extensions{})

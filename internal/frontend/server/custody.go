@@ -152,11 +152,8 @@ func (a *ledgerAPI) listContainers(
 		if err != nil {
 			return nil, err
 		}
-		// A removed company can still hold containers, so only an empty list shows a misspelled name.
-		company := cmp.Or(filter.Holder, filter.OfferedTo)
-		isListEmpty := after == "" && len(page.Items) == 0 && page.Next == ""
-		if isListEmpty && company != "" && source.Clock.Config.FindMember(company) < 0 {
-			return nil, status.Errorf(codes.InvalidArgument, "%.40q is not a member of the consortium", company)
+		if err := checkListedCompany(source, cmp.Or(filter.Holder, filter.OfferedTo), after, page); err != nil {
+			return nil, err
 		}
 		response, byteCount, historyBytes := &nerovav1.ListContainersResponse{}, 0, 0
 		readEntry := source.ReadEntry
@@ -185,6 +182,15 @@ func (a *ledgerAPI) listContainers(
 	})
 }
 
+// checkListedCompany refuses a misspelled company. A removed one can still have items, so only an empty list shows it.
+func checkListedCompany[Item any](source *custodyquery.Source, company, after string, page custody.Page[Item]) error {
+	isListEmpty := after == "" && len(page.Items) == 0 && page.Next == ""
+	if isListEmpty && company != "" && source.Clock.Config.GetAnyMember(company) == nil {
+		return status.Errorf(codes.InvalidArgument, "%.40q is not a member of the consortium", company)
+	}
+	return nil
+}
+
 // ListCorrections implements nerovav1.LedgerServer. The largest page is smaller than maxPageBytes.
 func (a *ledgerAPI) ListCorrections(
 	ctx context.Context, request *nerovav1.ListCorrectionsRequest,
@@ -211,6 +217,9 @@ func (a *ledgerAPI) listCorrections(
 		source := a.newExpirySource(query)
 		company, clock := cmp.Or(normalizeCompanyName(request.Company), query.GetProgress().Company), source.Clock
 		page, err := custody.ListCorrections(query.GetScan(custody.Name), company, clock, after, pageSize)
+		if err := cmp.Or(err, checkListedCompany(source, normalizeCompanyName(request.Company), after, page)); err != nil {
+			return nil, err
+		}
 		response := &nerovav1.ListCorrectionsResponse{NextPageToken: formatPageToken(request, page.Next)}
 		for _, correction := range page.Items {
 			container, _, err := source.GetContainer(correction.Container)
@@ -233,7 +242,7 @@ func (a *ledgerAPI) listCorrections(
 				Expiry:       newTimestamp(correction.GetExpiry(clock)),
 			})
 		}
-		if err == nil && after == "" && page.Next != "" {
+		if after == "" && page.Next != "" {
 			err = lookahead.scanCorrections(source, company, page.Next)
 		}
 		return response, err
