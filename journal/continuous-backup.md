@@ -26,8 +26,29 @@ Only the chosen options were built and measured. The others were rejected by arg
 A node without a leader uploads too. Otherwise a company that first loses its majority, and its site a minute later, would lose
 writes that are older than 5 s.
 
+## Cost
+
+Four companies of three nodes ran the standard mix for 20 s, on 11 cores of a virtual machine with much other load. SeaweedFS was the S3
+server, over HTTP on loopback. The command was `nerova bench --dir D --rate 44000 --duration 20s --containers 200000`. "Off" has no archive.
+
+| Alternating runs | On | Off |
+|---|---|---|
+| Processor time of the nodes for each write, µs | 98.9, 107.6, 95.3 | 105.0, 99.7, 90.6 |
+| Share of the backup and the S3 client in the profiles of all nodes | 0.95%, 0.92%, 0.92% | 0 |
+| Share of the garbage collector | 1.1%, 1.1%, 1.1% | 1.0%, 1.1%, 1.2% |
+| Private p99, ms | 48, 35, 55 | 28, 36, 43 |
+| An earlier series, µs for each write | 101, 102, 116 | 74, 104, 102 |
+| Its private p99, ms | 44, 29, 33 | 116, 31, 28 |
+
+The means of the first row differ by 2.2%, which is within the noise, so the profiles are the better measure. On the leader of the company with
+23,700 writes a second, the share was 2.2%, half of it for S3's MD5 and SHA-256. The latencies are too noisy to show a difference. No base
+backup of a large ledger was measured.
+
+A restore replayed 481,000 private and 291,000 shared entries in 3.7 s. Killing all nodes of a company under load lost its last 0.5 s.
+
 ## Wrong guesses
 
+- Processor time for each write seemed independent of other load. It is not: starved nodes commit larger batches, which gave the run of 74 µs.
 - The first pruning rule expired other timelines by their age. After eight days of downtime, a restore with a wrong `--until`
   would then have deleted the right history at once. Another timeline now stays until the current one has outlived the retention.
 - Pruning used the listing from before the new base backup, so it could delete a file that only that backup reused.
