@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
@@ -32,9 +33,10 @@ to it hands off. With event_type or event_time but no to, it records movements. 
 The other columns and EDIFACT's references stay in this company's private records, under import/CONTAINER/.
 
 Importing a file again moves nothing twice, and a changed row corrects its move. The exit code is 0 only
-if the ledger now says what the file says.`,
+if every move of the file is reconciled. A row that the sender's --identity rule cannot assign to a move
+is WAITING, with its cause and the command that decides it.`,
 		Example: `  nerova import gate-out.csv --event-type GTOT --column 'container=Container No' --dry-run
-  nerova import discharge.edi --timezone Europe/Amsterdam --party MSK=carrier1
+  nerova import discharge.edi --identity document --timezone Europe/Amsterdam --party MSK=carrier1
   nerova import --waiting`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if request.Waiting {
@@ -49,7 +51,7 @@ if the ledger now says what the file says.`,
 	set := command.Flags()
 	addFileFlags(set, request, &reportPath)
 	set.BoolVar(&request.DryRun, "dry-run", false, "check every row against the ledger and write nothing")
-	set.BoolVar(&request.Waiting, "waiting", false, "instead of a file, run and list the EDIFACT reports that wait")
+	set.BoolVar(&request.Waiting, "waiting", false, "instead of a file, run and list the rows that wait")
 	set.StringArrayVar(&request.PrivateColumn, "private-column", nil, "keep the column with this `HEADER` private")
 	set.StringArrayVar(&request.Pattern, "pattern", nil,
 		"the values that a shared CSV column of free text may have, as `FIELD=REGEXP` or FIELD=any")
@@ -67,9 +69,13 @@ if the ledger now says what the file says.`,
 	set.BoolVar(&request.AsMarked, "as-marked", false, "accept markings that are not valid ISO 6346 or ILU numbers")
 	set.StringVar(&request.Batch, "batch", "",
 		"treat rows without a time of day as new moves, even if they equal rows imported under another `NAME`")
-	set.BoolVar(&request.RetryRejected, "retry-rejected", false,
-		"override the checks that reject a row as ambiguous, superseded, stale, declined or withdrawn, or keep it "+
-			"waiting; this can undo a later correction or repeat a move")
+	set.StringVar(&request.Source, "source", "",
+		"use and extend the stored options of the source `NAME` (default: an EDIFACT file's UNB sender)")
+	set.StringVar(&request.Identity, "identity", "",
+		"the `RULE` that identifies the source's moves: document, event, reference:QUALIFIER or column:HEADER")
+	set.StringVar(&request.RevisionColumn, "revision-column", "",
+		"order the versions of a CSV row by the integer or time in the column with this `HEADER`")
+	command.AddCommand(newImportResolveCommand(flags), newImportSourceCommand(flags))
 	return command
 }
 
@@ -116,7 +122,11 @@ func runImport(ctx context.Context, call *clientCall, request *nerovav1.ImportRe
 	file := &importfile.File{}
 	var err error
 	if !request.Waiting {
-		file, err = parseInputFile(call, path, request, importfile.Parse)
+		file, err = parseInputFile(call, path, request, func(request *nerovav1.ImportRequest) (*importfile.File, error) {
+			return importer.ParseFile(request, func(key string) (*importer.Source, error) {
+				return readImportSource(ctx, call.Client, key)
+			}, importfile.Parse)
+		})
 	}
 	if err != nil {
 		return err
@@ -127,7 +137,7 @@ func runImport(ctx context.Context, call *clientCall, request *nerovav1.ImportRe
 	}
 	var response *nerovav1.ImportResponse
 	if request.Waiting {
-		response, err = importWaitingReports(ctx, call.Client, request)
+		response, err = importAllPages(ctx, call.Client, request)
 	} else {
 		if !call.flags.isJSON {
 			printImportPlan(call.command.OutOrStdout(), file, request.DryRun)

@@ -8,6 +8,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
@@ -30,6 +31,7 @@ type importReport struct {
 	Counts         map[string]int           `json:"counts"`
 	Rows           []*nerovav1.ImportResult `json:"rows"`
 	ResumedRows    []*nerovav1.ImportResult `json:"resumed_rows,omitempty"`
+	IsSourceStored bool                     `json:"source_stored,omitempty"`
 }
 
 func newImportReport(layout *nerovav1.ImportLayout, response *nerovav1.ImportResponse, isDryRun bool) *importReport {
@@ -82,11 +84,12 @@ func formatRowCount(rowCount int) string {
 
 func printImportResults(output io.Writer, results []*nerovav1.ImportResult) {
 	for _, row := range results {
-		if len(results) > maxListedRowCount && importer.IsSuccess(row.Status) && row.Shared == nil {
+		if len(results) > maxListedRowCount && importer.IsSuccess(row.Status) && row.Code == "" && row.Shared == nil {
 			continue
 		}
 		source := appendLabeled([]string{importer.FormatLocation(row.Line, row.Segment)}, "of ", row.File)
-		details := appendLabeled(appendLabeled(appendLabeled(nil, "", row.Action), "", row.Position), "", row.Reason)
+		details := appendLabeled(appendLabeled(appendLabeled(nil, "", row.Action), "", row.Position), "", row.Code)
+		details = appendLabeled(details, "", row.Reason)
 		details = appendLabeled(details, "read as: ", formatParsedValues(row.Shared))
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", strings.Join(source, " "),
 			escapeText(fmt.Sprintf("%.32s", row.Container)), row.Status, strings.Join(details, ", "))
@@ -101,6 +104,9 @@ func formatParsedValues(shared *nerovav1.CustodyOperation) string {
 }
 
 func (r *importReport) printText(output io.Writer) {
+	if r.IsSourceStored {
+		fmt.Fprintln(output, "The source is stored.")
+	}
 	printImportResults(output, r.Rows)
 	if len(r.ResumedRows) > 0 {
 		fmt.Fprintf(output, "Also ran %s that earlier files left waiting.\n", formatRowCount(len(r.ResumedRows)))
@@ -116,11 +122,11 @@ func (r *importReport) printText(output io.Writer) {
 }
 
 func (r *importReport) listCSVRows() [][]string {
-	rows := [][]string{{"line", "container", "status", "action", "position", "code", "reason", "segment", "file"}}
+	rows := [][]string{{"line", "container", "status", "action", "position", "code", "reason", "segment", "file", "fact"}}
 	for _, row := range slices.Concat(r.Rows, r.ResumedRows) {
 		rows = append(rows, []string{
 			formatUnlessZero(row.Line), row.Container, row.Status, row.Action, row.Position, row.Code, row.Reason,
-			formatUnlessZero(row.Segment), row.File,
+			formatUnlessZero(row.Segment), row.File, row.Fact,
 		})
 	}
 	return rows
@@ -135,18 +141,18 @@ func formatUnlessZero(number uint32) string {
 
 // checkRows fails unless the ledger says what every row says.
 func (r *importReport) checkRows() error {
-	waitingCount, failureCount := r.Counts[importer.StatusWaiting], 0
+	waitingCount, failureCount := r.Counts[reconciler.StatusWaiting], 0
 	for status, count := range r.Counts {
-		if !importer.IsSuccess(status) && status != importer.StatusWaiting {
+		if !importer.IsSuccess(status) && status != reconciler.StatusWaiting {
 			failureCount += count
 		}
 	}
 	switch total := formatRowCount(len(r.Rows)); {
 	case failureCount > 0:
 		return fmt.Errorf("%d of %s failed, and %d committed; importing the file again is safe", failureCount, total,
-			r.Counts[importer.StatusCommitted])
+			r.Counts[reconciler.StatusCommitted])
 	case waitingCount > 0:
-		return fmt.Errorf("%d of %s must wait for another company or an earlier move; repeat the command to check",
+		return fmt.Errorf("%d of %s must wait for another company, a move or a decision; repeat the command to check",
 			waitingCount, total)
 	}
 	return nil

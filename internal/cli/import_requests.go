@@ -18,7 +18,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 )
 
 // A request of an import takes no further container once it has importPartRowCount rows or importPartBytes.
@@ -94,7 +94,7 @@ func importPart(
 	ctx context.Context, sender *client.Client, request *nerovav1.ImportRequest, isStopped *atomic.Bool,
 ) (*nerovav1.ImportResponse, error) {
 	if isStopped.Load() {
-		return failRows(request, importer.StatusFailed, "not submitted, because the import stopped"), nil
+		return failRows(request, reconciler.StatusFailed, "not submitted, because the import stopped"), nil
 	}
 	response, err := sender.Import(ctx, request)
 	if err == nil && len(response.Rows) != len(request.Rows) {
@@ -109,9 +109,9 @@ func importPart(
 	case errors.Is(err, client.ErrPending):
 	case request.DryRun || code == codes.InvalidArgument || code == codes.PermissionDenied ||
 		code == codes.Unauthenticated || code == codes.Unimplemented:
-		return failRows(request, importer.StatusFailed, err.Error()), err
+		return failRows(request, reconciler.StatusFailed, err.Error()), err
 	}
-	return failRows(request, importer.StatusPending, err.Error()), err
+	return failRows(request, reconciler.StatusPending, err.Error()), err
 }
 
 func failRows(request *nerovav1.ImportRequest, rowStatus, reason string) *nerovav1.ImportResponse {
@@ -121,21 +121,21 @@ func failRows(request *nerovav1.ImportRequest, rowStatus, reason string) *nerova
 			Line: row.Line, Segment: row.Segment, Container: row.Shared.Container, Status: rowStatus, Reason: reason,
 		}
 		if row.Error != "" {
-			result.Status, result.Reason = importer.StatusInvalid, row.Error
+			result.Status, result.Reason = reconciler.StatusInvalid, row.Error
 		}
 		response.Rows = append(response.Rows, result)
 	}
 	return response
 }
 
-// importWaitingReports returns the results of all pages, or of those before an error.
-func importWaitingReports(
+// importAllPages returns the results of all pages, or of those before an error.
+func importAllPages(
 	ctx context.Context, sender *client.Client, request *nerovav1.ImportRequest,
 ) (*nerovav1.ImportResponse, error) {
 	merged := &nerovav1.ImportResponse{}
 	for {
 		page, err := sender.Import(ctx, request)
-		merged.Rows = append(merged.Rows, page.GetRows()...)
+		merged.Rows, merged.SourceStored = append(merged.Rows, page.GetRows()...), page.GetSourceStored()
 		if page.GetStopReason() != "" {
 			err = fmt.Errorf("the import stopped: %s", page.StopReason)
 		}

@@ -19,7 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
@@ -58,8 +58,8 @@ type reconcileReport struct {
 	Differences []yardDifference `json:"differences"`
 }
 
-// reconciler compares one yard list with the ledger.
-type reconciler struct {
+// yardReconciler compares one yard list with the ledger.
+type yardReconciler struct {
 	*clientCall
 	holder string
 	// location and facility, unless empty, select one of the holder's yards.
@@ -67,7 +67,7 @@ type reconciler struct {
 }
 
 func newReconcileCommand(flags *globalFlags) *cobra.Command {
-	request, r := &nerovav1.ImportRequest{}, &reconciler{}
+	request, r := &nerovav1.ImportRequest{}, &yardReconciler{}
 	var reportPath string
 	command := &cobra.Command{
 		Use:   "reconcile FILE",
@@ -107,7 +107,7 @@ Nothing is written. The exit code is 0 only if there is no difference.`,
 	return command
 }
 
-func (r *reconciler) compareList(ctx context.Context, rows []*nerovav1.ImportRow) (*reconcileReport, error) {
+func (r *yardReconciler) compareList(ctx context.Context, rows []*nerovav1.ImportRow) (*reconcileReport, error) {
 	held, err := r.listHeldContainers(ctx)
 	if err != nil {
 		return nil, err
@@ -145,7 +145,7 @@ func (r *reconciler) compareList(ctx context.Context, rows []*nerovav1.ImportRow
 }
 
 // listHeldContainers completes the options, and reads linearizably so that the client's later reads are current too.
-func (r *reconciler) listHeldContainers(ctx context.Context) ([]*nerovav1.Container, error) {
+func (r *yardReconciler) listHeldContainers(ctx context.Context) ([]*nerovav1.Container, error) {
 	location, err := custody.ParseLocation(r.location)
 	if err != nil {
 		return nil, fmt.Errorf("--location: %w", err)
@@ -167,7 +167,7 @@ func (r *reconciler) listHeldContainers(ctx context.Context) ([]*nerovav1.Contai
 }
 
 // compareContainer returns the differences of one container. row is nil if the list lacks it.
-func (r *reconciler) compareContainer(
+func (r *yardReconciler) compareContainer(
 	ctx context.Context, number string, row *nerovav1.ImportRow,
 ) (differences []yardDifference, err error) {
 	addDifference := func(code, format string, values ...any) {
@@ -201,7 +201,7 @@ func (r *reconciler) compareContainer(
 		addDifference(code, "%s", reason)
 	default:
 		for _, field := range []struct{ name, listed, recorded string }{
-			{"seals", importer.FormatSeals(row.Shared.Seals), importer.FormatSeals(present.Event.GetSeals())},
+			{"seals", resolver.FormatSeals(row.Shared.Seals), resolver.FormatSeals(present.Event.GetSeals())},
 			{"load", row.Shared.Load, present.Event.GetLoad()},
 		} {
 			if field.listed != "" && field.recorded != "" && field.listed != field.recorded {
@@ -221,7 +221,7 @@ func (r *reconciler) compareContainer(
 
 // hasUnreadableDetails reports whether the latest move has details that are encrypted for others. Only its entry in the
 // history tells that from a move without details.
-func (r *reconciler) hasUnreadableDetails(ctx context.Context, present *nerovav1.Holder) (bool, error) {
+func (r *yardReconciler) hasUnreadableDetails(ctx context.Context, present *nerovav1.Holder) (bool, error) {
 	event := present.Event
 	if !proto.Equal(event, &nerovav1.CustodyOperation{EventType: event.GetEventType(), EventTime: event.GetEventTime()}) {
 		return false, nil
@@ -245,7 +245,7 @@ func (r *reconciler) hasUnreadableDetails(ctx context.Context, present *nerovav1
 }
 
 // explainAbsence returns why the ledger does not have a container in the yard, or "" if it does.
-func (r *reconciler) explainAbsence(present *nerovav1.Holder) (code, reason string) {
+func (r *yardReconciler) explainAbsence(present *nerovav1.Holder) (code, reason string) {
 	event := present.Event
 	isOther := func(recorded, selected string) bool {
 		return recorded != "" && selected != "" && !strings.EqualFold(recorded, selected)
@@ -263,7 +263,7 @@ func (r *reconciler) explainAbsence(present *nerovav1.Holder) (code, reason stri
 	return "", ""
 }
 
-func (r *reconciler) summarizeLastEntry(ctx context.Context, number string) (*entrySummary, error) {
+func (r *yardReconciler) summarizeLastEntry(ctx context.Context, number string) (*entrySummary, error) {
 	page, err := r.GetHistory(ctx, &nerovav1.GetHistoryRequest{Container: number, PageSize: 1})
 	if err != nil {
 		return nil, err

@@ -21,23 +21,21 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ImportRequest has one of file, rows and waiting.
+// ImportRequest has one of file, rows, waiting and resolve.
 type ImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A CSV file, or EDIFACT CODECO and COARRI messages. At most 16 MiB. REST takes it unencoded, as the request body.
 	File []byte `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// The rows of a file that the client has parsed itself. All rows of one container belong in one request.
 	Rows []*ImportRow `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	// Run the reports that earlier imports left waiting.
+	// Run and list the rows that earlier imports left waiting.
 	Waiting bool `protobuf:"varint,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	// With waiting, the next_container of the previous response.
+	// With waiting or set_source, the next_container of the previous response.
 	StartContainer string `protobuf:"bytes,4,opt,name=start_container,json=startContainer,proto3" json:"start_container,omitempty"`
 	// Stored with each row.
 	FileName string `protobuf:"bytes,5,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
 	// Predict each row's result, and write nothing.
 	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Also run the rows that were declined, superseded, or rejected before their container changed.
-	RetryRejected bool `protobuf:"varint,7,opt,name=retry_rejected,json=retryRejected,proto3" json:"retry_rejected,omitempty"`
 	// A new name makes rows without a time of day new moves, even if they equal imported ones.
 	Batch string `protobuf:"bytes,8,opt,name=batch,proto3" json:"batch,omitempty"`
 	// "FIELD=HEADER" fills a shared field from the CSV column with that header.
@@ -65,7 +63,27 @@ type ImportRequest struct {
 	// A regular expression for CSV rows without a container that are skipped, such as group lines.
 	IgnoreRows []string `protobuf:"bytes,20,rep,name=ignore_rows,json=ignoreRows,proto3" json:"ignore_rows,omitempty"`
 	// "CODE=UN/LOCODE" names the place for a sender's own location code.
-	LocationCode  []string `protobuf:"bytes,21,rep,name=location_code,json=locationCode,proto3" json:"location_code,omitempty"`
+	LocationCode []string `protobuf:"bytes,21,rep,name=location_code,json=locationCode,proto3" json:"location_code,omitempty"`
+	// The stored source whose options apply. The default for an EDIFACT message is its UNB sender.
+	Source string `protobuf:"bytes,25,opt,name=source,proto3" json:"source,omitempty"`
+	// What identifies a move: "document", "event", "reference:QUALIFIER" or "column:HEADER".
+	Identity string `protobuf:"bytes,26,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The header of a private CSV column with an integer or a time that orders the versions of a row.
+	RevisionColumn string `protobuf:"bytes,27,opt,name=revision_column,json=revisionColumn,proto3" json:"revision_column,omitempty"`
+	// Store file, which is TOML, as the options of source. A change of a stored source needs apply.
+	SetSource bool `protobuf:"varint,28,opt,name=set_source,json=setSource,proto3" json:"set_source,omitempty"`
+	// The fact about which to store a decision, which is one of the following five fields.
+	Resolve string `protobuf:"bytes,29,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	// It is a later version of the move of this fact.
+	SameAs string `protobuf:"bytes,30,opt,name=same_as,json=sameAs,proto3" json:"same_as,omitempty"`
+	// It is a move of its own.
+	NewMove bool `protobuf:"varint,31,opt,name=new_move,json=newMove,proto3" json:"new_move,omitempty"`
+	// It follows this fact of the same move.
+	After string `protobuf:"bytes,32,opt,name=after,proto3" json:"after,omitempty"`
+	// It is wrong, and its effect on the ledger is undone.
+	Discard bool `protobuf:"varint,33,opt,name=discard,proto3" json:"discard,omitempty"`
+	// Send its move once, although that was corrected, withdrawn or declined, or an earlier move is missing.
+	Apply         bool `protobuf:"varint,34,opt,name=apply,proto3" json:"apply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,13 +156,6 @@ func (x *ImportRequest) GetFileName() string {
 func (x *ImportRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
-	}
-	return false
-}
-
-func (x *ImportRequest) GetRetryRejected() bool {
-	if x != nil {
-		return x.RetryRejected
 	}
 	return false
 }
@@ -247,6 +258,76 @@ func (x *ImportRequest) GetLocationCode() []string {
 	return nil
 }
 
+func (x *ImportRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetRevisionColumn() string {
+	if x != nil {
+		return x.RevisionColumn
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetSetSource() bool {
+	if x != nil {
+		return x.SetSource
+	}
+	return false
+}
+
+func (x *ImportRequest) GetResolve() string {
+	if x != nil {
+		return x.Resolve
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetSameAs() string {
+	if x != nil {
+		return x.SameAs
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetNewMove() bool {
+	if x != nil {
+		return x.NewMove
+	}
+	return false
+}
+
+func (x *ImportRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
+func (x *ImportRequest) GetApply() bool {
+	if x != nil {
+		return x.Apply
+	}
+	return false
+}
+
 // ImportRow is one move that a file states.
 type ImportRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -259,12 +340,16 @@ type ImportRow struct {
 	// operates the container, if known.
 	Shared       *CustodyOperation `protobuf:"bytes,4,opt,name=shared,proto3" json:"shared,omitempty"`
 	PrivateCells []*ImportCell     `protobuf:"bytes,5,rep,name=private_cells,json=privateCells,proto3" json:"private_cells,omitempty"`
-	// A digest of a CSV row's text, which finds the row again if it is read with other options.
+	// A digest of a CSV row's text, which finds its private record of format 1 or 2.
 	Fingerprint string `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Set for a move in an EDIFACT message.
 	Report *ImportReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
 	// Why the row could not be parsed.
-	Error         string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	// The cells of a CSV row, or the segments of an EDIFACT move and its message's header, as they are written.
+	Text []string `protobuf:"bytes,9,rep,name=text,proto3" json:"text,omitempty"`
+	// The file gives the event time no UTC offset, so the time follows the zone of its source.
+	HasLocalTime  bool `protobuf:"varint,10,opt,name=has_local_time,json=hasLocalTime,proto3" json:"has_local_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +440,20 @@ func (x *ImportRow) GetError() string {
 	return ""
 }
 
+func (x *ImportRow) GetText() []string {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *ImportRow) GetHasLocalTime() bool {
+	if x != nil {
+		return x.HasLocalTime
+	}
+	return false
+}
+
 type ImportCell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -410,7 +509,7 @@ func (x *ImportCell) GetValue() string {
 // ImportReport holds what an EDIFACT message says about its moves.
 type ImportReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "original", "change", "replacement" or "cancellation".
+	// "original", "duplicate", "change", "replacement" or "cancellation".
 	Function string `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
 	// When the message was made, as CCYYMMDDHHMM[SS][+HHMM] on its sender's clock.
 	IssueTime string `protobuf:"bytes,2,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
@@ -418,7 +517,9 @@ type ImportReport struct {
 	Document         string `protobuf:"bytes,3,opt,name=document,proto3" json:"document,omitempty"`
 	PreviousDocument string `protobuf:"bytes,4,opt,name=previous_document,json=previousDocument,proto3" json:"previous_document,omitempty"`
 	// The code of the container's operator.
-	OperatorCode  string `protobuf:"bytes,5,opt,name=operator_code,json=operatorCode,proto3" json:"operator_code,omitempty"`
+	OperatorCode string `protobuf:"bytes,5,opt,name=operator_code,json=operatorCode,proto3" json:"operator_code,omitempty"`
+	// The sender in UNB.
+	Sender        string `protobuf:"bytes,6,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,21 +589,30 @@ func (x *ImportReport) GetOperatorCode() string {
 	return ""
 }
 
+func (x *ImportReport) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
 type ImportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// COMMITTED if the ledger says what the file says, or would after a dry run. PENDING if all other rows are
+	// COMMITTED if the move of each row is reconciled, or would be after a dry run. PENDING if all other rows are
 	// WAITING or PENDING, and REJECTED otherwise.
 	Status Status `protobuf:"varint,1,opt,name=status,proto3,enum=nerova.v1.Status" json:"status,omitempty"`
 	// One for each row, in order.
 	Rows []*ImportResult `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The waiting reports of earlier files that concern the same containers.
+	// The waiting rows of earlier files that concern the same containers.
 	ResumedRows []*ImportResult `protobuf:"bytes,3,rep,name=resumed_rows,json=resumedRows,proto3" json:"resumed_rows,omitempty"`
 	// How file was read.
 	Layout *ImportLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
-	// With waiting, the container at which to continue. Empty after the last.
+	// With waiting or set_source, the container at which to continue. Empty after the last.
 	NextContainer string `protobuf:"bytes,5,opt,name=next_container,json=nextContainer,proto3" json:"next_container,omitempty"`
 	// The error that stopped the import and left rows FAILED or PENDING, if any.
 	StopReason string `protobuf:"bytes,6,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
+	// With set_source, whether the stored source has the options of file.
+	SourceStored bool `protobuf:"varint,7,opt,name=source_stored,json=sourceStored,proto3" json:"source_stored,omitempty"`
 	// The number of rows that are COMMITTED. They took effect, whatever status is.
 	CommittedCount uint32 `protobuf:"varint,20,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"`
 	// The number of those that make status REJECTED: the INVALID, REJECTED and FAILED ones.
@@ -581,6 +691,13 @@ func (x *ImportResponse) GetStopReason() string {
 		return x.StopReason
 	}
 	return ""
+}
+
+func (x *ImportResponse) GetSourceStored() bool {
+	if x != nil {
+		return x.SourceStored
+	}
+	return false
 }
 
 func (x *ImportResponse) GetCommittedCount() uint32 {
@@ -692,7 +809,9 @@ type ImportResult struct {
 	// The file of a report that was waiting.
 	File string `protobuf:"bytes,9,opt,name=file,proto3" json:"file,omitempty"`
 	// In a dry run, the values that were parsed for the shared entry.
-	Shared        *CustodyOperation `protobuf:"bytes,10,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared *CustodyOperation `protobuf:"bytes,10,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The name of the stored row in a decision: "CONTAINER/DIGEST".
+	Fact          string `protobuf:"bytes,11,opt,name=fact,proto3" json:"fact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,19 +916,25 @@ func (x *ImportResult) GetShared() *CustodyOperation {
 	return nil
 }
 
+func (x *ImportResult) GetFact() string {
+	if x != nil {
+		return x.Fact
+	}
+	return ""
+}
+
 var File_nerova_v1_import_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_import_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/import.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xef\x04\n" +
+	"\x16nerova/v1/import.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xee\x06\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12(\n" +
 	"\x04rows\x18\x02 \x03(\v2\x14.nerova.v1.ImportRowR\x04rows\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\bR\awaiting\x12'\n" +
 	"\x0fstart_container\x18\x04 \x01(\tR\x0estartContainer\x12\x1b\n" +
 	"\tfile_name\x18\x05 \x01(\tR\bfileName\x12\x17\n" +
-	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12%\n" +
-	"\x0eretry_rejected\x18\a \x01(\bR\rretryRejected\x12\x14\n" +
+	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05batch\x18\b \x01(\tR\x05batch\x12\x16\n" +
 	"\x06column\x18\t \x03(\tR\x06column\x12%\n" +
 	"\x0eprivate_column\x18\n" +
@@ -827,7 +952,18 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\apattern\x18\x13 \x03(\tR\apattern\x12\x1f\n" +
 	"\vignore_rows\x18\x14 \x03(\tR\n" +
 	"ignoreRows\x12#\n" +
-	"\rlocation_code\x18\x15 \x03(\tR\flocationCode\"\xa7\x02\n" +
+	"\rlocation_code\x18\x15 \x03(\tR\flocationCode\x12\x16\n" +
+	"\x06source\x18\x19 \x01(\tR\x06source\x12\x1a\n" +
+	"\bidentity\x18\x1a \x01(\tR\bidentity\x12'\n" +
+	"\x0frevision_column\x18\x1b \x01(\tR\x0erevisionColumn\x12\x1d\n" +
+	"\n" +
+	"set_source\x18\x1c \x01(\bR\tsetSource\x12\x18\n" +
+	"\aresolve\x18\x1d \x01(\tR\aresolve\x12\x17\n" +
+	"\asame_as\x18\x1e \x01(\tR\x06sameAs\x12\x19\n" +
+	"\bnew_move\x18\x1f \x01(\bR\anewMove\x12\x14\n" +
+	"\x05after\x18  \x01(\tR\x05after\x12\x18\n" +
+	"\adiscard\x18! \x01(\bR\adiscard\x12\x14\n" +
+	"\x05apply\x18\" \x01(\bR\x05applyJ\x04\b\a\x10\bR\x0eretry_rejected\"\xe1\x02\n" +
 	"\tImportRow\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\rR\x04line\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\rR\asegment\x12\x12\n" +
@@ -836,18 +972,22 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\rprivate_cells\x18\x05 \x03(\v2\x15.nerova.v1.ImportCellR\fprivateCells\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\tR\vfingerprint\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x17.nerova.v1.ImportReportR\x06report\x12\x14\n" +
-	"\x05error\x18\b \x01(\tR\x05error\"6\n" +
+	"\x05error\x18\b \x01(\tR\x05error\x12\x12\n" +
+	"\x04text\x18\t \x03(\tR\x04text\x12$\n" +
+	"\x0ehas_local_time\x18\n" +
+	" \x01(\bR\fhasLocalTime\"6\n" +
 	"\n" +
 	"ImportCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xb7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xcf\x01\n" +
 	"\fImportReport\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1d\n" +
 	"\n" +
 	"issue_time\x18\x02 \x01(\tR\tissueTime\x12\x1a\n" +
 	"\bdocument\x18\x03 \x01(\tR\bdocument\x12+\n" +
 	"\x11previous_document\x18\x04 \x01(\tR\x10previousDocument\x12#\n" +
-	"\roperator_code\x18\x05 \x01(\tR\foperatorCode\"\xed\x02\n" +
+	"\roperator_code\x18\x05 \x01(\tR\foperatorCode\x12\x16\n" +
+	"\x06sender\x18\x06 \x01(\tR\x06sender\"\x92\x03\n" +
 	"\x0eImportResponse\x12)\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x11.nerova.v1.StatusR\x06status\x12+\n" +
 	"\x04rows\x18\x02 \x03(\v2\x17.nerova.v1.ImportResultR\x04rows\x12:\n" +
@@ -855,7 +995,8 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\x06layout\x18\x04 \x01(\v2\x17.nerova.v1.ImportLayoutR\x06layout\x12%\n" +
 	"\x0enext_container\x18\x05 \x01(\tR\rnextContainer\x12\x1f\n" +
 	"\vstop_reason\x18\x06 \x01(\tR\n" +
-	"stopReason\x12'\n" +
+	"stopReason\x12#\n" +
+	"\rsource_stored\x18\a \x01(\bR\fsourceStored\x12'\n" +
 	"\x0fcommitted_count\x18\x14 \x01(\rR\x0ecommittedCount\x12%\n" +
 	"\x0erejected_count\x18\x15 \x01(\rR\rrejectedCount\"\xb7\x01\n" +
 	"\fImportLayout\x12\x16\n" +
@@ -863,7 +1004,7 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12<\n" +
 	"\x0eshared_columns\x18\x03 \x03(\v2\x15.nerova.v1.ImportCellR\rsharedColumns\x12'\n" +
 	"\x0fprivate_columns\x18\x04 \x03(\tR\x0eprivateColumns\x12\x14\n" +
-	"\x05notes\x18\x05 \x03(\tR\x05notes\"\x9b\x02\n" +
+	"\x05notes\x18\x05 \x03(\tR\x05notes\"\xaf\x02\n" +
 	"\fImportResult\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\rR\x04line\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\rR\asegment\x12\x1c\n" +
@@ -875,7 +1016,8 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x12\n" +
 	"\x04file\x18\t \x01(\tR\x04file\x123\n" +
 	"\x06shared\x18\n" +
-	" \x01(\v2\x1b.nerova.v1.CustodyOperationR\x06sharedB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
+	" \x01(\v2\x1b.nerova.v1.CustodyOperationR\x06shared\x12\x12\n" +
+	"\x04fact\x18\v \x01(\tR\x04factB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_import_proto_rawDescOnce sync.Once

@@ -24,7 +24,7 @@ func repeatForContainers(rows string, containerCount int) (text string) {
 
 // importAndCheck fails unless each row of text has expectedStatus or is SKIPPED.
 func importAndCheck(ctx context.Context, sender *client.Client, text, expectedStatus string) error {
-	response, err := sender.Import(ctx, &options{File: []byte(text), Timezone: "UTC"})
+	response, err := sender.Import(ctx, completeRequest(text, &options{Timezone: "UTC"}))
 	for _, row := range response.GetRows() {
 		if row.Status != expectedStatus && row.Status != "SKIPPED" {
 			return fmt.Errorf("a row of %.80q is %v, expected %s or SKIPPED", text, row, expectedStatus)

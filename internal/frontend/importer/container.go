@@ -1,371 +1,317 @@
 package importer
 
 import (
-	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
+	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
-// The limits on the plans for one statement whose container, or whose records, others keep changing.
 const (
-	maxAttemptCount  = 4
+	// maxAttemptCount limits how often a container's operations are rejected although their prediction committed.
+	maxAttemptCount = 4
+	// maxConflictCount limits the consecutive plans that another import outdates.
 	maxConflictCount = 16
+	// indexMemoryFactor is the ratio of an index's memory to its encoded size.
+	indexMemoryFactor = 4
 )
 
-// containerError fails the rows of one container, and lets the import go on.
-type containerError struct{ error }
-
-// errOutdatedPlan means that the container or the record of a statement has changed since it was read.
+// errOutdatedPlan means that the container or its index has changed since it was read.
 var errOutdatedPlan = errors.New("the plan is outdated")
 
-// containerImport runs the statements of one container in order.
+// containerImport reconciles one container, with at most one private update and one shared transaction in each round.
 type containerImport struct {
-	number         string
-	rows           []*row
-	hasWaitingRows bool
-	isStarted      bool
-	// statements are the unfinished ones. step, unless nil, is planned for the first.
-	statements   []*statement
-	step         *step
-	attemptCount int
-	// conflictCount counts the calls of handleConflict for the first statement.
-	conflictCount int
-	// rejectedRequestID is the last id of a rejected step. The company would repeat that rejection for good.
-	rejectedRequestID string
-	// version and lastIndex are the container's before step.
-	version, lastIndex uint64
-	// waitingPredecessor, unless nil, is a finished report whose transfer waits, and for which later reports wait too.
-	waitingPredecessor *row
-	// failure is the reason given to failRemainingRows.
-	failure string
+	*runner
+	number            string
+	rows              []*row
+	hasWaitingRecords bool
+
+	// index is nil if it must be read, and input is nil if the facts must be resolved.
+	index *containerIndex
+	input *reconciler.Input
+	// moves is the result of the last resolution.
+	moves []*resolver.Move
+	// sequence is that of the request's new facts. isAdmitted means that index has them all.
+	sequence               int
+	isAdmitted, hasWritten bool
+	// update, unless nil, is the round's private write. After it, operation is sent, or else results are final.
+	update    *nerovav1.Update
+	operation *reconciler.Operation
+	results   *containerResults
+
+	// sentResults has the result of each move's last transaction in this import, by the ID of its bound fact.
+	sentResults                                 map[string]*nerovav1.ImportResult
+	operationCount, attemptCount, conflictCount int
+	byteCount                                   int
+
+	isFinished     bool
+	resumedResults []*nerovav1.ImportResult
 }
 
-func (c *containerImport) isFinished() bool { return c.isStarted && len(c.statements) == 0 }
-
-// planNextStep finishes statements until one needs a write, and sets step for that one. A dry run finishes all.
-func (c *containerImport) planNextStep(ledger reader) error {
-	err := c.planStatements(ledger)
+// planRound sets update, operation and results. An error stops the import.
+func (c *containerImport) planRound(source reader) error {
+	c.update, c.operation, c.results = &nerovav1.Update{}, nil, nil
+	err := c.planWrites(source)
+	if err == nil {
+		err = c.finishUpdate(source)
+	}
 	_, isContainerError := errors.AsType[containerError](err)
 	switch {
-	case errors.Is(err, errOutdatedPlan):
+	case errors.Is(err, errOutdatedPlan) || errors.Is(err, custody.ErrInconsistentRead):
 		c.handleConflict()
-	case errors.Is(err, custody.ErrInconsistentRead) && c.isStarted:
-		c.repeatStatement(newResult(StatusFailed, "", "%v", err))
 	case isContainerError || errors.Is(err, custody.ErrHistoryTooLong):
-		c.failRemainingRows(err.Error())
+		c.failRows(reconciler.StatusFailed, err.Error())
 	default:
 		return err
 	}
 	return nil
 }
 
-func (c *containerImport) readStatements(ledger reader) (err error) {
-	if c.hasWaitingRows {
-		waiting, err := ledger.readWaitingRows(c.number)
-		c.rows = append(c.rows, waiting...)
-		if err != nil {
+func (c *containerImport) planWrites(source reader) (err error) {
+	if c.index == nil {
+		if c.index, err = source.readIndex(c.number); err != nil {
+			return err
+		}
+		if c.request.SetSource && !slices.ContainsFunc(c.index.entries, func(entry *reconciler.Entry) bool {
+			return strings.EqualFold(entry.Fact.Source, c.request.Source)
+		}) {
+			c.results = &containerResults{}
+			return nil
+		}
+		if err := c.convertLegacyRecords(source); err != nil {
 			return err
 		}
 	}
-	c.statements, err = ledger.listStatements(
-		slices.DeleteFunc(slices.Clone(c.rows), func(next *row) bool { return next.result != nil }))
-	c.isStarted = err == nil
-	return err
+	if !c.isAdmitted {
+		if c.isAdmitted, err = c.admitRequest(source); err != nil || !c.isAdmitted {
+			return err
+		}
+	}
+	if c.input == nil {
+		if err := c.resolveFacts(source); err != nil {
+			return err
+		}
+	}
+	return c.planOperation(source)
 }
 
-func (c *containerImport) planStatements(ledger reader) error {
-	if !c.isStarted {
-		if err := c.readStatements(ledger); err != nil {
+// finishUpdate adds the index to update, or sets that to nil if nothing must be written.
+func (c *containerImport) finishUpdate(source reader) error {
+	if c.request.DryRun {
+		c.update = nil
+	} else {
+		c.update = c.index.completeUpdate(c.update)
+	}
+	// The reads of a query are no snapshot, and only a write would detect that.
+	if c.update == nil {
+		if version, err := source.Query.GetRecordVersion(c.index.getPageKey(0)); err != nil {
 			return err
+		} else if version != c.index.version {
+			return errOutdatedPlan
 		}
 	}
-	for len(c.statements) > 0 && c.step == nil {
-		// Only a dry run carries its predictions from one statement to the next.
-		count := 1
-		if ledger.request.DryRun {
-			count = len(c.statements)
+	updateBytes := c.update.SizeVT()
+	if updateBytes > ledger.MaxPrivatePayloadBytes*15/16 ||
+		len(c.update.GetPuts())+len(c.update.GetDeletes()) > records.MaxClauseCount {
+		return containerError{fmt.Errorf("the container's changed records have %d bytes, which exceeds one transaction",
+			updateBytes)}
+	}
+	byteCount := 2*updateBytes + indexMemoryFactor*c.index.byteCount
+	if c.update == nil && c.results != nil {
+		c.index, c.input, byteCount = nil, nil, 0
+	}
+	addedBytes := byteCount - c.byteCount
+	c.byteCount = byteCount
+	return c.addMemory(addedBytes)
+}
+
+// readCells returns the private cells of the fact with id.
+func (c *containerImport) readCells(source reader, id string) ([]*nerovav1.ImportCell, error) {
+	index := slices.IndexFunc(c.rows, func(next *row) bool { return next.fact.ID == id && next.Shared != nil })
+	if index >= 0 {
+		return c.rows[index].PrivateCells, nil
+	}
+	stored, err := source.Query.GetRecord(FactPrefix + id)
+	for _, put := range c.update.Puts {
+		if put.Key == stored.Key {
+			stored.Value = put.Value
 		}
-		dryRun, err := ledger.newDryRun(c.statements[:count])
-		for err == nil {
-			next := &planner{
-				reader: ledger, statement: c.statements[0], dryRun: dryRun, waitingPredecessor: c.waitingPredecessor,
-			}
-			if err = next.readRecords(); err == nil {
-				err = c.planStatement(next)
-			}
-			if !ledger.request.DryRun || len(c.statements) == 0 {
-				break
-			}
+	}
+	var record factRecord
+	if err == nil && stored.Value != nil {
+		err = decodeRecord(stored.Key, stored.Value, &record, &record.Format, factFormat)
+	}
+	return record.Row.GetPrivateCells(), err
+}
+
+// resolveFacts sets input.
+func (c *containerImport) resolveFacts(source reader) error {
+	facts, rules := make([]*resolver.Fact, len(c.index.entries)), map[string]resolver.Source{}
+	for index, entry := range c.index.entries {
+		fact := &entry.Fact
+		stored, err := source.readSource(fact.Source)
+		if err == nil {
+			err = updateLabels(fact, stored, func() ([]*nerovav1.ImportCell, error) { return c.readCells(source, fact.ID) })
 		}
 		if err != nil {
 			return err
 		}
+		facts[index] = fact
+		rules[fact.Source] = resolver.Source{Identity: stored.Identity, Timezone: stored.Timezone, Parties: stored.Parties}
+	}
+	c.moves = resolver.ResolveMoves(facts, rules)
+	c.input = &reconciler.Input{
+		Company: c.company, Entries: c.index.entries, Moves: c.moves, Pending: c.index.pending,
+		IsFile: c.request.Resolve == "", EncodeOperation: c.node.EncodeOperation, AuthorizeWrite: c.node.AuthorizeWrite,
+	}
+	for _, next := range c.rows {
+		if next.result != nil {
+			continue
+		}
+		if c.index.findEntry(next.fact.ID) == nil {
+			return containerError{fmt.Errorf("record %s was replaced during the import", c.index.getPageKey(0))}
+		}
+		c.input.Requested = append(c.input.Requested, next.fact.ID)
 	}
 	return nil
 }
 
-// newDryRun returns a dry run with the history that statements, which have one container, need.
-func (r reader) newDryRun(statements []*statement) (*custody.DryRun, error) {
-	planners := make([]planner, len(statements))
-	for index, stated := range statements {
-		planners[index] = planner{reader: r, statement: stated}
-		if err := planners[index].readRecords(); err != nil {
-			return nil, err
-		}
-	}
-	return r.source.NewDryRun(statements[0].container, func(entry *custody.HistoryEntry) bool {
-		return !slices.ContainsFunc(planners, func(next planner) bool { return !next.isOldestNeeded(entry) })
-	})
-}
-
-func (c *containerImport) planStatement(p *planner) error {
-	c.version, c.lastIndex = p.dryRun.Container.Version, p.dryRun.Container.LastIndex
-	planned, err := p.planStep()
-	if err == nil && !p.request.DryRun && planned.transaction == nil && !IsSuccess(planned.result.Status) {
-		err = p.checkUnchanged(c.lastIndex)
-	}
-	if err != nil {
+// planOperation sets operation, or else results. A dry run predicts all operations.
+func (c *containerImport) planOperation(source reader) (err error) {
+	input := c.input
+	input.Config = source.Clock.Config
+	isOldest, restored := input.FindHistoryStart(), c.newRestoreCheck(source)
+	if input.DryRun, err = source.NewDryRun(c.number, func(entry *custody.HistoryEntry) bool {
+		return isOldest(entry) && !restored.followsBackup(entry.Index)
+	}); err != nil {
 		return err
 	}
-	if planned.delaysLaterReports {
-		c.waitingPredecessor = cmp.Or(c.waitingPredecessor, p.row)
+	if restored != nil {
+		input.MayLackFact = restored.mayLackFact
 	}
-	switch {
-	case p.request.DryRun && planned.isPreliminary:
-		if c.attemptCount++; c.attemptCount < maxAttemptCount {
-			return c.planStatement(p)
-		}
-		c.finishStatement(newResult(StatusFailed, "", "the row needs more than %d transactions", maxAttemptCount))
-		return nil
-	case p.request.DryRun:
-		if planned.result.Status == StatusCommitted {
-			planned.result.Status = StatusValid
-		}
-		c.finishStatement(planned.result)
-		return nil
-	}
-	c.step = planned
-	if planned.requestID == c.rejectedRequestID {
-		planned.requestID = ""
-	}
-	firstResult := planned.result
-	if planned.transaction != nil {
-		firstResult = &nerovav1.ImportResult{Status: StatusPending}
-	}
-	planned.update = c.buildUpdate(firstResult)
-	switch byteCount := planned.update.SizeVT(); {
-	case byteCount > records.MaxValueBytes:
-		c.finishStatement(newResult(StatusInvalid, "", "the row's private records have %d bytes, limit %d",
-			byteCount, records.MaxValueBytes))
-	case byteCount > importfile.RowMemoryBytes/2:
-		return p.reservePlanMemory(2 * byteCount)
-	case planned.update == nil && planned.transaction == nil:
-		c.finishStatement(planned.result)
-	}
-	return nil
-}
-
-// checkUnchanged returns errOutdatedPlan if the record has changed, or the container has an entry after lastIndex. The
-// reads of a query are no snapshot, so a concurrent import can make a row seem to be ruled out.
-func (p *planner) checkUnchanged(lastIndex uint64) error {
-	container, _, containerErr := p.source.GetContainer(p.container)
-	version, err := p.source.Query.GetRecordVersion(p.record.key)
-	if err == nil && (containerErr != nil || container.LastIndex != lastIndex || version != p.record.version) {
-		return errOutdatedPlan
-	}
-	return err
-}
-
-// buildUpdate returns the private writes that store result for the present step, or nil if they would change nothing.
-func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.Update {
-	stated, update := c.statements[0], &nerovav1.Update{}
-	header := newRecordHeader(stated.row, result)
-	addPut := func(key string, value []byte) {
-		update.Puts = append(update.Puts, &nerovav1.Put{Key: key, Value: value})
-	}
-	record := c.buildRecord(header)
-	needsAlias := !stated.hasAlias && stated.Fingerprint != "" && stated.Report == nil
-	if needsAlias && !c.step.keepsRecord && (record != nil || stated.record.exists()) {
-		addPut(aliasPrefix+stated.Fingerprint, []byte(stated.key))
-	}
-	if record != nil {
-		addPut(stated.key, encodeJSON(record))
-		update.Puts[len(update.Puts)-1].ExpectedVersion = new(stated.record.version)
-		routeKey := stated.computeRouteKey()
-		if routeKey != "" && c.step.startsRoute && header.Status == StatusPending {
-			addPut(routeKey, []byte(stated.key))
-		}
-	}
-	// A waiting report leaves the list only when the ledger agrees with it, or with the report that replaces it.
-	for _, next := range stated.listRows() {
-		if next.waitingKey != "" && IsSuccess(result.Status) {
-			update.Deletes = append(update.Deletes,
-				&nerovav1.Delete{Key: next.waitingKey, ExpectedVersion: new(next.waitingVersion)})
-		}
-	}
-	if stated.Report != nil && stated.hasRequestRow() && result.Status == StatusWaiting {
-		key := cmp.Or(stated.waitingKey, stated.computeKey(WaitingPrefix, stated.Mode))
-		waiting := stated.newWaitingRecord(header)
-		if c.step.keepsRecord && stated.record.Status == StatusPending {
-			waiting.MoveKey = stated.key
-		}
-		addPut(key, encodeJSON(waiting))
-		update.Puts[len(update.Puts)-1].ExpectedVersion = new(c.getWaitingVersion(key))
-	}
-	if len(update.Puts)+len(update.Deletes) == 0 {
-		return nil
-	}
-	return update
-}
-
-// buildRollback returns the private write that restores the record as it was before the present step's first update.
-func (c *containerImport) buildRollback() *nerovav1.Update {
-	stated := c.statements[0]
-	previous := *stated.record
-	previous.Status = c.step.previousStatus
-	if !previous.exists() {
-		return &nerovav1.Update{Deletes: []*nerovav1.Delete{{Key: stated.key, ExpectedVersion: &previous.version}}}
-	}
-	return &nerovav1.Update{
-		Puts: []*nerovav1.Put{{Key: stated.key, Value: encodeJSON(&previous), ExpectedVersion: &previous.version}},
-	}
-}
-
-// getWaitingVersion returns the version at which the waiting record under key was read, or 0 if it does not exist.
-func (c *containerImport) getWaitingVersion(key string) uint64 {
-	for _, next := range c.rows {
-		if next.waitingKey == key && !IsSuccess(next.result.GetStatus()) {
-			return next.waitingVersion
-		}
-	}
-	return 0
-}
-
-// newWaitingRecord returns the record that keeps the statement's deciding report, with those that the ledger may lack.
-func (s *statement) newWaitingRecord(header recordHeader) *waitingRecord {
-	latest := s.allReports[len(s.allReports)-1]
-	reports := slices.DeleteFunc(slices.Clone(s.allReports), func(sent sentReport) bool {
-		return sent != latest && findReport(s.pendingReports, sent) < 0
-	})
-	source := &nerovav1.ImportRow{
-		Line: s.Line, Segment: s.Segment, Mode: s.Mode, PrivateCells: s.listCells(),
-		Report: latest.Report, Shared: latest.Shared,
-	}
-	return &waitingRecord{
-		recordHeader: header, Batch: s.batch, Row: source, Reports: listStoredReports(reports), Operations: s.operations,
-	}
-}
-
-// buildRecord returns the move's record after the present step, or nil if that stays as it is.
-func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
-	stated := c.statements[0]
-	if c.step.updatedRecord != nil {
-		return c.step.updatedRecord
-	}
-	stored := stated.record
-	columns, hasNewCells := stored.mergeCells(stated.listCells())
-	isChanged := hasNewCells || header.Status != stored.Status || header.Status == StatusPending ||
-		c.step.position != stored.Position || !proto.Equal(stated.Report, stored.Report) ||
-		min(len(stated.allReports), maxStoredReportCount) != len(stored.listReports()) ||
-		(c.step.position == "" && c.version != stored.ContainerVersion)
-	if c.step.keepsRecord || !isChanged {
-		return nil
-	}
-	shared := stated.Shared
-	if stated.isCancellation() && stored.exists() {
-		shared = stored.Shared // A cancellation may omit the values by which a repeated original is recognised.
-	}
-	record := &moveRecord{
-		recordHeader: header, Position: c.step.position, ContainerVersion: c.version,
-		Shared: shared, Columns: columns, Report: stated.Report, Reports: listStoredReports(stated.allReports),
-		HasAllReports: stated.isAmendment() && (stored.Report == nil || stored.HasAllReports),
-	}
-	if header.Status == StatusPending && !c.step.isNewMove {
-		record.LastIndex = c.lastIndex
-	}
-	return record
-}
-
-func encodeJSON(record any) []byte {
-	encoded, err := json.Marshal(record)
-	if err != nil {
-		panic(fmt.Sprintf("an import record has only strings and numbers, but does not encode: %v", err))
-	}
-	return encoded
-}
-
-func (c *containerImport) finishStatement(result *nerovav1.ImportResult) {
-	c.statements[0].setResult(result)
-	c.statements[0] = nil
-	c.statements = c.statements[1:]
-	c.step, c.attemptCount, c.conflictCount = nil, 0, 0
-}
-
-// repeatStatement plans the first statement anew in the next round, or finishes it with lastResult.
-func (c *containerImport) repeatStatement(lastResult *nerovav1.ImportResult) {
-	c.step, c.statements[0].record, c.statements[0].routeRecord = nil, nil, nil
-	c.attemptCount++
-	if c.attemptCount == maxAttemptCount {
-		c.finishStatement(lastResult)
-	}
-}
-
-// handleConflict plans the unfinished rows anew in the next round, because another import has changed what the
-// first statement has read. That import may also have added, run or replaced waiting reports.
-func (c *containerImport) handleConflict() {
-	stated := c.statements[0]
-	c.step, stated.record, stated.routeRecord = nil, nil, nil
-	c.conflictCount++
-	switch {
-	case c.conflictCount == maxConflictCount:
-		c.finishStatement(
-			newResult(StatusPending, "", "another import is running this row; import the file again afterwards"))
-	case stated.Report != nil:
-		c.rows = slices.DeleteFunc(c.rows, func(next *row) bool {
-			return next.waitingKey != "" && !IsSuccess(next.result.GetStatus())
+	defer func() { input.DryRun, input.MayLackFact, c.index.pending = nil, nil, input.Pending }()
+	for lastIndex, hadPending := input.DryRun.Container.LastIndex, input.Pending != nil; ; {
+		operation, outcomes, err := input.PlanNextOperation()
+		mayBeOutdated := hadPending || err != nil || slices.ContainsFunc(outcomes, func(outcome reconciler.Outcome) bool {
+			return !IsSuccess(outcome.Result.Status)
 		})
-		for _, next := range c.rows {
-			if next.result == nil {
-				next.resetFields()
+		switch {
+		case mayBeOutdated && c.hasNewEntries(source, lastIndex):
+			return errOutdatedPlan
+		case restored != nil && restored.err != nil:
+			return restored.err
+		case errors.Is(err, custody.ErrInconsistentRead):
+			return err
+		case err != nil:
+			return containerError{err}
+		case operation == nil:
+			return c.describeOutcomes(source, outcomes)
+		}
+		if c.operationCount++; c.operationCount > maxConflictCount*(len(input.Entries)+1) {
+			return containerError{errors.New("the container keeps changing")}
+		}
+		if !c.request.DryRun {
+			c.operation = operation
+			if operation.Kind == custody.KindCorrect && operation.RequestID == "" {
+				operation.RequestID = importfile.ComputeDigest(c.index.version, string(encodeJSON(operation)))
 			}
+			return nil
 		}
-		c.statements, c.waitingPredecessor, c.isStarted, c.hasWaitingRows = nil, nil, false, true
+		last := input.DryRun.Projection.FindRecord(input.DryRun.Container.LastIndex)
+		c.setSentResult(operation, &nerovav1.ImportResult{Status: reconciler.StatusValid,
+			Action: last.Output.Action.String()})
+		operation.RequestID = "" // No ledger settles the operation if its prediction fails.
 	}
 }
 
-// discardUnconfirmedResults removes the results of a failed query, since a read that fails looks like a missing row.
-func (c *containerImport) discardUnconfirmedResults() {
-	for _, next := range c.rows {
-		if !next.isResultConfirmed {
-			next.result = nil
-		}
-	}
-	c.isStarted = false
+// hasNewEntries reports whether the container has an entry after lastIndex. The reads of a query are no snapshot, so
+// such an entry can make an operation seem to be ruled out.
+func (c *containerImport) hasNewEntries(source reader, lastIndex uint64) bool {
+	container, _, err := source.GetContainer(c.number)
+	return err != nil || container.LastIndex != lastIndex
 }
 
-// confirmResults keeps the rows' present results, whether or not a later query fails.
-func (c *containerImport) confirmResults() {
-	for _, next := range c.rows {
-		next.isResultConfirmed = next.result != nil
+func (c *containerImport) setSentResult(operation *reconciler.Operation, result *nerovav1.ImportResult) {
+	if operation.IsPreliminary() && IsSuccess(result.Status) {
+		return
+	}
+	if c.sentResults == nil {
+		c.sentResults = map[string]*nerovav1.ImportResult{}
+	}
+	c.sentResults[operation.Fact] = result
+}
+
+// getRequestID returns the id under which every import sends operation, or "" if it can share a request. A recovery
+// changes the id, because it can lose the entry.
+func (c *containerImport) getRequestID() string {
+	if c.operation == nil || c.operation.RequestID == "" {
+		return ""
+	}
+	config := c.input.Config
+	return CommonPrefix + "-" +
+		importfile.ComputeDigest(c.operation.RequestID, len(config.Recoveries), config.GetRecoveryID(math.MaxUint64))
+}
+
+func (c *containerImport) handleUpdateResult(result *nerovav1.Result) {
+	if result.Status != nerovav1.Status_COMMITTED {
+		c.handleConflict()
+		return
+	}
+	c.index.markStored(result.Version)
+	c.update, c.hasWritten, c.conflictCount = nil, true, 0
+}
+
+func (c *containerImport) handleOperationResult(result *nerovav1.Result) {
+	operation := c.operation
+	c.operation = nil
+	if result.Status == nerovav1.Status_COMMITTED {
+		c.setSentResult(operation, describeCommit(result))
+		c.input.CompleteOperation(result.Action == custody.ActionCorrectionProposed.String(), result.Position)
+		c.attemptCount = 0
+		return
+	}
+	// Another import may have sent the operation first, which the next plan finds in the history.
+	if result.Code != custody.CodeVersionMismatch {
+		c.attemptCount++
+	}
+	if operation.RequestID != "" || c.attemptCount == maxAttemptCount {
+		c.input.Pending = nil
+	}
+	if c.attemptCount == maxAttemptCount {
+		c.attemptCount = 0
+		c.input.AbandonMove(operation.Fact, reconciler.NewResult(reconciler.StatusRejected, result.Code, "%s", result.Reason))
 	}
 }
 
-func (c *containerImport) failRemainingRows(reason string) {
-	for _, next := range c.rows {
+// handleConflict makes the next round read the index again, because another import has changed it.
+func (c *containerImport) handleConflict() {
+	c.index, c.input, c.update, c.operation, c.results = nil, nil, nil, nil, nil
+	// Admitting a row again changes nothing, but a decision would have its effect twice.
+	c.isAdmitted = c.isAdmitted && c.hasWritten && c.request.Resolve != ""
+	if c.request.DryRun {
+		c.sentResults = nil
+	}
+	if c.conflictCount++; c.conflictCount == maxConflictCount {
+		c.failRows(reconciler.StatusPending, "another import is changing this container; import the file again afterwards")
+	}
+}
+
+// finishImport makes results final, and releases the container's memory.
+func (c *containerImport) finishImport(results *containerResults) {
+	for index, next := range c.rows {
 		if next.result == nil {
-			next.result = newResult(StatusFailed, "", "%s", reason)
+			next.result = results.rowResults[index]
 		}
 	}
-	c.failure = reason
-	c.statements, c.step = nil, nil
-	c.isStarted = true
+	_ = c.addMemory(-c.byteCount) // A release cannot fail.
+	*c = containerImport{isFinished: true, resumedResults: results.resumedResults}
 }

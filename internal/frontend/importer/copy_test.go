@@ -37,7 +37,7 @@ func testRereadRows(t *testing.T, m *members, corrected string) {
 		r.requireImport(r.carrier, formatMovements("GTIN,2026-07-01 08:15:37,1"), "COMMITTED")
 		r.requireImport(r.carrier, formatMovements("GTIN,2026-07-01 08:15,1"), "SKIPPED")
 		r.requireImport(r.carrier, formatMovements("GTIN,2026-07-01 08:15,2"), corrected)
-		r.requireImport(r.carrier, formatMovements("GTIN,2026-07-01,"), "REJECTED ambiguous_row")
+		r.requireImport(r.carrier, formatMovements("GTIN,2026-07-01,"), "WAITING repeated_event")
 		require.Len(r.t, r.listEvents(), 1)
 		require.Equal(r.t, "2026-07-01T08:15:37Z", r.listEvents()[0].EventTime)
 	})
@@ -52,15 +52,15 @@ func testRereadRows(t *testing.T, m *members, corrected string) {
 	m.runTrip(t, "a date does not make a row without an event type a copy", func(r *trip) {
 		const text, inspection = "container,event_time,Move\n#,2026-07-01,Gate Out\n", "INSP,2026-07-01,1"
 		r.requireImport(r.carrier, text, "COMMITTED")
-		r.requireImport(r.carrier, formatMovements(inspection), "REJECTED ambiguous_row")
-		r.requireImportWith(r.carrier, formatMovements(inspection), &options{Batch: "new"}, "COMMITTED")
+		r.requireImport(r.carrier, formatMovements(inspection), "WAITING repeated_event")
+		r.requireDecision(r.carrier, formatMovements(inspection), &options{NewMove: true}, "COMMITTED")
 		require.Len(r.t, r.listEvents(), 2)
 	})
 	m.runTrip(t, "a clock time occurs twice at the end of daylight saving time", func(r *trip) {
 		second := formatMovements("GTIN,2026-10-25T02:10+01:00,")
 		r.requireImport(r.carrier, formatMovements("GTIN,2026-10-25T02:10+02:00,", "GTOT,2026-10-25T02:40+02:00,"),
 			"COMMITTED, COMMITTED")
-		r.requireImport(r.carrier, second, "REJECTED ambiguous_row")
+		r.requireImport(r.carrier, second, "WAITING repeated_event")
 		r.requireImportWith(r.carrier, second, &options{Batch: "new"}, "COMMITTED")
 		r.requireImport(r.carrier, second, "SKIPPED")
 		require.Len(r.t, r.listEvents(), 3)
@@ -68,23 +68,24 @@ func testRereadRows(t *testing.T, m *members, corrected string) {
 	m.runTrip(t, "the second file of a repeated hour has the move between", func(r *trip) {
 		r.requireImport(r.carrier, formatMovements("GTIN,2026-10-25T02:10+02:00,1"), "COMMITTED")
 		r.requireImport(r.carrier, formatMovements("GTOT,2026-10-25T02:40+02:00,", "GTIN,2026-10-25T02:10+01:00,2"),
-			"COMMITTED, REJECTED ambiguous_row")
+			"COMMITTED, WAITING repeated_event")
 	})
 	for _, rows := range [][2]string{{"GTIN,T1", ",T2"}, {",T1", "GTIN,T2"}, {"GTIN,", ","}} {
 		m.runTrip(t, "another file has the same name and date: "+rows[1], func(r *trip) {
 			const text = "container,event_time,event_type,ticket\n#,2026-07-01,"
 			r.requireImport(r.carrier, text+rows[0], "COMMITTED")
-			r.requireImport(r.carrier, text+rows[1], "REJECTED ambiguous_row")
+			r.requireImport(r.carrier, text+rows[1], "WAITING repeated_event")
 		})
 	}
 	m.runTrip(t, "a file is imported again in its batch", func(r *trip) {
 		const text = "container,event_time,Move,Trucker\n#,2026-07-01,Gate Out,Janssen\n"
 		r.requireImportWith(r.carrier, text, &options{Batch: "week1"}, "COMMITTED")
 		r.requireImportWith(r.carrier, strings.Replace(text, "Janssen", "Smit", 1),
-			&options{Batch: "week1", Column: []string{"event_type=Move"}}, "REJECTED ambiguous_row")
+			&options{Batch: "week1", Column: []string{"event_type=Move"}}, "WAITING repeated_event")
 		if corrected == "COMMITTED" { // Rule version 1 has no outside party.
 			r.requireImportWith(r.carrier, text,
-				&options{Batch: "week1", Column: []string{"event_type=Move", "outside_party=Trucker"}}, corrected)
+				&options{Batch: "week1", Column: []string{"event_type=Move", "outside_party=Trucker"}},
+				corrected)
 		}
 		require.Len(r.t, r.listEvents(), 1)
 	})
@@ -92,11 +93,7 @@ func testRereadRows(t *testing.T, m *members, corrected string) {
 		r.requireImport(r.carrier, formatMovements("GTOT,2026-07-01 08:15,1"), "COMMITTED")
 		edited := formatMovements("GTOT,2026-07-01 08:15,2")
 		r.requireImport(r.carrier, edited, corrected)
-		expected := corrected
-		if corrected != "COMMITTED" { // No record identifies a rejected row.
-			expected = "REJECTED ambiguous_row"
-		}
-		r.requireImportInZone(r.carrier, edited, "+02:00", expected)
+		r.requireImportInZone(r.carrier, edited, "+02:00", corrected)
 		require.Len(r.t, r.listEvents(), 1)
 	})
 }
@@ -106,7 +103,7 @@ func testEditedTimes(t *testing.T, m *members) {
 	for _, edited := range []string{"GTOT,2026-07-02 07:00,2", "GTOT,2026-07-20 08:00,1", "GTOT,2026-07-04 08:00,1"} {
 		m.runTrip(t, "an edited time: "+edited, func(r *trip) {
 			r.requireImport(r.carrier, formatMovements(original, gateIn), "COMMITTED, COMMITTED")
-			r.requireImport(r.carrier, formatMovements(edited, gateIn), "REJECTED ambiguous_row, SKIPPED")
+			r.requireImport(r.carrier, formatMovements(edited, gateIn), "WAITING repeated_event, SKIPPED")
 			r.requireImportWith(r.carrier, formatMovements(edited, gateIn), &options{Batch: "new"}, "COMMITTED, SKIPPED")
 		})
 	}
@@ -116,8 +113,9 @@ func testEditedTimes(t *testing.T, m *members) {
 			r.requireImportWith(r.carrier, text, request, "COMMITTED")
 			r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventTime: "2026-07-05T08:00Z"})
 			text, request = strings.Replace(text, "07-02", "07-06", 1), &options{FileName: "a.csv"}
-			r.requireImportWith(r.carrier, text, request, "REJECTED ambiguous_row")
-			r.requireImportWith(r.carrier, strings.Replace(text, ",81", ",82", 1), request, "COMMITTED")
+			r.requireImportWith(r.carrier, text, request, "WAITING repeated_event")
+			r.requireImportWith(r.carrier, strings.Replace(text, "08:00,81", "09:00,82", 1), request,
+				"COMMITTED, WAITING repeated_event")
 		})
 	}
 	m.runTrip(t, "second moves commit", func(r *trip) {
@@ -125,7 +123,7 @@ func testEditedTimes(t *testing.T, m *members) {
 		r.requireImport(r.carrier, formatMovements(original, "GTOT,2026-07-02 09:00,1"), "SKIPPED, COMMITTED")
 		r.requireImport(r.carrier, formatMovements("GTOT,2026-07-02 11:00,1", "GTIN,2026-07-02 10:00,1"),
 			"COMMITTED, COMMITTED")
-		r.requireImport(r.carrier, formatMovements("GTOT,2026-07-09 11:00,2"), "COMMITTED")
+		r.requireImport(r.carrier, formatMovements("GTOT,2026-07-09 11:00,2"), "WAITING repeated_event")
 	})
 }
 
@@ -133,9 +131,11 @@ func testEditedCells(t *testing.T, m *members, corrected string) {
 	m.runTrip(t, "the location of an undated row", func(r *trip) {
 		const text = "container,event_type,location\n#,GTIN,NLRTN\n#,GTOT,NLRTM\n"
 		r.requireImport(r.carrier, text, "COMMITTED, COMMITTED")
-		r.requireImport(r.carrier, strings.Replace(text, "NLRTN", "NLRTM", 1), "REJECTED ambiguous_row, SKIPPED")
-		r.requireImport(r.carrier, "container,event_type,location\n#,GTOT,BEANR\n", "REJECTED ambiguous_row")
-		r.requireImport(r.carrier, "container,event_type,location\n#,GTIN,BEANR\n", "COMMITTED")
+		r.requireImport(r.carrier, strings.Replace(text, "NLRTN", "NLRTM", 1), "WAITING repeated_event, SKIPPED")
+		r.requireImport(r.carrier, "container,event_type,location\n#,GTOT,BEANR\n",
+			"WAITING repeated_event, WAITING stale_row")
+		r.requireImport(r.carrier, "container,event_type,location\n#,GTIN,BEANR\n",
+			"COMMITTED, WAITING stale_row, WAITING stale_row")
 	})
 	m.runTrip(t, "swapped private cells", func(r *trip) {
 		const text = "container,to,event_time,shipper,consignee\n#,port1,2026-07-01 08:00,"
@@ -149,8 +149,8 @@ func testEditedCells(t *testing.T, m *members, corrected string) {
 		r.requireImport(r.carrier, datedHandoff, "COMMITTED")
 		r.requireImport(r.carrier, strings.Replace(datedHandoff, "007", "008", 1), "WAITING")
 		r.requireImport(r.carrier, strings.Replace(datedHandoff, "007", "009", 1), "WAITING")
-		r.requireImport(r.carrier, datedHandoff, "REJECTED superseded")
-		r.requireImportWith(r.carrier, datedHandoff, &options{RetryRejected: true}, "SKIPPED")
+		r.requireImport(r.carrier, datedHandoff, "WAITING")
+		r.requireDecision(r.carrier, datedHandoff, &options{Apply: true}, "SKIPPED")
 		open, err := r.carrier.ListCorrections(r.t.Context(), &nerovav1.ListCorrectionsRequest{})
 		require.NoError(r.t, err)
 		require.Empty(r.t, open.Corrections)
@@ -183,15 +183,15 @@ func testAnotherCompanysMoveIsNotTheRows(t *testing.T, ruleVersion int) {
 		m.runTrip(t, test.to+" "+test.eventTime, func(r *trip) {
 			r.commit(r.carrier, test.build, &client.Custody{To: test.to, EventType: "DISC", EventTime: test.eventTime})
 			text := formatMovements("DISC," + test.eventTime + ",")
-			r.requireImport(r.port, text, "REJECTED ambiguous_row")
-			r.requireImportWith(r.port, text, &options{RetryRejected: true}, "COMMITTED")
+			r.requireImport(r.port, text, "WAITING conflict")
+			r.requireDecision(r.port, text, &options{Apply: true}, "COMMITTED")
 			require.Equal(r.t, "port1", r.getContainer().Holder)
 			r.requireImport(r.port, text, "SKIPPED")
 		})
 	}
 	m.runTrip(t, "the operator has recorded the discharge as its movement", func(r *trip) {
 		r.commit(r.carrier, client.Movement, &client.Custody{EventType: "DISC", EventTime: "2026-07-01T14:00Z"})
-		r.requireImport(r.port, formatInterchange(1, "44", "011400", "NAD+CF+CARRIER1"), "COMMITTED")
+		r.requireImport(r.port, formatInterchange(1, "44+N1", "011400", "NAD+CF+CARRIER1"), "COMMITTED")
 		require.Equal(r.t, "port1", r.getContainer().Holder)
 	})
 }
@@ -210,12 +210,12 @@ func testCarriersCopyOfAGateInTakesNoCustody(t *testing.T, ruleVersion int) {
 			&client.Custody{To: receiver, EventType: eventType, EventTime: "2026-07-01T14:00Z"})
 	}
 	timedRow := formatMovements("GTIN,2026-07-02 08:00,")
-	report := formatInterchange(1, "34", "020800", "NAD+CF+CARRIER1")
-	dateOnlyReport := formatDateOnly(formatInterchange(1, "34", "02", "NAD+CF+CARRIER1"))
+	report := formatInterchange(1, "34+N1", "020800", "NAD+CF+CARRIER1")
+	dateOnlyReport := formatDateOnly(formatInterchange(1, "34+N1", "02", "NAD+CF+CARRIER1"))
 	for _, test := range [][3]string{
-		{"DISC", timedRow, "SKIPPED"}, {"DISC", formatMovements("GTIN,2026-07-02,"), "REJECTED ambiguous_row"},
-		{"", timedRow, "REJECTED ambiguous_row"}, {"LOAD", timedRow, "REJECTED ambiguous_row"},
-		{"LOAD", report, "SKIPPED"}, {"DISC", dateOnlyReport, "REJECTED ambiguous_row"},
+		{"DISC", timedRow, "SKIPPED"}, {"DISC", formatMovements("GTIN,2026-07-02,"), "WAITING conflict"},
+		{"", timedRow, "WAITING conflict"}, {"LOAD", timedRow, "WAITING conflict"},
+		{"LOAD", report, "SKIPPED"}, {"DISC", dateOnlyReport, "WAITING conflict"},
 	} {
 		m.runTrip(t, "delivery by "+test[0], func(r *trip) {
 			deliverContainer(r, "port1", test[0])
@@ -225,7 +225,7 @@ func testCarriersCopyOfAGateInTakesNoCustody(t *testing.T, ruleVersion int) {
 		})
 	}
 	// The carrier is then no reader of the gate-in's details.
-	for _, test := range [][2]string{{timedRow, "REJECTED ambiguous_row"}, {report, "REJECTED differs"}} {
+	for _, test := range [][2]string{{timedRow, "WAITING conflict"}, {report, "REJECTED differs"}} {
 		m.runTrip(t, "delivery by another terminal", func(r *trip) {
 			deliverContainer(r, "carrier2", "DISC")
 			r.commit(r.rival, client.Handoff, &client.Custody{To: "port1", EventType: "DROP", EventTime: "2026-07-01T18:00Z"})
@@ -249,10 +249,10 @@ func testCarriersCopyOfAGateInTakesNoCustody(t *testing.T, ruleVersion int) {
 	m.runTrip(t, "a date does not tell a copy from the carrier's own gate-in, whoever holds the container", func(r *trip) {
 		deliverContainer(r, "port1", "DISC")
 		r.requireImport(r.port, dateOnlyReport, "COMMITTED")
-		r.requireImport(r.carrier, dateOnlyReport, "REJECTED ambiguous_row")
+		r.requireImport(r.carrier, dateOnlyReport, "WAITING conflict")
 		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventTime: "2026-07-02T00:00Z"})
-		r.requireImport(r.carrier, dateOnlyReport, "REJECTED ambiguous_row")
-		r.requireImportWith(r.carrier, dateOnlyReport, &options{RetryRejected: true}, "COMMITTED")
+		r.requireImport(r.carrier, dateOnlyReport, "WAITING conflict")
+		r.requireDecision(r.carrier, dateOnlyReport, &options{Apply: true}, "COMMITTED")
 	})
 }
 
@@ -269,10 +269,10 @@ func testWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T, ruleVersion
 			clustertest.Commit(t, sender, client.Agree(&client.Custody{Company: company, ReceiverReports: true}))
 		}
 	}
-	m.runTrip(t, "a retried cancellation restores no movement", func(r *trip) {
+	m.runTrip(t, "a repeated cancellation restores no movement", func(r *trip) {
 		r.importAll(discharge, gateOut, gateOutCancellation, formatInterchange(9, "36+G1+9", "020800"))
 		r.answerCorrection(r.port, client.Retract)
-		r.requireImportWith(r.port, gateOutCancellation, &options{RetryRejected: true}, "SKIPPED")
+		r.requireImport(r.port, gateOutCancellation, "REJECTED retracted")
 		require.Len(r.t, r.listEvents(), 1)
 	})
 	for _, test := range []struct {
@@ -291,7 +291,7 @@ func testWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T, ruleVersion
 		})
 	}
 	for _, test := range [][3]string{
-		{"DISC", formatMovements("DISC,2026-07-09 14:00,"), "REJECTED ambiguous_row"},
+		{"DISC", formatMovements("DISC,2026-07-09 14:00,"), "WAITING conflict"},
 		{"DISC", formatInterchange(2, "44+D9+9", "091400", "NAD+CF+CARRIER1"), "WAITING missing_move"},
 		{"GTIN", formatInterchange(2, "34+G9+9", "091400", "NAD+CF+CARRIER1"), "COMMITTED"},
 	} {
@@ -301,14 +301,14 @@ func testWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T, ruleVersion
 			r.commit(r.carrier, client.Movement, &client.Custody{EventType: test[0], EventTime: "2026-07-09T14:00Z"})
 			r.requireImport(r.port, test[1], test[2])
 			if test[2] != "COMMITTED" {
-				r.requireImportWith(r.port, test[1], &options{RetryRejected: true}, "COMMITTED")
+				r.requireDecision(r.port, test[1], &options{Apply: true}, "COMMITTED")
 			}
 			require.Equal(r.t, "port1", r.getContainer().Holder)
 		})
 	}
-	m.runTrip(t, "a retried original overrides its cancellation", func(r *trip) {
+	m.runTrip(t, "a discarded cancellation restores its move", func(r *trip) {
 		r.importAll(discharge, gateOut, gateOutCancellation)
-		r.requireImportWith(r.port, gateOut, &options{RetryRejected: true}, "COMMITTED")
+		r.requireDecision(r.port, gateOutCancellation, &options{Discard: true}, "COMMITTED")
 		require.Len(r.t, r.listEvents(), 2)
 	})
 	m.runTrip(t, "a reversed load leaves the earlier movements protected", func(r *trip) {
@@ -317,8 +317,7 @@ func testWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T, ruleVersion
 		r.requireImport(r.port, cancellation, "WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
 		r.requireImport(r.port, cancellation, "SKIPPED")
-		require.Len(r.t, r.requireRejection(dischargeCancellation, "not_correctable",
-			`^the reversal of shared:\d+ would withdraw this company's later moves (.+); cancel or retract them`), 1)
+		require.Len(r.t, r.requirePlan(dischargeCancellation), 1)
 	})
 }
 
@@ -336,7 +335,7 @@ func testUnmarkedRowWithAnEditedTimeMovesNothingTwice(t *testing.T, ruleVersion 
 		edited := strings.NewReplacer("#", r.number, "07-02", "07-06").Replace(text)
 		outcomes := importText(r.t, r.carrier, edited, &options{Timezone: "UTC"})
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) {
-			require.Equal(t, []string{"REJECTED ambiguous_row"}, outcomes)
+			require.Equal(t, []string{"WAITING repeated_event"}, outcomes)
 		})
 	})
 }
@@ -353,7 +352,8 @@ func TestCorrectionsWithProofsFitTheirRequests(t *testing.T) {
 		formatTable(header, ",GTOT,2026-07-02T08:00Z,1,", rowCount),
 		formatTable(header, ",GTIN,2026-07-01T08:00Z,2,", rowCount),
 	} {
-		response, err := sender.Import(t.Context(), &options{File: file, Column: []string{"remark=remark"}})
+		response, err := sender.Import(t.Context(), &options{File: file,
+			Column: []string{"remark=remark"}, Pattern: []string{"remark=any"}})
 		require.NoError(t, err)
 		require.Equal(t, nerovav1.Status_COMMITTED, response.Status, "file %d: %v", index, response.Rows[0])
 	}
@@ -371,8 +371,8 @@ func testRepeatedRestorationKeepsALaterChange(t *testing.T, ruleVersion int) {
 		position := r.getContainer().Position
 		r.requireImport(r.port, formatInterchange(2, "36+G1+4", "020800", "SEL+2"), "COMMITTED")
 		r.commit(r.port, client.Retract, &client.Custody{Reference: position})
-		for _, expected := range []string{"COMMITTED", "SKIPPED"} {
-			r.requireImportWith(r.port, original, &options{RetryRejected: true}, expected)
+		for _, expected := range []string{"COMMITTED", "SKIPPED superseded"} {
+			r.requireDecision(r.port, original, &options{Apply: true}, expected)
 			require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
 		}
 	})

@@ -14,23 +14,15 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 var (
 	discharge             = formatInterchange(1, "44+D1+9", "011400", "RFF+BN:BK77", "SEL+007")
-	dischargeCancellation = formatInterchange(5, "44+D2+1", "011400")
+	dischargeCancellation = formatInterchange(5, "44+D1+1", "011400")
 	gateOut               = formatInterchange(2, "36+G1+9", "020800", "TDT+1++3++Janssen")
 	gateOutCancellation   = formatInterchange(6, "36+G1+1", "020800")
 )
-
-func (r *trip) requireWaitingCount(expected int) {
-	r.t.Helper()
-	page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.WaitingPrefix})
-	require.NoError(r.t, err)
-	require.Len(r.t, page.Records, expected)
-}
 
 func listPermutations(texts []string) (permutations [][]string) {
 	if len(texts) == 0 {
@@ -54,14 +46,13 @@ func testTerminalReports(t *testing.T, ruleVersion int) {
 		r.requireImport(r.port, gateOut+discharge, "WAITING not_holder, WAITING")
 		r.requireWaitingCount(2)
 		r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
-		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"},
-			importText(r.t, r.port, "", &options{Waiting: true}))
+		r.requireWaitingRun("SKIPPED, COMMITTED")
 		require.Equal(r.t, "Janssen", r.getContainer().OutsideParty)
 		r.requireWaitingCount(0)
 	})
 	m.runTrip(t, "a cancellation withdraws a request", func(r *trip) {
 		r.requireImport(r.port, discharge, "WAITING")
-		r.requireImport(r.port, dischargeCancellation, "COMMITTED, SKIPPED")
+		r.requireImport(r.port, dischargeCancellation, "COMMITTED")
 		require.Empty(r.t, r.getContainer().Requests)
 		r.requireWaitingCount(0)
 	})
@@ -83,18 +74,18 @@ func testReportedMoves(t *testing.T, m *members) {
 		r.requireImport(r.port, discharge, "COMMITTED, REJECTED on_hold")
 		r.requireWaitingCount(1)
 		r.commit(r.customs, client.Release, &client.Custody{})
-		r.requireImportWith(r.port, "", &options{Waiting: true}, "COMMITTED")
+		r.requireWaitingRun("COMMITTED")
 		r.requireWaitingCount(0)
 		r.requireImport(r.port, discharge+gateOut, "SKIPPED, SKIPPED")
 		r.requireImport(r.carrier, discharge+gateOut, "SKIPPED, SKIPPED")
 		require.Len(r.t, r.listEvents(), 2)
 	})
 	m.runTrip(t, "a load goes to its operator", func(r *trip) {
-		load := formatInterchange(3, "46", "030900", "NAD+CF+RIV")
+		load := formatInterchange(3, "46+N3", "030900", "NAD+CF+RIV")
 		r.requireImport(r.port, discharge+load, "COMMITTED, REJECTED unknown_company")
 		r.requireImportWith(r.port, load, &options{Party: []string{"RIV=carrier2"}}, "COMMITTED")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
-		r.requireImport(r.rival, gateOut, "REJECTED stale_event")
+		r.requireImport(r.rival, gateOut, "WAITING stale_event")
 		r.requireImport(r.port, gateOut, "COMMITTED")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
 		require.Empty(r.t, r.getContainer().OutsideParty)
@@ -113,20 +104,20 @@ func testAmendments(t *testing.T, m *members) {
 		r.requireImport(r.port, discharge+gateOut, "COMMITTED, COMMITTED")
 		r.requireImport(r.port, gateOutCancellation, "COMMITTED")
 		r.requireImport(r.port, gateOutCancellation, "SKIPPED")
-		r.requireImport(r.port, gateOut, "REJECTED superseded")
+		r.requireImport(r.port, gateOut, "SKIPPED superseded")
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		r.requireWaitingRun("SKIPPED")
 		require.Empty(r.t, r.listEvents())
 		require.Equal(r.t, "carrier1", r.getContainer().Holder)
 	})
 	m.runTrip(t, "a report that is sent again withdraws its cancellation", func(r *trip) {
 		r.requireImport(r.port, discharge, "COMMITTED")
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
-		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011400", "SEL+008"), "WAITING, WAITING")
+		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011400", "SEL+008"), "WAITING, SKIPPED")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		r.requireWaitingRun("SKIPPED")
 		open, err := r.carrier.ListCorrections(r.t.Context(), &nerovav1.ListCorrectionsRequest{})
 		require.NoError(r.t, err)
 		require.Empty(r.t, open.Corrections)
@@ -135,13 +126,13 @@ func testAmendments(t *testing.T, m *members) {
 	m.runTrip(t, "a change does not undo a cancellation of the same minute", func(r *trip) {
 		r.requireImport(r.port, discharge+gateOut, "COMMITTED, COMMITTED")
 		r.requireImport(r.port, gateOutCancellation, "COMMITTED")
-		r.requireImport(r.port, formatInterchange(6, "36+G1+4", "020800", "TDT+1++3++Smit"), "REJECTED superseded")
+		r.requireImport(r.port, formatInterchange(6, "36+G1+4", "020800", "TDT+1++3++Smit"), "SKIPPED superseded")
 		require.Len(r.t, r.listEvents(), 1)
 	})
 	m.runTrip(t, "a replacement removes what it omits", func(r *trip) {
-		r.requireImport(r.port, discharge+formatInterchange(2, "36", "020800", "FTX+DAR+++dent"),
+		r.requireImport(r.port, discharge+formatInterchange(2, "36+G1", "020800", "FTX+DAR+++dent"),
 			"COMMITTED, COMMITTED")
-		r.requireImport(r.port, formatInterchange(3, "36++5", "020800"), "COMMITTED")
+		r.requireImport(r.port, formatInterchange(3, "36+G1+5", "020800"), "COMMITTED")
 		require.Empty(r.t, r.listEvents()[0].Remark)
 	})
 }
@@ -154,17 +145,17 @@ func testChangedOperators(t *testing.T, m *members) {
 		"a change":                          {change},
 		"a replacement":                     {formatInterchange(4, "46+L1+5", "030930", "NAD+CF+CARRIER2")},
 		"a new original":                    {cancellation, formatInterchange(4, "46+L2+9", "030900", "NAD+CF+CARRIER2")},
-		"a new original of the same minute": {cancellation, formatInterchange(3, "46", "030900", "NAD+CF+CARRIER2")},
+		"a new original of the same minute": {cancellation, formatInterchange(3, "46+L1", "030900", "NAD+CF+CARRIER2")},
 	} {
 		m.runTrip(t, name+" hands a load to another operator", func(r *trip) {
 			r.requireImport(r.port, discharge+wrongLoad, "COMMITTED, COMMITTED")
-			for index, text := range texts {
-				r.requireImport(r.port, text, "WAITING"+strings.Repeat(", WAITING", index))
+			for _, text := range texts {
+				r.requireImport(r.port, text, "WAITING"+strings.Repeat(", SKIPPED", strings.Count(text, "+L2+")))
 			}
 			r.answerCorrection(r.carrier, client.ConfirmCorrection)
-			r.requireImportWith(r.port, "", &options{Waiting: true}, "COMMITTED")
+			r.requireWaitingRun("COMMITTED")
 			r.requireWaitingCount(0)
-			r.requireImport(r.port, wrongLoad, "REJECTED superseded")
+			r.requireImport(r.port, wrongLoad, "SKIPPED superseded")
 			r.requireImport(r.port, texts[len(texts)-1], "SKIPPED")
 			require.Equal(r.t, texts[0] == change, slices.Contains(r.listEvents()[0].Seals, "007"))
 			require.Equal(r.t, "carrier2", r.getContainer().Holder)
@@ -180,10 +171,10 @@ func testChangedOperators(t *testing.T, m *members) {
 		require.Empty(r.t, open.Corrections)
 	})
 	m.runTrip(t, "a changed operator needs a member, and replaces a movement at once", func(r *trip) {
-		r.requireImport(r.port, discharge+formatInterchange(2, "46", "030900", "NAD+CF+PORT1"), "COMMITTED, COMMITTED")
-		unknown := formatInterchange(3, "46++4", "030900", "NAD+CF+RIV")
+		r.requireImport(r.port, discharge+formatInterchange(2, "46+L1", "030900", "NAD+CF+PORT1"), "COMMITTED, COMMITTED")
+		unknown := formatInterchange(3, "46+L1+4", "030900", "NAD+CF+XYZ")
 		r.requireImport(r.port, unknown, "REJECTED unknown_company")
-		r.requireImportWith(r.port, unknown, &options{Party: []string{"RIV=carrier2"}}, "COMMITTED")
+		r.requireImportWith(r.port, unknown, &options{Party: []string{"XYZ=carrier2"}}, "COMMITTED")
 		r.requireImport(r.port, unknown, "SKIPPED")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
 		require.Len(r.t, r.listEvents(), 2)
@@ -194,16 +185,16 @@ func testChangedOperators(t *testing.T, m *members) {
 func testArrivalOrders(t *testing.T, m *members) {
 	for expected, texts := range map[string][]string{
 		"GTOT 08:30 Jansen, DISC 14:00": {
-			discharge, gateOut, formatInterchange(3, "36+G2+5", "020830", "TDT+1++3++Jansen"),
+			discharge, gateOut, formatInterchange(3, "36+G2+5'RFF+ACW:G1", "020830", "TDT+1++3++Jansen"),
 		},
 		"DISC 14:00": {discharge, gateOut, gateOutCancellation},
 		"GTOT 08:00 Smit, DISC 14:00": {
 			discharge + gateOut, gateOutCancellation, formatInterchange(7, "36+G1+9", "020800", "TDT+1++3++Smit"),
 		},
 		"DISC 11:00, LOAD 09:00, DISC 14:00": {
-			formatInterchange(1, "44", "011400", "NAD+CF+CARRIER1"),
-			formatInterchange(2, "46", "030900", "NAD+CF+CARRIER2"),
-			formatInterchange(3, "44", "201100", "NAD+CF+CARRIER2"),
+			formatInterchange(1, "44+N1", "011400", "NAD+CF+CARRIER1"),
+			formatInterchange(2, "46+N2", "030900", "NAD+CF+CARRIER2"),
+			formatInterchange(3, "44+N3", "201100", "NAD+CF+CARRIER2"),
 		},
 	} {
 		for _, order := range listPermutations(texts) {
@@ -246,7 +237,7 @@ func (r *trip) postToPort(bearer, path, text string) clustertest.HTTPResponse {
 }
 
 func (r *trip) postFile(bearer, text string) clustertest.HTTPResponse {
-	return r.postToPort(bearer, "/v1/import?timezone=+02:00", text)
+	return r.postToPort(bearer, "/v1/import?timezone=UTC", text)
 }
 
 func testREST(t *testing.T, m *members) {
@@ -254,22 +245,13 @@ func testREST(t *testing.T, m *members) {
 		yard := r.issuePortToken("yard", token.Scope{
 			Operations: []string{"read_shared", "read_records", "put", "delete"},
 		})
-		r.requireImport(r.port, gateOut, "WAITING not_holder")
-		page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.WaitingPrefix})
-		require.NoError(r.t, err)
-		plantReport := func(fields string) int {
-			value := strings.Replace(string(page.Records[0].Value), "{", "{"+fields, 1)
-			request := apijson.Marshal(&nerovav1.SubmitRequest{
-				Transactions: []*nerovav1.Transaction{client.Put(page.Records[0].Key, []byte(value))},
-			})
-			return r.postToPort(yard, "/v1/submit", string(request)).StatusCode
-		}
-		require.Equal(r.t, http.StatusOK, plantReport(`"operations":["put"],`))
+		require.Contains(r.t, r.postFile(yard, gateOut).Body, "FAILED")
+		request := apijson.Marshal(&nerovav1.SubmitRequest{
+			Transactions: []*nerovav1.Transaction{client.Put(r.readIndexHead().Key, r.readIndexHead().Value)},
+		})
+		require.Equal(r.t, http.StatusForbidden, r.postToPort(yard, "/v1/submit", string(request)).StatusCode)
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00:00+02:00"})
-		require.Equal(r.t, []string{"FAILED"}, importText(r.t, r.port, "", &options{Waiting: true}))
-		for _, fields := range []string{"", `"operations":[],`, `"operations":["put","movement"],`} {
-			require.Equal(r.t, http.StatusForbidden, plantReport(fields))
-		}
+		r.requireWaitingRun("FAILED")
 		r.requireImport(r.port, gateOut, "COMMITTED")
 		r.requireWaitingCount(0)
 	})
@@ -282,7 +264,7 @@ func testREST(t *testing.T, m *members) {
 		})
 		require.Regexp(r.t, `"REJECTED".*"COMMITTED","action":"received".*"FAILED".*permission denied`,
 			r.postFile(quay, discharge+gateOut).Body)
-		require.Equal(r.t, "2026-07-01T14:00:00+02:00", r.listEvents()[0].EventTime)
+		require.Equal(r.t, "2026-07-01T14:00:00Z", r.listEvents()[0].EventTime)
 		response = r.postFile(quay, "container\n"+strings.Repeat("A\n", 1_000_000))
 		require.Equal(r.t, http.StatusBadRequest, response.StatusCode)
 		require.Contains(r.t, response.Body, "split the file")

@@ -100,6 +100,6 @@ func TestRecordsOfFormat1MoveNothingTwice(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "SKIPPED", response.Rows[0].Status)
 	require.Contains(t, response.Rows[1].Reason, "the row equals the move")
-	require.Equal(t, []string{"WAITING", "REJECTED ambiguous_row"},
+	require.Equal(t, []string{"WAITING", "WAITING missing_key"},
 		importText(t, m.carrier, strings.Replace(text, ",,007", ",,008", 1), &options{Timezone: "+02:00"}))
 }

@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -16,11 +17,20 @@ import (
 
 type options = nerovav1.ImportRequest
 
+// completeRequest adds the file text to request, declares the identity of EDIFACT, and accepts any free text in CSV.
+func completeRequest(text string, request *options) *options {
+	if request.File = []byte(text); strings.Contains(text, "UNH+") {
+		request.Identity = cmp.Or(request.Identity, "document")
+	} else {
+		request.Pattern = []string{"outside_party=any", "remark=any", "seal=any"}
+	}
+	return request
+}
+
 // importText returns each row's status, followed by its code if it has one. Resumed rows come last.
 func importText(t testing.TB, sender *client.Client, text string, request *options) (outcomes []string) {
 	t.Helper()
-	request.File = []byte(text)
-	response, err := sender.Import(t.Context(), request)
+	response, err := sender.Import(t.Context(), completeRequest(text, request))
 	require.NoError(t, err)
 	for _, result := range append(response.Rows, response.ResumedRows...) {
 		outcomes = append(outcomes, strings.TrimSpace(result.Status+" "+result.Code))
@@ -126,6 +136,45 @@ func (r *trip) requireImportWith(sender *client.Client, text string, request *op
 	require.Equal(r.t, expected, strings.Join(importText(r.t, sender, text, request), ", "))
 	require.Equal(r.t, strings.ReplaceAll(expected, "COMMITTED", "VALID"), predicted)
 	r.waitForMembers(sender)
+}
+
+// predictRow returns the result of a dry run for the last row of text.
+func (r *trip) predictRow(sender *client.Client, text string) *nerovav1.ImportResult {
+	r.t.Helper()
+	response, err := sender.Import(r.t.Context(),
+		completeRequest(strings.ReplaceAll(text, "#", r.number), &options{Timezone: "UTC", DryRun: true}))
+	require.NoError(r.t, err)
+	return response.Rows[len(response.Rows)-1]
+}
+
+// requireDecision is requireImportWith for a decision about the last row of text.
+func (r *trip) requireDecision(sender *client.Client, text string, decision *options, expected string) {
+	r.t.Helper()
+	decision.Resolve = r.predictRow(sender, text).Fact
+	r.requireImportWith(sender, "", decision, expected)
+}
+
+// listWaitingRows runs the port's waiting rows, and returns the outcomes of the container's.
+func (r *trip) listWaitingRows(isDryRun bool) (outcomes []string) {
+	response, err := r.port.Import(r.t.Context(), &options{Waiting: true, DryRun: isDryRun})
+	require.NoError(r.t, err)
+	for _, result := range response.Rows {
+		if result.Container == r.number {
+			outcomes = append(outcomes, strings.TrimSpace(result.Status+" "+result.Code))
+		}
+	}
+	return outcomes
+}
+
+func (r *trip) requireWaitingRun(expected string) {
+	r.t.Helper()
+	require.Equal(r.t, expected, strings.Join(r.listWaitingRows(false), ", "))
+	r.waitForMembers(r.port)
+}
+
+func (r *trip) requireWaitingCount(expected int) {
+	r.t.Helper()
+	require.Len(r.t, r.listWaitingRows(true), expected)
 }
 
 // formatInterchange returns one move at a time in July 2026 such as "011400", issued at issueMinute.

@@ -1,8 +1,8 @@
-// Package importer brings the ledger to what the rows of a file say, and moves nothing twice.
+// Package importer brings the ledger to what the rows of files say, and moves nothing twice.
 //
-// It runs on a node. It looks for each row's move in the projection of the container's history, and then sends the
-// move, a correction or nothing. Custody's own contract predicts the outcome first. Private records keep each row's
-// other cells, identify the rows that have no event time, and hold the reports that must wait.
+// It runs on a node, and does the I/O around two pure packages. Each row is stored as a private fact. Package resolver
+// derives a container's desired moves from all its facts, and package reconciler finds the operations that the ledger
+// lacks. Each operation is stored before it is sent, so that any later import can settle it.
 package importer
 
 import (
@@ -19,12 +19,13 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 )
 
 const (
 	// MaxContainerRowCount limits a file's rows for one container, which commit one after another.
 	MaxContainerRowCount = 1000
-	// maxActiveContainerCount is the number of containers in progress, and on one page of the waiting list.
+	// maxActiveContainerCount is the number of containers in progress, and on one page of a response without a file.
 	maxActiveContainerCount = nerovav1.MaxTransactionCount
 )
 
@@ -42,37 +43,38 @@ type Node interface {
 	ReserveMemory(byteCount int) error
 }
 
-// runner holds what the rows of one request share.
+// runner holds what the containers of one request share.
 type runner struct {
 	node    Node
 	company string
 	request *nerovav1.ImportRequest
+	// flags has the request's options that a source can hold. With set_source it is the new source.
+	flags *Source
 
 	containers        []*containerImport
 	containerByNumber map[string]*containerImport
 	// backupSize, unless nil, is the size of the shared chain in the earliest backup that the company has restored.
 	backupSize *uint64
 
-	// planMutex guards the memory that the present round's steps take, and the most that any round has reserved.
-	planMutex                    sync.Mutex
-	planBytes, reservedPlanBytes int
+	// memoryMutex guards the memory that the unfinished containers take, and the most that they have reserved.
+	memoryMutex              sync.Mutex
+	usedBytes, reservedBytes int
 }
 
-// Run imports request.Rows, or the waiting reports, as company. An error stops the import. If rows had been started,
-// there is a response as well, which has a result for every row.
+// Run executes request, whose file has been replaced by its rows, as company. An error stops the import. If containers
+// had been started, there is a response as well, which has a result for every row.
 func Run(
 	ctx context.Context, node Node, company string, request *nerovav1.ImportRequest,
 ) (*nerovav1.ImportResponse, error) {
 	r := &runner{node: node, company: company, request: request, containerByNumber: map[string]*containerImport{}}
-	rows := make([]*row, len(request.Rows))
-	for index, source := range request.Rows {
-		rows[index] = r.addRow(source)
-	}
 	response := &nerovav1.ImportResponse{}
-	err := node.Query(ctx, func(source *custodyquery.Source) (err error) {
-		response.NextContainer, err = r.findWaitingContainers(source)
-		return cmp.Or(err, r.readBackupSize(source, rows))
-	})
+	rows, err := r.prepareRequest(ctx, response)
+	if err == nil {
+		err = node.Query(ctx, func(source *custodyquery.Source) (err error) {
+			response.NextContainer, err = r.findContainers(source)
+			return cmp.Or(err, r.readBackupSize(source))
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,26 +85,43 @@ func Run(
 	}
 	response.StopReason = status.Convert(err).Message()
 	for _, container := range r.containers {
-		if !container.isFinished() {
-			container.failRemainingRows("not submitted, because the import stopped: " + response.StopReason)
+		if !container.isFinished {
+			container.failRows(reconciler.StatusFailed, "not submitted, because the import stopped: "+response.StopReason)
 		}
-		response.ResumedRows = append(response.ResumedRows, container.describeResumedRows()...)
+		response.ResumedRows = append(response.ResumedRows, container.resumedResults...)
 	}
 	for _, finished := range rows {
 		response.Rows = append(response.Rows, finished.describeResult())
 	}
-	if request.Waiting {
+	if request.Waiting || request.SetSource {
 		response.Rows, response.ResumedRows = response.ResumedRows, nil
 	}
 	response.Status = summarizeResults(response.Rows)
 	return response, err
 }
 
+// prepareRequest stores the sources that the request declares, and returns its rows.
+func (r *runner) prepareRequest(ctx context.Context, response *nerovav1.ImportResponse) (rows []*row, err error) {
+	if r.flags, err = parseRequestSource(r.request); err != nil {
+		return nil, err
+	}
+	switch {
+	case r.request.SetSource:
+		response.SourceStored, err = r.setSource(ctx)
+		return nil, err
+	case r.request.Resolve != "":
+		return r.addDecision()
+	}
+	for _, source := range r.request.Rows {
+		rows = append(rows, r.addRow(source))
+	}
+	return rows, r.declareSources(ctx, rows)
+}
+
 // addRow adds source to its container, or returns it with the result of an invalid row.
 func (r *runner) addRow(source *nerovav1.ImportRow) *row {
-	added, err := r.newRow(source, r.request.FileName, r.request.Batch)
+	added, err := r.newRow(source)
 	if err == nil {
-		added.operations = r.node.GetAllowedOperations()
 		container := r.addContainer(added.container)
 		if len(container.rows) < MaxContainerRowCount {
 			container.rows = append(container.rows, added)
@@ -110,55 +129,58 @@ func (r *runner) addRow(source *nerovav1.ImportRow) *row {
 		}
 		err = fmt.Errorf("the file has over %d rows for this container; split it", MaxContainerRowCount)
 	}
-	return &row{ImportRow: source, result: newResult(StatusInvalid, "", "%v", err)}
+	return &row{ImportRow: source, result: reconciler.NewResult(reconciler.StatusInvalid, "", "%v", err)}
 }
 
 func (r *runner) addContainer(number string) *containerImport {
 	container := r.containerByNumber[number]
 	if container == nil {
-		container = &containerImport{number: number}
+		container = &containerImport{runner: r, number: number}
 		r.containerByNumber[number] = container
 		r.containers = append(r.containers, container)
 	}
 	return container
 }
 
-// findWaitingContainers marks the request's containers that have waiting reports. For a request of the waiting list it
-// adds one page of such containers, and returns the first of the next page.
-func (r *runner) findWaitingContainers(source *custodyquery.Source) (nextContainer string, err error) {
-	visitKey := func(suffix, _ []byte) bool {
+// findContainers adds one page of containers to a request without rows, and returns the first of the next page. It also
+// marks the containers that have waiting records.
+func (r *runner) findContainers(source *custodyquery.Source) (nextContainer string, err error) {
+	scan := source.Query.GetScan(records.Name)
+	addKey := func(suffix, _ []byte) bool {
 		number, _, _ := strings.Cut(string(suffix), "/")
-		switch isKnown := r.containerByNumber[number] != nil; {
-		case isKnown || (r.request.Waiting && len(r.containers) < maxActiveContainerCount):
-			r.addContainer(number).hasWaitingRows = true
-		case r.request.Waiting:
+		if r.containerByNumber[number] == nil && len(r.containers) == maxActiveContainerCount {
 			nextContainer = number
+			return false
 		}
-		return nextContainer == ""
+		r.addContainer(number).hasWaitingRecords = r.request.Waiting
+		return true
 	}
-	err = source.Query.GetScan(records.Name).ScanPrefix(WaitingPrefix, r.request.StartContainer, visitKey)
+	switch {
+	case r.request.SetSource:
+		err = scan.ScanPrefix(IndexPrefix, r.request.StartContainer, addKey)
+	case r.request.Waiting:
+		err = scan.ScanPrefix(WaitingPrefix, r.request.StartContainer, addKey)
+	default:
+		err = scan.ScanPrefix(WaitingPrefix, "", func(suffix, _ []byte) bool {
+			if number, _, _ := strings.Cut(string(suffix), "/"); r.containerByNumber[number] != nil {
+				r.containerByNumber[number].hasWaitingRecords = true
+			}
+			return true
+		})
+	}
 	return nextContainer, err
 }
 
-func (r *row) describeResult() *nerovav1.ImportResult {
-	r.result.Line, r.result.Segment = r.GetLine(), r.GetSegment()
-	r.result.Container = cmp.Or(r.container, r.GetShared().GetContainer())
-	return r.result
-}
-
-// describeResumedRows returns the results of the waiting reports that the request's own rows do not repeat.
-func (c *containerImport) describeResumedRows() (results []*nerovav1.ImportResult) {
-	if len(c.rows) == 0 && c.failure != "" {
-		return []*nerovav1.ImportResult{{Container: c.number, Status: StatusFailed, Reason: c.failure}}
+// addMemory changes the memory that the containers take by byteCount. Later containers reuse that of finished ones.
+func (r *runner) addMemory(byteCount int) error {
+	r.memoryMutex.Lock()
+	defer r.memoryMutex.Unlock()
+	if r.usedBytes += byteCount; r.usedBytes <= r.reservedBytes || byteCount <= 0 {
+		return nil
 	}
-	for _, resumed := range c.rows {
-		isRepetition := func(own *row) bool {
-			return own.waitingKey == "" && own.key == resumed.key && own.Report.GetFunction() == resumed.Report.Function
-		}
-		if resumed.waitingKey != "" && !slices.ContainsFunc(c.rows, isRepetition) {
-			resumed.result.File = resumed.file
-			results = append(results, resumed.describeResult())
-		}
+	if err := r.node.ReserveMemory(r.usedBytes - r.reservedBytes); err != nil {
+		return err
 	}
-	return results
+	r.reservedBytes = r.usedBytes
+	return nil
 }

@@ -31,7 +31,7 @@ func testGateInThatArrivesAfterItsLoad(t *testing.T, ruleVersion int) {
 	m := startMembers(t, ruleVersion)
 	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	importVisit := func(r *trip) {
-		load := formatInterchange(4, "46", "050900", "NAD+CF+CARRIER2")
+		load := formatInterchange(4, "46+N4", "050900", "NAD+CF+CARRIER2")
 		r.requireImport(r.port, discharge+gateOut+load, "COMMITTED, COMMITTED, COMMITTED")
 		r.requireCustodyAt(4, "port1/Janssen")
 	}

@@ -1,7 +1,6 @@
 package importer_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -35,32 +33,28 @@ func TestReportsInAnyOrder(t *testing.T) {
 			testMovementsOutsideTheirCustody(t, m)
 			testRestoredMovements(t, m)
 			testCombinedReports(t, m)
-			testRecordsOfEarlierReleases(t, m)
 			testCancellationTargets(t, m)
 		})
 	}
 }
 
-// requireRejection imports text at the port, checks that its only row has code and a reason that matches pattern, and
-// returns the positions in the pattern's group.
-func (r *trip) requireRejection(text, code, pattern string) []string {
+// requirePlan imports text at the port, checks that its row is held as transfer_order, and returns the positions that
+// its plan retracts.
+func (r *trip) requirePlan(text string) (positions []string) {
 	r.t.Helper()
-	response, err := r.port.Import(r.t.Context(),
-		&options{File: []byte(strings.ReplaceAll(text, "#", r.number)), Timezone: "UTC"})
-	require.NoError(r.t, err)
-	require.Len(r.t, response.Rows, 1)
-	result := response.Rows[0]
-	require.Equal(r.t, "REJECTED "+code, result.Status+" "+result.Code)
-	require.Regexp(r.t, pattern, result.Reason)
-	return strings.Split(regexp.MustCompile(pattern).FindStringSubmatch(result.Reason)[1], ", ")
+	r.importAll(text)
+	result := r.predictRow(r.port, text)
+	require.Equal(r.t, "WAITING transfer_order", result.Status+" "+result.Code)
+	for _, match := range regexp.MustCompile(`retract (shared:\d+)`).FindAllStringSubmatch(result.Reason, -1) {
+		positions = append(positions, match[1])
+	}
+	return positions
 }
 
-// retractLaterMovements checks that load is rejected because of expectedCount movements, and retracts those.
+// retractLaterMovements checks that load is held because of expectedCount movements, and retracts those.
 func (r *trip) retractLaterMovements(load string, expectedCount int) {
 	r.t.Helper()
-	positions := r.requireRejection(load, "stale_event", "^the load is dated before this company's own moves (.+); "+
-		"if the load is right, retract them, import this row again, and then import the retracted moves with "+
-		"--retry-rejected$")
+	positions := r.requirePlan(load)
 	require.Len(r.t, positions, expectedCount)
 	r.retractEntries(positions)
 }
@@ -68,22 +62,6 @@ func (r *trip) retractLaterMovements(load string, expectedCount int) {
 func (r *trip) retractEntries(positions []string) {
 	for _, position := range positions {
 		r.commit(r.port, client.Retract, &client.Custody{Reference: position})
-	}
-}
-
-// downgradeRecords leaves only the latest report in each of the container's records, and applies replacements to them.
-func (r *trip) downgradeRecords(replacements ...string) {
-	page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.KeyPrefix + r.number})
-	require.NoError(r.t, err)
-	for _, stored := range page.Records {
-		var fields map[string]json.RawMessage
-		require.NoError(r.t, json.Unmarshal(stored.Value, &fields))
-		delete(fields, "reports")
-		delete(fields, "has_all_reports")
-		value, err := json.Marshal(fields)
-		require.NoError(r.t, err)
-		value = []byte(strings.NewReplacer(replacements...).Replace(string(value)))
-		clustertest.Commit(r.t, r.port, client.Put(stored.Key, value))
 	}
 }
 
@@ -149,8 +127,10 @@ func testMissingLoad(t *testing.T, m *members) {
 				if len(outcomes) < len(order) {
 					r.retractLaterMovements(load, strings.Count(strings.Join(outcomes, ""), committed))
 					r.requireCustodyAt(2, "port1/")
-					expected := "COMMITTED, COMMITTED, COMMITTED"
-					r.requireImportWith(r.port, load+arrival+departure, &options{RetryRejected: true}, expected)
+					r.importAll(load + arrival + departure)
+					for _, text := range []string{arrival, departure} {
+						importText(r.t, r.port, "", &options{Resolve: r.predictRow(r.port, text).Fact, Apply: true})
+					}
 				}
 				r.requireWaitingCount(0)
 				for day, expected := range map[int]string{1: "port1/", 2: "carrier1/", 10: "port1/", 11: "port1/Janssen"} {
@@ -163,7 +143,7 @@ func testMissingLoad(t *testing.T, m *members) {
 	}
 	m.runTrip(t, "a discharge waits for the load, and a gate-out for the discharge", func(r *trip) {
 		startVisit(r)
-		r.requireImport(r.port, formatInterchange(3, "44", "100800"), "WAITING missing_move")
+		r.requireImport(r.port, formatInterchange(3, "44+N3", "100800"), "WAITING missing_move")
 		r.requireImport(r.port, departure, "WAITING missing_move, WAITING missing_move")
 		r.requireImport(r.port, load, "COMMITTED, COMMITTED, COMMITTED")
 	})
@@ -179,11 +159,12 @@ func testMovementsOutsideTheirCustody(t *testing.T, m *members) {
 		r.commit(r.port, client.Movement,
 			&client.Custody{EventType: "GTOT", EventTime: "2026-07-11T08:00Z", Remark: "dent", Visibility: "parties"})
 		position := r.getContainer().Position
-		r.requireRejection("container,to,event_time\n#,carrier1,2026-07-02 09:00\n", "stale_event",
-			`^the handoff is dated before this company's own arrival (shared:\d+); retract or correct that move`)
-		r.requireImport(r.port, load, "REJECTED stale_event")
-		r.requireImportWith(r.port, load, &options{RetryRejected: true}, "REJECTED stale_event")
-		r.requireImport(r.port, gateIn, "REJECTED superseded")
+		const handoff = "container,to,event_time\n#,carrier1,2026-07-02 09:00\n"
+		require.Len(r.t, r.requirePlan(handoff), 1)
+		r.requireDecision(r.port, handoff, &options{Discard: true}, "SKIPPED discarded")
+		r.requireImport(r.port, load, "WAITING transfer_order")
+		r.requireDecision(r.port, load, &options{Apply: true}, "WAITING transfer_order")
+		r.requireImport(r.port, gateIn, "SKIPPED superseded, WAITING transfer_order")
 		r.requireImport(r.port, formatInterchange(5, "46+L1+1", "020900"), "SKIPPED")
 		require.Equal(r.t, position, r.getContainer().Position)
 	})
@@ -196,42 +177,41 @@ func testMovementsOutsideTheirCustody(t *testing.T, m *members) {
 	m.runTrip(t, "a row is rejected while an earlier load of the API has ended its custody", func(r *trip) {
 		r.importAll(discharge, gateIn)
 		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventType: "LOAD", EventTime: "2026-07-02T09:00Z"})
-		r.retractEntries(r.requireRejection(gateIn, "stale_event",
-			`^the move (shared:\d+) is in a custody that the earlier load shared:\d+ has ended; retract it`))
-		r.requireImportWith(r.port, gateIn, &options{RetryRejected: true}, "COMMITTED")
+		r.retractEntries(r.requirePlan(gateIn))
+		r.requireDecision(r.port, gateIn, &options{Apply: true}, "COMMITTED")
 		r.requireCustodyAt(10, "port1/")
 	})
 	m.runTrip(t, "the cancellation of a discharge withdraws its gate-out only on request", func(r *trip) {
 		r.importAll(discharge + departure)
-		require.Equal(r.t, []string{r.getContainer().Position}, r.requireRejection(dischargeCancellation, "not_correctable",
-			`^the reversal of shared:\d+ would withdraw this company's later moves (.+); cancel or retract them`))
-		r.requireImportWith(r.port, dischargeCancellation, &options{RetryRejected: true}, "WAITING")
+		require.Equal(r.t, []string{r.getContainer().Position}, r.requirePlan(dischargeCancellation))
+		r.requireDecision(r.port, dischargeCancellation, &options{Apply: true}, "WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
 		r.importAll(formatInterchange(9, "44+D3+9", "050800"))
-		r.requireImport(r.port, departure, "REJECTED reversed")
-		r.requireImportWith(r.port, departure, &options{RetryRejected: true}, "COMMITTED")
+		r.requireImport(r.port, departure, "WAITING reversed")
+		r.requireDecision(r.port, departure, &options{Apply: true}, "COMMITTED")
 		r.requireWaitingCount(0)
 		require.Len(r.t, r.listEvents(), 2)
 		r.requireCustodyAt(11, "port1/Janssen")
 	})
 	m.runTrip(t, "the retry of a cancellation does not apply to a waiting discharge", func(r *trip) {
 		r.importAll(discharge+departure, dischargeCancellation)
-		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011500"), "WAITING missing_move")
-		r.requireImportWith(r.port, dischargeCancellation, &options{RetryRejected: true}, "WAITING, WAITING missing_move")
+		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011500"),
+			"WAITING missing_move, WAITING transfer_order")
+		r.requireDecision(r.port, dischargeCancellation, &options{Apply: true}, "WAITING, WAITING missing_move")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		r.requireWaitingRun("SKIPPED, COMMITTED, WAITING reversed")
 		r.requireCustodyAt(2, "port1/")
 	})
 	m.runTrip(t, "the retry of a file does not apply to a discharge that waits for its load", func(r *trip) {
 		r.importAll(discharge, formatInterchange(9, "44+D3+9", "100800"))
-		r.requireImportWith(r.port, discharge, &options{RetryRejected: true}, "SKIPPED, WAITING missing_move")
-		r.requireImportWith(r.port, "", &options{Waiting: true, RetryRejected: true}, "COMMITTED")
+		r.requireDecision(r.port, discharge, &options{Apply: true}, "SKIPPED, WAITING missing_move")
+		r.requireDecision(r.port, formatInterchange(9, "44+D3+9", "100800"), &options{Apply: true}, "COMMITTED")
 	})
 	m.runTrip(t, "a late load is rejected after the reversal of another load", func(r *trip) {
 		r.importAll(discharge, gateIn, formatInterchange(5, "46+L2+9", "120900", "NAD+CF+CARRIER1"),
 			formatInterchange(6, "46+L2+1", "120900"))
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		r.requireWaitingRun("SKIPPED")
 		r.retractLaterMovements(load, 1)
 	})
 	m.runTrip(t, "a late load is rejected before a gate-in of the next date", func(r *trip) {
@@ -246,19 +226,19 @@ func formatDateOnly(interchange string) string {
 
 func testRetriesWithoutAnAgreement(t *testing.T, m *members) {
 	m.runTrip(t, "a retried gate-in waits for the offer of the late load", func(r *trip) {
-		load, gateIn := formatInterchange(2, "46+L1+9", "020900", "NAD+CF+CARRIER1"), formatInterchange(3, "34", "100800")
+		load, gateIn := formatInterchange(2, "46+L1+9", "020900", "NAD+CF+CARRIER1"), formatInterchange(3, "34+N3", "100800")
 		revocation := clustertest.Commit(r.t, r.carrier, client.Revoke(&client.Custody{Company: "port1"}))
 		waitForEntry(r.t, r.port, revocation.Position)
 		defer clustertest.Commit(r.t, r.carrier, client.Agree(&client.Custody{Company: "port1"}))
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventType: "GTIN", EventTime: "2026-07-01T08:00Z"})
 		r.requireImport(r.port, gateIn, "COMMITTED")
 		r.retractLaterMovements(load, 1)
-		r.requireImportWith(r.port, load+gateIn, &options{RetryRejected: true}, "WAITING, WAITING missing_move")
+		r.requireDecision(r.port, load+gateIn, &options{Apply: true}, "WAITING missing_move, WAITING")
 		r.commit(r.carrier, client.Accept, &client.Custody{})
-		require.ElementsMatch(r.t, []string{"SKIPPED", "WAITING"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		r.requireWaitingRun("SKIPPED, WAITING")
 		r.waitForMembers(r.port)
 		r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
-		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		r.requireWaitingRun("SKIPPED")
 		r.requireCustodyAt(2, "carrier1/")
 		r.requireCustodyAt(10, "port1/")
 	})
@@ -274,7 +254,8 @@ func testRestoredMovements(t *testing.T, m *members) {
 		m.runTrip(t, "a late load comes with "+test[0]+" of the gate-in after it", func(r *trip) {
 			r.importAll(discharge, original, formatInterchange(5, "34+A1+4", "100800", "SEL+2"))
 			r.retractLaterMovements(load, 1)
-			r.requireImportWith(r.port, load+test[1], &options{RetryRejected: true}, "COMMITTED, COMMITTED")
+			r.requireImport(r.port, load+test[1], "COMMITTED, REJECTED retracted")
+			r.requireDecision(r.port, test[1], &options{Apply: true}, "COMMITTED")
 			r.requireWaitingCount(0)
 			r.requireCustodyAt(2, "carrier1/")
 			r.requireCustodyAt(10, "port1/")
@@ -283,75 +264,16 @@ func testRestoredMovements(t *testing.T, m *members) {
 		})
 	}
 	m.runTrip(t, "a restored CSV row has the seal of a later file", func(r *trip) {
-		r.importAll(discharge, formatMovements("GTOT,2026-07-11 08:00:30,1"))
+		r.importAll(discharge, formatMovements("GTOT,2026-07-11 08:00,1"))
 		r.retractLaterMovements(load, 1)
 		r.requireImport(r.port, load, "COMMITTED")
 		later := formatMovements("GTIN,2026-07-10 08:00,", "GTOT,2026-07-11 08:00,2")
 		r.requireImport(r.port, later, "COMMITTED, REJECTED retracted")
-		r.requireImportWith(r.port, later, &options{RetryRejected: true}, "SKIPPED, COMMITTED")
+		r.requireDecision(r.port, later, &options{Apply: true}, "COMMITTED")
 		r.requireWaitingCount(0)
 		r.requireCustodyAt(11, "port1/")
 		require.Len(r.t, r.listEvents(), 4)
 		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
-	})
-}
-
-func testRecordsOfEarlierReleases(t *testing.T, m *members) {
-	original := formatInterchange(2, "36+G1+9", "020800", "SEL+1")
-	change := formatInterchange(3, "36+G1+4", "020800", "SEL+2")
-	m.runTrip(t, "a change that now has more fields does not undo a correction", func(r *trip) {
-		r.importAll(discharge, original)
-		position := r.getContainer().Position
-		r.importAll(change)
-		r.downgradeRecords()
-		r.commit(r.port, client.Correct, &client.Custody{Reference: position, Seals: []string{"3"}})
-		for _, segment := range []string{"FTX+DAR+++OK", "LOC+175+NLRTM"} {
-			r.requireImport(r.port, formatInterchange(3, "36+G1+4", "020800", "SEL+2", segment), "REJECTED superseded")
-		}
-	})
-	m.runTrip(t, "an old change does not return with a new one", func(r *trip) {
-		r.importAll(discharge, original, change, formatInterchange(4, "36+G1+4", "020800", "SEL+3"),
-			formatInterchange(5, "36+G1+4", "020800", "LOC+165+NLRTM"))
-		r.downgradeRecords()
-		r.importAll(change + formatInterchange(6, "36+G1+4", "020800", "FTX+DAR+++dent"))
-		require.Equal(r.t, []string{"3"}, r.listEvents()[0].Seals)
-	})
-	for name, files := range map[string][]string{
-		"a cancelled original": {
-			original, formatInterchange(3, "36+G1+1", "020800"), formatInterchange(4, "36+G1+9", "020800", "SEL+2"),
-			formatInterchange(5, "36+G1+4", "020800", "FTX+DAR+++dent"),
-		},
-		"an old replacement": {
-			original, formatInterchange(3, "36+G1+5", "020800", "SEL+3"),
-			formatInterchange(4, "36+G1+4", "020800", "FTX+DAR+++dent"), formatInterchange(5, "36+G1+4", "020800", "SEL+2"),
-		},
-	} {
-		m.runTrip(t, name+" overwrites no later value", func(r *trip) {
-			r.importAll(append([]string{discharge}, files...)...)
-			r.downgradeRecords()
-			for _, text := range files[:3] {
-				r.requireImport(r.port, text, "REJECTED superseded")
-			}
-			r.requireImport(r.port, files[0]+formatInterchange(6, "36+G1+4", "020800", "LOC+165+NLRTM"), "SKIPPED, COMMITTED")
-			r.requireImport(r.port, files[1], "REJECTED superseded")
-			event := r.listEvents()[0]
-			require.Equal(r.t, []string{"Damage: dent", "2"}, append([]string{event.Remark}, event.Seals...))
-		})
-	}
-	m.runTrip(t, "a new record without an original accepts an older change", func(r *trip) {
-		r.importAll(discharge)
-		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTOT", EventTime: "2026-07-02T08:00Z"})
-		r.requireImport(r.port, formatInterchange(4, "36+G1+4", "020800", "FTX+DAR+++dent"), "COMMITTED")
-		r.requireImport(r.port, change, "COMMITTED")
-		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
-	})
-	m.runTrip(t, "a stored issue time lacks its offset", func(r *trip) {
-		addIssueTime := func(text, clock string) string {
-			return strings.NewReplacer("'EQD", "'DTM+137:20260801"+clock+"-08:303'EQD", "CNT+16:1'", "").Replace(text)
-		}
-		r.importAll(discharge, addIssueTime(gateOut, "1000"), addIssueTime(gateOutCancellation, "1100"))
-		r.downgradeRecords("-0800", "")
-		r.requireImport(r.port, addIssueTime(gateOut, "1000"), "REJECTED superseded")
 	})
 }
 
@@ -375,13 +297,7 @@ func testCombinedReports(t *testing.T, m *members) {
 	m.runTrip(t, "a repeated original does not undo a correction by hand", func(r *trip) {
 		r.importAll(discharge, original)
 		r.commit(r.port, client.Correct, &client.Custody{Reference: r.getContainer().Position, OutsideParty: "Smit"})
-		r.requireImport(r.port, original+changes[1], "SKIPPED, COMMITTED")
-		require.Equal(r.t, "Smit", r.listEvents()[0].OutsideParty)
-	})
-	m.runTrip(t, "an old original does not undo a change that an earlier release has not kept", func(r *trip) {
-		r.importAll(discharge, original, formatInterchange(3, "36+G1+4", "020800", "TDT+1++3++Smit"), changes[1])
-		r.downgradeRecords()
-		r.requireImport(r.port, original, "REJECTED superseded")
+		r.requireImport(r.port, original+changes[1], "SKIPPED superseded, COMMITTED")
 		require.Equal(r.t, "Smit", r.listEvents()[0].OutsideParty)
 	})
 	m.runTrip(t, "a change back withdraws the open correction", func(r *trip) {
@@ -392,22 +308,16 @@ func testCombinedReports(t *testing.T, m *members) {
 		require.NoError(r.t, err)
 		require.Empty(r.t, open.Corrections)
 	})
-	m.runTrip(t, "another time zone corrects a report", func(r *trip) {
-		r.importAll(discharge, gateOut)
-		require.Equal(r.t, []string{"COMMITTED"},
-			importText(r.t, r.port, strings.ReplaceAll(gateOut, "#", r.number), &options{Timezone: "+02:00"}))
-		require.Len(r.t, r.listEvents(), 2)
-	})
 	m.runTrip(t, "a date alone does not make two reports one", func(r *trip) {
 		formatMove := func(minute int, beginning string) string {
 			return formatDateOnly(formatInterchange(minute, beginning, "05"))
 		}
 		second := formatMove(3, "34+I2+9")
 		r.requireImport(r.port, formatMove(1, "34+I1+9")+formatMove(2, "36+G1+9")+second,
-			"COMMITTED, COMMITTED, REJECTED ambiguous_row")
-		r.requireImport(r.port, second, "REJECTED ambiguous_row")
-		r.requireImportWith(r.port, second, &options{Batch: "second"}, "COMMITTED")
+			"COMMITTED, COMMITTED, COMMITTED")
+		r.requireImport(r.port, second, "SKIPPED")
 		r.requireImportWith(r.port, second, &options{Batch: "second"}, "SKIPPED")
+		require.Len(r.t, r.listEvents(), 3)
 	})
 }
 
@@ -417,7 +327,7 @@ func testCancellationTargets(t *testing.T, m *members) {
 		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011200")+dischargeCancellation,
 			"WAITING missing_move, WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		r.requireWaitingRun("COMMITTED, SKIPPED")
 	})
 	m.runTrip(t, "issue times count with their offsets", func(r *trip) {
 		addIssueTime := func(text, issueTime string) string {
@@ -429,10 +339,12 @@ func testCancellationTargets(t *testing.T, m *members) {
 	m.runTrip(t, "a cancellation without a time spares an old report with its number", func(r *trip) {
 		delayIssue := func(text string) string { return strings.Replace(text, "260801", "260820", 1) }
 		cancellation := strings.Replace(delayIssue(gateOutCancellation), "DTM+7:202607020800:203", "LOC+165+NLRTM", 1)
-		r.importAll(discharge + gateOut)
-		r.requireImport(r.port, cancellation, "WAITING missing_move")
-		r.importAll(delayIssue(formatInterchange(2, "36+G1+9", "200800")))
-		r.requireWaitingCount(0)
+		for _, test := range [][2]string{
+			{discharge + gateOut, "COMMITTED, COMMITTED"}, {cancellation, "WAITING missing_key"},
+			{delayIssue(formatInterchange(2, "36+G1+9", "200800")), "WAITING missing_key, WAITING missing_key"},
+		} {
+			r.requireImportWith(r.port, test[0], &options{Source: "reused", Identity: "event"}, test[1])
+		}
 		r.requireCustodyAt(21, "port1/Janssen")
 	})
 	m.runTrip(t, "a repeated cancellation ignores the carrier's report", func(r *trip) {
@@ -448,6 +360,6 @@ func testCancellationTargets(t *testing.T, m *members) {
 		r.importAll(discharge)
 		cancellation := strings.Replace(gateOutCancellation, ":203", "UTC:303", 1)
 		require.Contains(r.t, r.postFile(gate, cancellation).Body, "WAITING")
-		r.requireImport(r.port, gateOut, "COMMITTED, FAILED")
+		r.requireImport(r.port, gateOut, "COMMITTED, WAITING not_authorized")
 	})
 }

@@ -1,17 +1,16 @@
 package importer_test
 
 import (
-	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -37,160 +36,72 @@ func (r *trip) runDuringOutage(run func()) {
 	run()
 }
 
-// findPendingRecord returns the container's PENDING record at the port, or nil.
-func (r *trip) findPendingRecord() *nerovav1.Record {
-	page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.KeyPrefix + r.number})
-	require.NoError(r.t, err)
-	for _, record := range page.Records {
-		if strings.Contains(string(record.Value), `"status":"PENDING"`) {
-			return record
-		}
-	}
-	return nil
+// readIndexHead returns the head of the container's index at the port, or nil.
+func (r *trip) readIndexHead() *nerovav1.Record {
+	record, _ := r.port.GetRecord(r.t.Context(), &nerovav1.GetRecordRequest{Key: importer.IndexPrefix + r.number + "/0"})
+	return record
 }
 
-// requireGateOut checks the seal and the damage of the container's only gate-out.
-func (r *trip) requireGateOut(expectedSeal, expectedDamage string) {
-	r.t.Helper()
-	events := slices.DeleteFunc(r.listEvents(), func(event *client.Custody) bool { return event.EventType != "GTOT" })
-	require.Len(r.t, events, 1)
-	require.Equal(r.t, []string{expectedSeal}, events[0].Seals)
-	require.Equal(r.t, expectedDamage, strings.TrimPrefix(events[0].Remark, "Damage: "))
+// startImport imports text at the port in the background, and returns once it has written the container's index.
+func (r *trip) startImport(attempts *errgroup.Group, text string) {
+	version, sender := r.readIndexHead().GetVersion(), clustertest.NewClient(r.t, r.Companies[2])
+	attempts.Go(func() error {
+		_, err := sender.Import(r.t.Context(),
+			completeRequest(strings.ReplaceAll(text, "#", r.number), &options{Timezone: "UTC"}))
+		return err
+	})
+	require.Eventually(r.t, func() bool { return r.readIndexHead().GetVersion() != version },
+		clustertest.Timeout, 10*time.Millisecond)
 }
 
-func TestUnsentCorrection(t *testing.T) { clustertest.RunFromRuleVersion2(t, testUnsentCorrection) }
+// TestFilesThatFollowAnOperationInFlight imports files while an outage delays the first one's transaction.
+func TestFilesThatFollowAnOperationInFlight(t *testing.T) {
+	clustertest.RunFromRuleVersion2(t, testFilesThatFollowAnOperationInFlight)
+}
 
-// testUnsentCorrection has imports that time out on another container's new move, before they send their corrections.
-func testUnsentCorrection(t *testing.T, ruleVersion int) {
+func testFilesThatFollowAnOperationInFlight(t *testing.T, ruleVersion int) {
 	m := startMembers(t, ruleVersion)
-	addTrip := func() *trip {
-		m.containerCount++
-		added := &trip{m, t, clustertest.FormatContainerNumber(m.containerCount)}
-		added.commit(m.port, client.Register, &client.Custody{})
-		return added
-	}
-	csvTrip, rolledBack, crashed, overtaken := addTrip(), addTrip(), addTrip(), addTrip()
-	right, wrong := formatMovements("GTOT,2026-07-02 08:00,1"), formatMovements("GTOT,2026-07-02 08:00,2")
-	csvTrip.importAll(right)
-	files := map[*trip]string{csvTrip: wrong + addTrip().number + ",GTOT,2026-07-02 08:00,1\n"}
-	changes := formatGateOut(4, "4", "SEL+1") + formatGateOut(5, "4", "FTX+DAR+++DENT")
-	for _, r := range []*trip{rolledBack, crashed, overtaken} {
-		r.importAll(formatGateOut(2, "9", "SEL+1", "NAD+CF+CARRIER1"), formatGateOut(3, "4", "SEL+2"))
-		files[r] = changes + strings.ReplaceAll(gateOut, "#", addTrip().number)
-	}
-	// crashWrites has the writes that restore what a crash would have left.
-	crashWrites := map[*trip]*nerovav1.Transaction{}
-	csvTrip.runDuringOutage(func() {
-		var attempts errgroup.Group
-		for r, text := range files {
-			r.startImport(&attempts, text, &options{})
-			record := r.findPendingRecord()
-			require.NotNil(t, record)
-			crashWrites[r] = client.Put(record.Key, record.Value)
-		}
-		require.NoError(t, attempts.Wait())
-	})
-
-	csvTrip.requireImport(m.port, right, "SKIPPED")
-	clustertest.Commit(t, m.port, crashWrites[csvTrip], crashWrites[crashed], crashWrites[overtaken])
-	csvTrip.requireImport(m.port, right, "WAITING")
-	csvTrip.requireImportWith(m.port, right, &options{RetryRejected: true}, "SKIPPED")
-	csvTrip.requireImport(m.port, right, "SKIPPED")
-	csvTrip.requireGateOut("1", "")
-
-	overtaken.requireImport(m.port, formatGateOut(6, "4", "FTX+DAR+++HOLE"), "WAITING")
-	for r, expectedDamage := range map[*trip]string{rolledBack: "DENT", crashed: "DENT", overtaken: "HOLE"} {
-		r.requireGateOut("2", "")
-		r.importAll(changes)
-		r.requireGateOut("1", expectedDamage)
-	}
-	overtaken.requireWaitingCount(0)
-}
-
-func TestScopedImportRunsAnotherCredentialsWaitingChange(t *testing.T) {
-	startMembers(t, 2).runTripAtPort(t, "a gate-out from the API", func(r *trip) {
-		gate := r.issuePortToken("gate", token.Scope{
-			Operations: []string{"read_shared", "read_records", "put", "delete", "movement", "correct"},
-		})
-		r.requireImport(r.port, formatGateOut(3, "4", "SEL+2"), "WAITING missing_move")
-		r.commit(r.port, client.Movement,
-			&client.Custody{EventType: "GTOT", EventTime: "2026-07-02T08:00Z", Seals: []string{"1"}})
-		response := r.postToPort(gate, "/v1/import?timezone=UTC", formatInterchange(4, "34+G2+9", "030800"))
-		require.NotContains(r.t, response.Body, importer.StatusFailed)
-		r.requireGateOut("2", "")
-	})
-}
-
-// removeRecordedResult turns the record of the container's only imported move into that of an interrupted import.
-func (r *trip) removeRecordedResult() {
-	page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.KeyPrefix + r.number})
-	require.NoError(r.t, err)
-	require.Len(r.t, page.Records, 1)
-	var fields map[string]any
-	require.NoError(r.t, json.Unmarshal(page.Records[0].Value, &fields))
-	fields["status"] = importer.StatusPending
-	delete(fields, "position")
-	value, err := json.Marshal(fields)
-	require.NoError(r.t, err)
-	clustertest.Commit(r.t, r.port, client.Put(page.Records[0].Key, value))
-}
-
-// importDuringOutage starts an import of each of texts during an outage, and returns when all have ended after it.
-func (r *trip) importDuringOutage(texts ...string) {
-	var attempts errgroup.Group
-	r.runDuringOutage(func() {
-		for _, text := range texts {
-			r.startImport(&attempts, text, &options{})
-		}
-	})
-	require.NoError(r.t, attempts.Wait())
-}
-
-func TestReportsAfterAPendingStep(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testReportsAfterAPendingStep)
-}
-
-func testReportsAfterAPendingStep(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
-	original, remark := formatGateOut(2, "9", "SEL+1"), formatGateOut(8, "4", "FTX+DAR+++DENT")
-	m.runTripAtPort(t, "a change keeps a manual correction", func(r *trip) {
-		r.importAll(original + formatGateOut(3, "4", "SEL+2"))
-		r.removeRecordedResult()
-		r.commit(r.port, client.Correct, &client.Custody{Reference: r.getContainer().Position, Seals: []string{"9"}})
-		r.requireImport(r.port, remark, "COMMITTED")
-		r.requireGateOut("9", "DENT")
-	})
-	m.runTripAtPort(t, "a reissued original keeps its values", func(r *trip) {
-		r.importDuringOutage(original, gateOutCancellation+formatGateOut(7, "9", "SEL+3")+remark)
-		r.requireGateOut("3", "DENT")
-	})
-	m.runTripAtPort(t, "a waiting cancellation keeps its move", func(r *trip) {
-		reissued := formatLaterGateOut(5, "9", "SEL+3")
-		r.importDuringOutage(original, formatLaterGateOut(3, "4"), formatLaterGateOut(4, "1"), reissued)
-		importText(r.t, r.port, "", &options{Waiting: true})
-		r.importAll(reissued)
-		r.requireGateOut("3", "")
-		r.requireWaitingCount(0)
-	})
-	m.runTrip(t, "a change of the operator is listed", func(r *trip) {
-		formatLoad := func(issueMinute int, function, seal, operator string) string {
-			return formatInterchange(issueMinute, "46+L1+"+function, "031000", "SEL+"+seal, "NAD+CF+"+operator)
-		}
-		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00Z"})
-		r.importAll(formatLoad(2, "9", "1", "CARRIER1"))
-		r.importDuringOutage(formatLoad(3, "4", "2", "CARRIER1"), formatLoad(4, "4", "2", "CARRIER2"))
-		for range 3 {
-			r.waitForMembers(r.port)
-			page, err := r.port.GetHistory(r.t.Context(), &nerovav1.GetHistoryRequest{Container: r.number})
-			require.NoError(r.t, err)
-			for _, entry := range slices.Backward(page.Entries) {
-				if entry.CustodyStatus.State == "open" {
-					r.commit(r.carrier, client.ConfirmCorrection, &client.Custody{Reference: entry.Position})
-				}
+	for _, test := range []struct {
+		committed, files string
+		expected         []string
+	}{
+		{"", "O1@8:A | X2@8:A", nil},
+		{"", "O1@8:A | C2@8:A C3@9:A", []string{"09[3]"}},
+		{"", "O1@8:A | X2@8:A O3@8:A C4@8:A", []string{"08[4]"}},
+		{"O1@8:A", "C2@8:A | C3@8:A:1", []string{"08[1]"}},
+		{"O1@8:A", "X2@8:A | O3@8:A:1", []string{"08[1]"}},
+		{"O1@8:A", "C2@9:A | X3@9:A | O4@9:A", []string{"09[4]"}},
+	} {
+		m.runTripAtPort(t, test.files, func(r *trip) {
+			if test.committed != "" {
+				r.importAll(r.formatFiles(test.committed)...)
 			}
-			importText(r.t, r.port, "", &options{Waiting: true})
-		}
-		require.Equal(r.t, "carrier2", r.getContainer().Holder)
-		r.requireWaitingCount(0)
+			var attempts errgroup.Group
+			r.runDuringOutage(func() {
+				for _, text := range r.formatFiles(test.files) {
+					r.startImport(&attempts, text)
+				}
+			})
+			require.NoError(r.t, attempts.Wait())
+			require.Equal(r.t, test.expected, r.listGateOuts())
+			r.requireWaitingCount(0)
+		})
+	}
+	m.runTripAtPort(t, "a correction whose result was not stored does not undo a manual one", func(r *trip) {
+		files := r.formatFiles("O1@8:A | C2@8:A")
+		r.importAll(files[0])
+		position := r.getContainer().Position
+		var attempts errgroup.Group
+		var head *nerovav1.Record
+		r.runDuringOutage(func() {
+			r.startImport(&attempts, files[1])
+			head = r.readIndexHead()
+		})
+		require.NoError(r.t, attempts.Wait())
+		require.Contains(r.t, string(head.Value), `"pending"`)
+		clustertest.Commit(r.t, r.port, client.Put(head.Key, head.Value))
+		r.commit(r.port, client.Correct, &client.Custody{Reference: position, Seals: []string{"9"}})
+		r.requireImport(r.port, files[1], "SKIPPED superseded")
+		require.Equal(r.t, []string{"08[9]"}, r.listGateOuts())
 	})
 }

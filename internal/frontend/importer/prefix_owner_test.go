@@ -34,9 +34,9 @@ func TestPrefixOwnerIsTheCarrierThatGetsCopies(t *testing.T) {
 func testPrefixOwnerIsTheCarrierThatGetsCopies(t *testing.T, ruleVersion int) {
 	const gateIn = "container,event_type,event_time\n#,GTIN,2026-07-02 08:15\n"
 	for name, expected := range map[string]struct{ owner, rivalOutcome, giverOutcome string }{
-		"no owner":            {"", "REJECTED ambiguous_row", "SKIPPED"},
+		"no owner":            {"", "WAITING conflict", "SKIPPED"},
 		"owner has the copy":  {"carrier2", "SKIPPED", "SKIPPED"},
-		"owner made the move": {"port1", "REJECTED ambiguous_row", "REJECTED ambiguous_row"},
+		"owner made the move": {"port1", "WAITING conflict", "WAITING conflict"},
 	} {
 		startMembers(t, ruleVersion).runTrip(t, name, func(r *trip) {
 			if expected.owner != "" {

@@ -15,6 +15,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -227,18 +228,18 @@ func (i *tripImport) importFile(text string) {
 	if strings.Contains(text, "outside_party") {
 		request.Column = []string{"outside_party=outside_party"}
 	}
-	response, err := i.port.Import(i.t.Context(), request)
+	response, err := i.port.Import(i.t.Context(), completeRequest(text, request))
 	require.NoError(i.t, err)
 	require.Empty(i.t, response.StopReason)
 	lines := strings.Split(text, "\n")
 	for index, result := range append(response.Rows, response.ResumedRows...) {
-		require.NotEqual(i.t, importer.StatusInvalid, result.Status, result.Reason)
+		require.NotEqual(i.t, reconciler.StatusInvalid, result.Status, result.Reason)
 		source := "resumed"
 		if index < len(response.Rows) && text != "" {
 			source = lines[result.Line-1]
 			// Only the list keeps a waiting row, and only if it is a report. A superseded row says nothing any more.
 			isSettled := importer.IsSuccess(result.Status) || result.Code == "superseded" ||
-				(result.Status == importer.StatusWaiting && result.Segment != 0)
+				(result.Status == reconciler.StatusWaiting && result.Segment != 0)
 			i.trips[result.Container].hasFailure = i.trips[result.Container].hasFailure || !isSettled
 		}
 		i.results[result.Container] = append(i.results[result.Container], fmt.Sprint(source, " => ", result))

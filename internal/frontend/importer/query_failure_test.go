@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
@@ -55,7 +56,7 @@ func TestFailedQueryFailsItsRows(t *testing.T) {
 		OpenStorage: func() (*storage.Storage, error) {
 			stored, err := storage.Open(vfs.NewMem(), "ledger", storage.Options{Secret: secret})
 			if err == nil {
-				key := slices.Concat(contracts.GetKeyPrefix(records.Name), []byte("import-alias/unreadable"))
+				key := slices.Concat(contracts.GetKeyPrefix(records.Name), []byte("import-index/UNREADABLE/0"))
 				stored.State.Put(key, []byte{0xff})
 			}
 			return stored, err
@@ -63,16 +64,16 @@ func TestFailedQueryFailsItsRows(t *testing.T) {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
-	for fingerprint, queryErr := range map[string]error{"unreadable": nil, "absent": context.Canceled} {
-		t.Run("the row's record is "+fingerprint, func(t *testing.T) {
+	for container, queryErr := range map[string]error{"UNREADABLE": nil, "ABSENT": context.Canceled} {
+		t.Run("the index is "+container, func(t *testing.T) {
 			row := &nerovav1.ImportRow{
-				Mode: importfile.ModeMovement, Fingerprint: fingerprint,
-				Shared: &nerovav1.CustodyOperation{Container: "CSQU3054383"},
+				Mode:   importfile.ModeMovement,
+				Shared: &nerovav1.CustodyOperation{Container: container},
 			}
 			response, err := importer.Run(t.Context(), &failingNode{replica: opened, queryErr: queryErr}, "company0",
 				&options{Rows: []*nerovav1.ImportRow{row}, DryRun: true})
 			require.Error(t, err)
-			require.Equal(t, importer.StatusFailed, response.Rows[0].Status)
+			require.Equal(t, reconciler.StatusFailed, response.Rows[0].Status)
 			require.Contains(t, response.Rows[0].Reason, err.Error())
 		})
 	}

@@ -3,235 +3,137 @@ package importer
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// The prefixes of the keys of an import's private records.
+const (
+	// CommonPrefix starts every key.
+	CommonPrefix = "import"
+	// KeyPrefix and the ID of the fact that created a move name its moveRecord.
+	KeyPrefix = CommonPrefix + "/"
+	// FactPrefix and a fact's ID name its factRecord.
+	FactPrefix = CommonPrefix + "-fact/"
+	// IndexPrefix and "CONTAINER/NUMBER" name an indexPage.
+	IndexPrefix = CommonPrefix + "-index/"
+	// WaitingPrefix and "CONTAINER/index" name a record that exists while a fact of the container waits.
+	WaitingPrefix = CommonPrefix + "-waiting/"
+	sourcePrefix  = CommonPrefix + "-source/"
 )
 
 const (
-	// CommonPrefix starts the key of every record of an import.
-	CommonPrefix = "import"
-	// KeyPrefix starts the key of a move's record: "import/<container>/<identity>".
-	KeyPrefix = CommonPrefix + "/"
-	// WaitingPrefix replaces KeyPrefix in the key of a waitingRecord.
-	WaitingPrefix = CommonPrefix + "-waiting/"
-	// aliasPrefix and a row's fingerprint are the key of a record whose value is the key of the row's move. It finds
-	// a row again that is read with another time zone or column mapping, and so has another identity.
-	aliasPrefix = CommonPrefix + "-alias/"
-	// routePrefix starts the key of a record whose value is the key of the first committed move on a route, or else of
-	// the last submitted one.
-	routePrefix = aliasPrefix + "route/"
-
-	// recordFormat 2 adds segment, report and the status WAITING to format 1.
-	recordFormat = 2
+	// moveFormat is that of the records under KeyPrefix and WaitingPrefix. migration.go reads the formats 1 and 2.
+	moveFormat = 3
+	factFormat = 1
 )
 
-// recordHeader says where a row came from, and what became of it.
-type recordHeader struct {
-	Format    int    `json:"format"`
-	File      string `json:"file"`
-	Line      uint32 `json:"line"`
-	Segment   uint32 `json:"segment,omitempty"`
-	Container string `json:"container"`
-	Status    string `json:"status"`
-	Action    string `json:"action,omitempty"`
-	Code      string `json:"code,omitempty"`
-	Reason    string `json:"reason,omitempty"`
+// factRecord is a row as its first import read it. It never changes.
+type factRecord struct {
+	Format int                 `json:"format"`
+	File   string              `json:"file,omitempty"`
+	Row    *nerovav1.ImportRow `json:"row"`
 }
 
-func newRecordHeader(source *row, result *nerovav1.ImportResult) recordHeader {
-	header := recordHeader{
-		Format: recordFormat, File: source.file, Line: source.Line, Segment: source.Segment,
-		Container: source.container, Status: result.Status, Action: result.Action,
-	}
-	if IsSuccess(result.Status) {
-		header.Status = StatusCommitted
-	} else {
-		header.Code, header.Reason = result.Code, result.Reason
-	}
-	return header
-}
-
-// moveRecord is the JSON value of a move's private record. Its Status is empty if it does not exist.
-//
-// It is first written as PENDING, with the container's version at that time. The transaction expects that version, so
-// it commits at most once however often it is sent, and the container's next version in the history shows whether it
-// did. Nothing depends on a request id, which would expire.
+// moveRecord shows users a move's outcome and private cells. No decision depends on it.
 type moveRecord struct {
-	recordHeader
-	// Position is the move's entry, once that is known.
-	Position         string                     `json:"position,omitempty"`
-	ContainerVersion uint64                     `json:"container_version"`
-	Shared           *nerovav1.CustodyOperation `json:"shared"`
-	Columns          map[string]string          `json:"columns,omitempty"`
-	Report           *nerovav1.ImportReport     `json:"report,omitempty"`
-	// Reports has the move's reports if there are several, the latest last.
-	Reports []sentReport `json:"reports,omitempty"`
-	// HasAllReports means that no report about the move was discarded. Earlier releases kept only the latest.
-	HasAllReports bool `json:"has_all_reports,omitempty"`
-	// LastIndex is set while a correction or a withdrawal of the move is PENDING. It is that of the container's last
-	// entry before.
-	LastIndex uint64 `json:"last_index,omitempty"`
-
-	key     string
-	version uint64
-	event   custody.Event
-	// byteCount is the size of the stored value.
-	byteCount int
+	Format    int                        `json:"format"`
+	File      string                     `json:"file"`
+	Line      uint32                     `json:"line"`
+	Segment   uint32                     `json:"segment,omitempty"`
+	Container string                     `json:"container"`
+	Status    string                     `json:"status"`
+	Action    string                     `json:"action,omitempty"`
+	Code      string                     `json:"code,omitempty"`
+	Reason    string                     `json:"reason,omitempty"`
+	Position  string                     `json:"position,omitempty"`
+	Shared    *nerovav1.CustodyOperation `json:"shared"`
+	Columns   map[string]string          `json:"columns,omitempty"`
+	Report    *nerovav1.ImportReport     `json:"report,omitempty"`
 }
 
-func (m *moveRecord) exists() bool { return m.Status != "" }
-
-// mergeCells returns Columns with cells, and whether those add anything. A renamed column adds nothing.
-func (m *moveRecord) mergeCells(cells []*nerovav1.ImportCell) (merged map[string]string, isChanged bool) {
-	isOverwritten := func(cell *nerovav1.ImportCell) bool {
-		stored, isStored := m.Columns[cell.GetName()]
-		return isStored && stored != cell.GetValue()
-	}
-	if slices.Equal(listSortedValues(cells), slices.Sorted(maps.Values(m.Columns))) &&
-		!slices.ContainsFunc(cells, isOverwritten) {
-		return m.Columns, false
-	}
-	merged = make(map[string]string, len(cells))
-	maps.Copy(merged, m.Columns)
-	for _, cell := range cells {
-		merged[cell.GetName()] = cell.GetValue()
-	}
-	return merged, !maps.Equal(merged, m.Columns)
-}
-
-func listSortedValues(cells []*nerovav1.ImportCell) (values []string) {
-	for _, cell := range cells {
-		values = append(values, cell.GetValue())
-	}
-	slices.Sort(values)
-	return values
-}
-
-// waitingRecord is the JSON value that keeps a report until the ledger agrees with it.
-type waitingRecord struct {
-	recordHeader
-	Batch string              `json:"batch,omitempty"`
-	Row   *nerovav1.ImportRow `json:"row"`
-	// Reports has the reports of which Row is the sum, if there are several.
-	Reports []sentReport `json:"reports,omitempty"`
-	// Operations, unless empty, is the scope of the credential that wrote the record. It also limits the later import
-	// that runs the report.
-	Operations []string `json:"operations,omitempty"`
-	// MoveKey, unless empty, is the key of the PENDING record for which the report waits.
-	MoveKey string `json:"move_key,omitempty"`
-}
-
-// AuthorizeRecord returns an error that wraps token.ErrDenied if value, stored under key, would let a later import
+// AuthorizeRecord returns an error that wraps token.ErrDenied if a record under key could let a later import
 // run an operation that grant lacks.
-func AuthorizeRecord(grant *token.Grant, key string, value []byte) error {
-	if len(grant.Operations) == 0 || !strings.HasPrefix(key, WaitingPrefix) {
+func AuthorizeRecord(grant *token.Grant, key string) error {
+	if len(grant.Operations) == 0 {
 		return nil
 	}
-	var record struct {
-		Operations []string `json:"operations"`
-	}
-	isDenied := func(operation string) bool { return !grant.Allows(operation) }
-	if json.Unmarshal(value, &record) != nil || len(record.Operations) == 0 ||
-		slices.ContainsFunc(record.Operations, isDenied) {
-		return fmt.Errorf("%w: the field operations of a record under %s must be within the scope of credential %q",
-			token.ErrDenied, WaitingPrefix, grant.Name)
+	for _, prefix := range []string{FactPrefix, IndexPrefix, sourcePrefix, WaitingPrefix} {
+		if strings.HasPrefix(key, prefix) {
+			return fmt.Errorf("%w: credential %q has a list of operations, so only its imports write records under %s",
+				token.ErrDenied, grant.Name, prefix)
+		}
 	}
 	return nil
 }
 
+// containerError fails the rows of one container, and lets the import go on.
+type containerError struct{ error }
+
+func newRecordError(key string) error {
+	return containerError{fmt.Errorf("record %s is not an import record of a format that this release reads", key)}
+}
+
+// decodeRecord decodes value into target, whose field format must then be expectedFormat.
+func decodeRecord(key string, value []byte, target any, format *int, expectedFormat int) error {
+	if json.Unmarshal(value, target) != nil || *format != expectedFormat {
+		return newRecordError(key)
+	}
+	return nil
+}
+
+func encodeJSON(record any) []byte {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		panic(fmt.Sprintf("an import record has only strings and numbers, but does not encode: %v", err))
+	}
+	return encoded
+}
+
 // reader reads custody and the records of earlier imports in one query.
 type reader struct {
-	*runner
-	source *custodyquery.Source
+	*custodyquery.Source
+	// sources caches the stored sources by their names.
+	sources map[string]*Source
 }
 
-func (r reader) visitRecords(prefix string, visit func(records.Record) error) error {
-	for after := ""; ; {
-		page, next, err := r.source.Query.NewRecordLister().ListRecords(prefix, after, contract.MaxPageSize)
-		for _, stored := range page {
-			if err := visit(stored); err != nil {
-				return err
-			}
-		}
-		if err != nil || next == "" {
-			return err
-		}
-		after = next
+func (r *runner) newReader(source *custodyquery.Source) reader {
+	sources := map[string]*Source{"": {}}
+	if r.request.SetSource {
+		sources[strings.ToLower(r.request.Source)] = r.flags
 	}
+	return reader{source, sources}
 }
 
-func (r reader) readMoveRecord(key string) (*moveRecord, error) {
-	stored, err := r.source.Query.GetRecord(key)
+// listKeys returns the keys that start with prefix.
+func (r reader) listKeys(prefix string) (keys []string, err error) {
+	err = r.Query.GetScan(records.Name).ScanPrefix(prefix, "", func(suffix, _ []byte) bool {
+		keys = append(keys, prefix+string(suffix))
+		return true
+	})
+	return keys, err
+}
+
+// ReadSource returns the source under key, which has no options if it is not stored.
+func ReadSource(source *custodyquery.Source, key string) (*Source, error) {
+	record, err := source.Query.GetRecord(key)
 	if err != nil {
 		return nil, err
 	}
-	return r.decodeMoveRecord(stored)
+	return DecodeSource(key, record.Value)
 }
 
-func (r reader) decodeMoveRecord(stored records.Record) (*moveRecord, error) {
-	record := &moveRecord{key: stored.Key, version: stored.Version, byteCount: len(stored.Value)}
-	if stored.Version == 0 {
-		return record, nil
-	}
-	err := json.Unmarshal(stored.Value, record)
-	if err != nil || record.Format < 1 || record.Format > recordFormat || record.Shared == nil ||
-		slices.ContainsFunc(record.Reports, isIncompleteReport) {
-		return nil, newRecordError(stored.Key)
-	}
-	operation, err := r.parseFields(record.Shared)
-	if err != nil {
-		return nil, newRecordError(stored.Key)
-	}
-	record.event = operation.Event
-	return record, nil
-}
-
-func newRecordError(key string) error {
-	return containerError{fmt.Errorf("record %s is not an import record of format %d or earlier", key, recordFormat)}
-}
-
-// readAliasedRecord returns the record whose key is the value of aliasKey.
-func (r reader) readAliasedRecord(aliasKey, container string) (*moveRecord, error) {
-	alias, err := r.source.Query.GetRecord(aliasKey)
-	if err != nil || alias.Version == 0 {
-		return &moveRecord{}, err
-	}
-	if !strings.HasPrefix(string(alias.Value), KeyPrefix+container+"/") {
-		return nil, newRecordError(aliasKey)
-	}
-	return r.readMoveRecord(string(alias.Value))
-}
-
-// readWaitingRows returns the reports that wait for container.
-func (r reader) readWaitingRows(container string) (rows []*row, err error) {
-	err = r.visitRecords(WaitingPrefix+container+"/", func(stored records.Record) error {
-		var record waitingRecord
-		if json.Unmarshal(stored.Value, &record) != nil || record.Format != recordFormat {
-			return newRecordError(stored.Key)
+func (r reader) readSource(name string) (*Source, error) {
+	if r.sources[name] == nil {
+		source, err := ReadSource(r.Source, GetSourceKey(name))
+		if err != nil {
+			return nil, err
 		}
-		resumed, err := r.newRow(record.Row, record.File, record.Batch)
-		if err != nil || resumed.Report == nil || resumed.container != container ||
-			slices.ContainsFunc(record.Reports, isIncompleteReport) {
-			return newRecordError(stored.Key)
-		}
-		resumed.waitingKey, resumed.waitingVersion, resumed.operations = stored.Key, stored.Version, record.Operations
-		if strings.HasPrefix(record.MoveKey, KeyPrefix+container+"/") {
-			resumed.key, resumed.moveKey = record.MoveKey, record.MoveKey
-		}
-		if len(record.Reports) > 0 {
-			resumed.reports = record.Reports
-		}
-		rows = append(rows, resumed)
-		return r.node.ReserveMemory(importfile.RowMemoryBytes + len(stored.Value))
-	})
-	return rows, err
+		r.sources[name] = source
+	}
+	return r.sources[name], nil
 }

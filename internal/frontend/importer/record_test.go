@@ -9,16 +9,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 )
 
-// TestWaitingRecordStaysWithinItsScope has the only kind of record whose operations a later import runs.
-func TestWaitingRecordStaysWithinItsScope(t *testing.T) {
-	const key = importer.WaitingPrefix + "CSQU3054383/1"
+func TestLimitedCredentialWritesNoRecordThatALaterImportRuns(t *testing.T) {
 	grant := &token.Grant{Scope: token.Scope{Operations: []string{token.Put, "movement"}}}
-	require.NoError(t, importer.AuthorizeRecord(grant, key, []byte(`{"operations":["movement"]}`)))
-	for _, value := range []string{
-		`{}`, `{"operations":[]}`, `{"operations":["retract"]}`, `{"operations":["movement","retract"]}`,
-		`{"operations":["movement"],"Operations":["retract"]}`, `{"operations":["movement"]`,
-	} {
-		require.ErrorIs(t, importer.AuthorizeRecord(grant, key, []byte(value)), token.ErrDenied, value)
-		require.NoError(t, importer.AuthorizeRecord(&token.Grant{}, key, []byte(value)), value)
+	require.NoError(t, importer.AuthorizeRecord(grant, importer.KeyPrefix+"CSQU3054383/1"))
+	for _, prefix := range []string{importer.FactPrefix, importer.IndexPrefix, importer.WaitingPrefix, "import-source/"} {
+		require.ErrorIs(t, importer.AuthorizeRecord(grant, prefix+"CSQU3054383/1"), token.ErrDenied)
+		require.NoError(t, importer.AuthorizeRecord(&token.Grant{}, prefix+"CSQU3054383/1"))
 	}
 }

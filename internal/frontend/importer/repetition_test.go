@@ -1,10 +1,8 @@
 package importer_test
 
 import (
-	"bytes"
 	"fmt"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -57,14 +55,6 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		require.NoError(t, err)
 		return page.Records[0]
 	}
-	// interruptImport puts a row's record back to what an import leaves if it dies before the outcome is stored.
-	interruptImport := func(t *testing.T, number, status string) {
-		record := getRowRecord(t, number)
-		require.Contains(t, string(record.Value), status)
-		value := regexp.MustCompile(`"position":"[^"]*",`).ReplaceAll(record.Value, nil)
-		clustertest.Commit(t, carrier, client.Put(record.Key,
-			bytes.Replace(value, []byte(status), []byte("PENDING"), 1)))
-	}
 
 	t.Run("a dry run predicts the results and writes nothing", func(t *testing.T) {
 		number := registerContainer(t)
@@ -90,7 +80,6 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		text = strings.Replace(text, "-1", "-2", 1)
 		requireOutcomes(t, carrier, text, "COMMITTED")
 		require.Contains(t, string(getRowRecord(t, number).Value), `"columns":{"booking":"SECRET-2"}`)
-		interruptImport(t, number, "COMMITTED")
 		requireOutcomes(t, carrier, text, "SKIPPED")
 		require.EqualValues(t, 3, getVersion(t, number))
 		text = strings.Replace(text, "2026-07-01T14:00Z", time.Now().Add(time.Minute).Format(time.RFC3339), 1)
@@ -123,22 +112,19 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		}
 		twoRows := formatFile("0047,2026-07-21") + number + ",port1,0047,2026-07-22\n"
 		requireOutcomes(t, carrier, twoRows, "COMMITTED", "REJECTED ambiguous_row")
-		requireOutcomes(t, carrier, formatFile("47,2026-07-21"), "REJECTED differs")
+		requireOutcomes(t, carrier, formatFile("47,2026-07-21"), "WAITING differs")
 		returnContainer(t, number)
-		requireOutcomes(t, carrier, formatFile("47,2026-07-21"), "REJECTED ambiguous_row")
-		requireOutcomes(t, carrier, formatFile("47,21/07/2026"), "REJECTED ambiguous_row")
-		requireOutcomes(t, carrier, formatFile("0047,2026-07-21"), "REJECTED ambiguous_row")
+		requireOutcomes(t, carrier, formatFile("47,2026-07-21"), "WAITING differs")
+		requireOutcomes(t, carrier, formatFile("47,21/07/2026"), "WAITING differs")
+		requireOutcomes(t, carrier, formatFile("0047,21/07/2026"), "REJECTED ambiguous_row")
 
 		// Another seal can be a correction as well as a new move.
 		resealed := formatFile("0048,2026-07-21")
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, &options{DryRun: true}))
-		requireOutcomes(t, carrier, resealed, "REJECTED ambiguous_row")
-		interruptImport(t, number, "COMMITTED")
-		require.Equal(t, []string{"REJECTED ambiguous_row"},
-			importText(t, carrier, resealed, &options{RetryRejected: true}))
+		requireOutcomes(t, carrier, resealed, "WAITING missing_key")
 		require.EqualValues(t, 3, getVersion(t, number))
 
-		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, resealed, &options{Batch: "august"}))
+		require.Equal(t, []string{"COMMITTED", "WAITING missing_key"},
+			importText(t, carrier, resealed, &options{Batch: "august"}))
 	})
 
 	t.Run("a corrected event time is no new move", func(t *testing.T) {
@@ -150,13 +136,13 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		waitForResult(t, clustertest.Commit(t, port,
 			client.Handoff(&client.Custody{Container: number, To: "carrier1", EventTime: "2026-07-10T08:00:00+02:00"})))
 		for _, corrected := range []string{"2026-06-30T14:00Z", "2026-07-01T14:30Z", "2026-07-10T06:00Z", ""} {
-			require.Equal(t, "REJECTED ambiguous_row", importMove(corrected), corrected)
+			require.Contains(t, []string{"WAITING repeated_event", "REJECTED stale_event"}, importMove(corrected), corrected)
 		}
 		require.EqualValues(t, 3, getVersion(t, number))
 		require.Equal(t, "COMMITTED", importMove("2026-07-10T06:01Z"))
 
 		returnContainer(t, number)
-		require.Equal(t, "REJECTED ambiguous_row", importMove("2026-07-10T09:00Z"),
+		require.Equal(t, "REJECTED stale_event", importMove("2026-07-10T09:00Z"),
 			"the return has only its commit time")
 		require.EqualValues(t, 5, getVersion(t, number))
 	})
@@ -172,17 +158,12 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 
 	t.Run("a row that did not commit runs again while its container is unchanged", func(t *testing.T) {
 		customs := clustertest.NewClient(t, testCluster.Companies[3])
-		for _, isInterrupted := range []bool{false, true} {
-			arguments := &client.Custody{Container: registerContainer(t), Remark: "inspection"}
-			text := "container,to\n" + arguments.Container + ",port1\n"
-			waitForResult(t, clustertest.Commit(t, customs, client.Hold(arguments)))
-			requireOutcomes(t, carrier, text, "REJECTED on_hold")
-			waitForResult(t, clustertest.Commit(t, customs, client.Release(arguments)))
-			if isInterrupted {
-				interruptImport(t, arguments.Container, "REJECTED")
-			}
-			requireOutcomes(t, carrier, text, "COMMITTED")
-		}
+		arguments := &client.Custody{Container: registerContainer(t), Remark: "inspection"}
+		text := "container,to\n" + arguments.Container + ",port1\n"
+		waitForResult(t, clustertest.Commit(t, customs, client.Hold(arguments)))
+		requireOutcomes(t, carrier, text, "REJECTED on_hold")
+		waitForResult(t, clustertest.Commit(t, customs, client.Release(arguments)))
+		requireOutcomes(t, carrier, text, "COMMITTED")
 	})
 
 	t.Run("an old rejected row needs the user's decision", func(t *testing.T) {
@@ -190,8 +171,11 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		text := "container,to\n" + number + ",port1\n" + number + ",carrier2\n"
 		requireOutcomes(t, carrier, text, "COMMITTED", "REJECTED not_holder")
 		returnContainer(t, number)
-		requireOutcomes(t, carrier, text, "SKIPPED", "REJECTED stale_row")
-		require.Equal(t, []string{"SKIPPED", "COMMITTED"}, importText(t, carrier, text, &options{RetryRejected: true}))
+		requireOutcomes(t, carrier, text, "SKIPPED", "WAITING stale_row")
+		response, err := carrier.Import(t.Context(), &options{File: []byte(text)})
+		require.NoError(t, err)
+		require.Equal(t, []string{"COMMITTED"},
+			importText(t, carrier, "", &options{Resolve: response.Rows[1].Fact, Apply: true}))
 	})
 
 	t.Run("a read-only token allows only a dry run", func(t *testing.T) {

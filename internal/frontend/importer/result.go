@@ -1,75 +1,265 @@
 package importer
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// The values of ImportResult.Status. Only the first three are successes.
-const (
-	StatusCommitted = "COMMITTED"
-	// StatusValid is a dry run's prediction of StatusCommitted.
-	StatusValid = "VALID"
-	// StatusSkipped is a row that the ledger agreed with already.
-	StatusSkipped = "SKIPPED"
-	// StatusWaiting is a row that needs another company's answer, or an earlier move.
-	StatusWaiting = "WAITING"
-	// StatusInvalid is a row that could not be parsed.
-	StatusInvalid = "INVALID"
-	// StatusRejected is a row that the container's custody rules out.
-	StatusRejected = "REJECTED"
-	// StatusFailed is a row that this import did not submit, or that the node refused, because of an error.
-	StatusFailed = "FAILED"
-	// StatusPending is a row whose outcome is not known. Importing the file again settles it.
-	StatusPending = "PENDING"
-)
-
-// Statuses lists every status.
+// Statuses lists the values of ImportResult.Status.
 var Statuses = []string{
-	StatusCommitted, StatusValid, StatusSkipped, StatusWaiting, StatusInvalid, StatusRejected, StatusFailed,
-	StatusPending,
+	reconciler.StatusCommitted, reconciler.StatusValid, reconciler.StatusSkipped, reconciler.StatusWaiting,
+	reconciler.StatusInvalid, reconciler.StatusRejected, reconciler.StatusFailed, reconciler.StatusPending,
 }
 
-// The rejection codes that an import adds to custody's. The custody.State of a withdrawn move is a code too.
 const (
-	codeAmbiguousRow = "ambiguous_row"
-	codeStaleRow     = "stale_row"
-	codeSuperseded   = "superseded"
-	codeDiffers      = "differs"
-	codeMissingMove  = "missing_move"
-	codeRuleVersion  = "needs_rule_version_2"
+	// actionUpdated is the action of a row of which only private cells were new.
+	actionUpdated = "updated"
+	codeDiscarded = "discarded"
 )
 
-// actionUpdated is the action of a row of which only private cells were new.
-const actionUpdated = "updated"
-
-const retryAdvice = "; add --retry-rejected to run the row anyway"
-
-// IsSuccess reports whether the ledger says what a row with status says, or would after a real run.
+// IsSuccess reports whether the move of a row with status is reconciled, or would be after a real run.
 func IsSuccess(status string) bool {
-	return status == StatusCommitted || status == StatusValid || status == StatusSkipped
+	return status == reconciler.StatusCommitted || status == reconciler.StatusValid || status == reconciler.StatusSkipped
 }
 
-func newResult(status, code, format string, values ...any) *nerovav1.ImportResult {
-	return &nerovav1.ImportResult{Status: status, Code: code, Reason: fmt.Sprintf(format, values...)}
-}
+// containerResults has a result for each of a container's rows, and for each other move that the import has planned.
+type containerResults struct{ rowResults, resumedResults []*nerovav1.ImportResult }
 
-// describeCommit returns the result of a row whose transaction has committed with action.
-func describeCommit(action, position string) *nerovav1.ImportResult {
-	result := &nerovav1.ImportResult{Status: StatusWaiting, Action: action, Position: position}
-	switch action {
-	case custody.ActionOffered.String():
-		result.Reason = "the receiver has not accepted yet"
-	case custody.ActionRequested.String():
-		result.Reason = "the holder has not accepted yet"
-	case custody.ActionCorrectionProposed.String():
-		result.Reason = "the correction is not confirmed yet"
-	default:
-		result.Status = StatusCommitted
+// describeCommit returns the result of a move whose last transaction has committed.
+func describeCommit(committed *nerovav1.Result) *nerovav1.ImportResult {
+	result := &nerovav1.ImportResult{
+		Status: reconciler.StatusCommitted, Action: committed.Action, Position: committed.Position,
+	}
+	switch committed.Action {
+	case custody.ActionOffered.String(), custody.ActionRequested.String(), custody.ActionCorrectionProposed.String():
+		result.Status = reconciler.StatusWaiting
 	}
 	return result
+}
+
+func copyResult(result *nerovav1.ImportResult) *nerovav1.ImportResult {
+	return &nerovav1.ImportResult{
+		Status: result.Status, Action: result.Action, Position: result.Position, Code: result.Code, Reason: result.Reason,
+	}
+}
+
+// findSentResult returns the result of this import's last transaction for move, or nil.
+func (c *containerImport) findSentResult(move *resolver.Move) (sent *nerovav1.ImportResult) {
+	for _, fact := range move.Facts {
+		sent = cmp.Or(sent, c.sentResults[fact.ID])
+	}
+	return sent
+}
+
+// failRows finishes the container with status, except for the rows whose transactions have been sent.
+func (c *containerImport) failRows(status, reason string) {
+	sentResults := map[string]*nerovav1.ImportResult{}
+	maps.Copy(sentResults, c.sentResults)
+	for _, move := range c.moves {
+		for _, fact := range move.Facts {
+			sentResults[fact.ID] = c.findSentResult(move)
+		}
+	}
+	results, failure := &containerResults{}, &nerovav1.ImportResult{Container: c.number, Status: status, Reason: reason}
+	for _, next := range c.rows {
+		sent := sentResults[next.fact.ID]
+		// A withdrawal can be the first of two transactions.
+		if action := sent.GetAction(); (action == custody.ActionRetracted.String() ||
+			action == custody.ActionCancelled.String()) && next.Report.GetFunction() != importfile.FunctionCancellation {
+			sent = nil
+		}
+		results.rowResults = append(results.rowResults, copyResult(cmp.Or(sent, failure)))
+	}
+	if len(c.rows) == 0 {
+		results.resumedResults = append(results.resumedResults, failure)
+	}
+	c.finishImport(results)
+}
+
+// describeOutcomes stores outcomes in the index and in the moves' records, and sets results. It leaves results nil if
+// the records need another update.
+func (c *containerImport) describeOutcomes(source reader, outcomes []reconciler.Outcome) error {
+	entries, rowIndexes := make(map[string]*reconciler.Entry, len(c.index.entries)), map[string][]int{}
+	for _, entry := range c.index.entries {
+		entries[entry.Fact.ID] = entry
+	}
+	for index, next := range c.rows {
+		if next.result == nil {
+			rowIndexes[next.fact.ID] = append(rowIndexes[next.fact.ID], index)
+		}
+	}
+	for _, outcome := range outcomes {
+		if len(c.update.Puts) >= 2*maxUpdateFactCount || c.update.SizeVT() >= 2*maxUpdateFactBytes {
+			return nil
+		}
+		if err := c.updateMoveRecord(source, &outcome, entries); err != nil {
+			return err
+		}
+	}
+	c.results = &containerResults{rowResults: make([]*nerovav1.ImportResult, len(c.rows))}
+	for _, outcome := range outcomes {
+		move, result := outcome.Move, copyResult(outcome.Result)
+		sent := c.findSentResult(move)
+		if sent != nil && result.Status == reconciler.StatusSkipped {
+			result = &nerovav1.ImportResult{Status: reconciler.StatusCommitted, Action: sent.Action, Position: sent.Position}
+		}
+		if sent != nil && c.request.DryRun {
+			if result.Position = ""; result.Status == reconciler.StatusCommitted {
+				result.Status = reconciler.StatusValid
+			}
+		}
+		isRequested := c.setRowResults(move, result, rowIndexes)
+		wasWaiting := updateProgress(&outcome, entries)
+		if latest := entries[move.Latest.ID]; !isRequested && (wasWaiting || result.Status != reconciler.StatusSkipped) {
+			result.File, result.Line, result.Segment = latest.File, latest.Line, latest.Segment
+			result.Container, result.Fact = c.number, latest.Fact.ID
+			c.results.resumedResults = append(c.results.resumedResults, result)
+		}
+	}
+	return nil
+}
+
+// updateProgress stores whether the move of outcome must be planned again. A move stays listed until it is reconciled.
+// A rejected CSV row is not listed, because its sender can correct it, and must not have it run unexpectedly.
+func updateProgress(outcome *reconciler.Outcome, entries map[string]*reconciler.Entry) (wasWaiting bool) {
+	move, status := outcome.Move, outcome.Result.Status
+	wasWaiting = slices.ContainsFunc(move.Facts, func(fact *resolver.Fact) bool {
+		return entries[fact.ID].Progress == reconciler.ProgressWaiting
+	})
+	progress := reconciler.ProgressRejected
+	switch {
+	case IsSuccess(status):
+		progress = reconciler.ProgressDone
+	case outcome.IsFinal:
+	case status == reconciler.StatusWaiting || wasWaiting || move.Latest.IsMessage():
+		progress = reconciler.ProgressWaiting
+	}
+	for _, fact := range move.Facts {
+		entries[fact.ID].Progress = progress
+	}
+	return wasWaiting
+}
+
+// setRowResults gives result to the request's rows about move, and reports whether there are any. A success goes only
+// to the row of the latest fact, or else to the last row.
+func (c *containerImport) setRowResults(
+	move *resolver.Move, result *nerovav1.ImportResult, rowIndexes map[string][]int,
+) (isRequested bool) {
+	decidingIndex := -1
+	for _, fact := range move.Facts {
+		if indexes := rowIndexes[fact.ID]; indexes != nil {
+			decidingIndex = max(decidingIndex, indexes[0])
+		}
+	}
+	if indexes := rowIndexes[move.Latest.ID]; indexes != nil {
+		decidingIndex = indexes[0]
+	}
+	for _, fact := range move.Facts {
+		for _, index := range rowIndexes[fact.ID] {
+			own := copyResult(result)
+			c.results.rowResults[index] = own
+			if IsSuccess(own.Status) && index != decidingIndex {
+				own.Status = reconciler.StatusSkipped
+			}
+			switch {
+			case own.Status != reconciler.StatusSkipped:
+			case fact.Decision.IsDiscarded:
+				own.Code = codeDiscarded
+				own.Reason = "the row is discarded; to undo that, run " + resolver.FormatCommand(fact, "--apply")
+			case slices.Contains(move.Superseded, fact):
+				own.Code, own.Reason = reconciler.CodeSuperseded, "the row is superseded by "+move.Latest.ID
+				if !fact.IsMessage() {
+					own.Reason += "; to restore its values, run " + resolver.FormatCommand(fact, "--after "+move.Latest.ID)
+				}
+			}
+		}
+	}
+	return decidingIndex >= 0
+}
+
+// updateMoveRecord adds the record of a move that has reached the ledger to the update, if it has changed.
+func (c *containerImport) updateMoveRecord(
+	source reader, outcome *reconciler.Outcome, entries map[string]*reconciler.Entry,
+) error {
+	move, result, anchor := outcome.Move, outcome.Result, outcome.Anchor
+	newFacts := slices.DeleteFunc(slices.Clone(move.Facts), func(fact *resolver.Fact) bool {
+		return entries[fact.ID].Progress == reconciler.ProgressDone || fact.Decision.IsDiscarded
+	})
+	if anchor.Binding.Position == "" || move.Hold != nil || (len(newFacts) == 0 && c.request.Resolve == "") {
+		return nil
+	}
+	stored, err := source.Query.GetRecord(KeyPrefix + anchor.Fact.ID)
+	var previous moveRecord
+	if err == nil && stored.Version != 0 && json.Unmarshal(stored.Value, &previous) != nil {
+		err = newRecordError(stored.Key)
+	}
+	columns := map[string]string{}
+	addCells := func(fact *resolver.Fact) {
+		cells, readErr := c.readCells(source, fact.ID)
+		for _, cell := range cells {
+			columns[cell.GetName()] = cell.GetValue()
+		}
+		err = cmp.Or(err, readErr)
+	}
+	slices.SortFunc(newFacts, func(left, right *resolver.Fact) int {
+		return cmp.Or(cmp.Compare(left.IssueTime, right.IssueTime), left.Sequence-right.Sequence)
+	})
+	for _, fact := range newFacts {
+		addCells(fact)
+	}
+	maps.Copy(columns, previous.Columns)
+	addCells(move.Latest)
+	record := newMoveRecord(c.number, move, entries[move.Latest.ID], result)
+	record.Position, record.Columns = anchor.Binding.Position, columns
+	value := encodeJSON(record)
+	if len(value) > records.MaxValueBytes {
+		return containerError{fmt.Errorf("record %s has %d bytes, limit %d", stored.Key, len(value), records.MaxValueBytes)}
+	}
+	if stored.Version != 0 && !maps.Equal(columns, previous.Columns) && c.findSentResult(move) == nil {
+		c.setSentResult(&reconciler.Operation{Fact: anchor.Fact.ID},
+			&nerovav1.ImportResult{Status: reconciler.StatusPending, Action: actionUpdated, Position: record.Position})
+	}
+	if !c.request.DryRun && !bytes.Equal(value, stored.Value) {
+		c.update.Puts = append(c.update.Puts, &nerovav1.Put{Key: stored.Key, Value: value})
+	}
+	return err
+}
+
+func newMoveRecord(
+	container string, move *resolver.Move, latest *reconciler.Entry, result *nerovav1.ImportResult,
+) *moveRecord {
+	record := &moveRecord{
+		Format: moveFormat, File: latest.File, Line: latest.Line, Segment: latest.Segment, Container: container,
+		Status: reconciler.StatusCommitted, Action: result.Action, Shared: reconciler.NewArguments(container, &move.Values),
+	}
+	record.Shared.To, record.Shared.Company = move.Receiver, move.Operator
+	if !IsSuccess(result.Status) {
+		record.Status, record.Code, record.Reason = result.Status, result.Code, result.Reason
+	}
+	if fact := &latest.Fact; fact.IsMessage() {
+		record.Report = &nerovav1.ImportReport{
+			Function: fact.Function, IssueTime: fact.IssueTime, Document: fact.Document,
+			PreviousDocument: fact.PreviousDocument, OperatorCode: fact.OperatorCode,
+		}
+	}
+	return record
+}
+
+func (r *row) describeResult() *nerovav1.ImportResult {
+	r.result.Line, r.result.Segment, r.result.Fact = r.GetLine(), r.GetSegment(), r.fact.ID
+	r.result.Container = cmp.Or(r.container, r.GetShared().GetContainer())
+	return r.result
 }
 
 // summarizeResults returns the value of ImportResponse.Status.
@@ -77,7 +267,7 @@ func summarizeResults(results []*nerovav1.ImportResult) nerovav1.Status {
 	summary := nerovav1.Status_COMMITTED
 	for _, result := range results {
 		switch {
-		case result.Status == StatusWaiting || result.Status == StatusPending:
+		case result.Status == reconciler.StatusWaiting || result.Status == reconciler.StatusPending:
 			summary = nerovav1.Status_PENDING
 		case !IsSuccess(result.Status):
 			return nerovav1.Status_REJECTED

@@ -1,231 +1,189 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
 const (
-	// maxRowBytes is that of the longest CSV record and its header.
-	maxRowBytes         = 512 << 10
-	maxFingerprintBytes = 64
+	// maxRowBytes is that of the longest CSV record, its header and its text.
+	maxRowBytes = 768 << 10
+	// maxSummaryBytes limits a row's report, parties and fingerprint together, which its index entry repeats.
+	maxSummaryBytes = 1 << 10
+	localTimeLayout = "2006-01-02T15:04:05.999"
 )
 
-// functions lists the values of ImportReport.Function in the order in which they follow each other.
-var functions = []string{
-	importfile.FunctionOriginal, importfile.FunctionChange, importfile.FunctionReplacement,
-	importfile.FunctionCancellation,
-}
+var (
+	modes     = []string{importfile.ModeRegister, importfile.ModeHandoff, importfile.ModeMovement}
+	functions = []string{
+		importfile.FunctionOriginal, importfile.FunctionDuplicate, importfile.FunctionChange,
+		importfile.FunctionReplacement, importfile.FunctionCancellation,
+	}
+)
 
-// row is a valid row of the request, or a waiting report of an earlier one.
+// row is a row of the request, or the fact that its decision concerns.
 type row struct {
 	*nerovav1.ImportRow
-	file, batch, container string
-	event                  custody.Event
-	// key is that of the record of the row's move.
-	key string
-	// source and sourceEvent are ImportRow and event before a plan has replaced them with a sum of reports.
-	source      *nerovav1.ImportRow
-	sourceEvent custody.Event
-	// waitingKey and waitingVersion are set if the row was read from the waiting list.
-	waitingKey     string
-	waitingVersion uint64
-	// moveKey is the MoveKey of the row's waiting record.
-	moveKey string
-	// operations, unless empty, are those that the sender of the row may send.
-	operations []string
-	// reports are the row's EDIFACT report, after the earlier ones that wait with it.
-	reports []sentReport
-	// hasRecord means that an earlier import has recorded or found the row's move.
-	hasRecord bool
-	// candidateCount is the number of moves that an amendment matches, if resolveKeys has assigned it to none.
-	candidateCount int
-	// hasAlias means that the record of the row's fingerprint exists.
-	hasAlias bool
+	container string
+	fact      resolver.Fact
+	eventTime custody.EventTime
 	// result is nil until the row is finished.
 	result *nerovav1.ImportResult
-	// isResultConfirmed means that result is from before the present query.
-	isResultConfirmed bool
 }
 
-func (r *runner) newRow(source *nerovav1.ImportRow, file, batch string) (*row, error) {
-	modes := []string{importfile.ModeRegister, importfile.ModeHandoff, importfile.ModeMovement}
-	switch report := source.GetReport(); {
+func (r *runner) newRow(source *nerovav1.ImportRow) (*row, error) {
+	report, shared := source.GetReport(), source.GetShared()
+	switch {
 	case source.GetError() != "":
 		return nil, errors.New(source.Error)
-	case !slices.Contains(modes, source.GetMode()) || source.Shared == nil:
+	case !slices.Contains(modes, source.GetMode()) || shared == nil:
 		return nil, fmt.Errorf("the row needs shared, and a mode of %v", modes)
 	case report != nil && (source.Mode != importfile.ModeMovement || !slices.Contains(functions, report.Function)):
 		return nil, fmt.Errorf("a report needs the mode movement, and a function of %v", functions)
-	case source.SizeVT() > maxRowBytes || len(source.Fingerprint) > maxFingerprintBytes:
-		return nil, fmt.Errorf("the row has over %d bytes, or its fingerprint over %d", maxRowBytes,
-			maxFingerprintBytes)
+	case source.SizeVT() > maxRowBytes ||
+		report.SizeVT()+len(shared.To)+len(shared.Company)+len(source.Fingerprint) > maxSummaryBytes:
+		return nil, fmt.Errorf("the row has over %d bytes, or its report, parties and fingerprint over %d", maxRowBytes,
+			maxSummaryBytes)
 	}
-	parsed := &row{source: source, file: file, batch: batch}
-	operation, err := r.parseFields(source.Shared)
-	parsed.container, parsed.sourceEvent = operation.Container, operation.Event
-	if source.Report != nil {
-		parsed.reports = []sentReport{{source.Report, source.Shared}}
+	parsed, err := r.convertRow(source)
+	_, fieldsErr := custody.ParseFields(shared.ClearFields)
+	if err := cmp.Or(err, fieldsErr, checkSourceName(report.GetSender())); err != nil {
+		return nil, err
 	}
-	parsed.resetFields()
-	return parsed, err
+	fact := &parsed.fact
+	fact.Source = strings.ToLower(cmp.Or(r.request.Source, report.GetSender()))
+	fact.Operations = strings.Join(r.node.GetAllowedOperations(), " ")
+	fact.Options.Identity, fact.Options.RevisionColumn = r.flags.Identity, r.flags.RevisionColumn
+	fact.Options.Timezone, fact.Options.Batch = r.flags.Timezone, r.request.Batch
+	if source.HasLocalTime && !parsed.eventTime.IsZero() {
+		fact.Values.EventTime = parsed.eventTime.ToTime().Format(localTimeLayout)
+	}
+	parsed.setDigests(r.request.FileName)
+	return parsed, nil
 }
 
-// resetFields gives the row the fields and the key that it has before any record is read.
-func (r *row) resetFields() {
-	r.ImportRow, r.event = r.source, r.sourceEvent
-	r.key = r.computeKey(KeyPrefix, r.Mode)
-}
-
-// parseFields normalises and validates the container and the event of shared.
-func (r *runner) parseFields(shared *nerovav1.CustodyOperation) (custody.Operation, error) {
-	payload, err := r.node.EncodeOperation(custody.KindMovement, copyEventFields(shared))
+// convertRow validates the container and the event of source, and fills the fields of its fact that need no request.
+func (r *runner) convertRow(source *nerovav1.ImportRow) (*row, error) {
+	shared, report := source.Shared, source.Report
+	payload, err := r.node.EncodeOperation(custody.KindMovement, &nerovav1.CustodyOperation{
+		Container: shared.Container, EventType: shared.EventType, EventTime: shared.EventTime,
+		Location: shared.Location, Load: shared.Load, Seals: shared.Seals, Remark: shared.Remark,
+		OutsideParty: shared.OutsideParty, Vessel: shared.Vessel, Voyage: shared.Voyage, Facility: shared.Facility,
+	})
 	if err != nil {
-		return custody.Operation{}, err
+		return nil, err
 	}
-	return custody.DecodeOperation(payload)
+	operation, err := custody.DecodeOperation(payload)
+	fact := resolver.Fact{
+		Mode: source.Mode, Function: report.GetFunction(), Document: report.GetDocument(),
+		PreviousDocument: report.GetPreviousDocument(), IssueTime: report.GetIssueTime(),
+		OperatorCode: report.GetOperatorCode(), Values: resolver.NewValues(&operation.Event),
+		ClearedFields: strings.Join(shared.ClearFields, " "),
+		Options:       resolver.Options{Operator: shared.Company, AsMarked: shared.AsMarked},
+	}
+	if source.Mode == importfile.ModeHandoff {
+		fact.Receiver = strings.ToLower(shared.To)
+	} else {
+		fact.Options.DefaultReceiver = strings.ToLower(shared.To)
+	}
+	return &row{ImportRow: source, container: operation.Container, fact: fact, eventTime: operation.Event.Time}, err
 }
 
-// copyEventFields returns the container and the event fields of source.
-func copyEventFields(source *nerovav1.CustodyOperation) *nerovav1.CustodyOperation {
-	return &nerovav1.CustodyOperation{
-		Container: source.Container, EventType: source.EventType, EventTime: source.EventTime,
-		Location: source.Location, Load: source.Load, Seals: source.Seals, Remark: source.Remark,
-		OutsideParty: source.OutsideParty, Vessel: source.Vessel, Voyage: source.Voyage, Facility: source.Facility,
+// setDigests sets the fact's ID, which covers what the row says, but not its file, line, envelope or time zone.
+func (r *row) setDigests(fileName string) {
+	fact, hasDigit := &r.fact, false
+	cells := make([]string, len(r.PrivateCells))
+	for index, cell := range r.PrivateCells {
+		cells[index] = strings.ToLower(cell.GetName()) + "\n" + cell.GetValue()
+		hasDigit = hasDigit || strings.ContainsAny(cell.GetValue(), "123456789")
+	}
+	slices.Sort(cells)
+	parts := []string{
+		fact.Source, fact.Mode, fact.Function, fact.Document, fact.PreviousDocument, fact.IssueTime, fact.OperatorCode,
+		fact.Receiver, fact.ClearedFields,
+	}
+	values := fact.Values
+	if r.Report != nil && len(r.Text) > 0 { // --location-code changes the reading of a message, not the message.
+		values.Location, values.Facility = joinLocationSegments(r.Text), ""
+	}
+	for field := range resolver.FieldCount {
+		parts = append(parts, values.GetField(field))
+	}
+	if !resolver.HasTimeOfDay(r.eventTime) {
+		parts = append(parts, fact.Options.Batch)
+	}
+	fact.ID = r.container + "/" + importfile.ComputeDigest(parts, cells)
+	if r.Report == nil && len(r.Text) > 0 {
+		fact.Labels.TextDigest = importfile.ComputeDigest(r.Text)
+	}
+	if r.Report == nil && hasDigit && fileName != "" {
+		fact.Labels.LineDigest = importfile.ComputeDigest(fileName, r.Line, cells)
 	}
 }
 
-// checkScope returns an error if r, which may be nil, is a waiting report whose sender may not send kind.
-func (r *row) checkScope(kind custody.Kind) error {
-	if r == nil || len(r.operations) == 0 || slices.Contains(r.operations, kind.String()) {
+// joinLocationSegments returns the letters and digits of the LOC segments, which no choice of delimiters changes.
+func joinLocationSegments(segments []string) string {
+	var text []rune
+	for _, segment := range segments {
+		if strings.HasPrefix(segment, "LOC") {
+			text = append(text, []rune(segment)...)
+		}
+	}
+	return string(slices.DeleteFunc(text, func(character rune) bool {
+		return !unicode.IsLetter(character) && !unicode.IsDigit(character)
+	}))
+}
+
+// getLabelRule returns the name of the private cell that identifies fact under source, and that of its revision.
+func getLabelRule(fact *resolver.Fact, source *Source) (keyName, revisionName string) {
+	identity := cmp.Or(source.Identity, fact.Options.Identity)
+	if qualifier, isReference := strings.CutPrefix(identity, resolver.IdentityReferencePrefix); isReference {
+		keyName = importfile.GetReferenceName(qualifier)
+	} else if header, isColumn := strings.CutPrefix(identity, resolver.IdentityColumnPrefix); isColumn {
+		keyName = header
+	}
+	return keyName, cmp.Or(source.RevisionColumn, fact.Options.RevisionColumn)
+}
+
+// updateLabels derives the key and the revision of fact from its private cells, unless it has them under the same rule.
+func updateLabels(fact *resolver.Fact, source *Source, readCells func() ([]*nerovav1.ImportCell, error)) error {
+	keyName, revisionName := getLabelRule(fact, source)
+	labels, rule := &fact.Labels, strings.TrimSuffix(keyName+"\n"+revisionName, "\n")
+	if labels.Rule == rule {
 		return nil
 	}
-	return fmt.Errorf("%w: the credential that sent the waiting report lacks the operation %s", token.ErrDenied, kind)
-}
-
-// getReceiver returns the receiver of a row in handoff mode, or "".
-func (r *row) getReceiver() string {
-	if r.Mode != importfile.ModeHandoff {
-		return ""
+	cells, err := readCells()
+	labels.Rule, labels.Key = rule, ""
+	if value := importfile.FindCell(cells, keyName); value != "" {
+		// A spreadsheet drops the leading zeros of a number.
+		labels.Key = importfile.ComputeDigest(strings.TrimLeft(value, "0"))
 	}
-	return r.Shared.To
+	labels.Revision = parseRevision(importfile.FindCell(cells, revisionName))
+	return err
 }
 
-// computeKey names the row's move by what tells it from the same move on another day: the event time, or without one
-// the location and the seals. Private cells and a seal's leading zeros never count, because saving a file from a
-// spreadsheet changes them.
-func (r *row) computeKey(prefix, mode string) string {
-	parts := []any{mode, r.batch, r.container, r.getReceiver(), r.event.Type}
-	if r.isDated() {
-		parts = append(parts, r.event.Time.UnixMilli)
-	} else {
-		parts = append(parts, r.event.Location)
-		if mode == importfile.ModeMovement {
-			parts = append(parts, r.event.OutsideParty)
-		}
-		for _, seal := range r.event.Seals {
-			parts = append(parts, strings.TrimLeft(seal, "0"))
-		}
-		if r.Report != nil {
-			parts = append(parts, r.Report.Document, r.Report.PreviousDocument)
-		}
+// parseRevision returns a positive rank for an integer or an unambiguous time, and 0 for any other text.
+func parseRevision(text string) int64 {
+	if number, err := strconv.ParseUint(text, 10, 60); err == nil {
+		return int64(number) + 1
 	}
-	return prefix + r.container + "/" + importfile.ComputeDigest(parts...)
-}
-
-// computeRouteKey names all rows of which this one may be a changed copy. It is "" if that cannot be in doubt.
-func (r *row) computeRouteKey() string {
-	switch event := &r.event; {
-	case r.Mode == importfile.ModeHandoff:
-		return routePrefix + importfile.ComputeDigest(r.batch, r.container, r.Shared.To)
-	case r.Mode == importfile.ModeMovement && r.Report == nil && !r.isDated():
-		return routePrefix + importfile.ComputeDigest(r.batch, r.container, event.Type, event.Location,
-			event.OutsideParty)
-	}
-	return ""
-}
-
-func (r *row) isDated() bool { return !r.event.Time.IsZero() }
-
-// hasTimeOfDay reports whether the row's time names one move. A date alone is read as its midnight.
-func (r *row) hasTimeOfDay() bool { return hasTimeOfDay(r.event.Time) }
-
-func hasTimeOfDay(eventTime custody.EventTime) bool {
-	return !eventTime.IsZero() && eventTime.ToTime().Format(time.TimeOnly) != "00:00:00"
-}
-
-// getEndTime returns, for a row without a time of day, the end of the period in which its move lies.
-func (r *row) getEndTime() int64 {
-	if !r.isDated() {
-		return math.MaxInt64
-	}
-	return r.event.Time.ToTime().AddDate(0, 0, 1).UnixMilli()
-}
-
-func (r *row) isCancellation() bool { return r.Report.GetFunction() == importfile.FunctionCancellation }
-
-// isAmendment reports whether the row changes, replaces or cancels an earlier report.
-func (r *row) isAmendment() bool {
-	return r.Report != nil && r.Report.Function != importfile.FunctionOriginal
-}
-
-// precedes reports whether the report r was made before other, which has otherEvent and came in another file. Within
-// one minute the functions decide, except that an original with new values follows a cancellation.
-func (r *row) precedes(other *nerovav1.ImportReport, otherEvent *custody.Event) bool {
-	if order := compareIssueTimes(r.Report, other, &r.event); order != 0 {
-		return order < 0
-	}
-	hasNewValues := listDifferences(otherEvent, &r.event, false) != nil || hasOtherOperatorCode(r.Report, other)
-	if other.Function == importfile.FunctionCancellation && !r.isAmendment() && hasNewValues {
-		return false
-	}
-	return compareFunctions(r.Report, other) < 0
-}
-
-func compareFunctions(left, right *nerovav1.ImportReport) int {
-	return slices.Index(functions, left.Function) - slices.Index(functions, right.Function)
-}
-
-// parseIssueTime takes a time without an offset to have that of event, which may be nil.
-func parseIssueTime(report *nerovav1.ImportReport, event *custody.Event) importfile.IssueTime {
-	location := time.UTC
-	if event != nil {
-		location = event.Time.ToTime().Location()
-	}
-	return importfile.ParseIssueTime(report.GetIssueTime(), location)
-}
-
-// compareIssueTimes orders two reports about event, which may be nil. It returns 0 if their times cannot tell.
-func compareIssueTimes(left, right *nerovav1.ImportReport, event *custody.Event) int {
-	if left.GetIssueTime() == right.GetIssueTime() {
+	parsed, err := timetext.Parser{Location: time.UTC}.Parse(text)
+	if err != nil {
 		return 0
 	}
-	leftTime, rightTime := parseIssueTime(left, event), parseIssueTime(right, event)
-	if event != nil && leftTime.HasAmbiguousOrder(rightTime) {
-		return 0
-	}
-	return leftTime.Compare(rightTime)
-}
-
-// mayBeOtherMove reports whether r, an original with only a date, can state another move than the report other, which
-// has the same date. Only their document numbers can tell the two apart.
-func (r *row) mayBeOtherMove(other *nerovav1.ImportReport) bool {
-	own := r.Report.GetDocument()
-	return r.isDateOnlyOriginal() && other.Function == importfile.FunctionOriginal &&
-		own != "" && other.Document != "" && own != other.Document
-}
-
-func (r *row) isDateOnlyOriginal() bool {
-	return r.Report != nil && !r.isAmendment() && !r.hasTimeOfDay()
+	return max(parsed.UnixMilli(), 0)
 }
 
 // FormatLocation returns where in its file a row is, such as "line 7".
@@ -234,11 +192,4 @@ func FormatLocation(line, segment uint32) string {
 		return fmt.Sprintf("segment %d", segment)
 	}
 	return fmt.Sprintf("line %d", line)
-}
-
-func formatSource(file string, line, segment uint32) string {
-	if file == "" {
-		return FormatLocation(line, segment)
-	}
-	return FormatLocation(line, segment) + " of " + file
 }

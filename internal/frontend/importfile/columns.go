@@ -75,16 +75,16 @@ type columns struct {
 
 // readColumns reads the table of text, and assigns the columns that request maps or that have a default field's name.
 func readColumns(text []byte, request *nerovav1.ImportRequest, acceptsMarkings bool) (*columns, error) {
-	mappedHeaders, expectedNames := map[string]string{}, map[string]string{}
+	mappedHeaders, err := parseColumnMappings(request.Column)
+	if err != nil {
+		return nil, err
+	}
+	expectedNames := map[string]string{}
 	for _, field := range defaultFields {
 		expectedNames[field] = normalizeName(field)
 	}
-	for _, mapping := range request.Column {
-		field, header, _ := strings.Cut(mapping, "=")
-		if header == "" || !slices.Contains(allFields, field) {
-			return nil, fmt.Errorf("--column is %.80q, expected FIELD=HEADER with FIELD one of %v", mapping, allFields)
-		}
-		mappedHeaders[field], expectedNames[field] = header, normalizeName(header)
+	for field, header := range mappedHeaders {
+		expectedNames[field] = normalizeName(header)
 	}
 	ignorePatterns, err := compileIgnorePatterns(request.IgnoreRows)
 	if err != nil {
@@ -106,6 +106,19 @@ func readColumns(text []byte, request *nerovav1.ImportRequest, acceptsMarkings b
 		}
 	}
 	return c, nil
+}
+
+// parseColumnMappings returns the header of each field in the values of --column.
+func parseColumnMappings(mappings []string) (map[string]string, error) {
+	headers := map[string]string{}
+	for _, mapping := range mappings {
+		field, header, _ := strings.Cut(mapping, "=")
+		if header == "" || !slices.Contains(allFields, field) {
+			return nil, fmt.Errorf("--column is %.80q, expected FIELD=HEADER with FIELD one of %v", mapping, allFields)
+		}
+		headers[field] = header
+	}
+	return headers, nil
 }
 
 // applyDecisions assigns the columns that the user has named.

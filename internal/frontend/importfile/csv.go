@@ -185,6 +185,7 @@ func (p *csvParser) parseRow(source record) *nerovav1.ImportRow {
 		subject = shared.EventType
 	}
 	row.Fingerprint = ComputeDigest(p.mode, p.request.Batch, shared.Container, subject, source.cells)
+	row.Text, row.HasLocalTime = source.cells, isLocalTime(p.times, p.getTimeText(source.cells))
 	setError(row, cmp.Or(source.err, cellErr, sharedErr))
 	return row
 }
@@ -203,11 +204,14 @@ func (p *csvParser) listPrivateCells(cells []string) (private []*nerovav1.Import
 	return private, nil
 }
 
+func (p *csvParser) getTimeText(cells []string) string {
+	return strings.TrimSpace(p.getCell(cells, fieldEventTime) + " " + p.getCell(cells, fieldTimeOfDay))
+}
+
 // parseSharedFields is the only path from a cell to a shared entry.
 func (p *csvParser) parseSharedFields(cells []string) (*nerovav1.CustodyOperation, error) {
 	getCell := func(field string) string { return p.getCell(cells, field) }
-	timeText := strings.TrimSpace(getCell(fieldEventTime) + " " + getCell(fieldTimeOfDay))
-	eventTime, timeErr := parseEventTime(p.times, timeText)
+	eventTime, timeErr := parseEventTime(p.times, p.getTimeText(cells))
 	eventType, typeErr := parseEventType(cmp.Or(getCell(fieldEventType), p.request.EventType))
 	load, loadErr := parseLoad(getCell(fieldLoad))
 	location, locationErr := p.locations.parseLocation(getCell(fieldLocation))

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -36,7 +37,9 @@ const (
 
 // The values of ImportReport.Function.
 const (
-	FunctionOriginal     = "original"
+	FunctionOriginal = "original"
+	// FunctionDuplicate is an original that never reissues a cancelled move.
+	FunctionDuplicate    = "duplicate"
 	FunctionChange       = "change"
 	FunctionReplacement  = "replacement"
 	FunctionCancellation = "cancellation"
@@ -100,6 +103,39 @@ func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCou
 	return file, err
 }
 
+// CheckOptions fails if an option of request is invalid for every file.
+func CheckOptions(request *nerovav1.ImportRequest) error {
+	if err := checkOptionSizes(request); err != nil {
+		return err
+	}
+	_, timeErr := newTimeParser(request)
+	_, partyErr := parseParties(request.Party)
+	_, locationErr := parseLocationCodes(request.LocationCode)
+	_, columnErr := parseColumnMappings(request.Column)
+	_, patternErr := compileValuePatterns(request.Pattern)
+	_, ignoreErr := compileIgnorePatterns(request.IgnoreRows)
+	return cmp.Or(timeErr, partyErr, locationErr, columnErr, patternErr, ignoreErr)
+}
+
+// NormalizeTimezone restores the plus sign of an offset, which a URL's query decodes as a space.
+func NormalizeTimezone(zone string) string {
+	if offset, hasSpace := strings.CutPrefix(zone, " "); hasSpace {
+		return "+" + offset
+	}
+	return zone
+}
+
+// FindCell returns the value of the last of cells with name, whose case and punctuation do not count, or "".
+func FindCell(cells []*nerovav1.ImportCell, name string) string {
+	normalized := normalizeName(name)
+	for _, cell := range slices.Backward(cells) {
+		if name != "" && (cell.GetName() == name || (normalized != "" && normalizeName(cell.GetName()) == normalized)) {
+			return cell.GetValue()
+		}
+	}
+	return ""
+}
+
 func checkOptionSizes(request *nerovav1.ImportRequest) error {
 	if max(len(request.To), len(request.EventType)) > maxOptionBytes {
 		return fmt.Errorf("--to or --event-type has more than %d bytes", maxOptionBytes)
@@ -126,12 +162,7 @@ func newTimeParser(request *nerovav1.ImportRequest) (timetext.Parser, error) {
 	if request.Timezone == "" {
 		return parser, nil
 	}
-	zone := request.Timezone
-	// A URL's query decodes the plus sign of an offset as a space.
-	if offset, hasSpace := strings.CutPrefix(zone, " "); hasSpace {
-		zone = "+" + offset
-	}
-	location, err := timetext.ParseLocation(zone)
+	location, err := timetext.ParseLocation(NormalizeTimezone(request.Timezone))
 	if err != nil {
 		return parser, fmt.Errorf("--timezone: %w", err)
 	}

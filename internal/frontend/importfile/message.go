@@ -20,12 +20,12 @@ var (
 		"CODECO": {"34": "GTIN", "36": "GTOT", "109": "GTIN", "111": "GTOT"},
 		"COARRI": {"44": "DISC", "46": "LOAD", "98": "DISC", "270": "LOAD", "119": "DISC", "122": "LOAD"},
 	}
-	// messageFunctions maps data element 1225. An addition (2), a duplicate (7), a final transmission (22) and a
-	// copy (31) state moves as an original does, and a deletion (3) cancels those that it lists.
+	// messageFunctions maps data element 1225. An addition (2), a reissue (18) and a final transmission (22) state
+	// moves as an original does. A deletion (3) and a cancellation for reissue (17) cancel those that they list.
 	messageFunctions = map[string]string{
-		"": FunctionOriginal, "9": FunctionOriginal, "2": FunctionOriginal, "7": FunctionOriginal,
-		"22": FunctionOriginal, "31": FunctionOriginal, "1": FunctionCancellation, "3": FunctionCancellation,
-		"4": FunctionChange, "5": FunctionReplacement,
+		"": FunctionOriginal, "9": FunctionOriginal, "2": FunctionOriginal, "18": FunctionOriginal, "22": FunctionOriginal,
+		"7": FunctionDuplicate, "31": FunctionDuplicate, "4": FunctionChange, "5": FunctionReplacement,
+		"1": FunctionCancellation, "3": FunctionCancellation, "17": FunctionCancellation,
 	}
 	// bodyTags lists the segments between BGM and UNT. Any other may be a damaged EQD, which would give its
 	// container's data to the previous one.
@@ -44,22 +44,28 @@ type messageParser struct {
 	otherEquipmentCount int
 }
 
-func parseEDIFACT(text string, request *nerovav1.ImportRequest, times timetext.Parser) (*File, error) {
-	if len(request.Column)+len(request.PrivateColumn) > 0 || request.Mode != "" || request.EventType != "" {
-		return nil, errors.New("--column, --private-column, --mode and --event-type do not apply to an EDIFACT file")
-	}
-	locations, err := parseLocationCodes(request.LocationCode)
-	if err != nil {
-		return nil, err
-	}
-	p := &messageParser{request: request, times: times, members: map[string]string{}, locations: locations}
-	for _, mapping := range request.Party {
+func parseParties(mappings []string) (map[string]string, error) {
+	members := map[string]string{}
+	for _, mapping := range mappings {
 		code, member, _ := strings.Cut(mapping, "=")
 		if code == "" || member == "" {
 			return nil, fmt.Errorf("--party is %.80q, expected CODE=MEMBER", mapping)
 		}
-		p.members[strings.ToUpper(code)] = member
+		members[strings.ToUpper(code)] = member
 	}
+	return members, nil
+}
+
+func parseEDIFACT(text string, request *nerovav1.ImportRequest, times timetext.Parser) (*File, error) {
+	if len(request.Column)+len(request.PrivateColumn) > 0 || request.Mode != "" || request.EventType != "" {
+		return nil, errors.New("--column, --private-column, --mode and --event-type do not apply to an EDIFACT file")
+	}
+	locations, locationErr := parseLocationCodes(request.LocationCode)
+	members, partyErr := parseParties(request.Party)
+	if err := cmp.Or(locationErr, partyErr); err != nil {
+		return nil, err
+	}
+	p := &messageParser{request: request, times: times, members: members, locations: locations}
 	file := &File{Layout: &nerovav1.ImportLayout{Format: FormatEDIFACT, Mode: ModeMovement}}
 	edifact.ReadMessages(text, func(message edifact.Message) {
 		rows, err := p.parseMessage(message)
@@ -157,10 +163,14 @@ func splitGroups(segments []edifact.Segment) (groups []group) {
 	return append(groups, segments[start:])
 }
 
+const maxHeaderTextCount = 32
+
 // messageHeader holds what applies to all moves of a message.
 type messageHeader struct {
-	eventType, function, issueTime string
-	document, previousDocument     string
+	eventType, function, issueTime     string
+	sender, document, previousDocument string
+	// texts has the first maxHeaderTextCount segments, which each row repeats.
+	texts []string
 	// defaults apply where an equipment group has no value.
 	defaults groupValues
 }
@@ -169,6 +179,7 @@ func (p *messageParser) parseHeader(message edifact.Message, segments group) (*m
 	start, beginning := message.Segments[0], message.Segments[1]
 	messageType := start.GetValue(2, 0)
 	header := &messageHeader{
+		sender: message.Interchange.GetValue(2, 0), texts: segments[:min(len(segments), maxHeaderTextCount)].appendTexts(nil),
 		eventType: documentEventTypes[messageType][beginning.GetValue(1, 0)],
 		function:  messageFunctions[beginning.GetValue(3, 0)],
 		issueTime: p.getIssueTime(message.Interchange, segments),

@@ -42,6 +42,7 @@ func formatRows(t *testing.T, text string) (rows []string) {
 		&options{Timezone: "Europe/Amsterdam", Party: []string{"lin=carrier1"}}).Rows {
 		require.Empty(t, row.Error, text)
 		row.Line, row.Segment = 0, 0
+		row.Text = nil
 		rows = append(rows, string(apijson.Marshal(row)))
 	}
 	return rows

@@ -156,6 +156,22 @@ func readTime(segment edifact.Segment) (string, error) {
 	return text, nil
 }
 
+// appendTexts appends the group's segments as they are written, without those of the envelope.
+func (g group) appendTexts(texts []string) []string {
+	texts = slices.Grow(texts, len(g))
+	for _, segment := range g {
+		if tag := segment.GetTag(); tag != "UNH" && tag != "UNT" && tag != "CNT" {
+			texts = append(texts, segment.GetText())
+		}
+	}
+	return texts
+}
+
+// GetReferenceName returns the name of the private cell with the RFF segments of qualifier.
+func GetReferenceName(qualifier string) string {
+	return cmp.Or(referenceNames[qualifier], "RFF+"+qualifier)
+}
+
 // listReferences returns a cell for each qualifier of the group's RFF segments, except that of a previous message.
 func (g group) listReferences() (cells []*nerovav1.ImportCell, err error) {
 	values := map[string][]string{}
@@ -164,7 +180,7 @@ func (g group) listReferences() (cells []*nerovav1.ImportCell, err error) {
 		if qualifier == "ACW" || value == "" {
 			continue
 		}
-		name := cmp.Or(referenceNames[qualifier], "RFF+"+qualifier)
+		name := GetReferenceName(qualifier)
 		if values[name] == nil {
 			cells = append(cells, &nerovav1.ImportCell{Name: name})
 		}
@@ -231,7 +247,7 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	}
 	row, defaults := newMessageRow(equipment[0]), &header.defaults
 	row.Report = &nerovav1.ImportReport{
-		Function: header.function, IssueTime: header.issueTime,
+		Sender: header.sender, Function: header.function, IssueTime: header.issueTime,
 		Document: header.document, PreviousDocument: header.previousDocument,
 		OperatorCode: cmp.Or(values.operatorCode, defaults.operatorCode, values.carrierCode, defaults.carrierCode),
 	}
@@ -261,6 +277,8 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	}
 	timeText := cmp.Or(values.timeText, defaults.timeText)
 	shared.EventTime, err = p.parseMoveTime(timeText)
+	clockText, _ := cutZone(timeText)
+	row.Text, row.HasLocalTime = equipment.appendTexts(slices.Clip(header.texts)), isLocalTime(p.times, clockText)
 	if timeText == "" && header.function != FunctionCancellation {
 		err = errors.New("the move has no DTM+7 or DTM+203 with its time")
 	}

@@ -98,6 +98,15 @@ func setError(row *nerovav1.ImportRow, err error) {
 	if err != nil {
 		row.Error = err.Error()
 		row.Shared = &nerovav1.CustodyOperation{Container: fmt.Sprintf("%.64s", row.Shared.GetContainer())}
-		row.PrivateCells = nil
+		row.PrivateCells, row.Text = nil, nil
 	}
+}
+
+// isLocalTime reports whether text, which parser reads, has no UTC offset.
+func isLocalTime(parser timetext.Parser, text string) bool {
+	if parser.Location == nil || text == "" {
+		return false
+	}
+	_, err := timetext.Parser{DateOrder: parser.DateOrder}.Parse(text)
+	return errors.Is(err, timetext.ErrNoOffset)
 }

@@ -92,16 +92,17 @@ const issueTimeLayout = "200601021504"
 // IssueTime is a parsed ImportReport.IssueTime.
 type IssueTime struct {
 	// Time is zero if the report has none.
-	Time                  time.Time
-	hasSeconds, hasOffset bool
+	Time       time.Time
+	HasSeconds bool
+	hasOffset  bool
 }
 
 // ParseIssueTime reads text, which is in location unless it has an offset.
 func ParseIssueTime(text string, location *time.Location) IssueTime {
 	offset := strings.TrimLeft(text, digits)
-	parsed := IssueTime{hasSeconds: len(text)-len(offset) > len(issueTimeLayout), hasOffset: offset != ""}
+	parsed := IssueTime{HasSeconds: len(text)-len(offset) > len(issueTimeLayout), hasOffset: offset != ""}
 	layout := issueTimeLayout
-	if parsed.hasSeconds {
+	if parsed.HasSeconds {
 		layout += "05"
 	}
 	if parsed.hasOffset {
@@ -119,21 +120,11 @@ func (t IssueTime) Compare(other IssueTime) int {
 		_, rightOffset := other.Time.Zone()
 		t.Time = t.Time.Add(time.Duration(leftOffset-rightOffset) * time.Second)
 	}
-	return t.compareInstants(other)
-}
-
-// HasAmbiguousOrder reports whether only one of the times has an offset, and their order is the opposite if the other
-// is in the location that ParseIssueTime was given.
-func (t IssueTime) HasAmbiguousOrder(other IssueTime) bool {
-	return t.Compare(other)*t.compareInstants(other) < 0
-}
-
-func (t IssueTime) compareInstants(other IssueTime) int {
 	left, right := t.Time, other.Time
 	if left.IsZero() || right.IsZero() {
 		return 0
 	}
-	if !t.hasSeconds || !other.hasSeconds {
+	if !t.HasSeconds || !other.HasSeconds {
 		left, right = left.Truncate(time.Minute), right.Truncate(time.Minute)
 	}
 	return left.Compare(right)

@@ -88,7 +88,7 @@ func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error
 		return nil
 	}
 	if put := transaction.GetPut(); put != nil {
-		return authorizeValue(grant, token.Put, put.Key, put.Value)
+		return authorizeKeyWrite(grant, token.Put, put.Key)
 	}
 	hasOperations := contractName == records.Name || contractName == custody.Name || contractName == governance.Name
 	if transaction.GetCall() != nil && hasOperations {
@@ -125,18 +125,16 @@ func authorizeRecordAccess(grant *token.Grant, part any) error {
 	case *nerovav1.Delete:
 		return cmp.Or(grant.CheckOperation(token.Delete), grant.CheckKey(part.Key))
 	case *nerovav1.Increment:
-		return authorizeValue(grant, token.Increment, part.Key, nil)
-	case *nerovav1.Put:
-		return authorizeValue(grant, token.Put, part.Key, part.Value)
+		return authorizeKeyWrite(grant, token.Increment, part.Key)
 	case interface{ GetKey() string }:
-		return authorizeValue(grant, token.Put, part.GetKey(), nil)
+		return authorizeKeyWrite(grant, token.Put, part.GetKey())
 	}
 	return nil
 }
 
-// authorizeValue checks an operation that sets the record key. value is nil unless it is known in advance.
-func authorizeValue(grant *token.Grant, operation, key string, value []byte) error {
-	return cmp.Or(grant.CheckOperation(operation), grant.CheckKey(key), importer.AuthorizeRecord(grant, key, value))
+// authorizeKeyWrite checks an operation that sets the record key.
+func authorizeKeyWrite(grant *token.Grant, operation, key string) error {
+	return cmp.Or(grant.CheckOperation(operation), grant.CheckKey(key), importer.AuthorizeRecord(grant, key))
 }
 
 // authorizeOutcome lets grant see the outcome of a transaction that it could have sent, or may read.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,18 +57,29 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	if err := cmp.Or(err, checkImportRequest(request), refusal); err != nil {
 		return nil, convertError(err)
 	}
-	layout, err := readImportRows(ctx, request)
-	if err != nil {
-		return nil, convertError(err)
-	}
-	consistency, err := a.parseConsistency(linearizableRead, getMetadata(ctx, nerovav1.MinimumPositionHeader))
-	if err == nil {
-		err = a.waitForReadConsistency(ctx, linearizableRead, consistency)
-	}
-	if err != nil {
-		return nil, convertError(err)
-	}
 	node := &importNode{api: a, call: current, grant: grant}
+	waitForConsistency := sync.OnceValue(func() error {
+		consistency, err := a.parseConsistency(linearizableRead, getMetadata(ctx, nerovav1.MinimumPositionHeader))
+		if err != nil {
+			return err
+		}
+		return a.waitForReadConsistency(ctx, linearizableRead, consistency)
+	})
+	layout, err := readImportRows(ctx, request, func(key string) (stored *importer.Source, err error) {
+		if err = waitForConsistency(); err == nil {
+			err = node.Query(ctx, func(source *custodyquery.Source) (err error) {
+				stored, err = importer.ReadSource(source, key)
+				return err
+			})
+		}
+		return stored, convertError(err)
+	})
+	if err == nil {
+		err = waitForConsistency()
+	}
+	if err != nil {
+		return nil, convertError(err)
+	}
 	parsedValues := listParsedValues(request)
 	response, err := importer.Run(ctx, node, a.options.Company, request)
 	// A client repeats the request on another node after UNAVAILABLE, but that error means that nothing was written.
@@ -156,11 +168,20 @@ func authorizeImport(presented *credential, request *nerovav1.ImportRequest) (*t
 }
 
 func checkImportRequest(request *nerovav1.ImportRequest) error {
-	switch hasFile, hasRows := len(request.File) > 0, len(request.Rows) > 0; {
-	case (hasFile && hasRows) || (request.Waiting && (hasFile || hasRows)):
-		return newInvalidArgument("request", errors.New("expected only one of file, rows and waiting"))
-	case request.StartContainer != "" && !request.Waiting:
-		return newInvalidArgument("start_container", errors.New("applies only with waiting"))
+	subjects := []bool{
+		len(request.File) > 0 || request.SetSource, len(request.Rows) > 0, request.Waiting, request.Resolve != "",
+	}
+	hasDecision := request.SameAs+request.After != "" || request.NewMove || request.Discard ||
+		(request.Apply && !request.SetSource)
+	switch {
+	case len(slices.DeleteFunc(subjects, func(isSet bool) bool { return !isSet })) > 1:
+		return newInvalidArgument("request", errors.New("expected only one of file, rows, waiting and resolve"))
+	case request.StartContainer != "" && !request.Waiting && !request.SetSource:
+		return newInvalidArgument("start_container", errors.New("applies only with waiting or set_source"))
+	case hasDecision && request.Resolve == "":
+		return newInvalidArgument("resolve", errors.New("is empty, but a decision needs its fact"))
+	case request.SetSource && request.Source == "":
+		return newInvalidArgument("source", errors.New("is empty, but set_source needs a name"))
 	case len(request.File) > nerovav1.MaxSubmitBytes:
 		return newInvalidArgument("file",
 			fmt.Errorf("has %d bytes, limit %d", len(request.File), nerovav1.MaxSubmitBytes))
@@ -171,7 +192,9 @@ func checkImportRequest(request *nerovav1.ImportRequest) error {
 }
 
 // readImportRows reserves the import's memory, and replaces the file of request with its rows.
-func readImportRows(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportLayout, error) {
+func readImportRows(
+	ctx context.Context, request *nerovav1.ImportRequest, readSource func(key string) (*importer.Source, error),
+) (*nerovav1.ImportLayout, error) {
 	current := getCall(ctx)
 	reserveMemory := func(byteCount int) error {
 		// The rest of the pool is for records and waiting reports, whose size is not known yet.
@@ -181,14 +204,16 @@ func readImportRows(ctx context.Context, request *nerovav1.ImportRequest) (*nero
 		}
 		return convertError(current.reserveImport(ctx, byteCount, request))
 	}
-	if request.Waiting || len(request.Rows) > 0 {
+	if request.Waiting || request.SetSource || request.Resolve != "" || len(request.Rows) > 0 {
 		byteCount := 2 * request.SizeVT()
 		for _, row := range request.Rows {
 			byteCount += importfile.RowMemoryBytes + importfile.CellMemoryBytes*len(row.PrivateCells)
 		}
 		return nil, reserveMemory(byteCount)
 	}
-	file, err := importfile.ParseWithBudget(request, reserveMemory)
+	file, err := importer.ParseFile(request, readSource, func(options *nerovav1.ImportRequest) (*importfile.File, error) {
+		return importfile.ParseWithBudget(options, reserveMemory)
+	})
 	if _, isStatus := status.FromError(err); !isStatus {
 		err = newInvalidArgument("file", err)
 	}

@@ -2,16 +2,16 @@ package server
 
 import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 )
 
 // countImportedRows sets the CommittedCount and the RejectedCount of response.
 func countImportedRows(response *nerovav1.ImportResponse) {
 	for _, row := range response.Rows {
 		switch row.Status {
-		case importer.StatusCommitted:
+		case reconciler.StatusCommitted:
 			response.CommittedCount++
-		case importer.StatusInvalid, importer.StatusRejected, importer.StatusFailed:
+		case reconciler.StatusInvalid, reconciler.StatusRejected, reconciler.StatusFailed:
 			response.RejectedCount++
 		}
 	}

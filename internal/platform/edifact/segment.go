@@ -33,6 +33,9 @@ type Segment struct {
 // GetTag returns the segment's tag, such as "EQD".
 func (s Segment) GetTag() string { return s.tag }
 
+// GetText returns the segment as it is written, without its terminator.
+func (s Segment) GetText() string { return s.text }
+
 // GetValue returns a component of a data element, or "". The tag is element 0, and components count from 0.
 func (s Segment) GetValue(elementIndex, componentIndex int) string {
 	element := s.delimiters.getPart(s.text, s.delimiters.element, elementIndex)

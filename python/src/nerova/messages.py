@@ -80,7 +80,7 @@ class ImportCell:
 # ImportReport holds what an EDIFACT message says about its moves.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class ImportReport:
-    # "original", "change", "replacement" or "cancellation".
+    # "original", "duplicate", "change", "replacement" or "cancellation".
     function: str = ""
     # When the message was made, as CCYYMMDDHHMM[SS][+HHMM] on its sender's clock.
     issue_time: str = ""
@@ -89,6 +89,8 @@ class ImportReport:
     previous_document: str = ""
     # The code of the container's operator.
     operator_code: str = ""
+    # The sender in UNB.
+    sender: str = ""
 
 
 # ImportRow is one move that a file states.
@@ -103,31 +105,33 @@ class ImportRow:
     # operates the container, if known.
     shared: CustodyOperation | None = None
     private_cells: list[ImportCell] = dataclasses.field(default_factory=list)
-    # A digest of a CSV row's text, which finds the row again if it is read with other options.
+    # A digest of a CSV row's text, which finds its private record of format 1 or 2.
     fingerprint: str = ""
     # Set for a move in an EDIFACT message.
     report: ImportReport | None = None
     # Why the row could not be parsed.
     error: str = ""
+    # The cells of a CSV row, or the segments of an EDIFACT move and its message's header, as they are written.
+    text: list[str] = dataclasses.field(default_factory=list)
+    # The file gives the event time no UTC offset, so the time follows the zone of its source.
+    has_local_time: bool = False
 
 
-# ImportRequest has one of file, rows and waiting.
+# ImportRequest has one of file, rows, waiting and resolve.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class ImportRequest:
     # A CSV file, or EDIFACT CODECO and COARRI messages. At most 16 MiB. REST takes it unencoded, as the request body.
     file: bytes = b""
     # The rows of a file that the client has parsed itself. All rows of one container belong in one request.
     rows: list[ImportRow] = dataclasses.field(default_factory=list)
-    # Run the reports that earlier imports left waiting.
+    # Run and list the rows that earlier imports left waiting.
     waiting: bool = False
-    # With waiting, the next_container of the previous response.
+    # With waiting or set_source, the next_container of the previous response.
     start_container: str = ""
     # Stored with each row.
     file_name: str = ""
     # Predict each row's result, and write nothing.
     dry_run: bool = False
-    # Also run the rows that were declined, superseded, or rejected before their container changed.
-    retry_rejected: bool = False
     # A new name makes rows without a time of day new moves, even if they equal imported ones.
     batch: str = ""
     # "FIELD=HEADER" fills a shared field from the CSV column with that header.
@@ -156,6 +160,26 @@ class ImportRequest:
     ignore_rows: list[str] = dataclasses.field(default_factory=list)
     # "CODE=UN/LOCODE" names the place for a sender's own location code.
     location_code: list[str] = dataclasses.field(default_factory=list)
+    # The stored source whose options apply. The default for an EDIFACT message is its UNB sender.
+    source: str = ""
+    # What identifies a move: "document", "event", "reference:QUALIFIER" or "column:HEADER".
+    identity: str = ""
+    # The header of a private CSV column with an integer or a time that orders the versions of a row.
+    revision_column: str = ""
+    # Store file, which is TOML, as the options of source. A change of a stored source needs apply.
+    set_source: bool = False
+    # The fact about which to store a decision, which is one of the following five fields.
+    resolve: str = ""
+    # It is a later version of the move of this fact.
+    same_as: str = ""
+    # It is a move of its own.
+    new_move: bool = False
+    # It follows this fact of the same move.
+    after: str = ""
+    # It is wrong, and its effect on the ledger is undone.
+    discard: bool = False
+    # Send its move once, although that was corrected, withdrawn or declined, or an earlier move is missing.
+    apply: bool = False
 
 
 # Put sets a private record.
@@ -408,6 +432,8 @@ class ImportResult:
     file: str = ""
     # In a dry run, the values that were parsed for the shared entry.
     shared: CustodyOperation | None = None
+    # The name of the stored row in a decision: "CONTAINER/DIGEST".
+    fact: str = ""
 
 
 # ImportLayout says how a file was read.
@@ -425,7 +451,7 @@ class ImportLayout:
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class ImportResponse:
-    # COMMITTED if the ledger says what the file says, or would after a dry run. PENDING if all other rows are
+    # COMMITTED if the move of each row is reconciled, or would be after a dry run. PENDING if all other rows are
     # WAITING or PENDING, and REJECTED otherwise.
     status: Literal[
         "STATUS_UNSPECIFIED",
@@ -435,14 +461,16 @@ class ImportResponse:
     ] = "STATUS_UNSPECIFIED"
     # One for each row, in order.
     rows: list[ImportResult] = dataclasses.field(default_factory=list)
-    # The waiting reports of earlier files that concern the same containers.
+    # The waiting rows of earlier files that concern the same containers.
     resumed_rows: list[ImportResult] = dataclasses.field(default_factory=list)
     # How file was read.
     layout: ImportLayout | None = None
-    # With waiting, the container at which to continue. Empty after the last.
+    # With waiting or set_source, the container at which to continue. Empty after the last.
     next_container: str = ""
     # The error that stopped the import and left rows FAILED or PENDING, if any.
     stop_reason: str = ""
+    # With set_source, whether the stored source has the options of file.
+    source_stored: bool = False
     # The number of rows that are COMMITTED. They took effect, whatever status is.
     committed_count: int = 0
     # The number of those that make status REJECTED: the INVALID, REJECTED and FAILED ones.

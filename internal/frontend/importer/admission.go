@@ -1,0 +1,208 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+)
+
+// One update stores no further fact once it has maxUpdateFactCount puts or maxUpdateFactBytes.
+const (
+	maxUpdateFactCount = 128
+	maxUpdateFactBytes = 256 << 10
+)
+
+// admitRequest adds what the request says about the container to its index. isComplete is false if the next update
+// cannot hold all rows.
+func (c *containerImport) admitRequest(ledger reader) (isComplete bool, err error) {
+	if !c.hasWritten {
+		c.sequence = c.index.sequence + 1
+	}
+	if c.request.Resolve != "" {
+		if err := c.admitDecision(c.rows[0]); err != nil {
+			c.rows[0].result = reconciler.NewResult(reconciler.StatusInvalid, "", "%v", err)
+		}
+		return true, nil
+	}
+	for _, entry := range c.index.entries {
+		if options := &entry.Fact.Options; c.request.SetSource && strings.EqualFold(entry.Fact.Source, c.request.Source) &&
+			c.flags.Timezone != "" {
+			options.Timezone = ""
+		}
+	}
+	for rowIndex, next := range c.rows {
+		if len(c.update.Puts) >= maxUpdateFactCount || c.update.SizeVT() >= maxUpdateFactBytes {
+			return false, nil
+		}
+		if next.result == nil {
+			if err := c.admitRow(ledger, next, c.rows[:rowIndex]); err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row) error {
+	source, err := ledger.readSource(next.fact.Source)
+	if err != nil {
+		return err
+	}
+	fact := &next.fact
+	_ = updateLabels(fact, source, func() ([]*nerovav1.ImportCell, error) { return next.PrivateCells, nil })
+	if next.result = checkRow(ledger, source, next, earlierRows); next.result != nil {
+		return nil
+	}
+	entry := cmp.Or(c.index.findEntry(fact.ID), c.adoptWaitingReports(next))
+	if entry == nil {
+		if entry, err = c.addFact(next, c.request.FileName); err != nil {
+			next.result = reconciler.NewResult(reconciler.StatusInvalid, "", "%v", err)
+			return nil
+		}
+		entry.Fact.Sequence, c.index.sequence = c.sequence, max(c.index.sequence, c.sequence)
+		entry.Fact.Baseline, err = c.findBaseline(ledger, next)
+	}
+	fact.ID = entry.Fact.ID
+	c.updateOptions(&entry.Fact, fact, source)
+	return err
+}
+
+// checkRow returns the result of a row that must not become a fact, or nil.
+func checkRow(ledger reader, source *Source, next *row, earlierRows []*row) *nerovav1.ImportResult {
+	fact := &next.fact
+	if next.Report != nil && !ledger.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
+		return reconciler.NewResult(reconciler.StatusRejected, reconciler.CodeRuleVersion,
+			"EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
+	}
+	if _, revisionName := getLabelRule(fact, source); revisionName != "" && fact.Labels.Revision == 0 {
+		return reconciler.NewResult(reconciler.StatusInvalid, "",
+			"the revision column %q needs an integer, or a time such as 2026-07-01 14:05", revisionName)
+	}
+	if resolver.HasTimeOfDay(next.eventTime) || fact.IsAmendment() || fact.Labels.Key != "" ||
+		cmp.Or(source.Identity, fact.Options.Identity) == resolver.IdentityDocument {
+		return nil
+	}
+	index := slices.IndexFunc(earlierRows, func(earlier *row) bool {
+		return earlier.fact.ID == fact.ID ||
+			(next.Report == nil && earlier.fact.Values == fact.Values && earlier.fact.Receiver == fact.Receiver)
+	})
+	if last := len(earlierRows) - 1; index < 0 ||
+		(earlierRows[last].fact.ID == fact.ID && earlierRows[last].result == nil) {
+		return nil
+	}
+	return reconciler.NewResult(reconciler.StatusRejected, reconciler.CodeAmbiguousRow,
+		"nothing tells the row from %s; give each move an id or a time of day, or remove one row",
+		FormatLocation(earlierRows[index].Line, earlierRows[index].Segment))
+}
+
+// addFact adds the entry of source to the index, and its record to the next update.
+func (c *containerImport) addFact(source *row, fileName string) (*reconciler.Entry, error) {
+	value := encodeJSON(&factRecord{Format: factFormat, File: fileName, Row: source.ImportRow})
+	if len(value) > records.MaxValueBytes {
+		return nil, fmt.Errorf("the row's private record has %d bytes, limit %d", len(value), records.MaxValueBytes)
+	}
+	if !c.request.DryRun {
+		c.update.Puts = append(c.update.Puts, &nerovav1.Put{Key: FactPrefix + source.fact.ID, Value: value})
+	}
+	entry := &reconciler.Entry{Fact: source.fact, File: fileName, Line: source.Line, Segment: source.Segment}
+	c.index.entries = append(c.index.entries, entry)
+	return entry, nil
+}
+
+// includesScope reports whether the credential of imported may do all that the credential of stored may.
+func includesScope(imported, stored *resolver.Fact) bool {
+	allowed := strings.Fields(imported.Operations)
+	isDenied := func(operation string) bool { return !slices.Contains(allowed, operation) }
+	return len(allowed) == 0 ||
+		(stored.Operations != "" && !slices.ContainsFunc(strings.Fields(stored.Operations), isDenied))
+}
+
+// updateOptions gives stored the scope and the flags of imported, its latest reading. Flags that the source has are
+// left to the source. A credential with a smaller scope changes nothing, since a later import would act on it.
+func (c *containerImport) updateOptions(stored, imported *resolver.Fact, source *Source) {
+	if !includesScope(imported, stored) {
+		return
+	}
+	options, flags, formerZone := &stored.Options, imported.Options, stored.Options.Timezone
+	chooseOption := func(option *string, flag, declared string) {
+		if *option = cmp.Or(flag, *option); declared != "" {
+			*option = ""
+		}
+	}
+	chooseOption(&options.Identity, flags.Identity, source.Identity)
+	chooseOption(&options.RevisionColumn, flags.RevisionColumn, source.RevisionColumn)
+	chooseOption(&options.Timezone, flags.Timezone, source.Timezone)
+	chooseOption(&options.Operator, flags.Operator, source.Parties[strings.ToUpper(stored.OperatorCode)])
+	chooseOption(&options.DefaultReceiver, flags.DefaultReceiver, "")
+	chooseOption(&options.Batch, flags.Batch, "")
+	chooseOption(&stored.Values.Location, imported.Values.Location, "")
+	chooseOption(&stored.Values.Facility, imported.Values.Facility, "")
+	options.AsMarked, stored.Operations = options.AsMarked || flags.AsMarked, imported.Operations
+	for _, entry := range c.index.entries {
+		other := &entry.Fact
+		if other.Source != stored.Source || other.IsMessage() != stored.IsMessage() || other.Legacy != "" ||
+			!includesScope(imported, other) {
+			continue
+		}
+		if other.Mode == stored.Mode {
+			other.Options.Identity = cmp.Or(other.Options.Identity, options.Identity)
+		}
+		// The other versions of a row keep its instant when it is read in another zone.
+		if other.Options.Timezone == formerZone && other.Values.EventTime == stored.Values.EventTime &&
+			other.Values.EventType == stored.Values.EventType {
+			other.Options.Timezone = options.Timezone
+		}
+	}
+}
+
+// addDecision returns the row of the fact that the request's decision concerns.
+func (r *runner) addDecision() ([]*row, error) {
+	request := r.request
+	flags := []bool{request.SameAs != "", request.NewMove, request.After != "", request.Discard, request.Apply}
+	if len(slices.DeleteFunc(flags, func(isSet bool) bool { return !isSet })) != 1 {
+		return nil, newInvalidArgument(errors.New("expected one of --same-as, --new-move, --after, --discard and --apply"))
+	}
+	number, digest, _ := strings.Cut(request.Resolve, "/")
+	if normalized, err := custody.NormalizeMarking(number); err != nil || normalized != number || digest == "" {
+		return nil, newInvalidArgument(fmt.Errorf("the fact is %.80q, expected CONTAINER/DIGEST", request.Resolve))
+	}
+	container := r.addContainer(number)
+	container.rows = []*row{{ImportRow: &nerovav1.ImportRow{}, container: number,
+		fact: resolver.Fact{ID: request.Resolve}}}
+	return container.rows, r.checkFullScope()
+}
+
+func (c *containerImport) admitDecision(subject *row) error {
+	request, otherID := c.request, c.request.SameAs+c.request.After
+	for _, id := range []string{subject.fact.ID, cmp.Or(otherID, subject.fact.ID)} {
+		if c.index.findEntry(id) == nil {
+			return fmt.Errorf(`container %s has no fact %.80q; "nerova import --waiting" lists the held facts`, c.number, id)
+		}
+	}
+	if otherID == subject.fact.ID {
+		return errors.New("--same-as and --after must name another fact")
+	}
+	entry := c.index.findEntry(subject.fact.ID)
+	subject.Line, subject.Segment = entry.Line, entry.Segment
+	decision := &entry.Fact.Decision
+	switch {
+	case request.SameAs != "" || request.NewMove:
+		decision.SameAs, decision.IsNewMove = request.SameAs, request.NewMove
+	case request.After != "":
+		decision.After = request.After
+	case request.Apply:
+		decision.ApplySequence = c.sequence
+	}
+	decision.Sequence, decision.IsDiscarded, entry.Fact.Operations = c.sequence, request.Discard, ""
+	c.index.sequence = c.sequence
+	return nil
+}

@@ -1,0 +1,138 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
+)
+
+const (
+	indexFormat = 1
+	// pageEntryCount is the number of entries on each page of an index but the last.
+	pageEntryCount = 16
+)
+
+// indexPage is a record with some of a container's entries. Page 0 is the head: it has the newest entries and the other
+// fields, and every write expects its version, which serializes concurrent imports. Pages 1 and up have the older
+// entries in order, and are written only when one of those changes.
+type indexPage struct {
+	Format int `json:"format"`
+	// Sequence is that of the container's last import or decision.
+	Sequence      int                   `json:"sequence,omitempty"`
+	FullPageCount int                   `json:"full_page_count,omitempty"`
+	Pending       *reconciler.Operation `json:"pending,omitempty"`
+	Entries       []*reconciler.Entry   `json:"entries"`
+}
+
+// containerIndex is the state of a container's imports.
+type containerIndex struct {
+	number   string
+	sequence int
+	pending  *reconciler.Operation
+	entries  []*reconciler.Entry
+
+	// version is that of the head, or 0. storedPending and storedEntries are what its pages hold.
+	version       uint64
+	storedPending *reconciler.Operation
+	storedEntries []reconciler.Entry
+	// isListed means that the container's record under WaitingPrefix exists.
+	isListed  bool
+	byteCount int
+}
+
+func (i *containerIndex) getPageKey(pageNumber int) string {
+	return IndexPrefix + i.number + "/" + strconv.Itoa(pageNumber)
+}
+
+func (i *containerIndex) getWaitingKey() string { return WaitingPrefix + i.number + "/index" }
+
+func (r reader) readIndex(number string) (*containerIndex, error) {
+	index := &containerIndex{number: number}
+	readPage := func(pageNumber int) (page indexPage, version uint64, err error) {
+		record, err := r.Query.GetRecord(index.getPageKey(pageNumber))
+		if err == nil && (record.Version != 0 || pageNumber > 0) {
+			err = decodeRecord(record.Key, record.Value, &page, &page.Format, indexFormat)
+		}
+		index.byteCount += len(record.Value)
+		return page, record.Version, err
+	}
+	head, version, err := readPage(0)
+	for pageNumber := 1; pageNumber <= head.FullPageCount && err == nil; pageNumber++ {
+		var page indexPage
+		page, _, err = readPage(pageNumber)
+		index.entries = append(index.entries, page.Entries...)
+	}
+	index.sequence, index.pending, index.entries = head.Sequence, head.Pending, append(index.entries, head.Entries...)
+	waitingVersion, waitingErr := r.Query.GetRecordVersion(index.getWaitingKey())
+	if err := cmp.Or(err, waitingErr); err != nil {
+		return nil, err
+	}
+	if slices.Contains(index.entries, nil) ||
+		(head.Pending != nil && (head.Pending.Arguments == nil || index.findEntry(head.Pending.Fact) == nil)) {
+		return nil, newRecordError(index.getPageKey(0))
+	}
+	index.markStored(version)
+	index.isListed = waitingVersion != 0
+	return index, nil
+}
+
+// findEntry returns the entry of the fact with id, or nil.
+func (i *containerIndex) findEntry(id string) *reconciler.Entry {
+	for _, entry := range slices.Backward(i.entries) {
+		if entry.Fact.ID == id {
+			return entry
+		}
+	}
+	return nil
+}
+
+func (i *containerIndex) hasWaitingEntry() bool {
+	return slices.ContainsFunc(i.entries, func(entry *reconciler.Entry) bool {
+		return entry.Progress == reconciler.ProgressWaiting
+	})
+}
+
+// markStored records that the index is stored as it is, with the head at version.
+func (i *containerIndex) markStored(version uint64) {
+	i.version, i.storedPending, i.storedEntries, i.isListed = version, i.pending, i.storedEntries[:0], i.hasWaitingEntry()
+	for _, entry := range i.entries {
+		i.storedEntries = append(i.storedEntries, *entry)
+	}
+}
+
+// hasChangedEntries reports whether the entries from start to end differ from the stored ones.
+func (i *containerIndex) hasChangedEntries(start, end int) bool {
+	return end > len(i.storedEntries) || !slices.EqualFunc(i.entries[start:end], i.storedEntries[start:end],
+		func(entry *reconciler.Entry, stored reconciler.Entry) bool { return *entry == stored })
+}
+
+// completeUpdate adds the writes that store the index to update. It returns nil if nothing has changed.
+func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Update {
+	switch isWaiting := i.hasWaitingEntry(); {
+	case isWaiting && !i.isListed:
+		update.Puts = append(update.Puts,
+			&nerovav1.Put{Key: i.getWaitingKey(), Value: fmt.Appendf(nil, `{"format":%d}`, moveFormat)})
+	case !isWaiting && i.isListed:
+		update.Deletes = append(update.Deletes, &nerovav1.Delete{Key: i.getWaitingKey()})
+	}
+	if len(update.Puts)+len(update.Deletes) == 0 && i.pending == i.storedPending &&
+		!i.hasChangedEntries(0, len(i.entries)) {
+		return nil
+	}
+	fullPageCount := (len(i.entries) - 1) / pageEntryCount
+	for pageIndex := range fullPageCount {
+		start, end := pageIndex*pageEntryCount, (pageIndex+1)*pageEntryCount
+		if end >= len(i.storedEntries) || i.hasChangedEntries(start, end) {
+			page := &indexPage{Format: indexFormat, Entries: i.entries[start:end]}
+			update.Puts = append(update.Puts, &nerovav1.Put{Key: i.getPageKey(pageIndex + 1), Value: encodeJSON(page)})
+		}
+	}
+	head := &indexPage{indexFormat, i.sequence, fullPageCount, i.pending, i.entries[fullPageCount*pageEntryCount:]}
+	update.Puts = append(update.Puts,
+		&nerovav1.Put{Key: i.getPageKey(0), Value: encodeJSON(head), ExpectedVersion: new(i.version)})
+	return update
+}

@@ -1,0 +1,150 @@
+package reconciler
+
+import (
+	"slices"
+
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// A carrier gets copies of a terminal's reports. Importing the copy of an arrival must not take the container from the
+// terminal, and an edited copy of a CSV row must not record its move again.
+
+// isCopyOf reports whether the move is known to be a copy of another company's report of record.
+func (t *task) isCopyOf(record *custody.Record) bool {
+	giver, receiver := record.GetParties()
+	return !t.isOwn(record) && !t.IsNewMove && record.Event.Type == t.event.Type && resolver.HasTimeOfDay(t.Time) &&
+		t.hasTime(record, resolver.IsSameInstant) &&
+		(!t.event.IsArrival() || giver == t.Company || receiver == t.Company || t.isCarrierOf(record))
+}
+
+// hasDelivered reports whether the sender of record received the container from the company, with an arrival.
+// A discharge after another kind of arrival follows a voyage, and so can be at any terminal.
+func (t *task) hasDelivered(record *custody.Record) bool {
+	transfer := t.FindNewest(func(next *custody.Record) bool {
+		return next.Index < record.Index && next.Output.Action.IsTransfer() && next.Output.Holder == record.Origin &&
+			next.Output.Action != custody.ActionReversed && !next.IsWithdrawn()
+	})
+	if transfer == nil {
+		return false
+	}
+	giver, _ := transfer.GetParties()
+	return giver == t.Company && transfer.Event.IsArrival() &&
+		(record.Event.Type != "DISC" || transfer.Event.Type == "DISC")
+}
+
+// isCarrierOf reports whether the company is known to get copies of the terminal's report of record. A delivery
+// to the container's operator or prefix owner does not show that.
+func (t *task) isCarrierOf(record *custody.Record) bool {
+	carriers := []string{t.findOperator(), custody.FindPrefixOwner(t.Config, t.DryRun.Container.Number)}
+	return slices.Contains(carriers, t.Company) || (record.Output.Action == custody.ActionMoved &&
+		!slices.Contains(carriers, record.Origin) && t.hasDelivered(record))
+}
+
+// checkSimilarEntries holds a new move if an entry with its type and clock time may or may not be that move.
+func (t *task) checkSimilarEntries() {
+	takesContainer := t.event.IsArrival() && t.DryRun.Container.Holder != t.Company
+	similar := t.findRecord(func(record *custody.Record) bool {
+		giver, _ := record.GetParties()
+		isMovement := record.Output.Action == custody.ActionMoved
+		switch {
+		case t.owners[record.Index] != nil || record.Event.Type != t.event.Type ||
+			!t.hasTime(record, resolver.IsSameReading):
+			return false
+		case t.isOwn(record) || (IsStanding(record) && giver == t.Company):
+			return IsStanding(record)
+		case !IsStanding(record) && !isMovement:
+			return record.State == custody.StateReversed && t.isCarrierOf(record)
+		case !isMovement && resolver.HasTimeOfDay(t.Time):
+			return takesContainer
+		}
+		// A move of the operator that the row names is no terminal's report.
+		return t.isCarrierOf(record) || (takesContainer && t.findOperator() != record.Origin)
+	})
+	switch {
+	case similar == nil:
+	case !IsStanding(similar):
+		t.rejectWithdrawnMove(similar, string(similar.State))
+	default:
+		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s of %s has the row's event type and "+
+			"clock time; if the row is another move, run %s, or else use --discard", t.FormatPosition(similar.Index),
+			similar.Origin, resolver.FormatCommand(t.Creator, "--new-move"))
+	}
+}
+
+// checkRepeatedEvent holds a CSV row without a key that may be an imported row with an edited time or location.
+func (t *task) checkRepeatedEvent() {
+	if t.Creator.IsMessage() {
+		return
+	}
+	for _, record := range t.listPossibleOriginals() {
+		// A file that states both moves has no edited copy.
+		if owner := t.owners[record.Index]; owner != nil && !owner.isRequested && t.MayBeCopyOf(owner.Move) &&
+			t.isOwn(record) && t.canBeMove(record) {
+			t.setHold(resolver.NewCopyHold(t.Move, owner.Latest, "because the container cannot make that move twice in a row"))
+		}
+	}
+}
+
+// listPossibleOriginals returns the entries of the move's type that no other move separates from it.
+func (t *task) listPossibleOriginals() (records []*custody.Record) {
+	isHandoff := t.Creator.Mode == importfile.ModeHandoff
+	if !isHandoff && !t.event.IsArrival() && !t.event.IsDeparture() && !t.Time.IsZero() {
+		return nil
+	}
+	repeatsFile := slices.ContainsFunc(t.tasks, func(other *task) bool {
+		return other.isRequested && other.Creator.Sequence < t.Creator.Sequence
+	})
+	var previous, next *custody.Record
+	latest := t.getCustody().LatestMove
+	for index := range t.DryRun.Projection.Records {
+		record := &t.DryRun.Projection.Records[index]
+		switch unixMilli := record.Event.Time.UnixMilli; {
+		case !record.IsEffective || record.Output.Action == custody.ActionRemarked:
+		case record.Event.Time.IsZero():
+			// A file that repeats the container's other rows and lacks this one has it in edited form.
+			if record.Output.Action == custody.ActionMoved && (record == latest || (repeatsFile && t.Time.IsZero())) {
+				records = append(records, record)
+			}
+			previous = nil
+		// A handoff at the time of the container's return need not follow that return.
+		case t.Time.IsZero() || (isHandoff && unixMilli == t.Time.UnixMilli):
+		case unixMilli <= t.Time.UnixMilli && (previous == nil || unixMilli >= previous.Event.Time.UnixMilli):
+			previous = record
+		case unixMilli > t.Time.UnixMilli && (next == nil || unixMilli < next.Event.Time.UnixMilli):
+			next = record
+		}
+	}
+	// A later row of the same file is not recorded yet.
+	if next != nil && slices.ContainsFunc(t.tasks, func(other *task) bool {
+		return other.isRequested && other.Time.UnixMilli > t.Time.UnixMilli &&
+			other.Time.UnixMilli < next.Event.Time.UnixMilli
+	}) {
+		next = nil
+	}
+	return slices.DeleteFunc(append(records, next, previous), func(record *custody.Record) bool {
+		return record == nil || record.Event.Type != t.event.Type
+	})
+}
+
+// mayBeNextMove reports whether a row without a key or a time of day can be a second move like record, such as the
+// next voyage, as well as record itself. Only a container's last row in a file says where it is now.
+func (t *task) mayBeNextMove() bool {
+	if !t.IsFile || !t.isRequested || t.HasKey || t.Latest.IsMessage() || resolver.HasTimeOfDay(t.Time) ||
+		t.Creator.Mode == importfile.ModeRegister || !t.canRunNow() {
+		return false
+	}
+	lastID := t.Requested[len(t.Requested)-1]
+	return slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return fact.ID == lastID }) && t.hasMovedSince()
+}
+
+// hasMovedSince reports whether the container has moved after record, within the move's date if it has one.
+func (t *task) hasMovedSince() bool {
+	latest := t.getCustody().LatestMove
+	if t.Creator.Mode == importfile.ModeHandoff {
+		latest = t.getCustody().HolderChange
+	}
+	return latest.Index > t.findCorrectionTarget(t.record).Index &&
+		(t.Time.IsZero() || latest.GetEffectiveTime() < t.Time.ToTime().AddDate(0, 0, 1).UnixMilli())
+}

@@ -1,0 +1,173 @@
+package reconciler
+
+import (
+	"fmt"
+	"slices"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+)
+
+// The values of Operation.Purpose.
+const (
+	purposeCreate   = "create"
+	purposeCorrect  = "correct"
+	purposeWithdraw = "withdraw"
+	// purposeClose withdraws an obsolete proposal.
+	purposeClose = "close"
+)
+
+// Operation is a custody transaction that is stored before it is sent. Its JSON is a stored format.
+//
+// Any import of the container sends it again until the history shows its outcome, so it must commit at most once. A
+// new move expects the container's version, a withdrawal cannot be repeated, and a correction has a RequestID.
+type Operation struct {
+	// Fact is the ID of the entry with the move's binding.
+	Fact      string                     `json:"fact"`
+	Purpose   string                     `json:"purpose"`
+	Kind      custody.Kind               `json:"kind"`
+	Arguments *nerovav1.CustodyOperation `json:"arguments"`
+	// LastIndex is that of the container's last entry before the operation.
+	LastIndex uint64 `json:"last_index"`
+	// Receiver and ApplySequence are those of the binding after the operation.
+	Receiver      string `json:"receiver,omitempty"`
+	ApplySequence int    `json:"apply_sequence,omitempty"`
+	// RequestID is set by the caller if Kind is custody.KindCorrect.
+	RequestID string `json:"request_id,omitempty"`
+}
+
+// IsPreliminary reports whether the operation changes no move.
+func (o *Operation) IsPreliminary() bool { return o.Purpose == purposeClose }
+
+// NewArguments returns an operation on container with values as its event.
+func NewArguments(container string, values *resolver.Values) *nerovav1.CustodyOperation {
+	return &nerovav1.CustodyOperation{
+		Container: container, EventType: values.EventType, EventTime: values.EventTime, Location: values.Location,
+		Load: values.Load, Seals: values.ListSeals(), Remark: values.Remark, OutsideParty: values.OutsideParty,
+		Vessel: values.Vessel, Voyage: values.Voyage, Facility: values.Facility,
+	}
+}
+
+// planOperation predicts an operation for the binding of entry. It sets the planner's operation, or else the result.
+func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, arguments *nerovav1.CustodyOperation) {
+	payload, err := t.EncodeOperation(kind, arguments)
+	if err != nil {
+		t.result = NewResult(StatusInvalid, "", "%v", err)
+		return
+	}
+	if custody.NeedsRuleVersion2(payload) && !t.Config.HasRuleVersion(consortium.RuleVersion2) {
+		t.result = NewResult(StatusRejected, CodeRuleVersion, "the row needs a %s that rule version 1 cannot express", kind)
+		return
+	}
+	if err := t.AuthorizeWrite(nerovav1.NewCustodyTransaction(kind.String(), arguments)); err != nil {
+		t.result = NewResult(StatusFailed, "", "%v", err)
+		return
+	}
+	causes := []*resolver.Fact{t.Latest}
+	if purpose == purposeCreate {
+		causes = append(causes, t.Creator)
+	}
+	for _, cause := range causes {
+		if !cause.AllowsOperation(kind) {
+			t.result = NewResult(StatusFailed, "", "permission denied: the credential that imported %s lacks the "+
+				"operation %s; run %s", cause.ID, kind, resolver.FormatCommand(cause, "--apply"))
+			return
+		}
+	}
+	operation := &Operation{
+		Fact: entry.Fact.ID, Purpose: purpose, Kind: kind, Arguments: arguments, LastIndex: t.DryRun.Container.LastIndex,
+		Receiver: t.findReceiver(), ApplySequence: t.ApplySequence,
+	}
+	_, outcome, err := t.DryRun.Apply(t.Company, payload)
+	if t.err = err; outcome.IsCommitted() {
+		t.operation = operation
+	} else {
+		t.result = NewResult(StatusRejected, outcome.Code, "%s", outcome.Reason)
+	}
+}
+
+// settlePendingOperation binds the entry of Pending, or discards an operation that cannot commit any more. isRepeated
+// means that it must be sent again instead.
+func (input *Input) settlePendingOperation() (isRepeated bool, err error) {
+	pending := input.Pending
+	if pending == nil {
+		return false, nil
+	}
+	payload, err := input.EncodeOperation(pending.Kind, pending.Arguments)
+	if err != nil {
+		return false, err
+	}
+	sent, err := custody.DecodeOperation(payload)
+	if err != nil {
+		return false, err
+	}
+	values := resolver.NewValues(&sent.Event)
+	record := input.FindNewest(func(record *custody.Record) bool {
+		return record.Index > pending.LastIndex && record.Origin == input.Company && isEntryOf(record, &sent, &values)
+	})
+	if record != nil {
+		input.CompleteOperation(record.Output.Action == custody.ActionCorrectionProposed, input.FormatPosition(record.Index))
+		return false, nil
+	}
+	_, outcome, err := input.DryRun.Apply(input.Company, payload)
+	// The cause of a rejection can end before a delayed correction runs, so only the ledger's rejection settles one.
+	if err != nil || (!outcome.IsCommitted() && pending.RequestID == "") {
+		input.Pending = nil
+		return false, err
+	}
+	if err := input.AuthorizeWrite(nerovav1.NewCustodyTransaction(pending.Kind.String(), pending.Arguments)); err != nil {
+		return false, fmt.Errorf("an interrupted import of %s must be completed first: %w", pending.Fact, err)
+	}
+	return true, nil
+}
+
+// isEntryOf reports whether record has the operation sent, whose event is values.
+func isEntryOf(record *custody.Record, sent *custody.Operation, values *resolver.Values) bool {
+	actual := &record.Operation
+	actualValues := resolver.NewValues(&actual.Event)
+	return actual.Kind == sent.Kind && actual.ExpectedVersion == sent.ExpectedVersion && actual.Reverse == sent.Reverse &&
+		(sent.Reference == 0 || actual.Reference == sent.Reference) && actual.Event.Time == sent.Event.Time &&
+		(!record.Access.IsReadable() ||
+			(actual.ClearedFields == sent.ClearedFields && values.ListDifferences(&actualValues) == nil))
+}
+
+// CompleteOperation records that Pending has committed at position. isProposed means that it needs a confirmation.
+func (input *Input) CompleteOperation(isProposed bool, position string) {
+	pending := input.Pending
+	input.Pending = nil
+	index := slices.IndexFunc(input.Entries, func(entry *Entry) bool { return entry.Fact.ID == pending.Fact })
+	entry := input.Entries[index]
+	binding, values := &entry.Binding, ConvertArguments(pending.Arguments)
+	switch {
+	case pending.Purpose == purposeClose:
+		binding.Amendment, binding.IsProposed = "", false
+	case pending.Purpose == purposeCreate:
+		*binding = Binding{Position: position, Applied: values, Receiver: pending.Receiver}
+	case isProposed:
+		binding.Amendment, binding.IsProposed = position, true
+	case pending.Purpose == purposeWithdraw:
+		binding.IsWithdrawn = true
+	default:
+		binding.Amendment, binding.IsProposed = position, false
+		binding.Applied.MergeFields(&values, pending.Arguments.ClearFields)
+	}
+	if !pending.IsPreliminary() {
+		binding.ApplySequence = pending.ApplySequence
+	}
+	if entry.Progress != ProgressWaiting {
+		entry.Progress = ""
+	}
+}
+
+// ConvertArguments returns the event fields of arguments.
+func ConvertArguments(arguments *nerovav1.CustodyOperation) resolver.Values {
+	values := resolver.NewValues(&custody.Event{
+		Type: arguments.EventType, Location: arguments.Location, Seals: arguments.Seals, Remark: arguments.Remark,
+		OutsideParty: arguments.OutsideParty, Vessel: arguments.Vessel, Voyage: arguments.Voyage,
+		Facility: arguments.Facility,
+	})
+	values.EventTime, values.Load = arguments.EventTime, arguments.Load
+	return values
+}

@@ -1,0 +1,212 @@
+// Package resolver derives the desired moves of one container from the set of its imported facts. It reads no ledger
+// and no clock, and neither the order nor a repetition of the facts changes its result.
+package resolver
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
+)
+
+// The identity rules. The two prefixes precede an RFF qualifier and a CSV header.
+const (
+	IdentityDocument        = "document"
+	IdentityEvent           = "event"
+	IdentityReferencePrefix = "reference:"
+	IdentityColumnPrefix    = "column:"
+)
+
+// The values of Hold.Code.
+const (
+	CodeIdentityUndeclared = "identity_undeclared"
+	CodeMissingKey         = "missing_key"
+	CodeMissingOriginal    = "missing_original"
+	CodeInvalidSequence    = "invalid_sequence"
+	CodeInvalidTime        = "invalid_time"
+	CodeUnordered          = "unordered"
+	CodeConflict           = "conflict"
+	CodeRepeatedEvent      = "repeated_event"
+	CodeLegacyConflict     = "legacy_conflict"
+)
+
+// The values of Fact.Legacy.
+const (
+	// LegacyState is the last state of a move in a record of format 1 or 2.
+	LegacyState = "state"
+	// LegacyRejected is a LegacyState that the ledger has not accepted.
+	LegacyRejected = "rejected"
+	// LegacyAlias is an earlier report or ledger version of such a move. It only identifies the move.
+	LegacyAlias = "alias"
+)
+
+// Source holds the rules that are declared for a sender.
+type Source struct {
+	Identity, Timezone string
+	// Parties maps operator codes, in upper case, to members.
+	Parties map[string]string
+}
+
+// Fact is one CSV row or EQD group without its private cells. It is comparable, and its JSON is a stored format.
+type Fact struct {
+	// ID is "CONTAINER/DIGEST".
+	ID string `json:"id"`
+	// Sequence numbers the container's imports. It is that of the first import with the fact.
+	Sequence int    `json:"sequence"`
+	Source   string `json:"source,omitempty"`
+	Mode     string `json:"mode"`
+	// Function is that of an EDIFACT message, and empty for a CSV row.
+	Function         string `json:"function,omitempty"`
+	Document         string `json:"document,omitempty"`
+	PreviousDocument string `json:"previous_document,omitempty"`
+	IssueTime        string `json:"issue_time,omitempty"`
+	OperatorCode     string `json:"operator_code,omitempty"`
+	// Receiver is that of a row in handoff mode.
+	Receiver string `json:"receiver,omitempty"`
+	Values   Values `json:"values"`
+	// ClearedFields names the fields that a change removes, separated by spaces.
+	ClearedFields string `json:"cleared_fields,omitempty"`
+	// Operations, unless empty, lists those that the fact's credential may send, separated by spaces.
+	Operations string   `json:"operations,omitempty"`
+	Options    Options  `json:"options,omitzero"`
+	Labels     Labels   `json:"labels,omitzero"`
+	Decision   Decision `json:"decision,omitzero"`
+	// Baseline is the ID of the legacy state that has the fact's key or fingerprint.
+	Baseline string `json:"baseline,omitempty"`
+	Legacy   string `json:"legacy,omitempty"`
+}
+
+// Options holds the flags of a fact's import that no stored source has.
+type Options struct {
+	Identity        string `json:"identity,omitempty"`
+	RevisionColumn  string `json:"revision_column,omitempty"`
+	Timezone        string `json:"timezone,omitempty"`
+	Operator        string `json:"operator,omitempty"`
+	DefaultReceiver string `json:"default_receiver,omitempty"`
+	Batch           string `json:"batch,omitempty"`
+	AsMarked        bool   `json:"as_marked,omitempty"`
+}
+
+// Labels holds what is derived from a fact's private cells.
+type Labels struct {
+	// Rule names the identity and the revision column under which Key and Revision were read.
+	Rule     string `json:"rule,omitempty"`
+	Key      string `json:"key,omitempty"`
+	Revision int64  `json:"revision,omitempty"`
+	// TextDigest covers all cells of a CSV row, whatever options it is read with.
+	TextDigest string `json:"text_digest,omitempty"`
+	// LineDigest covers the file name, the line and the private cells of a CSV row, if those have a digit.
+	LineDigest string `json:"line_digest,omitempty"`
+}
+
+// Decision is the sum of an operator's decisions about a fact.
+type Decision struct {
+	// Sequence is that of the latest decision, and ApplySequence that of the latest --apply.
+	Sequence      int    `json:"sequence"`
+	ApplySequence int    `json:"apply_sequence,omitempty"`
+	SameAs        string `json:"same_as,omitempty"`
+	After         string `json:"after,omitempty"`
+	IsNewMove     bool   `json:"new_move,omitempty"`
+	IsDiscarded   bool   `json:"discarded,omitempty"`
+}
+
+// IsMessage reports whether the fact is from an EDIFACT message.
+func (f *Fact) IsMessage() bool { return f.Function != "" }
+
+// IsAmendment reports whether the fact changes, replaces or cancels another message.
+func (f *Fact) IsAmendment() bool {
+	return f.IsMessage() && f.Function != importfile.FunctionOriginal && f.Function != importfile.FunctionDuplicate
+}
+
+func (f *Fact) isCancellation() bool { return f.Function == importfile.FunctionCancellation }
+
+func (f *Fact) isLegacyState() bool { return f.Legacy == LegacyState || f.Legacy == LegacyRejected }
+
+// isAssigned reports whether a decision replaces the identity rule.
+func (f *Fact) isAssigned() bool { return f.Decision.IsNewMove || f.Decision.SameAs != "" }
+
+// AllowsOperation reports whether the fact's credential may send kind.
+func (f *Fact) AllowsOperation(kind custody.Kind) bool {
+	return f.Operations == "" || slices.Contains(strings.Fields(f.Operations), kind.String())
+}
+
+// Hold says why a move is not sent, and which command decides it.
+type Hold struct {
+	Code, Reason string
+	// Original, unless nil, is the fact of which the move may be an edited copy.
+	Original *Fact
+}
+
+func newHold(code, format string, values ...any) *Hold {
+	return &Hold{Code: code, Reason: fmt.Sprintf(format, values...)}
+}
+
+// FormatCommand returns the quoted command that stores the decision flags about fact.
+func FormatCommand(fact *Fact, flags string) string {
+	return `"nerova import resolve ` + fact.ID + " " + flags + `"`
+}
+
+// node is a fact under the rules of its source.
+type node struct {
+	*Fact
+	identity  string
+	state     State
+	time      custody.EventTime
+	issueTime importfile.IssueTime
+	// hold, unless nil, keeps the fact out of every other fact's group.
+	hold *Hold
+	// isObsolete means that a legacy state includes the fact's effect.
+	isObsolete bool
+	// parent is the next node towards the root of its disjoint set, or nil.
+	parent *node
+}
+
+func (n *node) isEffective() bool {
+	return !n.isObsolete && !n.Decision.IsDiscarded && n.Legacy != LegacyAlias
+}
+
+// locations caches the IANA zones, because loading one reads a file.
+var locations sync.Map
+
+func loadLocation(name string) (*time.Location, error) {
+	if cached, isCached := locations.Load(name); isCached {
+		return cached.(*time.Location), nil
+	}
+	location, err := timetext.ParseLocation(name)
+	if err == nil && location.String() == name {
+		locations.Store(name, location)
+	}
+	return location, err
+}
+
+func newNode(fact *Fact, source Source) *node {
+	n := &node{Fact: fact, identity: cmp.Or(source.Identity, fact.Options.Identity)}
+	n.state = State{
+		Values: fact.Values, Receiver: cmp.Or(fact.Receiver, fact.Options.DefaultReceiver),
+		OperatorCode: strings.ToUpper(fact.OperatorCode),
+	}
+	n.state.Operator = strings.ToLower(cmp.Or(source.Parties[n.state.OperatorCode], fact.Options.Operator))
+	var location *time.Location
+	var err error
+	if zone := cmp.Or(fact.Options.Timezone, source.Timezone); zone != "" {
+		location, err = loadLocation(zone)
+	}
+	n.time = ParseTime(fact.Values.EventTime)
+	if fact.Values.EventTime != "" && n.time.IsZero() && err == nil {
+		var converted time.Time
+		if converted, err = (timetext.Parser{Location: location}).Parse(fact.Values.EventTime); err == nil {
+			n.time, n.state.Values.EventTime = custody.NewEventTime(converted), converted.Format(time.RFC3339Nano)
+		}
+	}
+	if err != nil && !fact.Decision.IsDiscarded {
+		n.hold = newHold(CodeInvalidTime, `event_time: %v; give the source its timezone with "nerova import source set"`, err)
+	}
+	n.issueTime = importfile.ParseIssueTime(fact.IssueTime, cmp.Or(location, n.time.ToTime().Location()))
+	return n
+}

@@ -1,0 +1,217 @@
+package resolver
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// maxSearchStateCount limits the partial orders of tied facts that are evaluated at once.
+const maxSearchStateCount = 256
+
+// version is a move after some of its facts.
+type version struct {
+	state  State
+	isLive bool
+	// creator is the fact that began the present version, and latest the last one with an effect.
+	creator, latest *node
+	// repetitionCount counts the facts that only repeat an earlier one. An order without them is preferred.
+	repetitionCount int
+}
+
+func mergeStates(base, change State, clearedNames []string) State {
+	base.Values.MergeFields(&change.Values, clearedNames)
+	base.Receiver = cmp.Or(change.Receiver, base.Receiver)
+	if change.OperatorCode != "" && (change.OperatorCode != base.OperatorCode || change.Operator != "") {
+		base.OperatorCode, base.Operator = change.OperatorCode, change.Operator
+	}
+	return base
+}
+
+func isSameState(left, right *State) bool {
+	return left.OperatorCode == right.OperatorCode && left.Values.ListDifferences(&right.Values) == nil
+}
+
+// applyFact returns the version after next, and whether next is valid in v.
+func (v version) applyFact(next *node) (version, bool) {
+	switch {
+	case next.isLegacyState():
+		return version{state: next.state, isLive: !next.isCancellation(), creator: next, latest: next}, true
+	case v.isRepeatedBy(next):
+		v.repetitionCount++
+		return v, true
+	case !v.isLive && (!next.IsAmendment() || (next.Decision.IsNewMove && !next.isCancellation())):
+		v.state, v.isLive, v.creator = next.state, true, next
+	case !v.isLive:
+		return v, false
+	case next.isCancellation():
+		v.isLive = false
+	case !next.IsMessage() || next.Function == importfile.FunctionChange:
+		eventType := v.state.Values.EventType
+		v.state = mergeStates(v.state, next.state, strings.Fields(next.ClearedFields))
+		if !next.isAssigned() && ((eventType != "" && eventType != v.state.Values.EventType) ||
+			(next.Mode != v.creator.Mode && v.creator.Legacy == "")) {
+			return v, false
+		}
+	case next.Function == importfile.FunctionReplacement || next.Decision.SameAs != "":
+		// A replacement without an operator does not hand the container to another one.
+		v.state = mergeStates(v.state, next.state, nil)
+		v.state.Values = next.state.Values
+	default:
+		return v, false
+	}
+	v.latest = next
+	return v, true
+}
+
+// isRepeatedBy reports whether next is a retransmission of the version's cancellation or original.
+func (v version) isRepeatedBy(next *node) bool {
+	switch {
+	case v.creator == nil || !next.IsMessage() || next.Decision.SameAs != "":
+		return false
+	case next.IsAmendment():
+		return next.isCancellation() && !v.isLive
+	case !v.isLive && next.Function != importfile.FunctionDuplicate:
+		return false
+	case !HasTimeOfDay(next.time) && !next.hasDeclaredKey() && next.Document != v.creator.Document:
+		return false
+	}
+	return isSameState(&next.state, &v.creator.state) || isSameState(&next.state, &v.state)
+}
+
+// foldGroup applies the facts of a move in every order that their ranks allow. With a hold, the version is only that of
+// one fact, an original if there is any.
+func foldGroup(group []*node) (version, *Hold) {
+	original := group[max(0, slices.IndexFunc(group, func(next *node) bool { return !next.IsAmendment() }))]
+	undecided := version{state: original.state, latest: original}
+	versions, predecessors := []version{{}}, listPredecessors(group)
+	for _, tied := range listTies(group, predecessors) {
+		next, isComplete := applyTiedFacts(versions, tied, predecessors)
+		if !isComplete {
+			return undecided, newUnorderedHold(tied[0], tied[len(tied)-1])
+		}
+		if len(next) == 0 {
+			return undecided, describeInvalidSequence(versions[0], tied)
+		}
+		versions = next
+	}
+	result := slices.MinFunc(versions, func(left, right version) int {
+		return left.repetitionCount - right.repetitionCount
+	})
+	for _, other := range versions {
+		if other.repetitionCount == result.repetitionCount && (other.isLive != result.isLive ||
+			(other.isLive && (!isSameState(&other.state, &result.state) || other.state.Receiver != result.state.Receiver))) {
+			return undecided, describeTie(group, predecessors)
+		}
+	}
+	return result, nil
+}
+
+// applyTiedFacts returns the results of all valid orders of tied after any of versions. isComplete is false if there
+// are too many.
+func applyTiedFacts(versions []version, tied []*node, predecessors precedence) (results []version, isComplete bool) {
+	type searchState struct {
+		version
+		// appliedMask has a bit for each element of tied.
+		appliedMask uint64
+	}
+	if len(tied) > 64 {
+		return nil, false
+	}
+	requiredMasks := make([]uint64, len(tied))
+	for index, next := range tied {
+		for _, predecessor := range predecessors[next] {
+			if predecessorIndex := slices.Index(tied, predecessor); predecessorIndex >= 0 {
+				requiredMasks[index] |= 1 << predecessorIndex
+			}
+		}
+	}
+	var states []searchState
+	for _, start := range versions {
+		states = append(states, searchState{version: start})
+	}
+	for range tied {
+		var successors []searchState
+		for _, state := range states {
+			for index, next := range tied {
+				if state.appliedMask&(1<<index) != 0 || requiredMasks[index]&^state.appliedMask != 0 {
+					continue
+				}
+				applied, isValid := state.applyFact(next)
+				successor := searchState{applied, state.appliedMask | 1<<index}
+				if isValid && !slices.Contains(successors, successor) {
+					successors = append(successors, successor)
+				}
+			}
+			if len(successors) > maxSearchStateCount {
+				return nil, false
+			}
+		}
+		states = successors
+	}
+	for _, state := range states {
+		results = append(results, state.version)
+	}
+	return results, true
+}
+
+func newUnorderedHold(first, second *node) *Hold {
+	return newHold(CodeUnordered, "nothing orders %s and %s, and the result depends on their order; run %s, "+
+		"swap the two, or use --new-move or --discard", first.ID, second.ID, FormatCommand(second.Fact, "--after "+first.ID))
+}
+
+// describeTie names the last two facts of group whose order is unknown.
+func describeTie(group []*node, predecessors precedence) *Hold {
+	for _, tied := range slices.Backward(listTies(group, predecessors)) {
+		// The position of an original usually follows from the functions.
+		slices.SortStableFunc(tied, func(left, right *node) int { return getFunctionRank(right) - getFunctionRank(left) })
+		for index, first := range tied {
+			for _, second := range tied[index+1:] {
+				if !predecessors.hasPath(first, second) && !predecessors.hasPath(second, first) {
+					return newUnorderedHold(second, first)
+				}
+			}
+		}
+	}
+	panic("different results need two unordered facts")
+}
+
+func getFunctionRank(fact *node) int {
+	if fact.IsAmendment() {
+		return 1
+	}
+	return 0
+}
+
+// describeInvalidSequence names a fact of tied that cannot follow start.
+func describeInvalidSequence(start version, tied []*node) *Hold {
+	slices.SortStableFunc(tied, func(left, right *node) int {
+		return cmp.Or(getFunctionRank(left)-getFunctionRank(right), left.Sequence-right.Sequence)
+	})
+	invalid := tied[len(tied)-1]
+	for _, next := range tied[:len(tied)-1] {
+		applied, isValid := start.applyFact(next)
+		if !isValid {
+			invalid = next
+			break
+		}
+		start = applied
+	}
+	switch {
+	case start.latest == nil:
+		return newHold(CodeMissingOriginal, "no original precedes the %s %s; import the original, or run %s, "+
+			"or use --same-as FACT or --new-move", invalid.Function, invalid.ID, FormatCommand(invalid.Fact, "--discard"))
+	case !start.isLive:
+		return newHold(CodeInvalidSequence, "the %s %s follows the cancellation %s; import the reissue, or run %s",
+			invalid.Function, invalid.ID, start.latest.ID, FormatCommand(invalid.Fact, "--discard"))
+	}
+	code := CodeInvalidSequence
+	if !invalid.IsMessage() {
+		code = CodeConflict
+	}
+	return newHold(code, "%s states another move with the key of %s, which is not cancelled; "+
+		"to correct that move run %s, and for another move use --new-move", invalid.ID, start.latest.ID,
+		FormatCommand(invalid.Fact, "--same-as "+start.latest.ID))
+}
