@@ -7,6 +7,7 @@ interface Operation {
   container?: string;
   key?: string;
   company?: string;
+  to?: string;
   contract?: string;
   event_type?: string;
   event_time?: string;
@@ -47,6 +48,7 @@ interface Entry {
   anchor_batch_number?: number;
   credential?: string;
   equivocating_company?: string;
+  disclosed_by?: string;
   giver?: string;
   receiver?: string;
   details_access: DetailsAccess;

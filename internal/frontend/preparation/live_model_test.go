@@ -126,10 +126,17 @@ func (r *liveRun) runStep() {
 }
 
 func TestLiveReportsAndForecastsFollowTheModelOnRandomSequences(t *testing.T) {
-	newScenario := startConsortium(t, consortium.RuleVersion3)
+	for _, ruleVersion := range []int{consortium.RuleVersion3, consortium.RuleVersion4} {
+		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) { runLiveSequences(t, ruleVersion) })
+	}
+}
+
+func runLiveSequences(t *testing.T, ruleVersion int) {
+	newScenario := startConsortium(t, ruleVersion)
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			run := &liveRun{scenario: newScenario(t), random: rand.New(rand.NewPCG(seed, 0))}
+			run.reports.HasRuleVersion4 = ruleVersion >= consortium.RuleVersion4
 			t.Parallel()
 			// Few times make repetitions frequent. They have milliseconds, whole seconds, or one of each.
 			second := time.Now().Add(custody.MaxClockSkew - time.Minute).Truncate(time.Second)
@@ -143,4 +150,13 @@ func TestLiveReportsAndForecastsFollowTheModelOnRandomSequences(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodeRejectsALiveReportThatItHasReceivedBeforeUnderRuleVersion3(t *testing.T) {
+	s := startConsortium(t, consortium.RuleVersion3)(t)
+	s.commit(carrier, client.Register(&client.Custody{}))
+	eventTime := time.Now().Add(-time.Second).Format(time.RFC3339)
+	s.passRound(eventTime, "S1")
+	s.reject(custody.CodeStaleEvent, carrier, newReport(port, eventTime, "S1"))
+	s.commit(carrier, newReport(port, eventTime, "S2"))
 }

@@ -51,6 +51,8 @@ type modelRun struct {
 	// isAnnulled limits a run to one annulment, since each bars two companies from registering the container.
 	isAnnulled bool
 	hasReturns bool
+	// remarks holds the committed ones, which have no event type.
+	remarks []*custodymodel.Move
 }
 
 func drawItem[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }
@@ -124,14 +126,40 @@ func (r *modelRun) sendMoves(sender string, receivers ...string) {
 			move.Position = result.Position
 			r.timeline.AddMove(move)
 		}
-		isExcluded := func(company string) bool { return !move.IsReadableBy(company) }
-		expected, readers := slices.DeleteFunc(slices.Clone(companies), isExcluded), r.listReaders(result)
+		expected, readers := listExpectedReaders(move), r.listReaders(result)
 		require.Subset(r.t, expected, readers, result.Position)
 		// A late movement that is rejected for its position in the request has no giver as a reader.
 		if isCommitted || (index == 0 && verdict == custodymodel.MustReject) {
 			require.Equal(r.t, expected, readers, result.Position)
 		}
 	}
+}
+
+func listExpectedReaders(move *custodymodel.Move) []string {
+	return slices.DeleteFunc(slices.Clone(companies), func(company string) bool { return !move.IsReadableBy(company) })
+}
+
+// runDisclosureStep sends a remark, or a disclosure of a recent move or of a remark.
+func (r *modelRun) runDisclosureStep() {
+	sender, moves := drawItem(r.random, companies...), r.timeline.Moves
+	move := moves[max(0, len(moves)-1-r.random.IntN(5))]
+	switch choice := r.random.IntN(6); {
+	case choice == 0:
+		move = r.timeline.NewRemark(sender)
+		move.Position = r.commit(sender, client.Remark(&client.Custody{Remark: "dent"})).Position
+		r.remarks = append(r.remarks, move)
+	case choice == 1 && len(r.remarks) > 0:
+		move = drawItem(r.random, r.remarks...)
+		fallthrough
+	default:
+		recipient := drawItem(r.random, companies...)
+		result := r.submit(sender, client.Disclose(&client.Custody{Reference: move.Position, To: recipient}))[0]
+		r.t.Log(result.Position, result.Code, sender, "discloses", move.Position, "to", recipient)
+		if r.checkVerdict(r.timeline.JudgeDisclosure(move, sender, recipient), result) {
+			r.timeline.Disclose(move, sender, recipient)
+		}
+	}
+	r.requireReaders(&nerovav1.Result{Position: move.Position}, listExpectedReaders(move)...)
 }
 
 // agreeOn proposes correction as the giver of transfer, confirms it as the receiver, and returns the last result.
@@ -234,10 +262,8 @@ func (r *modelRun) pollFeed(company string, copied *feedCopy) (descriptions []st
 
 func (r *modelRun) checkFeed(company string) {
 	var expected []string
-	for _, move := range r.timeline.Moves {
-		if !move.IsWithdrawn && move.IsReadableBy(company) {
-			expected = append(expected, move.EventType+move.Time.Format(time.RFC3339))
-		}
+	for _, move := range r.timeline.ListFeed(company) {
+		expected = append(expected, move.EventType+move.Time.Format(time.RFC3339))
 	}
 	link := "/v2/events?equipmentReference=" + r.number
 	if r.feeds[company] == nil {
@@ -286,20 +312,23 @@ func (r *modelRun) checkViews() {
 }
 
 func TestViewsAndReadersFollowTheModelOnRandomSequences(t *testing.T) {
-	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3, consortium.RuleVersion4} {
 		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
 			newScenario := startConsortium(t, ruleVersion)
 			for seed := range *modelSeedCount {
 				t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 					run := &modelRun{
 						scenario: newScenario(t), random: rand.New(rand.NewPCG(seed, uint64(ruleVersion))),
-						timeline:  custodymodel.Timeline{HasRuleVersion3: ruleVersion == consortium.RuleVersion3},
+						timeline:  custodymodel.Timeline{HasRuleVersion3: ruleVersion >= consortium.RuleVersion3},
 						usedHours: map[int]bool{}, feeds: map[string]*feedCopy{}, hasReturns: seed >= firstReturningSeed,
 					}
 					t.Parallel()
 					run.sendMoves(carrier, carrier)
 					for range modelStepCount {
 						run.runStep()
+						if ruleVersion >= consortium.RuleVersion4 {
+							run.runDisclosureStep()
+						}
 						run.checkViews()
 					}
 				})

@@ -61,7 +61,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 	now, hasVersion2 := time.Now(), p.hasRuleVersion2()
 	var required requirements
 	if hasVersion2 {
-		required = p.findRequirements(items, now)
+		required = p.findRequirements(request.ID, items, now)
 	} else if p.dependsOnRuleVersion(request.Transactions, items) {
 		required.needsRuleVersion = true
 	}

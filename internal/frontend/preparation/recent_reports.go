@@ -19,34 +19,37 @@ type recentReports struct {
 	mutex   sync.Mutex
 	buckets [recentSecondCount]struct {
 		second int64
-		hashes map[uint64]struct{}
+		// origins maps the hash of a report to that of the first request id and offset that had it.
+		origins map[uint64]uint64
 	}
 }
 
-// markRepetitions sets item.mayBeRepeated in the items of a request that arrived at now.
-func (r *recentReports) markRepetitions(items []item, now time.Time) {
+// markRepetitions sets item.mayBeRepeated in the items of the request with requestID, which arrived at now.
+func (r *recentReports) markRepetitions(requestID string, items []item, now time.Time) {
 	for index := range items {
 		operation := &items[index].operation
 		kind := operation.Kind
 		if (kind == custody.KindHandoff || kind == custody.KindReceive || kind == custody.KindAccept) &&
 			operation.ExpectedVersion == 0 && operation.HasDetailsInWholeSecond() &&
 			now.Sub(time.UnixMilli(operation.Event.Time.UnixMilli)).Abs() <= liveEventAge {
-			items[index].mayBeRepeated = r.addReport(operation)
+			items[index].mayBeRepeated = r.addReport(operation, maphash.String(reportSeed, requestID)+uint64(index))
 		}
 	}
 }
 
-// addReport reports whether the set already had a report with the container, the type and the time of operation.
-func (r *recentReports) addReport(operation *custody.Operation) (isKnown bool) {
+// addReport reports whether the set has an equal report from another origin. A retry has the same origin.
+func (r *recentReports) addReport(operation *custody.Operation, origin uint64) (isRepeated bool) {
 	second := operation.Event.Time.UnixMilli / time.Second.Milliseconds()
-	hash := maphash.Comparable(reportSeed, [...]string{operation.Container, operation.Event.Type})
+	hash := maphash.Comparable(reportSeed, [...]string{operation.Container, operation.Company, operation.Event.Type})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	bucket := &r.buckets[second%recentSecondCount]
 	if bucket.second != second {
-		bucket.second, bucket.hashes = second, make(map[uint64]struct{}, len(bucket.hashes))
+		bucket.second, bucket.origins = second, make(map[uint64]uint64, len(bucket.origins))
 	}
-	_, isKnown = bucket.hashes[hash]
-	bucket.hashes[hash] = struct{}{}
-	return isKnown
+	if firstOrigin, isKnown := bucket.origins[hash]; isKnown {
+		return firstOrigin != origin
+	}
+	bucket.origins[hash] = origin
+	return false
 }

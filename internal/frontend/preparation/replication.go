@@ -148,7 +148,7 @@ func (p *Preparer) adoptRequest(request service.Request) {
 		request: request, items: listItems(request.Transactions), arrivalTime: time.Now(), isAdopted: true,
 		responder: &responder{}, deferral: deferral{isSent: true, isClosed: true},
 	}
-	r.requirements = p.findRequirements(r.items, r.arrivalTime)
+	r.requirements = p.findRequirements(request.ID, r.items, r.arrivalTime)
 	r.isAnswered.Store(true)
 	go p.runInBackground(p.deferred.enterAdopted(r))
 }

@@ -38,10 +38,10 @@ type requirements struct {
 }
 
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
-func (p *Preparer) findRequirements(items []item, now time.Time) (found requirements) {
+func (p *Preparer) findRequirements(requestID string, items []item, now time.Time) (found requirements) {
 	config, hasDetails := p.Service.GetProgress().Keyring.Config, false
 	if !config.HasRuleVersion(consortium.RuleVersion4) {
-		p.recentReports.markRepetitions(items, now)
+		p.recentReports.markRepetitions(requestID, items, now)
 	}
 	for index := range items {
 		operation := &items[index].operation

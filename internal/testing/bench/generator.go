@@ -150,8 +150,7 @@ func (g *generator) sendHandoff(series series, intendedTime time.Duration) {
 		g.statistics.recordAnswer(handoff, time.Since(g.startTime), false)
 		return
 	}
-	// The intended time could lie before the container came back, and the handoff would then be stale.
-	handoff.Key, handoff.Time = g.data.formatContainer(handoff.rank), time.Now().Unix()
+	handoff.Key = g.data.formatContainer(handoff.rank)
 	if g.drawBool(g.config.ConditionalFraction) {
 		handoff.ExpectedVersion = handoff.minimumVersion
 	}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"sync"
+	"time"
 )
 
 // maxViolationMessageCount limits the violations that a Report describes.
@@ -170,6 +171,9 @@ type containerModel struct {
 	// idleRanks[company][class] lists the company's containers with no handoff
 	// in flight. Class k holds the ranks from 2^(k-1) to 2^k - 1.
 	idleRanks [][][]int32
+	// sentTransfers holds the handoffs whose event time is eventSecond.
+	sentTransfers map[transferKey]bool
+	eventSecond   int64
 }
 
 func getClass(rank int32) int { return bits.Len32(uint32(rank)) }
@@ -196,10 +200,34 @@ func (m *containerModel) startHandoff(handoff *Operation, rivalReceiver int, ran
 			*ranks = (*ranks)[:count-1]
 			container := &m.containers[handoff.rank]
 			container.receivers, handoff.minimumVersion = [2]int8{int8(handoff.Receiver), int8(rivalReceiver)}, container.version
+			m.setEventTimeLocked(handoff, rivalReceiver)
 			return true
 		}
 	}
 	return false
+}
+
+// transferKey identifies the handoffs of one container between two companies.
+type transferKey struct {
+	rank            int32
+	giver, receiver int16
+}
+
+// setEventTimeLocked dates handoff with the present second, because its intended time could precede the container's
+// return. A second handoff between the same companies in one second states the version, or it would be a repetition.
+func (m *containerModel) setEventTimeLocked(handoff *Operation, rivalReceiver int) {
+	if handoff.Time = time.Now().Unix(); handoff.Time != m.eventSecond {
+		m.eventSecond, m.sentTransfers = handoff.Time, make(map[transferKey]bool, len(m.sentTransfers))
+	}
+	key := transferKey{handoff.rank, int16(handoff.Company), int16(handoff.Receiver)}
+	rivalKey := key
+	if rivalReceiver != NoCompany {
+		rivalKey.receiver = int16(rivalReceiver)
+	}
+	if m.sentTransfers[key] || m.sentTransfers[rivalKey] {
+		handoff.ExpectedVersion = handoff.minimumVersion
+	}
+	m.sentTransfers[key], m.sentTransfers[rivalKey] = true, true
 }
 
 // finishHandoffs takes the results of one handoff, or of the two in a race.

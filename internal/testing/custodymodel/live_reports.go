@@ -18,8 +18,8 @@ type LiveReport struct {
 
 func hasMilliseconds(eventTime time.Time) bool { return eventTime.Nanosecond() != 0 }
 
-func (r *LiveReport) isComparable() bool {
-	return !r.Time.IsZero() && (hasMilliseconds(r.Time) || !r.HasDetails)
+func (l *LiveReports) isComparable(report *LiveReport) bool {
+	return !report.Time.IsZero() && (l.HasRuleVersion4 || hasMilliseconds(report.Time) || !report.HasDetails)
 }
 
 // LiveTransfer has the report that moved custody, and that of the offer or request which it accepted, if any.
@@ -32,8 +32,9 @@ type LiveTransfer struct {
 	eventReports []*LiveReport
 }
 
-// LiveReports specifies, for rule version 3, one container whose moves are all live or undated.
+// LiveReports specifies, from rule version 3 on, one container whose moves are all live or undated.
 type LiveReports struct {
+	HasRuleVersion4 bool
 	// Transfers holds those that stand, oldest first.
 	Transfers []*LiveTransfer
 	// compared points into Transfers. A reversed report is undated, and still counts toward comparedReportCount.
@@ -46,14 +47,14 @@ func (l *LiveReports) IsRepetition(offer, report LiveReport) bool {
 		return other.Giver == report.Giver && other.Receiver == report.Receiver && other.Time.Equal(report.Time) &&
 			(hasMilliseconds(report.Time) || other.Type == report.Type)
 	}
-	return report.isComparable() && !report.Time.Equal(offer.Time) && slices.ContainsFunc(l.compared, isSame)
+	return l.isComparable(&report) && !report.Time.Equal(offer.Time) && slices.ContainsFunc(l.compared, isSame)
 }
 
 // AddTransfer applies a transfer.
 func (l *LiveReports) AddTransfer(transfer *LiveTransfer) {
 	l.Transfers = append(l.Transfers, transfer)
 	for _, report := range []*LiveReport{&transfer.Offer, &transfer.Report} {
-		if report.isComparable() {
+		if l.isComparable(report) {
 			l.compared = append(l.compared, report)
 		}
 	}

@@ -31,6 +31,9 @@ type Move struct {
 	// Position is the move's entry, which the caller sets.
 	Position    string
 	IsWithdrawn bool
+
+	// disclosures holds the discloser and the recipient of each disclosure since the last correction.
+	disclosures [][2]string
 }
 
 // IsReadableBy reports whether company can read the move's details.
@@ -56,6 +59,7 @@ type Timeline struct {
 	// Moves holds every committed move, in the order of their last changes.
 	Moves     []*Move
 	custodies []*custody
+	changes   []change
 	// hasLostBound means that rule version 2 may still apply a time that has been corrected.
 	hasLostBound, wasReversed bool
 }
@@ -131,6 +135,7 @@ func (t *Timeline) JudgeMove(move *Move, unwritten []*Move) Verdict {
 
 // AddMove applies a committed move.
 func (t *Timeline) AddMove(move *Move) {
+	t.changes = append(t.changes, change{move: move})
 	t.Moves = append(t.Moves, move)
 	if move.Receiver == "" {
 		found := t.findCustody(move)
@@ -192,8 +197,9 @@ func (t *Timeline) EditMove(move *Move, newTime time.Time) {
 		move.IsWithdrawn = true
 		return
 	}
-	move.Time = newTime
+	move.Time, move.disclosures = newTime, nil
 	t.Moves = append(slices.DeleteFunc(t.Moves, func(other *Move) bool { return other == move }), move)
+	t.changes = append(t.changes, change{move: move})
 	t.hasLostBound = t.hasLostBound || (move.Receiver != "" && t.wasReversed && !t.HasRuleVersion3)
 	t.settleStarts()
 }

@@ -39,7 +39,7 @@ export function showEntry(entry, json) {
       ["Evidence", accused && createElement("strong", "bad", `${accused} signed conflicting messages`)],
       ["Outcome", describeOutcome(entry)],
       ["From", entry.giver],
-      ["To", entry.receiver],
+      ["To", entry.receiver ?? entry.transaction?.disclose?.to],
       [accused ? "Reported by" : "Entered by", entry.origin],
       ["Credential", entry.credential],
       ["Commit time", entry.time && formatTime(entry.time)],

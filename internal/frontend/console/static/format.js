@@ -4,7 +4,7 @@
 const ACCESS_NOTES = {
   CONFIDENTIAL: "The details are confidential, and your company is not a reader.",
   UNDECRYPTABLE: "Your company is a reader, but its keys do not open the details. Tell your operator.",
-  UNAVAILABLE: "The details are unavailable at present, because the node cannot read its archive.",
+  UNAVAILABLE: "The details are unavailable at present. Their key has not arrived yet, or the archive is down.",
 };
 
 /**

@@ -14,7 +14,7 @@ const ACTION_TITLES = {
   correction_proposed: "Proposed correction", corrected: "Correction", reversed: "Reversal",
   correction_declined: "Refusal", annulment_approved: "Approval of an annulment", annulled: "Annulment",
   received: "Handoff reported by the receiver", requested: "Receiver's report", retracted: "Retraction",
-  carried_over: "Carry-over to new rules",
+  carried_over: "Carry-over to new rules", disclosed: "Disclosure",
 };
 
 /** @type {Record<string, string>} */
@@ -90,10 +90,12 @@ export function createTimelineItem(entry, isStatusExpected) {
     createElement("p", "title",
       createElement("strong", "", getActionTitle(entry)),
       entry.giver && ` ${entry.giver} → ${entry.receiver ?? ""}`,
+      entry.result?.action === "disclosed" && ` to ${getOperation(entry).to ?? ""}`,
       ...reference ? [" for ", createEntryLink(reference)] : [], " ", createStateBadge(entry)),
     createEventDetails(entry),
     createElement("p", "muted source", createEntryLink(entry.position),
       ` · entered by ${entry.origin ?? ""}`, entry.time && ` · ${formatTime(entry.time)}`,
+      ...entry.disclosed_by ? [" · disclosed to you at ", createEntryLink(entry.disclosed_by)] : [],
       ...corrections.flatMap((position) => [" · corrected at ", createEntryLink(position)])),
     isStatusExpected && !status && createElement("p", "warning", "Later changes to this entry are not shown."));
   item.dataset.position = entry.position;

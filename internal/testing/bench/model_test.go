@@ -1,0 +1,27 @@
+package bench
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEqualHandoffWithinOneSecondStatesItsVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var model containerModel
+		getExpectedVersion := func(receiver, rivalReceiver int) uint64 {
+			handoff := &Operation{Request: Request{Receiver: receiver}, minimumVersion: 7}
+			model.setEventTimeLocked(handoff, rivalReceiver)
+			require.Equal(t, time.Now().Unix(), handoff.Time)
+			return handoff.ExpectedVersion
+		}
+		require.Zero(t, getExpectedVersion(1, 2))
+		require.Zero(t, getExpectedVersion(3, NoCompany))
+		require.EqualValues(t, 7, getExpectedVersion(2, NoCompany))
+		require.EqualValues(t, 7, getExpectedVersion(4, 1))
+		time.Sleep(time.Second)
+		require.Zero(t, getExpectedVersion(1, NoCompany))
+	})
+}
