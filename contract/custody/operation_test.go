@@ -110,7 +110,7 @@ func newHandoffContext(t testing.TB, ageMillis int64) (*contract.Context, []byte
 func TestHandoffDoesNotAllocate(t *testing.T) {
 	for ageMillis := range int64(2) {
 		ctx, payload := newHandoffContext(t, ageMillis)
-		for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+		for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3, consortium.RuleVersion4} {
 			ctx.Config.Version = ruleVersion
 			var outcome contract.Outcome
 			require.Zero(t, testing.AllocsPerRun(100, func() { outcome = Contract{}.Apply(ctx, payload) }),
@@ -130,12 +130,13 @@ func BenchmarkHandoff(b *testing.B) {
 // FuzzApply checks that no payload panics, and that no payload of a third
 // company takes a container or changes its version.
 func FuzzApply(f *testing.F) {
-	for kind := KindRegister; kind <= KindCarryOver; kind++ {
+	for kind := KindRegister; kind <= KindDisclose; kind++ {
 		for _, operation := range []Operation{
 			{Container: number, Event: fullEvent}, {Container: number, Company: port}, {Company: port},
 			{Container: number, Reference: 2}, {Container: "BOX1", Event: Event{Vessel: "9811000"},
 				Readers: []string{port}},
 			{Container: number, Reference: 1, Proof: []byte{1, 0, 0, 2}},
+			{Container: number, Reference: 1, Company: port, DisclosedKeys: []DisclosedKey{{Index: 1}}},
 		} {
 			operation.Kind = kind
 			if payload, err := operation.Encode(); err == nil {
@@ -152,8 +153,9 @@ func FuzzApply(f *testing.F) {
 		s.commit(carrier, Operation{Kind: KindHandoff, Company: port})
 		_, outcome := s.Execute(insurer, Name, payload)
 		s.requireHolder(port, 2)
-		_, err := DecodeOperation(payload)
-		require.Equal(t, err != nil, outcome.Code == contract.CodeMalformed)
+		operation, err := DecodeOperation(payload)
+		isUnknownKind := operation.Kind.GetFirstRuleVersion() > scenarioRuleVersion
+		require.Equal(t, err != nil || isUnknownKind, outcome.Code == contract.CodeMalformed)
 		if outcome.IsCommitted() {
 			_, err = DecodeOutput(outcome.Output)
 			require.NoError(t, err)

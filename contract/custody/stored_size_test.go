@@ -23,6 +23,7 @@ func measureStoredBytes(t *testing.T, addDetails func(*Event, *rand.Rand)) float
 	shared, err := chain.Open(fs, "/chain", nil, chain.Options{Codec: chain.CodecS2})
 	require.NoError(t, err)
 	ctx := &contract.Context{Config: consortiumtest.New("test", 9, 2).Config, Index: fleetSize, Time: 1.8e12}
+	ctx.Config.Version = scenarioRuleVersion
 	members := ctx.Config.Members
 	for slot := range uint64(slotCount) {
 		ctx.Time += 10

@@ -10,6 +10,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -104,7 +105,8 @@ func TestOfferExpiresWithoutAnEntry(t *testing.T) {
 }
 
 func TestRemarksStayTextAndLongHistoriesArePaged(t *testing.T) {
-	members := startConsortium(t)
+	// Under rule version 4, the disclosures of the remarks would add entries and links.
+	members := startConsortiumWithRules(t, consortium.RuleVersion3)
 	registration := commitCustody(t, members.carrier, client.Register, &client.Custody{})
 	const text = `GTIN · NLRTM · seal 9999 <img src=x id=injected>`
 	var remarks []*nerovav1.Transaction
