@@ -181,7 +181,8 @@ func TestCompanyIsRestoredFromASurvivingNode(t *testing.T) {
 	clustertest.RunCommand(t, c.Cluster, append(arguments, filepath.Join(survivor, "ledger"))...)
 	c.startAndWaitUntilVoting(company.Nodes...)
 	c.requireBookings(c.connect(company.Profile), 1000)
-	require.EqualValues(t, 4, c.auditNode(company.Nodes[0]).Generation)
+	require.Contains(t, c.runAs(company, "status", "--json"), `"restore_id": "4-`)
+	require.EqualValues(t, 2, c.auditNode(company.Nodes[0]).Generation, "the audit counts one for each restore")
 }
 
 func checkRestore(c *testCluster) {

@@ -12,7 +12,6 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -60,11 +59,10 @@ func TestApprovalOfASecondRestoreSupersedesTheFirst(t *testing.T) {
 			require.NotEqual(t, firstID, secondID)
 			configuration := o.getHTTP(company, "/v1/configuration").Body
 			require.Equal(t, ruleVersion == consortium.RuleVersion4, restoreIDPattern.FindString(configuration) == secondID)
-			enactChange(t, o.Cluster, o.Companies[1:], "update-company", company.Files.GetPath(founding.MemberFileName))
 			verifyReceipt(t, o.Cluster, company, position)
 			o.runAs(company, "audit", "--genesis", o.GetGenesisFile())
 
-			require.NoError(t, o.Wipe(ctx, node))
+			require.NoError(t, o.CutPower(ctx, node))
 			require.NoError(t, os.RemoveAll(node.DataDirectory))
 			require.NoError(t, os.Rename(o.getPath("first"), node.DataDirectory))
 			require.NoError(t, o.StartAndWait(ctx, node))
