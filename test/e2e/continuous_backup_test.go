@@ -150,6 +150,31 @@ func TestNodesTakeTheirLostRequestIDsFromTheArchive(t *testing.T) {
 	}
 }
 
+func TestWriteThatARollbackHasLostIsRestoredFromItsTimeline(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useArchive(createArchiveDirectory(t)))
+	company, member := c.Companies[0], c.ListNodes()[0]
+	c.waitForUpload()
+	require.NoError(t, c.CopyDisk(member))
+	c.commit(c.clients[company], client.Put("lost", nil))
+	c.waitForUpload()
+	require.NoError(t, c.CutPower(c.newContext(), member))
+	require.NoError(t, c.RestoreDisk(c.newContext(), member))
+	c.startAndConnect()
+	require.False(t, c.hasRecord(company, "lost"))
+	c.commit(c.clients[company], client.Put("after the rollback", nil))
+	c.waitForUpload()
+
+	_, err := c.RunCommand(c.newContext(),
+		"backup", "verify", "--from-archive", "--config", member.ConfigFile, "--work-directory", t.TempDir())
+	require.ErrorContains(t, err, "choose with --timeline")
+	timelines := c.listTimelines()
+	require.Len(t, timelines, 2)
+	c.restoreFromArchive(2, "--timeline", timelines[0].ID)
+	require.True(t, c.hasRecord(company, "lost"))
+	require.False(t, c.hasRecord(company, "after the rollback"))
+}
+
 // blockingProxy forwards requests to an S3 server, except that it blocks the next one that matches a step.
 type blockingProxy struct {
 	server  http.Handler
