@@ -14,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
@@ -62,7 +61,7 @@ func TestRolledBackCompanyWithoutALaterBatchReusesNoRecordVersion(t *testing.T) 
 	sender := c.connect(company.Profile)
 	c.commit(sender, client.Register(&client.Custody{Container: provedContainer})) // The others are reachable.
 	written := c.commit(sender, client.Put("written", nil))[0]
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, written.Version, lost.Version) })
+	require.Greater(t, written.Version, lost.Version)
 }
 
 func (c *testCluster) requireStopAfterRollback(target *cluster.Node) {

@@ -106,6 +106,7 @@ func New(options Options) *Pipeline {
 		Propose: options.Log.Propose, GetExcessDebt: p.service.GetExcessDebt, Scheduler: options.Scheduler,
 		RequestWindow: options.RequestWindow, MinInterval: options.MinCommitInterval,
 		FixedFragmentBytes: options.FixedFragmentBytes, Logger: options.Logger,
+		DrawNonce: func() uint64 { return options.Random.Uint64() | 1 },
 	})
 	return p
 }

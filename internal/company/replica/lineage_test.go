@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // lineageTestTime is fixed, so that the random parts of generations and versions depend only on the nonces.
@@ -188,6 +189,17 @@ func TestRestoreWithALowerGenerationLowersNoVersion(t *testing.T) {
 		require.Greater(t, version, previousVersion)
 		previousVersion = version
 	}
+}
+
+func TestBarePositionIsRefusedAfterARollbackToAnEarlierRelease(t *testing.T) {
+	h := newHarness(t)
+	h.flush()
+	lost, _ := h.putBooking()
+	require.NoError(t, h.crash())
+	h.startTerm(0)
+	h.putBooking()
+	err := h.resolvePosition(lost)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, ledger.ErrLost) })
 }
 
 // Each history applies a random subsequence of the same proposals, which covers all that an engine or a rollback can
