@@ -28,6 +28,9 @@ stay as they were, because the contract rejects them under another holder, and a
 The sender is a reader of its own entry, so any of its nodes derives the key from the chain. After a reversal the container's
 row lacks the giver. That pending row has no recipient, and the node finds it in the history.
 
+With four companies of one node on a busy machine, the holder read the reason 19 ms after the hold's answer (median of 30, at most
+29 ms). For 5,000 holds in one request, one run took 0.83 s. A handoff still takes 77.5 stored bytes, or 94.6 with a vessel.
+
 ## Who may disclose
 
 Limiting it to the parties needs a proof of the entry, at 16 times the cost, and protects nothing: any reader can pass on a
