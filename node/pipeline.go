@@ -46,6 +46,7 @@ type pipelineLog struct{ node *node }
 
 func (l pipelineLog) Propose(entry []byte) error       { return l.node.log.Propose(entry) }
 func (l pipelineLog) NotifyClientActivity(peer string) { l.node.log.NotifyClientActivity(peer) }
+func (l pipelineLog) GetProposedIndex() (uint64, bool) { return l.node.log.GetProposedIndex() }
 func (l pipelineLog) GetConfirmedIndex() uint64        { return l.node.log.GetConfirmedIndex() }
 
 func (l pipelineLog) ReadIndex(ctx context.Context) (uint64, error) { return l.node.log.ReadIndex(ctx) }

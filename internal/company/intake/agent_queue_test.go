@@ -37,7 +37,7 @@ func TestPrivateWriteWaitsForOneFragmentOfALargeBlock(t *testing.T) {
 		require.NotEmpty(t, fragment)
 		require.Less(t, len(fragment), minFragmentBytes+1024)
 		require.Nil(t, takeEntry(), "a second fragment is in flight")
-		core.AddRequest(makeRequest(contract.Private, "booking", 0))
+		core.AddRequest(1, makeRequest(contract.Private, "booking", 0))
 		require.Contains(t, string(takeEntry()), "booking")
 		core.HandleApplied(now)
 		core.HandleApplied(now)

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// maxQueuedBytes bounds each class of requests. A request beyond it is
-	// dropped, and the node that received it sends it again.
+	// maxQueuedBytes bounds each class of requests. A request beyond it is refused.
 	maxQueuedBytes = 128 << 20
 	// maxClassBytes caps one class's part of an entry, so that neither class
 	// delays the other for long. A single record may be larger.
@@ -38,6 +37,9 @@ const (
 type queue struct {
 	records   [][]byte
 	byteCount int
+	// takenCount is the number of records that have left the queue.
+	takenCount int
+	marks      []messageMark
 }
 
 func (q *queue) add(record []byte) {
@@ -46,7 +48,7 @@ func (q *queue) add(record []byte) {
 }
 
 // addWithinLimit returns false if it drops records because of maxQueuedBytes.
-func (q *queue) addWithinLimit(records []byte) bool {
+func (q *queue) addWithinLimit(messageID uint64, records []byte) bool {
 	if len(records) == 0 {
 		return true
 	}
@@ -54,6 +56,7 @@ func (q *queue) addWithinLimit(records []byte) bool {
 		return false
 	}
 	q.add(records)
+	q.markMessage(messageID)
 	return true
 }
 
@@ -71,6 +74,7 @@ func (q *queue) take(taken [][]byte, limitBytes int) [][]byte {
 	clear(q.records[:count])
 	q.records = q.records[count:]
 	q.byteCount -= byteCount
+	q.takenCount += count
 	return taken
 }
 
@@ -148,16 +152,16 @@ func (c *Core) SetLeader(now time.Time, isLeader bool) {
 
 // AddRequest queues concatenated records of one scope from replica.EncodeRequest, and keeps them. It
 // returns false if this node does not lead or the queue is full.
-func (c *Core) AddRequest(records []byte) bool {
+func (c *Core) AddRequest(messageID uint64, records []byte) bool {
 	if !c.isLeader {
 		return false
 	}
 	if !replica.IsSharedRecord(records) {
-		return c.private.addWithinLimit(records)
+		return c.private.addWithinLimit(messageID, records)
 	}
 	control, ordinary := replica.SplitSharedRecords(records, (*replica.Request).IsControl)
-	isControlAdded := c.control.addWithinLimit(control)
-	return c.shared.addWithinLimit(ordinary) && isControlAdded
+	isControlAdded := c.control.addWithinLimit(messageID, control)
+	return c.shared.addWithinLimit(messageID, ordinary) && isControlAdded
 }
 
 // AddAgentRecord queues an encoded agentlog.Record, which is not paced: other
@@ -275,6 +279,7 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 }
 
 func (c *Core) takeRecords(now time.Time) [][]byte {
+	c.forgetProposedMessages()
 	interval := max(getEntryInterval(c.commitLatency), c.MinInterval)
 	if len(c.private.records) > 0 {
 		c.privateTime = now

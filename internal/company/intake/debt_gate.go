@@ -50,8 +50,8 @@ func (c *Core) isDebtUnknown() bool {
 func (c *Core) isOrdinaryReady() bool { return c.HasOrdinaryRequests() && !c.isDebtUnknown() }
 
 // AddRetries is AddRequest for shared requests that the log holds already. They add no debt, and are never held.
-func (c *Core) AddRetries(records []byte) {
+func (c *Core) AddRetries(messageID uint64, records []byte) {
 	if c.isLeader {
-		c.control.addWithinLimit(records)
+		c.control.addWithinLimit(messageID, records)
 	}
 }

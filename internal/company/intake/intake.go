@@ -59,19 +59,19 @@ func (i *Intake) SetLeader(isLeader bool) {
 }
 
 // AddRequest queues request records.
-func (i *Intake) AddRequest(records []byte) bool {
+func (i *Intake) AddRequest(messageID uint64, records []byte) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	isAdded := i.core.AddRequest(records)
+	isAdded := i.core.AddRequest(messageID, records)
 	i.scheduleEntries()
 	return isAdded
 }
 
 // AddRetries queues shared requests that the log holds already.
-func (i *Intake) AddRetries(records []byte) {
+func (i *Intake) AddRetries(messageID uint64, records []byte) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.core.AddRetries(records)
+	i.core.AddRetries(messageID, records)
 	i.scheduleEntries()
 }
 

@@ -45,13 +45,13 @@ func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		for range baseInFlightCount {
-			intake.AddRequest(makeRequest(contract.Private, "early", 0))
+			intake.AddRequest(1, makeRequest(contract.Private, "early", 0))
 			require.Len(t, entries, 1)
 			<-entries
 		}
 		private, shared := makeRequest(contract.Private, "private", 0), makeRequest(contract.Shared, "shared", 0)
-		intake.AddRequest(private)
-		intake.AddRequest(shared)
+		intake.AddRequest(1, private)
+		intake.AddRequest(1, shared)
 		intake.AddAgentRecord([]byte("vote"), true)
 		advanceTime(lossTimeout / 2)
 		require.Empty(t, entries)
@@ -74,12 +74,12 @@ func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
 		for range 2 * burstCount {
 			addAgentRecord(true)
 		}
-		intake.AddRequest(makeRequest(contract.Shared, "handoff", 0))
+		intake.AddRequest(1, makeRequest(contract.Shared, "handoff", 0))
 		require.Empty(t, entries)
 		require.NotContains(t, string(addAgentRecord(false)), "handoff")
 		require.Contains(t, string(addAgentRecord(true)), "handoff")
 
-		intake.AddRequest(makeRequest(contract.Shared, "handoff", 0))
+		intake.AddRequest(1, makeRequest(contract.Shared, "handoff", 0))
 		advanceTime(entriesPerBatch * maxEntryInterval)
 		require.Len(t, entries, 1, "with no further vote, the batch has an entry of its own")
 	})
@@ -89,7 +89,7 @@ func TestLostEntriesDoNotBlockLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		for range baseInFlightCount + 1 {
-			intake.AddRequest(makeRequest(contract.Private, "id", 0))
+			intake.AddRequest(1, makeRequest(contract.Private, "id", 0))
 		}
 		advanceTime(lossTimeout)
 		require.Len(t, entries, baseInFlightCount+1)
@@ -103,12 +103,12 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		record := makeRequest(contract.Private, "id", maxClassBytes)
-		for count := 0; intake.AddRequest(record); count++ {
+		for count := 0; intake.AddRequest(1, record); count++ {
 			require.LessOrEqual(t, count, maxQueuedBytes/maxClassBytes+maxInFlightCount)
 			advanceTime(maxEntryInterval)
 		}
 		intake.SetLeader(false)
-		require.False(t, intake.AddRequest(record))
+		require.False(t, intake.AddRequest(1, record))
 		advanceTime(2 * lossTimeout)
 		require.Len(t, entries, maxInFlightCount)
 	})
@@ -119,7 +119,7 @@ func TestMinIntervalDelaysAnEntryAfterABurst(t *testing.T) {
 		intake, entries := newLeader()
 		intake.core.MinInterval = 5 * minEntryInterval
 		for range burstCount + 1 {
-			intake.AddRequest(makeRequest(contract.Private, "id", 0))
+			intake.AddRequest(1, makeRequest(contract.Private, "id", 0))
 			intake.HandleApplied()
 		}
 		advanceTime(4 * minEntryInterval)
@@ -134,14 +134,14 @@ func TestMinBatchIntervalDelaysOnlySharedRequests(t *testing.T) {
 		const interval = 100 * time.Millisecond
 		intake, entries := newLeader()
 		intake.SetMinBatchInterval(interval)
-		intake.AddRequest(makeRequest(contract.Shared, "first", 0))
+		intake.AddRequest(1, makeRequest(contract.Shared, "first", 0))
 		<-entries
 		intake.HandleApplied()
 
 		advanceTime(interval / 2)
 		private, shared := makeRequest(contract.Private, "private", 0), makeRequest(contract.Shared, "second", 0)
-		intake.AddRequest(shared)
-		intake.AddRequest(private)
+		intake.AddRequest(1, shared)
+		intake.AddRequest(1, private)
 		intake.AddAgentRecord([]byte("vote"), true)
 		for range 2 {
 			require.False(t, bytes.Contains(<-entries, shared))

@@ -36,7 +36,7 @@ func measurePrivateLatency(t *testing.T, blockBytes int) (maxLatency time.Durati
 		}
 		if step%101 == 0 {
 			submitTime = now
-			require.True(t, core.AddRequest(makeRequest(contract.Private, "booking", 0)))
+			require.True(t, core.AddRequest(1, makeRequest(contract.Private, "booking", 0)))
 		}
 		if proposal, isDue := core.TakeProposal(now); isDue {
 			hasPrivate := bytes.Contains(proposal.Encode(now), []byte("booking"))

@@ -6,24 +6,39 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 )
 
 // A message between the pipelines of a company starts with one of these bytes.
 const (
-	// messageRequests is followed by a message of service.Dispatch.
+	// messageRequests is followed by the uvarint ID and the records of a service.Message.
 	messageRequests byte = iota + 1
 	// messageCertified is followed by the uvarint argument of AnnounceCertificate.
 	messageCertified
+	// messageInquiry is followed by the list of uvarints in service.Dispatch.Inquiry.
+	messageInquiry
+	// messageReceipt is followed by such a list and the uvarint log index of a service.Receipt.
+	messageReceipt
 )
 
 // Receive takes a message of another node's Options.Send, and keeps it. It ignores a malformed one.
 func (p *Pipeline) Receive(from string, message []byte) {
 	switch reader := codec.NewReader(message); reader.ReadUint8() {
 	case messageRequests:
-		records := reader.ReadRest()
-		p.options.Log.NotifyClientActivity(from)
-		p.service.HandleForwarded(from, records)
-		p.addRequests(records)
+		if requests := (service.Message{ID: reader.ReadUint(), Records: reader.ReadRest()}); reader.Err() == nil {
+			p.options.Log.NotifyClientActivity(from)
+			p.service.HandleForwarded(from, requests.Records)
+			p.receiveRequests(from, requests)
+		}
+	case messageInquiry:
+		if ids := readMessageIDs(reader); reader.Finish() == nil {
+			p.answerInquiry(from, ids)
+		}
+	case messageReceipt:
+		receipt := service.Receipt{MessageIDs: readMessageIDs(reader), LogIndex: reader.ReadUint()}
+		if reader.Finish() == nil {
+			p.service.HandleReceipt(receipt)
+		}
 	case messageCertified:
 		p.service.HandleCertified(reader.ReadUint())
 	}
@@ -39,27 +54,52 @@ func (p *Pipeline) AnnounceCertificate(sharedSize uint64) {
 	}
 }
 
-func (p *Pipeline) sendRequests(leader string, records []byte) {
+func readMessageIDs(reader *codec.Reader) []uint64 {
+	return codec.ReadList(reader, reader.Len(), (*codec.Reader).ReadUint)
+}
+
+func (p *Pipeline) sendRequests(leader string, message service.Message) {
 	if leader == p.options.NodeName {
-		p.addRequests(records)
+		p.receiveRequests(leader, message)
 	} else {
-		p.options.Send(leader, []byte{messageRequests}, records)
+		p.options.Send(leader, codec.AppendUint([]byte{messageRequests}, message.ID), message.Records)
 	}
 }
 
-// addRequests takes a message of service.Dispatch on the leader.
-func (p *Pipeline) addRequests(records []byte) {
-	if replica.IsUnresolvedRecord(records) {
-		p.replica.AddUnresolvedRecords(records)
-		p.options.WakeSharedLane()
+func (p *Pipeline) sendInquiry(leader string, ids []uint64) {
+	p.sendMessage(leader, codec.AppendList([]byte{messageInquiry}, ids, codec.AppendUint))
+}
+
+func (p *Pipeline) sendReceipt(node string, receipt service.Receipt) {
+	encoded := codec.AppendList([]byte{messageReceipt}, receipt.MessageIDs, codec.AppendUint)
+	p.sendMessage(node, codec.AppendUint(encoded, receipt.LogIndex))
+}
+
+// sendMessage passes message to Receive on node, which may be this one.
+func (p *Pipeline) sendMessage(node string, message []byte) {
+	if node == p.options.NodeName {
+		p.Receive(node, message)
 	} else {
-		p.intake.AddRequest(p.passRetries(records))
+		p.options.Send(node, nil, message)
+	}
+}
+
+// receiveRequests queues message on the leader, or refuses it.
+func (p *Pipeline) receiveRequests(from string, message service.Message) {
+	var isAdded bool
+	if replica.IsUnresolvedRecord(message.Records) {
+		isAdded = p.addUnresolvedRequests(message)
+	} else {
+		isAdded = p.intake.AddRequest(message.ID, p.passRetries(message.ID, message.Records))
+	}
+	if !isAdded {
+		p.answerInquiry(from, []uint64{message.ID}) // Another queue may have taken a part of the message.
 	}
 }
 
 // passRetries returns the requests of records that may wait for the quota. It passes the retries among them to the
 // intake, because only the log answers those.
-func (p *Pipeline) passRetries(records []byte) []byte {
+func (p *Pipeline) passRetries(messageID uint64, records []byte) []byte {
 	if !replica.IsSharedRecord(records) || p.service.GetExcessDebt() <= 0 {
 		return records
 	}
@@ -72,7 +112,7 @@ func (p *Pipeline) passRetries(records []byte) []byte {
 		})
 		return nil
 	})
-	p.intake.AddRetries(retries)
+	p.intake.AddRetries(messageID, retries)
 	return records
 }
 

@@ -31,6 +31,7 @@ const TickInterval = 250 * time.Millisecond
 // Log is the company log; companylog.Log documents the methods.
 type Log interface {
 	Propose(entry []byte) error
+	GetProposedIndex() (index uint64, isKnown bool)
 	NotifyClientActivity(node string)
 	ReadIndex(ctx context.Context) (uint64, error)
 	GetConfirmedIndex() uint64
@@ -80,11 +81,12 @@ type Options struct {
 
 // Pipeline connects the service, the intake and the replica. It is safe for concurrent use.
 type Pipeline struct {
-	options  Options
-	service  *service.Service
-	intake   *intake.Intake
-	replica  *replica.Replica
-	preparer entryPreparer
+	options    Options
+	service    *service.Service
+	intake     *intake.Intake
+	replica    *replica.Replica
+	preparer   entryPreparer
+	unresolved unresolvedMessages
 
 	// mutex serializes the calls of the replica, and guards the next fields. Nobody waits for a flush or a SharedTask
 	// while holding it.
@@ -97,9 +99,11 @@ type Pipeline struct {
 // New returns a Pipeline that needs Attach.
 func New(options Options) *Pipeline {
 	p := &Pipeline{options: options, flusher: flusher{phase: options.Random.Float64()}}
+	p.unresolved.isHeld = map[uint64]bool{}
 	p.service = service.New(service.Options{
 		NodeName: options.NodeName, Contracts: options.Contracts, RequestWindow: options.RequestWindow,
 		Scheduler: options.Scheduler, Send: p.sendRequests, ReadIndex: options.Log.ReadIndex,
+		SendInquiry: p.sendInquiry, BaseMessageID: options.Random.Uint64() >> 1,
 		CheckWritable: options.CheckWritable, GetQuotaStatus: p.getQuotaStatus,
 	})
 	p.intake = intake.New(intake.Options{
@@ -164,6 +168,7 @@ func (p *Pipeline) Tick(checkSharedContract func() error) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.passResolvedMessagesLocked()
 	p.replica.ExpireFlushBarrier()
 	p.options.WakeSharedLane()
 	if hang := checkSharedContract(); hang != nil {

@@ -141,7 +141,7 @@ func TestRequestWithOutdatedSharedRowsIsDroppedAndCanBeRepeated(t *testing.T) {
 	h.applyBarrier()
 	put := h.makeHolderPut("a", "company1")
 	replica.MarkUnresolved(put)
-	h.replica.AddUnresolvedRecords(put)
+	h.replica.AddUnresolvedRecords(1, put)
 	task := h.replica.TakeSharedTask()
 	task.Execute()
 	resolved, err := h.replica.FinishSharedTask(task)
@@ -149,7 +149,7 @@ func TestRequestWithOutdatedSharedRowsIsDroppedAndCanBeRepeated(t *testing.T) {
 	require.Len(t, resolved.LaneRecords, 1)
 	h.weave(1, makeBatch("company1", 1, h.makeRegistration()))
 	require.Empty(t, h.apply(resolved.LaneRecords...).Requests)
-	h.replica.AddUnresolvedRecords(put)
+	h.replica.AddUnresolvedRecords(1, put)
 	require.True(t, h.apply().Requests[0].Outcomes[0].IsCommitted())
 }
 

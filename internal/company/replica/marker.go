@@ -20,7 +20,8 @@ type unmarkedSlot struct {
 	// hasUnknownWrites reports that the slot was executed before Open.
 	hasUnknownWrites bool
 	// followingRecords hold the shared rows at the end of this slot, so they follow its marker directly.
-	followingRecords [][]byte
+	followingRecords    [][]byte
+	followingMessageIDs []uint64
 }
 
 // emitLaneRecords adds the markers that are due to the output, each with the records that follow it.
@@ -43,7 +44,7 @@ func (r *Replica) emitLaneRecords() {
 		if len(next.followingRecords) > 0 || len(summaries) >= markerTargetBytes {
 			emitMarker()
 			r.output.LaneRecords = append(r.output.LaneRecords, next.followingRecords...)
-			next.followingRecords = nil
+			next.followingRecords, next.followingMessageIDs = nil, nil
 		}
 	}
 	emitMarker()

@@ -123,7 +123,7 @@ func (m *model) runStep() {
 		case kind == 4:
 			record := m.drawPrivateRequest(true)
 			replica.MarkUnresolved(record)
-			m.replica.AddUnresolvedRecords(record)
+			m.replica.AddUnresolvedRecords(1, record)
 		default:
 			m.sent = append(m.sent, m.drawPrivateRequest(false))
 			entry = append(entry, m.sent[len(m.sent)-1])

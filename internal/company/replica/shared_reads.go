@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -25,27 +26,55 @@ func MarkUnresolved(record []byte) { record[0] = recordUnresolved }
 // IsUnresolvedRecord reports whether MarkUnresolved has changed record.
 func IsUnresolvedRecord(record []byte) bool { return len(record) > 0 && record[0] == recordUnresolved }
 
-// unresolvedQueue holds concatenations of unresolved records.
+// unresolvedMessage is a concatenation of unresolved records.
+type unresolvedMessage struct {
+	id      uint64
+	records []byte
+}
+
+// unresolvedQueue holds the messages that no SharedTask has taken yet.
 type unresolvedQueue struct {
 	// mutex guards arrived and arrivedBytes.
 	mutex        sync.Mutex
-	arrived      [][]byte
+	arrived      []unresolvedMessage
 	arrivedBytes int
 	// waiting holds records that had arrived when requiredSlot was the last woven slot.
-	waiting      [][]byte
+	waiting      []unresolvedMessage
 	requiredSlot uint64
 }
 
 // AddUnresolvedRecords queues concatenated unresolved records, and keeps them. Once the shared lane has
 // executed all woven blocks, Output.LaneRecords has each request with the shared rows that it reads. It is
 // safe for concurrent use.
-func (r *Replica) AddUnresolvedRecords(records []byte) {
+func (r *Replica) AddUnresolvedRecords(messageID uint64, records []byte) (isAdded bool) {
 	q := &r.unresolved
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.arrivedBytes < maxUnresolvedBytes && r.published.Load().SharedPause == nil {
-		q.arrived = append(q.arrived, records)
-		q.arrivedBytes += len(records)
+	if q.arrivedBytes >= maxUnresolvedBytes || r.published.Load().SharedPause != nil {
+		return false
+	}
+	q.arrived = append(q.arrived, unresolvedMessage{messageID, records})
+	q.arrivedBytes += len(records)
+	return true
+}
+
+// VisitUnresolvedMessages calls visit for each messageID of AddUnresolvedRecords with a request that may still appear
+// in Output.LaneRecords.
+func (r *Replica) VisitUnresolvedMessages(visit func(messageID uint64)) {
+	q := &r.unresolved
+	q.mutex.Lock()
+	messages := slices.Concat(q.arrived, q.waiting)
+	q.mutex.Unlock()
+	if task := r.shared.task; task != nil {
+		messages = append(messages, task.unresolved...)
+	}
+	for _, message := range messages {
+		visit(message.id)
+	}
+	for _, unmarked := range r.shared.unmarked {
+		for _, id := range unmarked.followingMessageIDs {
+			visit(id)
+		}
 	}
 }
 
@@ -56,7 +85,7 @@ func (q *unresolvedQueue) isEmpty() bool {
 }
 
 // takeRecords returns the records that may read the shared state at the end of executedSlot.
-func (q *unresolvedQueue) takeRecords(wovenSlot, executedSlot uint64) (taken [][]byte) {
+func (q *unresolvedQueue) takeRecords(wovenSlot, executedSlot uint64) (taken []unresolvedMessage) {
 	if len(q.waiting) == 0 || executedSlot >= wovenSlot {
 		q.mutex.Lock()
 		q.waiting, q.requiredSlot = append(q.waiting, q.arrived...), wovenSlot
@@ -71,6 +100,7 @@ func (q *unresolvedQueue) takeRecords(wovenSlot, executedSlot uint64) (taken [][
 
 // resolvedRequest is a private request with the shared rows that it reads.
 type resolvedRequest struct {
+	messageID uint64
 	// reads is nil if the rows exceed execution.MaxCollectedBytes.
 	reads execution.SharedReads
 	// fields is the part of its recordResolved after the slot.
@@ -87,9 +117,9 @@ func (r resolvedRequest) encodeRecord(slot uint64) []byte {
 
 // appendResolvedRequests appends an element for each of the concatenated unresolved records whose rows source knows.
 func appendResolvedRequests(
-	resolved []resolvedRequest, records []byte, source sharedlane.RevertedState,
+	resolved []resolvedRequest, message unresolvedMessage, source sharedlane.RevertedState,
 ) []resolvedRequest {
-	for reader := codec.NewReader(records); reader.ReadUint8() == recordUnresolved; {
+	for reader := codec.NewReader(message.records); reader.ReadUint8() == recordUnresolved; {
 		encoded := reader.GetUnread()
 		request := readRequest(reader, reader, contract.Private)
 		if reader.Err() != nil {
@@ -97,7 +127,7 @@ func appendResolvedRequests(
 		}
 		if reads, isKnown := source.CollectSharedReads(request.Body); isKnown {
 			fields := append(execution.AppendSharedReads(nil, reads), encoded[:len(encoded)-reader.Len()]...)
-			resolved = append(resolved, resolvedRequest{reads, fields})
+			resolved = append(resolved, resolvedRequest{message.id, reads, fields})
 		}
 	}
 	return resolved
@@ -132,6 +162,7 @@ func (r *Replica) acceptResolvedRequests(requests []resolvedRequest) {
 		}
 		preceding := &s.unmarked[slot-r.marked.Checkpoint.Slot-1]
 		preceding.followingRecords = append(preceding.followingRecords, record)
+		preceding.followingMessageIDs = append(preceding.followingMessageIDs, request.messageID)
 	}
 }
 

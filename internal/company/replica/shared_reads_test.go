@@ -17,7 +17,7 @@ import (
 func (h *harness) resolveRequest(record []byte) replica.Output {
 	record = bytes.Clone(record)
 	replica.MarkUnresolved(record)
-	h.replica.AddUnresolvedRecords(record)
+	h.replica.AddUnresolvedRecords(1, record)
 	return h.apply()
 }
 
@@ -137,7 +137,7 @@ func TestRequestOnEarlierRowsIsDroppedIfTheCertificateOvertakesIt(t *testing.T) 
 	h.stallCertificate()
 	request := h.makeHolderPut("a", "company1")
 	replica.MarkUnresolved(request)
-	h.replica.AddUnresolvedRecords(request)
+	h.replica.AddUnresolvedRecords(1, request)
 	task := h.replica.TakeSharedTask()
 	task.Execute()
 	h.certify(executed)

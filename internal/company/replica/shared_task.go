@@ -25,7 +25,7 @@ type SharedTask struct {
 	spool            *state.Store
 	blocks           []taskBlock
 	lastAwaitedBatch uint64
-	unresolved       [][]byte
+	unresolved       []unresolvedMessage
 	// undoLogs, unless nil, are those of the last slots, which unresolved precede.
 	undoLogs []sharedlane.UndoLog
 	// weaveSearch is nil unless the results are to be compared with a weave entry.
@@ -107,8 +107,8 @@ func (t *SharedTask) Execute() {
 	}
 	if t.err == nil && t.pause == nil {
 		source := t.lane.RevertSlots(t.undoLogs)
-		for _, records := range t.unresolved {
-			t.resolved = appendResolvedRequests(t.resolved, records, source)
+		for _, message := range t.unresolved {
+			t.resolved = appendResolvedRequests(t.resolved, message, source)
 		}
 	}
 	if t.weaveSearch != nil {

@@ -57,11 +57,8 @@ func (c *Core) TakeAnswers() []Answer {
 func (c *Core) HandleApplied(now time.Time, progress *replica.Progress, events []replica.RequestEvent) {
 	c.progress = progress
 	for _, event := range events {
-		for index, call := range c.callsByKey[event.Key] {
-			// The event is attributed to the oldest call: a later one's copy may still be queued.
-			if scope := &c.scopes[call.scope]; index == 0 && !call.isLogged() {
-				scope.lastLogTime, scope.lastLoggedSendTime = now, call.firstSendTime
-			}
+		delete(c.deliveries.abandoned, event.Key)
+		for _, call := range c.callsByKey[event.Key] {
 			if call.event.Phase != replica.PhaseApplied {
 				c.handleEvent(now, call, event)
 			}
@@ -78,7 +75,7 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 	if event.Phase == replica.PhaseDeferred && event.Digest == call.digest {
 		return // The log has refused another call with this id, and still awaits this one.
 	}
-	c.dispatcher.finishCall(call)
+	c.dispatcher.setDelivery(call, nil)
 	call.event = event
 	if event.Phase == replica.PhaseApplied {
 		c.scopes[call.scope].lastApplyTime = now
@@ -102,7 +99,7 @@ func (c *Core) handleOversizedCopy(call *Call, event replica.RequestEvent) {
 	if event.Digest != call.digest {
 		return
 	}
-	c.dispatcher.finishCall(call)
+	c.dispatcher.setDelivery(call, nil)
 	if call.copyCount--; call.copyCount <= 0 {
 		c.addAnswer(Answer{call: call, err: errSharedReadLimit})
 	}
@@ -116,10 +113,7 @@ func (c *Core) HandleCertified(sharedSize uint64) {
 }
 
 func (c *Core) answerCertifiedCalls() {
-	if c.progress.SharedPause != nil {
-		return // This node's outcomes may differ from the certified ones.
-	}
-	certifiedSize := min(getCertifiedSize(c.progress, c.certifiedSize), c.progress.Verified.Size)
+	certifiedSize := getAcknowledgeableSize(c.progress, c.certifiedSize)
 	for _, call := range c.uncertified {
 		if !call.isAnswered && isFinal(call.event.RequestState, certifiedSize) {
 			c.acknowledgeCall(call)
@@ -137,7 +131,7 @@ func (c *Core) acknowledgeCall(call *Call) {
 func (c *Core) addAnswer(answer Answer) {
 	call := answer.call
 	c.answers = append(c.answers, answer)
-	c.dispatcher.finishCall(call)
+	c.dispatcher.setDelivery(call, nil)
 	c.scopes[call.scope].pendingBytes -= len(call.record) + pendingOverheadBytes
 	c.scopes[call.scope].pendingCount--
 	c.scopes[call.scope].recentBytes += len(call.record) + pendingOverheadBytes
@@ -154,6 +148,15 @@ func (c *Core) addAnswer(answer Answer) {
 // holds one for agentSize entries.
 func getCertifiedSize(progress *replica.Progress, agentSize uint64) uint64 {
 	return max(progress.Certificate.Size, min(agentSize, progress.Applied.Size))
+}
+
+// getAcknowledgeableSize is getCertifiedSize without the entries whose outcomes on this node may differ from the
+// certified ones.
+func getAcknowledgeableSize(progress *replica.Progress, agentSize uint64) uint64 {
+	if progress.SharedPause != nil {
+		return 0
+	}
+	return min(getCertifiedSize(progress, agentSize), progress.Verified.Size)
 }
 
 // isFinal reports whether a request can be acknowledged.

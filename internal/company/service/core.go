@@ -30,6 +30,7 @@ type Core struct {
 	scopes      [contract.Shared + 1]scopeState
 	allowance   blockAllowance
 	dispatcher  dispatcher
+	deliveries  deliveryTable
 	checkTime   time.Time
 	answers     []Answer
 }
@@ -41,16 +42,17 @@ type scopeState struct {
 	lastApplyTime time.Time
 	// recentBytes is about the size of the calls that were answered within the scope's maxBacklogDelays.
 	recentBytes int
-	// lastLogTime is when the log last reported a call for the first time, and lastLoggedSendTime is that
-	// call's firstSendTime.
-	lastLogTime, lastLoggedSendTime time.Time
 }
 
 // NewCore returns a Core that is unavailable until HandleReload and HandleStatus.
-func NewCore(nodeName string, now time.Time) *Core {
+func NewCore(nodeName string, baseMessageID uint64, now time.Time) *Core {
 	return &Core{
 		View:     View{changeTime: now, statusErr: errStarting},
 		nodeName: nodeName, callsByKey: map[replica.RequestKey][]*Call{},
+		deliveries: deliveryTable{
+			lastMessageID: baseMessageID, abandoned: map[replica.RequestKey]sentRequest{},
+			deferrals: map[deferralKey]*delivery{},
+		},
 	}
 }
 
@@ -60,26 +62,30 @@ func (c *Core) Submit(now time.Time, call *Call, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if len(c.calls) == 0 {
+	if c.isIdle() {
 		c.checkTime = now.Add(checkInterval)
 	}
-	call.startTime, call.deadline = now, now.Add(timeout)
+	call.startTime, call.deadline, call.isRepeated = now, now.Add(timeout), c.IsAwaited(call.key)
 	c.calls = append(c.calls, call)
 	c.callsByKey[call.key] = append(c.callsByKey[call.key], call)
 	c.scopes[call.scope].pendingBytes += len(call.record) + pendingOverheadBytes
 	c.scopes[call.scope].pendingCount++
-	c.dispatcher.queueCall(call)
+	if !call.isRepeated || !c.joinLoggedCall(now, call) {
+		c.dispatcher.queueCall(call)
+	}
 	return nil
 }
 
-// IsAwaited reports whether a client of this node waits for the request id.
-func (c *Core) IsAwaited(key replica.RequestKey) bool { return len(c.callsByKey[key]) > 0 }
+// IsAwaited reports whether a client of this node waits for the request id, or a retry could join its copy.
+func (c *Core) IsAwaited(key replica.RequestKey) bool {
+	return len(c.callsByKey[key]) > 0 || c.deliveries.abandoned[key].delivery != nil
+}
 
 // HandleReload reports that the replica was opened at progress, and may have skipped log entries.
 func (c *Core) HandleReload(progress *replica.Progress) {
 	c.progress = progress
 	c.answerCertifiedCalls()
-	c.resendCalls(func(*Call) bool { return true })
+	c.restartDeliveries(true)
 }
 
 // GetDeadline returns when Tick and TakeDispatch are due, which may be in the past.
@@ -87,29 +93,35 @@ func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 	if dueTime, hasDispatch := c.getDispatchTime(); hasDispatch && dueTime.Before(c.checkTime) {
 		return dueTime, true
 	}
-	return c.checkTime, len(c.calls) > 0
+	return c.checkTime, !c.isIdle()
 }
 
-// Tick answers the calls whose timeout has passed, and sends the lost ones again.
+func (c *Core) isIdle() bool { return len(c.calls)+len(c.deliveries.open) == 0 }
+
+// Tick answers the calls whose timeout has passed, and sends the dropped ones again.
 func (c *Core) Tick(now time.Time) {
 	if now.Before(c.checkTime) {
 		return
 	}
 	c.checkTime = now.Add(checkInterval)
 	c.abandonCalls(func(call *Call) bool { return !call.deadline.After(now) })
-	c.resendCalls(func(call *Call) bool { return c.isLost(call, now) })
+	c.checkDeliveries(now)
 	c.measureBacklogs(now)
 }
 
 // AbandonCalls answers every unanswered call as pending.
 func (c *Core) AbandonCalls() {
 	c.abandonCalls(func(*Call) bool { return true })
-	c.dispatcher.queue = nil
+	c.restartDeliveries(false)
 }
 
 func (c *Core) abandonCalls(isSelected func(*Call) bool) {
 	for _, call := range c.calls {
 		if !call.isAnswered && isSelected(call) {
+			if call.delivery != nil {
+				call.delivery.isRetained = true
+				c.deliveries.abandoned[call.key] = call.sentRequest
+			}
 			c.addAnswer(Answer{call: call, response: Response{IsPending: true}})
 		}
 	}

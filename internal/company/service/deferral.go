@@ -29,20 +29,39 @@ func (s *Service) DeferRequest(request Request) error {
 		Scope: contract.Shared, Key: replica.NewRequestKey(request.ID), ExpiryBucket: progress.OpenExpiryBucket,
 		Credential: request.Credential,
 	}
-	return s.sendDeferralRecord(header.EncodeDeferred(request.Transactions, request.HasLinkedWrites))
+	id := deferralKey{key: header.Key, digest: request.ComputeDigest()}
+	return s.sendDeferralRecord(id, header.EncodeDeferred(request.Transactions, request.HasLinkedWrites))
 }
 
 // DiscardDeferredRequest asks the leader to undo DeferRequest. The message may be lost.
 func (s *Service) DiscardDeferredRequest(request Request) error {
-	return s.sendDeferralRecord(replica.EncodeDiscardRecord(replica.NewRequestKey(request.ID), request.ComputeDigest()))
+	id := deferralKey{key: replica.NewRequestKey(request.ID), digest: request.ComputeDigest(), isDiscard: true}
+	return s.sendDeferralRecord(id, replica.EncodeDiscardRecord(id.key, id.digest))
 }
 
-func (s *Service) sendDeferralRecord(record []byte) error {
-	leader := s.GetView().Leader
+// deferralKey identifies the record of a DeferRequest or a DiscardDeferredRequest.
+type deferralKey struct {
+	key       replica.RequestKey
+	digest    replica.RequestDigest
+	isDiscard bool
+}
+
+// sendDeferralRecord sends nothing while an earlier copy may be on its way to the log.
+func (s *Service) sendDeferralRecord(id deferralKey, record []byte) error {
+	s.mutex.Lock()
+	leader, table := s.core.Leader, &s.core.deliveries
 	if leader == "" || !s.GetProgress().Rules.AllowsDeferral() {
+		s.mutex.Unlock()
 		return fmt.Errorf("%w: the company has no leader, or its rules of apply have no deferred requests", ErrUnavailable)
 	}
-	s.options.Send(leader, record)
+	if table.deferrals[id] != nil {
+		s.mutex.Unlock()
+		return nil
+	}
+	started := table.startDelivery(s.getTime())
+	started.isRetained, table.deferrals[id] = true, started
+	s.unlockAndAnswer()
+	s.options.Send(leader, Message{started.messageID, record})
 	return nil
 }
 

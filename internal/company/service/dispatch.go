@@ -16,33 +16,49 @@ const (
 	maxDispatchInterval = time.Millisecond
 	// maxMessageBytes ends a message. A single record may be larger.
 	maxMessageBytes = 1 << 20
-	// A request that seems lost is sent again after resendInterval.
-	resendInterval = 2 * time.Second
-	// A record may spend one second in transit for each slowLinkBytesPerSecond, times the number of its copies.
-	slowLinkBytesPerSecond = 512 << 10
 )
 
-// Dispatch holds request records for the intake of Leader, which may be this node.
-type Dispatch struct {
-	Leader         string
-	recordsByScope [contract.Shared + 1][][]byte
-	// unresolved holds the private requests that need shared rows.
-	unresolved [][]byte
-	isRemote   bool
+// Message holds concatenated records for the leader: all private, all shared or all unresolved.
+type Message struct {
+	// ID is unique in the company.
+	ID      uint64
+	Records []byte
 }
 
-// EncodeMessages returns the arguments of intake.Core.AddRequest and replica.Replica.AddUnresolvedRecords, in
-// order. It does not access the Core.
-func (d Dispatch) EncodeMessages() (messages [][]byte) {
-	for _, records := range append(d.recordsByScope[:], d.unresolved) {
-		for len(records) > 0 {
-			count, byteCount := 1, len(records[0])
-			for ; count < len(records) && byteCount+len(records[count]) <= maxMessageBytes; count++ {
-				byteCount += len(records[count])
+// Dispatch holds messages for Leader, which may be this node.
+type Dispatch struct {
+	Leader string
+	// Inquiry names earlier messages. The leader responds with a Receipt for those that it no longer holds.
+	Inquiry  []uint64
+	messages []formingMessage
+	isRemote bool
+}
+
+type formingMessage struct {
+	delivery     *delivery
+	scope        contract.Scope
+	isUnresolved bool
+	records      [][]byte
+	byteCount    int
+}
+
+// findMessage returns the last message of the kind of call if that has room for it, and otherwise nil.
+func (d Dispatch) findMessage(call *Call) *formingMessage {
+	for index := len(d.messages) - 1; index >= 0; index-- {
+		if message := &d.messages[index]; message.scope == call.scope && message.isUnresolved == call.needsSharedRows {
+			if message.byteCount+len(call.record) > maxMessageBytes {
+				return nil
 			}
-			messages = append(messages, d.joinRecords(records[:count]))
-			records = records[count:]
+			return message
 		}
+	}
+	return nil
+}
+
+// EncodeMessages returns the messages in the order of sending. It does not access the Core.
+func (d Dispatch) EncodeMessages() (messages []Message) {
+	for _, message := range d.messages {
+		messages = append(messages, Message{message.delivery.messageID, d.joinRecords(message.records)})
 	}
 	return messages
 }
@@ -62,22 +78,29 @@ func (d Dispatch) joinRecords(records [][]byte) []byte {
 // dispatcher queues the calls that are to be sent to the leader.
 type dispatcher struct {
 	// queue is in the order of submission.
-	queue []*Call
-	// inFlightCount is the number of calls with isInFlight.
+	queue   []*Call
+	inquiry []uint64
+	// inFlightCount is the number of calls that have a delivery.
 	inFlightCount int
 	lastSendTime  time.Time
 }
 
 func (d *dispatcher) queueCall(call *Call) {
+	d.setDelivery(call, nil)
 	call.isQueued = true
 	d.queue = append(d.queue, call)
 }
 
-// finishCall reports that call is logged or answered.
-func (d *dispatcher) finishCall(call *Call) {
-	if call.isInFlight {
-		call.isInFlight = false
+// setDelivery takes nil once call is logged, answered or queued again.
+func (d *dispatcher) setDelivery(call *Call, next *delivery) {
+	if call.delivery != nil {
+		call.delivery.callCount--
 		d.inFlightCount--
+	}
+	if call.delivery = next; next != nil {
+		next.callCount++
+		next.dropCount = max(next.dropCount, call.dropCount)
+		d.inFlightCount++
 	}
 }
 
@@ -86,7 +109,7 @@ func (c *Core) getDispatchTime() (dueTime time.Time, hasDispatch bool) {
 	if c.Leader != c.nodeName {
 		dueTime = dueTime.Add(min(time.Duration(c.dispatcher.inFlightCount)*intervalPerCall, maxDispatchInterval))
 	}
-	return dueTime, c.Leader != "" && len(c.dispatcher.queue) > 0
+	return dueTime, c.Leader != "" && len(c.dispatcher.queue)+len(c.dispatcher.inquiry) > 0
 }
 
 // TakeDispatch returns the queued records if they are due. The driver sends dispatches in the order that it
@@ -97,44 +120,26 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 	}
 	dispatch.Leader, dispatch.isRemote = c.Leader, c.Leader != c.nodeName
 	for _, call := range c.dispatcher.queue {
-		if call.isAnswered {
+		call.isQueued = false
+		if call.isAnswered || call.isRepeated && c.joinDelivery(call) {
 			continue
 		}
-		if call.firstSendTime.IsZero() {
-			call.firstSendTime = now
+		message := dispatch.findMessage(call)
+		if message == nil {
+			dispatch.messages = append(dispatch.messages, formingMessage{
+				delivery: c.deliveries.startDelivery(now), scope: call.scope, isUnresolved: call.needsSharedRows,
+			})
+			message = &dispatch.messages[len(dispatch.messages)-1]
 		}
-		if !call.isInFlight {
-			call.isInFlight = true
-			c.dispatcher.inFlightCount++
-		}
-		call.isQueued, call.sendTime = false, now
+		message.records, message.byteCount = append(message.records, call.record), message.byteCount+len(call.record)
+		c.dispatcher.setDelivery(call, message.delivery)
 		call.copyCount++
-		if replica.IsUnresolvedRecord(call.record) {
-			dispatch.unresolved = append(dispatch.unresolved, call.record)
-		} else {
-			dispatch.recordsByScope[call.scope] = append(dispatch.recordsByScope[call.scope], call.record)
-		}
 	}
+	dispatch.Inquiry, c.dispatcher.inquiry = c.dispatcher.inquiry, nil
 	clear(c.dispatcher.queue)
 	c.dispatcher.queue, c.dispatcher.lastSendTime = c.dispatcher.queue[:0], now
 	return dispatch, true
 }
-
-// isLost reports whether call is due to be sent again. The leader proposes
-// each scope in order, so a request is only queued while earlier ones still
-// appear and no later one has. A second copy would lengthen that queue, until
-// an overloaded leader committed little but copies. A large record may also still be in transit.
-func (c *Core) isLost(call *Call, now time.Time) bool {
-	scope := &c.scopes[call.scope]
-	if !call.isInFlight || now.Sub(call.sendTime) < resendInterval {
-		return false
-	}
-	timeout := resendInterval + time.Duration(len(call.record)/slowLinkBytesPerSecond*call.copyCount)*time.Second
-	return scope.lastLoggedSendTime.After(call.sendTime) ||
-		now.Sub(call.sendTime) >= timeout && now.Sub(scope.lastLogTime) >= timeout
-}
-
-func (c *Core) resendUnloggedCalls() { c.resendCalls(func(call *Call) bool { return call.isInFlight }) }
 
 // resendCalls adds the selected calls to the queue, which keeps the order of submission.
 func (c *Core) resendCalls(isSelected func(*Call) bool) {

@@ -51,7 +51,7 @@ func (s *Service) readRequest(
 	consistency Consistency,
 ) (response Response, state replica.RequestState, err error) {
 	response = Response{IsPending: true}
-	wasAwaited := s.IsAwaited(key)
+	wasAwaited := s.hasCall(key)
 	err = s.Query(ctx, consistency, func(query *replica.Query) (err error) {
 		var found bool
 		state, found = query.FindRequestOrDeferral(key)

@@ -67,25 +67,23 @@ type Call struct {
 	// Done is for the driver of the Core, which never calls it.
 	Done func(Response, error)
 
+	sentRequest
 	key                       replica.RequestKey
-	digest                    replica.RequestDigest
 	scope                     contract.Scope
 	record                    []byte
 	isUrgent, needsSharedRows bool
 	survivesRecovery          bool
-	// firstSendTime is that of the oldest copy, and sendTime that of the newest.
-	firstSendTime, sendTime time.Time
-	startTime, deadline     time.Time
-	// copyCount is the number of sent copies for which the log has not reported replica.PhaseOversized.
-	copyCount int
+	startTime, deadline       time.Time
+	// dropCount is the number of its copies that the leader has dropped.
+	dropCount int
 	// remainingTime is the time from event to deadline.
 	remainingTime time.Duration
 	// event is the latest state that the log reported; its Phase is 0 before.
 	event replica.RequestEvent
 	// isQueued reports that the call waits for the next Dispatch.
 	isQueued bool
-	// isInFlight reports that the call was sent, and is neither logged nor answered.
-	isInFlight bool
+	// isRepeated reports that the node awaited the request id when the call was submitted.
+	isRepeated bool
 	isAnswered bool
 }
 

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -8,55 +9,128 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/test/knownbug"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
-func TestOnlyALostRequestIsSentAgain(t *testing.T) {
+// passTime moves the test's fake clock, and lets the timer's work finish.
+func passTime(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+// runWithFakeClock gives test a harness, and ends its calls afterwards.
+func runWithFakeClock(t *testing.T, test func(*testing.T, *harness)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t)
-		advanceTime := func(duration time.Duration) {
-			time.Sleep(duration) // on the test's fake clock
-			synctest.Wait()
-		}
-		for index := range 8 {
-			h.submit(strconv.Itoa(index), h.makePut(nil), time.Minute)
-			advanceTime(time.Millisecond)
-		}
-		queued := h.takeSent()
-		for _, record := range queued[:5] {
-			advanceTime(time.Second)
-			h.commit(record)
-		}
-		require.Empty(t, h.takeSent(), "a slow leader's queue gets no copies")
-
-		h.commit(queued[6])
-		advanceTime(time.Second)
-		require.Equal(t, queued[5:6], h.takeSent(), "a request that a later one has overtaken")
-
-		h.commit(queued[5])
-		advanceTime(time.Second)
-		require.Empty(t, h.takeSent(), "the first copy of a resent request overtakes nothing")
-		advanceTime(2 * time.Second)
-		require.Equal(t, queued[7:], h.takeSent(), "a request after which the log has shown none")
+		test(t, h)
 		h.service.AbandonRequests()
-		advanceTime(time.Second)
+		passTime(time.Second)
 	})
 }
 
-func TestLargeRequestIsSentAgainOnlyAfterItsTransferTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t)
-		h.submit("large", h.makePut(make([]byte, 1_000_000)), time.Minute)
-		synctest.Wait()
-		require.Len(t, h.takeSent(), 1)
-		for _, timeout := range []time.Duration{3 * time.Second, 4 * time.Second} {
-			time.Sleep(timeout - time.Second/2) // on the test's fake clock
-			require.Empty(t, h.takeSent(), "timeout %s", timeout)
-			time.Sleep(time.Second/2 + 100*time.Millisecond)
-			require.Len(t, h.takeSent(), 1, "timeout %s", timeout)
+// releaseMessages gives the service a receipt for all sent messages, and lets it react.
+func (h *harness) releaseMessages(logIndex uint64) {
+	synctest.Wait()
+	h.mutex.Lock()
+	receipt := service.Receipt{MessageIDs: slices.Clone(h.messageIDs), LogIndex: logIndex}
+	h.mutex.Unlock()
+	h.service.HandleReceipt(receipt)
+	passTime(100 * time.Millisecond)
+}
+
+func TestOnlyALostRequestIsSentAgain(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		for index, valueBytes := range []int{0, 0, 1_000_000, 0} {
+			h.submit(strconv.Itoa(index), h.makePut(make([]byte, valueBytes)), time.Hour)
+			passTime(time.Millisecond)
 		}
-		h.service.AbandonRequests()
-		time.Sleep(time.Second)
+		queued := h.takeSent()
+		h.commit(queued[0])
+		passTime(time.Minute)
+		require.Empty(t, h.takeSent(), "a slow leader's queue gets no copies")
+		require.Equal(t, h.messageIDs[1:], slices.Compact(slices.Sorted(slices.Values(h.inquiredIDs))))
+
+		h.releaseMessages(h.index + 2)
+		h.commit(queued[3])
+		passTime(time.Minute)
+		require.Empty(t, h.takeSent(), "the next log entry may have the requests")
+
+		h.commit(queued[1])
+		passTime(time.Minute)
+		require.Equal(t, queued[2:3], h.takeSent())
+	})
+}
+
+func TestRefusedRequestIsSentLessAndLessOften(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		h.submit("a", h.makePut(nil), time.Hour)
+		for startTime := time.Now(); time.Since(startTime) < 10*time.Second; {
+			h.releaseMessages(0)
+		}
+		require.Len(t, h.takeSent(), 11)
+	})
+}
+
+func TestRetryJoinsTheCopyOfAnEarlierCall(t *testing.T) {
+	for _, firstTimeout := range []time.Duration{time.Second, time.Hour} {
+		runWithFakeClock(t, func(t *testing.T, h *harness) {
+			h.submit("a", h.makePut(nil), firstTimeout)
+			passTime(time.Minute)
+			retry := h.submit("a", h.makePut(nil), time.Hour)
+			passTime(time.Minute)
+			require.Len(t, h.takeSent(), 1)
+
+			h.releaseMessages(0)
+			require.Len(t, h.takeSent(), 1, "one copy replaces the dropped one")
+			conflict := h.submit("a", h.makePut([]byte("other")), time.Hour)
+			require.Len(t, h.takeSent(), 1, "other contents join nothing")
+			h.changeLeader("node1")
+			h.commit(h.takeSent()...)
+			require.Len(t, (<-retry).Outcomes, 1)
+			require.ErrorIs(t, (<-conflict).err, service.ErrRequestConflict)
+		})
+	}
+}
+
+func TestRetryJoinsACallThatWaitsForTheConsortium(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		h.submit("a", h.makeRegistration(), time.Hour)
+		h.commit(h.takeSent()...)
+		h.submit("a", h.makeRegistration(), time.Hour)
+		passTime(time.Minute)
+		require.Empty(t, h.takeSent())
+	})
+}
+
+func TestOverloadedNodeAnswersTheRetryOfAnAppliedRequest(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		first := h.submit("a", h.makePut(nil), time.Hour)
+		h.commit(h.takeSent()...)
+		large := []ledger.Transaction{h.makePut(make([]byte, 1_000_000))}
+		var err error
+		for count := 0; err == nil; count++ {
+			request := service.Request{ID: strconv.Itoa(count), Transactions: large}
+			err = h.service.Submit(request, time.Hour, func(service.Response, error) {})
+		}
+		require.ErrorIs(t, err, service.ErrOverloaded)
+		require.Equal(t, <-first, <-h.submit("a", h.makePut(nil), time.Hour))
+	})
+}
+
+func TestDeferralIsSentAgainOnlyAfterItsReceipt(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		h.commit(replica.EncodeActivationRecord(replica.Rules{Version: replica.LatestRuleVersion}))
+		request := service.Request{ID: "a", Transactions: []ledger.Transaction{h.makeRegistration()}}
+		for range 2 {
+			for range 3 {
+				require.NoError(t, h.service.DeferRequest(request))
+				passTime(time.Minute)
+			}
+			require.Len(t, h.takeSent(), 1)
+			h.releaseMessages(0)
+		}
 	})
 }
 
@@ -127,7 +201,7 @@ func TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog(t *testing.T) {
 		expected := <-first
 		require.False(t, expected.IsPending)
 		retried := <-h.submit("a", put, time.Minute)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, retried) })
+		require.Equal(t, expected, retried)
 		h.service.AbandonRequests()
 		time.Sleep(time.Second)
 	})

@@ -50,7 +50,11 @@ type Options struct {
 	Scheduler timing.Scheduler
 	// Send passes a message to the intake of leader, which may be this node, without
 	// blocking. The message may be lost.
-	Send func(leader string, message []byte)
+	Send func(leader string, message Message)
+	// SendInquiry, unless nil, passes a Dispatch.Inquiry likewise. It must not overtake the earlier messages.
+	SendInquiry func(leader string, messageIDs []uint64)
+	// BaseMessageID precedes the first Message.ID. It is random, and below 2^63.
+	BaseMessageID uint64
 	// ReadIndex returns a log index that covers everything committed before the call.
 	ReadIndex func(context.Context) (uint64, error)
 	// CheckWritable returns an error that wraps ErrOverloaded or ErrUnavailable
@@ -85,7 +89,8 @@ type Service struct {
 // New returns a Service that is unavailable until Attach and HandleStatus.
 func New(options Options) *Service {
 	options.Scheduler = cmp.Or(options.Scheduler, timing.SystemScheduler)
-	service := &Service{options: options, core: NewCore(options.NodeName, options.Scheduler.GetTime())}
+	core := NewCore(options.NodeName, options.BaseMessageID, options.Scheduler.GetTime())
+	service := &Service{options: options, core: core}
 	service.quota = newQuotaDebt(options.Contracts)
 	service.timer = options.Scheduler.NewTimer(service.handleDeadline)
 	service.view.Store(new(service.core.View))

@@ -37,6 +37,8 @@ type harness struct {
 	leaderClockOffset time.Duration
 	mutex             sync.Mutex
 	sent              [][]byte
+	// messageIDs has the id of each sent message, and inquiredIDs the contents of each inquiry.
+	messageIDs, inquiredIDs []uint64
 }
 
 type answer struct {
@@ -59,10 +61,15 @@ func newCompanyHarness(t *testing.T, company string) *harness {
 			Contracts:     contracts,
 			RequestWindow: time.Hour,
 			ReadIndex:     func(context.Context) (uint64, error) { return 0, nil },
-			Send: func(_ string, record []byte) {
+			Send: func(_ string, message service.Message) {
 				h.mutex.Lock()
 				defer h.mutex.Unlock()
-				h.sent = append(h.sent, record)
+				h.sent, h.messageIDs = append(h.sent, message.Records), append(h.messageIDs, message.ID)
+			},
+			SendInquiry: func(_ string, ids []uint64) {
+				h.mutex.Lock()
+				defer h.mutex.Unlock()
+				h.inquiredIDs = append(h.inquiredIDs, ids...)
 			},
 		},
 	)

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // measureLinkUtilization returns the fraction of a slow link's capacity that new requests take. Each of clientCount
@@ -46,5 +44,6 @@ func measureLinkUtilization(t *testing.T, clientCount int) (utilization float64)
 func TestCopiesOfPendingRequestsDoNotFillASlowLink(t *testing.T) {
 	require.Greater(t, measureLinkUtilization(t, 1), 0.9)
 	utilization := measureLinkUtilization(t, 8)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, utilization, 0.6) })
+	t.Logf("utilization %.2f", utilization)
+	require.Greater(t, utilization, 0.6)
 }

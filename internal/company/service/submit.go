@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -22,12 +23,25 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 		return err
 	}
 	call.Done = done
+	// A lookup costs about as much as the copy of a small request.
+	isLarge := len(call.record) > maxInlineBytes
+	if isLarge && s.answerAppliedRetry(call, timeout) {
+		return nil
+	}
+	err = s.admitCall(call, &request, timeout)
+	if !isLarge && errors.Is(err, ErrOverloaded) && s.answerAppliedRetry(call, timeout) {
+		return nil
+	}
+	return err
+}
+
+func (s *Service) admitCall(call *Call, request *Request, timeout time.Duration) error {
 	if s.options.CheckWritable != nil {
 		if err := s.options.CheckWritable(); err != nil {
 			return err
 		}
 	}
-	if err := s.checkQuota(call, &request); err != nil {
+	if err := s.checkQuota(call, request); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -69,7 +83,21 @@ func (s *Service) SubmitAndWait(ctx context.Context, request Request, timeout ti
 	}
 }
 
-// IsAwaited reports whether a client of this node waits for the request id.
+// HandleReceipt is Core.HandleReceipt.
+func (s *Service) HandleReceipt(receipt Receipt) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.core.HandleReceipt(receipt)
+}
+
+// hasCall reports whether a client of this node waits for the request id.
+func (s *Service) hasCall(key replica.RequestKey) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.core.callsByKey[key]) > 0
+}
+
+// IsAwaited is Core.IsAwaited.
 func (s *Service) IsAwaited(key replica.RequestKey) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -122,6 +150,9 @@ func (s *Service) sendDispatch(now time.Time) {
 	s.mutex.Unlock()
 	for _, message := range dispatch.EncodeMessages() {
 		s.options.Send(dispatch.Leader, message)
+	}
+	if len(dispatch.Inquiry) > 0 && s.options.SendInquiry != nil {
+		s.options.SendInquiry(dispatch.Leader, dispatch.Inquiry)
 	}
 	s.mutex.Lock()
 	s.isSending = false

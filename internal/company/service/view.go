@@ -50,7 +50,7 @@ func (c *Core) HandleStatus(now time.Time, status companylog.Status) {
 	if c.IsLeaderChange(status) {
 		c.Leader, c.Term = status.Leader, status.Term
 		c.changeTime = now
-		c.resendUnloggedCalls()
+		c.restartDeliveries(false)
 	}
 	c.statusErr = nil
 	if !status.IsReady || status.Role == companylog.RoleRecovering {
@@ -63,7 +63,7 @@ func (c *Core) HandleStatus(now time.Time, status companylog.Status) {
 // HandleConnected reports a new connection to the node called peer. The previous one may have lost messages.
 func (c *Core) HandleConnected(peer string) {
 	if peer == c.Leader {
-		c.resendUnloggedCalls()
+		c.restartDeliveries(false)
 	}
 }
 

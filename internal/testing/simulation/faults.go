@@ -20,6 +20,7 @@ var faultKinds = []func(*world, *node) (undo func()){
 	(*world).isolateNode, (*world).slowDisk, (*world).damageDisk, (*world).shiftClock, (*world).transferLeadership,
 	(*world).dropRecord, (*world).killAtMessage, (*world).killAtMessage, (*world).dropMessages, (*world).dropMessages,
 	(*world).partitionCompanies, (*world).muteCompany, (*world).degradeNetwork, (*world).damageFiles,
+	(*world).resetConnections, (*world).refuseProposals,
 }
 
 // injectFault starts a random fault, usually at a leader, and ends it later.
@@ -76,6 +77,26 @@ func (w *world) isolateNode(target *node) func() {
 	w.logger.Info("fault: isolate", "node", target.name)
 	target.isIsolated = true
 	return func() { target.isIsolated = false }
+}
+
+// resetConnections loses the messages of the target's pipeline, and then reports new connections at both ends.
+func (w *world) resetConnections(target *node) func() {
+	w.logger.Info("fault: connections reset", "node", target.name)
+	w.shouldForward = func(from *node, _ []byte) bool { return from != target }
+	return func() {
+		w.shouldForward = nil
+		for _, peer := range target.company.nodes {
+			peer.sendOnMesh(target, nil, func(p *process) { p.pipeline.HandleConnected(peer.name) })
+			target.sendOnMesh(peer, nil, func(p *process) { p.pipeline.HandleConnected(target.name) })
+		}
+	}
+}
+
+// refuseProposals makes a leader drop the requests and the agent records that it has taken.
+func (w *world) refuseProposals(target *node) func() {
+	w.logger.Info("fault: proposals refused", "node", target.name)
+	w.busyNode = target
+	return func() { w.busyNode = nil }
 }
 
 func (w *world) slowDisk(target *node) func() {
@@ -230,6 +251,7 @@ func (w *world) degradeNetwork(*node) func() {
 
 // healFaults ends every fault but the Byzantine ones, and starts all nodes.
 func (w *world) healFaults() {
+	w.shouldForward, w.busyNode = nil, nil
 	w.logger.Info("healing")
 	w.isHealed, w.isDegraded, w.frameFilters, w.shouldDeliverRecord = true, false, nil, nil
 	for _, node := range w.listNodes() {

@@ -24,6 +24,10 @@ type network struct {
 	shouldDeliverRecord func(from *node, record []byte) bool
 	// shouldDropMessage, unless nil, removes single messages from each frame.
 	shouldDropMessage func(wire.Message) bool
+	// shouldForward, unless nil, observes each message between pipelines, and drops it by returning false.
+	shouldForward func(from *node, message []byte) bool
+	// busyNode, unless nil, has a company log that refuses every proposal.
+	busyNode *node
 }
 
 type frameFilter func(from, to *node, messages []wire.Message) (shouldDeliver bool)

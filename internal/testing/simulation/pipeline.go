@@ -50,6 +50,9 @@ func (p *process) findCommonRules() replica.Rules {
 
 func (p *process) sendPipelineMessage(to string, header, body []byte) {
 	message := slices.Concat(header, body)
+	if filter := p.world.shouldForward; filter != nil && !filter(p.node, message) {
+		return
+	}
 	p.sendOnMesh(p.company.findNode(to), message, func(receiver *process) {
 		receiver.pipeline.Receive(p.name, slices.Clone(message))
 	})
@@ -126,8 +129,15 @@ type confirmationRequest struct {
 	done  func()
 }
 
-func (l pipelineLog) Propose(entry []byte) error       { return l.process.log.Propose(entry) }
+func (l pipelineLog) Propose(entry []byte) error {
+	if l.process.world.busyNode == l.process.node {
+		return companylog.ErrBusy
+	}
+	return l.process.log.Propose(entry)
+}
+
 func (l pipelineLog) NotifyClientActivity(peer string) { l.process.log.NotifyClientActivity(peer) }
+func (l pipelineLog) GetProposedIndex() (uint64, bool) { return l.process.log.GetProposedIndex() }
 func (l pipelineLog) GetConfirmedIndex() uint64        { return l.process.log.GetConfirmedIndex() }
 
 func (pipelineLog) ReadIndex(context.Context) (uint64, error) {
