@@ -110,6 +110,8 @@ func (e *execution) checkConditions() contract.Outcome {
 		(operation.Kind == KindCancel && e.findRequest(e.Origin) < 0)
 	switch {
 	case operation.Kind == KindRegister:
+	case operation.HasLostReference(e.Config):
+		return e.rejectLostReference()
 	case (operation.Kind == KindCarryOver || operation.Kind == KindDisclose) && container.LastIndex != 0:
 	case container.Holder == "":
 		return contract.Reject(CodeUnknownContainer, "%s", DescribeUnknown(container.Number))

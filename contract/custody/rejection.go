@@ -28,6 +28,7 @@ const (
 	CodeNoAgreement       = "no_agreement"
 	CodeRegistrationLimit = "registration_limit"
 	CodeTooManyEntries    = "too_many_entries"
+	CodeLostReference     = "lost_reference"
 	CodeReadersChanged    = "readers_changed"
 	CodeNotDisclosable    = "not_disclosable"
 	CodeAlreadyDisclosed  = "already_disclosed"

@@ -132,7 +132,7 @@ func (p *Preparer) encodePendingDisclosure(
 	keyring := source.Query.GetProgress().Keyring
 	operation := custody.Operation{
 		Kind: custody.KindDisclose, Container: pending.Container, Company: cmp.Or(recipient, p.Opener.Company),
-		Reference: pending.Index, ReaderRole: pending.Role,
+		Reference: pending.Index, RecoveryID: keyring.Config.GetRecoveryID(pending.Index), ReaderRole: pending.Role,
 	}
 	if keyring.Config.GetAnyMember(recipient) == nil {
 		return operation.Encode()

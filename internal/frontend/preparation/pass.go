@@ -67,6 +67,7 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasSuccessor bool) 
 	}
 	switch {
 	case err != nil:
+	case operation.HasLostReference(config): // The entry at its index must supply neither a reader nor a key.
 	case operation.Kind == custody.KindDisclose:
 		err = p.prepareDisclosure(next, &container)
 	case container.Holder != "":
@@ -169,7 +170,7 @@ func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *c
 	}
 	switch {
 	case !custody.IsForecastIndex(ended.TransferIndex):
-		operation.Reference = ended.TransferIndex
+		operation.SetDefaultReference(p.forecast.Clock.Config, ended.TransferIndex)
 		operation.Proof, err = prover.ProveToContract(ctx, p.query, ended.TransferIndex)
 	case p.hasRuleVersion3():
 		operation.TransferDistance = p.forecast.GetDistance(ended.TransferIndex)
@@ -218,7 +219,7 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 		// One of the same request has no index yet, and can still be rejected.
 		switch {
 		case !custody.IsForecastIndex(index):
-			operation.Reference = index
+			operation.SetDefaultReference(p.forecast.Clock.Config, index)
 		case p.hasRuleVersion3():
 			operation.TransferDistance = p.forecast.GetDistance(index)
 			fallthrough // A receive that names no company can take the container from another holder.

@@ -116,7 +116,7 @@ func describeCustodyOperation(config *consortium.Config, operation *custody.Oper
 		arguments.ExpectedVersion = new(operation.ExpectedVersion)
 	}
 	if operation.Reference != 0 {
-		arguments.Reference = formatSharedPosition(config, operation.Reference)
+		arguments.Reference = operation.GetReferencePosition(config).String()
 	}
 	if operation.HoldScope != custody.HoldDeparture {
 		arguments.HoldScope = holdScopeNames[operation.HoldScope]

@@ -61,7 +61,9 @@ func appendCustody(buffer []byte, kind custody.Kind, arguments *nerovav1.Custody
 	operation.Event, errs[0] = parseEvent(arguments)
 	operation.Deadline, errs[1] = parseTimestamp("deadline", arguments.Deadline)
 	operation.OfferExpiry, errs[2] = parseTimestamp("offer_expiry", arguments.OfferExpiry)
-	operation.Reference, errs[3] = parseReference(arguments.Reference)
+	var reference ledger.Position
+	reference, errs[3] = parseReference(arguments.Reference)
+	operation.Reference, operation.RecoveryID = reference.Index, reference.GetRecoveryID()
 	operation.HoldScope, errs[4] = parseName[custody.HoldScope]("hold_scope", arguments.HoldScope, holdScopeNames)
 	operation.Visibility, errs[5] = parseName[custody.Visibility]("visibility", arguments.Visibility, visibilityNames)
 	operation.ClearedFields, errs[6] = custody.ParseFields(arguments.ClearFields)
@@ -111,13 +113,13 @@ func parseTimestamp(field string, timestamp *timestamppb.Timestamp) (int64, erro
 	return timestamp.AsTime().UnixMilli(), nil
 }
 
-func parseReference(text string) (uint64, error) {
+func parseReference(text string) (position ledger.Position, err error) {
 	if text == "" {
-		return 0, nil
+		return position, nil
 	}
-	position, err := ledger.ParsePosition(text)
+	position, err = ledger.ParsePosition(text)
 	if err != nil || !position.IsShared() || position.Index == 0 {
-		return 0, fmt.Errorf("reference %.80q is not the position of a shared transaction, such as shared:12", text)
+		return position, fmt.Errorf("reference %.80q is not the position of a shared transaction, such as shared:12", text)
 	}
-	return position.Index, nil
+	return position, nil
 }

@@ -132,16 +132,15 @@ func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt
 		if text == discloseAll {
 			continue
 		}
-		index, err := parseReference(text)
+		position, err := parseReference(text)
 		if err != nil {
 			return newInvalidArgument("disclose", err)
 		}
-		position, _ := ledger.ParsePosition(text) // parseReference has accepted it.
-		if actual := ledger.GetSharedPosition(query.GetProgress().Keyring.Config, index); position != actual {
+		if actual := ledger.GetSharedPosition(query.GetProgress().Keyring.Config, position.Index); position != actual {
 			return newInvalidArgument("disclose", fmt.Errorf("%s is not in the receipt: that index belongs to %s",
 				position, actual))
 		}
-		isNamed[index] = true
+		isNamed[position.Index] = true
 	}
 	disclosesAll, source := slices.Contains(positions, discloseAll), a.newCustodySource(query)
 	for index := range built.Entries {

@@ -22,6 +22,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -182,8 +183,8 @@ func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
 
 // retractLostMovement has a participant retract a movement that it lacks and that the offline recovery then loses. It
 // returns whether another movement was retracted. The request follows step 1 unless isSentEarly.
-func retractLostMovement(t *testing.T, isSenderRestored, isSentEarly bool) bool {
-	o := startWithBackups(t, "pbft")
+func retractLostMovement(t *testing.T, ruleVersion int, isSenderRestored, isSentEarly bool) bool {
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	ctx, participants, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
 	container, position := o.registerContainer(sender)
 	for _, company := range participants {
@@ -234,14 +235,18 @@ func retractLostMovement(t *testing.T, isSenderRestored, isSentEarly bool) bool 
 }
 
 func TestRestoredCompanySendsNoReferenceToALostEntry(t *testing.T) {
-	require.False(t, retractLostMovement(t, true, false))
+	require.False(t, retractLostMovement(t, consortium.RuleVersion3, true, false))
 }
 
 func TestIntactCompanySendsNoReferenceToALostEntry(t *testing.T) {
-	require.False(t, retractLostMovement(t, false, false))
+	require.False(t, retractLostMovement(t, consortium.RuleVersion3, false, false))
 }
 
 func TestReferenceThatWasPendingBeforeARecoveryNamesNoOtherEntry(t *testing.T) {
-	isOtherRetracted := retractLostMovement(t, false, true)
+	require.False(t, retractLostMovement(t, consortium.RuleVersion4, false, true))
+}
+
+func TestPendingReferenceNamesNoOtherEntryUnderRuleVersion3(t *testing.T) {
+	isOtherRetracted := retractLostMovement(t, consortium.RuleVersion3, false, true)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isOtherRetracted) })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/proof/recovery"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
@@ -393,10 +395,29 @@ func TestCompanyCatchesUpAfterMostOfItsEpochHasLeft(t *testing.T) {
 }
 
 func TestRecoveryFromBackupsThatPrecedeAnotherRecoveryReusesNoPosition(t *testing.T) {
-	o := startWithBackups(t, "pbft")
+	o, lostPosition, position := recoverTwiceFromOneBackup(t, consortium.RuleVersion4)
+	require.Greater(t, position.Generation, lostPosition.Generation, "clients keep the highest generation")
+	lostPosition.Index = position.Index
+	o.requireOutput(o.Companies[0], "the last common position is shared:", "entry", "get", lostPosition.String())
+	require.Contains(t, o.getHTTP(o.Companies[0], "/v1/entries?after="+lostPosition.String()).Body, "last common position")
+	waitForPosition(t, o.Companies[0], position.String())
+	o.runAs(o.Companies[0], "receipt", "get", position.String(), "--output", o.getPath("receipt.json"))
+	o.requireOutput(o.Companies[0], position.String(), "receipt", "verify", "--genesis", o.GetGenesisFile(),
+		o.getPath("receipt.json"))
+}
+
+func TestSecondRecoveryReusesNoPositionUnderRuleVersion3(t *testing.T) {
+	_, lostPosition, position := recoverTwiceFromOneBackup(t, consortium.RuleVersion3)
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.NotEqual(t, lostPosition.Generation, position.Generation)
+	})
+}
+
+// recoverTwiceFromOneBackup returns the position of the first registration after each recovery.
+func recoverTwiceFromOneBackup(t *testing.T, ruleVersion int) (o *outage, lostPosition, position ledger.Position) {
+	o = startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	ctx, participants := newTestContext(t), slices.Clone(o.Companies[:3])
-	// recoverAndRegister returns the chain and generation in the position of the first registration after a recovery.
-	recoverAndRegister := func(epoch string) string {
+	recoverAndRegister := func(epoch string) ledger.Position {
 		planArguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
 		for _, company := range participants {
 			o.runAs(company, "recovery", "prepare", "--epoch", epoch, "--dir", company.Files.Directory)
@@ -407,15 +428,47 @@ func TestRecoveryFromBackupsThatPrecedeAnotherRecoveryReusesNoPosition(t *testin
 		applyArguments := o.planAndSign(participants, planArguments)
 		o.runAs(participants[0], applyArguments...)
 		_, position := o.registerContainer(participants[0])
-		generation, _, _ := strings.Cut(position, ":")
-		return generation
+		parsed, err := ledger.ParsePosition(position)
+		require.NoError(t, err)
+		return parsed
 	}
 	enactChange(t, o.Cluster, participants, "set", participants[0].Name, "--quota", "100000")
-	lostGeneration := recoverAndRegister("1")
+	lostPosition = recoverAndRegister("1")
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	for _, company := range participants {
 		require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
 	}
-	generation := recoverAndRegister("0")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, lostGeneration, generation) })
+	return o, lostPosition, recoverAndRegister("0")
+}
+
+// A registration waits in the outbox, and a remark as a deferred request. No client repeats either.
+func TestRequestsThatWerePendingBeforeARecoveryCommitAfterIt(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, participants, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
+	container, _ := o.registerContainer(sender)
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	require.NoError(t, o.StartAndWait(ctx, sender.Nodes...))
+	transactions := map[string]string{
+		"queued":   fmt.Sprintf(`{"register":{"container":%q}}`, generateContainerNumber("TSTU")),
+		"deferred": fmt.Sprintf(`{"remark":{"container":%q,"remark":"dented door"}}`, container),
+	}
+	for id, transaction := range transactions {
+		response := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/submit",
+			fmt.Sprintf(`{"request_id":%q,"timeout_ms":2000,"transactions":[%s]}`, id, transaction))
+		require.Equal(t, http.StatusAccepted, response.StatusCode, response.Body)
+		waitUntil(t, id+" is known", func() bool {
+			return strings.Contains(o.getHTTP(sender, "/v1/requests/"+id).Body, "PENDING")
+		})
+	}
+	o.runAs(sender, "record", "put", "after-the-requests", "1")
+	require.NoError(t, o.Kill(ctx, sender.Nodes...))
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(t, o.StartAndWait(ctx, o.ListNodes()[:3]...))
+	applyArguments := o.planAndSign(participants, planArguments)
+	o.runAs(participants[0], applyArguments...)
+	for id := range transactions {
+		waitUntil(t, id+" has committed", func() bool {
+			return strings.Contains(o.getHTTP(sender, "/v1/requests/"+id).Body, "COMMITTED")
+		})
+	}
 }

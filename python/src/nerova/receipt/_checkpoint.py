@@ -43,8 +43,8 @@ class Configuration:
     quorum_size: int
     signing_keys: Mapping[str, Ed25519PublicKey]
     recovery_keys: Mapping[str, Ed25519PublicKey]
-    # The first index of each generation of the shared chain after the first.
-    recovery_indexes: tuple[int, ...]
+    # The generation that each offline recovery starts, by its first index.
+    recovery_generations: Mapping[int, int]
     time_corrections: tuple[TimeCorrection, ...]
 
     def correct_time(self, size: int, time: datetime) -> datetime:
@@ -70,7 +70,7 @@ class Configuration:
         return expiry < time
 
     def format_position(self, index: int) -> str:
-        generation = 1 + sum(index >= start for start in self.recovery_indexes)
+        generation = max((value for start, value in self.recovery_generations.items() if index >= start), default=1)
         return f"shared:{index}" if generation == 1 else f"shared.{generation}:{index}"
 
 
@@ -105,7 +105,10 @@ def parse_configuration(name: str, document: bytes) -> Configuration:
             quorum_size=len(fields["members"]) - fields["fault_count"],
             signing_keys=parse_keys("signing_key"),
             recovery_keys=parse_keys("recovery_key"),
-            recovery_indexes=tuple(recovery["index"] for recovery in fields.get("recoveries", [])),
+            recovery_generations={
+                recovery["index"]: int(recovery.get("id", number))
+                for number, recovery in enumerate(fields.get("recoveries", []), start=2)
+            },
             time_corrections=tuple(
                 TimeCorrection(item["index"], _convert_time(item["from"]), _convert_time(item["to"]))
                 for item in fields.get("time_corrections", [])
