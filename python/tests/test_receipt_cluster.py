@@ -229,7 +229,7 @@ def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> N
     position = carrier.submit(Transaction(update=update)).results[0].position
     private = verify_receipt(consortium.read_genesis(), carrier.get_receipt(position=position)).private
     assert private
-    assert f"{private.transaction.sender}:{private.index}" == position
+    assert carrier.get_entry(f"{private.transaction.sender}:{private.index}").position == position
     assert set(private.transaction.record_clauses) == {
         RecordClause("version_condition", "lock", 0),
         RecordClause("holder_condition", CONTAINER, "carrier1"),

@@ -104,8 +104,8 @@ func (j *rewinder) replayChains(ctx context.Context, opened *storage.Storage) (e
 // collectStates sets states to what the private transactions after the first abandoned entry have read.
 func (j *rewinder) collectStates(ctx context.Context, replay *chainReplay, flushedSize uint64) error {
 	private, rewinds := replay.Private, replay.flushed.rewinds
-	search := weaveSearch{private: private, privateSize: private.GetSize()}
-	start, _, err := search.findFirstEntry(ctx, rewinds, j.size+1)
+	search := weaveSearch{private: private, privateSize: private.GetSize(), rewinds: rewinds}
+	start, _, err := search.findFirstEntry(ctx, j.size+1)
 	if err != nil {
 		return err
 	}

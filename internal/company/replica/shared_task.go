@@ -77,7 +77,7 @@ func (r *Replica) takeBlockTask() *SharedTask {
 		lastAwaitedBatch: s.lastAwaitedBatch, slot: s.position.Checkpoint.Slot,
 	}
 	if r.needsWeaveEntry() {
-		s.task.weaveSearch = &weaveSearch{r.storage.Private, r.writer.Chain.GetSize(), s.verifier.nextWeave}
+		s.task.weaveSearch = &weaveSearch{r.storage.Private, r.writer.Chain.GetSize(), s.verifier.nextWeave, r.rewinds}
 	}
 	lastSlot := min(r.getExecutableSlot(), s.task.slot+maxTaskBlockCount)
 	for slot, byteCount := s.task.slot+1, 0; slot <= lastSlot && byteCount < maxTaskBytes; slot++ {

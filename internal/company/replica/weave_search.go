@@ -30,6 +30,7 @@ type weaveSearch struct {
 	}
 	privateSize uint64
 	found       wovenRoot
+	rewinds     ledger.Rewinds
 }
 
 // advanceTo sets found to the first weave entry that covers sharedSize entries. A failed read leaves found unchanged,
@@ -40,15 +41,14 @@ func (w *weaveSearch) advanceTo(sharedSize uint64) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), flushedEntryReadTimeout)
 	defer cancel()
-	if _, first, err := w.findFirstEntry(ctx, nil, sharedSize); err == nil {
+	index, first, err := w.findFirstEntry(ctx, sharedSize)
+	if _, isAbandoned := w.rewinds.FindRewind(index, first.SharedSize); err == nil && !isAbandoned {
 		w.found = wovenRoot{first.SharedSize, first.SharedRoot}
 	}
 }
 
 // findFirstEntry returns the first private entry that covers sharedSize entries of the present shared chain.
-func (w *weaveSearch) findFirstEntry(
-	ctx context.Context, rewinds ledger.Rewinds, sharedSize uint64,
-) (uint64, ledger.Entry, error) {
+func (w *weaveSearch) findFirstEntry(ctx context.Context, sharedSize uint64) (uint64, ledger.Entry, error) {
 	// Each private entry has the shared size of the last weave entry.
 	var first ledger.Entry
 	index, err := searchLocalFirst(0, w.privateSize, w.private.IsLocal, func(index uint64) (bool, error) {
@@ -57,7 +57,7 @@ func (w *weaveSearch) findFirstEntry(
 			return false, err
 		}
 		entry, err := ledger.DecodeEntry(data)
-		isReached := rewinds.GetKeptSize(index, entry.SharedSize) >= sharedSize
+		isReached := w.rewinds.GetKeptSize(index, entry.SharedSize) >= sharedSize
 		if isReached {
 			first = entry // The search continues only below index.
 		}

@@ -23,8 +23,10 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
@@ -249,4 +251,34 @@ func TestReferenceThatWasPendingBeforeARecoveryNamesNoOtherEntry(t *testing.T) {
 func TestPendingReferenceNamesNoOtherEntryUnderRuleVersion3(t *testing.T) {
 	isOtherRetracted := retractLostMovement(t, consortium.RuleVersion3, false, true)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isOtherRetracted) })
+}
+
+// Every company can read a rejected payload, so the contract's rejection alone would not protect the other entry.
+func TestPendingDisclosureOfALostEntryHoldsNoKeyOfAnother(t *testing.T) {
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion4})
+	ctx, participants, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
+	container, _ := o.registerContainer(sender)
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	require.NoError(t, o.StartAndWait(ctx, sender.Nodes...))
+	remark := fmt.Sprintf(`{"remark":{"container":%q,"remark":"confidential"}}`, container)
+	o.submitPending(sender, "remarks", strings.Repeat(remark+",", 59)+remark)
+	o.submitPending(sender, "disclosure", fmt.Sprintf(`{"disclose":{"container":%q,"reference":"shared:50","to":%q}}`,
+		container, o.Companies[1].Name))
+	o.recoverWithoutRestores(participants)
+	waitUntil(t, "the disclosure is rejected", func() bool {
+		return strings.Contains(o.getHTTP(sender, "/v1/requests/disclosure").Body, custody.CodeLostReference)
+	})
+
+	page, err := clustertest.NewClient(t, sender).ListEntries(ctx,
+		&nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: nerovav1.MaxPageSize, IncludeRaw: true})
+	require.NoError(t, err)
+	require.NotNil(t, page.Entries[50].Transaction.GetRemark())
+	isDisclosure := func(entry *nerovav1.Entry) bool {
+		return entry.Transaction.GetDisclose().GetReference() == "shared:50"
+	}
+	entry, err := ledger.DecodeEntry(page.Entries[slices.IndexFunc(page.Entries, isDisclosure)].Raw)
+	require.NoError(t, err)
+	operation, err := custody.DecodeOperation(entry.Transaction.Payload)
+	require.NoError(t, err)
+	require.Empty(t, operation.DisclosedKeys)
 }

@@ -355,10 +355,7 @@ func (o *outage) recoverFromBackups(participantCount int) {
 	for _, company := range participants {
 		o.restoreBackup(company)
 	}
-	planArguments := o.prepareRecovery(participants)
-	require.NoError(o.t, o.StartAndWait(ctx, o.ListNodes()[:participantCount]...))
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
+	o.recoverWithoutRestores(participants)
 	o.registerContainer(participants[0])
 }
 
@@ -441,32 +438,37 @@ func recoverTwiceFromOneBackup(t *testing.T, ruleVersion int) (o *outage, lostPo
 	return o, lostPosition, recoverAndRegister("0")
 }
 
+// submitPending returns once the request with the JSON of transactions is in the log of company.
+func (o *outage) submitPending(company *cluster.Company, id, transactions string) {
+	response := clustertest.RequestHTTP(o.t, company.Nodes[0], company.Profile.Token, "/v1/submit",
+		fmt.Sprintf(`{"request_id":%q,"timeout_ms":2000,"transactions":[%s]}`, id, transactions))
+	require.Equal(o.t, http.StatusAccepted, response.StatusCode, response.Body)
+	waitUntil(o.t, id+" is pending", func() bool {
+		return strings.Contains(o.getHTTP(company, "/v1/requests/"+id).Body, "PENDING")
+	})
+	o.runAs(company, "record", "put", "after-the-request", "1")
+}
+
+// recoverWithoutRestores stops all nodes, and then recovers participants, which are the first companies.
+func (o *outage) recoverWithoutRestores(participants []*cluster.Company) {
+	require.NoError(o.t, o.Kill(newTestContext(o.t), o.ListNodes()...))
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(o.t, o.StartAndWait(newTestContext(o.t), o.ListNodes()[:len(participants)]...))
+	applyArguments := o.planAndSign(participants, planArguments)
+	o.runAs(participants[0], applyArguments...)
+}
+
 // A registration waits in the outbox, and a remark as a deferred request. No client repeats either.
 func TestRequestsThatWerePendingBeforeARecoveryCommitAfterIt(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	ctx, participants, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
+	ctx, sender := newTestContext(t), o.Companies[0]
 	container, _ := o.registerContainer(sender)
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	require.NoError(t, o.StartAndWait(ctx, sender.Nodes...))
-	transactions := map[string]string{
-		"queued":   fmt.Sprintf(`{"register":{"container":%q}}`, generateContainerNumber("TSTU")),
-		"deferred": fmt.Sprintf(`{"remark":{"container":%q,"remark":"dented door"}}`, container),
-	}
-	for id, transaction := range transactions {
-		response := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/submit",
-			fmt.Sprintf(`{"request_id":%q,"timeout_ms":2000,"transactions":[%s]}`, id, transaction))
-		require.Equal(t, http.StatusAccepted, response.StatusCode, response.Body)
-		waitUntil(t, id+" is known", func() bool {
-			return strings.Contains(o.getHTTP(sender, "/v1/requests/"+id).Body, "PENDING")
-		})
-	}
-	o.runAs(sender, "record", "put", "after-the-requests", "1")
-	require.NoError(t, o.Kill(ctx, sender.Nodes...))
-	planArguments := o.prepareRecovery(participants)
-	require.NoError(t, o.StartAndWait(ctx, o.ListNodes()[:3]...))
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
-	for id := range transactions {
+	o.submitPending(sender, "queued", fmt.Sprintf(`{"register":{"container":%q}}`, generateContainerNumber("TSTU")))
+	o.submitPending(sender, "deferred", fmt.Sprintf(`{"remark":{"container":%q,"remark":"dented door"}}`, container))
+	o.recoverWithoutRestores(slices.Clone(o.Companies[:3]))
+	for _, id := range []string{"queued", "deferred"} {
 		waitUntil(t, id+" has committed", func() bool {
 			return strings.Contains(o.getHTTP(sender, "/v1/requests/"+id).Body, "COMMITTED")
 		})
