@@ -12,7 +12,11 @@ func (s *scan) addDistantChange(entry *custody.HistoryEntry) error {
 	if action := entry.Output.Action; action == custody.ActionReversed || action == custody.ActionAnnulled {
 		return s.retractWithdrawnMoves(entry)
 	}
-	projection, err := s.source.ReadSubjectProjection(entry.Operation.Container, entry.Index, getSubjectIndex(entry))
+	subjectIndex := getSubjectIndex(entry)
+	if entry.Output.Action == custody.ActionDisclosed {
+		subjectIndex = entry.Output.Reference
+	}
+	projection, err := s.source.ReadSubjectProjection(entry.Operation.Container, entry.Index, subjectIndex)
 	if errors.Is(err, custody.ErrHistoryTooLong) {
 		// One event's own corrections exceed the limit. The feed goes on with the entry and those that it names.
 		earlierState := &custody.Container{Number: entry.Operation.Container, LastIndex: entry.Index}
