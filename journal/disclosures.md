@@ -62,6 +62,8 @@ tests of the API packages alone had passed.
 - **Confirmations.** A rule version in every payload would cost a handoff a byte. Only a proposal of version 2 can have a
   confirmation of version 2, and the contract recognizes it because it is not in the expiry queue. A hold blocks its new time
   unless a node of version 4 has checked the confirmation.
-- **Live reports.** The contract now ignores details, so each dated transfer writes the container's row of live reports. Under
-  version 3, reading the history for each such report would tie every handoff to the shared lane. A node reads it only for a
+- **Live reports.** The contract now ignores details, so each dated transfer writes the container's row of live reports. At 3,600
+  handoffs a second, three alternating runs used 1.6 to 1.7 cores under version 3 and 1.7 under version 4. Those 100,000
+  containers fit in memory; a larger fleet is unmeasured. Under version 3,
+  reading the history for each such report would tie every handoff to the shared lane. A node reads it only for a
   report equal to one that it received within 3 s. That misses a copy through another node, and a clock that is ahead.
