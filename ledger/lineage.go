@@ -82,9 +82,15 @@ func (l Lineages) ContainsPosition(position Position) bool {
 	return false
 }
 
-// NewLossError returns ErrLost with the result of describeCommonPosition.
-func (l Lineages) NewLossError(company string, size, generation uint64) error {
-	return fmt.Errorf("%w; %s", ErrLost, l.describeCommonPosition(company, size, generation))
+// NewLossError returns the refusal of name, a position or a cursor with generation. It wraps ErrLost, and gives the
+// last common position among the first size entries.
+func (l Lineages) NewLossError(name, company string, size, generation uint64) error {
+	lastGeneration := generation
+	if first := slices.IndexFunc(l, func(next Lineage) bool { return next.IsRestore }); generation == 1 && first > 0 {
+		lastGeneration = l[first].Generation - 1 // See ContainsPosition.
+	}
+	return fmt.Errorf("%s names generation %d, but %w; %s", name, generation, ErrLost,
+		l.describeCommonPosition(company, size, lastGeneration))
 }
 
 // describeCommonPosition names the last position that a chain of size entries has in common with a lost history that

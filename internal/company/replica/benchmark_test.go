@@ -97,8 +97,13 @@ func (a *applyBenchmark) getCPUTime(clock int32) time.Duration {
 	return time.Duration(now.Nano())
 }
 
+func (a *applyBenchmark) encodeNextEntry(records [][]byte) []byte {
+	stamp := replica.Stamp{Time: time.Now(), RequestWindow: time.Hour, Nonce: 1, Sequence: a.index}
+	return replica.EncodeLogEntry(stamp, records)
+}
+
 func (a *applyBenchmark) applyRecords(records ...[]byte) {
-	data := replica.EncodeLogEntry(replica.Stamp{Time: time.Now(), RequestWindow: time.Hour}, records)
+	data := a.encodeNextEntry(records)
 	for offset := 0; offset < evictionBytes; offset += 64 {
 		a.evictionData[offset]++
 	}
@@ -108,9 +113,9 @@ func (a *applyBenchmark) applyRecords(records ...[]byte) {
 	for task := a.replica.TakeSharedTask(); task != nil; task = a.replica.TakeSharedTask() {
 		task.Execute()
 		output, _ := a.replica.FinishSharedTask(task) // The next Apply repeats an error.
+		data = a.encodeNextEntry(output.LaneRecords)
 		a.index++
-		_, err = a.replica.Apply(a.index,
-			replica.EncodeLogEntry(replica.Stamp{RequestWindow: time.Hour}, output.LaneRecords))
+		_, err = a.replica.Apply(a.index, data)
 	}
 	if logDemand, sharedDemand := a.replica.GetFlushDemand(); max(logDemand, sharedDemand) >= 1 {
 		a.startFlush()

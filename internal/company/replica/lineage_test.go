@@ -126,8 +126,16 @@ func TestLostPositionAndVersionAreRefusedWithTheLastCommonPosition(t *testing.T)
 				h.startTerm(time.Second)
 			}
 			require.NoError(t, h.resolvePosition(common))
-			lost.Generation = 1
-			require.Equal(t, name == "rollback", h.resolvePosition(lost) == nil)
+			// A client that has read another entry at the common index gets an earlier one.
+			unknown.Index, common.Index = common.Index, common.Index-1
+			require.ErrorContains(t, h.resolvePosition(unknown), "the last common position is "+common.String())
+
+			common.Index++
+			if lost.Generation = 1; name == "restore" {
+				require.ErrorContains(t, h.resolvePosition(lost), "the last common position is "+common.String())
+			} else {
+				require.NoError(t, h.resolvePosition(lost))
+			}
 			lost.Generation = ledger.AnyGeneration
 			require.NoError(t, h.resolvePosition(lost))
 			h.requireAuditPasses()

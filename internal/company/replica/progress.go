@@ -101,15 +101,15 @@ func (p *Progress) ResolvePosition(position ledger.Position) (contract.Scope, er
 	case position.Company != p.Company:
 		return 0, fmt.Errorf("position %s is not in the ledger of %s", position, p.Company)
 	case !p.Lineages.ContainsPosition(position):
-		return 0, p.NewLossError("position "+position.String(), position.Generation)
+		return 0, p.Lineages.NewLossError("position "+position.String(), p.Company, min(p.PrivateSize, position.Index),
+			position.Generation)
 	}
 	return contract.Private, nil
 }
 
-// NewLossError returns the refusal of name, a position or a cursor with a private generation.
+// NewLossError returns the refusal of name, a cursor with a private generation.
 func (p *Progress) NewLossError(name string, generation uint64) error {
-	return fmt.Errorf("%s names generation %d, but %w", name, generation,
-		p.Lineages.NewLossError(p.Company, p.PrivateSize, generation))
+	return p.Lineages.NewLossError(name, p.Company, p.PrivateSize, generation)
 }
 
 // IsLineageAhead reports whether position is in a lineage of the company that this node may have yet to apply.
