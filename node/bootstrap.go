@@ -136,7 +136,7 @@ func (s *settings) checkReplayIsFirst(ctx context.Context) error {
 // checkNeverRemoved does not rely on the company's batches, because a company can commit private writes without any.
 func (s *settings) checkNeverRemoved(removedCompanies []string) error {
 	if slices.Contains(removedCompanies, s.config.Company) {
-		return fmt.Errorf("%s was a member before, so a bootstrap would reuse its batch numbers and forget its request ids; %s",
+		return fmt.Errorf("%s was a member before, so a bootstrap would reuse its batch numbers and request ids; %s",
 			s.config.Company, restoreAdvice)
 	}
 	return nil

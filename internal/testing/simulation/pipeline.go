@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// lateActivationTime is when half of the seeds upgrade their rules of apply. The others start with the latest.
+	// lateActivationTime is when half of the seeds activate their private contract. The others do so at once.
 	lateActivationTime = time.Second
 	// slowTaskDuration is the longest time that a shared task takes while the world is degraded.
 	slowTaskDuration = 50 * time.Millisecond
