@@ -19,6 +19,8 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	if err != nil {
 		return err
 	}
+	tokens.StartReloading(n.ctx)
+	credentials.StartReloading(n.ctx)
 	reporter := &statusReporter{node: n, tokens: tokens}
 	n.mesh.HandleStream(idleSlotService, n.serveIdleSlot)
 	n.mesh.HandleStream(statusService, reporter.serveReport)

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
@@ -44,11 +45,24 @@ func Open(path string, logger *slog.Logger) (*Store, error) {
 	return &Store{loaded}, nil
 }
 
+// StartReloading reads the file in the background until ctx ends, so that no other method waits for a read.
+func (s *Store) StartReloading(ctx context.Context) { s.loaded.StartReloading(ctx) }
+
+// stalledResult has no grant, because the unread file may revoke any credential.
+var stalledResult = &loadResult{err: fmt.Errorf("a read of the file has taken over %s", configfile.LoadTimeout)}
+
+func (s *Store) getResult() *loadResult {
+	if s.loaded.IsStalled() {
+		return stalledResult
+	}
+	return s.loaded.Get()
+}
+
 // Err returns why the tokens file is invalid, or nil.
-func (s *Store) Err() error { return s.loaded.Get().err }
+func (s *Store) Err() error { return s.getResult().err }
 
 // IsEmpty reports whether every credential is refused.
-func (s *Store) IsEmpty() bool { return len(s.loaded.Get().grants) == 0 }
+func (s *Store) IsEmpty() bool { return len(s.getResult().grants) == 0 }
 
 // CheckToken returns the grant of a bearer token. It costs one hash, so a stream can call it for each message and
 // thereby notice a revocation.
@@ -56,13 +70,13 @@ func (s *Store) CheckToken(token string) (Grant, bool) {
 	if !strings.HasPrefix(token, tokenPrefix) { // a client certificate is public, and must not work as a token
 		return Grant{}, false
 	}
-	grant, isFound := s.loaded.Get().grants[sha256.Sum256([]byte(token))]
+	grant, isFound := s.getResult().grants[sha256.Sum256([]byte(token))]
 	return grant, isFound
 }
 
 // CheckCertificate returns the grant of a client certificate whose private key the TLS handshake has proved.
 func (s *Store) CheckCertificate(certificate *x509.Certificate) (Grant, bool) {
-	grant, isFound := s.loaded.Get().grants[sha256.Sum256(certificate.Raw)]
+	grant, isFound := s.getResult().grants[sha256.Sum256(certificate.Raw)]
 	return grant, isFound
 }
 

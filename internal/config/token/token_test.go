@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -145,4 +146,45 @@ func TestConcurrentUpdatesAreNotLost(t *testing.T) {
 	_, err = Issue(path, Grant{Name: "client0", Level: LevelAdmin})
 	require.ErrorContains(t, err, "already has a token")
 	require.ErrorContains(t, Revoke(path, "absent"), "no token named")
+}
+
+func TestBlockedReadDelaysNoCheckAndHidesNoRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, logger := filepath.Join(t.TempDir(), "tokens.toml"), slog.New(slog.DiscardHandler)
+		first, err := Issue(path, Grant{Name: "first", Level: LevelRead})
+		require.NoError(t, err)
+		var isBlocked atomic.Bool
+		unblocked := make(chan struct{})
+		readFile := func(path string) ([]byte, error) {
+			if isBlocked.Load() {
+				<-unblocked
+			}
+			return os.ReadFile(path)
+		}
+		loaded, err := configfile.NewReloader((&loader{path: path, logger: logger, readFile: readFile}).loadFile, logger)
+		require.NoError(t, err)
+		store := &Store{loaded}
+		store.StartReloading(t.Context())
+		isAccepted := func(token string) bool {
+			_, isKnown := store.CheckToken(token)
+			return isKnown
+		}
+		time.Sleep(time.Minute)
+		second, err := Issue(path, Grant{Name: "second", Level: LevelRead})
+		require.NoError(t, err)
+		require.NoError(t, Revoke(path, "first"))
+		time.Sleep(configfile.ReloadInterval)
+		require.False(t, isAccepted(first), "the first check after an idle time is current")
+		require.True(t, isAccepted(second))
+
+		isBlocked.Store(true)
+		time.Sleep(configfile.LoadTimeout / 2)
+		require.True(t, isAccepted(second))
+		time.Sleep(configfile.LoadTimeout)
+		require.False(t, isAccepted(second))
+		require.ErrorContains(t, store.Err(), "has taken over 10s")
+		close(unblocked)
+		synctest.Wait()
+		require.True(t, isAccepted(second))
+	})
 }

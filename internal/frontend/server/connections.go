@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/tuning"
 )
 
 const (
@@ -97,6 +99,8 @@ type limitedListener struct {
 	net.Listener
 	table   *connectionTable
 	stopped <-chan struct{}
+	// userTimeout, unless 0, is the TCP_USER_TIMEOUT of each socket. gRPC sets that option only on a *net.TCPConn.
+	userTimeout time.Duration
 }
 
 func (l limitedListener) Accept() (net.Conn, error) {
@@ -104,6 +108,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = tuning.SetUserTimeout(socket, l.userTimeout) // It fails only on a closed socket.
 	if admitted := l.table.admit(socket, l.stopped); admitted != nil {
 		return admitted, nil
 	}

@@ -49,6 +49,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// idleTimeout closes a connection with no call.
 	idleTimeout = 2 * time.Minute
+	// keepaliveTimeout closes a gRPC connection with a ping or other data that is unacknowledged.
+	keepaliveTimeout = 20 * time.Second
 	// consistencyTimeout bounds a read's wait for its minimum position or read index.
 	consistencyTimeout = 5 * time.Second
 	// httpTransferTimeout bounds the upload of a request, and each write of a response.
@@ -63,7 +65,8 @@ type Options struct {
 	Service  *service.Service
 	Company  string
 	NodeName string
-	Tokens   *token.Store
+	// Tokens and TLSConfig.VerifyConnection must not block, because a gRPC tap handle calls them.
+	Tokens *token.Store
 	// Genesis is the configuration of epoch 0.
 	Genesis *consortium.Config
 	// LoadEncryptionKeys is groupkey.Opener.LoadKeys.
@@ -179,7 +182,9 @@ func New(options Options) (*Server, error) {
 		grpc.StaticStreamWindowSize(flowControlWindowBytes),
 		grpc.StaticConnWindowSize(2*flowControlWindowBytes),
 		grpc.ReadBufferSize(0), // TLS buffers already, and connection.openStream depends on this.
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{
+			Time: time.Minute, Timeout: keepaliveTimeout, MaxConnectionIdle: idleTimeout,
+		}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	server.RegisterService(&nerovav1.Ledger_ServiceDesc, server.api, token.LevelRead)
@@ -255,14 +260,14 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		listener := limitedListener{grpcListener, s.connections, ctx.Done()}
+		listener := limitedListener{grpcListener, s.connections, ctx.Done(), keepaliveTimeout}
 		if err := s.grpcServer.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
 			return err
 		}
 		return nil
 	})
 	group.Go(func() error {
-		listener := limitedListener{httpListener, s.connections, ctx.Done()}
+		listener := limitedListener{httpListener, s.connections, ctx.Done(), 0}
 		if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}

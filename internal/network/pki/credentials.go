@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -58,6 +59,9 @@ func loadMaterial(identity Identity, certificateFile, caFile string) (*material,
 	}
 	return &material{certificate, anchors}, nil
 }
+
+// StartReloading reads the files in the background until ctx ends, so that no other method waits for a read.
+func (c *Credentials) StartReloading(ctx context.Context) { c.material.StartReloading(ctx) }
 
 // GetIdentity returns the node that the credentials belong to.
 func (c *Credentials) GetIdentity() Identity { return c.identity }

@@ -1,7 +1,10 @@
 package tuning
 
 import (
+	"errors"
+	"net"
 	"runtime"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,4 +30,20 @@ func UseHugePages() {
 	}
 	runtime.KeepAlive(chunks)
 	runtime.GC()
+}
+
+// SetUserTimeout sets TCP_USER_TIMEOUT, if socket is a TCP connection. A timeout of 0 is the system's default.
+func SetUserTimeout(socket net.Conn, timeout time.Duration) error {
+	tcpSocket, isTCP := socket.(*net.TCPConn)
+	if !isTCP {
+		return nil
+	}
+	raw, err := tcpSocket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, err)
 }

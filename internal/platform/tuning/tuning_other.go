@@ -2,7 +2,11 @@
 
 package tuning
 
-import "os/exec"
+import (
+	"net"
+	"os/exec"
+	"time"
+)
 
 // UseHugePages has an effect on Linux only.
 func UseHugePages() {}
@@ -12,3 +16,6 @@ func StartColocated(command *exec.Cmd, _, _ int) error { return command.Start() 
 
 // AdviseHugePages does nothing outside Linux.
 func AdviseHugePages([]byte) {}
+
+// SetUserTimeout does nothing.
+func SetUserTimeout(net.Conn, time.Duration) error { return nil }
