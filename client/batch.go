@@ -170,7 +170,7 @@ func (c *Client) sealBatchLocked(queue *lane) {
 }
 
 func (c *Client) newBatchCall(sealed *batch) *call {
-	requestID := NewRequestID()
+	requestID := c.newRequestID()
 	batchCall := newSubmitCall(requestID, sealed.lane, sealed.encoded, len(sealed.callbacks))
 	batchCall.deadline, batchCall.batchLength = sealed.deadline, len(sealed.callbacks)
 	batchCall.complete = func(reply *nerovav1.Reply, err error) {
@@ -199,6 +199,9 @@ func (c *Client) failBatch(failed *batch, err error) {
 		for index, callback := range failed.callbacks {
 			callback(Result{}, &PendingError{RequestID: pending.RequestID, Index: index, Cause: pending.Cause})
 		}
+		return
+	}
+	if isUnusedIDExpired(err) && time.Now().Before(failed.deadline) && c.resendBatch(failed) == nil {
 		return
 	}
 	messages := make(map[int]string)

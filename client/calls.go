@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/api/apiwire"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -70,7 +71,10 @@ type call struct {
 	complete func(reply *nerovav1.Reply, err error)
 
 	// The Client's mutex guards the remaining fields.
-	sendTime time.Time
+
+	// needsFinalRefusal is the final_refusal of a submit.
+	needsFinalRefusal bool
+	sendTime          time.Time
 	// connection is set while an attempt is in flight on it.
 	connection *connection
 	// mayBeWritten is set once an attempt of a submit has ended without a refusal.
@@ -385,7 +389,9 @@ func (c *Client) handleReplyLocked(
 		Code:                code,
 		Message:             refusal.Message,
 		InvalidTransactions: refusal.InvalidTransactions,
+		isIDExpired:         refusal.MinRequestIdTimeMs != 0,
 	}
+	c.minRequestIDTime.Store(max(c.minRequestIDTime.Load(), int64(refusal.MinRequestIdTimeMs)))
 	if code == codes.Unimplemented {
 		answered.unsupportedCount++
 		// The node has refused its unanswered attempts for the same reason.
@@ -407,8 +413,17 @@ func (c *Client) handleReplyLocked(
 	}
 	// invalid_transactions under INVALID_ARGUMENT come from checks that every node makes without reading any state.
 	isRefusedEverywhere := code == codes.InvalidArgument && namedCount > 0 ||
-		code == codes.Unimplemented && len(answered.unansweredNodes) == 0
-	if code == codes.AlreadyExists || isRefusedEverywhere && !answered.isAdmitted {
+		code == codes.Unimplemented && len(answered.unansweredNodes) == 0 && !answered.needsFinalRefusal
+	// Any other INVALID_ARGUMENT can depend on the state, in which another node may have admitted an earlier attempt.
+	isStateRefusal := code == codes.InvalidArgument && namedCount == 0 && answered.requestID != ""
+	if isStateRefusal && answered.mayBeWritten && !answered.needsFinalRefusal {
+		answered.needsFinalRefusal = true
+		field := protowire.AppendVarint(protowire.AppendTag(nil, apiwire.FinalRefusalField, protowire.VarintType), 1)
+		answered.encoded = slices.Concat(answered.encoded, field)
+		c.scheduleRetryLocked(answered)
+		return completion{}, false
+	}
+	if code == codes.AlreadyExists || isStateRefusal || isRefusedEverywhere && !answered.isAdmitted {
 		// No earlier attempt was written either.
 		answered.mayBeWritten = false
 	}

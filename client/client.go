@@ -20,6 +20,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
@@ -96,6 +97,8 @@ type Client struct {
 	unaryCount int  // Unary calls and watches in progress.
 	// acceptedReaders has the readers of the batches that have run.
 	acceptedReaders map[string]bool
+	// minRequestIDTime is the highest min_request_id_time_ms of any error. It is read without the mutex.
+	minRequestIDTime atomic.Int64
 
 	// observedPosition is the end of the longest company ledger that any response has shown.
 	observedPosition     ledger.Position

@@ -50,6 +50,8 @@ type StatusError struct {
 	Message string
 	// InvalidTransactions lists the transactions that caused a request to be refused, if any.
 	InvalidTransactions []*nerovav1.InvalidTransaction
+
+	isIDExpired bool
 }
 
 func (e *StatusError) Error() string { return e.Message }
@@ -77,4 +79,10 @@ func joinLastError(reason, lastError error) error {
 		return reason
 	}
 	return fmt.Errorf("%w; last attempt: %w", reason, lastError)
+}
+
+// isUnusedIDExpired reports whether err refuses a request, of which no attempt has run, for the date of its id.
+func isUnusedIDExpired(err error) bool {
+	refusal, isRefusal := errors.AsType[*StatusError](err)
+	return isRefusal && refusal.isIDExpired && !errors.Is(err, ErrPending)
 }

@@ -13,7 +13,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // startBatch makes one batch of puts of keys. The client must have a long BatchInterval.
@@ -176,7 +175,7 @@ func TestRemovedReaderFailsAloneAfterAnUnansweredAttempt(t *testing.T) {
 			}
 		case <-valid.Done():
 			_, err := valid.Wait()
-			knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+			require.NoError(t, err)
 			return
 		}
 	}

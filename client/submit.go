@@ -18,10 +18,19 @@ import (
 // forgotten its outcome, so even a very late retry cannot run the request again.
 func NewRequestID() string { return requestid.New(time.Now()) }
 
+// newRequestID is NewRequestID, but dates the id later if the company has refused one from the local clock.
+func (c *Client) newRequestID() string {
+	return requestid.New(time.UnixMilli(max(time.Now().UnixMilli(), c.minRequestIDTime.Load())))
+}
+
 // Submit sends transactions, all private or all shared, as one request under a new id. See
 // SubmitWithID.
 func (c *Client) Submit(ctx context.Context, transactions ...*nerovav1.Transaction) (*nerovav1.SubmitResponse, error) {
-	return c.SubmitWithID(ctx, NewRequestID(), transactions...)
+	response, err := c.SubmitWithID(ctx, c.newRequestID(), transactions...)
+	if isUnusedIDExpired(err) {
+		return c.SubmitWithID(ctx, c.newRequestID(), transactions...)
+	}
+	return response, err
 }
 
 // SubmitWithID sends transactions, all private or all shared, as one request, and retries until the

@@ -116,18 +116,20 @@ func (c *clientCall) submit(ctx context.Context, transactions ...*nerovav1.Trans
 // sendRequest returns the response to one request, which may be PENDING.
 func (c *clientCall) sendRequest(
 	ctx context.Context, transactions ...*nerovav1.Transaction,
-) (*nerovav1.SubmitResponse, error) {
+) (response *nerovav1.SubmitResponse, err error) {
 	if c.requestID == "" {
-		c.requestID = client.NewRequestID()
+		response, err = c.Submit(ctx, transactions...)
+	} else {
+		response, err = c.SubmitWithID(ctx, c.requestID, transactions...)
 	}
-	response, err := c.SubmitWithID(ctx, c.requestID, transactions...)
 	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
 		response = &nerovav1.SubmitResponse{
-			RequestId: c.requestID, Status: nerovav1.Status_PENDING, Reason: pending.Cause.Error(),
+			RequestId: pending.RequestID, Status: nerovav1.Status_PENDING, Reason: pending.Cause.Error(),
 		}
 	} else if err != nil {
 		return nil, fmt.Errorf("refused, nothing was written: %w", err)
 	}
+	c.requestID = response.RequestId
 	return response, nil
 }
 

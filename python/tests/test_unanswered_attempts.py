@@ -175,3 +175,39 @@ def test_read_after_a_shared_feed_entry_needs_no_archived_entry(tmp_path: Path) 
         next(feed)
         client.get_status()
     assert minimum_positions == [None, "shared:3", "carrier1:7"]
+
+
+def test_refusal_for_the_state_fails_alone_after_an_unanswered_attempt(tmp_path: Path) -> None:
+    futures = submit_batch(tmp_path, PUT, REFUSED_PUT, StatusCode.INVALID_ARGUMENT, is_named=False, first_answer="lost")
+    assert_fails_alone(futures)
+    assert not isinstance(futures[1].exception(), PendingError)
+
+
+def test_refusal_after_an_unanswered_attempt_counts_only_if_it_is_final(tmp_path: Path) -> None:
+    request_ids = []
+
+    def handle_request(exchange: Exchange) -> None:
+        request = json.loads(exchange.read_body())
+        request_ids.append(request["request_id"])
+        if request.get("final_refusal"):
+            exchange.send_json(200, {"request_id": request["request_id"], "status": "COMMITTED"})
+        elif len(request_ids) > 1:
+            exchange.send_json(400, {"code": StatusCode.INVALID_ARGUMENT})
+
+    with open_fake_client(tmp_path, handle_request) as client:
+        assert client.submit(PUT).status == "COMMITTED"
+    assert len(set(request_ids)) == 1
+
+
+def test_new_id_is_dated_as_the_company_requires(tmp_path: Path) -> None:
+    min_time_ms = 1 << 46
+
+    def handle_request(exchange: Exchange) -> None:
+        request_id = json.loads(exchange.read_body())["request_id"]
+        if int(request_id.replace("-", "")[:12], 16) < min_time_ms:
+            exchange.send_json(400, {"code": StatusCode.FAILED_PRECONDITION, "min_request_id_time_ms": min_time_ms})
+        else:
+            exchange.send_json(200, {"request_id": request_id, "status": "COMMITTED"})
+
+    with open_fake_client(tmp_path, handle_request) as client:
+        assert client.submit(PUT).status == "COMMITTED"

@@ -33,7 +33,10 @@ type SubmitRequest struct {
 	// expected_version can still reject them, and a restore can lose them.
 	Transactions []*Transaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
-	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Set it to repeat a request that got INVALID_ARGUMENT after an attempt with an unknown outcome. That error then
+	// means that no attempt has run or will run. These contents then need a new id.
+	FinalRefusal  bool `protobuf:"varint,4,opt,name=final_refusal,json=finalRefusal,proto3" json:"final_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +90,13 @@ func (x *SubmitRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetFinalRefusal() bool {
+	if x != nil {
+		return x.FinalRefusal
+	}
+	return false
 }
 
 type SubmitResponse struct {
@@ -748,8 +758,10 @@ type Error struct {
 	Code                uint32                `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message             string                `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	InvalidTransactions []*InvalidTransaction `protobuf:"bytes,3,rep,name=invalid_transactions,json=invalidTransactions,proto3" json:"invalid_transactions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If a submitted request's id has expired: the earliest date, in Unix milliseconds, for the next UUIDv7 ids.
+	MinRequestIdTimeMs uint64 `protobuf:"varint,4,opt,name=min_request_id_time_ms,json=minRequestIdTimeMs,proto3" json:"min_request_id_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -801,6 +813,13 @@ func (x *Error) GetInvalidTransactions() []*InvalidTransaction {
 		return x.InvalidTransactions
 	}
 	return nil
+}
+
+func (x *Error) GetMinRequestIdTimeMs() uint64 {
+	if x != nil {
+		return x.MinRequestIdTimeMs
+	}
+	return 0
 }
 
 // InvalidTransaction is a transaction that caused its request to be refused.
@@ -860,13 +879,14 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\x89\x01\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\xae\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
 	"\ftransactions\x18\x02 \x03(\v2\x16.nerova.v1.TransactionR\ftransactions\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xe6\x02\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12#\n" +
+	"\rfinal_refusal\x18\x04 \x01(\bR\ffinalRefusal\"\xe6\x02\n" +
 	"\x0eSubmitResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12)\n" +
@@ -914,11 +934,12 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\tcontainer\x18\x04 \x01(\v2\x14.nerova.v1.ContainerH\x00R\tcontainer\x12(\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.nerova.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\x87\x01\n" +
+	"\bresponse\"\xbb\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12P\n" +
-	"\x14invalid_transactions\x18\x03 \x03(\v2\x1d.nerova.v1.InvalidTransactionR\x13invalidTransactions\"D\n" +
+	"\x14invalid_transactions\x18\x03 \x03(\v2\x1d.nerova.v1.InvalidTransactionR\x13invalidTransactions\x122\n" +
+	"\x16min_request_id_time_ms\x18\x04 \x01(\x04R\x12minRequestIdTimeMs\"D\n" +
 	"\x12InvalidTransaction\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage2\xd6\f\n" +

@@ -18,6 +18,7 @@ var (
 	GetRecordField       = getFieldNumber(&nerovav1.Call{}, "get_record")
 	GetContainerField    = getFieldNumber(&nerovav1.Call{}, "get_container")
 	RequestIDField       = getFieldNumber(&nerovav1.SubmitRequest{}, "request_id")
+	FinalRefusalField    = getFieldNumber(&nerovav1.SubmitRequest{}, "final_refusal")
 	TransactionsField    = getFieldNumber(&nerovav1.SubmitRequest{}, "transactions")
 	PutField             = getFieldNumber(&nerovav1.Transaction{}, "put")
 )

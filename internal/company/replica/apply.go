@@ -158,6 +158,8 @@ func (r *Replica) applyRecord(next *record) error {
 		return r.applyActivationRecord(next.data)
 	case recordDeferred:
 		return r.applyDeferredRecord(next.data)
+	case recordRefusal:
+		return r.applyRefusalRecord(next.data)
 	case recordDiscard:
 		return r.applyDiscardRecord(next.data)
 	case recordApproval:

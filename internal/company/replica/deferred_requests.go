@@ -40,8 +40,8 @@ func (r Request) EncodeDeferred(transactions []ledger.Transaction, hasLinkedWrit
 	return codec.AppendBytes([]byte{recordDeferred}, codec.AppendBool(record[1:], hasLinkedWrites))
 }
 
-// EncodeDiscardRecord returns a record that removes the DeferredRequest with key and digest. It needs
-// Rules.AllowsDeferral.
+// EncodeDiscardRecord returns a record that removes the DeferredRequest with key and digest. Only logs
+// of rule version 4 have it.
 func EncodeDiscardRecord(key RequestKey, digest RequestDigest) []byte {
 	return codec.AppendBytes([]byte{recordDiscard}, append(codec.AppendString(nil, string(key)), digest[:]...))
 }
@@ -85,7 +85,7 @@ func (d *deferredRequests) listRequests(afterNumber uint64) []*DeferredRequest {
 
 func (r *Replica) applyDeferredRecord(data []byte) error {
 	request, err := decodeDeferredRequest(data)
-	if err != nil || r.deferred.byKey[request.Key] != nil {
+	if err != nil || r.deferred.byKey[request.Key] != nil || r.findFinalRefusal(request.Key, request.Digest).Phase != 0 {
 		return err
 	}
 	if _, isAdmitted := r.requests.admit(&request.Request); isAdmitted {
@@ -108,8 +108,12 @@ func (r *Replica) applyDiscardRecord(data []byte) error {
 	return reader.Finish()
 }
 
-// admitID is requestTable.admit, but a deferred request reserves its id, which cannot expire meanwhile.
+// admitID is requestTable.admit, with the final refusals. A deferred request reserves its id, which cannot expire
+// meanwhile.
 func (r *Replica) admitID(request *Request) (known RequestState, isAdmitted bool) {
+	if refused := r.findFinalRefusal(request.Key, request.Digest); refused.Phase != 0 {
+		return refused, false
+	}
 	deferred := r.deferred.byKey[request.Key]
 	if deferred == nil {
 		return r.requests.admit(request)

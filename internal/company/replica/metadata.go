@@ -49,6 +49,7 @@ type metadata struct {
 	requests         requestTable
 	outbox           outbox
 	deferred         deferredRequests
+	refusals         refusalTable
 	withheldSenders  withheldSenders
 	restore          Restore
 	restoredWrites   restoredWrites
@@ -121,6 +122,7 @@ func (r *Replica) encodeMetadata() []byte {
 		buffer[0] = metadataVersion5
 		buffer = ledger.AppendRewinds(appendLineageState(buffer, &r.lineageState), r.rewinds)
 		buffer = appendRestoredWrites(appendRestore(buffer, r.restore), &r.restoredWrites)
+		buffer = appendRefusalTable(buffer, &r.refusals)
 	}
 	return buffer
 }
@@ -149,6 +151,7 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	if version >= metadataVersion5 {
 		stored.lineageState, stored.rewinds = readLineageState(reader), ledger.ReadRewinds(reader)
 		stored.restore, stored.restoredWrites = readRestore(reader), readRestoredWrites(reader)
+		stored.refusals = readRefusalTable(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 //	recordDeferred:              the length and the encoding of the fields of a recordShared, and of HasLinkedWrites
 //	recordDiscard:               the length and the encoding of the key and the digest of a DeferredRequest
 //	recordApproval:              the length and the encoding of Restore.ApprovalEpoch
+//	recordRefusal:               the length and the encoding of a Refusal
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -39,6 +40,7 @@ const (
 	recordDeferred
 	recordDiscard
 	recordApproval
+	recordRefusal
 )
 
 // credentialFlag is added to the transaction count of a request that has a credential.
@@ -72,7 +74,7 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 		parsed.request = readRequest(reader, reader, contract.Shared)
 	case recordLinked:
 		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
-	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard, recordApproval:
+	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard, recordApproval, recordRefusal:
 		parsed.data = reader.ReadBytes()
 	default:
 		reader.Fail("record has unknown kind %d", parsed.kind)

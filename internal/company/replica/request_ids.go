@@ -23,6 +23,8 @@ const (
 	PhaseOversized
 	// PhaseDeferred is that of a DeferredRequest, which has no row.
 	PhaseDeferred
+	// PhaseRefused is that of a request with a final Refusal, which has no row either.
+	PhaseRefused
 )
 
 // RequestState is what the replica remembers of a request id.
@@ -39,6 +41,8 @@ type RequestState struct {
 	FirstLinkedIndex uint64
 	// IsVersion1 reports that it was read from a row of rule version 1. It is not stored.
 	IsVersion1 bool
+	// Refusal is set in PhaseRefused.
+	Refusal *Refusal
 }
 
 // RequestEvent reports the state of a request id that Options.IsAwaited named.

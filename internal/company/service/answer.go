@@ -72,7 +72,8 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 		c.handleOversizedCopy(call, event)
 		return
 	}
-	if event.Phase == replica.PhaseDeferred && event.Digest == call.digest {
+	if event.Phase == replica.PhaseDeferred && event.Digest == call.digest ||
+		event.Phase == replica.PhaseRefused && event.Digest != call.digest {
 		return // The log has refused another call with this id, and still awaits this one.
 	}
 	c.dispatcher.setDelivery(call, nil)
@@ -83,7 +84,9 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 	call.remainingTime = max(call.deadline.Sub(now), checkInterval)
 	switch {
 	case event.Phase == replica.PhaseExpired:
-		c.addAnswer(Answer{call: call, err: ErrRequestExpired})
+		c.addAnswer(Answer{call: call, err: ExpiredError{getMinIDTime(c.progress, c.requestWindow)}})
+	case event.Phase == replica.PhaseRefused:
+		c.addAnswer(Answer{call: call, err: convertRefusal(event.Refusal)})
 	case event.Digest != call.digest && (!event.IsVersion1 || !replica.HasVersion1Digest(call.record, event.Digest)):
 		c.addAnswer(Answer{call: call, err: ErrRequestConflict})
 	case event.Phase != replica.PhaseApplied:

@@ -16,8 +16,9 @@ const checkInterval = 50 * time.Millisecond
 // TakeDispatch, delivers TakeAnswers, and arranges a Tick at GetDeadline.
 type Core struct {
 	View
-	nodeName string
-	progress *replica.Progress
+	nodeName      string
+	requestWindow time.Duration
+	progress      *replica.Progress
 	// certifiedSize is the highest argument of HandleCertified.
 	certifiedSize   uint64
 	noticeReceivers []noticeReceiver

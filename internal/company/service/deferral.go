@@ -33,10 +33,11 @@ func (s *Service) DeferRequest(request Request) error {
 	return s.sendDeferralRecord(id, header.EncodeDeferred(request.Transactions, request.HasLinkedWrites))
 }
 
-// DiscardDeferredRequest asks the leader to undo DeferRequest. The message may be lost.
-func (s *Service) DiscardDeferredRequest(request Request) error {
-	id := deferralKey{key: replica.NewRequestKey(request.ID), digest: request.ComputeDigest(), isDiscard: true}
-	return s.sendDeferralRecord(id, replica.EncodeDiscardRecord(id.key, id.digest))
+// DiscardDeferredRequest asks the leader to undo DeferRequest, and to store cause for GetRequest. The message may be
+// lost.
+func (s *Service) DiscardDeferredRequest(request Request, cause error) error {
+	refusal := newRefusal(replica.NewRequestKey(request.ID), request.ComputeDigest(), cause)
+	return s.sendDeferralRecord(deferralKey{refusal.Key, refusal.Digest, true}, refusal.EncodeRecord())
 }
 
 // deferralKey identifies the record of a DeferRequest or a DiscardDeferredRequest.

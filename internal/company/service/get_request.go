@@ -55,12 +55,15 @@ func (s *Service) readRequest(
 	err = s.Query(ctx, consistency, func(query *replica.Query) (err error) {
 		var found bool
 		state, found = query.FindRequestOrDeferral(key)
+		refusal := query.FindRefusal(key)
 		switch progress, idTime := query.GetProgress(), key.GetTime(); {
 		case found && isFinal(state, s.GetCertifiedSize(&progress)):
 			response, err = readResponse(query, state)
 		case found && state.Phase == replica.PhaseExpired:
 			err = ErrRequestExpired
 		case found || wasAwaited:
+		case refusal != nil:
+			err = convertRefusal(refusal)
 		case idTime != 0 && idTime <= progress.ForgottenIDTime:
 			err = ErrRequestExpired
 		default:
@@ -122,6 +125,24 @@ func (s *Service) describeUnknownID(isDated bool, progress *replica.Progress) er
 
 // NewRequestID returns the id for a request that has none. It has not expired, even if the node's clock is behind.
 func (s *Service) NewRequestID() string {
-	earliest := s.GetProgress().ForgottenIDTime + s.options.RequestWindow.Milliseconds()/2
-	return requestid.New(time.UnixMilli(max(time.Now().UnixMilli(), earliest)))
+	minTime := getMinIDTime(s.GetProgress(), s.options.RequestWindow)
+	return requestid.New(time.UnixMilli(max(time.Now().UnixMilli(), minTime)))
 }
+
+// getMinIDTime returns a date, in Unix milliseconds, that leaves a new id at least half of window.
+func getMinIDTime(progress *replica.Progress, window time.Duration) int64 {
+	return progress.ForgottenIDTime + window.Milliseconds()/2
+}
+
+// ExpiredError is the ErrRequestExpired of a submitted request.
+type ExpiredError struct {
+	// MinIDTime is the earliest date, in Unix milliseconds, that the client should give its next ids.
+	MinIDTime int64
+}
+
+func (e ExpiredError) Error() string {
+	return fmt.Sprintf("%s; date new ids %s or later", ErrRequestExpired,
+		time.UnixMilli(e.MinIDTime).UTC().Format(time.RFC3339))
+}
+
+func (ExpiredError) Unwrap() error { return ErrRequestExpired }

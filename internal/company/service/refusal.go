@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
@@ -20,6 +22,10 @@ const (
 // AnswerRefused does not block, and keeps no payload.
 func (s *Service) AnswerRefused(request Request, refusal error, timeout time.Duration, done func(Response, error)) {
 	key, digest := replica.NewRequestKey(request.ID), request.ComputeDigest()
+	if request.NeedsFinalRefusal && errors.Is(refusal, ErrInvalid) && validateRequestID(request.ID) == nil {
+		s.submitRefusal(newRefusal(key, digest, refusal), timeout, done)
+		return
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), min(max(timeout, minLookupTimeout), maxLookupTimeout))
 		defer cancel()
@@ -37,10 +43,49 @@ func (s *Service) findFirstResponse(
 	switch {
 	case err == nil && state.Digest == digest && (isPermanent || !response.IsPending):
 		return response, nil
-	case !isPermanent, err == nil, errors.Is(err, ErrRequestNotFound):
+	case !isPermanent, err == nil, errors.Is(err, ErrRequestNotFound), errors.Is(err, ErrInvalid):
 		return Response{}, refusal
 	case errors.Is(err, ErrRequestExpired):
 		return Response{}, err
 	}
 	return Response{}, fmt.Errorf("%w: it cannot look up the request id: %s", ErrUnavailable, err.Error())
+}
+
+// newRefusal returns a final refusal if cause wraps ErrInvalid.
+func newRefusal(key replica.RequestKey, digest replica.RequestDigest, cause error) replica.Refusal {
+	return replica.Refusal{
+		Key: key, Digest: digest,
+		Reason: strings.TrimPrefix(cause.Error(), ErrInvalid.Error()+": "), IsFinal: errors.Is(cause, ErrInvalid),
+	}
+}
+
+func convertRefusal(refusal *replica.Refusal) error {
+	if refusal.IsFinal {
+		return fmt.Errorf("%w: %s", ErrInvalid, refusal.Reason)
+	}
+	return fmt.Errorf("%w; the pending request was dropped, so repeat it under its id: %s",
+		ErrRequestNotFound, refusal.Reason)
+}
+
+// submitRefusal lets the log order refusal and the earlier attempts of its request. done gets whichever is first.
+func (s *Service) submitRefusal(refusal replica.Refusal, timeout time.Duration, done func(Response, error)) {
+	s.options.Scheduler.StartTask(func() {
+		call := &Call{Done: done, key: refusal.Key, scope: contract.Private, record: refusal.EncodeRecord()}
+		call.digest = refusal.Digest
+		if err := s.admitCall(call, &Request{}, timeout); err != nil {
+			done(Response{}, err)
+		}
+	})
+}
+
+// finalizeLateRefusal passes the refusal of call's own copies through the log, since another node may have sent more.
+func (s *Service) finalizeLateRefusal(call *Call, timeout time.Duration) {
+	done := call.Done
+	call.Done = func(response Response, err error) {
+		if errors.Is(err, errSharedReadLimit) {
+			s.submitRefusal(newRefusal(call.key, call.digest, err), timeout, done)
+		} else {
+			done(response, err)
+		}
+	}
 }

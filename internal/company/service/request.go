@@ -44,6 +44,8 @@ type Request struct {
 	IsStateClaim bool
 	// SurvivesRecovery keeps the request while the node recovers, unless it is logged. Others are answered as pending.
 	SurvivesRecovery bool
+	// NeedsFinalRefusal makes AnswerRefused report ErrInvalid only once no earlier attempt can take effect.
+	NeedsFinalRefusal bool
 }
 
 // Response is the state of a request.

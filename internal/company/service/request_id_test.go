@@ -93,3 +93,32 @@ func TestRetryOfAnEncodedPutMatchesItsRequestOfRuleVersion1(t *testing.T) {
 	require.NoError(t, submit("version 2", "123", records.EncodingAutomatic))
 	require.ErrorIs(t, submit("version 2", "123", records.EncodingText), service.ErrRequestConflict)
 }
+
+func TestFreshIDIsAcceptedAfterClocksWereAheadForManyWindows(t *testing.T) {
+	const window, offset = time.Hour, 2 * time.Hour
+	h := newHarness(t)
+	submitPut := func(idTime time.Time) answer {
+		answers := h.submit(requestid.New(idTime), h.makePut(nil), time.Hour)
+		h.commit(h.takeSent()...)
+		return <-answers
+	}
+	getClock := func() time.Time { return time.Now().Add(h.leaderClockOffset) }
+	advanceClock := func(quarterCount int) {
+		for range quarterCount {
+			h.elapsed, h.leaderClockOffset = window/4, h.leaderClockOffset+window/4
+			h.commit()
+		}
+		h.elapsed = 0
+	}
+	h.commit()
+	h.leaderClockOffset = offset
+	for range 41 {
+		require.NoError(t, submitPut(getClock()).err)
+		advanceClock(4)
+	}
+	advanceClock(1)
+	h.leaderClockOffset -= offset
+	var expired service.ExpiredError
+	require.ErrorAs(t, submitPut(getClock()).err, &expired)
+	require.Len(t, submitPut(time.UnixMilli(expired.MinIDTime)).Outcomes, 1)
+}

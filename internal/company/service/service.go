@@ -90,6 +90,7 @@ type Service struct {
 func New(options Options) *Service {
 	options.Scheduler = cmp.Or(options.Scheduler, timing.SystemScheduler)
 	core := NewCore(options.NodeName, options.BaseMessageID, options.Scheduler.GetTime())
+	core.requestWindow = options.RequestWindow
 	service := &Service{options: options, core: core}
 	service.quota = newQuotaDebt(options.Contracts)
 	service.timer = options.Scheduler.NewTimer(service.handleDeadline)

@@ -23,6 +23,9 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 		return err
 	}
 	call.Done = done
+	if request.NeedsFinalRefusal {
+		s.finalizeLateRefusal(call, timeout)
+	}
 	// A lookup costs about as much as the copy of a small request.
 	isLarge := len(call.record) > maxInlineBytes
 	if isLarge && s.answerAppliedRetry(call, timeout) {

@@ -97,9 +97,9 @@ func (p *Preparer) runInBackground(entered *turn) {
 // handleFailure ends r, whose submission has failed with err, or reports that it is time for another attempt.
 func (p *Preparer) handleFailure(r *backgroundRequest, err error) (isRetried bool) {
 	isInvalid := errors.Is(err, service.ErrInvalid)
-	// A refusal means that nothing was written, so a deferred request must leave the log first.
-	isRefusable := (isInvalid || !r.isAnswered.Load()) && r.deferral.closeUnlessSent()
-	if isRefusable || (isInvalid && p.discardRequest(r)) {
+	// A refusal means that nothing was written, so that of a deferred or pending request must pass through the log.
+	isRefusable := !r.isAnswered.Load() && r.deferral.closeUnlessSent()
+	if isRefusable || (isInvalid && p.discardRequest(r, err)) {
 		if !r.isAnswered.Swap(true) {
 			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.done)
 		}
@@ -107,7 +107,7 @@ func (p *Preparer) handleFailure(r *backgroundRequest, err error) (isRetried boo
 	}
 	isExhausted := r.hasReadFailed && time.Since(r.firstReadFailureTime) > maxReadRetryDuration
 	if isExhausted && p.Service.IsLeader() {
-		p.discardRequest(r)
+		p.discardRequest(r, err)
 	}
 	if isRetried = !isExhausted && timing.Sleep(p.Lifetime, retryInterval); !isRetried {
 		r.answer(service.Response{IsPending: true}, nil)

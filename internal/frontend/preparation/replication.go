@@ -97,13 +97,13 @@ func (p *Preparer) deferRequest(r *backgroundRequest, now time.Time) bool {
 	return true
 }
 
-// discardRequest removes r from the deferred requests of the log, and reports whether the node has seen that.
-func (p *Preparer) discardRequest(r *backgroundRequest) bool {
+// discardRequest replaces the deferred request r with its refusal, and reports whether the node has seen that.
+func (p *Preparer) discardRequest(r *backgroundRequest, cause error) bool {
 	r.deferral.mutex.Lock()
 	r.deferral.isClosed = true
 	r.deferral.mutex.Unlock()
 	for digest := r.request.ComputeDigest(); ; {
-		_ = p.Service.DiscardDeferredRequest(r.request) // The loop sends it again.
+		_ = p.Service.DiscardDeferredRequest(r.request, cause) // The loop sends it again.
 		if !timing.Sleep(p.Lifetime, pollInterval) {
 			return false
 		}

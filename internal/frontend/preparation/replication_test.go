@@ -16,7 +16,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const (
@@ -157,7 +156,7 @@ func TestInvalidPendingRequestBlocksNoLaterOne(t *testing.T) {
 	o.submitPending(o.sender.Nodes[1], "valid", fmt.Sprintf(remarkFormat, outageContainer, ""))
 	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
 	o.waitOnAllNodes("valid", http.StatusOK, `"COMMITTED"`)
-	o.waitOnAllNodes("invalid", http.StatusNotFound, "")
+	o.waitOnAllNodes("invalid", http.StatusBadRequest, "limit 4194304")
 	body, err := protojson.Marshal(&nerovav1.SubmitRequest{RequestId: "invalid", Transactions: listOversizedRemarks()})
 	require.NoError(t, err)
 	o.waitForStatus(o.sender.Nodes[2], "/v1/submit", string(body), http.StatusBadRequest, "limit 4194304")
@@ -171,5 +170,5 @@ func TestInvalidPendingRequestReportsItsRefusal(t *testing.T) {
 		response = clustertest.RequestHTTP(t, o.sender.Nodes[0], o.sender.Profile.Token, "/v1/requests/invalid", "")
 		return response.StatusCode != http.StatusAccepted && response.StatusCode < http.StatusInternalServerError
 	}, clustertest.Timeout, 10*time.Millisecond)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, response.Body, "limit 4194304") })
+	require.Contains(t, response.Body, "limit 4194304")
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCancelledCallsWithPendingWritesReleaseTheirResources(t *testing.T) {
@@ -122,8 +121,9 @@ func TestCancelledCallsWithPendingWritesReleaseTheirResources(t *testing.T) {
 			require.NoError(t, err)
 			if strings.Contains(frame.Replies[0].GetError().String(), "pending writes of ended streams") {
 				require.Greater(t, index*writeCount, 8192)
-				_, err = stub.Submit(t.Context(), committed)
-				knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+				retried, err := stub.Submit(t.Context(), committed)
+				require.NoError(t, err)
+				require.Equal(t, firstResponse.Results[0].Position, retried.Results[0].Position)
 				return
 			}
 			// A malformed position ends the stream, and its error shows that the handler has returned.

@@ -67,6 +67,9 @@ func describeError(err error) *nerovav1.Error {
 	if invalid, isInvalid := errors.AsType[invalidTransactionsError](err); isInvalid {
 		described.InvalidTransactions = invalid
 	}
+	if expired, isExpired := errors.AsType[service.ExpiredError](err); isExpired {
+		described.MinRequestIdTimeMs = uint64(expired.MinIDTime)
+	}
 	return described
 }
 

@@ -88,8 +88,9 @@ func (a *ledgerAPI) startSubmission(
 	if err != nil {
 		return err
 	}
-	if err := current.checkSubmissionSlot(list); err != nil {
-		return err
+	slotRefusal := current.checkSubmissionSlot(list)
+	if slotRefusal != nil && !a.service.HasOutcome(request.RequestId) {
+		return slotRefusal
 	}
 	buffer := takeBuffer()
 	defer returnBuffer(buffer)
@@ -122,13 +123,17 @@ func (a *ledgerAPI) startSubmission(
 		return err
 	}
 	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
-	submitted.HasLinkedWrites = admitted.hasLinkedWrites
+	submitted.HasLinkedWrites, submitted.NeedsFinalRefusal = admitted.hasLinkedWrites, request.FinalRefusal
 	if len(payloads) > service.MaxPrivateRequestBytes/2 { // A smaller request is within the limit by either measure.
 		submitted.SentBytes = list.countEncodedBytes()
 	}
 	finish := func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)
+	}
+	if slotRefusal != nil { // The retry of a final request waits for no other company.
+		a.service.AnswerRefused(submitted, slotRefusal, timeout, finish)
+		return nil
 	}
 	if err = cmp.Or(admitted.deferredRefusal, a.checkMissingReference(admitted)); err == nil {
 		err = a.attachBases(ctx, &submitted, timeout, started.memory)

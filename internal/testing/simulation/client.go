@@ -129,7 +129,10 @@ func (w *world) retryRequest(retried *request) {
 func (w *world) submitDeferredRequest(company *company, transactions ...ledger.Transaction) *request {
 	submitted := w.newRequest(company, transactions...)
 	sends := []func(*service.Service, service.Request) error{
-		(*service.Service).DeferRequest, (*service.Service).DiscardDeferredRequest,
+		(*service.Service).DeferRequest,
+		func(s *service.Service, request service.Request) error {
+			return s.DiscardDeferredRequest(request, service.ErrUnavailable)
+		},
 	}
 	sends[1] = drawItem(w, sends)
 	for index, send := range sends {

@@ -63,7 +63,9 @@ def format_target(path: str, parameters: Mapping[str, object]) -> str:
 
 def create_status_error(error: Error) -> StatusError:
     error_type = NotFoundError if error.code == StatusCode.NOT_FOUND else StatusError
-    return error_type(error.code, error.message, error.invalid_transactions)
+    created = error_type(error.code, error.message, error.invalid_transactions)
+    created.min_request_id_time_ms = error.min_request_id_time_ms
+    return created
 
 
 def is_retryable(error: StatusError) -> bool:

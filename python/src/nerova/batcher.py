@@ -13,7 +13,6 @@ from nerova.client import Client
 from nerova.document import format_json
 from nerova.errors import StatusCode, StatusError
 from nerova.messages import CustodyOperation, GovernanceOperation, Result, Transaction
-from nerova.request_id import create_request_id
 
 _MAX_BATCH_LENGTH = 1000
 _MAX_BATCH_BYTES = 1 << 20
@@ -157,8 +156,8 @@ class _SubmitQueue:
 
     def _submit_batch(self, batch: list[_QueuedTransaction]) -> None:
         try:
-            response = self._client._submit_request(
-                [queued.transaction for queued in batch], create_request_id(), is_batch=len(batch) > 1
+            response = self._client._submit_new_request(
+                [queued.transaction for queued in batch], is_batch=len(batch) > 1
             )
         except Exception as error:
             if len(batch) > 1 and isinstance(error, StatusError) and error.code in _TRANSACTION_ERROR_CODES:

@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from time import sleep
-from typing import Literal, Protocol, Self, TypedDict, TypeVar, Unpack
+from typing import Literal, Protocol, Self, TypedDict, TypeGuard, TypeVar, Unpack
 from urllib.parse import quote
 
 from nerova import messages
@@ -62,12 +62,20 @@ def _is_refused_everywhere(error: StatusError) -> bool:
     return error.code == StatusCode.INVALID_ARGUMENT and bool(error.invalid_transactions)
 
 
+def _is_state_refusal(error: BaseException | None) -> TypeGuard[StatusError]:
+    """Report whether error can come from a check that an earlier attempt has passed, in another state."""
+    return (
+        isinstance(error, StatusError) and error.code == StatusCode.INVALID_ARGUMENT and not error.invalid_transactions
+    )
+
+
 class Client:
     """A thread-safe client. Each call retries on the company's other nodes for up to timeout_seconds."""
 
     def __init__(self, profile: Profile | str | os.PathLike[str], *, timeout_seconds: float = 30.0) -> None:
         if not 0 < timeout_seconds < math.inf:
             raise ValueError(f"timeout_seconds is {timeout_seconds}, expected a positive finite number")
+        self._min_id_time_ms = 0
         source = ProfileSource(profile)
         self.profile = source.profile
         self._transport = Transport(source, timeout_seconds)
@@ -88,13 +96,28 @@ class Client:
         StatusError that this call wrote nothing. To survive a crash of the caller, store a request_id from
         create_request_id first.
         """
-        return self._submit_request(transactions, request_id or create_request_id(), is_batch=False)
+        if request_id:
+            return self._submit_request(transactions, request_id, is_batch=False)
+        return self._submit_new_request(transactions, is_batch=False)
+
+    def _submit_new_request(
+        self, transactions: Sequence[messages.Transaction], *, is_batch: bool
+    ) -> messages.SubmitResponse:
+        """Submit under a new id, which is dated later if the company refuses the date of the local clock."""
+        try:
+            return self._submit_request(transactions, create_request_id(self._min_id_time_ms), is_batch=is_batch)
+        except StatusError as error:
+            if not error.min_request_id_time_ms:
+                raise
+            self._min_id_time_ms = error.min_request_id_time_ms
+        return self._submit_request(transactions, create_request_id(self._min_id_time_ms), is_batch=is_batch)
 
     def _submit_request(
-        self, transactions: Sequence[messages.Transaction], request_id: str, *, is_batch: bool
+        self, transactions: Sequence[messages.Transaction], request_id: str, *, is_batch: bool, is_final: bool = False
     ) -> messages.SubmitResponse:
         """Submit transactions. is_batch means that they have several callers and one scope, and can be divided."""
-        fields = encode_value(messages.SubmitRequest(request_id=request_id, transactions=list(transactions)))
+        request = messages.SubmitRequest(request_id=request_id, transactions=list(transactions), final_refusal=is_final)
+        fields = encode_value(request)
         is_admitted = False
 
         def run_attempt(attempt: Attempt) -> messages.SubmitResponse:
@@ -116,7 +139,15 @@ class Client:
             refusal = error.__cause__
             if is_batch and not is_admitted and isinstance(refusal, StatusError) and _is_refused_everywhere(refusal):
                 raise refusal from None
+            if _is_state_refusal(refusal):
+                if is_final:
+                    raise refusal from None
+                return self._submit_request(transactions, request_id, is_batch=is_batch, is_final=True)
             raise PendingError(request_id, str(error), transactions) from error
+        except StatusError as error:
+            if is_final and not _is_state_refusal(error):
+                raise PendingError(request_id, str(error), transactions) from error
+            raise
 
     def import_file(self, request: messages.ImportRequest) -> messages.ImportResponse:
         """Import a CSV or EDIFACT file. After any failure, the same request can safely be sent again."""

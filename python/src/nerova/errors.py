@@ -33,6 +33,9 @@ class ProfileError(NerovaError):
 class StatusError(NerovaError):
     """A read failed, or a write was refused. The call wrote nothing."""
 
+    # If the request id has expired: the earliest date for the next ids, in Unix milliseconds.
+    min_request_id_time_ms: int = 0
+
     def __init__(self, code: int, message: str, invalid_transactions: Sequence[InvalidTransaction] = ()) -> None:
         super().__init__(code, message, invalid_transactions)
         self.code = code

@@ -336,6 +336,9 @@ class SubmitRequest:
     transactions: list[Transaction] = dataclasses.field(default_factory=list)
     # How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
     timeout_ms: int = 0
+    # Set it to repeat a request that got INVALID_ARGUMENT after an attempt with an unknown outcome. That error then
+    # means that no attempt has run or will run. These contents then need a new id.
+    final_refusal: bool = False
 
 
 # InvalidTransaction is a transaction that caused its request to be refused.
@@ -353,6 +356,8 @@ class Error:
     code: int = 0
     message: str = ""
     invalid_transactions: list[InvalidTransaction] = dataclasses.field(default_factory=list)
+    # If a submitted request's id has expired: the earliest date, in Unix milliseconds, for the next UUIDv7 ids.
+    min_request_id_time_ms: int = 0
 
 
 # Approvals is the state of a proposal after a governance operation.

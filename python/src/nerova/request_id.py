@@ -8,9 +8,9 @@ _UUID_VERSION = 7
 _UUID_VARIANT = 0b10
 
 
-def create_request_id() -> str:
-    """Return a new UUIDv7 (RFC 9562). A request with such an id never runs twice, at any age."""
-    time_ms = time.time_ns() // 1_000_000
+def create_request_id(min_time_ms: int = 0) -> str:
+    """Return a new UUIDv7 (RFC 9562), dated min_time_ms or later. Its request never runs twice, at any age."""
+    time_ms = max(time.time_ns() // 1_000_000, min_time_ms)
     high_bits = time_ms << 16 | _UUID_VERSION << 12 | secrets.randbits(12)
     low_bits = _UUID_VARIANT << 62 | secrets.randbits(62)
     return str(uuid.UUID(int=high_bits << 64 | low_bits))
