@@ -34,7 +34,7 @@ func ParseWindowWrite(write global.Write) (global.Certificate, bool) {
 const freezeKey = 1
 
 // NewFreezeWrite returns the write that records whether the company accepts only an offline recovery as the end of its
-// epoch. It is a window write of slot 0, which moves no window, so an earlier release ignores it.
+// epoch. It is a window write of slot 0, which moves no window.
 func NewFreezeWrite(isFrozen bool) global.Write {
 	write := NewWindowWrite(global.Certificate{Proof: codec.AppendBool(nil, isFrozen)})
 	write.Key = freezeKey
@@ -53,7 +53,7 @@ func IsFrozen(writes []global.Write) bool {
 const nonParticipantsKey = 3
 
 // NewNonParticipantsWrite returns the write that records the members that no plan includes which the company has
-// signed in its epoch. An earlier release ignores it, as it does that of NewFreezeWrite.
+// signed in its epoch.
 func NewNonParticipantsWrite(names []string) global.Write {
 	write := NewWindowWrite(global.Certificate{Proof: codec.AppendList(nil, names, codec.AppendString)})
 	write.Key = nonParticipantsKey
@@ -74,7 +74,7 @@ func GetNonParticipants(writes []global.Write) []string {
 const abandonmentKey = 2
 
 // NewAbandonmentWrite returns the write that records that an offline recovery has replaced the company's shared entries
-// from index on. An earlier release ignores it, as it does that of NewFreezeWrite.
+// from index on.
 func NewAbandonmentWrite(index uint64) global.Write {
 	write := NewWindowWrite(global.Certificate{Proof: codec.AppendUint(nil, index)})
 	write.Key = abandonmentKey

@@ -44,7 +44,7 @@ const (
 	requestDiscardedSegment
 	requestCatalogRecord
 	requestKeepAlive
-	// Earlier releases refuse the kinds from here on. These two get a segment of the entries before the snapshot.
+	// These two get a segment of the entries before the snapshot.
 	requestHistorySegment
 	requestDiscardedHistorySegment
 	requestSalvageSources

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"strconv"
 	"strings"
 	"time"
 
@@ -52,7 +51,7 @@ func (a *ledgerAPI) readHistory(
 		if cursor != "" {
 			indexText, isOwnToken := strings.CutPrefix(cursor, cursorPrefix)
 			progress := query.GetProgress()
-			position, err := parseHistoryCursor(&progress, request.PageToken, indexText)
+			position, err := parseHistoryCursor(request.PageToken, indexText)
 			if err != nil || !isOwnToken {
 				return nil, errInvalidPageToken
 			}
@@ -91,13 +90,9 @@ func (a *ledgerAPI) readHistory(
 }
 
 // parseHistoryCursor returns the position of pageToken, whose cursor has indexText. The chain name, such as "shared.2",
-// is the token's prefix, which a node of an earlier version ignores and does not write.
-func parseHistoryCursor(progress *replica.Progress, pageToken, indexText string) (ledger.Position, error) {
-	chainName, _, hasSeparator := strings.Cut(pageToken, selectionSeparator)
-	if !hasSeparator || chainName == "" {
-		index, err := strconv.ParseUint(indexText, 10, 63)
-		return progress.GetPosition(contract.Shared, index), err
-	}
+// is the token's prefix.
+func parseHistoryCursor(pageToken, indexText string) (ledger.Position, error) {
+	chainName, _, _ := strings.Cut(pageToken, selectionSeparator)
 	position, err := ledger.ParsePosition(chainName + ":" + indexText)
 	if err != nil || !position.IsShared() {
 		return position, errInvalidPageToken

@@ -38,12 +38,7 @@ func parsePage(request pageRequest) (pageSize int, cursor string, err error) {
 	// A token that does not decode fails the comparison.
 	decoded, _ := base64.RawURLEncoding.DecodeString(pageToken[cursorStart:])
 	cursor = string(decoded[:max(len(decoded)-crc32.Size, 0)])
-	expectedSuffix := formatPageToken(request, cursor)
-	// A node of an earlier version writes no checksum of the selection.
-	if !strings.Contains(pageToken, selectionSeparator) {
-		expectedSuffix = encodeCursor(request, cursor)
-	}
-	if pageToken != "" && (cursor == "" || !strings.HasSuffix(pageToken, expectedSuffix)) {
+	if pageToken != "" && (cursor == "" || !strings.HasSuffix(pageToken, formatPageToken(request, cursor))) {
 		return 0, "", errInvalidPageToken
 	}
 	pageSize, err = parsePageSize(request.GetPageSize())
@@ -56,8 +51,7 @@ var errInvalidPageToken = status.Error(codes.InvalidArgument, "page_token: not t
 const selectionSeparator = "*"
 
 // formatPageToken returns the token that continues request at cursor, or "" for an empty cursor. Any bytes
-// are a valid cursor, so without the checksums a truncated token, or one of another list, would skip items. A node of
-// an earlier version ignores the checksum of the selection, or takes it as part of another node's view id.
+// are a valid cursor, so without the checksums a truncated token, or one of another list, would skip items.
 func formatPageToken(request pageRequest, cursor string) string {
 	if cursor == "" {
 		return ""

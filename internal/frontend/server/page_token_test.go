@@ -3,6 +3,7 @@ package server_test
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"strings"
 	"testing"
@@ -17,42 +18,13 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-// formatVersion2Token returns the token that a node without the checksum of the selection writes and expects.
-func formatVersion2Token(messageName, cursor string) string {
-	checksum := crc32.ChecksumIEEE([]byte("nerova.v1." + messageName + ":" + cursor))
-	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32([]byte(cursor), checksum))
-}
-
-func TestPageTokenWorksAcrossVersions(t *testing.T) {
-	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
-	reader, ctx := clustertest.NewClient(t, company), t.Context()
-	clustertest.Commit(t, reader, client.Put("b/1", nil), client.Put("b/1", nil), client.Put("b/2", nil))
-	// The earlier version checks the last part, and forwards a token of three parts to the node in the first.
-	splitToken := func(messageName, token string) []string {
-		parts := strings.Split(token, "~")
-		decoded, err := base64.RawURLEncoding.DecodeString(parts[len(parts)-1])
-		require.NoError(t, err)
-		require.Equal(t, formatVersion2Token(messageName, string(decoded[:len(decoded)-crc32.Size])), parts[len(parts)-1])
-		return parts
-	}
-
-	records, err := reader.ListRecords(ctx, &nerovav1.ListRecordsRequest{Prefix: "b/", PageSize: 1})
-	require.NoError(t, err)
-	parts := splitToken("ListRecordsRequest", records.NextPageToken)
-	require.Len(t, parts, 3)
-	require.Equal(t, company.Nodes[0].Name, parts[0])
-	parts[1], _, _ = strings.Cut(parts[1], "*")
-	records, err = reader.ListRecords(ctx, &nerovav1.ListRecordsRequest{Prefix: "b/", PageToken: strings.Join(parts, "~")})
-	require.NoError(t, err)
-	require.Equal(t, "b/2", records.Records[0].Key)
-
-	versions, err := reader.ListRecordVersions(ctx, &nerovav1.ListRecordVersionsRequest{Key: "b/1", PageSize: 1})
-	require.NoError(t, err)
-	parts = splitToken("ListRecordVersionsRequest", versions.NextPageToken)
-	versions, err = reader.ListRecordVersions(ctx,
-		&nerovav1.ListRecordVersionsRequest{Key: "b/1", PageToken: parts[len(parts)-1]})
-	require.NoError(t, err)
-	require.Len(t, versions.Versions, 1)
+// forgeHistoryToken returns a token with valid checksums that continues the history of container at index.
+func forgeHistoryToken(container, index string) string {
+	const messageName = "nerova.v1.GetHistoryRequest"
+	cursor := container + ":" + index
+	checked := binary.BigEndian.AppendUint32([]byte(cursor), crc32.ChecksumIEEE([]byte(messageName+":"+cursor)))
+	selection := fmt.Appendf(nil, "%s container=%q", messageName, container)
+	return fmt.Sprintf("shared*%08x~%s", crc32.ChecksumIEEE(selection), base64.RawURLEncoding.EncodeToString(checked))
 }
 
 func TestPageTokenWorksOnlyForItsOwnList(t *testing.T) {
@@ -61,7 +33,7 @@ func TestPageTokenWorksOnlyForItsOwnList(t *testing.T) {
 	first, second := clustertest.FormatContainerNumber(1), clustertest.FormatContainerNumber(2)
 	clustertest.Commit(t, reader, client.Put("b/1", nil), client.Put("b/1", nil), client.Put("b/2", nil))
 	otherPosition := clustertest.Commit(t, reader, client.Register(&client.Custody{Container: second})).Position
-	clustertest.Commit(t, reader, client.Register(&client.Custody{Container: first}))
+	ownPosition := clustertest.Commit(t, reader, client.Register(&client.Custody{Container: first})).Position
 	requireRefused := func(_ any, err error) {
 		t.Helper()
 		require.Equal(t, codes.InvalidArgument, status.Code(err), err)
@@ -92,11 +64,13 @@ func TestPageTokenWorksOnlyForItsOwnList(t *testing.T) {
 		parts[2] = strings.Split(containers.NextPageToken, "~")[2]
 		requireRefused(reader.ListContainers(ctx, &nerovav1.ListContainersRequest{PageToken: strings.Join(parts, "~")}))
 
-		forgeToken := func(index string) string {
-			return formatVersion2Token("GetHistoryRequest", first+":"+index)
+		readHistory := func(position string) (*nerovav1.GetHistoryResponse, error) {
+			token := forgeHistoryToken(first, strings.TrimPrefix(position, "shared:"))
+			return reader.GetHistory(ctx, &nerovav1.GetHistoryRequest{Container: first, PageToken: token})
 		}
-		for _, index := range []string{"1", strings.TrimPrefix(otherPosition, "shared:")} {
-			requireRefused(reader.GetHistory(ctx, &nerovav1.GetHistoryRequest{Container: first, PageToken: forgeToken(index)}))
-		}
+		requireRefused(readHistory("shared:1"))
+		requireRefused(readHistory(otherPosition))
+		_, err := readHistory(ownPosition)
+		require.NoError(t, err)
 	})
 }

@@ -3,10 +3,8 @@ package operations
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"net/http"
 	"net/url"
@@ -155,17 +153,11 @@ func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
 	reusedPosition := strings.Replace(lostPosition, "shared", "shared.2", 1)
 	assert.Contains(t, o.getHTTP(recovered, "/v1/receipt?position="+reusedPosition+"&disclose="+lostPosition).Body,
 		"that index belongs to "+reusedPosition)
-	// Release 0.2.0 writes and reads only this part of a page token, and expects an index in it.
-	_, legacyToken, _ := strings.Cut(getNextHistoryTarget(recovered), "~")
-	decoded, err := base64.RawURLEncoding.DecodeString(legacyToken)
-	require.NoError(t, err)
-	assert.Regexp(t, "^"+container+`:\d+$`, string(decoded[:len(decoded)-crc32.Size]))
 	for company, expectedCodes := range map[*cluster.Company]map[string]int{
 		recovered: {
 			lostDCSATarget:                  http.StatusBadRequest,
 			lostHistoryTarget:               http.StatusBadRequest,
 			getNextHistoryTarget(recovered): http.StatusOK,
-			historyTarget + legacyToken:     http.StatusOK,
 		},
 		absent: {
 			"/v1/entries/" + position:                                       http.StatusNotFound,
