@@ -47,11 +47,31 @@ clock is behind the next version, 20 bits are added to that version instead.
 A stale condition can pass only if the clock was set back, or the lost history wrote faster than the rate. The probability is then at most 2^-20, or
 2^-14 for a clock that repeats the same 16 ms.
 
+The base is the offset of the last numbered generation. At first `--generation` raised it at every restore, and versions then fell after a restore
+with 500 and another with 3. It now counts only for a backup without a lineage, which is the only kind that can lack a numbered generation.
+
 **Rows.** A row keeps the index, and reads and conditions translate it. Storing the version would add about 4 bytes to each 20-byte row and, for
 receipts, 7 bytes to each entry. A receipt therefore no longer shows the version of its private write.
 
 **The table.** It is in the log lane's metadata, at about 13 bytes for each election. State rows would need their own salvage and rebuild, and a
 scan at each start, since every query needs the table in memory.
+
+## Checks
+
+`BenchmarkPut`, four alternating runs on a saturated machine, in CPU ns of apply for each put: 1,316, 1,317, 1,463 and 1,558 for release 0.3.0, and
+1,332, 1,453, 1,423 and 1,435 with lineages. Entries and rows have the same bytes as before. Each private result is about 22 bytes longer; its cost was not
+measured.
+
+Two seeded tests require equal roots for equal positions. Four faults were planted to check them:
+
+| Fault | Random subsequences of proposals | Simulated rollbacks with raft and paxos |
+|---|---|---|
+| No lineage after the first | Found | Found |
+| No stamp in the hash | Found | Found |
+| Sequence gaps ignored | Found | Missed |
+| No previous stamp in the hash | Found | Missed |
+
+The load generator looked up a record's fingerprint by its version. With new versions it would have skipped every record, and still passed.
 
 ## The bare form
 
