@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/release"
+	"github.com/nerova-freight/ledger/internal/platform/tuning"
 )
 
 // collectMetrics adds the samples of one scrape. deploy/alerts.yml and docs/operate/monitoring.md use these names.
@@ -52,6 +53,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	sink.AddGauge("catchup_size_bytes", "Size of the running state transfer.", float64(transfer.TotalBytes))
 	sink.AddGauge("catchup_remaining_seconds", "Estimated time left in the running state transfer.",
 		transfer.TimeLeft.Seconds())
+	n.collectLoadMetrics(sink)
 	n.collectBackupMetrics(sink)
 	n.collectLinkMetrics(sink)
 	if logStatus.Role == companylog.RoleLeader {
@@ -59,6 +61,26 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	}
 	if runner := n.agent.Load(); runner != nil {
 		collectAgentMetrics(sink, runner.GetStatus())
+	}
+}
+
+// collectLoadMetrics adds the samples that nerova bench reads.
+func (n *node) collectLoadMetrics(sink monitor.Sink) {
+	sentBytes := map[string]uint64{"company": n.mesh.GetSentBytes(), "consortium": n.link.GetSentBytes()}
+	for network, byteCount := range sentBytes {
+		sink.WithLabel("network", network).AddCounter("sent_bytes_total",
+			"TCP payload sent to the company's nodes, or to other companies.", byteCount)
+	}
+	sink.AddGauge("flush_backlog", "Work for which no flush has begun, in flushes.", n.pipeline.GetFlushDemand())
+	if backlog, isKnown := n.stateMachine.replica.GetBacklog(); isKnown {
+		sink.AddGauge("history_index_backlog_entries", "Private entries that the index of record histories lacks.",
+			float64(backlog.UnindexedEntryCount))
+		sink.AddGauge("merge_backlog_runs", "Sorted runs of the state whose merge is due or running.",
+			float64(backlog.UnmergedRunCount))
+	}
+	if stolenTime, err := tuning.ReadStolenTime(); err == nil {
+		sink.AddCounter("machine_stolen_microseconds_total", "Processor time that the hypervisor withheld.",
+			uint64(stolenTime.Microseconds()))
 	}
 }
 

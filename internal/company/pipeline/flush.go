@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,7 @@ func (f *flusher) isRunning() bool { return f.last != nil && !f.last.isDone.Load
 // lane is the one with too much unflushed work.
 func (p *Pipeline) flushIfDueLocked(ownDemand float64) error {
 	f := &p.flusher
+	p.publishFlushDemandLocked()
 	if f.isRunning() && ownDemand < maxFlushDemand {
 		return nil
 	}
@@ -63,6 +65,14 @@ func (p *Pipeline) flushIfDueLocked(ownDemand float64) error {
 	return nil
 }
 
+func (p *Pipeline) publishFlushDemandLocked() {
+	logDemand, sharedDemand := p.replica.GetFlushDemand()
+	p.flushDemandBits.Store(math.Float64bits(max(logDemand, sharedDemand)))
+}
+
+// GetFlushDemand returns the work for which no flush has begun, in units of one flush. It never waits for a lane.
+func (p *Pipeline) GetFlushDemand() float64 { return math.Float64frombits(p.flushDemandBits.Load()) }
+
 func (p *Pipeline) startFlushLocked() {
 	started, commit := new(flush), p.replica.BeginFlush()
 	started.commit = sync.OnceValue(func() error {
@@ -70,6 +80,7 @@ func (p *Pipeline) startFlushLocked() {
 		return commit()
 	})
 	p.flusher = flusher{last: started}
+	p.publishFlushDemandLocked()
 	p.options.WakeSharedLane() // It may have waited for this flush.
 	p.options.StartFlush(started.commit)
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/agent"
@@ -81,6 +82,9 @@ type Options struct {
 
 // Pipeline connects the service, the intake and the replica. It is safe for concurrent use.
 type Pipeline struct {
+	// flushDemandBits holds the float64 that GetFlushDemand returns.
+	flushDemandBits atomic.Uint64
+
 	options    Options
 	service    *service.Service
 	intake     *intake.Intake

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -56,6 +57,7 @@ type endpoint struct {
 	streamHandlers map[string]func(peer string, stream net.Conn)
 	// bandwidthLimiters maps a pki.Identity to the *rate.Limiter of an injected fault.
 	bandwidthLimiters sync.Map
+	sentBytes         atomic.Uint64
 
 	mutex                 sync.Mutex
 	handshakeCount        int
@@ -123,7 +125,7 @@ func (e *endpoint) runListener(ctx context.Context, getAcceptor func(protocol st
 			continue
 		}
 		go func() {
-			c := &connection{endpoint: e, socket: newSocket(tcp)}
+			c := &connection{endpoint: e, socket: newSocket(tcp, &e.sentBytes)}
 			chosen := e.accept(ctx, c, getAcceptor)
 			e.endHandshake(host)
 			if chosen != nil {

@@ -82,7 +82,7 @@ func (e *endpoint) dial(ctx context.Context, address, protocol string, own hello
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{endpoint: e, socket: newSocket(tcp), isDialer: true}
+	c := &connection{endpoint: e, socket: newSocket(tcp, &e.sentBytes), isDialer: true}
 	c.tls = tls.Client(c.socket, e.newTLSConfig(c, protocol))
 	return c, c.runHandshake(ctx, func() error { return e.exchangeHellosAsDialer(c, own) })
 }

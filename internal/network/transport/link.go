@@ -274,3 +274,6 @@ func (l *Link) ListReachableCompanies() []string { return l.prober.listReachable
 
 // WasDialed reports whether any peer has tried to connect to this node, which shows that its address is published.
 func (l *Link) WasDialed() bool { return l.wasDialed.Load() }
+
+// GetSentBytes returns the TCP payload of all connections and streams to other companies so far.
+func (l *Link) GetSentBytes() uint64 { return l.endpoint.sentBytes.Load() }

@@ -213,3 +213,6 @@ func (m *Mesh) GetRefusal(node string) error { return m.endpoint.getRefusal(node
 func (m *Mesh) GetCertificateTime() time.Time {
 	return pki.GetIssueTime(m.endpoint.Credentials.GetCertificate().Leaf)
 }
+
+// GetSentBytes returns the TCP payload of all connections and streams to the company's nodes so far.
+func (m *Mesh) GetSentBytes() uint64 { return m.endpoint.sentBytes.Load() }

@@ -28,6 +28,8 @@ type socket struct {
 	net.Conn
 	rawConn syscall.RawConn // nil unless Conn is a socket of the operating system
 	input   *bufio.Reader   // nil until enableBuffering
+	// sentBytes is shared by the sockets of an endpoint.
+	sentBytes *atomic.Uint64
 
 	outputMutex sync.Mutex
 	output      []byte
@@ -36,8 +38,8 @@ type socket struct {
 	writeOutput func(descriptor uintptr) bool
 }
 
-func newSocket(tcp net.Conn) *socket {
-	s := &socket{Conn: tcp}
+func newSocket(tcp net.Conn, sentBytes *atomic.Uint64) *socket {
+	s := &socket{Conn: tcp, sentBytes: sentBytes}
 	if system, isSystemSocket := tcp.(syscall.Conn); isSystemSocket {
 		s.rawConn, _ = system.SyscallConn() // It fails only for a nil connection.
 	}
@@ -78,6 +80,7 @@ func (s *socket) enableBuffering(readCount *atomic.Uint64) {
 	s.writeOutput = func(descriptor uintptr) bool {
 		// An error is left for the blocking flush to report.
 		if count, err := syscall.Write(int(descriptor), s.output); err == nil {
+			s.sentBytes.Add(uint64(count))
 			s.output = s.output[:copy(s.output, s.output[count:])]
 		}
 		return true
@@ -117,7 +120,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.input == nil {
-		return s.Conn.Write(data)
+		return s.writeUnbuffered(data)
 	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
@@ -126,6 +129,12 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.output = append(s.output, data...)
 	return len(data), nil
+}
+
+func (s *socket) writeUnbuffered(data []byte) (int, error) {
+	count, err := s.Conn.Write(data)
+	s.sentBytes.Add(uint64(count))
+	return count, err
 }
 
 // tryFlush writes as much output as the kernel accepts without blocking, and reports whether that was all of it.
@@ -144,6 +153,6 @@ func (s *socket) flush() error {
 	if len(s.spareOutput) == 0 {
 		return nil
 	}
-	_, err := s.Conn.Write(s.spareOutput)
+	_, err := s.writeUnbuffered(s.spareOutput)
 	return err
 }

@@ -1,6 +1,9 @@
 package lsm
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// minMergedRunCount runs of similar size are merged, so a row is rewritten once each time its keyspace grows
@@ -39,6 +42,22 @@ func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options, roomBy
 		}
 	}
 	return nil
+}
+
+// CountUnmergedRuns returns the number of runs whose merge is running, or waits for a job or for disk space.
+func (t *Tree) CountUnmergedRuns() int {
+	version := t.AcquireVersion()
+	defer version.Release()
+	isCounted := map[*run]bool{}
+	for {
+		planned := planMerge(version.Manifest, isCounted, t.options, math.MaxInt64, math.MaxInt64)
+		if planned == nil {
+			return len(isCounted)
+		}
+		for _, input := range planned.inputs {
+			isCounted[input] = true
+		}
+	}
 }
 
 // countMergedRuns returns how many of the first runs are due to be merged into at most maxBytes.

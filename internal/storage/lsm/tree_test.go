@@ -175,8 +175,10 @@ func TestMergesAndFilterRebuildsWaitForFreeSpace(t *testing.T) {
 		tree.commitRows(commitIndex, makeScatteredKey, 0)
 	}
 	require.EqualValues(t, commitCount, tree.createdCount.Load())
+	require.Equal(t, commitCount, tree.CountUnmergedRuns())
 	disk.freeBytes.Store(1 << 30)
 	tree.FinishMaintenance()
 	require.Len(t, tree.GetManifest().listRuns(), 1)
+	require.Zero(t, tree.CountUnmergedRuns())
 	tree.measureReads(0, commitCount*rowsPerCommit, 1, true)
 }
