@@ -19,6 +19,12 @@ func formatRun(report *bench.Report) string {
 	if !report.IsWithinLimits {
 		verdict = "OVER LIMITS"
 	}
+	if report.IsBacklogGrowing {
+		verdict += ", growing backlog"
+	}
+	if report.StolenCPUCores != nil {
+		verdict += fmt.Sprintf(", %.1f cores stolen", *report.StolenCPUCores)
+	}
 	if failedCount := report.RefusedCount + report.UnknownCount; failedCount > 0 {
 		verdict += fmt.Sprintf(", %d unanswered", failedCount)
 	}

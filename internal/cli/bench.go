@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 	"github.com/nerova-freight/ledger/internal/testing/bench/ledgerbench"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -22,6 +23,8 @@ import (
 const (
 	// faultyWarmup is the default time between the onset of Byzantine faults and the first window.
 	faultyWarmup = 10 * time.Second
+	// agedCacheBytes is a tenth of a node's default cache, as the aged mix preloads a tenth of its full size.
+	agedCacheBytes = storage.DefaultCacheBytes / 10 >> 20 << 20
 )
 
 // consortiumFlags selects the consortium that a workload runs on.
@@ -102,6 +105,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 		Short: "Offer a mixed load at a fixed rate, check every answer, and report latency and CPU",
 		Long: "Sends private puts, handoffs and custody reads with Poisson arrivals through the Go SDK. It writes real\n" +
 			"entries: records under bench<NAMESPACE>/ and containers whose owner code starts with X, Y or Z.\n" +
+			"The aged workload also reserves 32 such prefixes by governance, which needs admin profiles.\n" +
 			"The exit code is non-zero if an answer is wrong, but not if a latency limit is missed.",
 		Example: "  nerova bench --dir D --rate 44000 --duration 60s\n" +
 			"  nerova bench --dir D --byzantine proposer=equivocate --byzantine port3=slow --json\n" +
@@ -163,6 +167,9 @@ func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 	}
 	if len(f.byzantine) > 0 && !command.Flags().Changed("warmup") {
 		f.options.Config.Warmup = faultyWarmup
+	}
+	if f.options.Config.Workload == bench.WorkloadAged && !command.Flags().Changed("cache-size") {
+		f.consortium.spec.CacheSize = agedCacheBytes
 	}
 	if f.options.Log = command.ErrOrStderr(); f.isQuiet {
 		f.options.Log = io.Discard

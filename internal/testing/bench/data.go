@@ -13,6 +13,7 @@ import (
 
 const (
 	ownerCodesPerNamespace = 64
+	prefixLength           = 4
 	serialCount            = 1_000_000
 	// scatterPrime exceeds every key and container count, so multiplying by it permutes the ranks.
 	scatterPrime = 2_654_435_761
@@ -83,11 +84,28 @@ func (d *dataset) formatKey(serial uint64) string {
 // formatContainer returns a valid ISO 6346 number whose owner code starts with X, Y or Z.
 func (d *dataset) formatContainer(rank int32) string {
 	identifier := d.scatterRank(rank, d.config.ContainerCount)
-	owner := uint64(d.config.Namespace)*ownerCodesPerNamespace + identifier/serialCount
+	ownerCode, serial := identifier/serialCount, identifier
+	if d.config.isAged() {
+		ownerCode, serial = identifier%ownerCodesPerNamespace, identifier/ownerCodesPerNamespace
+	}
 	var buffer [custody.NumberLength]byte
-	number := append(buffer[:0], byte('X'+owner/676), byte('A'+owner/26%26), byte('A'+owner%26), 'U')
-	number = appendDigits(number, identifier, 6)
+	number := appendDigits(d.appendPrefix(buffer[:0], ownerCode), serial, 6)
 	return string(append(number, custody.ComputeCheckDigit(number)))
+}
+
+// appendPrefix appends the letters of the namespace's ownerCode, and the category.
+func (d *dataset) appendPrefix(buffer []byte, ownerCode uint64) []byte {
+	owner := uint64(d.config.Namespace)*ownerCodesPerNamespace + ownerCode
+	return append(buffer, byte('X'+owner/676), byte('A'+owner/26%26), byte('A'+owner%26), d.getCategory())
+}
+
+// getCategory returns the fourth letter of the container numbers. It differs between the mixes, so that on one ledger
+// neither meets the reserved prefixes or the event times of the other.
+func (d *dataset) getCategory() byte {
+	if d.config.isAged() {
+		return 'J'
+	}
+	return 'U'
 }
 
 // isInNamespace reports whether request names one of the dataset's keys or containers.
@@ -96,7 +114,7 @@ func (d *dataset) isInNamespace(request *Request) bool {
 	if request.Kind == KindPut {
 		return strings.HasPrefix(key, d.keyPrefix)
 	}
-	return len(key) == custody.NumberLength && key[0] >= 'X' && key[3] == 'U' &&
+	return len(key) == custody.NumberLength && key[0] >= 'X' && key[3] == d.getCategory() &&
 		(int(key[0]-'X')*676+int(key[1]-'A')*26+int(key[2]-'A'))/ownerCodesPerNamespace == d.config.Namespace
 }
 

@@ -37,9 +37,21 @@ func computeShares(count int, largest, smallest float64) []float64 {
 	return shares
 }
 
+// computeHandoffShares limits the first of the descending shares to one half, and scales up the others. A company
+// cannot receive more containers than all others send.
+func computeHandoffShares(shares []float64) []float64 {
+	limited := slices.Clone(shares)
+	if len(shares) > 1 && shares[0] > 0.5 {
+		for index, share := range shares {
+			limited[index] = 0.5 * min(share/(1-shares[0]), 1)
+		}
+	}
+	return limited
+}
+
 // computeReceiverWeights returns weights such that, if each sender picks among
 // the others by weight, each company receives as many containers as it sends.
-// With a share above one half no such weights exist, and the result is the closest.
+// No share may exceed one half.
 func computeReceiverWeights(shares []float64) []float64 {
 	weights := slices.Clone(shares)
 	for range 1000 {

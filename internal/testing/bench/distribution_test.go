@@ -94,5 +94,5 @@ func TestSmallWindowsAreMerged(t *testing.T) {
 	for _, window := range mergeSmallWindows(windows) {
 		counts = append(counts, window.getCount())
 	}
-	require.Equal(t, []int64{1000, 1200, 1200, 1510, 1510}, counts)
+	require.Equal(t, []int64{1000, 1200, 1510}, counts)
 }

@@ -62,8 +62,11 @@ func (r *Runner) newGenerator(company int, duration time.Duration) *generator {
 // reads, until endTime. It never waits for an answer.
 func (g *generator) generate(ctx context.Context, writeRate float64, endTime time.Duration) {
 	config := &g.config
-	readFraction := config.HandoffFraction * config.ReadsPerHandoff
-	meanGap := float64(time.Second) / (writeRate * (1 + readFraction))
+	// These are multiples of writeRate. writeFraction is 1 unless computeHandoffShares has limited a share.
+	handoffFraction := config.HandoffFraction * (g.handoffShares[g.company] / g.shares[g.company])
+	writeFraction := 1 + (handoffFraction - config.HandoffFraction)
+	arrivalFraction := writeFraction + handoffFraction*config.ReadsPerHandoff
+	meanGap := float64(time.Second) / (writeRate * arrivalFraction)
 	burstTime := config.Warmup + config.BurstInterval/2
 	arrivalTime := g.random.ExpFloat64() * meanGap
 	for ctx.Err() == nil {
@@ -75,10 +78,10 @@ func (g *generator) generate(ctx context.Context, writeRate float64, endTime tim
 			if arrivalCount++; arrivalCount%lagSampleInterval == 0 {
 				g.statistics.recordSendLag(time.Since(g.startTime) - time.Duration(arrivalTime))
 			}
-			switch choice, intendedTime := g.random.Float64()*(1+readFraction), time.Duration(arrivalTime); {
-			case choice < config.HandoffFraction:
+			switch choice, intendedTime := g.random.Float64()*arrivalFraction, time.Duration(arrivalTime); {
+			case choice < handoffFraction:
 				g.sendHandoff(seriesShared, intendedTime)
-			case choice < 1:
+			case choice < writeFraction:
 				g.sendPut(intendedTime)
 			default:
 				g.sendRead(intendedTime)
@@ -138,18 +141,21 @@ func (g *generator) drawContainerRank() int32 {
 func (g *generator) sendHandoff(series series, intendedTime time.Duration) {
 	handoff := g.newOperation(KindHandoff, series, intendedTime)
 	handoff.rank, handoff.Seal = g.drawContainerRank(), g.random.Uint32N(sealCount)
-	handoff.Receiver = drawWeighted(g.random, g.receiverWeights, g.company)
-	rivalReceiver := NoCompany
-	if g.drawBool(g.config.RaceFraction) {
-		rivalReceiver = drawWeighted(g.random, g.receiverWeights, g.company)
-	}
-	if !g.containers.startHandoff(handoff, rivalReceiver, g.random) {
+	handoff.Company = g.containers.reserveSender(g.company)
+	if handoff.Company == NoCompany {
 		handoff.result = Result{
-			Status: StatusRefused, Reason: "the company has no container without a handoff in flight; raise the container count",
+			Status: StatusRefused, Reason: "every container has a handoff in flight; raise the container count",
 		}
 		g.statistics.recordAnswer(handoff, time.Since(g.startTime), false)
 		return
 	}
+	handoff.Receiver = drawWeighted(g.random, g.receiverWeights, handoff.Company)
+	rivalReceiver := NoCompany
+	if g.drawBool(g.config.RaceFraction) {
+		rivalReceiver = drawWeighted(g.random, g.receiverWeights, handoff.Company)
+	}
+	isLate := g.config.isAged() && g.drawBool(1.0/lateInterval)
+	g.containers.startHandoff(handoff, rivalReceiver, isLate, g.random)
 	handoff.Key = g.data.formatContainer(handoff.rank)
 	if g.drawBool(g.config.ConditionalFraction) {
 		handoff.ExpectedVersion = handoff.minimumVersion
@@ -213,7 +219,7 @@ func (g *generator) finishOperation(operation *Operation) {
 		// A race commits one handoff, whichever of the two wins.
 		isCommitted := operation.result.Status == StatusOK ||
 			writes != nil && writes.isRace && operation.result.Status == StatusRejected
-		g.statistics.recordAnswer(operation, time.Since(g.startTime), isCommitted)
+		g.statisticsByCompany[operation.Company].recordAnswer(operation, time.Since(g.startTime), isCommitted)
 	}
 	switch {
 	case writes == nil:
@@ -237,7 +243,7 @@ func (g *generator) mergeRetry(write, retry *Operation) *Operation {
 	if first.Status.isFinal() && second.Status.isFinal() &&
 		(first.Status != second.Status || first.Index != second.Index || first.Version != second.Version) {
 		g.violations.addViolation("%s: request %s gave index %d and version %d, but its retry gave index %d and version %d",
-			g.config.Companies[g.company], write.ID, first.Index, first.Version, second.Index, second.Version)
+			g.config.Companies[write.Company], write.ID, first.Index, first.Version, second.Index, second.Version)
 	}
 	if first.Status.isFinal() || second.Status == StatusRefused {
 		return write

@@ -96,6 +96,11 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 	for rank := range model.containers {
 		model.containers[rank] = newContainerState(&Result{})
 	}
+	if r.config.isAged() {
+		if err := r.reservePrefixes(ctx); err != nil {
+			return 0, err
+		}
+	}
 	if err := r.flushOutboxes(ctx); err != nil {
 		return 0, fmt.Errorf("register the first container: %w", err)
 	}
@@ -116,7 +121,7 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 	if err := r.readContainers(ctx); err != nil {
 		return 0, fmt.Errorf("read the containers: %w", err)
 	}
-	err = r.sendBulk(ctx, r.planPlacement(), func(write *Operation) error {
+	checkPlacement := func(write *Operation) error {
 		if write.result.Status != StatusOK || write.result.Holder != write.Receiver {
 			return fmt.Errorf("%s did not reach %s; all companies need standing agreements, and no other generator may use "+
 				"namespace %d: %s",
@@ -126,13 +131,19 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 		model.loadIndex = max(model.loadIndex, write.result.Index)
 		model.containers[write.rank] = newContainerState(&write.result)
 		return nil
-	})
+	}
+	err = r.sendBulk(ctx, r.planPlacement(), checkPlacement)
+	if err == nil && r.config.isAged() && !model.isNewFleet {
+		// The owners of the prefixes still hold the containers that they have just registered.
+		err = r.sendBulk(ctx, r.planPlacement(), checkPlacement)
+	}
 	if err != nil {
 		return writeCount, fmt.Errorf("distribute the containers: %w", err)
 	}
-	model.idleRanks = make([][][]int32, len(r.config.Companies))
-	for company := range model.idleRanks {
-		model.idleRanks[company] = make([][]int32, getClass(int32(r.config.ContainerCount))+1)
+	model.idle = make([]idleContainers, len(r.config.Companies))
+	classCount := getClass(int32(r.config.ContainerCount)) + 1
+	for company := range model.idle {
+		model.idle[company] = idleContainers{liveRanks: make([][]int32, classCount), lateRanks: make([][]int32, classCount)}
 	}
 	for rank := range model.containers {
 		if container := &model.containers[rank]; container.holders[0] == NoCompany {
@@ -209,12 +220,13 @@ func (r *Runner) readContainers(ctx context.Context) error {
 	return err
 }
 
-// planPlacement yields the writes after which each sender holds about its share.
+// planPlacement yields the writes after which each sender holds about its share. A container with a reserved prefix
+// is registered by its owner, and handed off by the next call, so that the owner is a third party to most handoffs.
 func (r *Runner) planPlacement() iter.Seq[*Operation] {
 	containers, random := r.containers.containers, rand.New(rand.NewPCG(r.config.Seed, 0))
 	// deficits counts the containers that each company lacks, and is negative for a surplus.
-	deficits := make([]float64, len(r.shares))
-	for company, share := range r.shares {
+	deficits := make([]float64, len(r.handoffShares))
+	for company, share := range r.handoffShares {
 		deficits[company] = share * float64(len(containers))
 	}
 	var misplacedRanks []int32
@@ -223,26 +235,35 @@ func (r *Runner) planPlacement() iter.Seq[*Operation] {
 		if containers[rank].version != 0 && holder == NoCompany {
 			continue
 		}
-		if holder != NoCompany && deficits[holder] > (1-maxHoldingFactor)*r.shares[holder]*float64(len(containers)) {
+		isWithOwner := false
+		if containers[rank].version == 1 {
+			_, isWithOwner = r.findPrefixOwner(int32(rank))
+		}
+		if holder != NoCompany && !isWithOwner &&
+			deficits[holder] > (1-maxHoldingFactor)*r.handoffShares[holder]*float64(len(containers)) {
 			deficits[holder]--
 		} else {
 			misplacedRanks = append(misplacedRanks, int32(rank))
 		}
 	}
 	for company := range deficits {
-		deficits[company] = max(deficits[company], r.shares[company]*1e-6)
+		deficits[company] = max(deficits[company], r.handoffShares[company]*1e-6)
 	}
 	return func(yield func(*Operation) bool) {
 		for _, rank := range misplacedRanks {
 			holder := int(containers[rank].holders[0])
 			receiver := drawWeighted(random, deficits, holder)
 			write := &Operation{rank: rank, Request: Request{
-				Kind: KindHandoff, Company: holder, Key: r.data.formatContainer(rank), Receiver: receiver, Time: time.Now().Unix(),
+				Kind: KindHandoff, Company: holder, Key: r.data.formatContainer(rank), Receiver: receiver,
+				Time: r.data.getEventTime(rank),
 			}}
 			if holder == NoCompany {
-				write.Kind, write.Company = KindRegister, receiver
+				if owner, isReserved := r.findPrefixOwner(rank); isReserved {
+					write.Receiver = owner
+				}
+				write.Kind, write.Company = KindRegister, write.Receiver
 			}
-			if !yield(write) {
+			if write.Company != NoCompany && !yield(write) {
 				return
 			}
 		}

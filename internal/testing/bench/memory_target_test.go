@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 )
@@ -17,6 +18,7 @@ const (
 	defectRejectCreation  defect = "rejects the creation of a key"
 	defectLoseEntry       defect = "loses an acknowledged entry"
 	defectAlterEntry      defect = "alters an entry"
+	defectTruncateTime    defect = "truncates event times"
 	defectWriteRefused    defect = "writes what it refuses"
 	defectStaleRead       defect = "reads an old holder"
 	defectWrongHolder     defect = "reads a wrong holder"
@@ -37,10 +39,11 @@ type memoryTarget struct {
 	mutex          sync.Mutex
 	operationCount int
 	// chains is keyed by company, and by NoCompany for the shared chain.
-	chains     map[int][]memoryEntry
-	current    map[stateKey]Result
-	previous   map[stateKey]Result
-	resultByID map[string]Result
+	chains        map[int][]memoryEntry
+	current       map[stateKey]Result
+	previous      map[stateKey]Result
+	resultByID    map[string]Result
+	ownerByPrefix map[string]int
 }
 
 type stateKey struct {
@@ -51,7 +54,7 @@ type stateKey struct {
 func newMemoryTarget() *memoryTarget {
 	return &memoryTarget{
 		chains: map[int][]memoryEntry{}, current: map[stateKey]Result{}, previous: map[stateKey]Result{},
-		resultByID: map[string]Result{},
+		resultByID: map[string]Result{}, ownerByPrefix: map[string]int{},
 	}
 }
 
@@ -77,6 +80,14 @@ func (m *memoryTarget) Send(operation *Operation) {
 	operation.Finish(result)
 }
 
+func (m *memoryTarget) ReservePrefixes(_ context.Context, ownerByPrefix map[string]int) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	maps.Copy(ownerByPrefix, m.ownerByPrefix)
+	maps.Copy(m.ownerByPrefix, ownerByPrefix)
+	return nil
+}
+
 func (m *memoryTarget) execute(request *Request) Result {
 	key := stateKey{NoCompany, request.Key}
 	if request.Kind == KindPut || request.Kind == KindReadRecord {
@@ -92,10 +103,11 @@ func (m *memoryTarget) execute(request *Request) Result {
 	result := Result{
 		Status: StatusOK, Index: uint64(len(m.chains[key.chain]) + 1), Version: state.Version + 1, Holder: request.Receiver,
 	}
+	owner, isReserved := m.ownerByPrefix[request.Key[:prefixLength]]
 	switch {
 	case request.IsConditional() && request.ExpectedVersion != state.Version && m.defect != defectIgnoreCondition,
 		request.ExpectsAbsent && m.defect == defectRejectCreation,
-		request.Kind == KindRegister && found,
+		request.Kind == KindRegister && (found || isReserved && owner != request.Company),
 		request.Kind == KindHandoff && state.Holder != request.Company && m.defect != defectIgnoreHolder:
 		result = Result{Status: StatusRejected, Index: result.Index}
 	case request.Kind == KindPut:
@@ -138,6 +150,9 @@ func (m *memoryTarget) ScanChain(
 	for index, entry := range entries[afterIndex:] {
 		if index == 5 && company == 1 && isShared && m.defect == defectAlterEntry {
 			entry.request.Seal += 255 << 8 // A shortened seal would stay the same.
+		}
+		if m.defect == defectTruncateTime {
+			entry.request.Time -= entry.request.Time % 60_000
 		}
 		if index != 5 || company != 1 || m.defect != defectLoseEntry {
 			visit(&entry.request, entry.result)

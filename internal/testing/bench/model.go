@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"sync"
-	"time"
 )
 
 // maxViolationMessageCount limits the violations that a Report describes.
@@ -161,6 +160,9 @@ type containerState struct {
 type containerModel struct {
 	companies  []string
 	violations *violationLog
+	data       *dataset
+	// shares holds the fraction of the containers that each company should hold.
+	shares []float64
 	// loadIndex is a shared-chain index that every sender has observed.
 	loadIndex uint64
 	// isNewFleet is set if the most popular container was missing before the load.
@@ -168,12 +170,23 @@ type containerModel struct {
 
 	mutex      sync.Mutex
 	containers []containerState
-	// idleRanks[company][class] lists the company's containers with no handoff
-	// in flight. Class k holds the ranks from 2^(k-1) to 2^k - 1.
-	idleRanks [][][]int32
-	// sentTransfers holds the handoffs whose event time is eventSecond.
+	// idle is indexed by company, and idleCount is the sum of its counts.
+	idle      []idleContainers
+	idleCount int
+	// sentTransfers holds the handoffs whose event time is eventTime.
 	sentTransfers map[transferKey]bool
-	eventSecond   int64
+	eventTime     int64
+}
+
+// minHoldingFactor times its share of the idle containers is what a company must hold to send a handoff.
+const minHoldingFactor = 0.25
+
+// idleContainers lists a company's containers with no handoff in flight.
+type idleContainers struct {
+	// liveRanks and lateRanks are indexed by class. Class k holds the ranks from 2^(k-1) to 2^k - 1.
+	liveRanks, lateRanks [][]int32
+	// count excludes the containers that reserveSender has reserved.
+	count int
 }
 
 func getClass(rank int32) int { return bits.Len32(uint32(rank)) }
@@ -181,30 +194,69 @@ func getClass(rank int32) int { return bits.Len32(uint32(rank)) }
 func (m *containerModel) addIdleLocked(rank int32) {
 	container := &m.containers[rank]
 	container.receivers = [2]int8{NoCompany, NoCompany}
-	ranks := &m.idleRanks[container.holders[0]][getClass(rank)]
-	*ranks = append(*ranks, rank)
+	idle := &m.idle[container.holders[0]]
+	classes := idle.liveRanks
+	if m.data.getReportDelay(rank) > 0 {
+		classes = idle.lateRanks
+	}
+	classes[getClass(rank)] = append(classes[getClass(rank)], rank)
+	idle.count++
+	m.idleCount++
 }
 
-// startHandoff picks an idle container of handoff's sender, about as popular
-// as handoff.rank, and counts the handoff as in flight. It reports false if
-// the sender has none.
-func (m *containerModel) startHandoff(handoff *Operation, rivalReceiver int, random *rand.Rand) bool {
+// reserveSender reserves an idle container for startHandoff, and returns its holder, or NoCompany if none is idle.
+// Holdings balance only on average, so chance or bursts can deplete those of company. The company with the most
+// containers for its share then replaces it.
+func (m *containerModel) reserveSender(company int) int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	classes := m.idleRanks[handoff.Company]
-	for offset := range classes {
-		ranks := &classes[(getClass(handoff.rank)+offset)%len(classes)]
-		if count := len(*ranks); count > 0 {
-			index := random.IntN(count)
-			handoff.rank, (*ranks)[index] = (*ranks)[index], (*ranks)[count-1]
-			*ranks = (*ranks)[:count-1]
-			container := &m.containers[handoff.rank]
-			container.receivers, handoff.minimumVersion = [2]int8{int8(handoff.Receiver), int8(rivalReceiver)}, container.version
-			m.setEventTimeLocked(handoff, rivalReceiver)
-			return true
+	getHolding := func(company int) float64 { return float64(m.idle[company].count) / m.shares[company] }
+	if getHolding(company) < minHoldingFactor*float64(m.idleCount) {
+		for other, share := range m.shares {
+			if share > 0 && getHolding(other) > getHolding(company) {
+				company = other
+			}
 		}
 	}
-	return false
+	if m.idle[company].count == 0 {
+		return NoCompany
+	}
+	m.idle[company].count--
+	m.idleCount--
+	return company
+}
+
+// startHandoff follows reserveSender. It picks an idle container of handoff's sender, about as popular as handoff.rank,
+// and counts the handoff as in flight. isLate prefers a container with a report delay.
+func (m *containerModel) startHandoff(handoff *Operation, rivalReceiver int, isLate bool, random *rand.Rand) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	preferred, other := m.idle[handoff.Company].liveRanks, m.idle[handoff.Company].lateRanks
+	if isLate {
+		preferred, other = other, preferred
+	}
+	rank, found := takeSimilarRank(preferred, handoff.rank, random)
+	if !found {
+		rank, _ = takeSimilarRank(other, handoff.rank, random)
+	}
+	container := &m.containers[rank]
+	container.receivers = [2]int8{int8(handoff.Receiver), int8(rivalReceiver)}
+	handoff.rank, handoff.minimumVersion = rank, container.version
+	m.setEventTimeLocked(handoff, rivalReceiver)
+}
+
+// takeSimilarRank removes a random rank from the first non-empty class, starting at that of drawnRank.
+func takeSimilarRank(classes [][]int32, drawnRank int32, random *rand.Rand) (rank int32, found bool) {
+	for offset := range classes {
+		ranks := &classes[(getClass(drawnRank)+offset)%len(classes)]
+		if count := len(*ranks); count > 0 {
+			index := random.IntN(count)
+			rank, (*ranks)[index] = (*ranks)[index], (*ranks)[count-1]
+			*ranks = (*ranks)[:count-1]
+			return rank, true
+		}
+	}
+	return 0, false
 }
 
 // transferKey identifies the handoffs of one container between two companies.
@@ -213,11 +265,14 @@ type transferKey struct {
 	giver, receiver int16
 }
 
-// setEventTimeLocked dates handoff with the present second, because its intended time could precede the container's
+// setEventTimeLocked dates handoff by the present time, because its intended time could precede the container's
 // return. A second handoff between the same companies in one second states the version, or it would be a repetition.
 func (m *containerModel) setEventTimeLocked(handoff *Operation, rivalReceiver int) {
-	if handoff.Time = time.Now().Unix(); handoff.Time != m.eventSecond {
-		m.eventSecond, m.sentTransfers = handoff.Time, make(map[transferKey]bool, len(m.sentTransfers))
+	if handoff.Time = m.data.getEventTime(handoff.rank); m.data.config.isAged() {
+		return // No container returns within a millisecond.
+	}
+	if handoff.Time != m.eventTime {
+		m.eventTime, m.sentTransfers = handoff.Time, make(map[transferKey]bool, len(m.sentTransfers))
 	}
 	key := transferKey{handoff.rank, int16(handoff.Company), int16(handoff.Receiver)}
 	rivalKey := key

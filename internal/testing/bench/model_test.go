@@ -10,11 +10,11 @@ import (
 
 func TestEqualHandoffWithinOneSecondStatesItsVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var model containerModel
+		model := containerModel{data: &dataset{config: new(NewConfig())}}
 		getExpectedVersion := func(receiver, rivalReceiver int) uint64 {
 			handoff := &Operation{Request: Request{Receiver: receiver}, minimumVersion: 7}
 			model.setEventTimeLocked(handoff, rivalReceiver)
-			require.Equal(t, time.Now().Unix(), handoff.Time)
+			require.Equal(t, time.Now().Unix()*1000, handoff.Time)
 			return handoff.ExpectedVersion
 		}
 		require.Zero(t, getExpectedVersion(1, 2))

@@ -20,10 +20,15 @@ type Report struct {
 	// PrivateP99Ms and SharedP99Ms are those of the worst company and window.
 	PrivateP99Ms float64 `json:"private_p99_ms"`
 	SharedP99Ms  float64 `json:"shared_p99_ms"`
-	// IsWithinLimits means that both are within the Config's limits, with no violation.
+	// IsWithinLimits means that both are within the Config's limits, with no violation and no growing backlog.
 	IsWithinLimits bool `json:"within_limits"`
 	// WindowsWithinLimits is the fraction of the windows in which every company was within both limits.
 	WindowsWithinLimits float64 `json:"windows_within_limits"`
+	// Backlogs holds the largest of an honest company's node, for each kind of background work.
+	Backlogs         map[string]Backlog `json:"backlog"`
+	IsBacklogGrowing bool               `json:"backlog_growing"`
+	// StolenCPUCores is the processor time that the hypervisor withheld from the generator's machine, or nil.
+	StolenCPUCores *float64 `json:"stolen_cpu_cores"`
 	// NodeCPUCores and NodeMemoryMaxBytes are nil unless Runner.GetNodeUsage is set.
 	NodeCPUCores       *float64 `json:"node_cpu_cores"`
 	NodeMemoryMaxBytes *int64   `json:"node_memory_max_bytes"`
@@ -47,6 +52,7 @@ type Report struct {
 	Burst   Latency `json:"burst,omitzero"`
 
 	Companies []CompanyReport `json:"companies"`
+	Nodes     []NodeReport    `json:"nodes"`
 	Windows   []WindowReport  `json:"windows"`
 	Config    Config          `json:"config"`
 }
@@ -81,7 +87,7 @@ type CompanyReport struct {
 	FailedCount int64 `json:"failed_count"`
 }
 
-// WindowReport describes one window over all companies.
+// WindowReport describes one window over all companies, from its own samples however few they are.
 type WindowReport struct {
 	StartSeconds float64 `json:"start_seconds"`
 	Figures
@@ -134,7 +140,7 @@ func buildReport(config *Config, rate float64, duration time.Duration, companies
 			passedCount++
 		}
 	}
-	report.IsWithinLimits = passedCount == len(report.Windows)
+	report.IsWithinLimits = report.PrivateP99Ms <= privateLimitMs && report.SharedP99Ms <= sharedLimitMs
 	report.WindowsWithinLimits = roundFigure(float64(passedCount) / float64(len(report.Windows)))
 	return report
 }
@@ -146,13 +152,14 @@ func (r *Report) addCompany(s *companyStatistics, duration time.Duration) Compan
 		Name: s.name, FailedCount: s.refusedCount + s.unknownCount,
 		Pauses: Pauses{toMilliseconds(private.longestPause), toMilliseconds(shared.longestPause)},
 	}
-	privateWindows, sharedWindows := mergeSmallWindows(private.windows), mergeSmallWindows(shared.windows)
+	committedCount := 0.0
 	for index := range r.Windows {
 		count, length := float64(s.committedCounts[index]), min(s.window, duration-time.Duration(index)*s.window)
-		privateP99Ms, sharedP99Ms := privateWindows[index].getPercentileMs(99), sharedWindows[index].getPercentileMs(99)
-		r.Windows[index].include(count/length.Seconds(), privateP99Ms, sharedP99Ms)
-		company.include(count/duration.Seconds(), privateP99Ms, sharedP99Ms)
+		r.Windows[index].include(count/length.Seconds(), private.windows[index].getPercentileMs(99),
+			shared.windows[index].getPercentileMs(99))
+		committedCount += count
 	}
+	company.include(committedCount/duration.Seconds(), getWorstP99Ms(private.windows), getWorstP99Ms(shared.windows))
 	r.RefusedCount, r.UnknownCount, r.FirstFailure = r.RefusedCount+s.refusedCount, r.UnknownCount+s.unknownCount,
 		cmp.Or(r.FirstFailure, s.firstFailure)
 	r.Pauses = Pauses{
@@ -167,6 +174,9 @@ func (r *Report) addCompany(s *companyStatistics, duration time.Duration) Compan
 func (r *Report) setUsage(start, end usageSample) {
 	seconds := max(end.time.Sub(start.time), time.Millisecond).Seconds()
 	r.GeneratorCPUCores = roundFigure((end.generatorCPUTime - start.generatorCPUTime).Seconds() / seconds)
+	if start.stolenSeconds != nil && end.stolenSeconds != nil {
+		r.StolenCPUCores = new(roundFigure((*end.stolenSeconds - *start.stolenSeconds) / seconds))
+	}
 	if start.nodes == nil || end.nodes == nil {
 		return
 	}
@@ -193,6 +203,11 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "Generator\t%.1f cores; lag p99 %.1f ms; seed %d\n", r.GeneratorCPUCores, r.GeneratorLagP99Ms,
 		r.Config.Seed)
+	if r.StolenCPUCores != nil {
+		fmt.Fprintf(output, "Stolen\t%.1f cores of this machine\n", *r.StolenCPUCores)
+	}
+	r.writeSentBytes(output)
+	r.writeBacklogs(output)
 	if r.FirstFailure != "" {
 		fmt.Fprintf(output, "Failures\t%d refused, %d with an unknown outcome; the first: %s\n", r.RefusedCount,
 			r.UnknownCount, r.FirstFailure)
@@ -200,9 +215,11 @@ func (r *Report) WriteText(output io.Writer) {
 	verdict := "missed"
 	if r.IsWithinLimits {
 		verdict = "met"
+	} else if r.IsBacklogGrowing {
+		verdict = "missed, with a growing backlog"
 	}
-	fmt.Fprintf(output, "Limits\t%s (p99 of %s private, %s for handoffs)\n", verdict, r.Config.PrivateLimit,
-		r.Config.SharedLimit)
+	fmt.Fprintf(output, "Limits\t%s (p99 of %s private, %s for handoffs); %.0f%% of the windows within both\n",
+		verdict, r.Config.PrivateLimit, r.Config.SharedLimit, 100*r.WindowsWithinLimits)
 	fmt.Fprintf(output, "Violations\t%d; every answer checked, and %d entries read back from the ledgers\n",
 		r.ViolationCount, r.VerifiedEntryCount)
 	for _, violation := range r.Violations {

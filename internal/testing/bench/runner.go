@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/tuning"
 )
 
 // Runner holds the model of one Target across runs. Call Load once, then Run
@@ -14,6 +16,8 @@ type Runner struct {
 	OnProgress func(Progress)
 	// GetNodeUsage, unless nil, measures the target's processes.
 	GetNodeUsage func() (Usage, error)
+	// SampleNodes, unless nil, returns a sample for each node, always in the same order. It needs its own timeout.
+	SampleNodes func(context.Context) []NodeSample
 	// OwnsProcess lets Run adjust the Go runtime to the rate, until it returns.
 	OwnsProcess bool
 	// ConnectionCount is the number of the target's connections, if it has many. Each needs processor time.
@@ -24,9 +28,14 @@ type Runner struct {
 	data     *dataset
 	senders  []int
 	runCount uint64
-	// shares and receiverWeights are indexed by company, and 0 for a faulty one.
-	shares, receiverWeights  []float64
-	keyRanks, containerRanks *zipf
+	// The shares and receiverWeights are indexed by company, and 0 for a faulty one.
+	shares, handoffShares, receiverWeights []float64
+	keyRanks, containerRanks               *zipf
+
+	// ownerByPrefix holds the reserved prefixes of the aged mix.
+	ownerByPrefix map[string]int
+	// statisticsByCompany is that of the current run.
+	statisticsByCompany []*companyStatistics
 
 	agedKeys    []agedKeys
 	violations  violationLog
@@ -62,17 +71,20 @@ func NewRunner(config Config, target Target) (*Runner, error) {
 	r := &Runner{
 		config: config, target: target, senders: config.listSenders(),
 		shares: make([]float64, companyCount), receiverWeights: make([]float64, companyCount),
+		handoffShares:  make([]float64, companyCount),
 		keyRanks:       newZipf(config.KeyCount, config.KeySkew),
 		containerRanks: newZipf(config.ContainerCount, config.ContainerSkew),
 		records:        make([]*recordModel, companyCount), privateLogs: make([]*writeLog, companyCount),
 	}
-	r.agedKeys = make([]agedKeys, companyCount)
+	r.agedKeys, r.statisticsByCompany = make([]agedKeys, companyCount), make([]*companyStatistics, companyCount)
 	r.data = newDataset(&r.config)
 	r.containers.companies, r.containers.violations = config.Companies, &r.violations
+	r.containers.data, r.containers.shares = r.data, r.handoffShares
 	shares := computeShares(len(r.senders), config.LargestShare, config.SmallestShare)
-	for index, weight := range computeReceiverWeights(shares) {
+	handoffShares := computeHandoffShares(shares)
+	for index, weight := range computeReceiverWeights(handoffShares) {
 		company := r.senders[index]
-		r.shares[company], r.receiverWeights[company] = shares[index], weight
+		r.shares[company], r.handoffShares[company], r.receiverWeights[company] = shares[index], handoffShares[index], weight
 		r.records[company] = newRecordModel(config.Companies[company], &r.violations, config.KeyCount)
 		r.agedKeys[company].nextSerial = rand.Uint64()>>2 | 1<<63
 		r.privateLogs[company] = r.newWriteLog(config.Companies[company])
@@ -101,6 +113,10 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 		r.privateLogs[company].reset()
 		g := r.newGenerator(company, duration)
 		generators, statistics = append(generators, g), append(statistics, g.statistics)
+		r.statisticsByCompany[company] = g.statistics
+	}
+	if r.SampleNodes != nil {
+		r.SampleNodes(ctx) // This keeps the TLS handshakes out of the windows.
 	}
 	if r.OwnsProcess {
 		defer adjustRuntime(rate, r.config.Warmup+duration, r.ConnectionCount)()
@@ -111,16 +127,21 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 		g.startTime = startTime
 		running.Go(func() { g.generate(ctx, rate*r.shares[g.company], r.config.Warmup+duration) })
 	}
+	var nodeSamples [][]NodeSample
+	if r.SampleNodes != nil {
+		running.Go(func() { nodeSamples = r.collectSamples(ctx, startTime.Add(r.config.Warmup), duration) })
+	}
 	r.waitUntil(ctx, startTime, r.config.Warmup, statistics)
 	startSample := r.sampleUsage()
 	r.waitUntil(ctx, startTime, r.config.Warmup+duration, statistics)
 	endSample := r.sampleUsage()
-	duration = max(min(duration, time.Since(startTime)-r.config.Warmup), time.Millisecond)
+	measuredTime := max(min(duration, time.Since(startTime)-r.config.Warmup), time.Millisecond)
 	running.Wait()
 	for _, g := range generators {
 		g.inFlight.Wait()
 	}
-	report := buildReport(&r.config, rate, duration, statistics)
+	report := buildReport(&r.config, rate, measuredTime, statistics)
+	report.addNodes(nodeSamples)
 	report.setUsage(startSample, endSample)
 	r.violations.moveTo(report)
 	return report, nil
@@ -148,10 +169,15 @@ type usageSample struct {
 	time             time.Time
 	generatorCPUTime time.Duration
 	nodes            *Usage
+	// stolenSeconds is nil outside Linux.
+	stolenSeconds *float64
 }
 
 func (r *Runner) sampleUsage() usageSample {
 	sample := usageSample{time: time.Now(), generatorCPUTime: getOwnCPUTime()}
+	if stolenTime, err := tuning.ReadStolenTime(); err == nil {
+		sample.stolenSeconds = new(stolenTime.Seconds())
+	}
 	if r.GetNodeUsage != nil {
 		if usage, err := r.GetNodeUsage(); err == nil {
 			sample.nodes = &usage

@@ -61,9 +61,13 @@ func TestAgedMixCreatesKeysAndReusesItsPreloadedLedger(t *testing.T) {
 		config.Workload, config.RecordCount = WorkloadAged, 10_000
 		config.RequestIDCount, config.FaultyCompanies = 1000, []string{"a"}
 		_, writeCount := loadRunner(t, config, target)
-		require.InDelta(t, config.RecordCount+config.ContainerCount, writeCount, 10)
-		isHandoff := func(entry memoryEntry) bool { return entry.request.Kind == KindHandoff }
-		require.False(t, slices.ContainsFunc(target.chains[NoCompany], isHandoff), "a new fleet needs only registrations")
+		require.InDelta(t, config.RecordCount+config.ContainerCount*3/2, writeCount, 10)
+		for _, entry := range target.chains[NoCompany] {
+			if entry.request.Kind == KindHandoff {
+				require.Contains(t, target.ownerByPrefix, entry.request.Key[:prefixLength])
+				require.EqualValues(t, 2, entry.result.Version, "a new fleet needs only the handoffs of the prefix owners")
+			}
+		}
 		require.InDelta(t, config.RequestIDCount, len(target.resultByID), 10)
 		for range 2 {
 			runner, writeCount := loadRunner(t, config, target)
@@ -115,6 +119,7 @@ func TestEachDefectIsDetected(t *testing.T) {
 		defectNoDeduplication: "but its retry gave",
 		defectLoseEntry:       "lacks 1 of",
 		defectAlterEntry:      "differs from the write",
+		defectTruncateTime:    "differs from the write",
 		defectWriteRefused:    "refused, repeated or never sent",
 		defectStaleRead:       "read of",
 		defectWrongHolder:     "read of",

@@ -27,7 +27,8 @@ type SearchStep struct {
 	Rate            float64 `json:"rate"`
 	DurationSeconds float64 `json:"duration_seconds"`
 	Figures
-	IsWithinLimits bool `json:"within_limits"`
+	IsWithinLimits   bool `json:"within_limits"`
+	IsBacklogGrowing bool `json:"backlog_growing"`
 }
 
 // SearchReport is the result of SearchCapacity.
@@ -60,7 +61,8 @@ func SearchCapacity(
 		}
 		search.Report, search.Steps = report, append(search.Steps, SearchStep{
 			Rate: report.Rate, DurationSeconds: report.DurationSeconds, IsWithinLimits: report.IsWithinLimits,
-			Figures: Figures{report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms},
+			Figures:          Figures{report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms},
+			IsBacklogGrowing: report.IsBacklogGrowing,
 		})
 		if report.IsWithinLimits {
 			passedRate = rate
@@ -90,10 +92,10 @@ func SearchCapacity(
 
 // WriteText prints the steps, the last run and the capacity. Tabs separate columns.
 func (s *SearchReport) WriteText(output io.Writer) {
-	fmt.Fprintln(output, "RATE\tSECONDS\tCOMMITTED/S\tPRIVATE P99 MS\tHANDOFF P99 MS\tWITHIN LIMITS")
+	fmt.Fprintln(output, "RATE\tSECONDS\tCOMMITTED/S\tPRIVATE P99 MS\tHANDOFF P99 MS\tWITHIN LIMITS\tBACKLOG GROWING")
 	for _, step := range s.Steps {
-		fmt.Fprintf(output, "%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%t\n", step.Rate, step.DurationSeconds, step.CommittedPerSecond,
-			step.PrivateP99Ms, step.SharedP99Ms, step.IsWithinLimits)
+		fmt.Fprintf(output, "%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%t\t%t\n", step.Rate, step.DurationSeconds,
+			step.CommittedPerSecond, step.PrivateP99Ms, step.SharedP99Ms, step.IsWithinLimits, step.IsBacklogGrowing)
 	}
 	fmt.Fprintln(output)
 	s.Report.WriteText(output)

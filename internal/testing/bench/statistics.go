@@ -63,24 +63,29 @@ func (h histogram) getPercentileMs(percentile float64) float64 {
 }
 
 // mergeSmallWindows joins consecutive windows until each has minWindowSampleCount
-// samples. A short remainder joins the last. The result is indexed like windows,
-// so a merged histogram appears once for each window that it covers.
-func mergeSmallWindows(windows []histogram) []histogram {
-	merged := make([]histogram, len(windows))
+// samples. A short remainder joins the last.
+func mergeSmallWindows(windows []histogram) (merged []histogram) {
 	remainingCount := int64(0)
 	for _, window := range windows {
 		remainingCount += window.getCount()
 	}
 	var group histogram
-	for index, window := range windows {
-		group.allocate()
+	for _, window := range windows {
 		group.merge(window)
-		merged[index], remainingCount = group, remainingCount-window.getCount()
+		remainingCount -= window.getCount()
 		if group.getCount() >= minWindowSampleCount && remainingCount >= minWindowSampleCount {
-			group = histogram{}
+			merged, group = append(merged, group), histogram{}
 		}
 	}
-	return merged
+	return append(merged, group)
+}
+
+// getWorstP99Ms returns the highest p99 among windows, after mergeSmallWindows.
+func getWorstP99Ms(windows []histogram) (worst float64) {
+	for _, window := range mergeSmallWindows(windows) {
+		worst = max(worst, window.getPercentileMs(99))
+	}
+	return worst
 }
 
 // seriesStatistics describes one company's operations of one series.

@@ -26,6 +26,13 @@ type Scanner interface {
 		visit func(*Request, Result)) error
 }
 
+// PrefixReserver is implemented by a Target that can reserve a prefix of container numbers for a company.
+type PrefixReserver interface {
+	// ReservePrefixes reserves each key of ownerByPrefix for the company that it maps to. If a prefix is reserved
+	// already, it stores the existing owner in ownerByPrefix instead.
+	ReservePrefixes(ctx context.Context, ownerByPrefix map[string]int) error
+}
+
 // Kind selects what a Request does.
 type Kind uint8
 
@@ -58,7 +65,7 @@ type Request struct {
 	Receiver      int
 	// IsSealConfidential is set by a Scanner for a handoff between two other companies.
 	IsSealConfidential bool
-	// Seal is the random number of a handoff's seal, and Time its event time in Unix seconds.
+	// Seal is the random number of a handoff's seal, and Time its event time in Unix milliseconds.
 	Seal uint32
 	Time int64
 	// ID, unless empty, makes the write a request of its own with this id. A

@@ -25,7 +25,7 @@ var hashSeed = maphash.MakeSeed()
 func hashRequest(request *Request) uint64 {
 	return maphash.Comparable(hashSeed, [...]uint64{
 		maphash.String(hashSeed, request.Key), maphash.Bytes(hashSeed, request.Value),
-		uint64(request.Company)<<48 | uint64(uint16(request.Receiver))<<32,
+		uint64(request.Company)<<48 | uint64(uint16(request.Receiver))<<32, uint64(request.Time),
 	})
 }
 

@@ -28,8 +28,10 @@ const MaxConnectionCount = 100_000
 
 const (
 	// cleanupTimeout bounds the clearing of faults after ctx has ended.
-	cleanupTimeout       = 30 * time.Second
-	proposerPollInterval = 20 * time.Millisecond
+	cleanupTimeout = 30 * time.Second
+	// epochTimeout bounds the wait for an approved governance change.
+	epochTimeout = 2 * time.Minute
+	pollInterval = 20 * time.Millisecond
 )
 
 // Options configures a Session.
@@ -59,6 +61,7 @@ type Session struct {
 	profiles []*client.Profile
 	target   *target
 	runner   *bench.Runner
+	metrics  metricsEndpoints
 	// byzantineCompanies lists the companies whose misbehaviour Close must end.
 	byzantineCompanies []string
 	modesByCompany     map[string][]string
@@ -77,6 +80,9 @@ func Open(ctx context.Context, options Options) (*Session, error) {
 		options.Log = io.Discard
 	}
 	s := &Session{options: options, profiles: profiles}
+	if s.metrics, err = listMetricsEndpoints(profiles); err != nil {
+		return nil, err
+	}
 	if s.target, err = connect(ctx, profiles, options.ConnectionCount, options.Client); err != nil {
 		return nil, err
 	}
@@ -133,6 +139,7 @@ func (s *Session) prepare(ctx context.Context) error {
 	}
 	s.runner.OwnsProcess, s.runner.ConnectionCount = s.options.OwnsProcess, s.options.ConnectionCount
 	s.runner.OnProgress = func(progress bench.Progress) { fmt.Fprintln(s.options.Log, progress) }
+	s.runner.SampleNodes = s.metrics.sampleNodes
 	if s.options.Cluster != nil {
 		s.runner.GetNodeUsage = s.getNodeUsage
 	}
@@ -193,7 +200,7 @@ func (s *Session) resolveByzantineModes(ctx context.Context) (map[string][]strin
 func FindProposer(ctx context.Context, reader *client.Client) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultRequestTimeout)
 	defer cancel()
-	ticker := time.NewTicker(proposerPollInterval)
+	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for ; ; <-ticker.C {
 		status, err := reader.GetStatus(ctx)
@@ -251,6 +258,7 @@ func (s *Session) ListHonestProfiles() []*client.Profile {
 // Close disconnects, and makes the Byzantine companies honest again.
 func (s *Session) Close() (err error) {
 	s.target.close()
+	s.metrics.closeConnections()
 	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 	defer cancel()
 	for _, name := range s.byzantineCompanies {

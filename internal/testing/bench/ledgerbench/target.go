@@ -44,8 +44,8 @@ type target struct {
 }
 
 type formattedTime struct {
-	unixSeconds int64
-	text        string
+	unixMilli int64
+	text      string
 }
 
 // connect opens one client for each profile, or connectionCount in all.
@@ -182,11 +182,11 @@ func (t *target) buildTransaction(request *bench.Request) *nerovav1.Transaction 
 	return client.PutIfVersion(request.Key, request.Value, request.ExpectedVersion)
 }
 
-// formatEventTime returns unixSeconds in RFC 3339. It caches the last result.
-func (t *target) formatEventTime(unixSeconds int64) string {
+// formatEventTime returns unixMilli in RFC 3339. It caches the last result.
+func (t *target) formatEventTime(unixMilli int64) string {
 	cached := t.eventTime.Load()
-	if cached == nil || cached.unixSeconds != unixSeconds {
-		cached = &formattedTime{unixSeconds, time.Unix(unixSeconds, 0).UTC().Format(time.RFC3339)}
+	if cached == nil || cached.unixMilli != unixMilli {
+		cached = &formattedTime{unixMilli, time.UnixMilli(unixMilli).UTC().Format(time.RFC3339Nano)}
 		t.eventTime.Store(cached)
 	}
 	return cached.text
@@ -260,11 +260,13 @@ func (t *target) ScanChain(
 				}
 				write.ExpectsAbsent = put.ExpectedVersion != nil && write.ExpectedVersion == 0
 			} else if handoff := entry.GetTransaction().GetHandoff(); handoff != nil {
-				seal, _ := strconv.ParseUint(strings.Join(handoff.Seals, ""), 10, 32) // Another client's seal need not be a number.
+				// Another client's handoff need not have a numeric seal or an event time.
+				seal, _ := strconv.ParseUint(strings.Join(handoff.Seals, ""), 10, 32)
+				eventTime, _ := time.Parse(time.RFC3339, handoff.EventTime)
 				write = bench.Request{
 					Kind: bench.KindHandoff, Company: t.findCompany(entry.Origin), Key: handoff.Container,
 					ExpectedVersion: handoff.GetExpectedVersion(), Receiver: t.findCompany(handoff.To), Seal: uint32(seal),
-					IsSealConfidential: entry.DetailsAccess == nerovav1.DetailsAccess_CONFIDENTIAL,
+					IsSealConfidential: entry.DetailsAccess == nerovav1.DetailsAccess_CONFIDENTIAL, Time: eventTime.UnixMilli(),
 				}
 			} else {
 				continue

@@ -1,0 +1,138 @@
+package ledgerbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/frontend/monitor"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
+)
+
+const scrapeTimeout = 15 * time.Second
+
+var backlogKindByMetric = map[string]string{
+	"nerova_history_index_backlog_entries": bench.BacklogHistoryIndex,
+	"nerova_flush_backlog":                 bench.BacklogFlushes,
+	"nerova_merge_backlog_runs":            bench.BacklogMerges,
+	"nerova_backup_lag_seconds":            bench.BacklogBackup,
+}
+
+// metricsEndpoint is the Prometheus endpoint of one node.
+type metricsEndpoint struct {
+	profile    *client.Profile
+	node       client.Node
+	httpClient *http.Client
+}
+
+type metricsEndpoints []metricsEndpoint
+
+func listMetricsEndpoints(profiles []*client.Profile) (endpoints metricsEndpoints, err error) {
+	for _, profile := range profiles {
+		tlsConfig, err := profile.LoadTLSConfig()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", profile.Company, err)
+		}
+		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}, Timeout: scrapeTimeout}
+		for _, node := range profile.Nodes {
+			endpoints = append(endpoints, metricsEndpoint{profile, node, httpClient})
+		}
+	}
+	return endpoints, nil
+}
+
+func (endpoints metricsEndpoints) closeConnections() {
+	for _, endpoint := range endpoints {
+		endpoint.httpClient.CloseIdleConnections()
+	}
+}
+
+// sampleNodes implements bench.Runner.SampleNodes.
+func (endpoints metricsEndpoints) sampleNodes(ctx context.Context) []bench.NodeSample {
+	samples := make([]bench.NodeSample, len(endpoints))
+	requestTime := time.Now()
+	var running sync.WaitGroup
+	for index, endpoint := range endpoints {
+		running.Go(func() {
+			sample, err := endpoint.fetchSample(ctx)
+			sample.Company, sample.Node, sample.Err = endpoint.profile.Company, endpoint.node.Name, err
+			sample.RequestTime = requestTime
+			samples[index] = sample
+		})
+	}
+	running.Wait()
+	return samples
+}
+
+func (e metricsEndpoint) fetchSample(ctx context.Context) (sample bench.NodeSample, err error) {
+	if e.node.HTTPURL == "" {
+		return sample, errors.New("the profile has no http_url for the node")
+	}
+	token, err := e.profile.LoadToken()
+	if err != nil {
+		return sample, err
+	}
+	url := strings.TrimSuffix(e.node.HTTPURL, "/") + monitor.MetricsPath
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return sample, err
+	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := e.httpClient.Do(request)
+	if err != nil {
+		return sample, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return sample, fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	if err != nil {
+		return sample, fmt.Errorf("GET %s: %w", url, err)
+	}
+	return convertMetrics(families)
+}
+
+func convertMetrics(families map[string]*dto.MetricFamily) (bench.NodeSample, error) {
+	const sentBytesMetric = "nerova_sent_bytes_total"
+	sample := bench.NodeSample{Time: time.Now(), Backlogs: map[string]float64{}}
+	if families[sentBytesMetric] == nil {
+		return sample, errors.New("the node does not export " + sentBytesMetric)
+	}
+	for _, metric := range families[sentBytesMetric].GetMetric() {
+		for _, label := range metric.GetLabel() {
+			switch label.GetValue() {
+			case "company":
+				sample.CompanySentBytes = metric.GetCounter().GetValue()
+			case "consortium":
+				sample.ConsortiumSentBytes = metric.GetCounter().GetValue()
+			}
+		}
+	}
+	for _, metric := range families["nerova_machine_stolen_microseconds_total"].GetMetric() {
+		sample.StolenSeconds = metric.GetCounter().GetValue() / 1e6
+	}
+	for name, kind := range backlogKindByMetric {
+		for _, metric := range families[name].GetMetric() {
+			sample.Backlogs[kind] = metric.GetGauge().GetValue()
+		}
+	}
+	for _, metric := range families["nerova_backup_enabled"].GetMetric() {
+		if metric.GetGauge().GetValue() == 0 {
+			delete(sample.Backlogs, bench.BacklogBackup)
+		}
+	}
+	return sample, nil
+}
