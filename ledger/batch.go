@@ -9,6 +9,7 @@ package ledger
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
@@ -24,13 +25,16 @@ const (
 	MaxSharedPayloadBytes  = 64 << 10
 	// MaxBatchTransactionCount is also the limit of one request.
 	MaxBatchTransactionCount = 10_000
-	// MaxBatchBytes limits Batch.Body, and so one shared request.
-	MaxBatchBytes        = 4 << 20
+	// MaxBatchBytes limits one shared request, and Batch.Body before rule version 4.
+	MaxBatchBytes = 4 << 20
+	// MaxEncryptionBytes is the further room in Batch.Body from rule version 4 on, for the envelopes and the grants that
+	// a node adds to a request.
+	MaxEncryptionBytes   = 1 << 20
 	MaxBlockBatchCount   = 4096
 	MaxContractNameBytes = 32
 	// MaxRequestListBytes is the room for Batch.RequestList beside the largest Body.
 	MaxRequestListBytes = 256 << 10
-	// MaxBatchContentBytes limits Batch.GetContentBytes.
+	// MaxBatchContentBytes limits Batch.GetContentBytes, apart from GetEncryptionAllowance.
 	MaxBatchContentBytes = MaxBatchBytes + MaxRequestListBytes
 	// maxRequestListPartBytes limits Batch.RequestList for each transaction of the batch.
 	maxRequestListPartBytes = 192
@@ -47,10 +51,26 @@ const (
 	recoveryBlockVersion = 2
 )
 
+// GetEncryptionAllowance returns by how much a batch may exceed MaxBatchBytes and MaxBatchContentBytes under config.
+func GetEncryptionAllowance(config *consortium.Config) int {
+	if config.HasRuleVersion(consortium.RuleVersion4) {
+		return MaxEncryptionBytes
+	}
+	return 0
+}
+
 // Transaction is a call of a contract. Only the contract interprets Payload.
 type Transaction struct {
 	Contract string
 	Payload  []byte
+}
+
+// CountPayloadBytes returns the size of the payloads of transactions.
+func CountPayloadBytes(transactions []Transaction) (byteCount int) {
+	for _, transaction := range transactions {
+		byteCount += len(transaction.Payload)
+	}
+	return byteCount
 }
 
 // AppendTransaction appends the contract name and the payload. A transaction
@@ -136,9 +156,19 @@ func (b *Batch) ComputeDigest() (digest Hash) {
 	return digest
 }
 
-// IsAllowedBy reports whether the rule version of config has the batch's format.
-func (b *Batch) IsAllowedBy(config *consortium.Config) bool {
-	return b.RequestList == "" || config.HasRuleVersion(consortium.RuleVersion3)
+// CheckRuleVersion fails unless the rule version of config allows the batch's format and size.
+func (b *Batch) CheckRuleVersion(config *consortium.Config) error {
+	if b.RequestList != "" && !config.HasRuleVersion(consortium.RuleVersion3) {
+		return fmt.Errorf("batch %d of %s has a request list, which needs rule version 3", b.Number, b.Origin)
+	}
+	if limit := b.getBodyLimit() + GetEncryptionAllowance(config); len(b.Body) > limit {
+		return fmt.Errorf("batch %d of %s has %d bytes, limit %d", b.Number, b.Origin, len(b.Body), limit)
+	}
+	return nil
+}
+
+func (b *Batch) getBodyLimit() int {
+	return min(MaxBatchBytes, MaxBatchContentBytes-len(b.RequestList))
 }
 
 // Verify reports whether the batch's origin is in keyring and signed it.
@@ -185,7 +215,7 @@ func AppendBatch(buffer []byte, batch Batch) []byte {
 }
 
 // ReadBatch reads what AppendBatch wrote, and checks that the body holds
-// exactly TransactionCount transactions within the limits. It checks no signature.
+// exactly TransactionCount transactions within the limits of the newest rule version. It checks no signature.
 func ReadBatch(reader *codec.Reader) (batch Batch) {
 	if bytes.HasPrefix(reader.GetUnread(), []byte{requestListBatchVersion}) {
 		batch.BatchHeader = readBatchFields(reader, requestListBatchVersion)
@@ -194,7 +224,7 @@ func ReadBatch(reader *codec.Reader) (batch Batch) {
 	} else {
 		batch.BatchHeader = readBatchHeader(reader)
 	}
-	batch.Body = reader.ReadLimitedBytes(min(MaxBatchBytes, MaxBatchContentBytes-len(batch.RequestList)))
+	batch.Body = reader.ReadLimitedBytes(batch.getBodyLimit() + MaxEncryptionBytes)
 	body := codec.NewReader(batch.Body)
 	for index := 0; index < batch.TransactionCount && body.Err() == nil; index++ {
 		if _, payload := ReadTransaction(body); len(payload) > MaxSharedPayloadBytes {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/note"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -56,6 +57,8 @@ func TestRequestListAndBodyShareOneLimit(t *testing.T) {
 	for listBytes, isValid := range map[int]bool{maxListBytes: true, maxListBytes + 16: false} {
 		batch.RequestList = string(make([]byte, listBytes))
 		_, err := ledger.DecodeBlock(ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
+		require.NoError(t, err)
+		err = batch.CheckRuleVersion(consortiumtest.NewWithVersion(consortium.RuleVersion3, "pbft", 4, 1).Config)
 		require.Equal(t, isValid, err == nil, "list of %d bytes: %v", listBytes, err)
 	}
 }

@@ -15,7 +15,7 @@ const (
 	sendWindowBytes      = 8 << 20
 	// A receiver accepts twice that, since it may apply later than the origin.
 	poolBatchCount = 2 * sendWindowBatchCount
-	poolBytes      = 2 * (sendWindowBytes + ledger.MaxBatchBytes)
+	poolBytes      = 2 * (sendWindowBytes + ledger.MaxBatchBytes + ledger.MaxEncryptionBytes)
 )
 
 // availability is a number of members that have acknowledged a batch.

@@ -97,8 +97,8 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	if origin < 0 {
 		return fmt.Errorf("batch has origin %.40q, which is not a member", batch.Origin)
 	}
-	if !batch.IsAllowedBy(x.peers.config) {
-		return fmt.Errorf("batch %d of %s has a request list, which needs rule version 3", batch.Number, batch.Origin)
+	if err := batch.CheckRuleVersion(x.peers.config); err != nil {
+		return err
 	}
 	statement := batch.ComputeStatement(x.peers.config)
 	reference := wire.NewBatchReference(x.peers.config, origin, &batch, statement.Digest)

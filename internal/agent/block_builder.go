@@ -108,7 +108,7 @@ func (b *blockBuilder) selectBatches(openWeightLimit int64) (batches []*pooledBa
 			return false
 		}
 		batch, isEarly := b.findReadyBatch(origin, cursor)
-		if batch == nil || blockBytes+getBatchSize(&batch.Batch) > MaxBlockBytes {
+		if batch == nil || blockBytes+getBatchSize(&batch.Batch) > getBlockLimit(b.peers.config) {
 			return false
 		}
 		if isEarly {

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// MaxBlockBytes limits the sum of getBatchSize over a valid block. It leaves room for the largest batch.
+	// MaxBlockBytes limits the sum of getBatchSize over a valid block, apart from ledger.GetEncryptionAllowance. It
+	// leaves room for the largest batch.
 	MaxBlockBytes = ledger.MaxBatchBytes + 512<<10
 	// minBatchSize and minTransactionSize bound the batches and transactions of a block.
 	minBatchSize       = 512
@@ -27,6 +28,10 @@ const (
 	// maxAwaitedBatchCount limits the missing batches in the outlines of one member.
 	maxAwaitedBatchCount = 2 * ledger.MaxBlockBatchCount
 )
+
+func getBlockLimit(config *consortium.Config) int {
+	return MaxBlockBytes + ledger.GetEncryptionAllowance(config)
+}
 
 // getBatchSize returns what a batch counts for in MaxBlockBytes, which is at least its size.
 func getBatchSize(batch *ledger.Batch) int {
@@ -190,8 +195,8 @@ func (s *blockStore) receiveOutline(sender *peer, body []byte) error {
 	for _, reference := range outline.Batches {
 		byteCount += reference.BodyBytes
 	}
-	if byteCount > MaxBlockBytes {
-		return fmt.Errorf("outline names %d bytes, limit %d", byteCount, MaxBlockBytes)
+	if limit := getBlockLimit(s.peers.config); byteCount > limit {
+		return fmt.Errorf("outline names %d bytes, limit %d", byteCount, limit)
 	}
 	if block := s.findMissing(outline.Block); block != nil {
 		s.addOutline(block, sender, outline)
@@ -247,7 +252,7 @@ func (s *blockStore) completeBlock(partial *partialBlock) {
 	if partial.missingCount > 0 || missing == nil {
 		return
 	}
-	block, err := partial.buildBlock(missing.requestedAt)
+	block, err := partial.buildBlock(missing.requestedAt, getBlockLimit(s.peers.config))
 	if err != nil {
 		missing.partials = slices.DeleteFunc(
 			missing.partials,
@@ -262,13 +267,13 @@ func (s *blockStore) completeBlock(partial *partialBlock) {
 }
 
 // buildBlock checks the size and the digest, but no batch number: apply skips a batch that is not its origin's next.
-func (p *partialBlock) buildBlock(requestedAt time.Duration) (*heldBlock, error) {
+func (p *partialBlock) buildBlock(requestedAt time.Duration, limitBytes int) (*heldBlock, error) {
 	size := 0
 	for _, batch := range p.batches {
 		size += getBatchSize(&batch.Batch)
 	}
-	if size > MaxBlockBytes {
-		return nil, fmt.Errorf("the batches count for %d bytes, limit %d", size, MaxBlockBytes)
+	if size > limitBytes {
+		return nil, fmt.Errorf("the batches count for %d bytes, limit %d", size, limitBytes)
 	}
 	block := newHeldBlock(requestedAt, p.Block.Slot, p.Time, p.batches)
 	if block.Digest != p.Block.Digest {

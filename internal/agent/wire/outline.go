@@ -32,7 +32,7 @@ func getDigestBytes(config *consortium.Config) int {
 
 func getMaxBodyBytes(config *consortium.Config) int {
 	if config.HasRuleVersion(consortium.RuleVersion3) {
-		return ledger.MaxBatchContentBytes
+		return ledger.MaxBatchContentBytes + ledger.GetEncryptionAllowance(config)
 	}
 	return ledger.MaxBatchBytes
 }

@@ -61,6 +61,7 @@ func TestReferenceOutsideItsLimitsIsRefused(t *testing.T) {
 	for version, maxBodyBytes := range map[int]int{
 		consortium.RuleVersion2: ledger.MaxBatchBytes,
 		consortium.RuleVersion3: ledger.MaxBatchBytes + ledger.MaxRequestListBytes,
+		consortium.RuleVersion4: ledger.MaxBatchBytes + ledger.MaxRequestListBytes + ledger.MaxEncryptionBytes,
 	} {
 		versioned := consortiumtest.NewWithVersion(version, "pbft", 4, 1).Config
 		for _, reference := range []wire.BatchReference{{Origin: 4}, {BodyBytes: maxBodyBytes + 1}} {

@@ -47,7 +47,8 @@ func (r *Replica) setRequestList(batch *outboxBatch) {
 		return
 	}
 	list := r.options.Secret.EncryptRequestList(batch.getContentDigest(), plaintext)
-	if len(batch.Body)+len(list) <= ledger.MaxBatchContentBytes {
+	// Only a single request under shared rule version 4 exceeds MaxBatchBytes, and its list has the same room.
+	if min(len(batch.Body), ledger.MaxBatchBytes)+len(list) <= ledger.MaxBatchContentBytes {
 		batch.RequestList = list
 	}
 }

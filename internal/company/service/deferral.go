@@ -17,7 +17,7 @@ func (r *Request) ComputeDigest() replica.RequestDigest {
 // message may be lost. After an error, none was sent.
 func (s *Service) DeferRequest(request Request) error {
 	progress := s.GetProgress()
-	if _, err := validateRequest(s.options.Contracts, request); err != nil {
+	if _, err := validateRequest(s.options.Contracts, progress, request); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if s.options.CheckWritable != nil {

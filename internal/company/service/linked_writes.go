@@ -18,10 +18,12 @@ const CodeTransferRejected = "transfer_rejected"
 const CodeLostInRestore = "lost_in_restore"
 
 // validateLinkedRequest is validateRequest for a request with HasLinkedWrites.
-func validateLinkedRequest(contracts execution.Registry, request Request) (contract.Scope, error) {
+func validateLinkedRequest(
+	contracts execution.Registry, progress *replica.Progress, request Request,
+) (contract.Scope, error) {
 	parts := [][]ledger.Transaction{request.Transactions[:1], request.Transactions[1:]}
 	for index, expected := range []contract.Scope{contract.Shared, contract.Private} {
-		scope, err := validateRequest(contracts, Request{ID: request.ID, Transactions: parts[index]})
+		scope, err := validateRequest(contracts, progress, Request{ID: request.ID, Transactions: parts[index]})
 		if err != nil {
 			return 0, err
 		}

@@ -91,7 +91,7 @@ type Call struct {
 
 // NewCall validates and encodes request for a node at progress. It copies what it keeps.
 func NewCall(contracts execution.Registry, progress *replica.Progress, request Request) (*Call, error) {
-	scope, err := validateRequest(contracts, request)
+	scope, err := validateRequest(contracts, progress, request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -148,16 +148,19 @@ func validateRequestID(id string) error {
 	return nil
 }
 
-func validateRequest(contracts execution.Registry, request Request) (contract.Scope, error) {
+func validateRequest(
+	contracts execution.Registry, progress *replica.Progress, request Request,
+) (contract.Scope, error) {
 	if err := validateRequestID(request.ID); err != nil {
 		return 0, err
 	}
+	sent := request.Transactions
 	// The limits of a private request apply to what the client has sent.
 	if request.Prepared != nil && !request.HasBases {
 		request.Transactions = request.Prepared
 	}
 	if request.HasLinkedWrites {
-		return validateLinkedRequest(contracts, request)
+		return validateLinkedRequest(contracts, progress, request)
 	}
 	count := len(request.Transactions)
 	if request.IsAnchorOnly && count == 0 || request.IsStateClaim {
@@ -189,6 +192,9 @@ func validateRequest(contracts execution.Registry, request Request) (contract.Sc
 	}
 	if scope == contract.Private && request.SentBytes > 0 && request.SentBytes <= requestLimit {
 		requestLimit = maxExpandedRequestBytes
+	}
+	if scope == contract.Shared && byteCount > requestLimit && ledger.CountPayloadBytes(sent) <= requestLimit {
+		requestLimit += ledger.GetEncryptionAllowance(progress.Keyring.Config)
 	}
 	if byteCount > requestLimit {
 		return 0, fmt.Errorf("request has %d bytes, limit %d", byteCount, requestLimit)

@@ -47,13 +47,6 @@ type turn struct {
 	changeTime time.Time
 }
 
-func countPayloadBytes(transactions []ledger.Transaction) (byteCount int) {
-	for _, transaction := range transactions {
-		byteCount += len(transaction.Payload)
-	}
-	return byteCount
-}
-
 // findTurn returns the turn of the request with id, or nil.
 func (d *deferredRequests) findTurn(id string) *turn {
 	d.mutex.Lock()
@@ -101,7 +94,7 @@ func (d *deferredRequests) addTurn(r *backgroundRequest) *turn {
 	entered := &turn{
 		backgroundRequest: r, number: d.enteredCount, predecessors: d.listPredecessors(r.items),
 		submitted: make(chan struct{}),
-		byteCount: requestBytes + itemBytes*len(r.items) + 2*countPayloadBytes(r.request.Transactions),
+		byteCount: requestBytes + itemBytes*len(r.items) + 2*ledger.CountPayloadBytes(r.request.Transactions),
 	}
 	if d.lastTurns == nil {
 		d.lastTurns, d.turnsByKey = map[string]*turn{}, map[replica.RequestKey]*turn{}

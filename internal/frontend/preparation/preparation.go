@@ -160,7 +160,7 @@ func (p *Preparer) sealAndSubmit(
 	progress := p.Service.GetProgress()
 	sealing := p.sealer.StartRequest(progress.Keyring, progress.Company, progress.Applied.Size)
 	request.Prepared = slices.Clone(request.Transactions)
-	buffer := make([]byte, 0, countPayloadBytes(request.Transactions)+sealingBytes*len(items))
+	buffer := make([]byte, 0, ledger.CountPayloadBytes(request.Transactions)+sealingBytes*len(items))
 	var readers []string
 	for index := range items {
 		next, start := &items[index], len(buffer)

@@ -10,6 +10,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
@@ -37,15 +38,35 @@ func TestPrivateRequestIsMeasuredAsItWasSent(t *testing.T) {
 	require.NoError(t, submit(7300))
 }
 
-func TestSharedRequestIsMeasuredBeforeItsEncryption(t *testing.T) {
-	sender, container := startOneNode(t), clustertest.FormatContainerNumber(1)
+// submitRemarks sends a request of MaxTransactionCount remarks, and returns its size.
+func submitRemarks(t *testing.T, sender *client.Client, remarkBytes int) (requestBytes int, err error) {
+	container := clustertest.FormatContainerNumber(remarkBytes)
 	clustertest.Commit(t, sender, client.Register(&client.Custody{Container: container}))
-	remark := client.Remark(&client.Custody{Container: container, Remark: strings.Repeat("x", 380)})
+	remark := client.Remark(&client.Custody{Container: container, Remark: strings.Repeat("x", remarkBytes)})
 	request := &nerovav1.SubmitRequest{
 		Transactions: slices.Repeat([]*nerovav1.Transaction{remark}, nerovav1.MaxTransactionCount),
 	}
-	require.Less(t, request.SizeVT(), 4<<20)
-	_, err := sender.Submit(t.Context(), request.Transactions...)
+	response, err := sender.Submit(t.Context(), request.Transactions...)
+	if err == nil {
+		require.Equal(t, nerovav1.Status_COMMITTED, response.Status)
+	}
+	return request.SizeVT(), err
+}
+
+func TestSharedRequestIsMeasuredBeforeItsEncryption(t *testing.T) {
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion4}
+	sender := clustertest.NewClient(t, clustertest.Start(t, spec).Companies[0])
+	requestBytes, err := submitRemarks(t, sender, 396)
+	require.InDelta(t, 4<<20-10_000, requestBytes, 10_000)
+	require.NoError(t, err)
+	_, err = submitRemarks(t, sender, 420)
+	require.ErrorContains(t, err, "limit 4194304")
+}
+
+func TestSharedRequestIsMeasuredBeforeItsEncryptionUnderRuleVersion3(t *testing.T) {
+	spec := cluster.Spec{CompanyCount: 1, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
+	requestBytes, err := submitRemarks(t, clustertest.NewClient(t, clustertest.Start(t, spec).Companies[0]), 380)
+	require.Less(t, requestBytes, 4<<20)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "limit 4194304")
 }

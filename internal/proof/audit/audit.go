@@ -407,8 +407,9 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 			return err
 		}
 	}
-	if batch.RequestList = string(requestList); !batch.IsAllowedBy(a.keyring.Config) {
-		return a.shared.fail("batch %d of %q has a request list, which needs rule version 3", batch.Number, batch.Origin)
+	batch.RequestList = string(requestList)
+	if err := batch.CheckRuleVersion(a.keyring.Config); err != nil {
+		return a.shared.fail("%v", err)
 	}
 	if !batch.Verify(a.keyring) {
 		return a.shared.fail("batch %d of %q in slot %d does not match its signature", batch.Number, batch.Origin,
