@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -37,11 +40,7 @@ func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
 	o.runAs(holder, backupArguments...)
 	o.recoverFromBackups(3)
 
-	o.restoreBackup(holder)
-	o.runAs(holder, "company", "rotate-key", "--dir", holder.Files.Directory)
-	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
-	position := enactChange(t, o.Cluster, participants, "update-company", holder.Files.GetPath(founding.MemberFileName))
-	waitForPosition(t, holder, position)
+	o.rejoinFromBackup(holder)
 	require.NotContains(t, tryAs(t, o.Cluster, holder, "status"), "has abandoned")
 	o.requireOutput(holder, "not registered", "container", "show", lostContainer)
 	o.requireOutput(holder, "the last common position is", "entry", "get", lostPosition)
@@ -94,11 +93,40 @@ func TestCompanyThatKnowsOfItsAbandonedEntriesRejoinsWithItsLaterRecords(t *test
 	o.runAs(holder, "backup", "create", "--config", holder.Nodes[0].ConfigFile, o.getPath(holder.Name))
 
 	require.NoError(t, o.Kill(ctx, holder.Nodes...))
-	o.restoreBackup(holder)
-	o.runAs(holder, "company", "rotate-key", "--dir", holder.Files.Directory)
-	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
-	enactChange(t, o.Cluster, o.Companies[:3], "update-company", holder.Files.GetPath(founding.MemberFileName))
+	o.rejoinFromBackup(holder)
 	o.registerContainer(holder)
 	o.requireOutput(holder, "not registered", "container", "show", lostContainer)
 	o.requireOutput(holder, "12345", "record", "get", "booking")
+}
+
+// The private records of the rows outlast their shared entries.
+func TestImportRepeatsTheRowsWhoseEntriesWereAbandoned(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	holder, container := o.Companies[3], generateContainerNumber("TSTU")
+	eventTime := time.Now().UTC().Format(time.RFC3339)
+	importRows := func() {
+		for _, file := range [][2]string{
+			{"register", "container\n%s\n"},
+			{"movement", "container,event_type,event_time\n%s,INSP," + eventTime + "\n"},
+			{"movement", "container,event_type\n%s,STUF\n"},
+		} {
+			require.NoError(t, os.WriteFile(o.getPath("rows.csv"), fmt.Appendf(nil, file[1], container), 0o600))
+			o.requireOutput(holder, "1 committed", "import", o.getPath("rows.csv"), "--mode", file[0])
+			o.requireOutput(holder, "1 skipped", "import", o.getPath("rows.csv"), "--mode", file[0])
+		}
+	}
+	importRows()
+	o.runAs(holder, "backup", "create", "--config", holder.Nodes[0].ConfigFile, o.getPath(holder.Name))
+	o.recoverFromBackups(3)
+	o.rejoinFromBackup(holder)
+	importRows()
+}
+
+// rejoinFromBackup restores the stopped company, and has the first three approve its new key.
+func (o *outage) rejoinFromBackup(company *cluster.Company) {
+	o.restoreBackup(company)
+	o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
+	require.NoError(o.t, o.StartAndWait(newTestContext(o.t), company.Nodes...))
+	memberFile := company.Files.GetPath(founding.MemberFileName)
+	waitForPosition(o.t, company, enactChange(o.t, o.Cluster, o.Companies[:3], "update-company", memberFile))
 }
