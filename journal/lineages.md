@@ -36,8 +36,10 @@ the time. That has two costs. An SDK keeps the lost position, and each of its re
 
 The generation is therefore the opening's time, as milliseconds since 2026 × 2^21, plus 25 random bits (16 ms). If that would not exceed the previous
 one, the first plan applies. The refusal names the end of the last lineage below the lost one, as Kafka's leader epochs do. That is an upper bound
-under any clock, and exact if the client has read the same position. It is too high if an uncommitted entry of the image commits after the rollback,
-so the message says how to check it. The price is a generation of 17 digits.
+under any clock. It is too high if an uncommitted entry of the image commits after the rollback, or if a newer backup is restored after an older one.
+The first message called it common "unless you have read another position at that index". A mirror of one prefix has read nothing there, resumed after it, and
+kept lost records. The message now says "or earlier", and sends the client to its own last position of an earlier generation, which takes one call for each lost lineage.
+No safe lower bound exists, since 63 bits cannot hold a lineage's ancestry. The price is a generation of 17 digits.
 
 **Version.** Versions as opaque strings would break every client. The first version is a base + 10^6 for each second since 2026, and the
 rate falls so that 200 years fit between the base and 2^53. The first plan added 20 random bits, which are a whole second of that clock: a test

@@ -97,16 +97,17 @@ func (l Lineages) NewLossError(name, company string, size, generation uint64) er
 // ended in generation.
 //
 // If the chain lacks that generation, the result is an upper bound, because all ancestors of a lineage have lower
-// generations. It is exact if the lost history has that position too.
+// generations. The lost history need not have that position, so a client must not resume after it.
 func (l Lineages) describeCommonPosition(company string, size, generation uint64) string {
 	if next := sort.Search(len(l), func(i int) bool { return l[i].Generation > generation }); next < len(l) {
 		size = min(size, l[next].Start)
 	}
 	common := l.GetPosition(company, max(size, 1)-1)
-	if common.Generation == generation {
-		return "the last common position is " + common.String()
+	text := "the last common position is " + common.String()
+	if common.Generation != generation {
+		text += " or earlier, so resume after your last stored position of an earlier generation, or else discard your copy"
 	}
-	return "unless you have read another position at that index, the last common position is " + common.String()
+	return text
 }
 
 // FindIndexBeforeLostVersion returns the last index whose record version is below version, if that version lies

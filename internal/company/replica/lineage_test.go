@@ -126,7 +126,7 @@ func TestLostPositionAndVersionAreRefusedWithTheLastCommonPosition(t *testing.T)
 				h.startTerm(time.Second)
 			}
 			require.NoError(t, h.resolvePosition(common))
-			// A client that has read another entry at the common index gets an earlier one.
+			// The common position precedes the lost one.
 			unknown.Index, common.Index = common.Index, common.Index-1
 			require.ErrorContains(t, h.resolvePosition(unknown), "the last common position is "+common.String())
 
@@ -141,6 +141,30 @@ func TestLostPositionAndVersionAreRefusedWithTheLastCommonPosition(t *testing.T)
 			h.requireAuditPasses()
 		})
 	}
+}
+
+func TestRefusalAfterANewerBackupCallsOnlyAnExactPositionCommon(t *testing.T) {
+	h := newLineageHarness(t)
+	common, _ := h.putBooking()
+	h.flush()
+	olderBackup := h.fs.CrashClone(h.survival)
+	for range 10 {
+		h.putBooking()
+	}
+	h.flush()
+	newerBackup := h.fs.CrashClone(h.survival)
+	afterBackups, _ := h.putBooking()
+	h.fs = olderBackup
+	h.restoreLastFlush(0)
+	unknown, _ := h.putBooking()
+	h.fs = newerBackup
+	h.restoreLastFlush(0)
+
+	require.ErrorContains(t, h.resolvePosition(unknown), "or earlier, so resume after your last stored position")
+	require.NoError(t, h.resolvePosition(common))
+	backupEnd := afterBackups
+	backupEnd.Index--
+	require.Regexp(t, "the last common position is "+backupEnd.String()+"$", h.resolvePosition(afterBackups))
 }
 
 func TestNumberedGenerationsKeepTheirPositionsAndVersions(t *testing.T) {
