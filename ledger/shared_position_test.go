@@ -45,8 +45,8 @@ func TestLostSharedPositionIsRefusedWithTheLastCommonPosition(t *testing.T) {
 		"shared:10":       "belongs to shared.2:10; the last common position is shared:9",
 		"shared:25":       "belongs to shared.50000:25; the last common position is shared:9",
 		"shared.2:20":     "; the last common position is shared.2:19",
-		"shared.3:25":     "at that index, the last common position is shared.2:19",
-		"shared.40000:25": "at that index, the last common position is shared.2:19",
+		"shared.3:25":     "; the last common position is shared.2:19 or earlier",
+		"shared.40000:25": "; the last common position is shared.2:19 or earlier",
 	} {
 		position, err := ledger.ParsePosition(text)
 		require.NoError(t, err)
