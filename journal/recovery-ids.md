@@ -30,6 +30,11 @@ The payload holds the id from the text of the reference, and nothing for `shared
 not depend on the node's state, and a retry has the same digest across an upgrade or a recovery. Storing the id of the
 sender's present epoch instead would reject each pending reference, also one to an entry that the recovery keeps.
 
+## Container versions
+
+They still repeat. A version is a counter in the container's fixed-size row, grows by 1 as documented, and selects the
+history's skip links. A random jump at the first move after a recovery would need a wider row. It was not built.
+
 ## A pending request after a recovery is late, not lost
 
 One check sent a registration right after `recovery apply`, and then sometimes missed a remark that had been pending

@@ -20,16 +20,10 @@ func (s *settings) removeAbandonedEntries(
 	if err == nil {
 		sources, err = s.newMemberSources(progress.Keyring.Config)
 	}
-	var index uint64
-	if err == nil {
-		err = restored.Query(ctx, func(query *replica.Query) error {
-			index = query.GetAbandonedIndex()
-			return nil
-		})
-	}
 	if err != nil {
 		return nil, errors.Join(err, restored.Close())
 	}
+	index := progress.AbandonedIndex
 	if fork, found := sources.FetchFork(ctx, progress.Keyring.Config); found && fork.Slot <= progress.WovenSlot {
 		index = fork.Index
 	}

@@ -166,9 +166,10 @@ func computeStatus(progress *replica.Progress, keys []config.SigningKeyFile) Sta
 func (c *Core) GetStatus() Status { return *c.status.Load() }
 
 // CanServe reports whether the company's log, which has reached progress, has every shared entry that any installation
-// of the company has acknowledged.
+// of the company has acknowledged, and none that it knows to be abandoned.
 func (c *Core) CanServe(progress *replica.Progress) bool {
-	return progress.Restore.IsApprovedIn(progress.Keyring.Config.Epoch) && c.GetStatus().State != StateSuperseded
+	return progress.Restore.IsApprovedIn(progress.Keyring.Config.Epoch) && c.GetStatus().State != StateSuperseded &&
+		progress.AbandonedIndex == 0
 }
 
 // GetSlotReader returns the GetCheckedSlot of an agent that starts now. It is nil once a rollback is ruled out.

@@ -25,6 +25,7 @@ func (r *Replica) applyAgentRecord(data []byte) error {
 	}
 	if isAccepted && record.Epoch == r.keyring.Config.Epoch {
 		r.agent.Store(record.Writes, record.Blocks)
+		r.abandonedIndex = cmp.Or(r.abandonedIndex, agentlog.GetAbandonedIndex(record.Writes))
 		if err := r.weaveSlots(record.Weaves); err != nil {
 			return err
 		}

@@ -18,6 +18,8 @@ type Progress struct {
 	GenerationStarts []uint64
 	Lineages         ledger.Lineages
 	Rewinds          ledger.Rewinds
+	// AbandonedIndex, unless 0, is the first shared entry that the company knows an offline recovery to have replaced.
+	AbandonedIndex uint64
 	// Keyring holds the consortium ID and the current configuration.
 	Keyring *consortium.Keyring
 	Rules   Rules

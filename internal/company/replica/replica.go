@@ -89,6 +89,8 @@ type Replica struct {
 	unresolved unresolvedQueue
 	// pendingBarrier is a barrier whose event waits for the shared lane, or nil.
 	pendingBarrier *agentlog.BarrierApplied
+	// abandonedIndex is Progress.AbandonedIndex. The stored writes of the agent determine it.
+	abandonedIndex uint64
 	// abandonedStates holds the entries that OpenRewound leaves to StartGeneration.
 	abandonedStates []ledger.Entry
 
@@ -133,6 +135,7 @@ func (r *Replica) load() (err error) {
 	if err := r.openLanes(); err != nil {
 		return errors.Join(err, r.closeStorage())
 	}
+	r.abandonedIndex = agentlog.GetAbandonedIndex(r.agent.ListWrites())
 	r.durableIndex.Store(r.appliedIndex)
 	r.publishProgress()
 	return nil
@@ -197,7 +200,7 @@ func (r *Replica) openGeneration() {
 // deferred requests, unless a request list shows this generation which of them the lost one has run.
 func (r *Replica) StartGeneration(appliedIndex uint64, seed LineageSeed) error {
 	r.stateMutex.Lock()
-	r.appliedIndex, r.agent = appliedIndex, agentlog.NewState()
+	r.appliedIndex, r.agent, r.abandonedIndex = appliedIndex, agentlog.NewState(), 0
 	if !r.usesRequestLists() {
 		clear(r.deferred.byKey)
 	}

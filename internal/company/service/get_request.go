@@ -76,6 +76,11 @@ func (s *Service) readRequest(
 
 // readResponse reads the outcomes of a final request from its chain.
 func readResponse(query *replica.Query, state replica.RequestState) (Response, error) {
+	if index := query.GetProgress().AbandonedIndex; index != 0 && state.Scope == contract.Shared &&
+		state.FirstIndex >= index {
+		return Response{}, fmt.Errorf("%w: an offline recovery has abandoned the entries of the request; repeat it "+
+			"after the company's restore", ErrUnavailable)
+	}
 	if state.Count+state.LinkedCount > 1 {
 		release, err := query.AcquireOutcomeSlot()
 		if err != nil {

@@ -137,7 +137,7 @@ func (s *Server) buildManifest(ctx context.Context) ([]byte, error) {
 	var progress replica.Progress
 	var certified commitment.Certified
 	err := s.Replica.Query(ctx, func(query *replica.Query) error {
-		if query.GetAbandonedIndex() != 0 {
+		if query.GetProgress().AbandonedIndex != 0 {
 			// The other requests are verified against a root that the requester has already.
 			return errors.New("the snapshot may be of abandoned entries")
 		}

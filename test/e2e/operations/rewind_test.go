@@ -18,16 +18,18 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
+// registerUnderLostID returns the response to a registration under the request id "lost".
+func (o *outage) registerUnderLostID(company *cluster.Company, container string, timeout time.Duration) string {
+	body := fmt.Sprintf(`{"request_id":"lost","timeout_ms":%d,"transactions":[{"register":{"container":%q}}]}`,
+		timeout.Milliseconds(), container)
+	return clustertest.RequestHTTP(o.t, company.Nodes[0], company.Profile.Token, "/v1/submit", body).Body
+}
+
 func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	ctx, participants, holder := newTestContext(t), o.Companies[:3], o.Companies[3]
 	lostContainer := generateContainerNumber("TSTU")
-	registerLostContainer := func() {
-		response := clustertest.RequestHTTP(t, holder.Nodes[0], holder.Profile.Token, "/v1/submit", fmt.Sprintf(
-			`{"request_id":"lost","timeout_ms":60000,"transactions":[{"register":{"container":%q}}]}`, lostContainer))
-		require.Contains(t, response.Body, "COMMITTED")
-	}
-	registerLostContainer()
+	require.Contains(t, o.registerUnderLostID(holder, lostContainer, time.Minute), "COMMITTED")
 	enactChange(t, o.Cluster, participants, "set", holder.Name, "--quota", "5000")
 	_, lostPosition := o.registerContainer(holder)
 	booking := clustertest.Commit(t, clustertest.NewClient(t, holder), &nerovav1.Transaction{
@@ -49,7 +51,7 @@ func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
 
 	// Every quorum now needs the company.
 	require.NoError(t, o.Kill(ctx, participants[2].Nodes...))
-	registerLostContainer()
+	require.Contains(t, o.registerUnderLostID(holder, lostContainer, time.Minute), "COMMITTED")
 	verifyReceipt(t, o.Cluster, holder, booking.Position)
 	verifyReceipt(t, o.Cluster, holder, "--container="+lostContainer)
 	require.Contains(t, o.runAs(holder, "audit", "--genesis", o.GetGenesisFile()), "an offline recovery abandoned")
@@ -85,11 +87,17 @@ func checkLedgerViewAfterRewind(t *testing.T, reader *client.Client, position st
 func TestCompanyThatKnowsOfItsAbandonedEntriesRejoinsWithItsLaterRecords(t *testing.T) {
 	o := startWithBackups(t, "fastbft")
 	ctx, holder := newTestContext(t), o.Companies[3]
-	lostContainer, _ := o.registerContainer(holder)
+	lostContainer := generateContainerNumber("TSTU")
+	require.Contains(t, o.registerUnderLostID(holder, lostContainer, time.Minute), "COMMITTED")
 	o.recoverFromBackups(3)
 	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
 	o.waitForStatusText(holder, "an offline recovery has abandoned")
 	o.runAs(holder, "record", "put", "booking", "12345") // It commits after the record of the abandonment.
+	require.NotContains(t, o.registerUnderLostID(holder, lostContainer, time.Second), "COMMITTED")
+	require.Contains(t, o.getHTTP(holder, "/v1/requests/lost").Body, "has abandoned the entries of the request")
+	require.Equal(t, http.StatusGatewayTimeout,
+		o.getHTTP(holder, "/v1/containers/"+lostContainer+"?linearizable=true").StatusCode)
+	o.requireOutput(holder, "registered", "container", "history", lostContainer, "--local")
 	o.runAs(holder, "backup", "create", "--config", holder.Nodes[0].ConfigFile, o.getPath(holder.Name))
 
 	require.NoError(t, o.Kill(ctx, holder.Nodes...))
