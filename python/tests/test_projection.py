@@ -60,9 +60,9 @@ def test_transfer_ends_a_request_that_was_open_in_its_epoch(
 ) -> None:
     correction = TimeCorrection(correction_index, from_time=get_time(60), to_time=get_time(2))
     configurations = {
-        0: Configuration(rule_version, 0, 1, {}, {}, (), ()),
-        correction_index + 1: Configuration(rule_version, 1, 1, {}, {}, (), (correction,)),
-        UPGRADE_INDEX: Configuration(3, 2, 1, {}, {}, (), (correction,)),
+        0: Configuration(rule_version, 0, 1, {}, {}, {}, ()),
+        correction_index + 1: Configuration(rule_version, 1, 1, {}, {}, {}, (correction,)),
+        UPGRADE_INDEX: Configuration(3, 2, 1, {}, {}, {}, (correction,)),
     }
     entries = [
         create_entry(REQUEST_INDEX, request_day, "receive", "requested", None),
@@ -84,6 +84,6 @@ def test_annulment_keeps_a_late_movement_of_an_earlier_registration() -> None:
     ]
     get_output(movement).reference_index = transfer.index
     get_output(annulment).other_party = "port1"
-    statuses = project_history(entries, {0: Configuration(3, 0, 1, signing_keys, {}, (), ())}, None)
+    statuses = project_history(entries, {0: Configuration(3, 0, 1, signing_keys, {}, {}, ())}, None)
     assert [entry for entry in entries if statuses[entry.index].is_effective] == [registration, transfer, movement]
     assert statuses[second_registration.index].state == "annulled"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,8 @@ import (
 var (
 	// unassignedRegions are withdrawn or only reserved in ISO 3166-1, though package language takes them for countries.
 	unassignedRegions = strings.Fields("AC AN CP CQ CS DG EA EZ FQ IC NT PC SU TA UN YU")
+	// placeNamePattern matches a capitalised word with the shape of a UN/LOCODE, such as Genoa.
+	placeNamePattern = regexp.MustCompile(`^[A-Z][a-z]{4}$`)
 	// facilityCodeLists are the values of data element 1131 that mark a code as a terminal's or a part of one.
 	facilityCodeLists = []string{"72", "TER", "BER", "GAT", "STO", "WHA"}
 )
@@ -52,7 +55,11 @@ func parseLocationCodes(mappings []string) (locationCodes, error) {
 }
 
 func (c locationCodes) parseLocation(text string) (string, error) {
-	code, err := parseLocode(cmp.Or(c[strings.ToUpper(text)], text))
+	text = cmp.Or(c[strings.ToUpper(text)], text)
+	code, err := parseLocode(text)
+	if placeNamePattern.MatchString(text) {
+		err = fmt.Errorf("location %q is a name, not a UN/LOCODE", text)
+	}
 	if err != nil {
 		return "", fmt.Errorf("%w; name the place with --location-code CODE=UN/LOCODE", err)
 	}

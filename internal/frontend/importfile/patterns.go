@@ -12,7 +12,8 @@ const (
 	// anyPattern is the value of --pattern that accepts all text.
 	anyPattern = "any"
 	// defaultSealPattern matches a serial number with a short prefix, such as 0047, SL-550917 or ML NL123456.
-	defaultSealPattern = `([A-Z]{1,2} )?([A-Z]{1,4}[./-]?)?([A-Z]{1,2}[./-]?)?\d[\dA-Z./-]*`
+	// It matches no decimal amount, and no date with separators.
+	defaultSealPattern = `([A-Z]{1,2} )?([A-Z]{1,4}[./-]?)?([A-Z]{1,2}[./-]?)?\d[\dA-Z]*([/-][\dA-Z]+)?`
 	// maxPatternInstructionCount limits the compiled patterns of one flag, and thereby the time to match one byte.
 	maxPatternInstructionCount = 2000
 )

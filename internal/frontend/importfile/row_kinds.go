@@ -10,11 +10,16 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
-const digits = "0123456789"
+const (
+	digits     = "0123456789"
+	totalWords = `(?i)^(grand |sub[ -]?)?(totals?|totaal|totale|sum|summe|gesamt|count|anzahl|aantal)`
+)
 
 var (
-	totalLabelPattern = regexp.MustCompile(
-		`(?i)^(grand |sub[ -]?)?(totals?|totaal|totale|sum|summe|gesamt|count|anzahl|aantal)\b`)
+	totalLabelPattern = regexp.MustCompile(totalWords + `\b`)
+	// plainTotalPattern matches the labels of totalLabelPattern that name no other column, as "Total charges" can.
+	plainTotalPattern = regexp.MustCompile(
+		totalWords + `([\d\s:=.,()]|containers?|units?|box(es)?|moves?|rows?|records?|teu|kg)*$`)
 	quantityPattern  = regexp.MustCompile(`^[\d.,' ]*\d ?[\pL()]*$`)
 	pageLabelPattern = regexp.MustCompile(`(?i)^(page|pagina|seite):?( +\d+( ?(of|van|von|/) ?\d+)?)?$`)
 	// phrasePattern matches a text with a lower-case word and a space, such as "2 units" or "Printed 2026-07-01".
@@ -36,6 +41,8 @@ const (
 	dataRow
 	titleRow
 	ignoredRow
+	// closingRow is a total that can also be a header. It is ignored only below the last data row.
+	closingRow
 	// unrecognizedRow can be the header of another table, whose private cells would be read as shared fields.
 	unrecognizedRow
 )
@@ -59,8 +66,12 @@ func (t *table) classifyRow(row record, rules rowRules) rowKind {
 		return titleRow
 	case row.continuationLines != nil: // Stray quotes can have enclosed data rows.
 		return unrecognizedRow
-	case isTotalOrPageNumber(row) || row.matchesAny(rules.ignorePatterns):
+	case row.matchesAny(rules.ignorePatterns) && !t.namesContainerColumn(row):
 		return ignoredRow
+	case hasOnlyLabelsAndQuantities(row, plainTotalPattern) && strings.ContainsAny(row.joinValues(), digits):
+		return ignoredRow
+	case hasOnlyLabelsAndQuantities(row, totalLabelPattern):
+		return closingRow
 	}
 	return unrecognizedRow
 }
@@ -79,28 +90,44 @@ func (t *table) selectRows(rules rowRules) {
 				selected[len(selected)-1].kind == unrecognizedRow {
 				selected = selected[:len(selected)-1]
 			}
-		case dataRow, unrecognizedRow:
+		case dataRow, closingRow, unrecognizedRow:
 			if row.line < t.header.line {
 				row.err = fmt.Errorf("the row is above the header in line %d; move the header above it, "+
 					"or remove the row if it is a title", t.header.line)
 			}
 			row.err = cmp.Or(row.err, t.checkEnclosedRows(row))
-			if row.kind == unrecognizedRow && row.err == nil {
+			if row.kind != dataRow && row.err == nil {
 				row.err = t.describeUnrecognizedRow(row)
 			}
 			selected = append(selected, row)
 		}
 	}
-	t.rows = selected
+	for index := len(selected) - 1; index >= 0 && selected[index].kind != dataRow; index-- {
+		if selected[index].kind == closingRow {
+			selected[index].kind, t.ignoredLines = ignoredRow, append(t.ignoredLines, selected[index].line)
+		}
+	}
+	slices.Sort(t.ignoredLines)
+	t.rows = slices.DeleteFunc(selected, func(row record) bool { return row.kind == ignoredRow })
+}
+
+// namesContainerColumn reports whether row has the header's name for that column, and is no count of containers.
+func (t *table) namesContainerColumn(row record) bool {
+	return findColumns(row.cells, t.headerNames[t.containerIndex]) != nil &&
+		!slices.ContainsFunc(row.cells, quantityPattern.MatchString)
 }
 
 // checkSingleTable fails if an unrecognized row precedes a data row.
 func (t *table) checkSingleTable() error {
-	index := slices.IndexFunc(t.rows, func(row record) bool { return row.kind == unrecognizedRow })
+	index := slices.IndexFunc(t.rows, func(row record) bool { return row.kind != dataRow })
 	if index < 0 || !slices.ContainsFunc(t.rows[index:], func(row record) bool { return row.kind == dataRow }) {
 		return nil
 	}
 	row := t.rows[index]
+	if t.namesContainerColumn(row) {
+		return fmt.Errorf("unrecognized_row: line %d is the header of a table with other columns than line %d, so "+
+			"nothing is imported. Put each table in its own file", row.line, t.header.line)
+	}
 	pattern := "^" + regexp.QuoteMeta(fmt.Sprintf("%.60s", row.joinValues()))
 	return fmt.Errorf("unrecognized_row: line %d: %w. It can be the header of another table, so nothing is "+
 		"imported. Put each table in its own file, correct or remove the line, or skip it with %s",
@@ -136,12 +163,12 @@ func (r record) hasContainerNumber() bool {
 	return slices.ContainsFunc(strings.FieldsFunc(r.joinValues(), isSeparator), hasNumberShape)
 }
 
-// isTotalOrPageNumber reports whether row has a label such as "Total" or "Page 1", and otherwise only quantities.
-func isTotalOrPageNumber(row record) bool {
-	isData := func(cell string) bool {
-		return cell != "" && !isFooterLabel(cell) && !quantityPattern.MatchString(cell)
-	}
-	return slices.ContainsFunc(row.cells, isFooterLabel) && !slices.ContainsFunc(row.cells, isData)
+// hasOnlyLabelsAndQuantities reports whether row has a match of totalPattern or a page number, and otherwise only
+// quantities.
+func hasOnlyLabelsAndQuantities(row record, totalPattern *regexp.Regexp) bool {
+	isLabel := func(cell string) bool { return totalPattern.MatchString(cell) || pageLabelPattern.MatchString(cell) }
+	isData := func(cell string) bool { return cell != "" && !isLabel(cell) && !quantityPattern.MatchString(cell) }
+	return slices.ContainsFunc(row.cells, isLabel) && !slices.ContainsFunc(row.cells, isData)
 }
 
 func isFooterLabel(cell string) bool {

@@ -39,8 +39,8 @@ func insertBetweenData(row string) string {
 func TestUnrecognizedRowBetweenDataRefusesTheFile(t *testing.T) {
 	for _, row := range []string{
 		// These are headers of a second table.
-		"Leased,Rate", "TBA,Booking", "VOY41200,Booking", "VOY4120,port1,Booking 77001", "container,seal,booking",
-		"Container No,Move,Booking", "Booking,Container", "Box,2026", "Leased,2026", "箱号,运费", ",Kind,Rate",
+		"Leased,Rate", "TBA,Booking", "VOY41200,Booking", "VOY4120,port1,Booking 77001",
+		"Container No,Move,Booking", "Box,2026", "Leased,2026", "箱号,运费", ",Kind,Rate",
 		"Container 40ft,Move,Rate", "ISO6346,Receiver,Booking 77001", "Peru2027,port1,Booking", "JAN2027,Rate 202701",
 		"20270105,Booking", "Menu 2,Receiver,Booking", "Tank,Art,Total", "Page 2 of 2,Move,Booking",
 		"Leased,Booking,Page 2 of 2", `Leased,"Receiver,Booking`, "Pending,Receiver,2026-12-01",
@@ -71,6 +71,33 @@ func TestTotalsPageNumbersAndRepeatedTitlesAreIgnored(t *testing.T) {
 		rows := parseText(t, title+insertBetweenData(row), &options{}).Rows
 		require.Len(t, rows, 2, row)
 		require.Equal(t, []string{"S2"}, rows[1].Shared.Seals, row)
+	}
+}
+
+func TestSecondHeaderCannotBeIgnored(t *testing.T) {
+	for _, row := range []string{"container,seal,booking", "Booking,Container"} {
+		_, err := tryParseText(insertBetweenData(row), &options{IgnoreRows: []string{"."}})
+		require.ErrorContains(t, err, "unrecognized_row: line 3 is the header", row)
+	}
+}
+
+func TestTotalThatCanBeAHeaderIsIgnoredOnlyBelowTheData(t *testing.T) {
+	for _, row := range []string{"Total charges,2026", ",Total"} {
+		_, err := tryParseText(insertBetweenData(row), &options{})
+		require.ErrorContains(t, err, "unrecognized_row: line 3", row)
+		require.Len(t, parseText(t, insertBetweenData("")+row+"\nPage 1 of 1\n", &options{}).Rows, 2, row)
+	}
+}
+
+func TestCSVValuesAreNotInvented(t *testing.T) {
+	for cells, expected := range map[string]string{
+		"Genoa,": "is a name", "ZZABC,": "ISO 3166", ",2026-07-01 10:00-12:00": "range", ",2026-07-01 02:00-05:00": "range",
+		"Paris,": "", "nlrtm,2026-07-01 02:00-04:00": "", ",2026-07-01 14:00-07:00": "", ",2026-07-01T02:00-05:00": "",
+	} {
+		row := parseText(t, "container,location,event_time\nNRVU0000002,"+cells+"\n",
+			&options{Timezone: "America/New_York", LocationCode: []string{"PARIS=FRPAR"}}).Rows[0]
+		require.Contains(t, row.Error, expected, cells)
+		require.Equal(t, expected == "", row.Error == "", cells)
 	}
 }
 
@@ -145,7 +172,7 @@ func TestDefaultSealPattern(t *testing.T) {
 	for seal, isValid := range map[string]bool{
 		"0047": true, "SL-550917": true, "ML-NL123456": true, "ml nl123456": true, "OOLGHK1234": true, "A1;B2": true,
 		"Acme": false, "rate 900": false, "EUR 900": false, "Booking 77001": false, "A1;Smit": false,
-		"jo@acme.example": false,
+		"jo@acme.example": false, "1250.50": false, "2026-07-01": false,
 	} {
 		row := parseText(t, "container,seal\nNRVU0000002,"+seal+"\n", &options{}).Rows[0]
 		require.Equal(t, isValid, row.Error == "", seal)

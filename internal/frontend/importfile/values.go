@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -77,8 +78,28 @@ func parseEventTime(parser timetext.Parser, text string) (string, error) {
 		return "", fmt.Errorf("event_time %w; add --date-order dmy, mdy or ymd", err)
 	case err != nil:
 		return "", fmt.Errorf("event_time %w", err)
+	case mayBeTimeRange(text, parsed, parser.Location):
+		return "", fmt.Errorf("event_time %.80q can be a range of times; give one time, or write it as %s",
+			text, parsed.Format(time.RFC3339))
 	}
 	return parsed.Format(time.RFC3339Nano), nil
+}
+
+var timeRangePattern = regexp.MustCompile(` \d\d?:\d\d *-\d\d?:\d\d$`)
+
+// mayBeTimeRange reports whether text, as in "2026-07-01 10:00-12:00", ends with a later time of day that is not the
+// offset of location or, without one, of any port.
+func mayBeTimeRange(text string, parsed time.Time, location *time.Location) bool {
+	const minPortOffsetSeconds = -11 * 3600
+	_, offsetSeconds := parsed.Zone()
+	if -offsetSeconds <= parsed.Hour()*3600+parsed.Minute()*60 || !timeRangePattern.MatchString(text) {
+		return false
+	}
+	if location == nil {
+		return offsetSeconds < minPortOffsetSeconds
+	}
+	_, expectedSeconds := parsed.In(location).Zone()
+	return offsetSeconds != expectedSeconds
 }
 
 // normalizeContainer gives the container of shared its one spelling.
