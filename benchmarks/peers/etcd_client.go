@@ -41,6 +41,28 @@ func connectEtcd(ctx context.Context, nodes []*etcdConfig) (*etcdClient, error) 
 	}
 }
 
+// readRecords reads batch from the leader's state, without a round of consensus.
+func (c *etcdClient) readRecords(ctx context.Context, batch []*bench.Operation) ([]bench.Result, error) {
+	request := &etcdserverpb.TxnRequest{}
+	for _, read := range batch {
+		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{
+			RequestRange: &etcdserverpb.RangeRequest{Key: []byte(read.Key), Serializable: true},
+		}})
+	}
+	response, err := c.kv.Txn(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]bench.Result, len(batch))
+	for index, read := range response.Responses {
+		results[index] = bench.Result{Status: bench.StatusRejected, Reason: "the record does not exist"}
+		for _, record := range read.GetResponseRange().Kvs {
+			results[index] = bench.Result{Status: bench.StatusOK, Version: uint64(record.ModRevision), Value: record.Value}
+		}
+	}
+	return results, nil
+}
+
 // keyPuts holds the puts of one key in one batch, as indexes into the batch.
 type keyPuts struct {
 	conditionalIndexes []int

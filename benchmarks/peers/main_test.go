@@ -53,3 +53,11 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestPeersAnswerTheAgedMixCorrectly(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	output, err := runCommand(t, "--systems peers --companies 4 --nodes 1 --rate 1000 --warmup 0s --duration 1s "+
+		"--workload aged --containers 5000 --records 2000 --request-ids 100")
+	require.NoError(t, err, output)
+	require.NotContains(t, output, "unanswered")
+}

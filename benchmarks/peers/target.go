@@ -53,7 +53,7 @@ func (o *options) runPeers(ctx context.Context, l load) (report *bench.Report, e
 // target sends puts to the company's etcd cluster, and custody operations to its SmartBFT node.
 type target struct {
 	// The batchers are indexed by company.
-	puts, custodyWrites, custodyReads []*batcher
+	puts, recordReads, custodyWrites, custodyReads []*batcher
 
 	mutex sync.Mutex
 	// attemptsByID deduplicates retries in the client's memory, which costs the peers' nodes nothing.
@@ -96,19 +96,22 @@ func (t *target) start(ctx context.Context, o *options, tuning tuning, nodes *pr
 			return err
 		}
 		t.puts = append(t.puts, startBatcher(ctx, tuning.Etcd, records.putRecords, t.finishOperation))
+		t.recordReads = append(t.recordReads, startBatcher(ctx, tuning.Etcd, records.readRecords, t.finishOperation))
 		t.custodyWrites = append(t.custodyWrites, startBatcher(ctx, tuning.SmartBFT, custody.write, t.finishOperation))
 		t.custodyReads = append(t.custodyReads, startBatcher(ctx, tuning.SmartBFT, custody.read, t.finishOperation))
 	}
 	return nil
 }
 
-// Send implements bench.Target. Without bench.Scanner, the Runner sends no KindReadRecord.
+// Send implements bench.Target.
 func (t *target) Send(operation *bench.Operation) {
 	operation.Value = slices.Clone(operation.Value) // The batcher keeps it.
 	switch {
 	case operation.ID != "" && t.handleRetry(operation):
 	case operation.Kind == bench.KindPut:
 		t.puts[operation.Company].add(operation)
+	case operation.Kind == bench.KindReadRecord:
+		t.recordReads[operation.Company].add(operation)
 	case operation.Kind == bench.KindReadContainer:
 		t.custodyReads[operation.Company].add(operation)
 	default:
