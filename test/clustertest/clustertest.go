@@ -33,9 +33,12 @@ func init() {
 }
 
 // New returns an empty cluster in a temporary directory. When the test ends, its nodes are killed, a panic or data
-// race in a node fails the test, and a failed test prints the end of each node's log.
+// race in a node fails the test, and a failed test prints the end of each node's log. With -short, it skips the test.
 func New(t testing.TB) *cluster.Cluster {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short omits tests that start node processes")
+	}
 	testCluster, err := cluster.New(t.TempDir())
 	require.NoError(t, err)
 	testCluster.Environment, testCluster.IsAttached = []string{commandVariable + "=1"}, true
