@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -28,6 +29,7 @@ type clients struct {
 	idCount int
 	// unansweredCount is the number of promised results that are missing.
 	unansweredCount int
+	refusedRequests []*request
 }
 
 // request is one request id, which its client retries until a node answers.
@@ -36,6 +38,8 @@ type request struct {
 	company    *company
 	scope      contract.Scope
 	isAnswered bool
+	// mayBeRefused is set by planRefusal.
+	mayBeRefused bool
 }
 
 // pendingRead is a linearizable read.
@@ -163,13 +167,21 @@ func (n *node) submitRequest(submitted *request) {
 	}
 	p.schedule(meshLatency, func() {
 		// The client retries after a refusal.
-		_ = p.service.Submit(submitted.Request, callTimeout, func(response service.Response, err error) {
-			p.world.requireSuccess(err, "P9: answer of "+p.name)
-			if !response.IsPending {
-				p.handleAcknowledgement(submitted, response)
-			}
-		})
+		_ = p.service.Submit(submitted.Request, callTimeout, p.newResponder(submitted))
 	})
+}
+
+func (p *process) newResponder(submitted *request) func(service.Response, error) {
+	return func(response service.Response, err error) {
+		if submitted.mayBeRefused && errors.Is(err, service.ErrInvalid) {
+			p.world.handleRefusal(submitted)
+			return
+		}
+		p.world.requireSuccess(err, "P9: answer of "+p.name)
+		if !response.IsPending {
+			p.handleAcknowledgement(submitted, response)
+		}
+	}
 }
 
 func (p *process) handleAcknowledgement(acknowledged *request, response service.Response) {

@@ -26,7 +26,7 @@ const (
 type Statistics struct {
 	EventCount, RequestCount, SlotCount, TransferCount, EpochChangeCount int
 	FaultCount, AgentStartCount, RestoreCount, FetchCount, EvidenceCount int
-	ReportCount, DeferralCount, ConfirmationCount                        int
+	ReportCount, DeferralCount, ConfirmationCount, RefusalCount          int
 	HighestView                                                          uint64
 }
 
@@ -74,6 +74,7 @@ func runWithCapacity(options Options, limits capacity) (result Result, err error
 		if !w.hasFaultyCompany() && w.drawChance(20) {
 			w.requireIdleness()
 		}
+		w.checkRefusals()
 		result = Result{Statistics: w.statistics, Trace: w.trace.Sum64(), RecoveryTime: recoveryTime}
 		result.EventCount, result.SlotCount, result.TransferCount = int(w.eventCount), len(w.checkpoints),
 			w.custody.transferCount
@@ -175,6 +176,9 @@ func (w *world) submitRandomRequest() {
 		submit = w.submitDeferredRequest
 	}
 	submitted := submit(company, transactions...)
+	if w.drawChance(10) {
+		w.planRefusal(submitted)
+	}
 	if w.drawChance(20) {
 		w.schedule(w.drawDuration(0, time.Second), func() { drawItem(w, company.nodes).submitRequest(submitted) })
 	}

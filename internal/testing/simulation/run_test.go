@@ -79,6 +79,7 @@ func (s *summary) addResult(seed uint64, result Result) {
 	s.ReportCount += result.ReportCount
 	s.DeferralCount += result.DeferralCount
 	s.ConfirmationCount += result.ConfirmationCount
+	s.RefusalCount += result.RefusalCount
 	s.HighestView = max(s.HighestView, result.HighestView)
 	if result.RecoveryTime > s.longestRecovery {
 		s.longestRecovery, s.slowestSeed = result.RecoveryTime, seed
@@ -127,7 +128,7 @@ func runSeeds(t *testing.T, run func(Options) (Result, error)) {
 	t.Logf("%+v; longest recovery %s (seed %d)", total.Statistics, total.longestRecovery, total.slowestSeed)
 	if *seedCount >= 200 && !t.Failed() {
 		require.Positive(t, min(total.TransferCount, total.EpochChangeCount, total.RestoreCount, total.FetchCount,
-			total.EvidenceCount, total.DeferralCount, total.ConfirmationCount, int(total.HighestView)),
+			total.EvidenceCount, total.DeferralCount, total.ConfirmationCount, total.RefusalCount, int(total.HighestView)),
 			"the seeds must reach every counted path")
 	}
 }
