@@ -117,7 +117,9 @@ func (t *task) checkIdentity() {
 	switch {
 	case t.record != nil:
 	case t.CreationHold != nil && !slices.ContainsFunc(t.tasks, isOriginal):
-		t.setHold(t.CreationHold)
+		if t.setHold(t.CreationHold); t.Latest.Legacy == resolver.LegacyRejected {
+			t.result.Status, t.isFinal = StatusRejected, true
+		}
 	case t.IsNewMove:
 	default:
 		t.runChecks((*task).checkLostFact, (*task).checkSimilarEntries, (*task).checkRepeatedEvent)

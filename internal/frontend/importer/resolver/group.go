@@ -124,7 +124,7 @@ func restoreSeconds(nodes []*node) {
 		})
 		if slices.ContainsFunc(rows, func(next *node) bool {
 			return !IsSameInstant(next.time, precise.time) ||
-				(next.time != precise.time && next.Sequence == precise.Sequence && next.Legacy == "")
+				(next.time != precise.time && (next.Sequence == precise.Sequence || next.Legacy != ""))
 		}) {
 			continue
 		}
