@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 // One update stores no further fact once it has maxUpdateFactCount puts or maxUpdateFactBytes.
@@ -72,7 +73,12 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 		entry.Fact.Baseline, err = c.findBaseline(ledger, next)
 	}
 	fact.ID = entry.Fact.ID
-	c.updateOptions(&entry.Fact, fact, source)
+	if includesScope(fact, &entry.Fact) {
+		c.updateReading(&entry.Fact, fact, source)
+	} else if hasOtherReading(entry.Fact, fact, source) {
+		next.result = reconciler.NewResult(reconciler.StatusFailed, "", "permission denied: a credential with more "+
+			"operations has imported the row with other options, so only such a credential can change them")
+	}
 	return err
 }
 
@@ -83,7 +89,11 @@ func checkRow(ledger reader, source *Source, next *row, earlierRows []*row) *ner
 		return reconciler.NewResult(reconciler.StatusRejected, reconciler.CodeRuleVersion,
 			"EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
 	}
-	if _, revisionName := getLabelRule(fact, source); revisionName != "" && fact.Labels.Revision == 0 {
+	keyName, revisionName := getLabelRule(fact, source)
+	if _, err := importfile.ParseKey(keyName, importfile.FindCell(next.PrivateCells, keyName)); err != nil {
+		return reconciler.NewResult(reconciler.StatusInvalid, "", "%v", err)
+	}
+	if revisionName != "" && fact.Labels.Revision == 0 {
 		return reconciler.NewResult(reconciler.StatusInvalid, "",
 			"the revision column %q needs an integer, or a time such as 2026-07-01 14:05", revisionName)
 	}
@@ -126,13 +136,9 @@ func includesScope(imported, stored *resolver.Fact) bool {
 		(stored.Operations != "" && !slices.ContainsFunc(strings.Fields(stored.Operations), isDenied))
 }
 
-// updateOptions gives stored the scope and the flags of imported, its latest reading. Flags that the source has are
-// left to the source. A credential with a smaller scope changes nothing, since a later import would act on it.
-func (c *containerImport) updateOptions(stored, imported *resolver.Fact, source *Source) {
-	if !includesScope(imported, stored) {
-		return
-	}
-	options, flags, formerZone := &stored.Options, imported.Options, stored.Options.Timezone
+// updateOptions gives stored the flags of imported, its latest reading. Those that the source has are left to it.
+func updateOptions(stored, imported *resolver.Fact, source *Source) {
+	options, flags := &stored.Options, imported.Options
 	chooseOption := func(option *string, flag, declared string) {
 		if *option = cmp.Or(flag, *option); declared != "" {
 			*option = ""
@@ -146,7 +152,22 @@ func (c *containerImport) updateOptions(stored, imported *resolver.Fact, source 
 	chooseOption(&options.Batch, flags.Batch, "")
 	chooseOption(&stored.Values.Location, imported.Values.Location, "")
 	chooseOption(&stored.Values.Facility, imported.Values.Facility, "")
-	options.AsMarked, stored.Operations = options.AsMarked || flags.AsMarked, imported.Operations
+	options.AsMarked = options.AsMarked || flags.AsMarked
+}
+
+// hasOtherReading reports whether the flags of imported would change the move of stored.
+func hasOtherReading(stored resolver.Fact, imported *resolver.Fact, source *Source) bool {
+	updated := stored
+	updateOptions(&updated, imported, source)
+	updateOptions(&stored, &stored, source)
+	return updated != stored
+}
+
+// updateReading makes imported the latest reading of stored.
+func (c *containerImport) updateReading(stored, imported *resolver.Fact, source *Source) {
+	options, formerZone := &stored.Options, stored.Options.Timezone
+	updateOptions(stored, imported, source)
+	stored.Operations = imported.Operations
 	for _, entry := range c.index.entries {
 		other := &entry.Fact
 		if other.Source != stored.Source || other.IsMessage() != stored.IsMessage() || other.Legacy != "" ||
@@ -155,6 +176,11 @@ func (c *containerImport) updateOptions(stored, imported *resolver.Fact, source 
 		}
 		if other.Mode == stored.Mode {
 			other.Options.Identity = cmp.Or(other.Options.Identity, options.Identity)
+		}
+		if text := stored.Labels.TextDigest; text != "" && other.Labels.TextDigest == text &&
+			other.Sequence > stored.Sequence && other.Values.EventType == stored.Values.EventType &&
+			other.Mode == stored.Mode && other.Receiver == stored.Receiver && other.Options.Batch == options.Batch {
+			other.Sequence, stored.Sequence = stored.Sequence, other.Sequence
 		}
 		// The other versions of a row keep its instant when it is read in another zone.
 		if other.Options.Timezone == formerZone && other.Values.EventTime == stored.Values.EventTime &&

@@ -31,15 +31,18 @@ var errOutdatedPlan = errors.New("the plan is outdated")
 // containerImport reconciles one container, with at most one private update and one shared transaction in each round.
 type containerImport struct {
 	*runner
-	number            string
-	rows              []*row
-	hasWaitingRecords bool
+	number string
+	rows   []*row
+	// hasMoveRecords and hasWaitingRecords mean that those may need a conversion.
+	hasMoveRecords, hasWaitingRecords bool
 
 	// index is nil if it must be read, and input is nil if the facts must be resolved.
 	index *containerIndex
 	input *reconciler.Input
 	// moves is the result of the last resolution.
 	moves []*resolver.Move
+	// outcomes, unless nil, follow from the last operation's result.
+	outcomes []reconciler.Outcome
 	// sequence is that of the request's new facts. isAdmitted means that index has them all.
 	sequence               int
 	isAdmitted, hasWritten bool
@@ -77,6 +80,9 @@ func (c *containerImport) planRound(source reader) error {
 }
 
 func (c *containerImport) planWrites(source reader) (err error) {
+	if c.outcomes != nil {
+		return c.describeOutcomes(source, c.outcomes)
+	}
 	if c.index == nil {
 		if c.index, err = source.readIndex(c.number); err != nil {
 			return err
@@ -113,7 +119,7 @@ func (c *containerImport) finishUpdate(source reader) error {
 	}
 	// The reads of a query are no snapshot, and only a write would detect that.
 	if c.update == nil {
-		if version, err := source.Query.GetRecordVersion(c.index.getPageKey(0)); err != nil {
+		if version, err := source.Query.GetRecordVersion(getPageKey(c.number, 0)); err != nil {
 			return err
 		} else if version != c.index.version {
 			return errOutdatedPlan
@@ -178,7 +184,7 @@ func (c *containerImport) resolveFacts(source reader) error {
 			continue
 		}
 		if c.index.findEntry(next.fact.ID) == nil {
-			return containerError{fmt.Errorf("record %s was replaced during the import", c.index.getPageKey(0))}
+			return containerError{fmt.Errorf("record %s was replaced during the import", getPageKey(c.number, 0))}
 		}
 		c.input.Requested = append(c.input.Requested, next.fact.ID)
 	}
@@ -274,9 +280,12 @@ func (c *containerImport) handleOperationResult(result *nerovav1.Result) {
 	operation := c.operation
 	c.operation = nil
 	if result.Status == nerovav1.Status_COMMITTED {
-		c.setSentResult(operation, describeCommit(result))
+		sent := describeCommit(result)
+		c.setSentResult(operation, sent)
 		c.input.CompleteOperation(result.Action == custody.ActionCorrectionProposed.String(), result.Position)
-		c.attemptCount = 0
+		if c.attemptCount, c.index.pending = 0, nil; IsSuccess(sent.Status) {
+			c.outcomes = c.input.DeriveOutcomes(result.Action)
+		}
 		return
 	}
 	// Another import may have sent the operation first, which the next plan finds in the history.
@@ -294,7 +303,7 @@ func (c *containerImport) handleOperationResult(result *nerovav1.Result) {
 
 // handleConflict makes the next round read the index again, because another import has changed it.
 func (c *containerImport) handleConflict() {
-	c.index, c.input, c.update, c.operation, c.results = nil, nil, nil, nil, nil
+	c.index, c.input, c.outcomes, c.update, c.operation, c.results = nil, nil, nil, nil, nil, nil
 	// Admitting a row again changes nothing, but a decision would have its effect twice.
 	c.isAdmitted = c.isAdmitted && c.hasWritten && c.request.Resolve != ""
 	if c.request.DryRun {

@@ -66,14 +66,15 @@ func testDecisions(t *testing.T, m *members) {
 		r.requireDecision(r.port, files[0], &options{Discard: true}, "COMMITTED")
 		require.Empty(r.t, r.listGateOuts())
 	})
-	m.runTripAtPort(t, "discarding a row keeps an entry that no import has sent", func(r *trip) {
+	m.runTripAtPort(t, "discarding a row restores an entry that no import has sent", func(r *trip) {
 		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTOT", EventTime: "2026-07-02T08:00Z"})
-		text := formatMovements("GTOT,2026-07-02 08:00,")
-		r.requireImport(r.port, text, "SKIPPED")
-		r.requireDecision(r.port, text, &options{Discard: true}, "SKIPPED discarded")
-		require.Len(r.t, r.listGateOuts(), 1)
+		text := formatMovements("GTOT,2026-07-02 08:00,1")
+		r.requireImport(r.port, text, "COMMITTED")
+		r.requireDecision(r.port, text, &options{Discard: true}, "COMMITTED")
+		require.Equal(r.t, []string{"08[]"}, r.listGateOuts())
 	})
 	m.runTripAtPort(t, "invalid requests", func(r *trip) {
+		r.requireImportWith(r.port, "container,id\n#,2.02607E+11", &options{Identity: "column:id"}, "INVALID")
 		r.requireImportWith(r.port, "", &options{Resolve: r.number + "/0", Apply: true}, "INVALID")
 		for expected, request := range map[string]*options{
 			"expected one of --same-as":   {Resolve: r.number + "/0", Apply: true, Discard: true},
@@ -147,6 +148,20 @@ func testRowKeys(t *testing.T, m *members) {
 		r.requireImportWith(r.carrier, strings.Replace(text, "07-02", "07-06", 1), &options{Identity: "column:id"}, "WAITING")
 		require.Equal(r.t, "carrier1", r.getContainer().Holder)
 		require.Len(r.t, r.listEvents(), 2)
+	})
+	m.runTrip(t, "a value of a rejected row reaches no entry through a later version", func(r *trip) {
+		text, request := formatMovements("GTOT,2026-07-02 08:00,BK7"), &options{PrivateColumn: []string{"seal"}}
+		r.requireImportWith(r.port, text, request, "REJECTED not_holder")
+		r.requireImport(r.port, text, "REJECTED not_holder")
+		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00Z"})
+		r.requireImportWith(r.port, text, request, "COMMITTED")
+		require.Equal(r.t, []string{"08[]"}, r.listGateOuts())
+	})
+	m.runTripAtPort(t, "an empty cell keeps a sent value", func(r *trip) {
+		for _, test := range [][2]string{{"1,A", "08[1]"}, {",B", "08[1]"}, {"2,C", "08[2]"}} {
+			r.requireImport(r.port, "container,event_type,event_time,seal,note\n#,GTOT,2026-07-02 08:00,"+test[0], "COMMITTED")
+			require.Equal(r.t, test[1:], r.listGateOuts())
+		}
 	})
 	m.runTripAtPort(t, "an index of several pages keeps private cells out of the shared entries", func(r *trip) {
 		const rowCount = 140

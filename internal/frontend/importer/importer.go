@@ -143,7 +143,7 @@ func (r *runner) addContainer(number string) *containerImport {
 }
 
 // findContainers adds one page of containers to a request without rows, and returns the first of the next page. It also
-// marks the containers that have waiting records.
+// marks the containers that can have records of format 1 or 2.
 func (r *runner) findContainers(source *custodyquery.Source) (nextContainer string, err error) {
 	scan := source.Query.GetScan(records.Name)
 	addKey := func(suffix, _ []byte) bool {
@@ -152,23 +152,15 @@ func (r *runner) findContainers(source *custodyquery.Source) (nextContainer stri
 			nextContainer = number
 			return false
 		}
-		r.addContainer(number).hasWaitingRecords = r.request.Waiting
+		r.addContainer(number)
 		return true
 	}
-	switch {
-	case r.request.SetSource:
+	if r.request.SetSource {
 		err = scan.ScanPrefix(IndexPrefix, r.request.StartContainer, addKey)
-	case r.request.Waiting:
+	} else if r.request.Waiting {
 		err = scan.ScanPrefix(WaitingPrefix, r.request.StartContainer, addKey)
-	default:
-		err = scan.ScanPrefix(WaitingPrefix, "", func(suffix, _ []byte) bool {
-			if number, _, _ := strings.Cut(string(suffix), "/"); r.containerByNumber[number] != nil {
-				r.containerByNumber[number].hasWaitingRecords = true
-			}
-			return true
-		})
 	}
-	return nextContainer, err
+	return nextContainer, cmp.Or(err, r.markLegacyContainers(source))
 }
 
 // addMemory changes the memory that the containers take by byteCount. Later containers reuse that of finished ones.

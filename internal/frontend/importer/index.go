@@ -44,8 +44,8 @@ type containerIndex struct {
 	byteCount int
 }
 
-func (i *containerIndex) getPageKey(pageNumber int) string {
-	return IndexPrefix + i.number + "/" + strconv.Itoa(pageNumber)
+func getPageKey(container string, pageNumber int) string {
+	return IndexPrefix + container + "/" + strconv.Itoa(pageNumber)
 }
 
 func (i *containerIndex) getWaitingKey() string { return WaitingPrefix + i.number + "/index" }
@@ -53,7 +53,7 @@ func (i *containerIndex) getWaitingKey() string { return WaitingPrefix + i.numbe
 func (r reader) readIndex(number string) (*containerIndex, error) {
 	index := &containerIndex{number: number}
 	readPage := func(pageNumber int) (page indexPage, version uint64, err error) {
-		record, err := r.Query.GetRecord(index.getPageKey(pageNumber))
+		record, err := r.Query.GetRecord(getPageKey(number, pageNumber))
 		if err == nil && (record.Version != 0 || pageNumber > 0) {
 			err = decodeRecord(record.Key, record.Value, &page, &page.Format, indexFormat)
 		}
@@ -73,7 +73,7 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 	}
 	if slices.Contains(index.entries, nil) ||
 		(head.Pending != nil && (head.Pending.Arguments == nil || index.findEntry(head.Pending.Fact) == nil)) {
-		return nil, newRecordError(index.getPageKey(0))
+		return nil, newRecordError(getPageKey(number, 0))
 	}
 	index.markStored(version)
 	index.isListed = waitingVersion != 0
@@ -128,11 +128,11 @@ func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Updat
 		start, end := pageIndex*pageEntryCount, (pageIndex+1)*pageEntryCount
 		if end >= len(i.storedEntries) || i.hasChangedEntries(start, end) {
 			page := &indexPage{Format: indexFormat, Entries: i.entries[start:end]}
-			update.Puts = append(update.Puts, &nerovav1.Put{Key: i.getPageKey(pageIndex + 1), Value: encodeJSON(page)})
+			update.Puts = append(update.Puts, &nerovav1.Put{Key: getPageKey(i.number, pageIndex+1), Value: encodeJSON(page)})
 		}
 	}
 	head := &indexPage{indexFormat, i.sequence, fullPageCount, i.pending, i.entries[fullPageCount*pageEntryCount:]}
 	update.Puts = append(update.Puts,
-		&nerovav1.Put{Key: i.getPageKey(0), Value: encodeJSON(head), ExpectedVersion: new(i.version)})
+		&nerovav1.Put{Key: getPageKey(i.number, 0), Value: encodeJSON(head), ExpectedVersion: new(i.version)})
 	return update
 }

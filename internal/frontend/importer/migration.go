@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -8,7 +9,10 @@ import (
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
@@ -47,6 +51,46 @@ func (l *legacyRecord) hasCommittedEntry() bool {
 	return l.Position != "" && (l.Format > 1 || l.Status == reconciler.StatusCommitted)
 }
 
+// markLegacyContainers sets hasMoveRecords and hasWaitingRecords.
+func (r *runner) markLegacyContainers(source *custodyquery.Source) error {
+	var all, unindexed []string
+	for _, container := range r.containers {
+		version, err := source.Query.GetRecordVersion(getPageKey(container.number, 0))
+		if err != nil {
+			return err
+		}
+		if all = append(all, container.number); version == 0 {
+			unindexed = append(unindexed, container.number)
+		}
+	}
+	scan := source.Query.GetScan(records.Name)
+	return cmp.Or(
+		visitContainers(scan, KeyPrefix, unindexed,
+			func(number string) { r.containerByNumber[number].hasMoveRecords = true }),
+		visitContainers(scan, WaitingPrefix, all,
+			func(number string) { r.containerByNumber[number].hasWaitingRecords = true }))
+}
+
+// visitContainers calls visit with each of numbers that has a key under prefix. Starting a scan costs as much as
+// reading thousands of keys, so it starts a new one only to skip more than maxSkippedKeyCount.
+func visitContainers(scan contract.ScanFunc, prefix string, numbers []string, visit func(number string)) (err error) {
+	const maxSkippedKeyCount = 1024
+	slices.Sort(numbers)
+	for skippedCount := maxSkippedKeyCount; len(numbers) > 0 && skippedCount == maxSkippedKeyCount && err == nil; {
+		skippedCount = 0
+		err = scan.ScanPrefix(prefix, numbers[0], func(suffix, _ []byte) bool {
+			number, _, _ := bytes.Cut(suffix, []byte("/"))
+			for skippedCount++; len(numbers) > 0 && numbers[0] <= string(number); numbers, skippedCount = numbers[1:], 0 {
+				if numbers[0] == string(number) {
+					visit(numbers[0])
+				}
+			}
+			return len(numbers) > 0 && skippedCount < maxSkippedKeyCount
+		})
+	}
+	return err
+}
+
 func (c *containerImport) readLegacyRecords(source reader, prefix string) (found []*legacyRecord, err error) {
 	keys, err := source.listKeys(prefix + c.number + "/")
 	for _, key := range keys {
@@ -69,7 +113,7 @@ func (c *containerImport) readLegacyRecords(source reader, prefix string) (found
 
 func (c *containerImport) convertLegacyRecords(source reader) (err error) {
 	var moves, waiting []*legacyRecord
-	if c.index.version == 0 {
+	if c.index.version == 0 && c.hasMoveRecords {
 		moves, err = c.readLegacyRecords(source, KeyPrefix)
 	}
 	if c.hasWaitingRecords && err == nil {

@@ -19,6 +19,10 @@ const (
 	queryContainerCount = 64
 	maxQueryCount       = 8
 	maxRequestBytes     = 2 << 20
+	// A request has the updates of updateContainerCount containers, which fit the node's pooled buffers.
+	// maxUpdateRequestCount such requests are in flight at once.
+	updateContainerCount  = 320
+	maxUpdateRequestCount = 4
 	// maxSingleRequestCount requests of one transaction each are in flight at once.
 	maxSingleRequestCount = 256
 )
@@ -29,7 +33,7 @@ func (r *runner) runRounds(ctx context.Context, containers []*containerImport) e
 		if err := r.planContainers(ctx, containers); err != nil {
 			return err
 		}
-		_, err := r.submitTogether(ctx, containers, (*containerImport).getUpdate, (*containerImport).handleUpdateResult)
+		err := r.writeUpdates(ctx, containers)
 		for _, container := range containers {
 			if container.results != nil && container.update == nil {
 				container.finishImport(container.results)
@@ -65,6 +69,21 @@ func (r *runner) planContainers(ctx context.Context, containers []*containerImpo
 	return queries.Wait()
 }
 
+func (r *runner) writeUpdates(ctx context.Context, containers []*containerImport) error {
+	// An error only stops further requests, since those in flight have results to record.
+	requests, sending := errgroup.WithContext(ctx)
+	requests.SetLimit(maxUpdateRequestCount)
+	for part := range slices.Chunk(containers, updateContainerCount) {
+		requests.Go(func() (err error) {
+			if err = sending.Err(); err == nil {
+				_, err = r.submitTogether(ctx, part, (*containerImport).getUpdate, (*containerImport).handleUpdateResult)
+			}
+			return err
+		})
+	}
+	return requests.Wait()
+}
+
 func (c *containerImport) getUpdate() *nerovav1.Transaction {
 	if c.update == nil {
 		return nil
@@ -77,12 +96,13 @@ func (c *containerImport) getTransaction() *nerovav1.Transaction {
 }
 
 func (r *runner) sendOperations(ctx context.Context, containers []*containerImport) error {
-	pending, err := r.submitTogether(ctx, containers, func(container *containerImport) *nerovav1.Transaction {
+	getTransaction := func(container *containerImport) *nerovav1.Transaction {
 		if container.operation == nil || container.operation.RequestID != "" {
 			return nil
 		}
 		return container.getTransaction()
-	}, (*containerImport).handleOperationResult)
+	}
+	pending, err := r.submitTogether(ctx, containers, getTransaction, (*containerImport).handleOperationResult)
 	if err == nil {
 		pending, err = r.submitSeparately(ctx, containers)
 	}

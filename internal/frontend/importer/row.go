@@ -22,7 +22,6 @@ const (
 	maxRowBytes = 768 << 10
 	// maxSummaryBytes limits a row's report, parties and fingerprint together, which its index entry repeats.
 	maxSummaryBytes = 1 << 10
-	localTimeLayout = "2006-01-02T15:04:05.999"
 )
 
 var (
@@ -68,7 +67,7 @@ func (r *runner) newRow(source *nerovav1.ImportRow) (*row, error) {
 	fact.Options.Identity, fact.Options.RevisionColumn = r.flags.Identity, r.flags.RevisionColumn
 	fact.Options.Timezone, fact.Options.Batch = r.flags.Timezone, r.request.Batch
 	if source.HasLocalTime && !parsed.eventTime.IsZero() {
-		fact.Values.EventTime = parsed.eventTime.ToTime().Format(localTimeLayout)
+		fact.Values.EventTime = parsed.eventTime.ToTime().Format(resolver.LocalTimeLayout)
 	}
 	parsed.setDigests(r.request.FileName)
 	return parsed, nil
@@ -166,9 +165,8 @@ func updateLabels(fact *resolver.Fact, source *Source, readCells func() ([]*nero
 	}
 	cells, err := readCells()
 	labels.Rule, labels.Key = rule, ""
-	if value := importfile.FindCell(cells, keyName); value != "" {
-		// A spreadsheet drops the leading zeros of a number.
-		labels.Key = importfile.ComputeDigest(strings.TrimLeft(value, "0"))
+	if key, _ := importfile.ParseKey(keyName, importfile.FindCell(cells, keyName)); key != "" {
+		labels.Key = importfile.ComputeDigest(key)
 	}
 	labels.Revision = parseRevision(importfile.FindCell(cells, revisionName))
 	return err

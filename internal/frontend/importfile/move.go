@@ -278,7 +278,8 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	timeText := cmp.Or(values.timeText, defaults.timeText)
 	shared.EventTime, err = p.parseMoveTime(timeText)
 	clockText, _ := cutZone(timeText)
-	row.Text, row.HasLocalTime = equipment.appendTexts(slices.Clip(header.texts)), isLocalTime(p.times, clockText)
+	row.Text = equipment.appendTexts(slices.Clip(header.texts))
+	row.HasLocalTime = clockText != "" && !strings.ContainsAny(clockText, "+-Z")
 	if timeText == "" && header.function != FunctionCancellation {
 		err = errors.New("the move has no DTM+7 or DTM+203 with its time")
 	}

@@ -134,11 +134,11 @@ func (p Parser) parse(text string) (time.Time, error) {
 	}
 	nanosecond := parseDigits((match[5] + "000000000")[:9])
 	wallClock := time.Date(date.Year(), date.Month(), date.Day(), hour, minute, second, nanosecond, time.UTC)
-	return resolveWallClock(wallClock, location)
+	return ResolveWallClock(wallClock, location)
 }
 
-// resolveWallClock returns the only instant at which clocks in location show what wallClock shows in UTC.
-func resolveWallClock(wallClock time.Time, location *time.Location) (time.Time, error) {
+// ResolveWallClock returns the only instant at which clocks in location show what wallClock shows in UTC.
+func ResolveWallClock(wallClock time.Time, location *time.Location) (time.Time, error) {
 	var found time.Time
 	for _, probe := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wallClock.Add(probe).In(location).Zone()

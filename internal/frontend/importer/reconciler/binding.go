@@ -80,7 +80,10 @@ func (t *task) adoptRecord() {
 	if record == nil {
 		return
 	}
-	binding := Binding{Position: t.FormatPosition(record.Index), Applied: t.findBase(&t.Values, record), IsAdopted: true}
+	binding := Binding{
+		Position: t.FormatPosition(record.Index), Applied: t.findBase(&t.Values, record),
+		Adopted: new(resolver.NewValues(&record.Event)),
+	}
 	if owner := t.owners[record.Index]; owner != nil && owner.record == record {
 		binding, owner.anchor.Binding, owner.record = owner.anchor.Binding, Binding{}, nil
 	} else if proposal := t.FindProposal(record); proposal != nil && proposal.State == custody.StateOpen &&

@@ -29,9 +29,8 @@ func (t *task) planWithdrawal() {
 		entry.Binding.IsWithdrawn = true
 	}
 	switch {
-	case IsStanding(t.record) && t.IsCancelled && t.anchor.Binding.IsAdopted && t.Latest.Decision.IsDiscarded:
-		t.anchor.Binding = Binding{}
-		t.result = NewResult(StatusSkipped, "", "the row is discarded")
+	case IsStanding(t.record) && t.IsCancelled && t.anchor.Binding.Adopted != nil && t.Latest.Decision.IsDiscarded:
+		t.releaseAdoptedRecord()
 	case IsStanding(t.record) && t.IsCancelled:
 		t.withdrawRecord(t.anchor, t.record)
 	case IsStanding(t.record):
@@ -44,6 +43,24 @@ func (t *task) planWithdrawal() {
 		t.result = NewResult(StatusSkipped, "", "its entry %s is %s", position, t.record.State)
 		t.result.Position = position
 	}
+}
+
+// releaseAdoptedRecord undoes the import's corrections of an entry that it has not sent, and then unbinds that.
+func (t *task) releaseAdoptedRecord() {
+	binding := &t.anchor.Binding
+	if binding.Amendment != "" {
+		t.Move, t.isRequested = new(*t.Move), false
+		t.Values = *binding.Adopted
+		for field := range resolver.FieldCount {
+			if binding.Applied.GetField(field) == "" {
+				t.Values.SetField(field, "")
+			}
+		}
+		if t.planCorrection(); t.operation != nil || (t.result != nil && t.result.Status != StatusSkipped) {
+			return
+		}
+	}
+	*binding, t.result = Binding{}, NewResult(StatusSkipped, "", "the row is discarded")
 }
 
 // findOwnProposal returns the import's proposal for binding that has not been confirmed, or nil.

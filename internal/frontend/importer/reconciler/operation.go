@@ -52,6 +52,12 @@ func NewArguments(container string, values *resolver.Values) *nerovav1.CustodyOp
 
 // planOperation predicts an operation for the binding of entry. It sets the planner's operation, or else the result.
 func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, arguments *nerovav1.CustodyOperation) {
+	if t.IsFile && !t.Latest.IsMessage() && t.Latest.Legacy == "" && t.getEntry(t.Latest).Progress == ProgressRejected &&
+		!slices.Contains(t.Requested, t.Latest.ID) {
+		t.result = NewResult(StatusRejected, CodeSuperseded, "the row is superseded by the rejected row %s; import that "+
+			"again, or run %s", t.Latest.ID, resolver.FormatCommand(t.Latest, "--discard"))
+		return
+	}
 	payload, err := t.EncodeOperation(kind, arguments)
 	if err != nil {
 		t.result = NewResult(StatusInvalid, "", "%v", err)

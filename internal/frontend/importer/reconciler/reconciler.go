@@ -74,8 +74,8 @@ type Binding struct {
 	// include it yet.
 	Amendment  string `json:"amendment,omitempty"`
 	IsProposed bool   `json:"proposed,omitempty"`
-	// IsAdopted means that the import has not sent the entry, so discarding its facts does not withdraw it.
-	IsAdopted bool `json:"adopted,omitempty"`
+	// Adopted is set if the import has not sent the entry. It has the values to which discarding the facts returns.
+	Adopted *resolver.Values `json:"adopted,omitempty"`
 	// IsWithdrawn means that the facts, and not an operator, called for the entry's withdrawal.
 	IsWithdrawn bool `json:"withdrawn,omitempty"`
 	// ApplySequence is that of the last --apply decision that has had its effect.
@@ -100,6 +100,8 @@ type Input struct {
 	EncodeOperation func(custody.Kind, *nerovav1.CustodyOperation) ([]byte, error)
 	AuthorizeWrite  func(*nerovav1.Transaction) error
 
+	// onlyTask, unless nil, is the only active move, and Pending creates its entry.
+	onlyTask *Outcome
 	// failures has the arguments of AbandonMove.
 	failures map[string]*nerovav1.ImportResult
 }
@@ -155,9 +157,7 @@ func (input *Input) newPlanner() *planner {
 	p := &planner{Input: input, owners: map[uint64]*task{}}
 	tasks := make(map[string]*task, len(input.Entries))
 	for _, move := range input.Moves {
-		added := &task{Move: move, planner: p, event: custody.Event{
-			Type: move.Values.EventType, Time: move.Time, OutsideParty: move.Values.OutsideParty,
-		}}
+		added := &task{Move: move, planner: p}
 		for _, fact := range move.Facts {
 			tasks[fact.ID] = added
 		}
@@ -174,6 +174,7 @@ func (input *Input) newPlanner() *planner {
 	}
 	for _, t := range p.tasks {
 		t.anchor = t.chooseAnchor()
+		t.keepAppliedCells()
 		t.isActive = t.isRequested || t.needsPlan()
 	}
 	return p
@@ -193,6 +194,33 @@ func (t *task) chooseAnchor() *Entry {
 		return t.getEntry(t.Creator)
 	}
 	return t.entries[index]
+}
+
+// keepAppliedCells adds the values that earlier CSV rows have sent to the desired ones, since an empty cell changes
+// nothing. It does not add those of a discarded row.
+func (t *task) keepAppliedCells() {
+	applied, values := &t.anchor.Binding.Applied, t.Values
+	for _, field := range values.ListDifferences(applied) {
+		isKept := !t.Latest.IsMessage()
+		for _, fact := range t.Facts {
+			if fact.Values.GetField(field) != applied.GetField(field) {
+				continue
+			}
+			if isKept = isKept && !fact.Decision.IsDiscarded; !fact.IsMessage() && !fact.Decision.IsDiscarded &&
+				fact.Legacy != resolver.LegacyAlias {
+				isKept = true
+				break
+			}
+		}
+		if isKept && values.GetField(field) == "" {
+			values.SetField(field, applied.GetField(field))
+		}
+	}
+	if values != t.Values {
+		t.Move = new(*t.Move)
+		t.Values, t.Time = values, resolver.ParseTime(values.EventTime)
+	}
+	t.event = custody.Event{Type: values.EventType, Time: t.Time, OutsideParty: values.OutsideParty}
 }
 
 func (e *Entry) isBound() bool { return e.Binding.Position != "" && !e.Binding.IsWithdrawn }
@@ -244,6 +272,7 @@ func (input *Input) FindHistoryStart() func(*custody.HistoryEntry) bool {
 // PlanNextOperation returns the next operation, which it also applies to DryRun and stores in Pending. The caller must
 // store Entries and Pending before it sends the operation. If none is possible, it returns the outcomes instead.
 func (input *Input) PlanNextOperation() (*Operation, []Outcome, error) {
+	input.onlyTask = nil
 	if isRepeated, err := input.settlePendingOperation(); isRepeated || err != nil {
 		return input.Pending, nil, err
 	}
@@ -263,7 +292,9 @@ func (input *Input) PlanNextOperation() (*Operation, []Outcome, error) {
 				phase.planTask(t)
 			}
 			if p.operation != nil || p.err != nil {
-				input.Pending = p.operation
+				if input.Pending = p.operation; p.err == nil && len(active) == 1 && p.operation.Purpose == purposeCreate {
+					input.onlyTask = &Outcome{Move: t.Move, Anchor: t.anchor}
+				}
 				return p.operation, nil, p.err
 			}
 		}
@@ -273,6 +304,18 @@ func (input *Input) PlanNextOperation() (*Operation, []Outcome, error) {
 		outcomes[index] = Outcome{Move: t.Move, Anchor: t.anchor, Result: t.result, IsFinal: t.isFinal}
 	}
 	return nil, outcomes, nil
+}
+
+// DeriveOutcomes returns the outcomes after the last planned operation has had its effect with action, or nil if only
+// another plan can tell. That saves a second read of the history for a container with one new move.
+func (input *Input) DeriveOutcomes(action string) []Outcome {
+	if input.onlyTask == nil {
+		return nil
+	}
+	outcome := *input.onlyTask
+	outcome.Result = &nerovav1.ImportResult{Status: StatusSkipped, Action: action,
+		Position: outcome.Anchor.Binding.Position}
+	return []Outcome{outcome}
 }
 
 func getIndex(record *custody.Record) uint64 {

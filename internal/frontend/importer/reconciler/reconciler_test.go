@@ -200,7 +200,7 @@ func visitPermutations(messages []resolver.Fact, start int, visit func()) {
 	}
 }
 
-// TestEveryArrivalOrderGivesTheSendersMoves also interrupts the imports of odd seeds. Only a transfer that would have to
+// TestEveryArrivalOrderGivesTheSendersMoves also interrupts the imports of odd seeds. Only a transfer that must
 // be inserted or reversed before other entries may end in a hold.
 func TestEveryArrivalOrderGivesTheSendersMoves(t *testing.T) {
 	for _, eventTypes := range [][]string{{"GTOT", "GTIN", "GTOT"}, {"GTOT"}, {"DISC"}, {"LOAD"},

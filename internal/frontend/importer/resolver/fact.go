@@ -57,7 +57,8 @@ type Source struct {
 type Fact struct {
 	// ID is "CONTAINER/DIGEST".
 	ID string `json:"id"`
-	// Sequence numbers the container's imports. It is that of the first import with the fact.
+	// Sequence numbers the container's imports. It is that of the first import with the fact, except that the
+	// latest reading of a CSV row has the highest of its readings.
 	Sequence int    `json:"sequence"`
 	Source   string `json:"source,omitempty"`
 	Mode     string `json:"mode"`
@@ -185,6 +186,17 @@ func loadLocation(name string) (*time.Location, error) {
 	return location, err
 }
 
+// LocalTimeLayout is that of an event time without a UTC offset.
+const LocalTimeLayout = "2006-01-02T15:04:05.999"
+
+func convertLocalTime(text string, location *time.Location) (time.Time, error) {
+	wallClock, err := time.Parse(LocalTimeLayout, text)
+	if err != nil || location == nil {
+		return time.Time{}, cmp.Or(err, timetext.ErrNoOffset)
+	}
+	return timetext.ResolveWallClock(wallClock, location)
+}
+
 func newNode(fact *Fact, source Source) *node {
 	n := &node{Fact: fact, identity: cmp.Or(source.Identity, fact.Options.Identity)}
 	n.state = State{
@@ -200,12 +212,13 @@ func newNode(fact *Fact, source Source) *node {
 	n.time = ParseTime(fact.Values.EventTime)
 	if fact.Values.EventTime != "" && n.time.IsZero() && err == nil {
 		var converted time.Time
-		if converted, err = (timetext.Parser{Location: location}).Parse(fact.Values.EventTime); err == nil {
+		if converted, err = convertLocalTime(fact.Values.EventTime, location); err == nil {
 			n.time, n.state.Values.EventTime = custody.NewEventTime(converted), converted.Format(time.RFC3339Nano)
 		}
 	}
 	if err != nil && !fact.Decision.IsDiscarded {
-		n.hold = newHold(CodeInvalidTime, `event_time: %v; give the source its timezone with "nerova import source set"`, err)
+		n.hold = newHold(CodeInvalidTime, `event_time %s %v; give the source its timezone with "nerova import source set"`,
+			fact.Values.EventTime, err)
 	}
 	n.issueTime = importfile.ParseIssueTime(fact.IssueTime, cmp.Or(location, n.time.ToTime().Location()))
 	return n

@@ -48,14 +48,9 @@ func (v version) applyFact(next *node) (version, bool) {
 		return v, false
 	case next.isCancellation():
 		v.isLive = false
-	case !next.IsMessage() || next.Function == importfile.FunctionChange:
-		eventType := v.state.Values.EventType
+	case next.Function == importfile.FunctionChange:
 		v.state = mergeStates(v.state, next.state, strings.Fields(next.ClearedFields))
-		if !next.isAssigned() && ((eventType != "" && eventType != v.state.Values.EventType) ||
-			(next.Mode != v.creator.Mode && v.creator.Legacy == "")) {
-			return v, false
-		}
-	case next.Function == importfile.FunctionReplacement || next.Decision.SameAs != "":
+	case next.Function == importfile.FunctionReplacement || next.Decision.SameAs != "" || v.isEditedBy(next):
 		// A replacement without an operator does not hand the container to another one.
 		v.state = mergeStates(v.state, next.state, nil)
 		v.state.Values = next.state.Values
@@ -64,6 +59,14 @@ func (v version) applyFact(next *node) (version, bool) {
 	}
 	v.latest = next
 	return v, true
+}
+
+// isEditedBy reports whether next is a CSV row that can replace the version. It inherits no value, because that of a
+// row which was never sent can be a private one in the wrong column.
+func (v version) isEditedBy(next *node) bool {
+	eventType, nextType := v.state.Values.EventType, next.Values.EventType
+	return !next.IsMessage() && (eventType == nextType || eventType == "" || nextType == "") &&
+		(next.Mode == v.creator.Mode || v.creator.Legacy != "")
 }
 
 // isRepeatedBy reports whether next is a retransmission of the version's cancellation or original.

@@ -240,7 +240,7 @@ func describeMissingKey(amendment *node) *Hold {
 }
 
 // joinRereadRows joins the readings of one CSV row under different options. A row can hold two events, so different
-// event types stay apart.
+// event types stay apart unless they have one time.
 func joinRereadRows(nodes []*node) {
 	readings := map[key][]*node{}
 	for _, next := range nodes {
@@ -254,7 +254,8 @@ func joinRereadRows(nodes []*node) {
 		for _, next := range rows {
 			index := slices.IndexFunc(rows, func(other *node) bool {
 				eventType := other.Values.EventType
-				return eventType != "" && (next.Values.EventType == "" || next.Values.EventType == eventType)
+				return eventType != "" && (next.Values.EventType == "" || next.Values.EventType == eventType ||
+					(HasTimeOfDay(next.time) && next.time == other.time))
 			})
 			joinNodes(rows[max(index, 0)], next)
 		}

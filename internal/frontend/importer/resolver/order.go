@@ -38,8 +38,11 @@ func listPredecessors(group []*node) precedence {
 	for _, next := range slices.SortedStableFunc(slices.Values(group), func(left, right *node) int {
 		return right.Decision.Sequence - left.Decision.Sequence
 	}) {
-		addEdge(findNode(group, next.Decision.After), next)
-		addEdge(findNode(group, next.Decision.SameAs), next)
+		for _, id := range []string{next.Decision.After, next.Decision.SameAs} {
+			if earlier := findNode(group, id); earlier != nil && !earlier.isRestoredAfter(next) {
+				addEdge(earlier, next)
+			}
+		}
 	}
 	documents := map[string][]*node{}
 	for _, next := range group {
@@ -51,6 +54,13 @@ func listPredecessors(group []*node) precedence {
 		}
 	}
 	return predecessors
+}
+
+// isRestoredAfter reports whether the CSV row n was made the latest version after the decision about other, a row of
+// another file. other must then not follow it there.
+func (n *node) isRestoredAfter(other *node) bool {
+	return !n.IsMessage() && n.Sequence != other.Sequence && n.Decision.Sequence > other.Decision.Sequence &&
+		(n.Decision.After != "" || n.Decision.ApplySequence == n.Decision.Sequence)
 }
 
 // listTies sorts group by rank, and returns the facts of each rank. No fact ranks below one of its predecessors.

@@ -42,6 +42,9 @@ type Move struct {
 	IsNewMove bool
 	// ApplySequence is the highest Decision.ApplySequence of Facts.
 	ApplySequence int
+
+	// issueTime is that of Latest.
+	issueTime importfile.IssueTime
 }
 
 // ResolveMoves partitions the facts of one container into moves, which are sorted by their first facts.
@@ -57,7 +60,7 @@ func ResolveMoves(facts []*Fact, sources map[string]Source) []*Move {
 		moves = append(moves, resolveGroup(group))
 	}
 	if len(moves) > 1 {
-		moves = mergeEqualMoves(moves)
+		moves = holdDivergedMoves(mergeEqualMoves(moves))
 		holdPossibleCopies(moves)
 		holdPossiblyAmendedMoves(moves, nodes)
 	}
@@ -87,7 +90,7 @@ func resolveGroup(group []*node) *Move {
 		result, move.Hold = foldGroup(effective)
 		move.State, move.IsCancelled = result.state, !result.isLive
 		move.Creator, move.Latest = cmp.Or(result.creator, result.latest).Fact, result.latest.Fact
-		move.CreationHold = findCreationHold(move, result.latest)
+		move.CreationHold, move.issueTime = findCreationHold(move, result.latest), result.latest.issueTime
 	}
 	move.IsCancelled = move.IsCancelled && move.Hold == nil
 	for _, member := range group {
@@ -147,6 +150,44 @@ func (m *Move) mergeMove(other *Move) {
 			"run %s, or use --new-move or --discard", earlier.Latest.ID, later.Latest.ID,
 			FormatCommand(later.Creator, "--same-as "+earlier.Latest.ID))
 	}
+	if !earlier.Latest.IsMessage() {
+		m.Values = later.Values
+	}
+	m.addFacts(other)
+}
+
+// holdDivergedMoves joins and holds two moves if one still has the type and the instant that an amendment has taken
+// from the other. They were one move until then, so the amendment may concern both.
+func holdDivergedMoves(moves []*Move) []*Move {
+	for index := 0; index < len(moves); index++ {
+		move := moves[index]
+		if !move.isLive() || move.IsNewMove || !HasTimeOfDay(move.Time) || move.Latest.Legacy != "" {
+			continue
+		}
+		isItsTime := func(next custody.EventTime) bool { return next.UnixMilli == move.Time.UnixMilli }
+		amendedIndex := slices.IndexFunc(moves, func(other *Move) bool {
+			return (other.IsCancelled || other.Time.UnixMilli != move.Time.UnixMilli) &&
+				(other.Hold == nil || other.Hold.Code == CodeConflict) &&
+				slices.ContainsFunc(other.Times, isItsTime) &&
+				other.Values.EventType == move.Values.EventType && other.Creator.Mode == move.Creator.Mode &&
+				!other.IsNewMove && other.Latest.Legacy == "" &&
+				(!move.Latest.IsMessage() || !other.Latest.IsMessage() || move.issueTime.Compare(other.issueTime) < 0)
+		})
+		if amendedIndex < 0 {
+			continue
+		}
+		amended := moves[amendedIndex]
+		amended.IsCancelled, amended.Hold = false, newHold(CodeConflict, "%s amends a move that %s also states; "+
+			"if that is a copy, run %s, or else use --new-move", amended.Latest.ID, move.Latest.ID,
+			FormatCommand(move.Creator, "--discard"))
+		amended.addFacts(move)
+		moves = slices.Delete(moves, index, index+1)
+		index--
+	}
+	return moves
+}
+
+func (m *Move) addFacts(other *Move) {
 	m.Facts = slices.SortedFunc(slices.Values(slices.Concat(m.Facts, other.Facts)), compareIDs)
 	m.Times, m.Superseded = append(m.Times, other.Times...), append(m.Superseded, other.Superseded...)
 	m.HasKey, m.ApplySequence = m.HasKey || other.HasKey, max(m.ApplySequence, other.ApplySequence)

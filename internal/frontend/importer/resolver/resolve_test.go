@@ -34,6 +34,8 @@ func parseFacts(text string) (facts []*resolver.Fact) {
 				fact.Labels.Revision = int64(value[0])
 			case "file":
 				fact.Sequence = int(value[0] - '0')
+			case "decided":
+				fact.Decision.Sequence = int(value[0] - '0')
 			case "new", "discard":
 				fact.Decision = resolver.Decision{Sequence: 9, IsNewMove: name == "new", IsDiscarded: name == "discard"}
 			default:
@@ -100,14 +102,19 @@ func TestResolveMoves(t *testing.T) {
 		{"document", original + "O issue=2 doc=B hour=8 seal=1", "8/1"},
 		{"document", original + "O issue=2 doc=B hour=8 seal=2", "conflict"},
 		{"document", original + "X issue=2 doc=A scope=movement", "8/1 not_authorized"},
+		{"document", original + "O issue=2 doc=B hour=8; C issue=3 doc=A hour=9", "conflict"},
+		{"document", original + "row hour=8; X issue=3 doc=A", "conflict"},
+		{"document", original + "row hour=8 discard; C issue=3 doc=A hour=9", "9/1"},
+		{"", "row hour=8 text=T; row hour=8 text=T type=GTIN", "conflict"},
+		{"", "row hour=8 seal=1 decided=4 after=2; row hour=8 seal=2 decided=5 after=3; row hour=8 seal=3", "8/2"},
 		{"event", original + "C issue=2 doc=B hour=8 seal=2", "8/2"},
 		{"event", original + "C issue=2 doc=A hour=9", "8/1 missing_original"},
 		{"", original + "X issue=2 doc=A hour=8", "new:identity_undeclared identity_undeclared"},
 		{"reference:BN", "O issue=1 key=K hour=8; C issue=2 key=K hour=9; O issue=3 key=L hour=7", "9/ 7/"},
-		{"", "row hour=8 seal=1 remark=dent; row hour=8 seal=2", "8/2dent"},
+		{"", "row hour=8 seal=1 remark=dent; row hour=8 seal=2", "8/2"},
 		{"", "row hour=8 seal=1; row hour=8 seal=2 file=1", "unordered"},
 		{"", "row hour=8 seal=1; row hour=9 seal=1", "8/1 new:repeated_event"},
-		{"", "row hour=8 seal=1 text=T; row hour=8 seal=2; row hour=8 seal=1 remark=dent text=T", "8/2dent"},
+		{"", "row hour=8 seal=1 text=T; row hour=8 seal=2; row hour=8 seal=1 remark=dent text=T", "8/2"},
 		{"column:id", "row key=K hour=9 revision=2; row key=K hour=8 revision=1", "9/"},
 		{"column:id", "row key=K hour=8; row key=K hour=9 type=GTIN", "conflict"},
 		{"column:id", "row hour=8", "new:missing_key"},

@@ -1,0 +1,18 @@
+package importfile
+
+import (
+	"slices"
+	"strings"
+)
+
+// keyPlaceholders are the normalised texts that stand for a missing id.
+var keyPlaceholders = []string{"", "na", "none", "null", "nil", "tba", "tbc", "tbd", "unknown"}
+
+// ParseKey returns text, the id in the column or reference called name, without the leading zeros that a spreadsheet
+// drops. It returns "" for a placeholder, and an error for a number that a spreadsheet may have rounded.
+func ParseKey(name, text string) (string, error) {
+	if err := checkCodeIsText(name, text); err != nil || slices.Contains(keyPlaceholders, normalizeName(text)) {
+		return "", err
+	}
+	return "0" + strings.TrimLeft(text, "0"), nil
+}
