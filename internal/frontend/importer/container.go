@@ -197,7 +197,7 @@ func (c *containerImport) planOperation(source reader) (err error) {
 	input.Config = source.Clock.Config
 	isOldest, restored := input.FindHistoryStart(), c.newRestoreCheck(source)
 	if input.DryRun, err = source.NewDryRun(c.number, func(entry *custody.HistoryEntry) bool {
-		return isOldest(entry) && !restored.followsBackup(entry.Index)
+		return isOldest(entry) && (!restored.followsBackup(entry.Index) || !c.hasUndatedRow())
 	}); err != nil {
 		return err
 	}

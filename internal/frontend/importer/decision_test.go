@@ -83,6 +83,7 @@ func testDecisions(t *testing.T, m *members) {
 			"expected document, event":    {File: []byte(gateOut), Identity: "nearest"},
 			"does not apply to a CSV":     {File: []byte("container\n" + r.number), Identity: "document"},
 			`in a private column "id"`:    {File: []byte("container\n" + r.number), Identity: "column:id"},
+			"which is no member":          {SetSource: true, Source: "a", File: []byte(`parties.MSK = "carier1"`)},
 			"Mars/Base":                   {SetSource: true, Source: "a", File: []byte(`timezone = "Mars/Base"`)},
 			"identty":                     {SetSource: true, Source: "a", File: []byte(`identty = "event"`)},
 			"but set_source needs a name": {SetSource: true},

@@ -246,10 +246,11 @@ func testREST(t *testing.T, m *members) {
 			Operations: []string{"read_shared", "read_records", "put", "delete"},
 		})
 		require.Contains(r.t, r.postFile(yard, gateOut).Body, "FAILED")
-		request := apijson.Marshal(&nerovav1.SubmitRequest{
-			Transactions: []*nerovav1.Transaction{client.Put(r.readIndexHead().Key, r.readIndexHead().Value)},
-		})
-		require.Equal(r.t, http.StatusForbidden, r.postToPort(yard, "/v1/submit", string(request)).StatusCode)
+		head := r.readIndexHead()
+		for _, write := range []*nerovav1.Transaction{client.Put(head.Key, head.Value), client.Delete(head.Key)} {
+			request := apijson.Marshal(&nerovav1.SubmitRequest{Transactions: []*nerovav1.Transaction{write}})
+			require.Equal(r.t, http.StatusForbidden, r.postToPort(yard, "/v1/submit", string(request)).StatusCode)
+		}
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00:00+02:00"})
 		r.requireWaitingRun("FAILED")
 		r.requireImport(r.port, gateOut, "COMMITTED")

@@ -56,7 +56,7 @@ func TestFailedQueryFailsItsRows(t *testing.T) {
 		OpenStorage: func() (*storage.Storage, error) {
 			stored, err := storage.Open(vfs.NewMem(), "ledger", storage.Options{Secret: secret})
 			if err == nil {
-				key := slices.Concat(contracts.GetKeyPrefix(records.Name), []byte("import-index/UNREADABLE/0"))
+				key := slices.Concat(contracts.GetKeyPrefix(records.Name), []byte("import-waiting/UNREADABLE/index"))
 				stored.State.Put(key, []byte{0xff})
 			}
 			return stored, err

@@ -56,8 +56,8 @@ type moveRecord struct {
 	Report    *nerovav1.ImportReport     `json:"report,omitempty"`
 }
 
-// AuthorizeRecord returns an error that wraps token.ErrDenied if a record under key could let a later import
-// run an operation that grant lacks.
+// AuthorizeRecord returns an error that wraps token.ErrDenied if a write or a deletion of key could make a later import
+// run or omit an operation that grant lacks.
 func AuthorizeRecord(grant *token.Grant, key string) error {
 	if len(grant.Operations) == 0 {
 		return nil

@@ -12,10 +12,10 @@ import (
 // Only its fact identifies the entry of a CSV row without a time. A restore loses the facts that followed its backup,
 // but not their shared entries, so the reconciler adopts an equal entry of that period.
 
-// readBackupSize sets backupSize, if the company has been restored and the request has a row without a time.
+// readBackupSize sets backupSize, if the company has been restored.
 func (r *runner) readBackupSize(source *custodyquery.Source) error {
 	starts := source.Query.GetProgress().GenerationStarts
-	if len(starts) < 2 || !slices.ContainsFunc(r.containers, (*containerImport).hasUndatedRow) {
+	if len(starts) < 2 {
 		return nil
 	}
 	opening, err := source.Query.GetEntry(contract.Private, starts[1])
@@ -34,9 +34,9 @@ type restoreCheck struct {
 	err    error
 }
 
-// newRestoreCheck returns nil if no row of the container needs one.
+// newRestoreCheck returns nil if the company has not been restored.
 func (c *containerImport) newRestoreCheck(source reader) *restoreCheck {
-	if c.backupSize == nil || !c.hasUndatedRow() {
+	if c.backupSize == nil {
 		return nil
 	}
 	return &restoreCheck{runner: c.runner, source: source}

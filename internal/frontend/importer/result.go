@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -99,8 +100,14 @@ func (c *containerImport) describeOutcomes(source reader, outcomes []reconciler.
 			rowIndexes[next.fact.ID] = append(rowIndexes[next.fact.ID], index)
 		}
 	}
-	for _, outcome := range outcomes {
+	for index, outcome := range outcomes {
 		if len(c.update.Puts) >= 2*maxUpdateFactCount || c.update.SizeVT() >= 2*maxUpdateFactBytes {
+			// The next plan has the request's moves again, so their index pages can be written now.
+			for _, stored := range outcomes[:index] {
+				if rowIndexes[stored.Move.Latest.ID] != nil {
+					updateProgress(&stored, entries)
+				}
+			}
 			return nil
 		}
 		if err := c.updateMoveRecord(source, &outcome, entries); err != nil {
@@ -119,9 +126,13 @@ func (c *containerImport) describeOutcomes(source reader, outcomes []reconciler.
 				result.Status = reconciler.StatusValid
 			}
 		}
-		isRequested := c.setRowResults(move, result, rowIndexes)
-		wasWaiting := updateProgress(&outcome, entries)
-		if latest := entries[move.Latest.ID]; !isRequested && (wasWaiting || result.Status != reconciler.StatusSkipped) {
+		wasWaiting, latest := updateProgress(&outcome, entries), entries[move.Latest.ID]
+		if latest.Progress == reconciler.ProgressWaiting && result.Code != "" && move.Hold == nil &&
+			!strings.Contains(result.Reason, "nerova import resolve") {
+			result.Reason += "; if the row is wrong, run " + resolver.FormatCommand(move.Latest, "--discard")
+		}
+		if isRequested := c.setRowResults(move, result, rowIndexes); !isRequested &&
+			(wasWaiting || result.Status != reconciler.StatusSkipped) {
 			result.File, result.Line, result.Segment = latest.File, latest.Line, latest.Segment
 			result.Container, result.Fact = c.number, latest.Fact.ID
 			c.results.resumedResults = append(c.results.resumedResults, result)

@@ -250,6 +250,11 @@ func (r *runner) updateSource(
 			if updated != nil && !bytes.Equal(encodeJSON(updated), record.Value) {
 				put = &nerovav1.Put{Key: key, Value: encodeJSON(updated), ExpectedVersion: &record.Version}
 			}
+			for code, member := range r.flags.Parties {
+				if put != nil && stored.Parties[code] != member && source.Clock.Config.FindMember(strings.ToLower(member)) < 0 {
+					err = fmt.Errorf("the party %.40s is %.40q, which is no member", code, member)
+				}
+			}
 			if len(put.GetValue()) > maxSourceBytes {
 				err = fmt.Errorf("the source %s has %d bytes, limit %d", name, len(put.Value), maxSourceBytes)
 			}

@@ -123,7 +123,7 @@ func authorizeRecordAccess(grant *token.Grant, part any) error {
 	case *nerovav1.HolderCondition:
 		return grant.CheckOperation(token.ReadShared) // The outcome shows the holder.
 	case *nerovav1.Delete:
-		return cmp.Or(grant.CheckOperation(token.Delete), grant.CheckKey(part.Key))
+		return authorizeKeyWrite(grant, token.Delete, part.Key)
 	case *nerovav1.Increment:
 		return authorizeKeyWrite(grant, token.Increment, part.Key)
 	case interface{ GetKey() string }:
@@ -132,7 +132,7 @@ func authorizeRecordAccess(grant *token.Grant, part any) error {
 	return nil
 }
 
-// authorizeKeyWrite checks an operation that sets the record key.
+// authorizeKeyWrite checks an operation that sets or deletes the record key.
 func authorizeKeyWrite(grant *token.Grant, operation, key string) error {
 	return cmp.Or(grant.CheckOperation(operation), grant.CheckKey(key), importer.AuthorizeRecord(grant, key))
 }

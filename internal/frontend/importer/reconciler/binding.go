@@ -66,9 +66,9 @@ func (t *task) adoptRecord() {
 	if t.IsCancelled && (t.record != nil || t.getEntry(t.Latest).Progress == ProgressDone) {
 		return
 	}
-	record := t.findRecord(func(record *custody.Record) bool {
+	record := cmp.Or(t.findRecordWithLostCancellation(), t.findRecord(func(record *custody.Record) bool {
 		return IsStanding(record) && t.isSameMove(record) && (t.isOwn(record) || !t.IsCancelled)
-	})
+	}))
 	if record == nil && !t.IsCancelled {
 		record = t.findRecord(func(record *custody.Record) bool { return IsStanding(record) && t.isCopyOf(record) })
 	}
@@ -161,6 +161,20 @@ func (t *task) isSameMove(record *custody.Record) bool {
 		(t.Creator.Mode == importfile.ModeHandoff || !t.event.IsArrival() || resolver.HasTimeOfDay(t.Time)))
 	return isParty && record.Event.Type == t.event.Type &&
 		t.hasTime(record, func(left, right custody.EventTime) bool { return left.UnixMilli == right.UnixMilli })
+}
+
+// findRecordWithLostCancellation returns a withdrawn entry whose cancellation a restore can have lost, or nil.
+// A standing entry with the same time is then that of a reissue, which the move must not correct.
+func (t *task) findRecordWithLostCancellation() *custody.Record {
+	if t.MayLackFact == nil || t.record != nil || slices.ContainsFunc(t.Entries, func(entry *Entry) bool {
+		return entry.Fact.Function == importfile.FunctionCancellation && entry.Fact.Values.EventType == t.event.Type
+	}) {
+		return nil
+	}
+	return t.findRecord(func(record *custody.Record) bool {
+		return record.IsWithdrawn() && t.owners[record.Index] == nil && t.isOwn(record) && t.isSameMove(record) &&
+			t.MayLackFact(record)
+	})
 }
 
 // findRecordWithoutFact returns the newest unbound entry that equals an undated move, and whose fact a restore can have

@@ -61,7 +61,7 @@ func (v *Values) HasEqualField(other *Values, field Field) bool {
 		return left == right
 	case field == FieldEventTime:
 		return ParseTime(left).UnixMilli == ParseTime(right).UnixMilli
-	case field == FieldSeals:
+	case field == FieldSeals && strings.Contains(left, "\n"):
 		return FormatSeals(v.ListSeals()) == FormatSeals(other.ListSeals())
 	}
 	return false

@@ -1,0 +1,49 @@
+# Import: stored facts instead of stored guesses
+
+## Problem
+
+The importer of 0.3.0 assigned each message to a move when it arrived, mostly by its event time, and stored the result. A change
+alters that time, so the result depended on the order of arrival. The code had grown to 4,848 lines with nine known issues. Of 1,000
+generated EDIFACT histories, 752 were right, one was wrong with the exit code 0, and 189 unambiguous ones were refused.
+
+## Design
+
+Each row is an immutable private fact. `resolver` derives a container's moves from the set of its facts and its senders' declared
+rules. `reconciler` compares those with the last applied values and the ledger. Both are pure, so their tests run every arrival order
+in memory: 14,400 orders of five messages, half of them with interruptions.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where a binding lives | On the fact that created the entry | On the key. A new rule or a decision changes keys, and would orphan entries. |
+| A container's state | One index, in pages of 16 entries | One record for each move: every import would read years of records, some from the archive. One unpaged record: 1,000 rows would rewrite it 2,000 times. |
+| An operation of unknown outcome | Stored, and sent again by whichever import comes next | Waiting for the file that caused it, as before, which needed a rollback and an override. |
+| When a source is stored | With `--identity` or `--source` | With any flag. A script that passes `+01:00` in winter and `+02:00` in summer would be refused. |
+| A transfer that must be inserted | Held, with its plan | Withdrawing and repeating later moves, which loses their corrections and readers. |
+| A reused document number | The whole group is held | Keeping the first original as desired. That writes entries while the facts contradict each other. |
+| Records of formats 1 and 2 | A baseline with the recorded state, and aliases | Folding their reports again. 0.2.0 kept only the latest. |
+
+## Wrong guesses
+
+- **The `event` key can use the exact time.** A spreadsheet drops the seconds of every row, so fixing one seal held the whole file: 0 of 120
+  generated trips settled. A row without seconds now takes those of the only other file's row in its minute.
+- **A later CSV row merges into the earlier ones.** A rejected row with a booking in the seal column was then published by its own
+  corrected version. A row now replaces its predecessor, and only values that were already sent survive an empty cell.
+- **Equal moves can be merged by their final state.** A change of one report split them again, and recorded a second move with the exit code 0.
+  A move that still has an instant which an amendment took from another is now held.
+- **A repeated cancellation is always harmless.** With a reissue in the same minute it gives two results. The fold prefers the orders
+  with the fewest repetitions.
+- **A prefix scan for each container is cheap.** Each scan sorts the state's unflushed rows.
+
+## Time
+
+A COARRI of 10,000 discharges, on 4 companies of 1 node and a loaded machine. The versions ran alternately, five times each.
+
+| Version | Processor time of the importing node |
+|---|---|
+| 0.3.0 | 1.2 to 2.1 s, usually 1.4 s |
+| First version, with a scan for old records of each container | 2.5 to 10.8 s |
+| One scan for all containers | 2.1 to 2.9 s |
+| No second read of the history after a container's only move | 1.8 to 2.6 s |
+| Private updates in concurrent requests that fit pooled buffers; no general time parser in the resolver | 1.7 to 2.3 s |
+
+One private request of 6 MiB gained nothing, because growing its buffer took 8% of the profile.
