@@ -76,7 +76,7 @@ func TestImportWhoseNodeStopsAfterAWriteReturnsItsPartialResult(t *testing.T) {
 	defer group.Wait()
 	group.Go(func() {
 		assert.Eventually(t, func() bool {
-			page, _ := reader.ListRecords(ctx, &nerovav1.ListRecordsRequest{Prefix: "import/"})
+			page, _ := reader.ListRecords(ctx, &nerovav1.ListRecordsRequest{Prefix: "import-index/"})
 			return len(page.GetRecords()) > 0
 		}, clustertest.Timeout, 10*time.Millisecond)
 		assert.NoError(t, testCluster.Stop(ctx, sender.Nodes...))

@@ -106,5 +106,5 @@ func TestReplayStopsAtALostBatchOfAReplacedKey(t *testing.T) {
 	o.readmitWithoutData(true)
 	o.runAs(returning, "node", "bootstrap", "--config", node.ConfigFile)
 	require.NoError(t, o.StartAllowingExit(newTestContext(t), node))
-	waitForLogText(t, "restore the company as generation 2", node)
+	waitForLogText(t, "restore the company from a backup", node)
 }
