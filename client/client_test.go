@@ -17,6 +17,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func requireCommitted(t *testing.T, future *client.Future, expectedKey string) client.Result {
@@ -125,6 +126,7 @@ func TestRetriesKeepTheRequestIDAndReadsStayMonotonic(t *testing.T) {
 }
 
 func TestErrorIsPendingOnlyIfAnAttemptMayHaveBeenWritten(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		codes           []codes.Code // OK stands for a PENDING reply.
 		expectedPending bool
@@ -190,6 +192,7 @@ func TestUnreachableNodesGiveARefusalThatNamesTheCause(t *testing.T) {
 }
 
 func TestClientMovesToTheLeaderAndAwayFromALeaderlessNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, leaders := range map[string][]string{
 		"follower": {"node2", "node2", "node2"}, "leaderless": {"", "node2", "node2"},
 	} {

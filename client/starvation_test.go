@@ -11,6 +11,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // startSpinning fills the run queue of the process's only processor until the test ends.
@@ -32,6 +33,7 @@ func startSpinning(t *testing.T, goroutineCount int) {
 }
 
 func TestStarvedProcessDialsAgainOnlyIfItsNodeIsSilent(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodes, profile := startFakeNodes(t, "other", "other")
 	ledgerClient, err := client.New(
 		profile,

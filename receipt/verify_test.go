@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // The files in testdata were written by a cluster of four companies, with
@@ -63,6 +64,7 @@ func TestHolderChangesVerifyWithoutTheRemark(t *testing.T) {
 }
 
 func TestAnyChangedByteIsRejected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	genesis := readTestFile(t, "genesis")
 	for _, name := range []string{"history", "private"} {
 		t.Run(name, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func (s scenario) listCorrectionIndexes(unixMilli int64) (indexes []uint64) {
@@ -22,6 +23,7 @@ func (s scenario) listCorrectionIndexes(unixMilli int64) (indexes []uint64) {
 }
 
 func TestEachCorrectionThatChangesTheCustodyAtATimeIsListed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	changeCounts := map[Action]int{}
 	for seed := range uint64(150) {
 		random := rand.New(rand.NewPCG(seed, 0))

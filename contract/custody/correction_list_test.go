@@ -6,11 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 var remarkCorrection = Operation{Kind: KindCorrect, Event: Event{Remark: "dent"}}
 
 func TestUnrelatedAndExpiredCorrectionsCauseNoEmptyPage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	s := newScenario(t)
 	holder, receiver := carrier, port
 	for range MaxScannedRowCount/ProposalAllowance + 1 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func drawElement[Item any](random *rand.Rand, items ...Item) Item {
@@ -54,6 +55,7 @@ func (s scenario) drawOperation(random *rand.Rand, records []Record) (string, Op
 
 // The row, and the projections of a part of the history, must give the answers of the projection of all of it.
 func TestShortcutsAgreeWithTheWholeProjection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
 		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) { checkShortcuts(t, ruleVersion) })
 	}

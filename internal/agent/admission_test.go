@@ -10,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // runWithFaultyOrigin runs test on nine companies with the default byte quota, and a cost quota that a batch of 10,000
@@ -91,6 +92,7 @@ func TestSkippedBatchLeavesNoDebtThatOnlyVotersKnow(t *testing.T) {
 
 // The cost quota must not accrue at the proposer while the voters lack the batch.
 func TestBatchThatReachesTheProposerEarlyDoesNotReplaceIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFaultyOrigin(t, 8, func(n *network, faulty *company) {
 		costly := faulty.signBatch(1, 1000, 50)
 		faulty.injectMessage(0, wire.KindBatch, ledger.AppendBatch(nil, costly))

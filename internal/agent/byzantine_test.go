@@ -12,9 +12,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func TestEquivocatorsAreNamedAndSkipped(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.runLoad(200*time.Millisecond, 50*time.Millisecond, 0, 1, 5)
 		n.setByzantine(fault.Byzantine{Modes: []string{"equivocate", "replay"}}, 0, 1)
@@ -166,6 +168,7 @@ func TestLaggingCompanyRejoinsUnderLoad(t *testing.T) {
 }
 
 func TestCompanyThatVotesWhileFarBehindHoldsFewBlocks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		lagging := n.companies[3]
 		lagging.entryDuration = time.Hour

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func TestCompanyVerifiesFetchedSlotsBeforeItHasTheirCertificate(t *testing.T) {
@@ -26,6 +27,7 @@ func TestCompanyVerifiesFetchedSlotsBeforeItHasTheirCertificate(t *testing.T) {
 }
 
 func TestCatchUpWithoutCustomCallsVerifiesAnEarlierOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		lagging, origin := n.companies[3], n.companies[0]
 		n.filter = func(_, to int, message wire.Message) bool {

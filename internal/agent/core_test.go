@@ -10,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func TestHealthyConsortiumCertifiesEveryRequest(t *testing.T) {
@@ -136,6 +137,7 @@ func TestLostMessagesAreSentAgain(t *testing.T) {
 }
 
 func TestLargestBatchesOfAllOriginsCommit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		for round := range 3 {
 			for _, c := range n.companies[:2] {

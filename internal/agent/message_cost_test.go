@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/internal/testing/fault/byzantine"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func TestRepeatedProposalIsNotCheckedAgain(t *testing.T) {
@@ -112,6 +113,7 @@ func TestFalseOutlineSuspendsItsSenderAndDelaysNobody(t *testing.T) {
 }
 
 func TestCostlyMessagesAreWellFormedAndTheirMemoryIsBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"costly-messages"}}, 3)
 		n.runLoad(1500*time.Millisecond, 100*time.Millisecond, 1, 2)

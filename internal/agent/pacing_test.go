@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // filterRecords passes each record of the company's agent to shouldDrop.
@@ -71,6 +72,7 @@ func TestCompanyWithSlowCommitsKeepsUpWithTheOthers(t *testing.T) {
 }
 
 func TestCompanyWithSlowCommitsCatchesUpUnderLoad(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		lagging := n.companies[3]
 		lagging.logDelay = 300 * time.Millisecond

@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // maxPause is the longest that a failed proposer may delay a request.
@@ -49,6 +50,7 @@ func TestSlowProposerIsReplaced(t *testing.T) {
 }
 
 func TestUniformlySlowConsortiumKeepsItsProposer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.runLoad(time.Second, 50*time.Millisecond, 2, 3)
 		for _, c := range n.companies {
@@ -61,6 +63,7 @@ func TestUniformlySlowConsortiumKeepsItsProposer(t *testing.T) {
 }
 
 func TestProposerWithMinCommitIntervalSpacesItsBlocksAndIsKept(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		proposer := n.companies[0]
 		proposer.minCommitInterval = 5 * time.Millisecond
@@ -314,6 +317,7 @@ func TestProposersJustUnderTimeoutAreReplaced(t *testing.T) {
 
 // No proposal arrives for two minutes, so every view fails.
 func TestFailedViewsKeepTrafficAndRecoveryTimeBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		messageCount := 0
 		n.filter = func(_, _ int, message wire.Message) bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/knownbug"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // runWithQuota runs test on each engine, with four companies that have quota under each released rule version.
@@ -130,6 +131,7 @@ func TestBlockOfTooManyTransactionsGetsNoVote(t *testing.T) {
 
 // Execution is the limit, at 125,000 transactions a second, and one origin has 1 s of it waiting.
 func TestBulkLoadTakesOnlySpareCapacity(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const entryDuration, batchCount, batchSize = 8 * time.Microsecond, 250, 500
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.runFor(time.Second)

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // handoffBytes is the size of a transaction of makeHandoffs in a batch.
@@ -106,6 +107,7 @@ func TestBatchCrossesEachLinkOnceBetweenContinents(t *testing.T) {
 }
 
 func TestThinLinksCarryWhatTheyCanAndAreNamed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const linkRate = 50_000
 	runOnThreeContinents(t, linkRate, func(t *testing.T, n *network) {
 		n.offerHandoffs(4*time.Second, 1500, 1, 4, 7)
@@ -209,6 +211,7 @@ func TestAcknowledgingToTheProposerOnlyDoesNotFrameIt(t *testing.T) {
 }
 
 func TestSiteThatWasCutOffForAMinuteResumesWithTheBaseTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnThreeContinents(t, 400_000, func(t *testing.T, n *network) {
 		n.offerHandoffs(200*time.Millisecond, 500, 1, 4, 7)
 		baseTimeout := n.companies[4].core.GetStatus().Timeout
@@ -276,6 +279,7 @@ func TestFetchRequestsCannotFillALink(t *testing.T) {
 
 // Two liars show a large batch to five honest members, serve nobody and do not vote, so the other two must fetch it.
 func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnThreeContinents(t, 450_000, func(t *testing.T, n *network) {
 		n.companies[6].isFaulty, n.companies[7].isFaulty = true, true
 		n.filter = func(from, to int, message wire.Message) bool {
@@ -292,6 +296,7 @@ func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
 }
 
 func TestLeaderChangeBetweenContinentsDelaysHandoffsByAboutARoundTrip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnThreeContinents(t, 1_000_000, func(t *testing.T, n *network) {
 		origins := []int{0, 2, 4, 5, 7, 8}
 		for _, changed := range []int{2, 4, 7, 0} {
@@ -307,6 +312,7 @@ func TestLeaderChangeBetweenContinentsDelaysHandoffsByAboutARoundTrip(t *testing
 }
 
 func TestOutageWithoutAQuorumDoesNotReplaceTheProposer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnThreeContinents(t, 1_000_000, func(t *testing.T, n *network) {
 		n.offerHandoffs(time.Second, 100, 1, 4, 7)
 		for _, isCutOff := range []bool{true, false} {

@@ -18,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/node"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // commandVariable is set in the environment of a test binary that must act as the nerova executable.
@@ -36,9 +37,7 @@ func init() {
 // race in a node fails the test, and a failed test prints the end of each node's log. With -short, it skips the test.
 func New(t testing.TB) *cluster.Cluster {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("-short omits tests that start node processes")
-	}
+	slowtest.SkipIfShort(t)
 	testCluster, err := cluster.New(t.TempDir())
 	require.NoError(t, err)
 	testCluster.Environment, testCluster.IsAttached = []string{commandVariable + "=1"}, true

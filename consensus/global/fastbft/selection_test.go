@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 const (
@@ -210,6 +211,7 @@ func (s *reportSearch) checkSelection(claims []bft.MemberClaim, reporters []int)
 }
 
 func TestSelectionIsSafeInEveryExecution(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, m := range []*model{
 		newModel(4, 1, 4, 2), newModel(4, 1, 3, 3), newModel(5, 1, 3, 3), newModel(9, 2, 3, 2),
 		newModel(9, 2, 2, 3), newModel(10, 2, 2, 2), newModel(14, 3, 2, 2),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // runUnderLoad proposes a record every 20 ms.
@@ -79,6 +80,7 @@ var impairments = map[string]func(*cluster, []*testNode){
 }
 
 func TestLeadershipLeavesAnImpairedNodeUnlessAllAreImpaired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for reason, impair := range impairments {
 			t.Run(reason, func(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 const (
@@ -216,6 +217,7 @@ func readConcurrently(ctx context.Context, source *replica.Replica) (err error) 
 }
 
 func TestReplicasWithDifferentLanesCachesAndCrashesAgree(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

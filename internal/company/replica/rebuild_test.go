@@ -29,6 +29,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 const tablesDirectory = "ledger/current/tables"
@@ -463,12 +464,14 @@ func runRebuildSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 
 // Ids expire after about 50 steps.
 func TestRebuildAfterRandomDamageIsExactOrRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runRebuildSeeds(t, func(t *testing.T, seed uint64) {
 		require.Empty(t, newUpgradedCompany(t, seed, []int{30, 90}[seed%2], 0, 0).rebuildAfterRandomDamage("dn"))
 	})
 }
 
 func TestRebuildWithUncountedIDsIsExactOrRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runRebuildSeeds(t, func(t *testing.T, seed uint64) {
 		stepCount, countedStepCount := []int{30, 90}[seed%2], []int{0, 15}[seed/2%2]
 		refusals := newUpgradedCompany(t, seed, stepCount, 0, stepCount-countedStepCount).rebuildAfterRandomDamage("dn")
@@ -480,6 +483,7 @@ func TestRebuildWithUncountedIDsIsExactOrRefused(t *testing.T) {
 }
 
 func TestRebuildOfDatedIDsIsExactOnceTheUncountedOnesHaveExpired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runRebuildSeeds(t, func(t *testing.T, seed uint64) {
 		require.Empty(t, newUpgradedCompany(t, seed, 90, 0, 10).rebuildAfterRandomDamage("d"))
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // restoreRewound restores the replica from its own files, without the shared entries from size on, and crashes.
@@ -60,6 +61,7 @@ type forkPoint struct {
 }
 
 func TestRewoundLedgerKeepsItsRecordsAndPassesAuditsAndRebuilds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -21,9 +21,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func TestS3Store(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	endpoint, stop := s3test.StartServer(t, "ledger")
 	options := S3Options{Endpoint: endpoint, Region: "us-east-1", Bucket: "ledger", Prefix: "some/prefix",
 		CredentialsFile: s3test.WriteCredentials(t, "test-secret")}

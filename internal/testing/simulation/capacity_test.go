@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // offerRegistrations submits a request of transactionCount registrations every 100 ms, and returns how many shared
@@ -28,6 +29,7 @@ func (w *world) offerRegistrations(origin *company, duration time.Duration, tran
 }
 
 func TestOverloadedLinksCommitWhatTheyCarry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 0, func(w *world) {
 			const windowDuration, registrationBytes = 5 * time.Second, 42

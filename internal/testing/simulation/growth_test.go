@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // Each seed is a random schedule in which a disk from before its company grew returns after a reboot.
 func TestSeedsWithADiskOfAnOldMembership(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for offset := range max(*seedCount/8, 1) {
 		options := getOptions(t, *firstSeed+offset)
 		t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {

@@ -16,9 +16,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 func TestRestoreSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var failureCount atomic.Uint64
 	for offset := range max(*seedCount/4, 1) {
 		options := getOptions(t, *firstSeed+offset)

@@ -19,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local/paxos"
 	"github.com/nerova-freight/ledger/consensus/local/raft"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // maxFailureCount ends a run of many seeds early.
@@ -91,6 +92,7 @@ func TestSeeds(t *testing.T) { runSeeds(t, Run) }
 func TestSlowSeeds(t *testing.T) { runSeeds(t, RunSlow) }
 
 func TestOtherRuleVersions(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for version := consortium.RuleVersion1; version <= consortium.LatestRuleVersion; version++ {
 		if version == *ruleVersion {
 			continue
@@ -134,6 +136,7 @@ func runSeeds(t *testing.T, run func(Options) (Result, error)) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for offset := range max(*seedCount/10, 1) {
 		options := getOptions(t, *firstSeed+offset)
 		t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {

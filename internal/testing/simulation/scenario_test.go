@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // settleTimeout is the simulated time in which a scenario's requests must finish.
@@ -127,6 +128,7 @@ func runLeaderDeath(t *testing.T, options Options, victimIndex, outputIndex int,
 }
 
 func TestMoreThanFCompaniesAreUnreachable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		for _, outage := range []struct {
 			memberCount int

@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 const container, carrier, terminal = "CSQU3054383", "company0", "company1"
@@ -203,6 +204,7 @@ func visitPermutations(messages []resolver.Fact, start int, visit func()) {
 // TestEveryArrivalOrderGivesTheSendersMoves also interrupts the imports of odd seeds. Only a transfer that must
 // be inserted or reversed before other entries may end in a hold.
 func TestEveryArrivalOrderGivesTheSendersMoves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, eventTypes := range [][]string{{"GTOT", "GTIN", "GTOT"}, {"GTOT"}, {"DISC"}, {"LOAD"},
 		{"DISC", "GTOT", "LOAD"}} {
 		t.Run(fmt.Sprint(eventTypes), func(t *testing.T) {
