@@ -74,7 +74,7 @@ func TestStatusShowsTheReleaseOfEachNode(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 2})
 	company := testCluster.Companies[0]
 	release := strings.Fields(clustertest.RunCommand(t, testCluster, "version"))[2]
-	require.Regexp(t, `^\d+\.\d+\.\d+`, release, "also without version control information")
+	require.Regexp(t, `^v\d+\.\d+\.\d+`, release, "also without version control information")
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		assert.Equal(collector, 2, strings.Count(runAs(t, testCluster, company, "status"), release))
 		response := clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/status", "")
