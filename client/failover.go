@@ -414,7 +414,9 @@ func (c *Client) handleConnectionError(broken *connection, err error) {
 		c.stopDrainingLocked(broken)
 		return
 	}
-	c.connectError, c.failedAddress = err, broken.address
+	if c.isBusyLocked() { // A healthy node ends an idle stream.
+		c.connectError, c.failedAddress = err, broken.address
+	}
 	c.replaceConnectionLocked(nil)
 	c.ensureProgressLocked()
 }

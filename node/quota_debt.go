@@ -32,13 +32,14 @@ func (n *node) getQuotaDebtFile() string {
 func (n *node) loadQuotaDebt() {
 	var stored storedQuotaDebt
 	if data, err := os.ReadFile(n.getQuotaDebtFile()); err == nil && json.Unmarshal(data, &stored) == nil {
-		n.service.RestoreQuotaDebt(stored.Epoch, stored.getRemainder())
+		n.service.Quota.RestoreDebt(stored.Epoch, time.Now().Add(stored.getRemainder()))
 	}
 }
 
 // storeQuotaDebt writes the debt if it has outgrown previous, and returns the argument of the next call.
 func (n *node) storeQuotaDebt(previous storedQuotaDebt) storedQuotaDebt {
-	current := storedQuotaDebt{n.service.GetProgress().Keyring.Config.Epoch, time.Now(), n.service.GetOrderedDebt()}
+	now := time.Now()
+	current := storedQuotaDebt{n.service.GetProgress().Keyring.Config.Epoch, now, n.service.Quota.GetOrderedDebt(now)}
 	if current.Epoch != previous.Epoch {
 		previous = storedQuotaDebt{}
 	}

@@ -4,14 +4,13 @@ package custodyquery
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -45,8 +44,7 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 	}
 	source.ReserveMemory = func(byteCount int) error {
 		if !query.TryReserveMemory(byteCount) {
-			return fmt.Errorf("%w: the limit of %d bytes for long histories is reached", service.ErrOverloaded,
-				replica.QueryMemoryBytes)
+			return admission.OverloadError{Limit: admission.HistoryMemory}
 		}
 		return nil
 	}

@@ -12,12 +12,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
 const (
-	// maxQueuedBytes bounds each class of requests. A request beyond it is refused.
-	maxQueuedBytes = 128 << 20
 	// maxClassBytes caps one class's part of an entry, so that neither class
 	// delays the other for long. A single record may be larger.
 	maxClassBytes = 2 << 20
@@ -47,12 +46,12 @@ func (q *queue) add(record []byte) {
 	q.byteCount += replica.GetUncompressedBytes(record)
 }
 
-// addWithinLimit returns false if it drops records because of maxQueuedBytes.
+// addWithinLimit returns false if it drops records because of admission.QueuedBytes.
 func (q *queue) addWithinLimit(messageID uint64, records []byte) bool {
 	if len(records) == 0 {
 		return true
 	}
-	if q.byteCount > maxQueuedBytes {
+	if q.byteCount > admission.QueuedBytes.Max {
 		return false
 	}
 	q.add(records)
@@ -199,7 +198,7 @@ func (c *Core) getBatchTime() time.Time {
 // AddLaneRecords queues replica.Output.LaneRecords. They keep their order, and are paced like private requests.
 func (c *Core) AddLaneRecords(records [][]byte) {
 	for _, record := range records {
-		if c.isLeader && c.lane.byteCount <= maxQueuedBytes {
+		if c.isLeader && c.lane.byteCount <= admission.QueuedBytes.Max {
 			c.lane.add(record)
 		}
 	}

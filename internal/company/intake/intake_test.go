@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -104,7 +105,7 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 		intake, entries := newLeader()
 		record := makeRequest(contract.Private, "id", maxClassBytes)
 		for count := 0; intake.AddRequest(1, record); count++ {
-			require.LessOrEqual(t, count, maxQueuedBytes/maxClassBytes+maxInFlightCount)
+			require.LessOrEqual(t, count, admission.QueuedBytes.Max/maxClassBytes+maxInFlightCount)
 			advanceTime(maxEntryInterval)
 		}
 		intake.SetLeader(false)

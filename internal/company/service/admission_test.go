@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
@@ -128,8 +129,7 @@ func TestBacklogOfALeaderChangeIsNoOverload(t *testing.T) {
 	})
 }
 
-func TestPendingSharedRequestsLeaveCallSlots(t *testing.T) {
-	const serverCallSlotCount = 65_536
+func TestPendingSharedRequestsLeaveRoomForGovernanceAndPrivateWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t)
 		callCount := 0
@@ -144,7 +144,7 @@ func TestPendingSharedRequestsLeaveCallSlots(t *testing.T) {
 			}
 			require.Greater(t, callCount, previousCount, "no request of %s is admitted", name)
 		}
-		require.LessOrEqual(t, callCount, serverCallSlotCount-4096)
+		require.InDelta(t, 64<<20, h.service.GetPendingBytes(contract.Shared), 1024)
 		h.submit("private", h.makePut(nil), time.Hour)
 		h.service.AbandonRequests()
 		h.submit("approval", ledger.Transaction{Contract: governance.Name}, time.Hour)

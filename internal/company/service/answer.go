@@ -79,7 +79,7 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 	c.dispatcher.setDelivery(call, nil)
 	call.event = event
 	if event.Phase == replica.PhaseApplied {
-		c.scopes[call.scope].lastApplyTime = now
+		c.backlogs[call.scope].LastApplyTime = now
 	}
 	call.remainingTime = max(call.deadline.Sub(now), checkInterval)
 	switch {
@@ -135,9 +135,7 @@ func (c *Core) addAnswer(answer Answer) {
 	call := answer.call
 	c.answers = append(c.answers, answer)
 	c.dispatcher.setDelivery(call, nil)
-	c.scopes[call.scope].pendingBytes -= len(call.record) + pendingOverheadBytes
-	c.scopes[call.scope].pendingCount--
-	c.scopes[call.scope].recentBytes += len(call.record) + pendingOverheadBytes
+	c.backlogs[call.scope].FinishWrite(len(call.record))
 	call.isAnswered, call.record = true, nil
 	if siblings := c.callsByKey[call.key]; len(siblings) == 1 {
 		delete(c.callsByKey, call.key)

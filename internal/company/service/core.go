@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
@@ -28,21 +29,11 @@ type Core struct {
 	callsByKey map[replica.RequestKey][]*Call
 	// uncertified holds the applied shared calls that await a certificate.
 	uncertified []*Call
-	scopes      [contract.Shared + 1]scopeState
-	allowance   blockAllowance
+	backlogs    [contract.Shared + 1]admission.Backlog
 	dispatcher  dispatcher
 	deliveries  deliveryTable
 	checkTime   time.Time
 	answers     []Answer
-}
-
-type scopeState struct {
-	pendingBytes, pendingCount int
-	// backlogDelay is how long the oldest call had waited for this leader at the last Tick, or 0 in a stall.
-	backlogDelay  time.Duration
-	lastApplyTime time.Time
-	// recentBytes is about the size of the calls that were answered within the scope's maxBacklogDelays.
-	recentBytes int
 }
 
 // NewCore returns a Core that is unavailable until HandleReload and HandleStatus.
@@ -50,6 +41,9 @@ func NewCore(nodeName string, baseMessageID uint64, now time.Time) *Core {
 	return &Core{
 		View:     View{changeTime: now, statusErr: errStarting},
 		nodeName: nodeName, callsByKey: map[replica.RequestKey][]*Call{},
+		backlogs: [...]admission.Backlog{
+			contract.Private: {Scope: contract.Private}, contract.Shared: {Scope: contract.Shared},
+		},
 		deliveries: deliveryTable{
 			lastMessageID: baseMessageID, abandoned: map[replica.RequestKey]sentRequest{},
 			deferrals: map[deferralKey]*delivery{},
@@ -59,8 +53,10 @@ func NewCore(nodeName string, baseMessageID uint64, now time.Time) *Core {
 
 // Submit returns a refusal, or takes call and answers it exactly once, after timeout at the latest.
 func (c *Core) Submit(now time.Time, call *Call, timeout time.Duration) error {
-	err := cmp.Or(c.CheckAvailable(), c.CheckLeader(now, leaderlessTimeout), c.checkCapacity(now, call))
-	if err != nil {
+	if err := cmp.Or(c.CheckAvailable(), c.CheckLeader(now, leaderlessTimeout)); err != nil {
+		return err
+	}
+	if err := c.chargeCall(now, call); err != nil {
 		return err
 	}
 	if c.isIdle() {
@@ -69,8 +65,6 @@ func (c *Core) Submit(now time.Time, call *Call, timeout time.Duration) error {
 	call.startTime, call.deadline, call.isRepeated = now, now.Add(timeout), c.IsAwaited(call.key)
 	c.calls = append(c.calls, call)
 	c.callsByKey[call.key] = append(c.callsByKey[call.key], call)
-	c.scopes[call.scope].pendingBytes += len(call.record) + pendingOverheadBytes
-	c.scopes[call.scope].pendingCount++
 	if !call.isRepeated || !c.joinLoggedCall(now, call) {
 		c.dispatcher.queueCall(call)
 	}

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
@@ -31,7 +33,7 @@ var (
 	// ErrUnavailable: this node does not serve now; another one may.
 	ErrUnavailable = errors.New("node is unavailable")
 	// ErrOverloaded: a limit is reached; the same request may pass later.
-	ErrOverloaded = errors.New("node is overloaded")
+	ErrOverloaded = admission.ErrOverloaded
 	// ErrRequestConflict: the request id was used for other contents.
 	ErrRequestConflict = errors.New("request id was used for other contents")
 	// ErrRequestExpired: the UUIDv7 id is as old as one that was forgotten.
@@ -60,14 +62,15 @@ type Options struct {
 	// CheckWritable returns an error that wraps ErrOverloaded or ErrUnavailable
 	// while writes must be refused, as on a nearly full disk. It may be nil.
 	CheckWritable func() error
-	// GetQuotaStatus, unless nil, returns QuotaDebt and IsByteQuotaBinding of this node's agent if that is in epoch.
-	GetQuotaStatus func(epoch uint64) (debt time.Duration, isByteQuotaBinding bool)
+	// GetQuotaStatus may be nil.
+	GetQuotaStatus admission.AgentQuotaFunc
 }
 
 // Service serves clients from one replica. It is safe for concurrent use.
 type Service struct {
+	Quota *admission.Quota
+
 	options  Options
-	quota    *quotaDebt
 	replica  *replica.Replica
 	progress atomic.Pointer[replica.Progress]
 	// certifiedSize is the highest argument of HandleCertified.
@@ -92,7 +95,7 @@ func New(options Options) *Service {
 	core := NewCore(options.NodeName, options.BaseMessageID, options.Scheduler.GetTime())
 	core.requestWindow = options.RequestWindow
 	service := &Service{options: options, core: core}
-	service.quota = newQuotaDebt(options.Contracts)
+	service.Quota = admission.NewQuota(options.Contracts, options.GetQuotaStatus)
 	service.timer = options.Scheduler.NewTimer(service.handleDeadline)
 	service.view.Store(new(service.core.View))
 	return service
@@ -146,13 +149,13 @@ func (s *Service) GetProgress() *replica.Progress { return s.progress.Load() }
 
 // HandleApplied takes the output of each log entry, in order.
 func (s *Service) HandleApplied(output replica.Output) {
-	s.quota.handleApplied(s.getTime(), &output)
+	s.Quota.HandleApplied(s.getTime(), &output)
 	progress := output.Progress
 	s.progress.Store(&progress)
 	s.notifyChange()
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
-	s.core.RecordAgentBytes(s.getTime(), output.AgentBytes)
+	s.core.backlogs[contract.Private].RecordAgentBytes(s.getTime(), output.AgentBytes)
 	s.core.HandleApplied(s.getTime(), &progress, output.Requests)
 }
 

@@ -111,7 +111,7 @@ func (s *Service) IsAwaited(key replica.RequestKey) bool {
 func (s *Service) GetPendingBytes(scope contract.Scope) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.core.scopes[scope].pendingBytes
+	return s.core.backlogs[scope].GetPendingBytes()
 }
 
 // AbandonRequests answers every unanswered call as pending, so that its client asks another node.

@@ -25,5 +25,5 @@ func (s *Service) SampleWrites(logStatus companylog.Status) WriteSample {
 // sampleCalls ignores the private calls that read shared rows, because other companies' blocks can delay those.
 func (c *Core) sampleCalls(scope contract.Scope) queueSample {
 	isPending := func(call *Call) bool { return call.scope == scope && !call.isAnswered && !call.needsSharedRows }
-	return queueSample{slices.ContainsFunc(c.calls, isPending), uint64(c.scopes[scope].lastApplyTime.UnixNano())}
+	return queueSample{slices.ContainsFunc(c.calls, isPending), uint64(c.backlogs[scope].LastApplyTime.UnixNano())}
 }

@@ -2,21 +2,18 @@ package preparation
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
-	// maxDeferredBytes bounds the memory of the requests that are prepared in the background.
-	maxDeferredBytes = 64 << 20
 	// requestBytes and itemBytes estimate that of a goroutine, and of a decoded operation.
 	requestBytes = 4 << 10
 	itemBytes    = 512
@@ -65,9 +62,8 @@ func (d *deferredRequests) enter(items []item, mustWait bool, newRequest func() 
 	r := newRequest()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.byteCount >= maxDeferredBytes {
-		return nil, fmt.Errorf("%w: %d bytes of custody operations already wait for the shared state",
-			service.ErrOverloaded, d.byteCount)
+	if err := admission.PreparedBytes.CheckUsage(d.byteCount); err != nil {
+		return nil, err
 	}
 	return d.addTurn(r), nil
 }

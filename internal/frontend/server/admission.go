@@ -1,19 +1,22 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
 const (
-	// exemptHeaderBytes of each call are not charged, so that large headers cannot keep ordinary calls out.
-	exemptHeaderBytes = 2 << 10
 	// exemptAnonymousHeaderBytes cover the headers of a browser.
 	exemptAnonymousHeaderBytes = 8 << 10
 	// headerFieldBytes is charged for a header field besides its name and value.
@@ -31,70 +34,64 @@ func countHeaderBytes(header map[string][]string) (byteCount int) {
 	return byteCount
 }
 
-// admitCall counts the call and charges its headers, which the transport keeps, until endCall. It does not wait.
-func (c *call) admitCall(headerBytes int) (endCall func(), err error) {
-	var headers *reservation
-	if headerBytes > exemptHeaderBytes {
-		if headers, err = c.budget.headers.tryReserve(headerBytes - exemptHeaderBytes); err != nil {
-			return nil, err
-		}
+// admitCall counts the call, whose ticket describes it, until endCall. It does not wait.
+func (c *call) admitCall(grant *token.Grant) error {
+	c.ticket.Credential, c.ticket.IsAdmin = grant.Name, grant.Level == token.LevelAdmin
+	var connectionRefusal error
+	if c.connection.addCalls(1) == 1 {
+		connectionRefusal = c.connection.table.checkBusyCount(admission.AdminConnectionDivisor)
 	}
-	if err := c.connection.beginCall(); err != nil {
-		headers.release()
-		return nil, err
+	err := c.budget.policy.AdmitCall(&c.ticket, connectionRefusal)
+	if err != nil {
+		c.connection.addCalls(-1)
 	}
-	return func() {
-		headers.release()
-		c.connection.endCall()
-	}, nil
+	return err
 }
 
-// checkOpenCallCount returns an overload error if the node has over limit open calls, including c.
-func (c *call) checkOpenCallCount(limit int) error {
-	if c.connection == nil { // A page that another node has forwarded takes no slot.
-		return nil
+func (c *call) endCall() {
+	c.ticket.Release()
+	c.connection.addCalls(-1)
+}
+
+// checkIdleTime fails once a gRPC call has waited for its client for timeout. It runs every credentialCheckInterval.
+func (c *call) checkIdleTime(timeout time.Duration) error {
+	if receivedBytes := c.connection.getStreamBytes(c.streamID); receivedBytes != c.checkedBytes || !c.ticket.IsIdle() {
+		c.checkedBytes = receivedBytes
+		c.idleTime.Store(0)
 	}
-	table := c.connection.table
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if table.callCount > limit {
-		return newOverloadError("concurrent calls for a request that can wait for other companies", limit)
+	if c.idleTime.Add(int64(credentialCheckInterval)) > int64(timeout) {
+		return status.Errorf(codes.Unavailable, "the stream was idle for %s; open a new one", timeout)
 	}
 	return nil
+}
+
+// checkSharedWait returns an overload error if the node has no room for a call that can wait for other companies.
+func (c *call) checkSharedWait() error {
+	if c.connection == nil || c.ticket.IsReserved() { // A page that another node has forwarded takes no slot.
+		return nil
+	}
+	return admission.SharedWaitCalls.CheckUsage(c.budget.policy.Calls.GetUsage())
 }
 
 // checkSharedWriteSlot returns an overload error if the node has no room for an ordinary shared write or an import.
 func (c *call) checkSharedWriteSlot() error {
-	if err := c.checkOpenCallCount(sharedWriteCallLimit); err != nil || c.connection == nil {
-		return err
-	}
-	table := c.connection.table
-	if limit := min(cancelledWriteLimit, cap(table.slots)/2); table.cancelledWriteCount.Load() > int64(limit) {
-		return newOverloadError("pending writes of cancelled calls", limit)
-	}
-	if table.endedStreamWriteCount.Load() > endedStreamWriteLimit {
-		return newOverloadError("pending writes of ended streams", endedStreamWriteLimit)
-	}
-	importCount, hasCancelledWrite := int(c.connection.importCount.Load()), table.cancelledWriteCount.Load() > 0
-	if importCount == 0 && !hasCancelledWrite {
-		return nil
-	}
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	// A cancelled write of HTTP/1 keeps its connection slot, although the client has closed the connection.
-	if limit := cap(table.slots) - cap(table.slots)/8; hasCancelledWrite && len(table.slots)-table.idle.Len() > limit {
-		return newOverloadError("connections with an open or cancelled call", limit)
+	policy, socket := &c.budget.policy, c.connection
+	err := admission.SharedWriteCalls.CheckUsage(policy.Calls.GetUsage())
+	if abandoned := policy.AbandonedWrites.GetUsage(); abandoned > 0 {
+		// A cancelled write of HTTP/1 keeps its connection slot, although the client has closed the connection.
+		err = cmp.Or(err, admission.AbandonedWrites.CheckUsage(abandoned),
+			socket.table.checkBusyCount(admission.PrivateConnectionDivisor))
 	}
 	// callCount omits a cancelled import, so the sum is an upper bound of the running handlers.
-	if importCount > 0 && c.connection.callCount+importCount > importConnectionCallLimit {
-		return newOverloadError("concurrent calls of a connection with an import", importConnectionCallLimit)
+	if importCount := socket.importCount.Load(); importCount > 0 {
+		err = cmp.Or(err, admission.ImportHandlers.CheckUsage(int(socket.callCount.Load()+importCount)))
 	}
-	return nil
+	return err
 }
 
-// streamWriteCounter counts the pending writes of a Multiplex stream, against endedStreamWriteLimit once it has ended.
+// streamWriteCounter counts the pending writes of a Multiplex stream, which are abandoned once it has ended.
 type streamWriteCounter struct {
-	table *connectionTable
+	abandoned *admission.Counter
 	// state is the count, plus endedStreamFlag after markEnded.
 	state atomic.Int64
 }
@@ -103,18 +100,18 @@ const endedStreamFlag = 1 << 62
 
 func (c *streamWriteCounter) addWrites(delta int64) {
 	if c.state.Add(delta) >= endedStreamFlag {
-		c.table.endedStreamWriteCount.Add(delta)
+		c.abandoned.AddUsage(int(delta))
 	}
 }
 
 func (c *streamWriteCounter) markEnded() {
-	c.table.endedStreamWriteCount.Add(c.state.Add(endedStreamFlag) - endedStreamFlag)
+	c.abandoned.AddUsage(int(c.state.Add(endedStreamFlag) - endedStreamFlag))
 }
 
-// waitForCancelledWrite counts a write against cancelledWriteLimit until it is done.
-func (t *connectionTable) waitForCancelledWrite(done <-chan *submission) *submission {
-	t.cancelledWriteCount.Add(1)
-	defer t.cancelledWriteCount.Add(-1)
+// waitForCancelledWrite counts a write as abandoned until it is done.
+func waitForCancelledWrite(policy *admission.Policy, done <-chan *submission) *submission {
+	policy.AbandonedWrites.AddUsage(admission.CancelledWriteWeight)
+	defer policy.AbandonedWrites.AddUsage(-admission.CancelledWriteWeight)
 	return <-done
 }
 
@@ -128,13 +125,13 @@ func (c *call) checkSubmissionSlot(list transactionList) error {
 	first, _ := list.getTransaction(0) // encodeTransactions reports a transaction that cannot be decoded.
 	switch first.GetOperation().(type) {
 	case *nerovav1.Transaction_Propose, *nerovav1.Transaction_Approve, *nerovav1.Transaction_Withdraw:
-		return c.checkOpenCallCount(sharedWaitCallLimit)
+		return c.checkSharedWait()
 	}
 	switch {
 	case !first.IsShared():
 		return nil
 	case contract.IsControlContract(first.GetCall().GetContract()):
-		return c.checkOpenCallCount(sharedWaitCallLimit)
+		return c.checkSharedWait()
 	}
 	return refusal
 }
@@ -154,17 +151,19 @@ func (s *Server) admitRequest(handler http.Handler) http.Handler {
 			writer.Header().Set("Connection", "close")
 			defer func() { _ = http.NewResponseController(writer).SetReadDeadline(time.Now()) }()
 		}
-		var endCall func()
-		refusal := started.credential.checkLevel(token.LevelRead)
-		if refusal == nil {
-			endCall, refusal = started.admitCall(headerBytes)
+		grant, refusal := started.credential.getGrant(token.LevelRead)
+		if started.ticket.HeaderBytes = headerBytes; refusal == nil {
+			refusal = started.admitCall(grant)
 		}
 		if refusal != nil {
 			request = request.WithContext(context.WithValue(request.Context(), refusalKey{}, refusal))
 			s.serveAnonymous(handler, writer, request, headerBytes)
 			return
 		}
-		defer endCall()
+		defer started.endCall()
+		if request.ContentLength == 0 {
+			started.ticket.MarkBusy()
+		}
 		ctx, revoke := context.WithCancelCause(context.WithValue(request.Context(), callKey{}, started))
 		defer revoke(nil)
 		handler.ServeHTTP(writer, request.WithContext(ctx))

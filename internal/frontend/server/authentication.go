@@ -113,18 +113,19 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 	socket, state := remote.Addr.(connectionAddress).connection, remote.AuthInfo.(credentials.TLSInfo).State
 	started := &call{budget: s.budget, connection: socket}
 	started.credential = s.newCredential(getMetadata(ctx, "authorization"), &state, socket)
-	serviceName, _, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
+	serviceName, methodName, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
 	level := s.serviceLevels[serviceName]
-	checkCredential := func() error {
-		if level == token.LevelAdmin {
-			return started.credential.checkOperation(level, token.Administer)
+	getGrant := func() (*token.Grant, error) {
+		grant, err := started.credential.getGrant(level)
+		if err == nil && level == token.LevelAdmin {
+			err = convertError(grant.CheckOperation(token.Administer))
 		}
-		return started.credential.checkLevel(level)
+		return grant, err
 	}
-	err := cmp.Or(checkCredential(), s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader)))
-	var endCall func()
-	if err == nil {
-		endCall, err = started.admitCall(countHeaderBytes(info.Header))
+	grant, err := getGrant()
+	if err = cmp.Or(err, s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader))); err == nil {
+		started.ticket.HeaderBytes, started.ticket.IsStream = countHeaderBytes(info.Header), methodName == "Multiplex"
+		err = started.admitCall(grant)
 	}
 	if err != nil {
 		return ctx, convertError(err)
@@ -134,10 +135,13 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 	}
 	started.streamID = socket.openStream()
 	started.streamReferences.Store(1)
-	ctx = started.endOnRevocation(context.WithValue(ctx, callKey{}, started), checkCredential)
+	ctx = started.endOnRevocation(context.WithValue(ctx, callKey{}, started), func() error {
+		_, err := getGrant()
+		return cmp.Or(err, started.checkIdleTime(s.streamIdleTimeout))
+	})
 	context.AfterFunc(ctx, func() {
 		started.releaseStream()
-		endCall()
+		started.endCall()
 	})
 	return ctx, nil
 }

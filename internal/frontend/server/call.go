@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
 const (
@@ -29,6 +30,11 @@ type call struct {
 	// authorized is set for gRPC. It ends with the call, or with the refusal of its credential as the cause.
 	authorized      context.Context
 	hasUnaryRequest atomic.Bool
+
+	ticket admission.Ticket
+	// idleTime counts from the stream's last message. checkedBytes had arrived at the last checkIdleTime.
+	idleTime     atomic.Int64
+	checkedBytes int
 
 	budget     *memoryBudget
 	connection *connection

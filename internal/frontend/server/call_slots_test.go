@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
@@ -22,7 +23,7 @@ import (
 func TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots(t *testing.T) {
 	// The service has no replica and no contracts, so an admitted call fails with another code than ResourceExhausted.
 	api := &ledgerAPI{
-		service: service.New(service.Options{}), readSlots: newSlotPool("reads", 1, 0), scanSlots: newSlotPool("scans", 1, 0),
+		service:      service.New(service.Options{}),
 		pointWorkers: newWorkerLimit(time.Hour), scanWorkers: newWorkerLimit(time.Hour),
 	}
 	keyring := &consortium.Keyring{Config: new(consortium.Config)}
@@ -67,15 +68,16 @@ func TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots(t *testing.T) {
 			consistency := service.Consistency{MinimumPositions: []ledger.Position{sharedPosition}}
 			return convertError(api.waitForConsistency(ctx, consistency))
 		}},
-		{"private write", maxCallCount, func() error { return submitCall(records.Name, false) }},
-		{"record", maxCallCount, func() error {
+		{"private write", 65_536, func() error { return submitCall(records.Name, false) }},
+		{"record", 65_536, func() error {
 			return getError(api.GetRecord(ctx, &nerovav1.GetRecordRequest{Key: "a", Linearizable: true}))
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			current.connection.table.callCount = test.limit
+			policy := &current.budget.policy
+			policy.Calls.AddUsage(test.limit - policy.Calls.GetUsage())
 			require.NotEqual(t, codes.ResourceExhausted, status.Code(test.sendCall()))
-			if current.connection.beginCall() == nil {
+			if policy.AdmitCall(new(admission.Ticket), nil) == nil {
 				require.Equal(t, codes.ResourceExhausted, status.Code(test.sendCall()))
 			}
 		})

@@ -10,23 +10,19 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/service"
 )
 
 func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
+	const expectedLimit = 2048
 	presented := newTestCredential(t)
-	for name, test := range map[string]struct {
-		isAbandonable                  bool
-		connectionLimit, expectedLimit int
-	}{
-		"abandoned": {true, maxConnectionCount, 2048}, "HTTP1 or import": {false, maxConnectionCount, 2048},
-		"few connections": {false, 512, 256},
-	} {
+	for name, isAbandonable := range map[string]bool{"abandoned": true, "HTTP1 or import": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				api := &ledgerAPI{service: service.New(service.Options{})}
-				current := &call{credential: presented, budget: newMemoryBudget(), isAbandonable: test.isAbandonable}
-				current.connection = newConnectionTable(test.connectionLimit, current.budget.received).admit(nil, nil)
+				current := &call{credential: presented, budget: newMemoryBudget(), isAbandonable: isAbandonable}
+				current.connection = newConnectionTable(admission.Connections.Max, current.budget.received).admit(nil, nil)
 				ctx := context.WithValue(t.Context(), callKey{}, current)
 				checkTransaction := func(transaction *nerovav1.Transaction) error {
 					synctest.Wait()
@@ -36,7 +32,7 @@ func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
 				cancelled, cancel := context.WithCancel(ctx)
 				cancel()
 				done := make(chan *submission)
-				for range test.expectedLimit + 1 {
+				for range expectedLimit + 1 {
 					require.NoError(t, checkTransaction(registration))
 					go api.waitForSubmission(cancelled, done)
 				}
@@ -45,7 +41,7 @@ func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
 				require.Equal(t, codes.ResourceExhausted, status.Code(err))
 				require.NoError(t, checkTransaction(&nerovav1.Transaction{Operation: &nerovav1.Transaction_Put{}}))
 				require.NoError(t, checkTransaction(&nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{}}))
-				for range test.expectedLimit + 1 {
+				for range expectedLimit + 1 {
 					done <- &submission{err: service.ErrUnavailable}
 				}
 				require.NoError(t, checkTransaction(registration))
@@ -57,10 +53,8 @@ func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
 func TestConnectionWithAnImportKeepsHandlersForPrivateWrites(t *testing.T) {
 	api := &ledgerAPI{service: service.New(service.Options{})}
 	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
-	current.connection = newConnectionTable(maxConnectionCount, current.budget.received).admit(nil, nil)
-	for range importConnectionCallLimit {
-		require.NoError(t, current.connection.beginCall())
-	}
+	current.connection = newConnectionTable(admission.Connections.Max, current.budget.received).admit(nil, nil)
+	current.connection.addCalls(3584)
 	_, err := api.Import(context.WithValue(t.Context(), callKey{}, current), &nerovav1.ImportRequest{Waiting: true})
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	dryRun := &nerovav1.ImportRequest{Waiting: true, DryRun: true}
@@ -72,7 +66,7 @@ func TestConnectionWithAnImportKeepsHandlersForPrivateWrites(t *testing.T) {
 	current.connection.importCount.Add(1)
 	require.ErrorIs(t, current.checkSubmissionSlot(registration), service.ErrOverloaded)
 	require.NoError(t, current.checkSubmissionSlot(decodedTransactions{{Operation: &nerovav1.Transaction_Put{}}}))
-	current.connection.endCall()
+	current.connection.addCalls(-1)
 	require.NoError(t, current.checkSubmissionSlot(registration))
 	current.connection.importCount.Add(1) // A cancelled import has no open call.
 	require.ErrorIs(t, current.checkSubmissionSlot(registration), service.ErrOverloaded)
@@ -83,25 +77,25 @@ func TestCancelledWritesLeaveConnectionsForPrivateWrites(t *testing.T) {
 	table := newConnectionTable(64, current.budget.received)
 	for range 57 {
 		current.connection = table.admit(nil, nil)
-		require.NoError(t, current.connection.beginCall())
+		current.connection.addCalls(1)
 	}
 	registration := decodedTransactions{{Operation: &nerovav1.Transaction_Register{}}}
 	require.NoError(t, current.checkSubmissionSlot(registration))
-	table.cancelledWriteCount.Add(1)
+	current.budget.policy.AbandonedWrites.AddUsage(admission.CancelledWriteWeight)
 	require.ErrorIs(t, current.checkSubmissionSlot(registration), service.ErrOverloaded)
 	require.NoError(t, current.checkSubmissionSlot(decodedTransactions{{Operation: &nerovav1.Transaction_Put{}}}))
-	current.connection.endCall()
+	current.connection.addCalls(-1)
 	require.NoError(t, current.checkSubmissionSlot(registration))
 }
 
 func TestWritesOfAStreamCountFromItsEndUntilTheyFinish(t *testing.T) {
-	counter := &streamWriteCounter{table: new(connectionTable)}
+	counter := &streamWriteCounter{abandoned: new(admission.Counter)}
 	counter.addWrites(2)
 	counter.addWrites(-1)
-	require.Zero(t, counter.table.endedStreamWriteCount.Load())
+	require.Zero(t, counter.abandoned.GetUsage())
 	counter.markEnded()
 	counter.addWrites(1) // The receiver can still be inside a frame.
-	require.EqualValues(t, 2, counter.table.endedStreamWriteCount.Load())
+	require.EqualValues(t, 2, counter.abandoned.GetUsage())
 	counter.addWrites(-2)
-	require.Zero(t, counter.table.endedStreamWriteCount.Load())
+	require.Zero(t, counter.abandoned.GetUsage())
 }

@@ -9,51 +9,29 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/platform/tuning"
 )
 
-const (
-	// maxConnectionCount applies to both listeners together.
-	maxConnectionCount = 16_384
-	// maxCallCount bounds the open gRPC streams and HTTP requests of authenticated clients.
-	maxCallCount = 65_536
-	// A call that can wait for other companies is refused while more calls of any kind are open than its limit, so that
-	// an outage leaves slots to private writes. sharedWriteCallLimit is for shared writes and imports, and
-	// sharedWaitCallLimit for governance and reads, which those must not exclude.
-	sharedWriteCallLimit = maxCallCount - 4096
-	sharedWaitCallLimit  = maxCallCount - 2048
-	// cancelledWriteLimit bounds the writes that are still pending after their call was cancelled. It is below
-	// maxStreamsPerConnection, because those of imports keep their handler, and those of HTTP/1 their connection.
-	cancelledWriteLimit = 2048
-	// endedStreamWriteLimit is cancelledWriteLimit for Multiplex, where one reconnection can leave thousands.
-	endedStreamWriteLimit = 8192
-	// importConnectionCallLimit is sharedWriteCallLimit for one connection with an import. A cancelled import keeps its
-	// handler, which the client no longer counts against maxStreamsPerConnection.
-	importConnectionCallLimit = maxStreamsPerConnection - 512
-	// minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
-	minIdleDuration = time.Second
-)
+// minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
+const minIdleDuration = time.Second
 
 // getConnectionLimit leaves half of the process's file descriptors to the storage and the other nodes.
 func getConnectionLimit() int {
 	var descriptors syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) != nil {
-		return maxConnectionCount
+		return admission.Connections.Max
 	}
-	return int(min(descriptors.Cur/2, maxConnectionCount))
+	return int(min(descriptors.Cur/2, uint64(admission.Connections.Max)))
 }
 
-// connectionTable bounds the clients' connections and calls. At its limit, a new connection replaces the one
+// connectionTable bounds the clients' connections. At its limit, a new connection replaces the one
 // that has been idle longest, or waits.
 type connectionTable struct {
 	slots    chan struct{}
 	received *receiveBudget
 
-	cancelledWriteCount   atomic.Int64
-	endedStreamWriteCount atomic.Int64
-
-	mutex     sync.Mutex
-	callCount int
+	mutex sync.Mutex
 	// idle holds each *connection without a call, longest idle first.
 	idle list.List
 }
@@ -130,8 +108,8 @@ type connection struct {
 	importCount atomic.Int32
 
 	isClosed atomic.Bool
-	// The table's mutex guards these fields.
-	callCount   int
+	// These fields change under the table's mutex.
+	callCount   atomic.Int32
 	idleTime    time.Time
 	idleElement *list.Element
 
@@ -174,28 +152,25 @@ func (c *connection) markIdleLocked() {
 	c.idleElement = c.table.idle.PushBack(c)
 }
 
-// beginCall counts an authenticated call until endCall, or refuses it.
-func (c *connection) beginCall() error {
-	table := c.table
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if table.callCount == maxCallCount {
-		return newOverloadError("concurrent calls", maxCallCount)
-	}
-	table.callCount++
-	c.callCount++
-	table.idle.Remove(c.idleElement)
-	return nil
-}
-
-func (c *connection) endCall() {
+// addCalls changes the number of authenticated calls by delta, and returns it.
+func (c *connection) addCalls(delta int32) int32 {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
-	c.table.callCount--
-	c.callCount--
-	if c.callCount == 0 && !c.isClosed.Load() {
+	c.table.idle.Remove(c.idleElement)
+	callCount := c.callCount.Add(delta)
+	if callCount == 0 && !c.isClosed.Load() {
 		c.markIdleLocked()
 	}
+	return callCount
+}
+
+// checkBusyCount fails unless one slot in divisor is free, or has a connection without a call.
+func (t *connectionTable) checkBusyCount(divisor int) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	limit := admission.Connections
+	limit.Max = cap(t.slots) - cap(t.slots)/divisor
+	return limit.CheckUsage(len(t.slots) - t.idle.Len())
 }
 
 // addUnsent returns false if the connection is closed.

@@ -92,10 +92,6 @@ func newFieldSizeError(byteCount int) error {
 	return fmt.Errorf("a read request or a request id has %d bytes, limit %d", byteCount, maxReadRequestBytes)
 }
 
-func newOverloadError(resource string, limit int) error {
-	return fmt.Errorf("%w: the limit of %d %s is reached", service.ErrOverloaded, limit, resource)
-}
-
 // invalidTransactionsError refuses a request because of one or more of its transactions.
 type invalidTransactionsError []*nerovav1.InvalidTransaction
 

@@ -31,7 +31,7 @@ func (a *ledgerAPI) waitForSharedTime(
 	if err := a.checkRead(ctx, &nerovav1.GetHistoryRequest{}); err != nil {
 		return err
 	}
-	if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
+	if err := getCall(ctx).checkSharedWait(); err != nil {
 		return convertError(err)
 	}
 	isReached := func(progress *replica.Progress) bool {

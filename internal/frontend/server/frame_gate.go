@@ -2,12 +2,11 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"sync/atomic"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -20,11 +19,7 @@ const (
 	targetGateDelay  = 25 * time.Millisecond
 	gateOverloadTime = time.Second
 	pauseFactor      = 4
-	// maxGateDelay is the wait beyond which an overloaded node refuses the calls.
-	maxGateDelay = 400 * time.Millisecond
 )
-
-var errProcessorsOverloaded = fmt.Errorf("%w: its processors are busy with small requests", service.ErrOverloaded)
 
 // frameGate lets half of the processors start small frames and small unary writes. The Go scheduler has no priorities,
 // so thousands of clients would otherwise keep the commits and the replies from running (journal/admission.md).
@@ -57,10 +52,7 @@ func (g *frameGate) acquireSlot() (pause time.Duration, refusal error) {
 		return 0, nil
 	}
 	g.overloadEnd.Store(int64(now + gateOverloadTime))
-	if delay > maxGateDelay {
-		refusal = errProcessorsOverloaded
-	}
-	return pauseFactor * (delay - targetGateDelay), refusal
+	return pauseFactor * (delay - targetGateDelay), admission.ProcessorDelay.CheckDuration(delay)
 }
 
 func (g *frameGate) releaseSlot() { <-g.slots }
@@ -72,6 +64,6 @@ func delayRefusal(ctx context.Context, pause time.Duration) {
 		pause = min(pause, time.Until(deadline)/2-replyMargin)
 	}
 	if pause > 0 {
-		timing.Sleep(ctx, min(pause, pauseFactor*maxGateDelay))
+		timing.Sleep(ctx, min(pause, pauseFactor*admission.ProcessorDelay.GetDuration()))
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
 func TestGatePausesClientsAndThenRefusesOnlyUnderALastingOverload(t *testing.T) {
@@ -32,7 +33,8 @@ func TestGatePausesClientsAndThenRefusesOnlyUnderALastingOverload(t *testing.T) 
 		requireWait(0, 0, nil)
 		requireWait(2*gateOverloadTime, 0, nil)
 		requireWait(2*targetGateDelay, pauseFactor*targetGateDelay, nil)
-		requireWait(time.Second+targetGateDelay, pauseFactor*time.Second, errProcessorsOverloaded)
+		requireWait(time.Second+targetGateDelay, pauseFactor*time.Second,
+			admission.OverloadError{Limit: admission.ProcessorDelay, Usage: 1025})
 		requireWait(0, 0, nil)
 	})
 }
@@ -64,7 +66,8 @@ func TestUnaryAndRESTWritesPassTheGate(t *testing.T) {
 		// A request that arrives late does not wait long enough, so it is sent again with a longer block.
 		gate.overloadEnd.Store(int64(time.Hour))
 		statusCode := 0
-		for block := 2 * maxGateDelay; statusCode != http.StatusTooManyRequests && block < time.Minute; block *= 2 {
+		maxDelay := admission.ProcessorDelay.GetDuration()
+		for block := 2 * maxDelay; statusCode != http.StatusTooManyRequests && block < time.Minute; block *= 2 {
 			gate.slots <- struct{}{}
 			time.AfterFunc(block, gate.releaseSlot)
 			statusCode = sendRequest()

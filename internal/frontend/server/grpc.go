@@ -82,6 +82,10 @@ func receiveRequest(ctx context.Context, receive func(any) error, request any) e
 	}
 	defer encoded.Free()
 	current := getCall(ctx)
+	if !current.ticket.IsStream {
+		current.ticket.MarkBusy()
+	}
+	current.idleTime.Store(0)
 	defer current.connection.addStreamBytes(current.streamID, -(encoded.Len() + messageHeaderBytes), false)
 	return convertError(current.decodeRequest(ctx, encoded, request))
 }

@@ -43,6 +43,7 @@ func (c *call) readBody(request *http.Request) (*receivedBody, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.ticket.MarkBusy()
 	maxElementCount := min(bytes.Count(data, []byte{','}), nerovav1.MaxElementCount)
 	if err := c.reserveDecoding(request.Context(), len(data), maxElementCount); err != nil {
 		return nil, err

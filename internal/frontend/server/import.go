@@ -24,6 +24,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -50,7 +51,7 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	current.connection.importCount.Add(1)
 	defer current.connection.importCount.Add(-1)
 	grant, err := authorizeImport(&current.credential, request)
-	refusal := current.checkOpenCallCount(sharedWriteCallLimit)
+	refusal := admission.SharedWriteCalls.CheckUsage(current.budget.policy.Calls.GetUsage())
 	if !request.DryRun {
 		refusal = current.checkSharedWriteSlot()
 	}
@@ -198,7 +199,7 @@ func readImportRows(
 	current := getCall(ctx)
 	reserveMemory := func(byteCount int) error {
 		// The rest of the pool is for records and waiting reports, whose size is not known yet.
-		if limitBytes := current.budget.imports.limitBytes * 3 / 4; byteCount > limitBytes {
+		if limitBytes := current.budget.imports.limit.Max * 3 / 4; byteCount > limitBytes {
 			return status.Errorf(codes.InvalidArgument, "the import needs about %d MiB of memory, limit %d; "+
 				"split the file, or use \"nerova import\", which does so", byteCount>>20, limitBytes>>20)
 		}
@@ -237,7 +238,7 @@ func (c *call) reserveImport(ctx context.Context, byteCount int, request *nerova
 	if len(request.File) > 0 {
 		heldBytes = 2 * len(request.File) // the file and its decoded text
 	}
-	if heldBytes > c.budget.waitingImports.limitBytes {
+	if heldBytes > c.budget.waitingImports.limit.Max {
 		return err
 	}
 	waiting, err := c.budget.waitingImports.tryReserve(heldBytes)
@@ -328,7 +329,7 @@ func (n *importNode) ReserveMemory(byteCount int) error {
 	defer n.mutex.Unlock()
 	reserved := n.call.response
 	// resize would grant any size above the limit.
-	if limitBytes := reserved.pool.limitBytes; reserved.byteCount+byteCount > limitBytes {
+	if limitBytes := reserved.pool.limit.Max; reserved.byteCount+byteCount > limitBytes {
 		return status.Errorf(codes.InvalidArgument,
 			"the import's rows and their records need over %d MiB of memory; split the file", limitBytes>>20)
 	}

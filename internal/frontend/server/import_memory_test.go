@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/service"
 )
 
 func TestWaitingImportHoldsNoMemoryOfOtherRequests(t *testing.T) {
 	budget := newMemoryBudget()
-	running, err := budget.imports.tryReserve(budget.imports.limitBytes)
+	running, err := budget.imports.tryReserve(budget.imports.limit.Max)
 	require.NoError(t, err)
 	importFile := func(fileBytes int) error {
 		current := &call{budget: budget}
@@ -22,12 +23,12 @@ func TestWaitingImportHoldsNoMemoryOfOtherRequests(t *testing.T) {
 		defer current.releaseRequest()
 		return current.reserveImport(t.Context(), fileBytes, &nerovav1.ImportRequest{File: make([]byte, fileBytes)})
 	}
-	require.ErrorIs(t, importFile(budget.waitingImports.limitBytes), service.ErrOverloaded)
+	require.ErrorIs(t, importFile(budget.waitingImports.limit.Max), service.ErrOverloaded)
 
 	result := make(chan error, 1)
 	go func() { result <- importFile(1 << 20) }()
 	isUnused := func(pool *memoryPool) bool {
-		reserved, err := pool.tryReserve(pool.limitBytes)
+		reserved, err := pool.tryReserve(pool.limit.Max)
 		reserved.release()
 		return err == nil
 	}
@@ -41,7 +42,7 @@ func TestWaitingImportHoldsNoMemoryOfOtherRequests(t *testing.T) {
 }
 
 func TestImportCannotReserveMoreThanItsPool(t *testing.T) {
-	reserved, err := newMemoryPool("imports", 2<<20).tryReserve(1 << 20)
+	reserved, err := newMemoryPool(admission.Limit{Max: 2 << 20}).tryReserve(1 << 20)
 	require.NoError(t, err)
 	node := &importNode{call: &call{response: reserved}}
 	require.NoError(t, node.ReserveMemory(1<<20))

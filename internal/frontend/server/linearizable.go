@@ -45,7 +45,8 @@ func (a *ledgerAPI) waitForCatchUp(ctx context.Context) error {
 	}
 	if !a.options.WaitForCatchUp(ctx, consistencyTimeout) {
 		return status.Errorf(codes.DeadlineExceeded, "the restored company did not catch up within %s with an epoch "+
-			"that approves its restore; a read that is not linearizable (--local) shows the state so far", consistencyTimeout)
+			"that approves its restore (or an offline recovery has abandoned its entries; see nerova status); "+
+			"a read that is not linearizable (--local) shows the state so far", consistencyTimeout)
 	}
 	return nil
 }
@@ -60,7 +61,7 @@ func (a *ledgerAPI) findResponse(ctx context.Context, request *nerovav1.GetReque
 	if isCurrent || !isUndecided {
 		return response, err
 	}
-	if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
+	if err := getCall(ctx).checkSharedWait(); err != nil {
 		return response, err
 	}
 	if err := a.waitForCatchUp(ctx); err != nil {

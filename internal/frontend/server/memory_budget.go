@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
@@ -27,11 +28,13 @@ const (
 // stall alone, so that a stall refuses no other kind. The worst case is the sum of the limits,
 // replica.QueryMemoryBytes and the memory of replica.OutcomeSlotCount.
 type memoryBudget struct {
+	// policy counts the calls, and what they hold besides the pools.
+	policy admission.Policy
 	// received holds requests until they are decoded, and decoding holds them until they are admitted.
 	received *receiveBudget
 	decoding *memoryPool
-	// headers holds the large headers of authenticated calls, and anonymous the other HTTP requests.
-	headers, anonymous *memoryPool
+	// anonymous holds the HTTP requests that are not calls.
+	anonymous *memoryPool
 	// The other pools hold a call's memory until its response is sent.
 	writes                           [contract.Shared + 1]*memoryPool
 	points, pages, receipts, imports *memoryPool
@@ -46,40 +49,32 @@ type memoryBudget struct {
 }
 
 func newMemoryBudget() *memoryBudget {
-	const pagePoolBytes = 136 << 20
 	return &memoryBudget{
-		received:  newReceiveBudget(208 << 20),
-		headers:   newMemoryPool("large headers", 16<<20),
-		anonymous: newMemoryPool("requests without a credential", 8<<20),
-		decoding:  newMemoryPool("requests being decoded", 128<<20),
+		received:  &receiveBudget{limitBytes: admission.ReceiveMemory.Max, chargedBytes: map[*connection]int{}},
+		anonymous: newMemoryPool(admission.AnonymousMemory), decoding: newMemoryPool(admission.DecodingMemory),
 		writes: [...]*memoryPool{
-			contract.Private: newMemoryPool("private writes", 96<<20),
-			contract.Shared:  newMemoryPool("shared writes", 96<<20),
+			contract.Private: newMemoryPool(admission.PrivateWriteMemory),
+			contract.Shared:  newMemoryPool(admission.SharedWriteMemory),
 		},
-		points:         newMemoryPool("point reads", 128<<20),
-		pages:          newMemoryPool("pages", pagePoolBytes),
-		forwardedPages: newMemoryPool("pages for other nodes", 24<<20),
-		imports:        newMemoryPool("imports", 192<<20),
-		waitingImports: newMemoryPool("waiting imports", 24<<20),
-		receipts:       newMemoryPool("receipts", 256<<20),
-
-		sharedPageQuota: newMemoryPool("pages of shared data", pagePoolBytes-jsonPageWorkingBytes),
+		points: newMemoryPool(admission.PointReadMemory), receipts: newMemoryPool(admission.ReceiptMemory),
+		pages: newMemoryPool(admission.PageMemory), sharedPageQuota: newMemoryPool(admission.SharedPageMemory),
+		imports: newMemoryPool(admission.ImportMemory), waitingImports: newMemoryPool(admission.WaitingImportMemory),
+		forwardedPages: newMemoryPool(admission.ForwardedPageMemory),
 	}
 }
 
 // memoryPool is one part of a memoryBudget.
 type memoryPool struct {
-	name       string
-	limitBytes int
-	free       *semaphore.Weighted
+	limit admission.Limit
+	free  *semaphore.Weighted
 
 	mutex sync.Mutex
 	// unsent holds each *reservation that waits for its client, oldest first.
 	unsent list.List
 }
 
-func newMemoryPool(name string, limitBytes int) *memoryPool {
-	return &memoryPool{name: name, limitBytes: limitBytes, free: semaphore.NewWeighted(int64(limitBytes))}
+func newMemoryPool(limit admission.Limit) *memoryPool {
+	return &memoryPool{limit: limit, free: semaphore.NewWeighted(int64(limit.Max))}
 }
 
 // reservation is memory of a pool. One goroutine owns it until beginSending; release is safe for concurrent use.
@@ -106,7 +101,7 @@ func (p *memoryPool) reserve(ctx context.Context, byteCount int) (*reservation, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
 	defer cancel()
-	byteCount = min(byteCount, p.limitBytes)
+	byteCount = min(byteCount, p.limit.Max)
 	go func() {
 		for timing.Sleep(ctx, evictionInterval) {
 			p.evictUnread(byteCount)
@@ -137,16 +132,16 @@ func (p *memoryPool) evictUnread(byteCount int) {
 	}
 }
 
-// resize changes the size, or returns an error that wraps service.ErrOverloaded.
+// resize changes the size, or returns an admission.OverloadError.
 func (r *reservation) resize(byteCount int) error {
 	pool := r.pool
-	growth := min(byteCount, pool.limitBytes) - r.byteCount
+	growth := min(byteCount, pool.limit.Max) - r.byteCount
 	if growth < 0 {
 		pool.free.Release(int64(-growth))
 	} else if growth > 0 && !pool.free.TryAcquire(int64(growth)) {
 		pool.evictUnread(growth)
 		if !pool.free.TryAcquire(int64(growth)) {
-			return newOverloadError("bytes for "+pool.name, pool.limitBytes)
+			return admission.OverloadError{Limit: pool.limit}
 		}
 	}
 	r.byteCount += growth

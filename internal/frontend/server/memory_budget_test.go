@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -14,9 +15,9 @@ import (
 	"google.golang.org/grpc"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
@@ -31,7 +32,7 @@ func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
 func TestOrdinaryJSONPageNeedsNoMoreThanItHasWaitedFor(t *testing.T) {
 	current := &call{budget: newMemoryBudget(), isJSON: true}
 	require.NoError(t, current.reservePage(t.Context()))
-	_, err := current.budget.pages.tryReserve(current.budget.pages.limitBytes - current.response.byteCount)
+	_, err := current.budget.pages.tryReserve(current.budget.pages.limit.Max - current.response.byteCount)
 	require.NoError(t, err)
 	record := &nerovav1.Record{Key: "booking/1", Value: bytes.Repeat([]byte("a"), 200), Version: 1}
 	page := &nerovav1.ListRecordsResponse{Records: slices.Repeat([]*nerovav1.Record{record}, 10_000)}
@@ -41,7 +42,7 @@ func TestOrdinaryJSONPageNeedsNoMoreThanItHasWaitedFor(t *testing.T) {
 func TestPageForAnotherNodeDoesNotWaitForThePagesOfClients(t *testing.T) {
 	forwarded := &call{budget: newMemoryBudget()}
 	forwarded.credential.peerGrant = &token.Grant{Name: "node2", Level: token.LevelRead}
-	_, err := forwarded.budget.pages.tryReserve(forwarded.budget.pages.limitBytes)
+	_, err := forwarded.budget.pages.tryReserve(forwarded.budget.pages.limit.Max)
 	require.NoError(t, err)
 	require.NoError(t, forwarded.reservePage(t.Context()))
 	require.Equal(t, pageWorkingBytes, forwarded.response.byteCount)
@@ -53,7 +54,7 @@ func TestJSONTextIsChargedBeforeItIsBuilt(t *testing.T) {
 		record := &nerovav1.Record{Value: bytes.Repeat([]byte(character), 1<<20)}
 		return (&call{budget: budget, isJSON: true}).reserveJSON(t.Context(), record)
 	}
-	for range budget.points.limitBytes / (2 * 6 << 20) {
+	for range budget.points.limit.Max / (2 * 6 << 20) {
 		require.NoError(t, reserveRecord("<"))
 	}
 	require.ErrorIs(t, reserveRecord("<"), service.ErrOverloaded)
@@ -61,7 +62,7 @@ func TestJSONTextIsChargedBeforeItIsBuilt(t *testing.T) {
 }
 
 func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
-	pool := newMemoryPool("pages", pageWorkingBytes)
+	pool := newMemoryPool(admission.Limit{Max: pageWorkingBytes})
 	server := startTestServer(t, func(server *Server) { server.budget.pages = pool })
 	for _, ending := range []string{"read", "cancel", "disconnect", "evict"} {
 		connection := server.openConnection(t)
@@ -90,7 +91,7 @@ func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
 		}
 		waitForUnsentCount(t, pool, 0)
 	}
-	_, err := pool.reserve(t.Context(), pool.limitBytes)
+	_, err := pool.reserve(t.Context(), pool.limit.Max)
 	require.NoError(t, err)
 }
 
@@ -99,15 +100,15 @@ func TestIdleCallsAreChargedToTheMemoryBudget(t *testing.T) {
 	budget := newMemoryBudget()
 	socket := newConnectionTable(1, budget.received).admit(nil, nil)
 	usedBytes := 0
-	for socket.beginCall() == nil {
+	for (&call{budget: budget, connection: socket}).admitCall(&token.Grant{Name: strconv.Itoa(usedBytes)}) == nil {
 		usedBytes += idleCallBytes
 	}
 	for _, pool := range []*memoryPool{budget.pages, budget.receipts, budget.imports} {
-		if _, err := pool.tryReserve(pool.limitBytes); err == nil {
-			usedBytes += pool.limitBytes
+		if _, err := pool.tryReserve(pool.limit.Max); err == nil {
+			usedBytes += pool.limit.Max
 		}
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, usedBytes, budgetBytes) })
+	require.LessOrEqual(t, usedBytes, budgetBytes)
 }
 
 func TestIdleConnectionsGiveWayToNewOnes(t *testing.T) {
@@ -159,7 +160,7 @@ func TestPageWhoseTextOutgrowsAFullPoolIsNotRefused(t *testing.T) {
 	current := &call{budget: newMemoryBudget(), isJSON: true}
 	pages := current.budget.pages
 	require.NoError(t, current.reservePage(t.Context()))
-	_, err := pages.tryReserve(pages.limitBytes - jsonPageWorkingBytes)
+	_, err := pages.tryReserve(pages.limit.Max - jsonPageWorkingBytes)
 	require.NoError(t, err)
 	page := &nerovav1.ListRecordsResponse{Records: []*nerovav1.Record{{Value: make([]byte, maxPageBytes)}}}
 	require.NoError(t, current.reserveJSON(t.Context(), page))

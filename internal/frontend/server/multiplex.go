@@ -83,7 +83,7 @@ func (a *ledgerAPI) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	m.reference = new(atomic.Pointer[multiplexer])
 	m.reference.Store(m)
 	defer m.reference.Store(nil)
-	m.writeCounter = &streamWriteCounter{table: m.call.connection.table}
+	m.writeCounter = &streamWriteCounter{abandoned: &m.call.budget.policy.AbandonedWrites}
 	defer m.writeCounter.markEnded()
 	defer m.discardReplies()
 	go func() {
@@ -360,6 +360,7 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 		encoded.Free()
 		return err
 	}
+	m.call.idleTime.Store(0)
 	return m.stream.SendMsg(encoded)
 }
 

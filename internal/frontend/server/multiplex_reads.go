@@ -72,7 +72,7 @@ func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string)
 // deferReads runs calls on a new goroutine, once the node satisfies consistency. Later writes would wait
 // while the receiver read.
 func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Consistency) {
-	release, err := m.api.readSlots.acquireSlots(len(calls), m.api.isPrivateRead(getReadRequest(calls[0]), consistency))
+	release, err := m.call.budget.policy.AdmitReads(len(calls), m.api.isPrivateRead(getReadRequest(calls[0]), consistency))
 	if err != nil {
 		m.failCalls(calls, err)
 		return

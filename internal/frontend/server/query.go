@@ -105,7 +105,7 @@ func (a *ledgerAPI) waitForConsistency(ctx context.Context, consistency service.
 		return nil
 	}
 	if slices.ContainsFunc(consistency.MinimumPositions, ledger.Position.IsShared) {
-		if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
+		if err := getCall(ctx).checkSharedWait(); err != nil {
 			return err
 		}
 	}
@@ -195,12 +195,12 @@ func runRead[Response any](
 	}
 	// This also covers a call that waits after its first read, for a certificate, an anchor or the shared time.
 	if a.getStateScope(request) != contract.Private {
-		if err := getCall(ctx).checkOpenCallCount(sharedWaitCallLimit); err != nil {
+		if err := getCall(ctx).checkSharedWait(); err != nil {
 			return response, convertError(err)
 		}
 	}
 	isPrivate := a.isPrivateRead(request, consistency)
-	releaseRead, err := a.readSlots.acquireSlots(1, isPrivate)
+	releaseRead, err := getCall(ctx).budget.policy.AdmitReads(1, isPrivate)
 	if err != nil {
 		return response, convertError(err)
 	}
@@ -303,7 +303,7 @@ func (a *ledgerAPI) checkRead(ctx context.Context, request any) error {
 
 // admitScan takes a scan slot until release, and waits for the memory of the response.
 func (a *ledgerAPI) admitScan(ctx context.Context, request readRequest, isPrivate bool) (release func(), err error) {
-	releaseSlot, err := a.scanSlots.acquireSlots(1, isPrivate)
+	releaseSlot, err := getCall(ctx).budget.policy.AdmitScan(isPrivate)
 	if err != nil {
 		return nil, err
 	}

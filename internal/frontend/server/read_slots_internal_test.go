@@ -13,12 +13,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/service"
 )
 
 func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		api, budget := &ledgerAPI{scanSlots: newSlotPool("scans", maxScanCount, privateScanCount)}, newMemoryBudget()
+		api, budget := &ledgerAPI{}, newMemoryBudget()
 		admitScan := func(request readRequest) (release func(), err error) {
 			current := &call{budget: budget, isJSON: true}
 			ctx := context.WithValue(t.Context(), callKey{}, current)
@@ -26,8 +27,8 @@ func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
 			return func() { releaseScan(); current.releaseResponse() }, err
 		}
 		sharedRequest, startTime := &nerovav1.ListEntriesRequest{Linearizable: true}, time.Now()
-		outageEnd, results := make(chan struct{}), make(chan error, maxScanCount)
-		for range maxScanCount {
+		outageEnd, results := make(chan struct{}), make(chan error, admission.SharedScans.Max)
+		for range admission.SharedScans.Max {
 			go func() {
 				release, err := admitScan(sharedRequest)
 				if err == nil {
@@ -43,7 +44,7 @@ func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
 		close(outageEnd)
 		require.ErrorIs(t, sharedErr, service.ErrOverloaded)
 		require.NoError(t, privateErr)
-		for range maxScanCount {
+		for range admission.SharedScans.Max {
 			require.NoError(t, <-results)
 		}
 		require.Zero(t, time.Since(startTime))
@@ -52,7 +53,7 @@ func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
 
 func TestSecondScansOfCallsDoNotDeadlockWithNewScans(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		api, budget := &ledgerAPI{scanSlots: newSlotPool("scans", maxScanCount, 0)}, newMemoryBudget()
+		api, budget := &ledgerAPI{}, newMemoryBudget()
 		runScanOf := func(current *call) {
 			ctx := context.WithValue(t.Context(), callKey{}, current)
 			release, err := api.admitScan(ctx, &nerovav1.GetHistoryRequest{}, false)
@@ -62,7 +63,7 @@ func TestSecondScansOfCallsDoNotDeadlockWithNewScans(t *testing.T) {
 		}
 		var group sync.WaitGroup
 		startLastScan := func(current *call) { group.Go(func() { runScanOf(current); current.releaseResponse() }) }
-		holders, startTime := make([]*call, budget.pages.limitBytes/jsonPageWorkingBytes), time.Now()
+		holders, startTime := make([]*call, budget.pages.limit.Max/jsonPageWorkingBytes), time.Now()
 		for index := range holders {
 			holders[index] = &call{budget: budget, isJSON: true}
 			runScanOf(holders[index])
@@ -83,11 +84,10 @@ func TestSecondScansOfCallsDoNotDeadlockWithNewScans(t *testing.T) {
 func TestFailedScanKeepsNoPageMemory(t *testing.T) {
 	api := &ledgerAPI{
 		service: service.New(service.Options{}), scanWorkers: newWorkerLimit(time.Hour),
-		readSlots: newSlotPool("reads", 1, 0), scanSlots: newSlotPool("scans", 1, 0),
 	}
 	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
 	_, err := api.readReceipt(context.WithValue(t.Context(), callKey{}, current), &nerovav1.GetReceiptRequest{}, nil)
 	require.Equal(t, codes.Unavailable, status.Code(err))
-	_, err = current.budget.pages.tryReserve(current.budget.pages.limitBytes)
+	_, err = current.budget.pages.tryReserve(current.budget.pages.limit.Max)
 	require.NoError(t, err)
 }

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/credentials"
+
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
 const (
@@ -32,19 +35,12 @@ type receiveBudget struct {
 	chargedBytes map[*connection]int
 }
 
-func newReceiveBudget(limitBytes int) *receiveBudget {
-	return &receiveBudget{limitBytes: limitBytes, chargedBytes: map[*connection]int{}}
-}
-
-// maxHTTPBodyBytes of the budget are open to HTTP bodies.
-const maxHTTPBodyBytes = 128 << 20
-
 // addBodyBytes charges or releases bytes of HTTP bodies.
 func (b *receiveBudget) addBodyBytes(byteCount int) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if byteCount > 0 && (b.bodyBytes+byteCount > maxHTTPBodyBytes || b.totalBytes+byteCount > b.limitBytes) {
-		return newOverloadError("bytes of request bodies", maxHTTPBodyBytes)
+	if byteCount > 0 && (b.bodyBytes+byteCount > admission.HTTPBodyMemory.Max || b.totalBytes+byteCount > b.limitBytes) {
+		return admission.OverloadError{Limit: admission.HTTPBodyMemory}
 	}
 	b.bodyBytes += byteCount
 	b.totalBytes += byteCount
@@ -94,6 +90,12 @@ func (c *connection) openStream() (streamID uint32) {
 	}
 	meter.bytesByID[meter.lastOpenedID] = 0
 	return meter.lastOpenedID
+}
+
+func (c *connection) getStreamBytes(streamID uint32) int {
+	c.streams.mutex.Lock()
+	defer c.streams.mutex.Unlock()
+	return c.streams.bytesByID[streamID]
 }
 
 // addStreamBytes charges or credits an open stream. With isClosing, it credits all and forgets the stream. A closed
@@ -147,9 +149,15 @@ type frameReader struct {
 	// payloadBytes of the present frame are unread. After them, header collects the next frame's.
 	payloadBytes int
 	header       bytes.Buffer
+	// hasHeaderDeadline is set while a header block that is large or has several frames is incomplete.
+	hasHeaderDeadline, endsHeaderBlock bool
 }
 
 func (r *frameReader) Read(buffer []byte) (int, error) {
+	if r.hasHeaderDeadline && r.endsHeaderBlock && r.payloadBytes == 0 {
+		r.hasHeaderDeadline = false
+		_ = r.SetReadDeadline(time.Time{}) // It fails only on a closed connection.
+	}
 	byteCount, err := r.Conn.Read(buffer)
 	for data := buffer[:byteCount]; len(data) > 0; {
 		skippedBytes := min(r.payloadBytes, len(data))
@@ -170,7 +178,12 @@ func (r *frameReader) handleHeader() {
 	switch meter := &r.connection.streams; header.Type {
 	case http2.FrameData:
 		r.connection.addStreamBytes(header.StreamID, r.payloadBytes, false)
-	case http2.FrameHeaders:
+	case http2.FrameHeaders, http2.FrameContinuation:
+		r.endsHeaderBlock = header.Flags.Has(http2.FlagHeadersEndHeaders)
+		if !r.hasHeaderDeadline && (!r.endsHeaderBlock || r.payloadBytes > exemptReceiveBytes) {
+			r.hasHeaderDeadline = true
+			_ = r.SetReadDeadline(time.Now().Add(handshakeTimeout))
+		}
 		meter.mutex.Lock()
 		meter.lastOpenedID = header.StreamID
 		meter.mutex.Unlock()

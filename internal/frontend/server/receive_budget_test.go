@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -39,7 +40,7 @@ func (idleLedger) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 		err = stream.Send(&nerovav1.MultiplexResponse{})
 	}
 	<-stream.Context().Done()
-	return err
+	return cmp.Or(err, context.Cause(stream.Context()))
 }
 
 const mebibyte = 1 << 20

@@ -11,6 +11,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
@@ -144,14 +145,15 @@ func (a *ledgerAPI) waitForPrivateEntry(ctx context.Context, index uint64, timeo
 		return newInvalidArgument("wait_ms",
 			fmt.Errorf("%d exceeds the limit %d", timeout.Milliseconds(), maxChangeWait.Milliseconds()))
 	}
-	if !a.watchSlots.TryAcquire(1) {
-		return newOverloadError("watches", maxWatchCount)
+	release, err := getCall(ctx).budget.policy.Watches.AcquireUsage(1, admission.Watches)
+	if err != nil {
+		return err
 	}
-	defer a.watchSlots.Release(1)
+	defer release()
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()
-	err := a.waitWhileConnected(waitContext, func(progress *replica.Progress) bool {
+	err = a.waitWhileConnected(waitContext, func(progress *replica.Progress) bool {
 		return progress.PrivateSize > index
 	})
 	if err == nil || waitContext.Err() == nil {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
@@ -30,24 +29,17 @@ import (
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
 
-// Limits of a node's client listeners. Past a count, a call is refused with RESOURCE_EXHAUSTED.
+// Limits of a node's client listeners. Package admission has those that refuse a call.
 const (
 	maxStreamsPerConnection = 4096
-	// maxReadCount bounds the reads that are running or waiting for a position.
-	maxReadCount = 32_768
-	// maxScanCount bounds the running reads that return pages or receipts.
-	maxScanCount  = 64
-	maxWatchCount = 1024
-	// privateReadCount and privateScanCount further slots are only for private reads.
-	privateReadCount = nerovav1.MaxFrameCallCount
-	privateScanCount = 16
 	// maxReadRequestBytes is far above the size of any valid request without a list or a document.
 	maxReadRequestBytes = 8 << 10
 	// maxHeaderBytes bounds what is read before authentication. The default of gRPC is 16 MiB.
 	maxHeaderBytes = 64 << 10
 
+	// handshakeTimeout also bounds the arrival of headers.
 	handshakeTimeout = 10 * time.Second
-	// idleTimeout closes a connection with no call.
+	// idleTimeout closes a connection with no call, and ends a gRPC call whose client sends nothing.
 	idleTimeout = 2 * time.Minute
 	// keepaliveTimeout closes a gRPC connection with a ping or other data that is unacknowledged.
 	keepaliveTimeout = 20 * time.Second
@@ -109,8 +101,9 @@ type Server struct {
 	budget        *memoryBudget
 	connections   *connectionTable
 	// unaryGate is apart from the gate of the streams, whose clients obey a pause and would otherwise lose their share.
-	unaryGate *frameGate
-	stop      context.CancelFunc
+	unaryGate         *frameGate
+	streamIdleTimeout time.Duration
+	stop              context.CancelFunc
 }
 
 // ledgerAPI implements the Ledger service.
@@ -121,8 +114,6 @@ type ledgerAPI struct {
 	preparer *preparation.Preparer
 	// lifetime ends when the server starts to shut down.
 	lifetime                                context.Context
-	readSlots, scanSlots                    slotPool
-	watchSlots                              *semaphore.Weighted
 	scanWorkers, watchWorkers, pointWorkers workerLimit
 	frameGate                               *frameGate
 	views                                   listViews
@@ -153,19 +144,14 @@ func New(options Options) (*Server, error) {
 		budget:        budget,
 		connections:   newConnectionTable(getConnectionLimit(), budget.received),
 		unaryGate:     newFrameGate(),
-		stop:          stop,
+		stop:          stop, streamIdleTimeout: idleTimeout,
 		api: &ledgerAPI{
-			options:    options,
-			service:    options.Service,
-			lifetime:   lifetime,
-			preparer:   newPreparer(lifetime, options),
-			frameGate:  newFrameGate(),
-			readSlots:  newSlotPool("concurrent reads", maxReadCount, privateReadCount),
-			scanSlots:  newSlotPool("concurrent scans", maxScanCount, privateScanCount),
-			watchSlots: semaphore.NewWeighted(maxWatchCount),
-			scanWorkers: newWorkerLimit(
-				pageLease,
-			),
+			options:      options,
+			service:      options.Service,
+			lifetime:     lifetime,
+			preparer:     newPreparer(lifetime, options),
+			frameGate:    newFrameGate(),
+			scanWorkers:  newWorkerLimit(pageLease),
 			watchWorkers: newWorkerLimit(pageLease),
 			pointWorkers: newWorkerLimit(pointLease),
 		},

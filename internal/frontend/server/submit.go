@@ -399,12 +399,12 @@ func (a *ledgerAPI) waitForSubmission(ctx context.Context, done <-chan *submissi
 		return finished
 	case <-ctx.Done():
 	}
-	table := getCall(ctx).connection.table
+	policy := &getCall(ctx).budget.policy
 	if !getCall(ctx).isAbandonable || !errors.Is(context.Cause(ctx), context.Canceled) {
-		return table.waitForCancelledWrite(done)
+		return waitForCancelledWrite(policy, done)
 	}
 	go func() {
-		finished := table.waitForCancelledWrite(done)
+		finished := waitForCancelledWrite(policy, done)
 		defer finished.memory.release()
 		_, _ = a.finishSubmission(finished, new(resultStorage)) // It records the metrics.
 	}()

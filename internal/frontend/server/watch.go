@@ -11,6 +11,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 )
@@ -51,10 +52,11 @@ func (a *ledgerAPI) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger
 func (a *ledgerAPI) watchEntries(
 	ctx context.Context, request *nerovav1.WatchRequest, isJSON bool, send sendFunc,
 ) (err error) {
-	if !a.watchSlots.TryAcquire(1) {
-		return newOverloadError("watches", maxWatchCount)
+	release, err := getCall(ctx).budget.policy.Watches.AcquireUsage(1, admission.Watches)
+	if err != nil {
+		return err
 	}
-	defer a.watchSlots.Release(1)
+	defer release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()

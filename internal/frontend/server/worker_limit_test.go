@@ -30,7 +30,6 @@ func TestBlockedReadHoldsItsSlotForOneLease(t *testing.T) {
 func TestPointReadsWaitForAWorkerSlot(t *testing.T) {
 	api := &ledgerAPI{
 		service:      service.New(service.Options{}),
-		readSlots:    newSlotPool("reads", 1, 0),
 		pointWorkers: workerLimit{semaphore.NewWeighted(1), time.Hour},
 	}
 	request := &nerovav1.GetRecordRequest{Key: "a"}

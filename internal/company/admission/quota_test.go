@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"testing"
@@ -16,9 +16,9 @@ func TestReplayOfOrderedBatchesLeavesNoQuotaDebt(t *testing.T) {
 	const batchCount = 1000
 	progress := replica.Progress{Company: "company0", Keyring: consortiumtest.New("pbft", 4, 1).Keyring}
 	body := ledger.AppendTransaction(nil, ledger.Transaction{Payload: make([]byte, 50_000)})
-	quota, now := newQuotaDebt(nil), time.Now()
+	quota, now := NewQuota(nil, nil), time.Now()
 	applyEvent := func(event agentlog.Event) {
-		quota.handleApplied(now, &replica.Output{Progress: progress, Agent: []agentlog.Event{event}})
+		quota.HandleApplied(now, &replica.Output{Progress: progress, Agent: []agentlog.Event{event}})
 	}
 	var headers []ledger.BatchHeader
 	for offset := range uint64(batchCount) {
@@ -26,7 +26,7 @@ func TestReplayOfOrderedBatchesLeavesNoQuotaDebt(t *testing.T) {
 		applyEvent(agentlog.BatchCreated{Batch: ledger.Batch{BatchHeader: headers[offset], Body: body}})
 	}
 	applyEvent(agentlog.SlotApplied{Batches: headers[:batchCount/2]})
-	require.InDelta(t, 11, quota.addDebt(now, 0).Seconds(), 0.5, "10 s of quota still wait in the outbox")
+	require.InDelta(t, 11, quota.GetDebt(now, &progress).Seconds(), 0.5, "10 s of quota still wait in the outbox")
 	applyEvent(agentlog.SlotApplied{Batches: headers[batchCount/2:]})
-	require.Less(t, quota.addDebt(now, 0), maxQuotaDebt)
+	require.Less(t, quota.GetDebt(now, &progress), QuotaDebt.GetDuration())
 }
