@@ -18,11 +18,11 @@ func TestGuaranteesNameExistingTests(t *testing.T) {
 			isDeclared[path.Base(path.Dir(name))+"."+match[1]] = true
 		}
 	})
-	page, err := os.ReadFile("../../docs/guarantees.md")
+	page, err := os.ReadFile("../README.md")
 	require.NoError(t, err)
 	names := regexp.MustCompile(`\w+\.Test\w+`).FindAllString(string(page), -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
-		assert.True(t, isDeclared[name], "docs/guarantees.md names %s, which does not exist", name)
+		assert.True(t, isDeclared[name], "test/README.md names %s, which does not exist", name)
 	}
 }

@@ -25,9 +25,12 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 			expected = append(expected, findTestsThatReach(file, "ExpectFailure")...)
 		}
 	})
-	page, err := os.ReadFile("../../docs/known-issues.md")
-	require.NoError(t, err)
-	names := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1)
+	var names []string
+	for _, path := range []string{"known-issues.md", "guarantees.md", "operate/old-rule-versions.md"} {
+		page, err := os.ReadFile("../../docs/" + path)
+		require.NoError(t, err)
+		names = append(names, regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1)...)
+	}
 	slices.Sort(names)
 	assert.ElementsMatch(t, expected, slices.Compact(names))
 }

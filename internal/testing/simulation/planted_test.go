@@ -102,6 +102,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", bug.writeOverlay(t), "-vet=off", ".", "-run",
 				"^"+cmp.Or(bug.test, "TestSeeds")+"$", "-seeds", "5000")
 			output, err := command.CombinedOutput()
