@@ -1,0 +1,114 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and the wrong guesses. A file describes its own time;
+the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note for each bug that was fixed up to release 0.3.0.
+
+## Between companies
+
+- [Which of CAPER's three global orderings](global-ordering.md)
+- [Two global engines on one core](global-engines.md)
+- [Weaving without reserved positions](weaving.md)
+- [Pacing blocks](block-pacing.md)
+- [The path of a handoff](handoff-path.md)
+- [Replacing a dead, slow or censoring proposer](proposer-replacement.md)
+- [Links between companies over real networks](links.md)
+- [Ordering over real links](real-links.md)
+- [Catching a company up from the others](company-catch-up.md)
+- [Governance and quota debt](quota-debt.md)
+- [A shared time that is ahead](shared-time.md)
+- [Certificates and key rotation](certificates.md)
+- [State commitments and joining from a snapshot](state-commitments.md)
+- [Rule versions](rule-versions.md)
+- [Readiness and offline recovery](dead-ends.md)
+
+## Inside a company
+
+- [One write pipeline, and forwarding without a resend timer](write-pipeline.md)
+- [Admission under overload](admission.md)
+- [Refusals that pass through the log](final-refusals.md)
+- [The memory of requests and responses](request-memory.md)
+- [Request id expiry](request-id-expiry.md)
+- [Two lanes](two-lanes.md)
+- [What a local engine does, and what its host does](local-engine-seam.md)
+- [Multi-Paxos as the second local engine](paxos.md)
+- [Sending each entry at once only to a quorum](quorum-replication.md)
+- [Relaying the log through followers](relaying.md)
+- [One rule for choosing the leader, and timeouts that grow](leader-choice.md)
+- [Detecting a failed or unfit leader](failover.md)
+- [Voting with a disk that may be old](stale-disks.md)
+- [Detecting stalled writes](stall-detection.md)
+- [Transport between nodes and companies](transport.md)
+- [Operations](operations.md)
+
+## Storage and repair
+
+- [The write-ahead log](write-ahead-log.md)
+- [Failed syncs](failed-syncs.md)
+- [The chain's segment format](chain-format.md)
+- [Compressing a private value once](precompressed-blocks.md)
+- [The state store](state-store.md)
+- [Own tables in place of Pebble](state-tables.md)
+- [The resident row table](row-table.md)
+- [What the contracts store](contract-state.md)
+- [Copying a node's storage](catch-up.md)
+- [Finding a node that differs, and repairing a log](comparing-nodes.md)
+- [Repair that never makes things worse](repair.md)
+
+## Backup and restore
+
+- [Archive and backup](archive-and-backup.md)
+- [Continuous backup](continuous-backup.md)
+- [Lineages](lineages.md)
+- [Restore ids](restore-ids.md)
+- [Recovery ids](recovery-ids.md)
+- [Rejoining with abandoned entries](rewinds.md)
+
+## Custody, import and clients
+
+- [Custody's second rule version](custody-rules.md)
+- [Confidential details](confidential-details.md)
+- [Disclosures](disclosures.md)
+- [Bookings: increments, history and a feed](bookings.md)
+- [Lists and reads of records](record-reads.md)
+- [Reads that made the ledger grow](reads-that-write.md)
+- [Importing a file at most once](import.md)
+- [Comparing a file with the ledger](import-on-the-node.md)
+- [Import: stored facts instead of stored guesses](import-facts.md)
+- [The structure of a CSV file, and typed shared values](csv-structure.md)
+- [The client API and the SDK's batching](client-api.md)
+- [Which node a client uses](client-placement.md)
+- [The Python client](python-client.md)
+- [The console's states and refreshes](console.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Capacity and latency on one machine](performance.md)
+- [The CPU cost of one apply](apply-cost.md)
+- [The cost of a commit, and what limits 45 machines](commit-cost.md)
+- [What the correctness fixes cost](cost-of-fixes.md)
+- [Why one machine needs more cores than under 0.1.0](regression.md)
+- [Scale on separate machines](scale.md)
+- [Workloads other than the standard mix](width.md)
+- [The peer benchmark](peers.md)
+- [The figures of release 0.1.0](figures-0.1.md)
+- [The failures at scale, at their size](cases-at-full-size.md)
+- [The workload generator](workload-generator.md)
+- [The aged mix, its backlog, and the balance of containers](aged-mix-and-backlog.md)
+
+## Tests and reviews
+
+- [The simulator](simulation.md)
+- [The history checker](history-checker.md)
+- [The local cluster and fault injection](local-cluster.md)
+- [Rare test failures](flaky-tests.md)
+- [Limits without a fix](limits-without-a-fix.md)
+- [Design review](design-review.md)
+- [Safety review](safety-review.md)
+- [What one or two lying members can do under rule version 2](protocol-review.md)
+- [Library review](library-review.md)
+- [Review of the tests that changed after 0.1.0](test-review.md)
+- [First use](first-use.md)
+- [A check from the manual alone](user-check.md)
+- [An independent check of the promises](independent-check.md)
+- [An independent check of the changes after 0.1.0](independent-check-0.2.md)
