@@ -32,8 +32,22 @@ sender's present epoch instead would reject each pending reference, also one to 
 
 ## Container versions
 
-They still repeat. A version is a counter in the container's fixed-size row, grows by 1 as documented, and selects the
-history's skip links. A random jump at the first move after a recovery would need a wider row. It was not built.
+A version was a plain counter, so a stored `expected_version` of a lost transfer matched its replacement. We first
+believed that a fix needs a wider row. But the counter has 48 bits, and a container has only thousands of moves.
+
+| Option | Result |
+|---|---|
+| Add an offset in the API, as for records | Entries and receipts would show other versions than reads, and a condition needs the index of the last change, which the row lacks. |
+| Change every version at the recovery | It also fails each pending condition on a move that the recovery keeps. |
+| The number of recoveries in the high bits | Two recoveries from one base share it. |
+| **Jump at a container's first change after a recovery** | Chosen. A version below the present base shows that the jump is due, so the row needs no flag. |
+
+Each recovery raises the base by 2^28 plus 8 times the low 33 bits of its id, which allows for over 2,000 recoveries.
+A lost version can match only if the container had 2^28 changes, or with a probability of at most 2^-30 after two
+recoveries from one base. Without a recovery no byte changes. After one, the varint in an output is about 5 bytes longer.
+
+The jump keeps the version modulo 8, which selects the skip links. A first registration jumps too, since another
+company may have made the lost one. Three checks took version 1 for "never moved", and the load generator required steps of 1.
 
 ## A pending request after a recovery is late, not lost
 

@@ -45,6 +45,7 @@ type vectorEntry struct {
 type vectorRecord struct {
 	Operation        string   `json:"operation"`
 	Action           string   `json:"action"`
+	Version          uint64   `json:"version"`
 	Company          string   `json:"company,omitempty"`
 	ReferenceIndex   uint64   `json:"reference_index,omitempty"`
 	DisclosedIndexes []uint64 `json:"disclosed_indexes,omitempty"`
@@ -94,7 +95,7 @@ func (b *vectorBuilder) finishHistory() vectorHistory {
 			Operation: record.Operation.Kind.String(), Action: record.Output.Action.String(),
 			Company: record.Operation.Company, ReferenceIndex: record.Output.Reference, State: string(record.State),
 			ChangedBy: record.ChangedBy, IsEffective: record.IsEffective, IsConfidential: !record.EventAccess.IsReadable(),
-			Remark: record.Event.Remark,
+			Remark: record.Event.Remark, Version: record.Output.Version,
 		}
 		for _, key := range record.Operation.DisclosedKeys {
 			expected.DisclosedIndexes = append(expected.DisclosedIndexes, key.Index)

@@ -141,6 +141,6 @@ func (e *execution) recordMovement() contract.Outcome {
 		container.flags |= flagWasOutside
 	}
 	container.OutsideParty = e.operation.Event.OutsideParty
-	container.Version++
+	e.advanceVersion()
 	return e.commit(ActionMoved)
 }

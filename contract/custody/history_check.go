@@ -19,8 +19,8 @@ func (c *Container) mayAdmitStaleEvent(eventTime int64) bool {
 
 // mayHaveTransferAt reports whether a recorded transfer can have eventTime although the row's latest move is earlier.
 // The clocks of a round can lag behind that transfer's, and an edit or a claimed future time lowers the row's time.
-func (c *Container) mayHaveTransferAt(eventTime int64) bool {
-	return c.Version > 1 && (c.flags.has(flagAmended) || c.latestSecond == 0 ||
+func (c *Container) mayHaveTransferAt(config *consortium.Config, eventTime int64) bool {
+	return c.HasMoved(config) && (c.flags.has(flagAmended) || c.latestSecond == 0 ||
 		eventTime <= convertToMilli(c.latestSecond+1)+liveReportSpan.Milliseconds())
 }
 
@@ -43,7 +43,7 @@ func (f *Forecast) FindStaleBound(container *Container, origin string, operation
 	case mayBeOutOfOrder:
 		// A return is recognised by the two custodies before it.
 		projection, err = f.projectTenures(container, 2, eventTime)
-	case container.mayHaveTransferAt(eventTime):
+	case container.mayHaveTransferAt(f.Clock.Config, eventTime):
 		projection, err = f.project(container.Number, container.LastIndex, math.MaxInt64, newRoundSearch(eventTime))
 	default:
 		return 0, nil

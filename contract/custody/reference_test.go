@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestReferenceMustCarryTheRecoveryIDOfItsEntry(t *testing.T) {
@@ -28,13 +27,4 @@ func TestReferenceMustCarryTheRecoveryIDOfItsEntry(t *testing.T) {
 	s.requireRejection(CodeLostReference, customs, Operation{Kind: KindRelease, Reference: keptIndex, RecoveryID: lostID})
 	s.commit(customs, Operation{Kind: KindRelease, Reference: keptIndex})
 	s.commit(customs, Operation{Kind: KindRelease, Reference: reusedIndex, RecoveryID: recoveryID})
-}
-
-func TestContainerVersionThatARecoveryLostNamesNoOtherMove(t *testing.T) {
-	_, lost := newScenarioWithVersion(t, consortium.RuleVersion4).commit(carrier, newHandoff(port, Event{Type: "GTIN"}))
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
-	index, _ := s.commit(customs, Operation{Kind: KindRemark, Event: Event{Remark: "kept"}})
-	s.Config.Recoveries = []consortium.Recovery{{Index: index + 1, ID: 50_000}}
-	_, current := s.commit(carrier, newHandoff(port, Event{Type: "DISC"}))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, lost.Version, current.Version) })
 }

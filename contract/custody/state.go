@@ -85,7 +85,7 @@ type Container struct {
 	Holder string
 	// Version is 1 after the first registration, and grows by 1 with each change of the holder or the offer, and each
 	// movement. Remarks, holds, requests and corrections leave it alone, so a third company cannot fail a handoff's
-	// ExpectedVersion.
+	// ExpectedVersion. From rule version 4 on, it jumps after an offline recovery.
 	Version uint64
 	// LastIndex is the latest entry of the container's history.
 	LastIndex uint64

@@ -65,7 +65,7 @@ func (e *execution) handOff() contract.Outcome {
 	}
 	e.clearOffer()
 	e.container.Offer = offer
-	e.container.Version++
+	e.advanceVersion()
 	e.storeOffer()
 	return e.commit(ActionOffered)
 }
@@ -148,7 +148,7 @@ func (e *execution) answer() contract.Outcome {
 		return e.accept(offer)
 	}
 	e.clearOffer()
-	container.Version++
+	e.advanceVersion()
 	return e.commitRefusal(offer)
 }
 
@@ -266,7 +266,7 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 	e.output.PreviousHolderIndex = container.HolderIndex
 	container.HolderIndex, container.TransferIndex = e.Index, e.Index
 	container.movementIndex = e.Index
-	container.Version++
+	e.advanceVersion()
 }
 
 func (e *execution) storeOffer() {

@@ -23,6 +23,7 @@ def describe_record(entry: VerifiedEntry, status: CustodyStatus) -> dict[str, ob
     fields = {
         "operation": payload.operation,
         "action": output.action,
+        "version": output.version,
         "company": payload.company,
         "reference_index": output.reference_index,
         "disclosed_indexes": list(payload.disclosed_indexes),

@@ -166,7 +166,8 @@ func (c *containerImport) findLegacyEntry(history *reconciler.Input, move *legac
 		isCreation := slices.Contains([]custody.Kind{
 			custody.KindRegister, custody.KindHandoff, custody.KindReceive, custody.KindMovement,
 		}, sent.Kind)
-		return isCreation && record.Origin == c.company && record.Output.Version == move.ContainerVersion+1 &&
+		return isCreation && record.Origin == c.company &&
+			custody.CountVersionChanges(move.ContainerVersion, record.Output.Version) == 1 &&
 			(move.Report != nil || strings.EqualFold(move.Shared.To, sent.Company) || sent.Kind == custody.KindReceive) &&
 			slices.ContainsFunc(append(move.Reports, legacyReport{Shared: move.Shared}), func(report legacyReport) bool {
 				return strings.EqualFold(report.Shared.GetEventType(), sent.Event.Type) &&

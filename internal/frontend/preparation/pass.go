@@ -145,7 +145,7 @@ func (p *pass) setEarliestTime(next *item, container *custody.Container) (err er
 	operation := &next.operation
 	clock, eventTime := p.forecast.Clock, operation.Event.Time
 	// Rule version 3 drops the bound after a correction, which a container that has only been registered cannot need.
-	isDropped := p.hasRuleVersion3() && container.Version > 1
+	isDropped := p.hasRuleVersion3() && container.HasMoved(clock.Config)
 	mayLackBound := isDropped || p.HasVersion1History || len(clock.Config.TimeCorrections) > 0
 	isMove := mayBeStale(next, p.now) &&
 		(operation.Kind != custody.KindMovement || container.Holder == p.Opener.Company)

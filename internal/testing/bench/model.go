@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"sync"
+
+	"github.com/nerova-freight/ledger/contract/custody"
 )
 
 // maxViolationMessageCount limits the violations that a Report describes.
@@ -302,8 +304,8 @@ func (m *containerModel) finishHandoffs(handoffs ...*Operation) {
 	switch {
 	case countByStatus[StatusOK] > 1:
 		m.violations.addViolation("%s: two rival handoffs of %s both committed", sender, winner.Key)
-	case result.Status == StatusOK &&
-		(result.Version != container.version+1 || result.Holder != winner.Receiver || result.Index <= container.lastIndex):
+	case result.Status == StatusOK && (custody.CountVersionChanges(container.version, result.Version) != 1 ||
+		result.Holder != winner.Receiver || result.Index <= container.lastIndex):
 		m.violations.addViolation("%s: handoff of %s gave version %d and holder %s at index %d, expected version %d and "+
 			"holder %s after index %d",
 			sender, winner.Key, result.Version, m.getName(result.Holder), result.Index, container.version+1,
@@ -347,7 +349,7 @@ func (m *containerModel) finishRead(read *Operation) {
 	}
 	isCorrect := result.Status == StatusOK && result.Version >= read.minimumVersion
 	holder := int8(result.Holder)
-	switch age := int64(container.version) - int64(result.Version); {
+	switch age := custody.CountVersionChanges(result.Version, container.version); {
 	case age < 0:
 		isCorrect = isCorrect && age == -1 && holder != NoCompany &&
 			(holder == container.receivers[0] || holder == container.receivers[1])

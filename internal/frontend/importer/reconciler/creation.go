@@ -126,11 +126,11 @@ func (t *task) checkIdentity() {
 	}
 }
 
-// checkStaleRow holds an undated row of an earlier import, for which no event time shows that it is outdated. A
-// container at version 1 has never moved.
+// checkStaleRow holds an undated row of an earlier import, for which no event time shows that it is outdated.
 func (t *task) checkStaleRow() {
 	version, attemptVersion := t.DryRun.Container.Version, t.getEntry(t.Latest).AttemptVersion
-	if t.record == nil && t.Time.IsZero() && t.Creator.Mode != importfile.ModeRegister && version > 1 && t.canRunNow() &&
+	if t.record == nil && t.Time.IsZero() && t.Creator.Mode != importfile.ModeRegister &&
+		t.DryRun.Container.HasMoved(t.Config) && t.canRunNow() &&
 		attemptVersion != version+1 && (attemptVersion != 0 || !t.isRequested) {
 		t.holdUntilApplied(CodeStaleRow, "an earlier import did not commit this row, and the container may have moved since")
 	}
