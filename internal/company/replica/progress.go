@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
 
@@ -25,6 +26,8 @@ type Progress struct {
 	Rules   Rules
 	// Applied is the last marked slot. It holds the size of the shared chain that queries show.
 	Applied ledger.Checkpoint
+	// AppliedConfig is the configuration after that slot. Keyring gets a new one only with the slot's certificate.
+	AppliedConfig *consortium.Config
 	// SharedTime is the time of that slot, in Unix milliseconds.
 	SharedTime int64
 	// Executed is the last slot that this node's shared lane has executed. It can be before or after Applied.
@@ -65,10 +68,15 @@ func (p *Progress) GetSize(scope contract.Scope) uint64 {
 	return p.Applied.Size
 }
 
+// getPositionConfig returns a configuration that lists the offline recovery of each applied entry.
+func (p *Progress) getPositionConfig() *consortium.Config {
+	return cmp.Or(p.AppliedConfig, p.Keyring.Config)
+}
+
 // GetPosition returns the position of the entry at index in the chain of scope.
 func (p *Progress) GetPosition(scope contract.Scope, index uint64) ledger.Position {
 	if scope == contract.Shared {
-		return ledger.GetSharedPosition(p.Keyring.Config, index)
+		return ledger.GetSharedPosition(p.getPositionConfig(), index)
 	}
 	return p.Lineages.GetPosition(p.Company, index)
 }
@@ -99,7 +107,7 @@ func (p *Progress) IsPositionDecided(position ledger.Position) bool {
 func (p *Progress) ResolvePosition(position ledger.Position) (contract.Scope, error) {
 	switch {
 	case position.IsShared():
-		return contract.Shared, ledger.CheckSharedPosition(p.Keyring.Config, p.Applied.Size, position)
+		return contract.Shared, ledger.CheckSharedPosition(p.getPositionConfig(), p.Applied.Size, position)
 	case position.Company != p.Company:
 		return 0, fmt.Errorf("position %s is not in the ledger of %s", position, p.Company)
 	case !p.Lineages.ContainsPosition(position):

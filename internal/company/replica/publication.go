@@ -51,7 +51,7 @@ func (r *Replica) publishProgress() Progress {
 			OutboxBatchCount: len(r.outbox.batches), OutboxBytes: r.outbox.byteCount, UnknownBatches: r.unknownBatches,
 			Restore:          r.getRestore(),
 			OpenExpiryBucket: r.requests.clock.getOpenUndatedBucket(), ForgottenIDTime: r.requests.getForgottenTime(),
-			Rewinds: r.rewinds, AbandonedIndex: r.abandonedIndex,
+			Rewinds: r.rewinds, AbandonedIndex: r.abandonedIndex, AppliedConfig: r.marked.Config,
 			LastBatchNumber: r.outbox.lastNumber, DeferralCount: r.deferred.lastNumber,
 		},
 		executedTime: s.position.Time, hasVersion1Requests: r.requests.hasVersion1Rows(),

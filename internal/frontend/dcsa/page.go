@@ -6,10 +6,10 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
-	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
 // maxRetractedCount ends a page, so that the header with these identifiers stays below 4 KiB.
@@ -17,8 +17,9 @@ const maxRetractedCount = 100
 
 // page is one response of the feed.
 type page struct {
-	filter  *filter
-	keyring *consortium.Keyring
+	filter *filter
+	// progress is that of the start of the scan.
+	progress *replica.Progress
 
 	events []*event
 	// retractedIDs are the identifiers of earlier events that the page's entries correct or withdraw.
@@ -31,12 +32,12 @@ type page struct {
 }
 
 func (p *page) deriveEventID(index uint64) string {
-	return deriveID(p.keyring.ID.String(), ledger.GetSharedPosition(p.keyring.Config, index).String())
+	return deriveID(p.progress.Keyring.ID.String(), p.progress.GetPosition(contract.Shared, index).String())
 }
 
 // moveCursor marks the entries through lastIndex, and changeCount changes of the next one, as examined.
 func (p *page) moveCursor(lastIndex uint64, changeCount int) {
-	p.cursor = cursor{last: ledger.GetSharedPosition(p.keyring.Config, lastIndex), changeCount: changeCount}
+	p.cursor = cursor{last: p.progress.GetPosition(contract.Shared, lastIndex), changeCount: changeCount}
 }
 
 // addEntry adds the changes of the entry at index, which is in projection. It sets hasMore if they do not all fit.
@@ -61,7 +62,7 @@ func (p *page) retractVersion(index uint64) {
 
 // addChange reports false if the page is full.
 func (p *page) addChange(next change, commitTime int64) bool {
-	built := newEvent(p.keyring.ID.String(), next.record)
+	built := newEvent(p.progress.Keyring.ID.String(), next.record)
 	number, access := next.record.Operation.Container, next.record.EventAccess
 	isExpected := access != custody.AccessConfidential || p.isOwnContainer[number] || number == p.filter.container
 	isMatch := next.versionIndex != 0 && isExpected && p.filter.matches(built, access.IsReadable())

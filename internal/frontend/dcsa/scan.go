@@ -40,7 +40,7 @@ type history struct {
 
 func (p *page) fill(ctx context.Context, source *custodyquery.Source) error {
 	progress := source.Query.GetProgress()
-	p.keyring, p.isOwnContainer = progress.Keyring, map[string]bool{}
+	p.progress, p.isOwnContainer = &progress, map[string]bool{}
 	s := &scan{p, ctx, source, progress.Applied.Size, custodyquery.GetClock(&progress), map[string]history{}, 0}
 	if err := p.checkVersion(source); err != nil || p.filter.matchesNothing {
 		return err
@@ -213,7 +213,7 @@ func (s *scan) loadOwnership(number string) error {
 	}
 	company := s.source.Query.GetProgress().Company
 	registrant, err := s.source.FindRegistrant(s.source.Query.GetState(custody.Name), &container)
-	s.isOwnContainer[number] = registrant == company || custody.FindPrefixOwner(s.keyring.Config, number) == company
+	s.isOwnContainer[number] = registrant == company || custody.FindPrefixOwner(s.clock.Config, number) == company
 	return err
 }
 

@@ -87,7 +87,7 @@ func describeStoredEntry(
 	keptSize := progress.Rewinds.GetKeptSize(index, entry.SharedSize)
 	if scope == contract.Private {
 		if described.Origin = progress.Company; keptSize > 0 {
-			addLink(described, nerovav1.RelationShared, formatSharedPosition(progress.Keyring.Config, keptSize-1))
+			addLink(described, nerovav1.RelationShared, progress.GetPosition(contract.Shared, keptSize-1).String())
 		}
 	}
 	if includeRaw {

@@ -127,7 +127,7 @@ func convertProverError(err error) error {
 
 // discloseDetails adds the keys of the entries that positions selects to built.
 func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt, positions []string) error {
-	isNamed := map[uint64]bool{}
+	isNamed, progress := map[uint64]bool{}, query.GetProgress()
 	for _, text := range positions {
 		if text == discloseAll {
 			continue
@@ -136,7 +136,7 @@ func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt
 		if err != nil {
 			return newInvalidArgument("disclose", err)
 		}
-		if actual := ledger.GetSharedPosition(query.GetProgress().Keyring.Config, position.Index); position != actual {
+		if actual := progress.GetPosition(contract.Shared, position.Index); position != actual {
 			return newInvalidArgument("disclose", fmt.Errorf("%s is not in the receipt: that index belongs to %s",
 				position, actual))
 		}
@@ -165,7 +165,7 @@ func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt
 	}
 	for index := range isNamed {
 		return newInvalidArgument("disclose", fmt.Errorf("%s is not in the receipt, or %s cannot decrypt its details",
-			formatSharedPosition(a.service.GetProgress().Keyring.Config, index), a.options.Company))
+			a.service.GetProgress().GetPosition(contract.Shared, index), a.options.Company))
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -109,7 +110,7 @@ func resolveAfterNow(progress *replica.Progress, view nerovav1.View, after strin
 		return after
 	}
 	if view == nerovav1.View_SHARED {
-		return formatSharedPosition(progress.Keyring.Config, progress.Applied.Size-1)
+		return progress.GetPosition(contract.Shared, progress.Applied.Size-1).String()
 	}
 	return formatEndPosition(progress)
 }
