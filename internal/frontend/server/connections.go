@@ -16,13 +16,15 @@ import (
 // minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
 const minIdleDuration = time.Second
 
-// getConnectionLimit leaves half of the process's file descriptors to the storage and the other nodes.
+// getConnectionLimit leaves about half of the process's file descriptors to the storage and the other nodes. The
+// administrators' reserve is in addition to the limit of other clients.
 func getConnectionLimit() int {
+	limit := admission.Connections.Max
 	var descriptors syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) != nil {
-		return admission.Connections.Max
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) == nil {
+		limit = int(min(descriptors.Cur/2, uint64(limit)))
 	}
-	return int(min(descriptors.Cur/2, uint64(admission.Connections.Max)))
+	return limit + limit/(admission.AdminConnectionDivisor-1)
 }
 
 // connectionTable bounds the clients' connections. At its limit, a new connection replaces the one

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,11 +61,13 @@ func TestSlowUploadIsNotIdle(t *testing.T) {
 
 func TestAdministratorsKeepConnections(t *testing.T) {
 	budget := newMemoryBudget()
-	table := newConnectionTable(admission.Connections.Max, budget.received)
+	var descriptors syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors))
+	table := newConnectionTable(getConnectionLimit(), budget.received)
 	admitCall := func(level token.Level) error {
 		return (&call{budget: budget, connection: table.admit(nil, nil)}).admitCall(&token.Grant{Level: level})
 	}
-	for range admission.Connections.Max - 64 {
+	for range min(16_384, descriptors.Cur/2) {
 		require.NoError(t, admitCall(token.LevelWrite))
 	}
 	require.ErrorIs(t, admitCall(token.LevelWrite), admission.ErrOverloaded)
