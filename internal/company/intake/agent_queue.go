@@ -31,8 +31,6 @@ type agentQueue struct {
 	byteCount  int
 	fixedLimit int
 	fragmenter agentlog.Fragmenter
-	// mayFragment reports that every node of the company can assemble fragments.
-	mayFragment bool
 	// isPrivateIdle reports that no private request has arrived for privateIdleTime.
 	isPrivateIdle bool
 	// baseLatency is the moving average of the commit latency of the entries that no fragment delayed.
@@ -61,7 +59,7 @@ func (q *agentQueue) getEntryLimit() int {
 }
 
 func (q *agentQueue) isFragmenting() bool {
-	return q.mayFragment && !q.isPrivateIdle || q.fixedLimit > 0
+	return !q.isPrivateIdle || q.fixedLimit > 0
 }
 
 func (q *agentQueue) startsWithFragment() bool {

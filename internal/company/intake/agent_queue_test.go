@@ -14,7 +14,6 @@ import (
 func newCoreWithLargeRecord(now time.Time) *Core {
 	core, record := &Core{}, make([]byte, ledger.MaxBatchBytes)
 	_, _ = rand.Read(record)
-	core.AllowFragments()
 	core.SetLeader(now, true)
 	core.AddAgentRecord(record, true)
 	return core

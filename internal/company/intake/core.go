@@ -140,9 +140,7 @@ func (c *Core) SetLeader(now time.Time, isLeader bool) {
 	*c = Core{
 		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval, FixedFragmentBytes: c.FixedFragmentBytes,
 		DrawNonce: c.DrawNonce, isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
-		agent: agentQueue{
-			baseLatency: c.agent.baseLatency, mayFragment: c.agent.mayFragment, fixedLimit: c.FixedFragmentBytes,
-		},
+		agent: agentQueue{baseLatency: c.agent.baseLatency, fixedLimit: c.FixedFragmentBytes},
 	}
 	if isLeader && c.DrawNonce != nil {
 		c.nonce = c.DrawNonce()
@@ -173,9 +171,6 @@ func (c *Core) AddAgentRecord(record []byte, hasVote bool) {
 		c.hasVote = c.hasVote || hasVote
 	}
 }
-
-// AllowFragments reports that every node can assemble the fragments of an agent record.
-func (c *Core) AllowFragments() { c.agent.mayFragment = true }
 
 // SetMinBatchInterval sets the least time between two entries with shared requests, for the current term.
 func (c *Core) SetMinBatchInterval(interval time.Duration) { c.minBatchInterval = interval }

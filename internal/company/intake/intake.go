@@ -83,13 +83,6 @@ func (i *Intake) AddAgentRecord(record []byte, hasVote bool) {
 	i.scheduleEntries()
 }
 
-// AllowFragments lets large agent records enter the log in fragments.
-func (i *Intake) AllowFragments() {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.core.AllowFragments()
-}
-
 // SetMinBatchInterval sets the least time between two entries with shared requests.
 func (i *Intake) SetMinBatchInterval(interval time.Duration) {
 	i.mutex.Lock()

@@ -20,7 +20,6 @@ func measurePrivateLatency(t *testing.T, blockBytes int) (maxLatency time.Durati
 	}
 	now, core := time.Unix(1_800_000_000, 0), &Core{RequestWindow: time.Hour}
 	core.SetLeader(now, true)
-	core.AllowFragments()
 	var commits []commit
 	var submitTime time.Time
 	for step := range 2000 {

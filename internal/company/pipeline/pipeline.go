@@ -167,9 +167,6 @@ func (p *Pipeline) SetMinBatchInterval(interval time.Duration) {
 // Tick performs the periodic duties. checkSharedContract fails if a call of a shared contract hangs.
 func (p *Pipeline) Tick(checkSharedContract func() error) error {
 	p.proposeActivation()
-	if p.service.GetProgress().Rules.AllowsFragments() {
-		p.intake.AllowFragments()
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.passResolvedMessagesLocked()

@@ -31,10 +31,7 @@ type deferredRequests struct {
 	lastNumber uint64
 }
 
-// AllowsDeferral reports whether every node applies the records of a DeferredRequest.
-func (r Rules) AllowsDeferral() bool { return r.Version >= ruleVersion4 }
-
-// EncodeDeferred is Encode for the record of a DeferredRequest. It needs Rules.AllowsDeferral.
+// EncodeDeferred is Encode for the record of a DeferredRequest.
 func (r Request) EncodeDeferred(transactions []ledger.Transaction, hasLinkedWrites bool) []byte {
 	record, _ := r.Encode(transactions)
 	return codec.AppendBytes([]byte{recordDeferred}, codec.AppendBool(record[1:], hasLinkedWrites))

@@ -113,7 +113,7 @@ func (r *Replica) encodeMetadata() []byte {
 		buffer[0] = metadataVersion3
 		buffer = appendRequestCounts(buffer, &r.requests.counts)
 	}
-	if r.rules.AllowsDeferral() {
+	if r.rules.Version >= ruleVersion4 {
 		buffer[0] = metadataVersion4
 		buffer = appendDeferredRequests(buffer, &r.deferred)
 		buffer = appendWithheldSenders(buffer, &r.withheldSenders)

@@ -36,12 +36,6 @@ type Rules struct {
 	Contracts map[string]int
 }
 
-// AllowsFragments reports whether every node assembles the fragments of agent records, as it does from ruleVersion3 on.
-func (r Rules) AllowsFragments() bool { return r.Version >= ruleVersion3 }
-
-// AllowsLinkedConditions reports whether every node admits a linked write that has an expected version.
-func (r Rules) AllowsLinkedConditions() bool { return r.Version >= ruleVersion4 }
-
 // Raise returns the rules with the higher of each version in r and other, and whether they differ from r.
 func (r Rules) Raise(other Rules) (raised Rules, isChanged bool) {
 	raised = Rules{Version: max(r.Version, other.Version), Contracts: map[string]int{}}

@@ -51,9 +51,9 @@ type deferralKey struct {
 func (s *Service) sendDeferralRecord(id deferralKey, record []byte) error {
 	s.mutex.Lock()
 	leader, table := s.core.Leader, &s.core.deliveries
-	if leader == "" || !s.GetProgress().Rules.AllowsDeferral() {
+	if leader == "" {
 		s.mutex.Unlock()
-		return fmt.Errorf("%w: the company has no leader, or its rules of apply have no deferred requests", ErrUnavailable)
+		return fmt.Errorf("%w: the company has no leader", ErrUnavailable)
 	}
 	if table.deferrals[id] != nil {
 		s.mutex.Unlock()

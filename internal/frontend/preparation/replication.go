@@ -53,7 +53,7 @@ type adoption struct {
 func (p *Preparer) RunReplication() {
 	var scanTime time.Time
 	for timing.Sleep(p.Lifetime, pollInterval) {
-		if p.Service.CheckAvailable() != nil || !p.Service.GetProgress().Rules.AllowsDeferral() {
+		if p.Service.CheckAvailable() != nil {
 			continue
 		}
 		now := time.Now()

@@ -6,8 +6,6 @@ import (
 	"fmt"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -37,19 +35,6 @@ func admitLinkedTransaction(index int, transaction *nerovav1.Transaction) error 
 			"followed only by put and delete")
 	}
 	return nil
-}
-
-// checkLinkedCondition refuses a linked write with an expected_version while the company may have a node of release
-// 0.2.0, which would answer its retry as malformed. Such a node stops where consortium.RuleVersion3 starts.
-func checkLinkedCondition(progress *replica.Progress, transaction *nerovav1.Transaction) error {
-	put, deletion := transaction.GetPut(), transaction.GetDelete()
-	hasCondition := put != nil && put.ExpectedVersion != nil || deletion != nil && deletion.ExpectedVersion != nil
-	if !hasCondition || progress.Rules.AllowsLinkedConditions() ||
-		progress.Keyring.Config.HasRuleVersion(consortium.RuleVersion3) {
-		return nil
-	}
-	return fmt.Errorf("%w: the put or delete of a transfer can have an expected_version only once every node of the "+
-		"company has run this release", service.ErrUnavailable)
 }
 
 // checkLostRequestsKnown refuses linked writes until a restored company has an approved signing key. They could be the

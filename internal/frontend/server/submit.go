@@ -186,7 +186,6 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 	}
 	if err == nil && l.hasLinkedWrites {
 		err = admitLinkedTransaction(index, transaction)
-		l.deferredRefusal = cmp.Or(l.deferredRefusal, checkLinkedCondition(l.progress, transaction))
 	}
 	switch {
 	case err == nil:
