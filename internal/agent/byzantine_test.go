@@ -122,6 +122,7 @@ func cutOffDuringLoad(n *network, batchCount int) *company {
 }
 
 func TestCatchUpSurvivesLyingSources(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"false-history"}}, 0, 1)
 		lagging := cutOffDuringLoad(n, 30)
@@ -142,6 +143,7 @@ func TestCatchUpSurvivesLyingSources(t *testing.T) {
 }
 
 func TestCatchUpContinuesAfterItsLeaderAndItsSourceDie(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		lagging := cutOffDuringLoad(n, 20)
 		lagging.setCutOff(false)
@@ -155,6 +157,7 @@ func TestCatchUpContinuesAfterItsLeaderAndItsSourceDie(t *testing.T) {
 
 // The lagging company's vote is needed while it is far more than a window behind.
 func TestLaggingCompanyRejoinsUnderLoad(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		lagging := n.companies[3]
 		lagging.setCutOff(true)
@@ -181,6 +184,7 @@ func TestCompanyThatVotesWhileFarBehindHoldsFewBlocks(t *testing.T) {
 }
 
 func TestFloodDelaysNobody(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"flood"}}, 3, 4)
 		n.runLoad(time.Second, 100*time.Millisecond, 1, 8)

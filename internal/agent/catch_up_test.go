@@ -11,6 +11,7 @@ import (
 )
 
 func TestCompanyVerifiesFetchedSlotsBeforeItHasTheirCertificate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		lagging := n.companies[3]
 		lagging.setCutOff(true)
@@ -49,6 +50,7 @@ func TestCatchUpWithoutCustomCallsVerifiesAnEarlierOne(t *testing.T) {
 }
 
 func TestCompaniesCommitAndCatchUpOnLinksWithoutAMeasuredRate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.visitLinks(func(l *testLink) { l.hasNoRate = true })
 		lagging := cutOffDuringLoad(n, 30)

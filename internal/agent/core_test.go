@@ -35,6 +35,7 @@ func TestIdleConsortiumDecidesNoSlotAndWritesNoRecord(t *testing.T) {
 }
 
 func TestWideAreaConsortiumStaysNearItsLatencyFloor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.delay = 40 * time.Millisecond
 		n.runFor(time.Second)

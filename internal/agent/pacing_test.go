@@ -65,6 +65,7 @@ func runLoadOnSlowCompany(n *network) uint64 {
 }
 
 func TestCompanyWithSlowCommitsKeepsUpWithTheOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		require.Less(t, runLoadOnSlowCompany(n), uint64(20_000))
 		n.requireSettled(time.Second)

@@ -150,6 +150,7 @@ func TestBulkLoadTakesOnlySpareCapacity(t *testing.T) {
 }
 
 func TestSpareCapacityFillsLongLinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.delay = 90 * time.Millisecond
 		n.runFor(time.Second)

@@ -138,6 +138,7 @@ func TestBatchThatTakesManyTimeoutsToSendCausesNoViewChange(t *testing.T) {
 }
 
 func TestViewChangeOnSaturatedLinksWaitsForNoPayload(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnThreeContinents(t, 50_000, func(t *testing.T, n *network) {
 		n.offerHandoffs(2*time.Second, 5000, 1, 4, 7)
 		n.companies[0].stopAgent()
@@ -194,6 +195,7 @@ func TestBatchesShownOnlyToTheProposerStallNobody(t *testing.T) {
 
 // Companies 2 and 3 make the proposer believe that all members hold a batch, which would exempt it from the byte quota.
 func TestAcknowledgingToTheProposerOnlyDoesNotFrameIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithConfig(t, 9, func(*consortium.Config) {}, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		n.filter = func(from, to int, message wire.Message) bool {
