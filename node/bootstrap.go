@@ -18,6 +18,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/assembly"
+	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/network/transport"
@@ -92,7 +93,7 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 	if options.FromSnapshot {
 		return s.bootstrapFromSnapshot(ctx, options, isRepetition)
 	}
-	if err := s.checkPeersAreNew(ctx, options); err != nil {
+	if err := s.checkCompanyIsNew(ctx, options); err != nil {
 		return err
 	}
 	if err := s.checkReplayStart(); err != nil {
@@ -165,6 +166,24 @@ func (s *settings) checkPeersAreAMajority(known *consortium.Config) error {
 			s.config.File, peerCount, s.config.Company, len(addresses), source)
 	}
 	return nil
+}
+
+// checkCompanyIsNew is checkPeersAreNew, and also refuses a company that has a backup in its archive. An unreachable
+// archive prevents no bootstrap, because the backup of a new ledger never replaces an earlier one.
+func (s *settings) checkCompanyIsNew(ctx context.Context, options BootstrapOptions) error {
+	var hasBackup bool
+	if s.config.Archive.URL != "" {
+		// The other founders can upload a backup as soon as the survey has ended.
+		var err error
+		if hasBackup, err = continuous.NewRepository(s.Archives, s.secret).HasBaseBackup(ctx); err != nil {
+			s.logger.Warn("the archive has not confirmed that it holds no backup of the company", "error", err)
+		}
+	}
+	if err := s.checkPeersAreNew(ctx, options); err != nil || !hasBackup {
+		return err
+	}
+	return fmt.Errorf("archive.url holds a backup of %s, so the company is not new; if it has lost every node, run "+
+		`"nerova backup restore --from-archive" (see docs/operate/backup.md)`, s.config.Company)
 }
 
 // checkPeersAreNew returns nil once every peer is known to be new, or ErrCompanyRunning.

@@ -39,7 +39,7 @@ func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapO
 		}
 	}
 	if !isRepetition {
-		if err := s.checkPeersAreNew(ctx, options); err != nil {
+		if err := s.checkCompanyIsNew(ctx, options); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -103,6 +104,27 @@ func TestRestoreKeepsThePrivateWritesThatFollowedTheBackup(t *testing.T) {
 	require.True(t, c.hasRecord(company, "later"))
 	require.True(t, c.hasRecord(company, "after the restore"))
 	c.auditNode(company.Nodes[0])
+}
+
+func TestEmptyLedgerDoesNotReplaceTheArchivedOne(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCount: 1}, useArchive(createArchiveDirectory(t)))
+	company, member := c.Companies[0], c.ListNodes()[0]
+	c.commit(c.clients[company], client.Put("archived", nil))
+	c.waitForUpload()
+	require.NoError(t, c.Wipe(c.newContext(), member))
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(member.ConfigFile), "node.bootstrapped")))
+	_, err := c.RunCommand(c.newContext(), "node", "bootstrap", "--config", member.ConfigFile)
+	require.ErrorContains(t, err, "backup restore --from-archive")
+
+	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", member.ConfigFile, "--without-backup")
+	c.startAndConnect()
+	c.waitForUpload()
+	_, err = c.RunCommand(c.newContext(),
+		"backup", "verify", "--from-archive", "--config", member.ConfigFile, "--work-directory", t.TempDir())
+	require.ErrorContains(t, err, "choose with --timeline")
+	c.restoreFromArchive(3, "--timeline", c.listTimelines()[0].ID)
+	require.True(t, c.hasRecord(company, "archived"))
 }
 
 func TestLogIsRetainedAcrossRestartsDuringAnArchiveOutage(t *testing.T) {

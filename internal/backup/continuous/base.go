@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
@@ -38,6 +39,14 @@ func parseBaseName(name string) (base baseBackup, isValid bool) {
 	_, err := fmt.Sscanf(name, baseNameFormat, &base.point.index, &base.point.tag, &milliseconds)
 	base.time = time.UnixMilli(milliseconds).UTC()
 	return base, err == nil && base.getName() == name
+}
+
+// HasBaseBackup reports whether the repository lists a base backup, which may be incomplete.
+func (r *Repository) HasBaseBackup(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	bases, err := listDirectory(ctx, r, archive.KeyRange{Directory: baseDirectory}, parseBaseName)
+	return len(bases.objects) > 0, err
 }
 
 // baseManifest is the contents of a base backup's object. The sealed segments are in the chains' archives.

@@ -22,6 +22,8 @@ type catalog struct {
 
 	// outgoing has a key for each point that can be restored.
 	outgoing, incoming map[point][]edge
+	// timelines is sorted by End.
+	timelines []Timeline
 }
 
 // edge is the entries of object after start, which is the object's start or a point within it.
@@ -47,7 +49,11 @@ func (r *Repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	slices.SortFunc(c.bases, func(a, b baseBackup) int {
 		return cmp.Or(cmp.Compare(a.point.index, b.point.index), a.time.Compare(b.time))
 	})
-	return c, r.linkPoints(ctx, c)
+	if err := r.linkPoints(ctx, c); err != nil {
+		return nil, err
+	}
+	c.timelines, err = r.listTimelines(ctx, c)
+	return c, err
 }
 
 // linkPoints follows the log from each base backup. The names link most objects.

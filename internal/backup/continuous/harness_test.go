@@ -152,6 +152,7 @@ type write struct {
 
 func (c *testCompany) startNode(role companylog.Role, log ...write) *testNode {
 	node := &testNode{replica: c.openReplica(c.newDestination()), store: &faultyStore{Store: c.store}}
+	require.NoError(c, node.replica.ActivateLatestRules())
 	node.Node = continuoustest.NewNode(node.replica)
 	node.SetRole(role, "leader")
 	for _, written := range log {
@@ -173,12 +174,17 @@ func (c *testCompany) startNode(role companylog.Role, log ...write) *testNode {
 	return node
 }
 
+// startRestoredNode returns a leader that has the state after writes, and whose log continues no archived object.
+func (c *testCompany) startRestoredNode(writes ...write) *testNode {
+	return c.startNode(companylog.RoleLeader, append([]write{{}}, writes...)...)
+}
+
 // commitWrites commits count puts on nodes, and lets interval pass after each. Eight of them fill a segment.
 func (c *testCompany) commitWrites(count int, interval time.Duration, nodes ...*testNode) (writes []write) {
 	for range count {
 		c.writeCount++
 		key := fmt.Sprint("booking/", c.writeCount)
-		stamp := replica.Stamp{Time: time.Now(), RequestWindow: time.Hour}
+		stamp := replica.Stamp{Time: time.Now(), RequestWindow: time.Hour, Nonce: 1, Sequence: uint64(c.writeCount)}
 		data := replica.EncodeLogEntry(stamp, [][]byte{c.encodePut(key, strings.Repeat(secretValue, 500))})
 		for _, node := range nodes {
 			require.NoError(c, node.CommitEntry(data))

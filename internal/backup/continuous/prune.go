@@ -15,6 +15,10 @@ const minBaseCount = 2
 // pruneObjects deletes what no restore to a time within retention needs. current is the company's own timeline.
 // Base backups go first, so an interrupted call leaves only objects that nothing refers to.
 func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timeline, retention time.Duration) error {
+	var err error
+	if current.originTime, err = r.readOriginTime(ctx, current); err != nil {
+		return err
+	}
 	// Either clock may be ahead.
 	cutoff := slices.MinFunc([]time.Time{time.Now(), c.storeTime}, time.Time.Compare).Add(-retention)
 	retained, horizon := c.selectRetainedBases(current, cutoff)
@@ -52,7 +56,7 @@ func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timel
 
 // selectRetainedBases keeps the bases of current from the last one before cutoff on, whose time is horizon. Another
 // timeline may hold the only copy of some writes. It stays whole until it ends before horizon, and thus for at least
-// the retention after a restore or a rollback.
+// the retention after a restore or a rollback. One that current cannot supersede never expires.
 func (c *catalog) selectRetainedBases(current Timeline, cutoff time.Time) (retained []baseBackup, horizon time.Time) {
 	retained = slices.Clone(current.bases)
 	if len(retained) == 0 {
@@ -67,9 +71,9 @@ func (c *catalog) selectRetainedBases(current Timeline, cutoff time.Time) (retai
 		return c.bases, horizon
 	}
 	horizon = retained[0].time
-	for _, other := range c.listTimelines() {
+	for _, other := range c.timelines {
 		_, extendsCurrent := other.nextEdges[current.end]
-		if !extendsCurrent && other.end != current.end && !other.End.Before(horizon) {
+		if !extendsCurrent && other.end != current.end && (!other.End.Before(horizon) || !current.canSupersede(other)) {
 			retained = append(retained, other.bases...)
 		}
 	}

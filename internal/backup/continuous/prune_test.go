@@ -49,11 +49,25 @@ func TestAbandonedBranchStaysForTheRetention(t *testing.T) {
 func TestRestoreAfterALongDowntimeDoesNotExpireItsSource(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {
 		node := c.startNode(leader)
-		last := getLast(c.commitWrites(3, time.Second, node))
+		writes := c.commitWrites(3, time.Second, node)
 		node.stop()
 		time.Sleep(10 * testRetention)
-		c.commitWrites(9, testRetention/10, c.startNode(leader))
+		node = c.startRestoredNode(writes[0])
+		c.commitWrites(9, testRetention/10, node)
+		c.requireRestoreEndsWith(getLast(writes), Target{Until: getLast(writes).time})
+		c.commitWrites(10, testRetention/10, node)
+		require.Len(c, c.listTimelines(), 1)
+	})
+}
+
+func TestNewLedgerNeverExpiresAnEarlierOne(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		last := getLast(c.commitWrites(3, time.Second, node))
+		node.stop()
+		c.commitWrites(40, testRetention/10, c.startNode(leader))
 		c.requireRestoreEndsWith(last, Target{Until: last.time})
+		require.Less(c, time.Since(getLast(c.listTimelines()).Start), 2*testRetention)
 	})
 }
 

@@ -58,15 +58,37 @@ func TestOperatorChoosesAmongTheBranchesOfARollback(t *testing.T) {
 	})
 }
 
-func TestLogThatFollowsAnotherIsTheDefault(t *testing.T) {
+func TestTimelineOfARestoredLedgerIsTheDefault(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {
 		node := c.startNode(leader)
 		earlier := c.commitWrites(5, time.Second, node)
 		node.stop()
-		later := c.commitWrites(3, time.Second, c.startNode(leader))
+		later := c.commitWrites(3, time.Second, c.startRestoredNode(earlier[:2]...))
 		c.requireRestoreEndsWith(getLast(later), Target{})
 		c.requireRestoreEndsWith(earlier[2], Target{Until: earlier[2].time})
 		c.requireRestoreEndsWith(getLast(earlier), Target{TimelineID: c.listTimelines()[0].ID})
+	})
+}
+
+func TestTimelineOfANewLedgerIsNotTheDefault(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		writeAndStop := func(node *testNode) []write {
+			defer node.stop()
+			return c.commitWrites(3, time.Second, node)
+		}
+		original := writeAndStop(c.startNode(leader))
+		mistaken := writeAndStop(c.startNode(leader))
+		originalID := c.listTimelines()[0].ID
+		_, _, err := c.restoreLedger(Target{})
+		require.ErrorContains(c, err, "--timeline among "+originalID)
+		c.requireRestoreEndsWith(getLast(mistaken), Target{TimelineID: c.listTimelines()[1].ID})
+
+		writeAndStop(c.startRestoredNode(mistaken...))
+		_, _, err = c.restoreLedger(Target{Until: time.Now()})
+		require.ErrorContains(c, err, "--timeline among "+originalID)
+		c.requireRestoreEndsWith(getLast(original), Target{TimelineID: originalID})
+
+		c.requireRestoreEndsWith(getLast(writeAndStop(c.startRestoredNode(original...))), Target{})
 	})
 }
 

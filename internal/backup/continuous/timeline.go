@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
 // maxGapEntryCount tells a gap in one log from a restore, whose log starts at a multiple of 2^44.
@@ -26,6 +28,24 @@ type Timeline struct {
 	bases []baseBackup
 	// nextEdges leads to end from each earlier point.
 	nextEdges map[point]edge
+	// originTime is when its ledger was empty. It is set by readOriginTime.
+	originTime time.Time
+}
+
+// canSupersede reports whether t can replace other as the default, and expire it. A ledger that has started empty after
+// that of other, as at a second bootstrap, holds none of its writes.
+func (t Timeline) canSupersede(other Timeline) bool { return !t.originTime.After(other.originTime) }
+
+// readOriginTime returns timeline.End, an upper bound, if no intact base backup has the time.
+func (r *Repository) readOriginTime(ctx context.Context, timeline Timeline) (time.Time, error) {
+	for _, base := range slices.Backward(timeline.bases) {
+		if manifest, err := r.readManifest(ctx, base); err == nil {
+			return cmp.Or(replica.GetOriginTime(manifest.inventory.Manifest), timeline.End), nil
+		} else if ignoreCorruption(err) != nil {
+			return time.Time{}, err
+		}
+	}
+	return timeline.End, nil
 }
 
 // Contents is what a repository holds.
@@ -43,7 +63,7 @@ func (r *Repository) ListContents(ctx context.Context) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	contents := Contents{Timelines: c.listTimelines()}
+	contents := Contents{Timelines: c.timelines}
 	var lastEnd time.Time
 	if count := len(contents.Timelines); count > 0 {
 		lastEnd = contents.Timelines[count-1].End
@@ -56,15 +76,19 @@ func (r *Repository) ListContents(ctx context.Context) (Contents, error) {
 	return contents, nil
 }
 
-func (c *catalog) listTimelines() []Timeline {
+func (r *Repository) listTimelines(ctx context.Context, c *catalog) (_ []Timeline, err error) {
 	timelines := []Timeline{}
 	for end, edges := range c.outgoing {
 		if len(edges) == 0 {
-			timelines = append(timelines, c.getTimeline(end))
+			timeline := c.getTimeline(end)
+			if timeline.originTime, err = r.readOriginTime(ctx, timeline); err != nil {
+				return nil, err
+			}
+			timelines = append(timelines, timeline)
 		}
 	}
 	slices.SortFunc(timelines, func(a, b Timeline) int { return cmp.Or(a.End.Compare(b.End), cmp.Compare(a.ID, b.ID)) })
-	return timelines
+	return timelines, nil
 }
 
 // getTimeline returns the history up to end. It has no bases if end cannot be restored.
@@ -103,7 +127,7 @@ func (t Timeline) hadID(id string) bool {
 type Target struct {
 	// Until, unless zero, ends the restore before the first log entry with a later time.
 	Until time.Time
-	// TimelineID can be empty unless timelines overlap.
+	// TimelineID can be empty unless the history has branched.
 	TimelineID string
 	// AcceptsLostSegments restores a ledger although some of its sealed segments are missing or corrupt.
 	AcceptsLostSegments bool
@@ -127,10 +151,12 @@ func (c Contents) selectTimeline(target Target) (Timeline, error) {
 			FormatTime(target.Until), describeTimelines(c.Timelines))
 	}
 	selected := candidates[len(candidates)-1]
-	candidates = slices.DeleteFunc(candidates, func(t Timeline) bool { return t.End.Before(selected.Start) })
+	candidates = slices.DeleteFunc(candidates, func(t Timeline) bool {
+		return t.End.Before(selected.Start) && selected.canSupersede(t)
+	})
 	if len(candidates) > 1 {
-		return Timeline{}, fmt.Errorf("the company's history has branched, as after a rollback; "+
-			"choose with --timeline among %s", describeTimelines(candidates))
+		return Timeline{}, fmt.Errorf("the company's history has branched, as after a rollback or a start from an "+
+			"empty ledger; choose with --timeline among %s", describeTimelines(candidates))
 	}
 	if id != "" || !target.includesTime(selected.End.Add(time.Millisecond)) {
 		return selected, nil
