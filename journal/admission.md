@@ -52,3 +52,35 @@ The runs below used two pinned cores of a busy machine, once each, so only the l
 A refusal costs nearly as much as a write, since both are one TLS message each way, and refusing all frames at once made the rate
 oscillate. The pause grows with the queue's delay. Its threshold was 10 ms in these runs, and is now 25 ms, because the
 run at 18,000 had refusals. The queue must now also last 1 s instead of 300 ms; 50,000 offered then gave 19,400. REST and unary gRPC calls do not pass the gate.
+
+## One table of limits
+
+Ten limiters acted on a write, each with its own constants, counters and error text, and two packages defined the same limit of 61,440.
+Package `admission` now has the limits, one error type, the call counters, the backlog and the quota estimate. Isolation has one form: work that can
+wait for other companies has a lower limit on the same counter.
+
+| Option | Result |
+|---|---|
+| One check at the entrance | Rejected on paper. A call's size is known only on arrival, its scope after decoding, and the company's whole debt only on the leader. |
+| Only the leader estimates the quota debt | Not built. A follower would answer `PENDING` instead of refusing, and a restarted leader would admit writes until its peers report the debt. |
+| **One table, checked where each fact is known** | Chosen. |
+
+These mechanisms went: the service's count of shared requests, the pool for headers, five semaphores for reads, scans and watches, and the limit of
+cancelled writes at half of the connections. Cancelled calls and ended streams share one counter.
+
+The guess was that the code would shrink. It grew by about 185 lines, which include the limits and timeouts of idle calls. The memory pools, the
+processor gate, the leader's debt gate and the debt file each fix a reproduced bug, and stayed. The company log keeps its own bound of 128 MiB, which refuses no client.
+
+## Idle calls
+
+Charging every call [had failed](bugs/bug-idle-streams-exhaust-memory.md), because pending handoffs then filled a lower limit. Only a call that waits
+for its client now counts, so one credential can still have 61,440 pending handoffs. At 16 KiB each, 32,768 idle calls take 512 MiB beside the
+budget of 1,472 MiB. Borrowing that from the pools was rejected on paper: 10,000 connections would leave no room for the largest receipt.
+
+The administrators' connections were first a part of the limit. With 20,000 open files, that left other clients 9,961 of 10,000, so they are now added to it.
+
+In one run on one node, one token held 10,000 connections and 1,000 watches without a refusal. Its further streams were refused at 20,480, while its unary put
+and the administrator's put committed. The peak resident memory was then 1.5 GiB. After 2 minutes every stream had ended, and no watch.
+
+Two credentials that keep their streams alive can still exclude other new streams, and one can take every ordinary connection, until an administrator revokes it.
+Incomplete HTTP/2 headers on the REST port have only the connection's idle timeout.

@@ -267,7 +267,6 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | Limit | The fix, and its cost |
 |---|---|
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
-| Idle streams and incomplete headers are in no budget (`TestIdleCallsAreChargedToTheMemoryBudget`). | We charged them, and [undid it](bugs/bug-idle-streams-exhaust-memory.md): the promised 65,536 calls do not fit in the promised memory. |
 | A retry waits for its own copy in the log (`TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog`). | We answered it from the node's state, and [undid that](bugs/bug-delayed-retry-stays-pending-on-slow-links.md). The lookup must precede the admission, which may not block. |
 | On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bugs/bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
 | Copies of pending requests fill slow links inside a company (`TestCopiesOfPendingRequestsDoNotFillASlowLink`). | A longer resend timeout [did not stop the decay](bugs/bug-resends-fill-slow-links.md). The leader would have to drop copies. That was not built. |

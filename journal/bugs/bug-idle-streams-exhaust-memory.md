@@ -11,4 +11,6 @@ hold the headers of a request that it never completes.
 so that limit had to fall to 16,384. An independent model that tested the change found that an outage of other companies then filled it with pending
 handoffs in 16 s, and the node refused private writes. That was worse, and weakened a promise, so we undid it.
 
-**Test.** `TestIdleCallsAreChargedToTheMemoryBudget` is expected to fail.
+**Fix.** [Idle calls have limits of their own](../admission.md#idle-calls).
+
+**Test.** `TestIdleCallsAreChargedToTheMemoryBudget`.

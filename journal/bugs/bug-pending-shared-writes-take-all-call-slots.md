@@ -13,4 +13,4 @@ This missed [calls that wait elsewhere](bug-deferred-shared-writes-take-all-call
 
 **Cost.** Requests within `Multiplex` streams count too, although they take no slot. Behind the smallest ordinary requests, fewer governance requests fit than before.
 
-**Test.** `TestPendingSharedRequestsLeaveCallSlots`.
+**Test.** `TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots`.
