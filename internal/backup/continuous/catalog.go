@@ -85,11 +85,11 @@ func (r *Repository) findEnclosingObjects(ctx context.Context, objects []logObje
 		if start.index <= object.start.index || object.end.index <= start.index {
 			continue
 		}
-		entries, err := r.readLogObject(ctx, object)
+		contents, err := r.readLogObject(ctx, object)
 		if ignoreCorruption(err) != nil {
 			return nil, err
 		}
-		if err == nil && r.makePoint(start.index, entries[start.index-object.start.index-1].Digest) == start {
+		if err == nil && r.makePoint(start.index, contents.entries[start.index-object.start.index-1].Digest) == start {
 			edges = append(edges, edge{start, object})
 		}
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/backup/continuous/continuoustest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -88,6 +89,8 @@ type testCompany struct {
 	options    replica.Options
 	repository *Repository
 	writeCount int
+	// revocations is the list of every node.
+	revocations atomic.Pointer[revocation.List]
 }
 
 func runWithCompany(t *testing.T, test func(*testCompany)) {
@@ -104,6 +107,7 @@ func runWithCompany(t *testing.T, test func(*testCompany)) {
 		require.NoError(t, durable.CreateDirectory(c.store.FS, c.store.Root))
 		require.NoError(t, durable.WriteBytes(c.store.FS, path.Join(c.store.Root, archive.MarkerFileName), nil))
 		c.repository = c.newRepository(c.store)
+		c.revocations.Store(&revocation.List{})
 		test(c)
 	})
 }
@@ -160,7 +164,8 @@ func (c *testCompany) startNode(role companylog.Role, log ...write) *testNode {
 	}
 	node.uploader = &Uploader{
 		Repository: c.newRepository(node.store), Log: node, Source: node, Logger: slog.New(slog.DiscardHandler),
-		BaseInterval: testBaseInterval, Retention: testRetention, EncodeRevocations: func() []byte { return []byte("{}") },
+		BaseInterval: testBaseInterval, Retention: testRetention,
+		EncodeRevocations: func() []byte { return c.revocations.Load().Encode() },
 	}
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
@@ -230,8 +235,10 @@ func (c *testCompany) listPaths(directory string) (paths []string) {
 	return paths
 }
 
-func (c *testCompany) readFile(path string) []byte {
-	file, err := c.store.FS.Open(path)
+func (c *testCompany) readFile(path string) []byte { return c.readFileFrom(c.store.FS, path) }
+
+func (c *testCompany) readFileFrom(fs vfs.FS, path string) []byte {
+	file, err := fs.Open(path)
 	require.NoError(c, err)
 	defer file.Close()
 	data, err := io.ReadAll(file)

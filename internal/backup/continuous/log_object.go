@@ -10,7 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
-// A log object is the version byte, and then the digest and the length-prefixed data of each entry.
+// A log object is the version byte, the digest and the length-prefixed data of each entry, and the revocations.
 const logObjectVersion = 1
 
 // A log object's name holds its end point, its start point and its time in Unix milliseconds. Names sort by the end
@@ -48,12 +48,20 @@ func parseLogName(name string) (object logObject, isValid bool) {
 	return object, err == nil && object.getName() == name && object.start.index < object.end.index
 }
 
+// logContents is the body of a log object.
+type logContents struct {
+	entries []companylog.Entry
+	// revocations is a revocation.List from after the commit of entries, whose data has no membership changes.
+	revocations []byte
+}
+
 // encodeLogObject takes the entries that follow start.
-func (r *Repository) encodeLogObject(start point, entries []companylog.Entry) (logObject, []byte) {
+func (r *Repository) encodeLogObject(start point, contents logContents) (logObject, []byte) {
+	entries := contents.entries
 	last := entries[len(entries)-1]
 	object := logObject{start: start, end: r.makePoint(last.Index, last.Digest), time: time.UnixMilli(0)}
 	const maxEntryHeaderBytes = 15
-	capacity := 1
+	capacity := 1 + maxEntryHeaderBytes + len(contents.revocations)
 	for _, entry := range entries {
 		capacity += maxEntryHeaderBytes + len(entry.Data)
 	}
@@ -62,21 +70,23 @@ func (r *Repository) encodeLogObject(start point, entries []companylog.Entry) (l
 		data = codec.AppendBytes(codec.AppendUint(data, entry.Digest), entry.Data)
 		object.time = getLaterTime(object.time, replica.GetLogEntryTime(entry.Data))
 	}
-	return object, data
+	return object, codec.AppendBytes(data, contents.revocations)
 }
 
-func (r *Repository) readLogObject(ctx context.Context, object logObject) (entries []companylog.Entry, _ error) {
+func (r *Repository) readLogObject(ctx context.Context, object logObject) (logContents, error) {
 	data, err := r.objects.ReadObject(ctx, object.getName())
 	if err != nil {
-		return nil, err
+		return logContents{}, err
 	}
 	reader := codec.NewReader(data)
 	reader.ReadVersion("archived log", logObjectVersion)
+	var entries []companylog.Entry
 	for index := object.start.index + 1; index <= object.end.index && reader.Err() == nil; index++ {
 		entries = append(entries, companylog.Entry{Index: index, Digest: reader.ReadUint(), Data: reader.ReadBytes()})
 	}
+	contents := logContents{entries, reader.ReadBytes()}
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("archive object %s: %w", object.getName(), err)
+		return logContents{}, fmt.Errorf("archive object %s: %w", object.getName(), err)
 	}
-	return entries, nil
+	return contents, nil
 }

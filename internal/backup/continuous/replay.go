@@ -62,20 +62,20 @@ func (r *Repository) readLog(ctx context.Context, timeline Timeline, start point
 		defer downloads.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		var queue []func() ([]companylog.Entry, error)
+		var queue []func() (logContents, error)
 		for requested, lastIndex := start, start.index; lastIndex < timeline.end.index; queue = queue[1:] {
 			for requested != timeline.end && len(queue) < prefetchCount {
 				object := timeline.nextEdges[requested].object
-				download := sync.OnceValues(func() ([]companylog.Entry, error) { return r.readLogObject(ctx, object) })
+				download := sync.OnceValues(func() (logContents, error) { return r.readLogObject(ctx, object) })
 				downloads.Go(func() { _, _ = download() }) // The second call returns the result.
 				queue, requested = append(queue, download), object.end
 			}
-			entries, err := queue[0]()
+			contents, err := queue[0]()
 			if err != nil {
 				yield(companylog.Entry{}, err)
 				return
 			}
-			for _, entry := range entries[lastIndex+1-entries[0].Index:] {
+			for _, entry := range contents.entries[lastIndex+1-contents.entries[0].Index:] {
 				if lastIndex = entry.Index; !yield(entry, nil) {
 					return
 				}

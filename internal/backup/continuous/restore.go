@@ -16,7 +16,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
-	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
@@ -53,8 +52,14 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 	if err != nil {
 		return Result{}, err
 	}
+	revocations, err := r.readRevocations(ctx, contents.Timelines)
+	if err != nil {
+		return Result{}, fmt.Errorf("read the archived revocations: %w", err)
+	}
 	job := restoreJob{Repository: r, Destination: destination, target: target, maxIndex: math.MaxUint64}
-	err = job.restoreTimeline(ctx, timeline)
+	if err = job.restoreTimeline(ctx, timeline); err == nil {
+		err = revocation.WriteList(job.FS, job.Directory, revocations)
+	}
 	return Result{timeline.ID, job.lastTime}, err
 }
 
@@ -130,10 +135,7 @@ func (j *restoreJob) downloadBase(ctx context.Context, base baseBackup) error {
 	if err := storage.Install(j.FS, j.Directory); err != nil {
 		return err
 	}
-	if err := j.checkSealedSegments(ctx, inventory); err != nil {
-		return err
-	}
-	return durable.WriteBytes(j.FS, j.FS.PathJoin(j.Directory, revocation.FileName), manifest.revocations)
+	return j.checkSealedSegments(ctx, inventory)
 }
 
 func (j *restoreJob) openStorage() (*storage.Storage, error) {

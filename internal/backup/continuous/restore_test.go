@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
@@ -128,6 +129,30 @@ func TestLossOfAnyObjectShortensNoRestoreSilently(t *testing.T) {
 			}
 		}
 		require.Positive(c, refusalCount)
+	})
+}
+
+func TestRestoreToAnyTimeKeepsEveryArchivedRemoval(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		// Neither timeline knows the other's removal, and no base backup follows either.
+		var writes []write
+		removeAndStop := func(name string, node *testNode) {
+			writes = append(writes, c.commitWrites(2, time.Second, node)...)
+			c.revocations.Store(&revocation.List{RemovalTimes: map[string]time.Time{name: time.Now()}})
+			require.NoError(c, node.CommitEntry(nil))
+			time.Sleep(uploadInterval)
+			node.stop()
+			c.revocations.Store(&revocation.List{})
+		}
+		removeAndStop("node4", c.startNode(leader))
+		removeAndStop("node5", c.startRestoredNode(writes...))
+		for _, target := range []Target{{}, {Until: writes[1].time}} {
+			destination := c.newDestination()
+			_, err := c.repository.Restore(c.Context(), target, destination)
+			require.NoError(c, err)
+			list := c.readFileFrom(destination.FS, destination.Directory+"/"+revocation.FileName)
+			require.Regexp(c, "node4.*node5", string(list))
+		}
 	})
 }
 

@@ -39,7 +39,7 @@ type Uploader struct {
 	Repository *Repository
 	Log        Log
 	Source     catchup.Source
-	// EncodeRevocations returns the node's revocation.List.
+	// EncodeRevocations returns the node's revocation.List, with every committed removal.
 	EncodeRevocations func() []byte
 	// BaseInterval is the greatest age of the newest base backup, unless no entry follows it.
 	BaseInterval time.Duration
@@ -256,7 +256,7 @@ func (u *Uploader) uploadEntries(ctx context.Context, lastIndex uint64) error {
 		} else if err != nil {
 			return err
 		}
-		object, data := u.Repository.encodeLogObject(start, entries)
+		object, data := u.Repository.encodeLogObject(start, logContents{entries, u.EncodeRevocations()})
 		if err := u.Repository.writeObject(ctx, object.getName(), data); err != nil {
 			return err
 		}
