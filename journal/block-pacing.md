@@ -36,3 +36,14 @@ Two savings need no trade-off. They were built in from the start, so their gain 
 
 In a leader's profile at 44,000 writes a second the agent took 0.17 cores, a third of it for the signatures of batches. Fewer, larger batches would save
 that. Ed25519 batch verification would too, but it accepts signatures that `crypto/ed25519` rejects, and the chain must verify with stock libraries.
+
+## The pacing after the later changes
+
+| Step | When it happens |
+|---|---|
+| An origin forms a batch | With each of its votes, but at most 16 times in a round trip. If its batches queue up, the interval grows to 100 ms. |
+| The proposer proposes | Between nearby companies, once its last block is decided, but 5 to 25 ms after it; [`min_commit_interval`](../docs/reference/configuration.md) raises the 5. Between distant ones, at most 10 times in a round trip. While more than f companies have saturated links, at most twice in a round trip. |
+| A certificate is committed | With the next vote or weave, or after 10 ms. |
+| A decided block is woven | At once, while under 32,768 transactions wait for execution. If a commit takes over 100 ms, that limit grows in proportion, up to 65,536. |
+
+A company whose batches keep arriving late, as when it sends them only to the proposer, must wait for acknowledgements with every batch.

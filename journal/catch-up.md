@@ -58,3 +58,13 @@ the storage took 20 ms, and the heap stayed at 10 MiB.
 
 A local segment was reused if its index matched, and its header was checked only at the end. A damaged header therefore
 failed every attempt in the same way. Reuse now checks the header too.
+
+## The resulting procedure
+
+- The node takes the state from one other node, and the segments from up to four at once. It asks the leader last, and skips a node that
+  has not answered for a few seconds.
+- It verifies each segment against the chain's Merkle root, and each state file against its SHA-256 digest.
+- It does not transfer files that it already has. If either side stops, the copy later resumes.
+- With an [archive](../docs/operate/storage.md#archive), it copies only the newest 2 GiB of each chain before it serves, and then fills its disk from the archive in
+  the background. A catch-up also works while the archive is down.
+- It stores new log entries meanwhile, so it never has to start again because the others have trimmed their logs.

@@ -41,3 +41,9 @@ on another goroutine. An idle machine was not available.
 The weaving limit no longer protects private writes, and at 8,192 the lane used only 65% of a core during a catch-up. A limit of 32,768 took
 4.69, 4.68 and 4.52 s for 1.7 million entries, from the start of the process, against 5.08, 5.02 and 4.61 s, alternately, at a load average above 30.
 The gain is within that noise. We kept it because one block can now weigh 16,384, and two must fit.
+
+## The resulting limits for a source
+
+A source that gives a wrong or short answer is excluded for a minute.
+A source is slow if it takes more than four times as long as the best one, plus 100 ms + R + 2C. The company then asks f + 1 other sources at once, and
+prefers them afterwards.

@@ -19,7 +19,7 @@ Each `bug-*.md` file states the cost of its own fix. The figures at 440,000 writ
 
 ## After the second sync of the log
 
-The end marker of the log makes each commit wait for two syncs in a row. `docs/performance.md` has the last comparison with 0.2.0. The
+The end marker of the log makes each commit wait for two syncs in a row. [Another entry](figures-0.3.md) has the last comparison with 0.2.0. The
 earlier ones follow, each with three alternating runs. A pair is the p99 of private writes and of handoffs in the worst window, in ms. A star marks a
 run whose processors waited over 200 s in all for the host.
 

@@ -60,3 +60,14 @@ above the backup's.
 A request named no epoch, so a plan's author could give an absent company an old key back. Naming the replaced signing key
 needs no flag, but would exclude a company for which a wrong key was approved. `recovery prepare` runs while the nodes are
 down, so it takes `--epoch`. A request also serves the next epoch if governance started that one, as the second plan needs.
+
+## The resulting conditions of readiness
+
+A company's leader signs a readiness statement as soon as it:
+
+- has its signing key of the next epoch, and a certificate from its CAs of that epoch;
+- has each encryption key, and the record of each recovery key, that the change gives its company;
+- runs every contract version that the next epoch names, and has caught up;
+- has no connected node whose release lacks the next rule version;
+- has completed a handshake with a quorum at the new addresses. If a company that has signed is down or has no leader, each of that
+  quorum must have a leader and have signed too, or say that it could vote.

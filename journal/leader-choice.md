@@ -73,3 +73,23 @@ been cut off, three leaders returned after 5 s, for their processors, and the fo
 **Small gains moved leaders too often.** On 45 machines across continents, leaders moved twice a minute for 27 against 2 ms of processor delay, or 8
 against 4 ms of distance, and each move paused that company's handoffs for 1 to 3 s. The time for which a gain must last now grows as the gain shrinks,
 up to 20 s.
+
+## The resulting thresholds
+
+| Part | Measured as | Leadership moves if |
+|---|---|---|
+| Distance | Twice the round trip to a majority, plus the mean round trip to the nodes at which clients send their writes | Another node saves 10% and 5 ms more |
+| Delay | The time of a disk sync, the time lost to retransmissions, and the time for which other programs or a hypervisor take its processors | The leader's is 20 ms above twice that of the company's median node |
+
+The better node must stay better for a second, and for up to 20 s if it saves little. Delays that the node's own load explains do not count, since they would
+move with the role. If all nodes are equally slow or equally cut off, the leader stays. If a move does not help, the
+next one waits four times as long, up to about a minute.
+
+A preferred node whose links were too slow for large messages waits for a minute, and twice as long after each recurrence.
+
+A node is not silent while a large message is arriving from it. The followers wait up to 5 s for one message of the leader, then
+elect another leader, and wait twice as long the next time. A leader waits as long for a request that a follower forwards.
+The wait returns to 5 s once no message has been slow for one to five times its current length.
+
+An election gets the time that its voters' disks and links have recently needed, and that time doubles after each failed vote.
+An election therefore ends at any speed. The timeouts return to normal within seconds of the delays ending.

@@ -49,3 +49,24 @@ It costs throughput: 23% with CUBIC and 6% with BBR at 25 ms, and 72% with BBR a
 **Opening connections closed the session.** On a thin link, 31 handshakes at once passed their timeout, and the acceptor took each abandoned one for a failed connection of the session. Now four are dialed at a time, and a connection joins only after the dialer's first frame.
 
 **A chunk as large as the window.** On a short, thin link, control was sometimes 430 ms late. The peer acknowledges whole chunks, so the link settled into one burst for each window, and the delay between bursts looked low. Its own queue also raised the least round trip until the link counted as long. A chunk is now at most a quarter of the window, and that minimum does not rise under load.
+
+## The resulting connections
+
+| Class | Carries | Connections: round trip under 20 ms | 20 ms or more |
+|---|---|---|---|
+| control | Proposals, votes and acknowledgements | 1 | 12 |
+| payload | Batches | 1 | 16 |
+| bulk | History for a company that is behind. It gets what payload leaves, and at least an eighth. | 1 | 4 |
+
+On a long link, a lost packet holds up its connection for a round trip. So the connections are used in turn, and each control or payload
+message goes on two of them. When the delay or the loss of the link rises, the sender stops copying payload and sends less of it.
+If that is not enough, it stops copying control messages too. [Metrics](../docs/operate/monitoring.md) give the bytes of each link and class.
+
+This table shows the delay that 0.5% random loss adds at the 99th percentile. It was measured between two virtual machines with 160 ms
+round trips and packets of 1,500 bytes, for 60 s in each direction. Control messages of 40 kB/s were at most 10 ms late in every case.
+
+| Payload | CUBIC | BBR |
+|---|---|---|
+| 200 kB/s | 3 ms | not measured |
+| 1 MB/s | 137 ms | 157 ms |
+| 800 kB at once, every 5 s (the slowest of 12) | 639 ms | 302 ms |

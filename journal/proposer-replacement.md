@@ -97,3 +97,9 @@ The longest pause of an honest company's handoffs when two proposers in a row fa
 | send costly messages | 848, 705, 755; the p99 afterwards was 76 to 106 ms |
 
 At 900,000 writes a second offered for 20 s, 528,000 to 565,000 committed, with no view change or election. The longest pause was 1.6 to 2.0 s.
+
+## How the limits grow and shrink
+
+The timeout and the threshold for `persistently slow` both double each time that f + 1 different proposers have failed, so a view change ends on any network, and f companies cannot raise the limits.
+After f + 1 views without a certificate, the timeout also grows fourfold in each of the next two views. While more than f companies have saturated
+links, the limits are four times as long, and no timer runs while no quorum is connected. They halve after every four timeouts in which certificates arrive. When a company returns after an outage, they go back to their values from before it.

@@ -86,3 +86,20 @@ On 9 x 5 nodes of 4 cores, otherwise the same:
 
 The first such restart, without delays, paused six companies for under 2 s but the three largest for up to 12 s. We suspected the byte quota. The cause was in the nodes'
 admission: they charged every batch of the replayed log to the company's quota again, and refused new writes until that was paid.
+
+## The bandwidth of a link
+
+Suppose that the consortium commits 4,000 handoffs a second across three continents. A link from one company to another then carries the first
+company's batches and its control messages. These rates were measured on 9 x 5 nodes with `pbft` and round trips of 80 to 180 ms:
+
+| The sender | Its batches | Control messages | Both, with the second copy on a long link |
+|---|---|---|---|
+| Sends 120 handoffs a second | 16 kB/s | 36 kB/s | 105 kB/s |
+| Sends 360 handoffs a second | 37 kB/s | 36 kB/s | 147 kB/s |
+| Sends 1,000 a second, and is the proposer | 136 kB/s together | | 273 kB/s |
+
+At 100 Mbit/s between those continents, a handoff's p99 was 450 to 490 ms, with or without 0.5% packet loss, and 610 to 730 ms with two lying companies.
+When a company changes its leader, its own handoffs pause for 1 to 3 s there, because the new leader must connect to the others.
+
+On links that are too slow for its load, an origin releases each batch to all companies together, and sends what a company has requested first, so that none falls ever
+further behind. A company that is disconnected during the overload catches up only as fast as its links allow.

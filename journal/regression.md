@@ -69,6 +69,6 @@ The largest saving left is to let clients stay on a leader that has few of them.
 ## The same comparison on an aged ledger
 
 At 200,000 writes a second on a small aged ledger, 5e31f05 had a private p99 of 23 to 31 ms, and 603092d of 414 ms or more
-([all runs](../docs/performance.md#one-machine)). Two runs of 603092d reported 11 and 2 violations, each starting with a creation that
+([all runs](figures-0.3.md#one-machine)). Two runs of 603092d reported 11 and 2 violations, each starting with a creation that
 was "rejected with no competing write". That commit's generator still mistook an update that overtakes its key's creation for a
 wrong answer, so we attribute them to the generator. We did not look up those entries.

@@ -57,3 +57,15 @@ after 2 s and takes the first answer. A download that stalls for 3 s moves on, a
 - A read took five requests: size, header, last chunk, index and block. The node now keeps the encrypted first and last bytes
   of each object, and a read takes one. A new object format could have done with two and no local files, but not for 0.1.0's objects.
 - Segments are uploaded when they are sealed, not when the disk is full. Otherwise a new node copies all of `local_size`.
+
+## The sources of a rebuilt state
+
+| Lost part | Where the node takes it from |
+|---|---|
+| Records, containers and other rows of contracts | It executes its chains again, the archived segments included. |
+| Request ids and retired signing keys | It merges the intact blocks of all nodes' tables. |
+| Shared transactions that were ordered, but that it had not executed yet | It takes them from another node's state or shared chain. |
+| Filters, and the index of record histories | It builds them again in the background. |
+
+A node derives a lost catalog from its segments, or takes it from any node. A block of `history/` can also come from another company. If the file that records
+the end of `history/` is lost, the node keeps that directory as `history-discarded/` until it has copied the entries again.

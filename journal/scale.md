@@ -218,3 +218,17 @@ Two runs of 24 s at 44,000 a second, both read back. The first failure of each h
 In the first run, companies with no failure also paused for up to 101 ms, so those figures are upper bounds.
 
 A node that has never led knows no other company's CA. It logs "peer certificate rejected" if another company dials it before its first agent has started. That happened 12 times, and is harmless since the caller dials again, but the warning misled. The [safety review](safety-review.md#review-before-the-release) fixed it.
+
+## Projected to a year
+
+| Each node of | The largest company | The smallest company |
+|---|---|---|
+| Private writes a second | 10,000 | 1,300 |
+| Growth of the shared chain in a year | 10.2 TB | 10.2 TB |
+| Growth of the private chain in a year | 21.6 TB | 2.8 TB |
+| Growth of the state in a year, if half of the writes have new keys | 7.6 TB | 1 TB |
+| Disk writes, including the log | 3.5 MB/s, or 110 TB a year | 2.7 MB/s, or 85 TB a year |
+| Traffic that the leader sends | 13 MB/s while the company is the proposer | 5 MB/s |
+| Traffic that a node receives | Up to 3.5 MB/s | Up to 2 MB/s |
+
+A leader uses 0.7 to 0.9 of one core, and a follower 0.3. A handoff takes up to 81 bytes on disk and a private write about 68, including proofs and markers.

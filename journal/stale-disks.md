@@ -66,3 +66,9 @@ Each defect was planted alone. Seeds are runs of `TestRandomFaults` that failed,
 At first the fifth and sixth defects passed everything, which led to two more named tests and to the invariant that a
 verified log holds every committed entry that it acknowledged. Random schedules still do not find the three defects that
 need a forgotten vote and a delayed request together; only the scripted tests guard those.
+
+## Running more seeds
+
+    go test ./internal/company/companylog -run RandomFaults -first-seed 1 -seed-count 10000
+    NEROVA_TEST_LOG=1 go test ./internal/company/companylog -v -run RandomFaults -first-seed 42 -seed-count 1   # replay one
+    go test ./consensus/local/localtest -extra-seeds 100000   # the engines alone

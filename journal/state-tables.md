@@ -119,3 +119,12 @@ now, since the interleaved filter is all that a new key needs. It would be wrong
 
 It needs one node to build a cold run that a log record announces to the others, and the receiving node to put the cold values into the request.
 A node may use those values for any declared key that its local runs lack, if its cold runs are older than the receiver's applied index.
+
+## Repeating the count of disk reads
+
+The filters fit with `-memory 256`
+(MiB), and do not fit with `-memory 16`. It also measures the cost of writing.
+
+```sh
+go test ./internal/storage/lsm -run '^$' -bench AgedIndex/tree -benchtime 1x -rows 55500000 -memory 16
+```

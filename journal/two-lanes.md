@@ -119,3 +119,22 @@ default cache. The page cache was not limited.
 The hostile run began directly after 10 million rebalancing handoffs, and includes its onset. Its median second had a
 private p99 of 33 ms, against 32 ms without the hostile load, but seconds 2 to 5 and 11 had 57 to 234 ms. The largest
 company's nodes peaked at 1.7 GB. One that was killed after the last run was ready again in 3.9 s.
+
+## The resulting rules
+
+A large block enters the company log in fragments, so private writes commit between them. Each lane flushes at its own position. The log lane's flush holds
+the blocks that the shared lane's does not cover, so the log is trimmed even while that lane is paused.
+
+- A marker record holds each slot's size, root and next configuration, and the positions of the company's own batches.
+  If a custom contract ran in the slot, the leader proposes the marker only after a certificate has confirmed the result.
+  During a catch-up, the root of the fetched entries confirms it. Each node also flushes and shows only such results of its own
+  as are confirmed.
+- A private write that depends on a container's holder waits on the leader until the shared lane has executed every
+  woven block. It is then logged after that marker, with the rows that it reads. If a later marker overtakes it, apply
+  drops it and the node sends it again. It precedes the markers that wait for a certificate, unless their slots wrote those rows.
+  If that certificate is 2 s late, it precedes them anyway, and reads the earlier rows.
+- A read of shared state waits until the lane has executed every woven block, and for the marker of a slot that wrote
+  what it read. It thus shows only entries that have a position in the company ledger.
+
+Before either lane executes, it loads the rows that the contracts declare, in parallel. Queries read the disk without a
+lock.

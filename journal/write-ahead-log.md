@@ -68,3 +68,14 @@ It was built (commit "Submit log writes through asynchronous I/O") and run on 9 
 Kernel worker threads, which issue the cache flush for AIO, used 2-7 s more CPU in each run of about 15 s. That cancels the gain, and
 latency differed by less than the noise. A likely reason is that a real node's other work keeps the monitor thread awake anyway.
 The next commit removed it.
+
+## The resulting sizes
+
+| Property | Value |
+|---|---|
+| Segment size | 16 MiB. Trimmed segments are overwritten in place, so file names carry no order. |
+| Trimmed segments kept for reuse | Up to 512 MiB |
+| Writes on Linux | `O_DIRECT` and `O_DSYNC`; a write and `fdatasync` where the file system has no direct I/O |
+| Memory | 48 bytes for each entry in the log, and a cache of the newest entries |
+
+`go test ./internal/storage/wal -run '^$' -bench Sync -benchtime 400x` times the syncs on your disk.
