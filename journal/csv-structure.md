@@ -20,7 +20,7 @@ A property test joins 3,000 files from tables with shuffled columns and true, fa
 
 ## Locations
 
-The list of UN/LOCODEs changes twice a year, so only the country is checked. `x/text/language` also takes 16 withdrawn or reserved codes for
+The list of UN/LOCODEs changes twice a year, so only the country is checked. `x/text/language` also takes some withdrawn or reserved codes for
 countries; we exclude those, and a test counts the 249 that remain.
 
 We first wanted to cut any long code to five characters, as `VNSGNAB` needs. That turns `BREMEN` into a place in Brazil. A code is now cut only if
