@@ -39,7 +39,7 @@ const (
 )
 
 const restoreAdvice = `if it has lost every node, empty their data directories and run "nerova backup restore" on ` +
-	"each, with --without-backup in place of --from if it has no backup (see docs/operate/storage.md)"
+	"each, with --without-backup in place of --from if it has no backup (see docs/operate/backup.md)"
 
 // ErrCompanyRunning means that Bootstrap created no log, because a peer has one
 // that is in use. The node can be started, and then copies its peers.

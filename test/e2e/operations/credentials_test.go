@@ -173,7 +173,7 @@ func TestEverythingRestartsAfterAnAuthorityExpires(t *testing.T) {
 	writer.verify(testCluster.ListNodes()...)
 }
 
-// The steps of docs/operate/operations.md for a node that is no longer trusted.
+// The steps of docs/operate/runbooks.md for a node that is no longer trusted.
 func TestRemovedNodeLosesAccessWithTheRotations(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
