@@ -22,6 +22,7 @@ Only the chosen options were built and measured. The others were rejected by arg
 | Digests in names | Keyed with the company secret. | The plain XXH64 chain: with both ends known, the store could test guesses of a one-entry object. |
 | Base backups | State files named after their contents, in parts of 16 MiB, and the active segments. Sealed segments are in the archive already. | A copy of the backup directory uploads the chains again. One object for each file meets S3's limit of 5 GiB, and is buffered whole. |
 | What followers retain | They list the archive every 10 s while it is behind. That also shows a leader that has no archive configured. | A message from the leader saves those requests, but adds a protocol and trusts that both have one store. |
+| The lag after a restart | The stamp of the first log entry after the archived index. Each node stores that index every 10 s, because an archive that is down cannot be asked. | The time at which the process saw the entry, which was built first: a restart reset it. The first retained entry can be days too early. |
 | A long outage | Keep 1 GiB of log, or less on a nearly full disk. Then leave a gap, and take a base backup. | Unlimited retention lets the store stop writes. |
 | A missing object | Refuse, and print the `--until` that works. | A warning: the restored company would start on a shorter history before anyone has read it. |
 

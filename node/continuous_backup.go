@@ -33,6 +33,7 @@ func (n *node) openContinuousBackup() {
 		n.maintenance.uploader = &continuous.Uploader{
 			Repository: continuous.NewRepository(n.Archives, n.secret), Source: n.stateMachine, Logger: n.logger,
 			BaseInterval: archive.GetBaseBackupInterval(), Retention: archive.GetBackupRetention(),
+			FS: n.fs, ProgressFile: filepath.Join(n.GetLogDirectory(), "backup-progress.json"),
 			EncodeRevocations: func() []byte { return n.getRevocations(n.log.Status()).Encode() },
 		}
 	}

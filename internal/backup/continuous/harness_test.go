@@ -77,6 +77,15 @@ func (s *faultyStore) List(ctx context.Context, keys archive.KeyRange) (objects 
 
 func failRequest(context.Context, string, string, func() error) error { return errStoreDown }
 
+func failKeys(suffix string) interceptor {
+	return func(_ context.Context, _, key string, send func() error) error {
+		if strings.HasSuffix(key, suffix) {
+			return errStoreDown
+		}
+		return send()
+	}
+}
+
 func hangRequest(ctx context.Context, _, _ string, _ func() error) error {
 	<-ctx.Done()
 	return ctx.Err()
@@ -143,6 +152,7 @@ type testNode struct {
 	*continuoustest.Node
 	replica  *replica.Replica
 	store    *faultyStore
+	fs       vfs.FS
 	uploader *Uploader
 	stop     func()
 }
@@ -155,16 +165,22 @@ type write struct {
 }
 
 func (c *testCompany) startNode(role companylog.Role, log ...write) *testNode {
-	node := &testNode{replica: c.openReplica(c.newDestination()), store: &faultyStore{Store: c.store}}
+	node := &testNode{replica: c.openReplica(c.newDestination()), store: &faultyStore{Store: c.store}, fs: vfs.NewMem()}
 	require.NoError(c, node.replica.ActivateLatestRules())
 	node.Node = continuoustest.NewNode(node.replica)
 	node.SetRole(role, "leader")
 	for _, written := range log {
 		require.NoError(c, node.CommitEntry(written.data))
 	}
+	c.startUploader(node)
+	return node
+}
+
+// startUploader gives node a new uploader, as a restart does.
+func (c *testCompany) startUploader(node *testNode) {
 	node.uploader = &Uploader{
 		Repository: c.newRepository(node.store), Log: node, Source: node, Logger: slog.New(slog.DiscardHandler),
-		BaseInterval: testBaseInterval, Retention: testRetention,
+		BaseInterval: testBaseInterval, Retention: testRetention, FS: node.fs, ProgressFile: "progress",
 		EncodeRevocations: func() []byte { return c.revocations.Load().Encode() },
 	}
 	ctx, cancel := context.WithCancel(c.Context())
@@ -176,7 +192,6 @@ func (c *testCompany) startNode(role companylog.Role, log ...write) *testNode {
 	}
 	c.Cleanup(node.stop)
 	time.Sleep(time.Millisecond) // No write then coincides with a tick.
-	return node
 }
 
 // startRestoredNode returns a leader that has the state after writes, and whose log continues no archived object.

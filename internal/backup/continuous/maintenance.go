@@ -63,7 +63,7 @@ func (u *Uploader) maintainRepository(ctx context.Context, state uploaderState) 
 	}
 	recordBase := func(s *uploaderState) {
 		if base.time.IsZero() {
-			s.baseTime, s.gapTime = time.Time{}, cmp.Or(s.gapTime, time.Now())
+			s.baseTime, s.gapTime = time.Time{}, cmp.Or(s.gapTime, c.getGapTime())
 		} else if s.gapCount == state.gapCount {
 			s.baseTime, s.gapTime = base.time, time.Time{}
 		}

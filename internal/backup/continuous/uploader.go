@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
@@ -45,7 +47,10 @@ type Uploader struct {
 	BaseInterval time.Duration
 	// Retention is how far back a restore can go.
 	Retention time.Duration
-	Logger    *slog.Logger
+	// ProgressFile, in FS, keeps the lag across restarts.
+	ProgressFile string
+	FS           vfs.FS
+	Logger       *slog.Logger
 
 	archivedIndex atomic.Uint64
 	// logByteCount is what this node has uploaded since its last base backup.
@@ -70,6 +75,8 @@ type uploaderState struct {
 	gapCount                  int
 	baseTime                  time.Time
 	logErr, baseErr, pruneErr error
+	// stored is what ProgressFile holds.
+	stored progress
 }
 
 func (u *Uploader) updateState(update func(*uploaderState)) uploaderState {
@@ -124,12 +131,14 @@ func shouldUpload(status companylog.Status) bool {
 
 // Run works until ctx ends. No failure of the archive stops it.
 func (u *Uploader) Run(ctx context.Context) {
+	u.loadProgress()
+	defer u.storeProgress()
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
 	maintenance.Go(func() { u.maintainBases(ctx) })
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for lastTime := (time.Time{}); ; {
+	for lastTime, storeTime := (time.Time{}), time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -142,6 +151,10 @@ func (u *Uploader) Run(ctx context.Context) {
 		if u.recordPendingEntries() && time.Since(lastTime) >= interval-tickInterval/2 {
 			lastTime = time.Now()
 			u.advanceLog(ctx, isUploading)
+		}
+		if time.Since(storeTime) >= pollInterval {
+			storeTime = time.Now()
+			u.storeProgress()
 		}
 	}
 }
@@ -183,6 +196,7 @@ func (u *Uploader) advanceLog(ctx context.Context, isUploading bool) {
 	var err error
 	if !isUploading || !previous.isUploading || !u.isCommitted(previous.archived) {
 		err = u.findArchivedPoint(ctx, trimIndex, lastIndex, isUploading)
+		u.datePendingEntries(trimIndex, lastIndex)
 	}
 	if err == nil && isUploading {
 		err = u.uploadEntries(ctx, lastIndex)

@@ -3,7 +3,6 @@ package continuous
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -118,6 +117,65 @@ func TestOutageShowsItsLagAndLeavesNoGap(t *testing.T) {
 	}
 }
 
+func TestRestartDuringAnOutageKeepsTheLag(t *testing.T) {
+	for name, outage := range map[string]interceptor{
+		"failure": failRequest, "hang": hangRequest, "no log upload": failKeys(".log"), "no base upload": failKeys(".base"),
+	} {
+		for _, isTrimmed := range []bool{false, true} {
+			if name == "no log upload" && isTrimmed || name == "no base upload" && !isTrimmed {
+				continue // The backup needs no such upload.
+			}
+			t.Run(fmt.Sprint(name, " ", isTrimmed), func(t *testing.T) {
+				runWithCompany(t, func(c *testCompany) {
+					node := c.startNode(leader)
+					c.commitWrites(20, time.Second, node)
+					node.store.setInterceptor(failRequest)
+					first := c.commitWrites(3, time.Minute, node)[0]
+					if isTrimmed {
+						node.TrimLog()
+					}
+					node.store.setInterceptor(outage)
+					for _, uptime := range []time.Duration{time.Second, time.Minute} {
+						node.stop()
+						c.startUploader(node)
+						time.Sleep(uptime)
+						require.InDelta(c, time.Since(first.time).Seconds(), node.uploader.GetStatus().Lag.Seconds(), 1.1)
+					}
+					node.store.setInterceptor(nil)
+					time.Sleep(2 * maxRetryInterval)
+					require.Zero(c, node.uploader.GetStatus().Lag)
+				})
+			})
+		}
+	}
+}
+
+func TestNodeThatStartsDuringAnOutageDatesTheLagFromItsLog(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		c.commitWrites(2, time.Minute, node)
+		node.stop()
+		node.store.setInterceptor(failRequest)
+		first := c.commitWrites(3, time.Minute, node)[0]
+		c.startUploader(node)
+		time.Sleep(uploadInterval)
+		require.Equal(c, time.Since(first.time), node.uploader.GetStatus().Lag)
+	})
+}
+
+func TestSuccessorDatesAGapFromTheArchive(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		first, second := c.startNode(leader), c.startNode(follower)
+		first.store.setInterceptor(failKeys(".base"))
+		second.store.setInterceptor(failKeys(".base"))
+		c.commitWrites(30, time.Second, first, second)
+		first.stop()
+		second.SetRole(leader, "second")
+		c.commitWrites(2, time.Second, second)
+		require.InDelta(c, 32, second.uploader.GetStatus().Lag.Seconds(), 1.1)
+	})
+}
+
 func TestTrimmedLogLagsUntilANewBaseBackup(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {
 		node := c.startNode(leader)
@@ -125,12 +183,7 @@ func TestTrimmedLogLagsUntilANewBaseBackup(t *testing.T) {
 		node.store.setInterceptor(failRequest)
 		inGap := c.commitWrites(10, time.Second, node)
 		node.TrimLog()
-		node.store.setInterceptor(func(_ context.Context, _, key string, send func() error) error {
-			if strings.HasSuffix(key, ".base") {
-				return errStoreDown
-			}
-			return send()
-		})
+		node.store.setInterceptor(failKeys(".base"))
 		last := getLast(c.commitWrites(5, time.Second, node))
 		require.InDelta(c, 15, node.uploader.GetStatus().Lag.Seconds(), tickInterval.Seconds())
 		_, _, err := c.restoreLedger(Target{})

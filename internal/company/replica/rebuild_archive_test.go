@@ -31,6 +31,7 @@ func (c *damagedCompany) archiveLog() *continuous.Repository {
 	uploader := &continuous.Uploader{
 		Repository: continuous.NewRepository(segments, secret), Log: leader, Source: leader, BaseInterval: time.Hour,
 		Retention: time.Hour, EncodeRevocations: func() []byte { return nil }, Logger: slog.New(slog.DiscardHandler),
+		FS: vfs.NewMem(), ProgressFile: "progress",
 	}
 	var running sync.WaitGroup
 	defer running.Wait()
