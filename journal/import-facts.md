@@ -47,3 +47,14 @@ A COARRI of 10,000 discharges, on 4 companies of 1 node and a loaded machine. Th
 | Private updates in concurrent requests that fit pooled buffers; no general time parser in the resolver | 1.7 to 2.3 s |
 
 One private request of 6 MiB gained nothing, because growing its buffer took 8% of the profile.
+
+`BenchmarkImportVesselCall`, on 9 companies of 5 nodes and the same machine, alternately: 2.38, 1.83 and 1.90 s for 0.3.0, and 1.85, 2.36
+and 2.16 s now. The ratio of the medians is 1.13.
+
+## Results
+
+Of 1,000 generated histories, 951 were right and none was silently wrong. The other 49 were held: 19 are ambiguous, and in 30 a transfer
+arrived after later moves.
+
+The importer did not shrink. It has about 5,700 lines, because sources, decisions and the conversion of old records are new, and
+custody's ordering rules and the checks for a carrier's copy had to stay.
