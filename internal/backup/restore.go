@@ -16,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
@@ -102,11 +103,20 @@ func (j *restoreJob) prepareDataDirectory() error {
 	}
 	for _, directory := range []string{j.GetLogDirectory(), j.GetStorageDirectory()} {
 		if _, err := j.FS.Stat(directory); !errors.Is(err, os.ErrNotExist) {
-			return errors.Join(fmt.Errorf("%s must not exist: a restore is only for a company that has lost every node",
-				directory), err)
+			return errors.Join(fmt.Errorf("%s must not exist: a restore is only for a company that has lost every node%s",
+				directory, j.describeCompleteRestore()), err)
 		}
 	}
 	return j.FS.RemoveAll(j.stagingDirectory)
+}
+
+// describeCompleteRestore repeats the ID that a restore has not printed, if it was killed after its last step.
+func (j *restoreJob) describeCompleteRestore() string {
+	id, err := config.ReadRestoreID(j.Config.DataDirectory)
+	if err != nil || !id.IsRandom() {
+		return ""
+	}
+	return fmt.Sprintf("; restore %s is complete on this node, and the other nodes take --restore-id %[1]s", id)
 }
 
 // stageBackup returns the ID that it has drawn.

@@ -35,6 +35,15 @@ func TestInterruptedRestoreCanBeRepeatedButNotStarted(t *testing.T) {
 	require.ErrorContains(t, restore(), "must not exist")
 }
 
+func TestRepetitionOfACompleteRestoreNamesItsID(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	options := RestoreOptions{ConfigFile: s.Config.File, Directory: assemblytest.CreateLedger(t, s.Settings)}
+	id, err := Restore(t.Context(), options)
+	require.NoError(t, err)
+	_, err = Restore(t.Context(), options)
+	require.ErrorContains(t, err, "--restore-id "+id.String())
+}
+
 func TestRestoreWithoutABackupNeedsAnotherFounder(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	_, err := Restore(t.Context(), RestoreOptions{ConfigFile: s.Config.File, HasNoBackup: true})
