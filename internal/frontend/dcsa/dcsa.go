@@ -15,7 +15,9 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 )
 
@@ -88,12 +90,22 @@ func (p *page) setHeaders(header http.Header, request *http.Request, query url.V
 		header.Set("Next-Page", formatLink(request, query))
 		// DCSA's conformance client for 2.2 reads this header, which the specification lacks.
 		header.Set("Next-Page-Cursor", nextCursor)
+	} else {
+		header.Set("Nerova-Complete-Until", apijson.FormatTime(timestamppb.New(p.getCompletionTime())))
 	}
 	header.Set("Nerova-Omitted-Count", strconv.Itoa(p.omittedCount))
 	// Version 2.2 has no retraction, and a standard client would take one in the body for an event.
 	if len(p.retractedIDs) > 0 {
 		header.Set("Nerova-Retracted-Events", strings.Join(p.retractedIDs, ","))
 	}
+}
+
+// getCompletionTime returns a time before which no event of the query can follow its last page. Whatever time a
+// proposer gives its block, the entries get at least the present shared time.
+func (p *page) getCompletionTime() time.Time {
+	// A shared time that is ahead of the node's clock may still be corrected.
+	endTime := min(p.filter.latest, time.Now().UnixMilli()) + 1
+	return time.UnixMilli(min(p.progress.GetPresentSharedTime(), endTime))
 }
 
 func formatLink(request *http.Request, query url.Values) string {

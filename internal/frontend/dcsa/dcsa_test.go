@@ -75,6 +75,17 @@ func TestFeed(t *testing.T) {
 	}
 	events, codes, resumeLink := listEvents(t, "/v2/events?limit=1")
 
+	t.Run("the last page is complete up to the shared time, not up to the time of the poll", func(t *testing.T) {
+		const header, since = "Nerova-Complete-Until", "/v2/events?eventCreatedDateTime:gte="
+		firstTime, lastEvent := events[0].EventCreatedDateTime, events[len(events)-1]
+		completionTime := get(t, since+firstTime).Header.Get(header)
+		require.GreaterOrEqual(t, completionTime, lastEvent.EventCreatedDateTime)
+		require.Contains(t, get(t, "/v1/entries?view=shared&page_size=1000").Body, completionTime)
+		require.Equal(t, 200, get(t, since+completionTime).StatusCode)
+		require.Equal(t, firstTime, get(t, "/v2/events?eventCreatedDateTime:lt="+firstTime).Header.Get(header))
+		require.Empty(t, get(t, since+firstTime+"&limit=1").Header.Get(header))
+	})
+
 	t.Run("only agreed and complete events appear", func(t *testing.T) {
 		require.Equal(t, "STUF GTIN DISC ", codes)
 		accepted := events[2]
