@@ -14,6 +14,7 @@ const (
 	channelLog transport.Channel = iota
 	channelPipeline
 	channelDiskFull
+	channelMinimumEpoch
 )
 
 // leadership holds what the node runs while it leads.
@@ -43,11 +44,15 @@ func (n *node) openCompanyLog() (err error) {
 	n.mesh.Handle(channelLog, n.log.Receive)
 	n.mesh.Handle(channelPipeline, n.pipeline.Receive)
 	n.mesh.Handle(channelDiskFull, n.disks.handleReport)
+	n.mesh.Handle(channelMinimumEpoch, n.receiveMinimumEpoch)
 	n.mesh.HandleProgress(n.log.NotifyPartialMessage)
 	n.mesh.HandleConnectionChange(func(peer string, isConnected bool) {
 		if !isConnected {
 			n.log.NotifyDisconnected(peer)
 			return
+		}
+		if n.generation.GetMinimumEpoch() != 0 {
+			n.sendMinimumEpoch(peer) // The peer may have restarted.
 		}
 		n.log.NotifyConnected(peer)
 		n.pipeline.HandleConnected(peer)

@@ -24,7 +24,7 @@ func (m *stateMachine) runGeneration() error {
 		m.storeRestoreID()
 		input := generation.Input{LostBatchNumber: m.getLostBatchNumber(), LoadKeys: loadKeys}
 		input.Time, input.Progress = time.Now(), m.service.GetProgress()
-		input.RefusalCount = m.link.CountSupersededRefusals(input.Progress.Keyring.Config)
+		m.reportLinkRefusals(input.Time, input.Progress)
 		record, err := m.generation.Step(input)
 		if err != nil {
 			m.service.Stop("its company's disks were rolled back")
@@ -60,12 +60,14 @@ func (n *node) getLostBatchNumber() uint64 {
 	return number
 }
 
-// isRestoreIncomplete implements server.Options.IsRestoreIncomplete.
-func (n *node) isRestoreIncomplete() bool { return !n.generation.CanServe(n.service.GetProgress()) }
+// describeStaleness implements server.Options.DescribeStaleness.
+func (n *node) describeStaleness() string {
+	return n.generation.DescribeStaleness(n.service.GetProgress())
+}
 
 // waitForCatchUp implements server.Options.WaitForCatchUp.
 func (n *node) waitForCatchUp(ctx context.Context, timeout time.Duration) bool {
-	for remaining := timeout; n.isRestoreIncomplete(); remaining -= generation.StepInterval {
+	for remaining := timeout; !n.generation.CanServe(n.service.GetProgress()); remaining -= generation.StepInterval {
 		if remaining <= 0 || !timing.Sleep(ctx, generation.StepInterval) {
 			return false
 		}

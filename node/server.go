@@ -31,12 +31,12 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		TLSConfig:     credentials.NewClientListenerConfig(),
 		ListSlowNodes: n.log.ListSlowNodes, DialNode: n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
-		Logger:              n.logger,
-		WaitForCatchUp:      n.waitForCatchUp,
-		IsRestoreIncomplete: n.isRestoreIncomplete,
-		GetCommittedTable:   n.committer.GetTable,
-		ListSigningKeys:     n.listPublicSigningKeys,
-		Genesis:             n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
+		Logger:            n.logger,
+		WaitForCatchUp:    n.waitForCatchUp,
+		DescribeStaleness: n.describeStaleness,
+		GetCommittedTable: n.committer.GetTable,
+		ListSigningKeys:   n.listPublicSigningKeys,
+		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})
 	if err != nil {
 		return err

@@ -159,7 +159,8 @@ func (e *epoch) describeStall(status *Status) string {
 	switch {
 	case e.abandonedIndex != 0:
 		return fmt.Sprintf("an offline recovery has abandoned this company's shared entries from index %d; "+
-			"take a backup and restore it, which removes them", e.abandonedIndex)
+			"to remove them, stop its clients and then its nodes, and restore it from the leader's ledger directory",
+			e.abandonedIndex)
 	case e.certifier.isFrozen && !e.certifier.hasRecovery():
 		return fmt.Sprintf(`this company has signed a plan that ends epoch %d, and waits for "nerova recovery apply"`,
 			status.Epoch)

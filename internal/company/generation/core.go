@@ -71,8 +71,6 @@ type Input struct {
 	LoadKeys func() []config.SigningKeyFile
 	// LostBatchNumber is that of the agent's status, if a majority has confirmed since that the node leads.
 	LostBatchNumber uint64
-	// RefusalCount is the number of members that refuse this node because another restore has the approved signing key.
-	RefusalCount int
 }
 
 // statusKey holds the parts of an Input on which a Status depends.
@@ -83,7 +81,8 @@ type statusKey struct {
 	isRefused         bool
 }
 
-// Core is the state of one run of a node. One goroutine calls Step; the other methods are safe for concurrent use.
+// Core is the state of one run of a node. One goroutine calls CheckLinks and Step; the other methods are safe for
+// concurrent use.
 type Core struct {
 	// startTime is when the node started, in Unix milliseconds, or the shared time then if that was later.
 	startTime   int64
@@ -94,6 +93,9 @@ type Core struct {
 	status         atomic.Pointer[Status]
 	evaluated      statusKey
 	evaluationTime time.Time
+
+	minimumEpoch atomic.Uint64
+	reportTime   time.Time
 }
 
 // NewCore returns the Core of a node that starts at now, with progress.
@@ -109,7 +111,7 @@ func (c *Core) Step(input Input) (record []byte, err error) {
 	if input.LostBatchNumber != 0 {
 		return nil, RollbackError{"another company", progress.Company, input.LostBatchNumber}
 	}
-	isRefused := input.RefusalCount > progress.Keyring.Config.FaultCount
+	isRefused := c.isRefused(progress)
 	current := statusKey{progress.Restore, progress.Keyring.Config.Epoch, len(progress.UnknownBatches), isRefused}
 	if current != c.evaluated || c.GetStatus().State != StateApproved && now.Sub(c.evaluationTime).Abs() >= retryInterval {
 		keys := input.LoadKeys()
@@ -167,9 +169,19 @@ func (c *Core) GetStatus() Status { return *c.status.Load() }
 
 // CanServe reports whether the company's log, which has reached progress, has every shared entry that any installation
 // of the company has acknowledged, and none that it knows to be abandoned.
-func (c *Core) CanServe(progress *replica.Progress) bool {
-	return progress.Restore.IsApprovedIn(progress.Keyring.Config.Epoch) && c.GetStatus().State != StateSuperseded &&
-		progress.AbandonedIndex == 0
+func (c *Core) CanServe(progress *replica.Progress) bool { return c.DescribeStaleness(progress) == "" }
+
+// DescribeStaleness says why CanServe is false, or returns "".
+func (c *Core) DescribeStaleness(progress *replica.Progress) string {
+	switch {
+	case progress.AbandonedIndex != 0:
+		return "an offline recovery has abandoned some of the company's shared entries"
+	case !progress.Restore.IsApprovedIn(progress.Keyring.Config.Epoch):
+		return "the restored company did not catch up with an epoch that approves its restore"
+	case c.GetStatus().State == StateSuperseded || c.isRefused(progress):
+		return "this installation is superseded by another restore of the company"
+	}
+	return ""
 }
 
 // GetSlotReader returns the GetCheckedSlot of an agent that starts now. It is nil once a rollback is ruled out.

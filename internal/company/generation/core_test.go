@@ -131,14 +131,31 @@ func TestSlotWithALostBatchIsNeverChecked(t *testing.T) {
 	require.Zero(t, core.GetSlotReader()())
 }
 
-func TestRestoreIsSupersededWhileMoreThanFMembersRefuseIt(t *testing.T) {
+func TestRestoreIsSupersededFromMoreThanFRefusalsUntilAQuorumIsConnected(t *testing.T) {
 	input := newInput(replica.Restore{ID: ownID, ApprovalEpoch: 5}, 0, ownID)
-	input.Progress.Keyring.Config.FaultCount = 1
-	core := NewCore(startTime, input.Progress)
-	for _, input.RefusalCount = range []int{1, 2, 0} {
-		record, err := core.Step(input)
-		require.NoError(t, err)
-		require.Nil(t, record)
-		require.Equal(t, input.RefusalCount == 2, core.GetStatus().State == StateSuperseded)
+	current := input.Progress.Keyring.Config
+	current.FaultCount, current.Members = 1, append(current.Members, make([]consortium.Member, 3)...)
+	leader, follower := NewCore(startTime, input.Progress), NewCore(startTime, input.Progress)
+	requireState := func(links LinkCounts, expected State) {
+		t.Helper()
+		if leader.CheckLinks(input.Time, input.Progress, links) {
+			follower.SetMinimumEpoch(leader.GetMinimumEpoch())
+		}
+		require.False(t, follower.CheckLinks(input.Time, input.Progress, LinkCounts{}))
+		for _, core := range []*Core{leader, follower} {
+			record, err := core.Step(input)
+			require.NoError(t, err)
+			require.Nil(t, record)
+			require.Equal(t, expected, core.GetStatus().State)
+			require.Equal(t, expected == StateApproved, core.CanServe(input.Progress))
+		}
 	}
+	requireState(LinkCounts{RefusalCount: 1}, StateApproved)
+	requireState(LinkCounts{RefusalCount: 2}, StateSuperseded)
+	leader, follower = follower, leader
+	requireState(LinkCounts{ConnectionCount: 1}, StateSuperseded)
+	requireState(LinkCounts{ConnectionCount: 2, RefusalCount: 1}, StateApproved)
+	requireState(LinkCounts{RefusalCount: 3}, StateSuperseded)
+	current.Epoch++
+	requireState(LinkCounts{}, StateApproved)
 }

@@ -43,10 +43,12 @@ func (a *ledgerAPI) waitForCatchUp(ctx context.Context) error {
 	if err := a.service.CheckAvailable(); err != nil {
 		return err
 	}
-	if !a.options.WaitForCatchUp(ctx, consistencyTimeout) {
-		return status.Errorf(codes.DeadlineExceeded, "the restored company did not catch up within %s with an epoch "+
-			"that approves its restore (or an offline recovery has abandoned its entries; see nerova status); "+
-			"a read that is not linearizable (--local) shows the state so far", consistencyTimeout)
+	if a.options.WaitForCatchUp(ctx, consistencyTimeout) {
+		return nil
+	}
+	if cause := a.options.DescribeStaleness(); cause != "" {
+		return status.Errorf(codes.DeadlineExceeded, "the shared data is not current after %s: %s (see nerova status); "+
+			"a read that is not linearizable (--local) shows the state so far", consistencyTimeout, cause)
 	}
 	return nil
 }

@@ -40,11 +40,14 @@ func admitLinkedTransaction(index int, transaction *nerovav1.Transaction) error 
 // checkLostRequestsKnown refuses linked writes until a restored company has an approved signing key. They could be the
 // retry of a request that the lost generation has acknowledged, and would then run again.
 func (a *ledgerAPI) checkLostRequestsKnown() error {
-	if a.options.IsRestoreIncomplete == nil || !a.options.IsRestoreIncomplete() {
+	if a.options.DescribeStaleness == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: a transfer can have a put or delete only once the restored company has caught up with the "+
-		"shared chain and its new signing key is approved", service.ErrUnavailable)
+	if cause := a.options.DescribeStaleness(); cause != "" {
+		return fmt.Errorf("%w: a transfer cannot have a put or delete, because %s; see nerova status",
+			service.ErrUnavailable, cause)
+	}
+	return nil
 }
 
 // locateLinkedWrite returns the position and the index of the linked write at offset from first, if it ran.

@@ -78,8 +78,8 @@ type Options struct {
 	// WaitForCatchUp reports whether, within timeout, the company log has every shared entry that the company
 	// acknowledged before a restore. It may be nil.
 	WaitForCatchUp func(ctx context.Context, timeout time.Duration) bool
-	// IsRestoreIncomplete reports that the company was restored, and has no approved signing key yet. It may be nil.
-	IsRestoreIncomplete func() bool
+	// DescribeStaleness says why WaitForCatchUp would wait, or returns "". It is nil only if WaitForCatchUp is.
+	DescribeStaleness func() string
 	// CompleteStatus adds what the service does not know: the role, the proposer, the stall reason and
 	// the companies' health. It may be nil.
 	CompleteStatus func(context.Context, *nerovav1.NodeStatus)

@@ -31,6 +31,16 @@ func (l *Link) CountSupersededRefusals(config *consortium.Config) (memberCount i
 	return memberCount
 }
 
+// CountConnections returns the number of voting members of config to which this node has a link.
+func (l *Link) CountConnections(config *consortium.Config) (memberCount int) {
+	for index := range config.Members {
+		if l.pool.Load().getConnection(config.Members[index].Name) != nil {
+			memberCount++
+		}
+	}
+	return memberCount
+}
+
 // clearSupersededRefusals is called for a new epoch, which may have approved this node's restore.
 func (e *endpoint) clearSupersededRefusals() {
 	e.mutex.Lock()

@@ -95,8 +95,10 @@ func TestCompanyThatKnowsOfItsAbandonedEntriesRejoinsWithItsLaterRecords(t *test
 	o.runAs(holder, "record", "put", "booking", "12345") // It commits after the record of the abandonment.
 	require.NotContains(t, o.registerUnderLostID(holder, lostContainer, time.Second), "COMMITTED")
 	require.Contains(t, o.getHTTP(holder, "/v1/requests/lost").Body, "has abandoned the entries of the request")
-	require.Equal(t, http.StatusGatewayTimeout,
-		o.getHTTP(holder, "/v1/containers/"+lostContainer+"?linearizable=true").StatusCode)
+	response := o.getHTTP(holder, "/v1/containers/"+lostContainer+"?linearizable=true")
+	require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
+	require.Contains(t, response.Body, "an offline recovery has abandoned")
+	require.NotContains(t, response.Body, "restore")
 	o.requireOutput(holder, "registered", "container", "history", lostContainer, "--local")
 	o.runAs(holder, "backup", "create", "--config", holder.Nodes[0].ConfigFile, o.getPath(holder.Name))
 
@@ -105,6 +107,24 @@ func TestCompanyThatKnowsOfItsAbandonedEntriesRejoinsWithItsLaterRecords(t *test
 	o.registerContainer(holder)
 	o.requireOutput(holder, "not registered", "container", "show", lostContainer)
 	o.requireOutput(holder, "12345", "record", "get", "booking")
+}
+
+func TestRejoinFromTheStoppedLedgerKeepsTheLastPrivateWrite(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, holder := newTestContext(t), o.Companies[3]
+	lostContainer, _ := o.registerContainer(holder)
+	o.recoverFromBackups(3)
+	node := holder.Nodes[0]
+	require.NoError(t, o.StartAndWait(ctx, node))
+	o.waitForStatusText(holder, "restore it from the leader's ledger directory")
+	o.runAs(holder, "record", "put", "booking", "12345")
+	require.NoError(t, o.Stop(ctx, node))
+
+	require.NoError(t, os.Rename(node.DataDirectory, o.getPath("stopped")))
+	o.runAs(holder, "backup", "restore", "--config", node.ConfigFile, "--from", o.getPath("stopped/ledger"))
+	require.NoError(t, o.StartAndWait(ctx, node))
+	o.requireOutput(holder, "12345", "record", "get", "booking")
+	o.requireOutput(holder, "not registered", "container", "show", lostContainer, "--local")
 }
 
 // The private records of the rows outlast their shared entries.
