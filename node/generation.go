@@ -77,8 +77,10 @@ func (n *node) waitForCatchUp(ctx context.Context, timeout time.Duration) bool {
 
 func (n *node) describeRestore(status *nerovav1.NodeStatus) {
 	restore := n.generation.GetStatus()
-	if id := n.service.GetProgress().Restore.ID; id != restore.RestoreID {
-		status.RestoreId = id.String() // The ledger has been replaced since the last step.
+	// The ledger may have been replaced since the last step, and one that does not serve may precede the approval.
+	id := n.service.GetProgress().Restore.ID
+	if id != restore.RestoreID || !status.GetServing() && restore.State == generation.StateUnapproved {
+		status.RestoreId = id.String()
 		return
 	}
 	if restore.RestoreID != consortium.FoundingRestoreID || restore.State != generation.StateApproved {

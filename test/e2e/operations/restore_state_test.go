@@ -64,3 +64,20 @@ func TestEveryNodeOfARefusedInstallationIsSuperseded(t *testing.T) {
 		})
 	}
 }
+
+func TestRolledBackNodeDoesNotReportItsApprovedRestoreAsUnapproved(t *testing.T) {
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCounts: []int{3, 1, 1, 1}})
+	ctx, company := newTestContext(t), o.Companies[0]
+	o.runAs(company, "backup", "create", o.getPath("backup"), "--config", company.Nodes[0].ConfigFile)
+	o.restoreNodes(company.Nodes)
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	o.rotateSigningKey(company)
+	o.registerContainer(company)
+	require.NoError(t, o.CopyDisk(company.Nodes...))
+	_, position := o.registerContainer(company)
+	waitForPosition(t, company, position)
+	require.NoError(t, o.RestoreDisk(ctx, company.Nodes...))
+	require.NoError(t, o.Start(ctx, company.Nodes[0]))
+	o.waitForStatusText(company, "recovering")
+	require.NotContains(t, o.getHTTP(company, "/v1/status").Body, "unapproved")
+}
