@@ -47,6 +47,14 @@ An idle poll now waits for two heartbeat intervals of 200 ms instead of one roun
 The guarantee is weaker against a dishonest proposer: it can date its next block up to 10 s back, before a poll that was already answered.
 The empty batch gave up after two attempts against such a proposer too. A poller that uses the cursor or the last event's time is not affected.
 
+| Against such a proposer | Result |
+|---|---|
+| Always count the idle time 10 s earlier | Sound, but every poll of an idle consortium takes over 10 s. |
+| Voters refuse a block from before their last idle heartbeat | A proposer whose clock is a second behind is then replaced, so the tolerance for clocks is lost. |
+| Start each query 10 s earlier | It returns events that the standard's filter excludes. |
+| Date an event by its arrival | The nodes disagree, and so does one node after a replay. |
+| **State the shared time in `Nerova-Complete-Until`** | Chosen. No block lowers it, so it needs no clock and no honest proposer. A poller that ignores it stays exposed. |
+
 With nine companies of one node on a shared machine, five idle polls took 0.43 to 0.58 s and added no entry. With the proposer paused, two took
 10.4 s each, because an idle consortium does not replace it.
 

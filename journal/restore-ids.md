@@ -43,7 +43,9 @@ Linearizable reads of shared data and imports now wait for the approval, not onl
 only plain reads. Its state and messages equal those of one that has returned meanwhile, so no rule can serve the first and refuse the second.
 
 A superseded restore may never see its successor's epoch, key file or batches, because the other companies drop its links. Its leader therefore
-also counts their refusals, and believes more than f. Its followers do not learn of those.
+also counts their refusals, and believes more than f. At first its followers did not learn of those, and the leader forgot them
+5 s after the last one. It now sends its result to them each second, and only a later epoch or links to a quorum end it. A log record would
+survive a restart of all nodes too. We chose a message because the result must be revocable: f faulty members and one that lags can refuse the right restore.
 
 ## Pending linked writes
 
