@@ -92,6 +92,10 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} cannot upload backups or delete expired ones; see nerova status." }
+      - alert: NerovaDisclosureOverdue
+        expr: nerova_pending_disclosure_age_seconds > 60
+        labels: { severity: warning }
+        annotations: { summary: "The company of {{ $labels.instance }} has not disclosed an entry to its readers; see nerova status." }
       - alert: NerovaLedgerDiverged
         expr: nerova_diverged_ledgers > 0
         labels: { severity: warning }

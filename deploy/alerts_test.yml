@@ -59,6 +59,17 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: critical }
             exp_annotations: { summary: "a has writes that a restore from the archive would lose; see nerova status." }
+  - name: a disclosure alerts once it has been pending for a minute
+    interval: 1m
+    input_series:
+      - { series: 'nerova_pending_disclosure_age_seconds{instance="a"}', values: "0 30 90" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: NerovaDisclosureOverdue, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: NerovaDisclosureOverdue
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "The company of a has not disclosed an entry to its readers; see nerova status." }
   - name: a failing backup alerts after 30 minutes
     interval: 1m
     input_series:

@@ -53,6 +53,11 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	sink.AddGauge("catchup_size_bytes", "Size of the running state transfer.", float64(transfer.TotalBytes))
 	sink.AddGauge("catchup_remaining_seconds", "Estimated time left in the running state transfer.",
 		transfer.TimeLeft.Seconds())
+	disclosures := n.server.GetDisclosureBacklog()
+	sink.AddGauge("pending_disclosures", "Disclosures that the company has yet to send, up to 1,000.",
+		float64(disclosures.Count))
+	sink.AddGauge("pending_disclosure_age_seconds", "How long the node has seen the oldest of them pending.",
+		disclosures.OldestAge.Seconds())
 	n.collectLoadMetrics(sink)
 	n.collectBackupMetrics(sink)
 	n.collectLinkMetrics(sink)

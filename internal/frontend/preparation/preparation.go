@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -37,6 +38,8 @@ type Preparer struct {
 	confirmations epochConfirmations
 	adoption      adoption
 	recentReports recentReports
+
+	disclosureBacklog atomic.Pointer[DisclosureBacklog]
 }
 
 // item is one custody operation of a request.

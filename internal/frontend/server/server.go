@@ -187,6 +187,7 @@ func (s *Server) RunReplication() error {
 	var tasks sync.WaitGroup
 	tasks.Go(s.api.preparer.RunReplication)
 	tasks.Go(func() { s.api.preparer.RunDisclosures(s.options.Logger) })
+	tasks.Go(s.api.preparer.MonitorDisclosures)
 	tasks.Wait()
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/preparation"
 )
 
 // A status reports the latency of the last latencySampleCount requests within latencyWindow.
@@ -90,10 +91,18 @@ func (a *ledgerAPI) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest)
 		nodeStatus.StallReason = err.Error()
 	}
 	a.addEvidence(ctx, nodeStatus.Companies)
+	if warning := a.preparer.GetDisclosureBacklog().Warning; warning != "" {
+		nodeStatus.Warnings = append(nodeStatus.Warnings, warning)
+	}
 	if a.options.CompleteStatus != nil {
 		a.options.CompleteStatus(ctx, nodeStatus)
 	}
 	return nodeStatus, nil
+}
+
+// GetDisclosureBacklog describes the disclosures that the company has yet to send.
+func (s *Server) GetDisclosureBacklog() preparation.DisclosureBacklog {
+	return s.api.preparer.GetDisclosureBacklog()
 }
 
 // addEvidence marks the companies that the shared chain holds evidence against, if the shared lane answers.
