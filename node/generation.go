@@ -29,7 +29,7 @@ func (m *stateMachine) runGeneration() error {
 		if err != nil {
 			m.service.Stop("its company's disks were rolled back")
 			err = fmt.Errorf("%w; restore the company from a backup, its archive or this node's %s, "+
-				"whichever has the most of its history (see docs/operate/recovery.md)", err, m.GetStorageDirectory())
+				"whichever has the most of its history (see docs/operate/backup.md)", err, m.GetStorageDirectory())
 			// The flush lets a restore start from this ledger, and a restart stop at once.
 			return errors.Join(err, m.flushUpTo(m.ctx, input.Progress.AppliedIndex))
 		}
