@@ -109,3 +109,42 @@ with the first build of these rules and the two lanes (three alternating runs on
 row cache, so the table gains nothing there. The profile showed five searches for member ids, a lookup of the receiver's
 name, and cache misses in a table that lacked the heap's huge pages. We removed those, and have not timed the result on an
 idle machine.
+
+## Outcomes of rule version 2
+
+Version 2 is frozen, so version 3 had to change these outcomes.
+
+| Case | Version 2 |
+|---|---|
+| After a reversal, the transfer before it is reversed | `not_correctable` |
+| A retraction or a new time restores a departure under a hold | `on_hold` if the custody had an outside party, otherwise `not_correctable` |
+| A new time for an accepted request does so | `malformed`; it commits if the hold overtakes it |
+| The holder accepts a request during its open offer | Its node sends the equivalent `handoff`, which is `offer_open` |
+| A move is dated before a time that was retracted or corrected | Can be `stale_event` |
+| A late movement follows its transfer in one request | `not_holder` |
+| A report under 3 s old is repeated after a round of three companies | Moves the container again |
+| An arrival that was offered under rule version 1 is accepted under a hold | `on_hold`; cancel it and hand off again |
+| A registration or a prefix reservation overtakes an operation with details | It can commit without [one of its readers](../docs/use/confidential-details.md#who-reads-an-entry) |
+| Another holder's offer overtakes an answer with details and no `company` | Answers that offer, with the former holder as its reader |
+| A handoff is overtaken and rejected, and its request also corrects it with details | Corrects the two companies' previous transfer, without its other readers |
+| A proposed correction has expired | Its rows stay until a party declines it. Version 3 deletes them at later proposals; an answer is then `no_correction` |
+| An offer, a request or a proposal is open at a [time correction](../docs/operate/governance.md#correct-the-shared-time) | Its lifetime counts from its false commit time, not from the corrected time |
+| Its former registrant registers a container that was freed from a removed holder | `not_authorized` |
+| The issuer of a hold has lost the customs role | Only it can release the hold |
+| A company has handed the container on | Its allowances start again only if it sends an entry before the next transfer |
+
+## Outcomes of rule version 1
+
+Version 1 also differs in this:
+
+- Every member reads every field, and a history receipt cannot show that it is complete.
+- `receive`, `retract`, `vessel`, `voyage`, `facility`, `immediate`, `hold_scope`, `clear_fields`, `readers` and
+  `visibility` are refused.
+- A hold blocks all transfers and no movement. Only the holder can report a movement.
+- Event times are not checked, and nothing limits registrations or remarks.
+- Only transfers can be corrected, and the contract checks the parties only of the latest one. The history marks a
+  correction by other companies as `void`, and no view applies it.
+- A registration cannot be annulled after a handoff, unless its holder has left.
+
+Containers, offers, agreements and holds carry over to version 2, where each hold has the scope `departure`. An open
+correction of an older transfer must be proposed again.

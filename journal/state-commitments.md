@@ -9,6 +9,7 @@ could not join at all once every founder had left. Nothing showed that a node's 
 
 **Points follow from the chain.** The end of a slot opens a point, every node hashes a snapshot of its state, and the
 leader submits the result as a transaction. A slot of claims alone opens none, or an idle consortium would never rest.
+While more than three points of one kind await certification, each further one doubles the interval, up to 32-fold.
 
 **A node that differs repairs itself only if its company submitted the certified claim.** The first plan was to discard
 the ledger at any mismatch. A fault that all of a company's nodes share would then have removed every copy of its

@@ -1,13 +1,3 @@
-// Package custody is the shared contract that records which company holds each container. Custody moves only with
-// the consent of both holder and receiver: one of them reports the move, and the other has a standing agreement or
-// accepts it.
-//
-// Each committed entry points at its container's previous entry, so history needs no index. One that changes the
-// holder also points at the previous such entry. Remarks beyond their sender's allowance form a separate list, so no
-// third party can lengthen the history at will. An offer expires by the shared chain's time, with no entry.
-//
-// One implementation runs all rule versions. Outcomes are hashed into the chain, so those of a released version,
-// with their reasons, never change.
 package custody
 
 import (

@@ -1,5 +1,8 @@
 // Package nerovav1 is version 1 of the client API: the Protobuf messages, the gRPC service and its
 // REST routes. Package client is the Go SDK on top of it.
+//
+// After a change of a .proto file or routes.yaml, run "go generate ./api/..." and commit the generated files, which
+// include messages.py of the Python client. It needs only Go.
 package nerovav1
 
 import (

@@ -1,5 +1,8 @@
 // Package console serves the read-only web console: static files, with no build step, that call the
 // REST API with the token that the user enters.
+//
+// In this directory, "npm ci && npm run check" runs the type checker and the linter, and "go test" drives Chromium by
+// keyboard at the width of a phone.
 package console
 
 import (

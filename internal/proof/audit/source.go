@@ -2,6 +2,10 @@
 // recomputes both Merkle trees, verifies every batch signature and the
 // certificates, follows the DAG's links, executes every transaction again and
 // compares the resulting state with the node's.
+//
+// The verified certificates are the newest one and the last of each epoch. Slots and each company's batch numbers
+// must be consecutive, and time must not decrease unless governance corrected it. Each weave marker must match the
+// shared chain's size and root, and each of the company's anchors its private chain.
 package audit
 
 import (

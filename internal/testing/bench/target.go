@@ -1,6 +1,3 @@
-// Package bench generates a mixed open-loop workload, checks
-// every answer against a model, and measures latency from the intended send
-// time. It drives any system through the Target interface.
 package bench
 
 import (
