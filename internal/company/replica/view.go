@@ -27,8 +27,9 @@ var errScopeNotInView = errors.New("the view does not hold the state of that sco
 type View struct {
 	storage   *storage.Storage
 	published *publication
-	// endIndex is the private index of GetPosition.
+	// endIndex is the private index of position.
 	endIndex uint64
+	position ledger.Position
 	// markedSize is the size of the marked shared chain when the private state was captured.
 	markedSize uint64
 	// lanes holds the state of each scope, or nil.
@@ -42,6 +43,8 @@ func (q *Query) OpenView(includesShared bool) (*View, error) {
 		view := q.captureView(includesShared)
 		view.endIndex = view.published.PrivateSize - 1
 		if !includesShared || q.findViewEnd(view) || q.err != nil {
+			// A lineage can have started between the capture and its marker.
+			view.position = q.getPublication().GetPosition(contract.Private, view.endIndex)
 			return q.returnView(view)
 		}
 		view.Close()
@@ -71,9 +74,7 @@ func (q *Query) findViewEnd(view *View) (isFound bool) {
 
 // GetPosition returns the position in the company ledger at which a view from OpenView shows the state of its
 // scope, which is the shared one if it includes that.
-func (v *View) GetPosition() ledger.Position {
-	return v.published.GetPosition(contract.Private, v.endIndex)
-}
+func (v *View) GetPosition() ledger.Position { return v.position }
 
 // IncludesShared reports whether the view holds the shared state.
 func (v *View) IncludesShared() bool { return v.lanes[contract.Shared] != nil }
