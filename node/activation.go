@@ -20,9 +20,9 @@ const maxContractVersion = 10_000
 // addPrivateVersions adds the company's rules and the custom private contracts to versions.
 func (s *settings) addPrivateVersions(versions identity.Versions) identity.Versions {
 	versions[companyRulesName] = identity.Range{Min: 1, Max: replica.LatestRuleVersion}
-	for _, name := range s.contracts.ListCustomNames(contract.Private) {
+	for _, name := range s.Contracts.ListCustomNames(contract.Private) {
 		newest := 0
-		for newest < maxContractVersion && contract.SupportsVersion(s.contracts[name], newest+1) {
+		for newest < maxContractVersion && contract.SupportsVersion(s.Contracts[name], newest+1) {
 			newest++
 		}
 		versions[privateContractPrefix+name] = identity.Range{Min: 1, Max: uint64(newest)}
@@ -36,7 +36,7 @@ func (n *node) findCommonRules() replica.Rules {
 	common, members := replica.Rules{Contracts: map[string]int{}}, n.log.Status().Members
 	for name, supported := range n.addPrivateVersions(identity.Versions{}) {
 		for _, member := range members {
-			if member.Name != n.config.Name {
+			if member.Name != n.Config.Name {
 				supported.Max = supported.FindHighestCommon(n.mesh.GetPeerVersions(member.Name)[name])
 			}
 		}

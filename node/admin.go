@@ -57,7 +57,7 @@ func (a *adminAPI) TransferLeadership(
 }
 
 func (a *adminAPI) Vouch(ctx context.Context, _ *nerovav1.VouchRequest) (*nerovav1.AdminResponse, error) {
-	return a.runChange(ctx, "vouch", a.node.config.Name, func(context.Context) error { return a.node.log.Vouch() })
+	return a.runChange(ctx, "vouch", a.node.Config.Name, func(context.Context) error { return a.node.log.Vouch() })
 }
 
 func (a *adminAPI) runChange(
@@ -66,7 +66,7 @@ func (a *adminAPI) runChange(
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	err := change(ctx)
-	a.node.logger.Info("admin request", "action", action, "target", target, "error", err)
+	a.node.Logger.Info("admin request", "action", action, "target", target, "error", err)
 	switch {
 	case err == nil:
 		return &nerovav1.AdminResponse{}, nil

@@ -32,12 +32,12 @@ func (n *node) startAgent(term uint64) {
 	}
 	runner := agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
-			ID: n.genesis.ComputeID(), Company: n.config.Company,
+			ID: n.Genesis.ComputeID(), Company: n.Config.Company,
 			GetKeys: func(config *consortium.Config) []ed25519.PrivateKey { return n.waitForEpochKeys(ctx, config) },
-			Engines: n.extensions.ListGlobalEngines(),
-			Nonce:   systemRandom{}.Uint64(), Interceptor: interceptor, Logger: n.logger,
-			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
-			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
+			Engines: n.Extensions.ListGlobalEngines(),
+			Nonce:   systemRandom{}.Uint64(), Interceptor: interceptor, Logger: n.Logger,
+			MinCommitInterval: time.Duration(n.Config.MinCommitInterval),
+			CostModel:         contract.NewCostModel(n.Extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
 			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findLastCheckpoint,
 			GetCheckedSlot: n.generation.GetSlotReader(),
 		},
@@ -74,7 +74,7 @@ func (n *node) stopAgent() {
 // submitEvidence commits proof to the shared chain, unless the chain holds
 // evidence against that key already. It retries until ctx ends.
 func (n *node) submitEvidence(ctx context.Context, proof consortium.Evidence) {
-	n.logger.Warn("a company signed conflicting statements", "accused", proof.Company)
+	n.Logger.Warn("a company signed conflicting statements", "accused", proof.Company)
 	request := service.Request{
 		ID:           uuid.NewString(),
 		Transactions: []ledger.Transaction{{Contract: evidence.Name, Payload: proof.Encode()}},

@@ -11,8 +11,8 @@ import (
 func (n *node) enableArchiveCaches() {
 	for id, chainArchive := range n.Archives {
 		if chainArchive != nil {
-			directory := filepath.Join(n.config.DataDirectory, "archive-cache", storage.ChainID(id).String())
-			chainArchive.Cache = &archive.EdgeCache{FS: n.fs, Directory: directory}
+			directory := filepath.Join(n.Config.DataDirectory, "archive-cache", storage.ChainID(id).String())
+			chainArchive.Cache = &archive.EdgeCache{FS: n.FS, Directory: directory}
 		}
 	}
 }

@@ -87,7 +87,7 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 		return err
 	}
 	// During the survey this node tells its peers that it is new.
-	if err := companylog.CheckNotBootstrapped(s.fs, s.GetLogDirectory()); err != nil {
+	if err := companylog.CheckNotBootstrapped(s.FS, s.GetLogDirectory()); err != nil {
 		return err
 	}
 	if options.FromSnapshot {
@@ -102,7 +102,7 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 	if err := s.checkReplayIsFirst(ctx); err != nil {
 		return err
 	}
-	return companylog.Bootstrap(s.fs, s.GetLogDirectory(), s.config.Name, s.ListFounders())
+	return companylog.Bootstrap(s.FS, s.GetLogDirectory(), s.Config.Name, s.ListFounders())
 }
 
 // checkReplayStart returns an error if the company could not follow the shared chain from the genesis, or could be
@@ -116,7 +116,7 @@ func (s *settings) checkReplayStart() error {
 		return fmt.Errorf("no founder is a member in epoch %d, so none would supply the first shared entries; "+
 			"bootstrap every node with --from-snapshot", contacts.Epoch)
 	}
-	return s.checkPeersAreAMajority(cmp.Or(contacts, s.genesis))
+	return s.checkPeersAreAMajority(cmp.Or(contacts, s.Genesis))
 }
 
 // checkReplayIsFirst is checkNeverRemoved for a replay, if a member in the contacts file answers. It cannot require an
@@ -128,7 +128,7 @@ func (s *settings) checkReplayIsFirst(ctx context.Context) error {
 	}
 	removedCompanies, err := downloader.FetchRemovedCompanies(ctx)
 	if err != nil {
-		s.logger.Warn("no member has confirmed that the company was never removed", "error", err)
+		s.Logger.Warn("no member has confirmed that the company was never removed", "error", err)
 		return context.Cause(ctx)
 	}
 	return s.checkNeverRemoved(removedCompanies)
@@ -136,9 +136,9 @@ func (s *settings) checkReplayIsFirst(ctx context.Context) error {
 
 // checkNeverRemoved does not rely on the company's batches, because a company can commit private writes without any.
 func (s *settings) checkNeverRemoved(removedCompanies []string) error {
-	if slices.Contains(removedCompanies, s.config.Company) {
+	if slices.Contains(removedCompanies, s.Config.Company) {
 		return fmt.Errorf("%s was a member before, so a bootstrap would reuse its batch numbers and request ids; %s",
-			s.config.Company, restoreAdvice)
+			s.Config.Company, restoreAdvice)
 	}
 	return nil
 }
@@ -148,10 +148,10 @@ func (s *settings) checkNeverRemoved(removedCompanies []string) error {
 func (s *settings) checkPeersAreAMajority(known *consortium.Config) error {
 	var addresses []string
 	source := fmt.Sprintf("epoch %d", known.Epoch)
-	if own := known.GetAnyMember(s.config.Company); own != nil {
+	if own := known.GetAnyMember(s.Config.Company); own != nil {
 		addresses = own.Addresses
 	} else {
-		source = filepath.Join(filepath.Dir(s.config.GenesisFile), config.InitialAddressesFileName)
+		source = filepath.Join(filepath.Dir(s.Config.GenesisFile), config.InitialAddressesFileName)
 		data, err := os.ReadFile(source)
 		if err == nil {
 			err = json.Unmarshal(data, &addresses)
@@ -160,10 +160,10 @@ func (s *settings) checkPeersAreAMajority(known *consortium.Config) error {
 			return fmt.Errorf("read %s: %w", source, err)
 		}
 	}
-	if peerCount := len(s.config.Peers); 2*peerCount <= len(addresses) {
+	if peerCount := len(s.Config.Peers); 2*peerCount <= len(addresses) {
 		return fmt.Errorf("peers in %s lists %d nodes, but %s has %d addresses in %s; list all founding nodes, "+
 			"because the others could found a second ledger",
-			s.config.File, peerCount, s.config.Company, len(addresses), source)
+			s.Config.File, peerCount, s.Config.Company, len(addresses), source)
 	}
 	return nil
 }
@@ -172,33 +172,33 @@ func (s *settings) checkPeersAreAMajority(known *consortium.Config) error {
 // archive prevents no bootstrap, because the backup of a new ledger never replaces an earlier one.
 func (s *settings) checkCompanyIsNew(ctx context.Context, options BootstrapOptions) error {
 	var hasBackup bool
-	if s.config.Archive.URL != "" {
+	if s.Config.Archive.URL != "" {
 		// The other founders can upload a backup as soon as the survey has ended.
 		var err error
-		if hasBackup, err = continuous.NewRepository(s.Archives, s.secret).HasBaseBackup(ctx); err != nil {
-			s.logger.Warn("the archive has not confirmed that it holds no backup of the company", "error", err)
+		if hasBackup, err = continuous.NewRepository(s.Archives, s.Secret).HasBaseBackup(ctx); err != nil {
+			s.Logger.Warn("the archive has not confirmed that it holds no backup of the company", "error", err)
 		}
 	}
 	if err := s.checkPeersAreNew(ctx, options); err != nil || !hasBackup {
 		return err
 	}
 	return fmt.Errorf("archive.url holds a backup of %s, so the company is not new; if it has lost every node, run "+
-		`"nerova backup restore --from-archive" (see docs/operate/backup.md)`, s.config.Company)
+		`"nerova backup restore --from-archive" (see docs/operate/backup.md)`, s.Config.Company)
 }
 
 // checkPeersAreNew returns nil once every peer is known to be new, or ErrCompanyRunning.
 func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOptions) error {
-	credentials, err := s.config.LoadCredentials(s.logger)
+	credentials, err := s.Config.LoadCredentials(s.Logger)
 	if err != nil {
 		return err
 	}
 	meshOptions := s.GetTransportOptions(credentials)
 	if !options.AssumeNew {
-		if meshOptions.Listener, err = s.openListener(ctx, "company", s.config.Listen.Company); err != nil {
+		if meshOptions.Listener, err = s.openListener(ctx, "company", s.Config.Listen.Company); err != nil {
 			return err
 		}
 	}
-	survey := newFounderSurvey(s.config.Name, s.config.GetPeerAddresses(), meshOptions)
+	survey := newFounderSurvey(s.Config.Name, s.Config.GetPeerAddresses(), meshOptions)
 	if options.FromSnapshot {
 		survey.service = joinedService
 	}

@@ -19,11 +19,11 @@ func TestFoundersMustBeAMajorityOfTheNodesInTheGenesis(t *testing.T) {
 
 func TestFoundersOfAJoiningCompanyMustBeAMajorityOfItsNodes(t *testing.T) {
 	s := createTestSettings(t, "node1", "node2", "node3", "node4")
-	company, err := founding.OpenCompany(filepath.Join(filepath.Dir(s.config.GenesisFile), ".."))
+	company, err := founding.OpenCompany(filepath.Join(filepath.Dir(s.Config.GenesisFile), ".."))
 	require.NoError(t, err)
-	genesis := s.genesis.Clone()
+	genesis := s.Genesis.Clone()
 	genesis.Members[0].Name = "port1"
-	require.NoError(t, os.Remove(s.config.GenesisFile))
+	require.NoError(t, os.Remove(s.Config.GenesisFile))
 	isFounder, err := company.InstallGenesis(genesis, genesis.ComputeID().String())
 	require.NoError(t, err)
 	require.False(t, isFounder)
@@ -31,12 +31,12 @@ func TestFoundersOfAJoiningCompanyMustBeAMajorityOfItsNodes(t *testing.T) {
 }
 
 func requireMajorityOfFourFounders(t *testing.T, s *settings) {
-	text, err := os.ReadFile(s.config.File)
+	text, err := os.ReadFile(s.Config.File)
 	require.NoError(t, err)
 	bootstrap := func(peerCount int) error {
 		sections := strings.Split(string(text), "[[peers]]")[:1+peerCount]
-		require.NoError(t, os.WriteFile(s.config.File, []byte(strings.Join(sections, "[[peers]]")), 0o600))
-		return Bootstrap(t.Context(), BootstrapOptions{ConfigFile: s.config.File, AssumeNew: true})
+		require.NoError(t, os.WriteFile(s.Config.File, []byte(strings.Join(sections, "[[peers]]")), 0o600))
+		return Bootstrap(t.Context(), BootstrapOptions{ConfigFile: s.Config.File, AssumeNew: true})
 	}
 	require.ErrorContains(t, bootstrap(2), "lists 2 nodes, but carrier1 has 4 addresses")
 	require.NoError(t, bootstrap(3))
@@ -45,8 +45,8 @@ func requireMajorityOfFourFounders(t *testing.T, s *settings) {
 func TestReplayIsRefusedAfterAllFoundersHaveLeft(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	contacts := consortiumtest.New("pbft", 4, 1).Config
-	contactsFile := filepath.Join(filepath.Dir(s.config.GenesisFile), assembly.ContactsFileName)
+	contactsFile := filepath.Join(filepath.Dir(s.Config.GenesisFile), assembly.ContactsFileName)
 	require.NoError(t, os.WriteFile(contactsFile, contacts.Encode(), 0o600))
-	err := Bootstrap(t.Context(), BootstrapOptions{ConfigFile: s.config.File, AssumeNew: true})
+	err := Bootstrap(t.Context(), BootstrapOptions{ConfigFile: s.Config.File, AssumeNew: true})
 	require.ErrorContains(t, err, "--from-snapshot")
 }

@@ -71,13 +71,13 @@ func (n *node) listClockWarnings() (warnings []string) {
 	now, step := n.readBlockClock()
 	if step != 0 {
 		warnings = append(warnings, fmt.Sprintf("the clock of node %s stepped forward by %s; blocks ignore that for %s",
-			n.config.Name, step.Round(time.Second), timing.StepDistrustDuration))
+			n.Config.Name, step.Round(time.Second), timing.StepDistrustDuration))
 	}
 	if lead := time.UnixMilli(n.service.GetProgress().GetPresentSharedTime()).Sub(now); lead > 3*agent.ClockTolerance {
 		warnings = append(
 			warnings,
 			fmt.Sprintf("the shared time is %s ahead of the clock of node %s; if that clock is "+
-				`right, run "nerova governance correct-time"`, lead.Round(time.Second), n.config.Name),
+				`right, run "nerova governance correct-time"`, lead.Round(time.Second), n.Config.Name),
 		)
 	}
 	return warnings

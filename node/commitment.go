@@ -10,8 +10,8 @@ import (
 
 func (s *settings) newSnapshotFiles() *attest.SnapshotFiles {
 	return &attest.SnapshotFiles{
-		FS: s.fs, Directory: filepath.Join(s.config.DataDirectory, "join-snapshots"),
-		ReserveBytes: uint64(s.config.Storage.GetDiskReserve()),
+		FS: s.FS, Directory: filepath.Join(s.Config.DataDirectory, "join-snapshots"),
+		ReserveBytes: uint64(s.Config.Storage.GetDiskReserve()),
 	}
 }
 

@@ -31,10 +31,10 @@ func (l logNetwork) Send(node string, message []byte) { l.mesh.Send(node, channe
 
 func (n *node) openCompanyLog() (err error) {
 	n.log, err = companylog.Open(companylog.Options{
-		FS: n.fs, Directory: n.GetLogDirectory(), NodeName: n.config.Name, Engine: n.localEngine,
+		FS: n.FS, Directory: n.GetLogDirectory(), NodeName: n.Config.Name, Engine: n.LocalEngine,
 		Network: logNetwork{n.mesh}, StateMachine: logStateMachine{n.pipeline, n.stateMachine},
-		OnStatusChange: n.handleStatusChange, Logger: n.logger,
-		Identity: identity.New(n.genesis.ComputeID(), n.config.Company, n.secret), IsConfiguredAlone: n.isConfiguredAlone,
+		OnStatusChange: n.handleStatusChange, Logger: n.Logger,
+		Identity: identity.New(n.Genesis.ComputeID(), n.Config.Company, n.Secret), IsConfiguredAlone: n.isConfiguredAlone,
 		OnAppend: n.pipeline.PrepareEntries, GetCertificateTime: n.mesh.GetCertificateTime,
 		StateDirectory: n.GetStorageDirectory(), GetRetention: n.getLogRetention,
 	})
@@ -64,7 +64,7 @@ func (n *node) getLeader() string { return n.service.GetView().Leader }
 
 // handleStatusChange follows the company log's membership, leader and readiness.
 func (n *node) handleStatusChange(status companylog.Status) {
-	addresses := n.config.GetPeerAddresses()
+	addresses := n.Config.GetPeerAddresses()
 	for _, member := range status.Members {
 		addresses[member.Name] = member.Address
 	}

@@ -23,7 +23,7 @@ func (n *node) setLinkMembers(members []consortium.Member) {
 			}
 		}
 	} else if err != nil {
-		n.logger.Error("the contacts file is ignored", "error", err)
+		n.Logger.Error("the contacts file is ignored", "error", err)
 	}
 	n.link.SetMembers(n.addPlannedContacts(members))
 }

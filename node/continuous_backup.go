@@ -29,11 +29,11 @@ const (
 
 // openContinuousBackup must be called before the company log is opened.
 func (n *node) openContinuousBackup() {
-	if archive := &n.config.Archive; archive.URL != "" && !archive.DisableBackup {
+	if archive := &n.Config.Archive; archive.URL != "" && !archive.DisableBackup {
 		n.maintenance.uploader = &continuous.Uploader{
-			Repository: continuous.NewRepository(n.Archives, n.secret), Source: n.stateMachine, Logger: n.logger,
+			Repository: continuous.NewRepository(n.Archives, n.Secret), Source: n.stateMachine, Logger: n.Logger,
 			BaseInterval: archive.GetBaseBackupInterval(), Retention: archive.GetBackupRetention(),
-			FS: n.fs, ProgressFile: filepath.Join(n.GetLogDirectory(), "backup-progress.json"),
+			FS: n.FS, ProgressFile: filepath.Join(n.GetLogDirectory(), "backup-progress.json"),
 			EncodeRevocations: func() []byte { return n.getRevocations(n.log.Status()).Encode() },
 		}
 	}
@@ -77,10 +77,10 @@ func (n *node) newStateRebuilder() storage.RebuildFunc {
 		return options.RebuildState
 	}
 	rebuilder := &continuous.Rebuilder{Repository: n.maintenance.uploader.Repository, Destination: continuous.Destination{
-		FS: n.fs, Directory: filepath.Join(n.config.DataDirectory, "archive-replay"+durable.TemporarySuffix),
-		Storage: n.GetStorageOptions(), Replica: options, Logger: n.logger,
+		FS: n.FS, Directory: filepath.Join(n.Config.DataDirectory, "archive-replay"+durable.TemporarySuffix),
+		Storage: n.GetStorageOptions(), Replica: options, Logger: n.Logger,
 	}}
-	_ = n.fs.RemoveAll(rebuilder.Destination.Directory) // A killed rebuild leaves it, and the next reports a failure.
+	_ = n.FS.RemoveAll(rebuilder.Destination.Directory) // A killed rebuild leaves it, and the next reports a failure.
 	return rebuilder.RebuildState
 }
 

@@ -44,7 +44,7 @@ func (n *node) monitorDisk() error {
 	defer ticker.Stop()
 	for {
 		// Without a measurement the last verdict stands.
-		if usage, err := n.fs.GetDiskUsage(n.config.DataDirectory); err == nil {
+		if usage, err := n.FS.GetDiskUsage(n.Config.DataDirectory); err == nil {
 			n.recordFreeDiskBytes(usage.AvailBytes)
 		}
 		n.checkCompanyDisks(n.log.Status())
@@ -57,11 +57,11 @@ func (n *node) monitorDisk() error {
 }
 
 func (n *node) recordFreeDiskBytes(freeBytes uint64) {
-	reserve := n.config.Storage.GetDiskReserve()
+	reserve := n.Config.Storage.GetDiskReserve()
 	n.disks.spareBytes.Store(new(int64(freeBytes) - int64(reserve)))
 	if freeBytes >= uint64(reserve) {
 		if n.disks.ownError.Swap(nil) != nil {
-			n.logger.Info("the disk has room again; accepting writes")
+			n.Logger.Info("the disk has room again; accepting writes")
 		}
 		return
 	}
@@ -72,7 +72,7 @@ func (n *node) recordFreeDiskBytes(freeBytes uint64) {
 		reserve>>20,
 	)
 	if n.disks.ownError.Swap(&err) == nil {
-		n.logger.Error("refusing writes", "error", err)
+		n.Logger.Error("refusing writes", "error", err)
 	}
 }
 
@@ -83,7 +83,7 @@ func (n *node) checkCompanyDisks(status companylog.Status) {
 	var fullNodes []string
 	voterCount, writableCount := 0, 0
 	for _, member := range status.Members {
-		isSelf := member.Name == n.config.Name
+		isSelf := member.Name == n.Config.Name
 		if isFull && !isSelf {
 			n.mesh.Send(member.Name, channelDiskFull, nil)
 		}

@@ -41,12 +41,12 @@ func (n *node) drain() {
 			if ctx.Err() != nil {
 				err = context.Cause(ctx)
 			}
-			n.logger.Warn("stopping without a leadership transfer", "error", err)
+			n.Logger.Warn("stopping without a leadership transfer", "error", err)
 		}
 	}
 	n.service.WaitUntilIdle(ctx)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		n.logger.Warn("the drain timed out; open requests are answered as pending", "timeout", drainTimeout.String())
+		n.Logger.Warn("the drain timed out; open requests are answered as pending", "timeout", drainTimeout.String())
 	}
 }
 
@@ -56,7 +56,7 @@ func (n *node) isMajorityConnected() bool {
 	for _, member := range n.log.Status().Members {
 		if member.IsVoter {
 			voterCount++
-			if member.Name == n.config.Name || n.mesh.IsConnected(member.Name) {
+			if member.Name == n.Config.Name || n.mesh.IsConnected(member.Name) {
 				connectedCount++
 			}
 		}

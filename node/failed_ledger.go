@@ -30,16 +30,16 @@ func needsNewLedger(cause error) bool {
 func (s *settings) moveLedgerAside(cause error) error {
 	directory := s.GetStorageDirectory()
 	if !isDivergence(cause) {
-		s.logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", cause)
+		s.Logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", cause)
 		if errors.Is(cause, errWrongState) {
-			return storage.DiscardAsWrong(s.fs, directory)
+			return storage.DiscardAsWrong(s.FS, directory)
 		}
 		if _, isReported := errors.AsType[contract.CorruptStateError](cause); isReported {
 			s.hasContractReportedDamage = true
 		}
-		return storage.Discard(s.fs, directory)
+		return storage.Discard(s.FS, directory)
 	}
-	if paths, _ := storage.ListDiverged(s.fs, directory); len(paths) >= maxDivergedCount {
+	if paths, _ := storage.ListDiverged(s.FS, directory); len(paths) >= maxDivergedCount {
 		return fmt.Errorf("%w; remove the cause, and move or delete the earlier diverged ledgers %s",
 			cause, strings.Join(paths, ", "))
 	}
@@ -47,9 +47,9 @@ func (s *settings) moveLedgerAside(cause error) error {
 	if errors.Is(cause, companylog.ErrLogDiverged) {
 		otherDirectories = append(otherDirectories, s.GetLogDirectory())
 	}
-	path, err := storage.MoveDiverged(s.fs, directory, otherDirectories...)
+	path, err := storage.MoveDiverged(s.FS, directory, otherDirectories...)
 	if err == nil {
-		s.logger.Error("the ledger has diverged; it is kept until an operator deletes it, and a new one is built",
+		s.Logger.Error("the ledger has diverged; it is kept until an operator deletes it, and a new one is built",
 			"directory", path, "error", cause)
 	}
 	return err

@@ -15,12 +15,12 @@ import (
 
 func TestOnlyAWrongStateIsMarkedWhenItIsDiscarded(t *testing.T) {
 	for cause, expectedNames := range map[error][]string{errWrongState: {"wrong-state"}, storage.ErrDamaged: nil} {
-		s := newSettings(&assembly.Settings{
+		s := &settings{Settings: &assembly.Settings{
 			Config: &config.Node{DataDirectory: "data"}, FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler),
-		})
-		require.NoError(t, s.fs.MkdirAll(s.GetStorageDirectory()+"/current", 0o700))
+		}}
+		require.NoError(t, s.FS.MkdirAll(s.GetStorageDirectory()+"/current", 0o700))
 		require.NoError(t, s.moveLedgerAside(fmt.Errorf("apply: %w", cause)))
-		names, err := s.fs.List(s.GetStorageDirectory() + "/discarded-1")
+		names, err := s.FS.List(s.GetStorageDirectory() + "/discarded-1")
 		require.NoError(t, err)
 		require.ElementsMatch(t, expectedNames, names)
 		require.False(t, s.hasContractReportedDamage)

@@ -20,7 +20,7 @@ func (n *node) followFormerMembers() error {
 		progress := n.service.GetProgress()
 		if config := progress.Keyring.Config; followed == nil || followed.Epoch != config.Epoch {
 			if err := n.loadFormerMembers(progress); err != nil {
-				n.logger.Debug("cannot read the last epoch of a removed company", "error", err)
+				n.Logger.Debug("cannot read the last epoch of a removed company", "error", err)
 				delay = formerMemberRetryInterval
 			} else {
 				followed = config

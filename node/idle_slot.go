@@ -34,7 +34,7 @@ func (n *node) waitForProposedBlocks(ctx context.Context) error {
 // fetchIdleSlot runs waitForIdleSlot on the leader.
 func (n *node) fetchIdleSlot(ctx context.Context) (slot uint64, isKnown bool) {
 	leader := n.getLeader()
-	if leader == "" || leader == n.config.Name {
+	if leader == "" || leader == n.Config.Name {
 		return n.waitForIdleSlot(ctx)
 	}
 	stream, err := n.mesh.DialStream(ctx, leader, idleSlotService)

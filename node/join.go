@@ -26,13 +26,13 @@ import (
 
 // bootstrapFromSnapshot asks no peer if isRepetition, since all have confirmed the interrupted call and may run by now.
 func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapOptions, isRepetition bool) (err error) {
-	workDirectory := filepath.Join(s.config.DataDirectory, "join"+durable.TemporarySuffix)
-	if err := errors.Join(s.fs.RemoveAll(workDirectory), durable.CreateDirectory(s.fs, workDirectory)); err != nil {
+	workDirectory := filepath.Join(s.Config.DataDirectory, "join"+durable.TemporarySuffix)
+	if err := errors.Join(s.FS.RemoveAll(workDirectory), durable.CreateDirectory(s.FS, workDirectory)); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.fs.RemoveAll(workDirectory)) }()
+	defer func() { err = errors.Join(err, s.FS.RemoveAll(workDirectory)) }()
 	stagingDirectory := filepath.Join(workDirectory, "ledger")
-	isFirstNode := s.config.Name == slices.Min(slices.Collect(maps.Keys(s.config.GetPeerAddresses())))
+	isFirstNode := s.Config.Name == slices.Min(slices.Collect(maps.Keys(s.Config.GetPeerAddresses())))
 	if isFirstNode {
 		if err := s.createStorageFromSnapshot(ctx, stagingDirectory); err != nil {
 			return err
@@ -45,16 +45,16 @@ func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapO
 	}
 	createLog := func() error {
 		start := companylog.GetGenerationStart(1)
-		return companylog.BootstrapAt(s.fs, s.GetLogDirectory(), s.config.Name, s.ListFounders(), start)
+		return companylog.BootstrapAt(s.FS, s.GetLogDirectory(), s.Config.Name, s.ListFounders(), start)
 	}
 	if !isFirstNode {
 		return createLog()
 	}
-	if _, err := s.fs.Stat(s.GetStorageDirectory()); err == nil {
+	if _, err := s.FS.Stat(s.GetStorageDirectory()); err == nil {
 		return fmt.Errorf("%s must not exist; move it aside, and repeat the command", s.GetStorageDirectory())
 	}
 	return s.RunSetup(1, func() error {
-		if err := durable.Rename(s.fs, stagingDirectory, s.GetStorageDirectory()); err != nil {
+		if err := durable.Rename(s.FS, stagingDirectory, s.GetStorageDirectory()); err != nil {
 			return err
 		}
 		return createLog()
@@ -63,7 +63,7 @@ func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapO
 
 // createStorageFromSnapshot creates a storage in directory, and a temporary file beside that.
 func (s *settings) createStorageFromSnapshot(ctx context.Context, directory string) error {
-	file, err := s.fs.OpenReadWrite(directory+".snapshot", vfs.WriteCategoryUnspecified)
+	file, err := s.FS.OpenReadWrite(directory+".snapshot", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -72,8 +72,8 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 	if err != nil {
 		return fmt.Errorf("fetch a snapshot, which needs \"nerova governance add-company\" to be enacted: %w", err)
 	}
-	if config := snapshot.State.Position.Config; config.FindMember(s.config.Company) >= 0 {
-		return fmt.Errorf("%s votes in epoch %d, so it is not new; %s", s.config.Company, config.Epoch, restoreAdvice)
+	if config := snapshot.State.Position.Config; config.FindMember(s.Config.Company) >= 0 {
+		return fmt.Errorf("%s votes in epoch %d, so it is not new; %s", s.Config.Company, config.Epoch, restoreAdvice)
 	}
 	if err := s.checkNeverRemoved(snapshot.RemovedCompanies); err != nil {
 		return err
@@ -102,7 +102,7 @@ func (s *settings) newDownloader() (*join.Downloader, error) {
 	if err != nil {
 		return nil, err
 	}
-	downloader := &join.Downloader{Genesis: s.genesis, Known: cmp.Or(contacts, s.genesis), Logger: s.logger}
+	downloader := &join.Downloader{Genesis: s.Genesis, Known: cmp.Or(contacts, s.Genesis), Logger: s.Logger}
 	downloader.Sources, err = s.NewDialOnlySources(downloader.Known)
 	return downloader, err
 }
@@ -111,10 +111,10 @@ func (s *settings) newDownloader() (*join.Downloader, error) {
 func (n *node) newHistory() *join.History {
 	getConfig := func() *consortium.Config { return n.service.GetProgress().Keyring.Config }
 	options := join.HistoryOptions{
-		FS:             n.fs,
-		Directory:      filepath.Join(n.config.DataDirectory, assembly.HistoryDirectoryName),
+		FS:             n.FS,
+		Directory:      filepath.Join(n.Config.DataDirectory, assembly.HistoryDirectoryName),
 		Archive:        n.GetHistoryArchive(),
-		Logger:         n.logger,
+		Logger:         n.Logger,
 		Sources:        n.addOwnNodes(n.NewJoinSources(n.link, getConfig)),
 		CheckDiskSpace: n.checkDiskSpace,
 		ListPeerCopies: func(ctx context.Context, number uint64) []chain.OpenCopyFunc {

@@ -24,7 +24,7 @@ const (
 
 // reportCondition tells the company log how fit this node is to lead, until the node stops.
 func (n *node) reportCondition() error {
-	condition := placement.Condition{IsPreferred: slices.Contains(n.config.PreferredLeaders, n.config.Name)}
+	condition := placement.Condition{IsPreferred: slices.Contains(n.Config.PreferredLeaders, n.Config.Name)}
 	var meter tuning.ContentionMeter
 	var submittedCount uint64
 	var writeRate float64
@@ -63,16 +63,16 @@ func (n *node) findDefect() placement.Defect {
 
 func (n *node) reachesQuorumOfCompanies() bool {
 	members := n.service.GetProgress().Keyring.Config
-	reached := append(n.link.ListReachableCompanies(), n.config.Company)
+	reached := append(n.link.ListReachableCompanies(), n.Config.Company)
 	reached = slices.DeleteFunc(reached, func(name string) bool { return members.GetMember(name) == nil })
 	return len(reached) >= members.GetQuorum()
 }
 
 // isConfiguredAlone reads the configuration file again, so that adding a node to a sole voter needs no restart.
 func (n *node) isConfiguredAlone() bool {
-	current, err := config.Load(n.config.File)
+	current, err := config.Load(n.Config.File)
 	if err != nil {
-		current = n.config
+		current = n.Config
 	}
 	return len(current.Peers) == 1
 }
@@ -80,19 +80,19 @@ func (n *node) isConfiguredAlone() bool {
 // listLeadershipWarnings says why this node is a poor leader or server, or could not lead after a reboot.
 func (n *node) listLeadershipWarnings(status companylog.Status) (warnings []string) {
 	if status.LeaderDisadvantage != "" {
-		warnings = append(warnings, fmt.Sprintf("leader %s %s", n.config.Name, status.LeaderDisadvantage))
-	} else if slices.Contains(n.log.ListSlowNodes(), n.config.Name) {
+		warnings = append(warnings, fmt.Sprintf("leader %s %s", n.Config.Name, status.LeaderDisadvantage))
+	} else if slices.Contains(n.log.ListSlowNodes(), n.Config.Name) {
 		warnings = append(
 			warnings,
 			fmt.Sprintf("clients avoid node %s, which is slower than the others or refuses writes",
-				n.config.Name),
+				n.Config.Name),
 		)
 	}
 	if len(status.Members) > 0 && (len(status.Members) == 1) != n.isConfiguredAlone() {
 		warnings = append(
 			warnings,
 			fmt.Sprintf("the company has %d nodes, but the peers in the configuration of node %s "+
-				"say otherwise; correct them before the next reboot", len(status.Members), n.config.Name),
+				"say otherwise; correct them before the next reboot", len(status.Members), n.Config.Name),
 		)
 	}
 	return warnings

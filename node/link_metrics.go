@@ -10,7 +10,7 @@ import (
 func (n *node) collectLinkMetrics(sink monitor.Sink) {
 	reachable := n.link.ListReachableCompanies()
 	for _, member := range n.service.GetProgress().Keyring.Config.ListAllMembers() {
-		if member.Name == n.config.Company {
+		if member.Name == n.Config.Company {
 			continue
 		}
 		peerSink := sink.WithLabel("peer", member.Name)

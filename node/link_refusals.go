@@ -18,7 +18,7 @@ func (n *node) reportLinkRefusals(now time.Time, progress *replica.Progress) {
 		return
 	}
 	for _, member := range n.log.Status().Members {
-		if member.Name != n.config.Name {
+		if member.Name != n.Config.Name {
 			n.sendMinimumEpoch(member.Name)
 		}
 	}

@@ -8,13 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/config"
 )
 
 func TestListenerWaitsForThePortOfAnExitingProcess(t *testing.T) {
 	previous, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	s, address := &settings{config: new(config.Node)}, previous.Addr().String()
+	s, address := &settings{Settings: &assembly.Settings{Config: new(config.Node)}}, previous.Addr().String()
 	_, err = s.openListener(t.Context(), "company", address)
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 

@@ -39,14 +39,14 @@ func (n *node) openMaintenance() storage.Options {
 	options.OnSegmentDamage = n.maintenance.repairer.ReportDamage
 
 	n.stateMachine = newStateMachine(n)
-	server := catchup.NewServer(n.stateMachine, int64(n.config.Storage.TransferRate), n.logger)
+	server := catchup.NewServer(n.stateMachine, int64(n.Config.Storage.TransferRate), n.Logger)
 	server.GetHistoryCopy = func(number uint64, isDiscarded bool) chain.OpenCopyFunc {
 		return n.history.GetCopy(number, isDiscarded)
 	}
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
 	n.maintenance.archiver = &archive.Archiver{
-		Archives: n.Archives, LocalBytes: int64(n.config.Archive.GetLocalSize()),
-		UseStorage: n.stateMachine.UseStorage, Logger: n.logger,
+		Archives: n.Archives, LocalBytes: int64(n.Config.Archive.GetLocalSize()),
+		UseStorage: n.stateMachine.UseStorage, Logger: n.Logger,
 	}
 	n.openContinuousBackup()
 	n.maintenance.rebuildState = n.newStateRebuilder()
@@ -61,17 +61,17 @@ func (n *node) startMaintenance() {
 	n.group.Go(n.indexRecordHistories)
 	n.group.Go(func() error {
 		isServing := func() bool { return n.service.GetView().CheckAvailable() == nil }
-		catchup.RunScrubber(n.ctx, n.stateMachine, isServing, n.logger)
+		catchup.RunScrubber(n.ctx, n.stateMachine, isServing, n.Logger)
 		return nil
 	})
 	n.group.Go(func() error {
-		catchup.RunChainScrubber(n.ctx, n.history.GetChain, n.logger)
+		catchup.RunChainScrubber(n.ctx, n.history.GetChain, n.Logger)
 		return nil
 	})
 	n.group.Go(n.monitorDisk)
 	n.group.Go(n.reportCondition)
 	n.startContinuousBackup()
-	if n.config.Archive.URL != "" {
+	if n.Config.Archive.URL != "" {
 		n.group.Go(func() error {
 			n.maintenance.archiver.Run(n.ctx)
 			return nil
@@ -89,5 +89,5 @@ func (n *node) listRepairSources() []string {
 		}
 	}
 	return slices.DeleteFunc(append(sources, status.Leader),
-		func(name string) bool { return name == "" || name == n.config.Name })
+		func(name string) bool { return name == "" || name == n.Config.Name })
 }

@@ -14,17 +14,17 @@ import (
 
 // listMissingKeys describes the encryption and recovery keys of own that the node's files do not confirm.
 func (n *node) listMissingKeys(own *consortium.Member) (problems []string) {
-	keys, _ := n.config.LoadEncryptionKeys() // An unreadable key counts as missing.
+	keys, _ := n.Config.LoadEncryptionKeys() // An unreadable key counts as missing.
 	isNamed := func(key *ecdh.PrivateKey) bool { return bytes.Equal(key.PublicKey().Bytes(), own.EncryptionKey) }
 	if len(own.EncryptionKey) > 0 && !slices.ContainsFunc(keys, isNamed) {
 		problems = append(problems, fmt.Sprintf("node %s lacks the encryption key %.8x, which it needs to read new "+
 			"details; copy common/%s/ to it, or rotate the key",
-			n.config.Name, own.EncryptionKey, config.EncryptionKeyDirectoryName))
+			n.Config.Name, own.EncryptionKey, config.EncryptionKeyDirectoryName))
 	}
-	if len(own.RecoveryKey) > 0 && !n.config.HasRecoveryKeyRecord(own.RecoveryKey) {
+	if len(own.RecoveryKey) > 0 && !n.Config.HasRecoveryKeyRecord(own.RecoveryKey) {
 		problems = append(problems, fmt.Sprintf("node %s has no record that the company generated the recovery key "+
 			"%.8x; copy common/%s/ to it, or rotate the key",
-			n.config.Name, []byte(own.RecoveryKey), config.RecoveryKeyRecordDirectoryName))
+			n.Config.Name, []byte(own.RecoveryKey), config.RecoveryKeyRecordDirectoryName))
 	}
 	return problems
 }
@@ -32,7 +32,7 @@ func (n *node) listMissingKeys(own *consortium.Member) (problems []string) {
 // listKeyWarnings returns listMissingKeys for the current epoch.
 func (n *node) listKeyWarnings() (warnings []string) {
 	current := n.service.GetProgress().Keyring.Config
-	if own := current.GetAnyMember(n.config.Company); own != nil {
+	if own := current.GetAnyMember(n.Config.Company); own != nil {
 		for _, problem := range n.listMissingKeys(own) {
 			warnings = append(warnings, fmt.Sprintf("in epoch %d, %s", current.Epoch, problem))
 		}

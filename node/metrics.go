@@ -34,7 +34,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 		scopeSink.AddGauge("pending_request_bytes", "Bytes of the write requests that await an answer.",
 			float64(n.service.GetPendingBytes(scope)))
 	}
-	if usage, err := n.fs.GetDiskUsage(n.config.DataDirectory); err == nil {
+	if usage, err := n.FS.GetDiskUsage(n.Config.DataDirectory); err == nil {
 		sink.AddGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(usage.AvailBytes))
 		sink.AddGauge("disk_size_bytes", "Size of the data directory's file system.", float64(usage.TotalBytes))
 	}

@@ -27,13 +27,13 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	meshOptions.Versions = n.listCompanyVersions()
 	meshOptions.CheckRevocation = n.checkRevocation
 	n.mesh = transport.NewMesh(meshOptions)
-	n.mesh.SetConfiguredPeers(n.config.GetPeerAddresses())
+	n.mesh.SetConfiguredPeers(n.Config.GetPeerAddresses())
 
 	linkOptions := options
 	linkOptions.Listener = n.listeners.consortium
 	linkOptions.Versions = n.listConsortiumVersions()
 	linkOptions.ListSigningKeys = n.listPublicSigningKeys
-	linkOptions.CongestionControl = n.config.LinkCongestionControl
+	linkOptions.CongestionControl = n.Config.LinkCongestionControl
 	n.link = transport.NewLink(linkOptions)
 	n.loadRevocations()
 }

@@ -96,14 +96,14 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	redirectGRPCLog(loaded.logger)
+	redirectGRPCLog(loaded.Logger)
 	var faults injection.Faults
 	if options.EnableFaultInjection {
-		if faults, err = injection.Start(ctx, loaded.config.File, loaded.logger); err != nil {
+		if faults, err = injection.Start(ctx, loaded.Config.File, loaded.Logger); err != nil {
 			return err
 		}
 		loaded.FS = faults.WrapFS(loaded.FS)
-		loaded = newSettings(loaded.Settings)
+		loaded = &settings{Settings: loaded.Settings}
 	}
 	for repairTime := (time.Time{}); ; repairTime = time.Now() {
 		err := (&node{settings: loaded, faults: faults}).run(ctx)
@@ -147,7 +147,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.group.Go(n.monitorStalls)
 	n.group.Go(n.server.RunReplication)
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
-	n.logger.Info("node started", "local_engine", n.localEngine.Name, "applied_index", n.replica.GetDurableIndex())
+	n.Logger.Info("node started", "local_engine", n.LocalEngine.Name, "applied_index", n.replica.GetDurableIndex())
 
 	select {
 	case <-ctx.Done():
@@ -174,11 +174,11 @@ func (n *node) open() error {
 	if err := n.listen(); err != nil {
 		return err
 	}
-	credentials, err := n.config.LoadCredentials(n.logger)
+	credentials, err := n.Config.LoadCredentials(n.Logger)
 	if err != nil {
 		return err
 	}
-	if _, err := n.config.LoadSigningKeys(); err != nil {
+	if _, err := n.Config.LoadSigningKeys(); err != nil {
 		return err
 	}
 	n.openNetwork(credentials)
@@ -199,7 +199,7 @@ func (n *node) open() error {
 }
 
 func (n *node) listen() error {
-	addresses := n.config.Listen
+	addresses := n.Config.Listen
 	for _, listener := range []struct {
 		field, address string
 		target         *net.Listener
@@ -231,7 +231,7 @@ func (s *settings) openListener(ctx context.Context, field, address string) (net
 			return listener, nil
 		}
 		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) || !timing.Sleep(ctx, listenRetryInterval) {
-			return nil, fmt.Errorf("%s: listen.%s: %w", s.config.File, field, err)
+			return nil, fmt.Errorf("%s: listen.%s: %w", s.Config.File, field, err)
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 // newPipeline returns a pipeline that runs on this node's goroutines, company log and mesh.
 func (n *node) newPipeline() *pipeline.Pipeline {
 	return pipeline.New(pipeline.Options{
-		NodeName: n.config.Name, Contracts: n.contracts, RequestWindow: time.Duration(n.config.RequestIDWindow),
-		MinCommitInterval: time.Duration(n.config.MinCommitInterval), Logger: n.logger,
+		NodeName: n.Config.Name, Contracts: n.Contracts, RequestWindow: time.Duration(n.Config.RequestIDWindow),
+		MinCommitInterval: time.Duration(n.Config.MinCommitInterval), Logger: n.Logger,
 		Scheduler: timing.SystemScheduler, Random: rand.New(systemRandom{}), Log: pipelineLog{n},
 		Send:           func(peer string, header, body []byte) { n.mesh.SendWithPrefix(peer, channelPipeline, header, body) },
 		StartFlush:     func(commit func() error) { n.group.Go(commit) },

@@ -25,7 +25,7 @@ func (s storedQuotaDebt) getRemainder() time.Duration {
 }
 
 func (n *node) getQuotaDebtFile() string {
-	return filepath.Join(n.config.DataDirectory, "quota-debt.json")
+	return filepath.Join(n.Config.DataDirectory, "quota-debt.json")
 }
 
 // loadQuotaDebt ignores a missing or damaged file, because the debt is only an estimate.
@@ -51,7 +51,7 @@ func (n *node) storeQuotaDebt(previous storedQuotaDebt) storedQuotaDebt {
 		err = configfile.Write(n.getQuotaDebtFile(), data, 0o600)
 	}
 	if err != nil {
-		n.logger.Warn("cannot store the quota debt", "error", err)
+		n.Logger.Warn("cannot store the quota debt", "error", err)
 	}
 	return current
 }

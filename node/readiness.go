@@ -56,8 +56,8 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 		return ctx.Err()
 	}
 	n.readiness = &attest.Readiness{
-		Service: n.service, Contracts: n.extensions.ListContracts(), GetKeys: n.loadSigningKeys,
-		CheckCaughtUp: n.checkCaughtUp, Relay: n.relayReadiness, Logger: n.logger,
+		Service: n.service, Contracts: n.Extensions.ListContracts(), GetKeys: n.loadSigningKeys,
+		CheckCaughtUp: n.checkCaughtUp, Relay: n.relayReadiness, Logger: n.Logger,
 		CheckOwnCertificate: func(own *consortium.Member) error {
 			return cmp.Or(checkCertificate(credentials, own), n.checkNewKeys(*own))
 		},
@@ -170,7 +170,7 @@ func (n *node) serveReadiness(company string, stream net.Conn) {
 	}
 	if payload, _ := io.ReadAll(io.LimitReader(stream, maxReadinessBytes)); len(payload) > 0 {
 		err := n.readiness.SubmitRelayed(n.ctx, company, payload)
-		n.logger.Debug("relayed a readiness statement", "peer_company", company, "error", err)
+		n.Logger.Debug("relayed a readiness statement", "peer_company", company, "error", err)
 	}
 }
 
@@ -184,7 +184,7 @@ func readProposalID(stream net.Conn) (id governance.ProposalID, err error) {
 // canLeaderVoteAfter asks the company's leader, because only its keys and executable take part in the votes. If the
 // leader does not answer, as one of an earlier release does not, the result is this node's own.
 func (n *node) canLeaderVoteAfter(id governance.ProposalID) bool {
-	if leader := n.log.Status().Leader; leader != "" && leader != n.config.Name {
+	if leader := n.log.Status().Leader; leader != "" && leader != n.Config.Name {
 		ctx, cancel := context.WithTimeout(n.ctx, leaderProbeTimeout)
 		defer cancel()
 		if stream, err := n.mesh.DialStream(ctx, leader, canVoteService); err == nil {

@@ -21,7 +21,7 @@ const (
 // indexRecordHistories extends the index of record histories until the node stops.
 func (n *node) indexRecordHistories() error {
 	entryCount := uint64(indexedEntriesPerSecond / indexStepsPerSecond)
-	if n.config.Storage.IndexHistoryOnDemand {
+	if n.Config.Storage.IndexHistoryOnDemand {
 		entryCount = 0
 	}
 	extendIndex := func(ctx context.Context, opened *storage.Storage) error {
@@ -29,7 +29,7 @@ func (n *node) indexRecordHistories() error {
 	}
 	for timing.Sleep(n.ctx, time.Second/indexStepsPerSecond) {
 		if err := n.stateMachine.UseStorage(n.ctx, extendIndex); err != nil && !errors.Is(err, context.Canceled) {
-			n.logger.Warn("indexing the history of records failed, and will be retried", "error", err)
+			n.Logger.Warn("indexing the history of records failed, and will be retried", "error", err)
 			timing.Sleep(n.ctx, indexRetryInterval)
 		}
 	}

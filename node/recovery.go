@@ -43,7 +43,7 @@ func (a *adminAPI) AcceptRecoveryPlan(
 	if err := strict.DecodeRequestJSON(request.GetPlan(), &plan); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "plan: %v", err)
 	}
-	return a.runChange(ctx, "accept recovery plan", a.node.config.Company, func(ctx context.Context) error {
+	return a.runChange(ctx, "accept recovery plan", a.node.Config.Company, func(ctx context.Context) error {
 		return a.node.acceptRecoveryPlan(ctx, &plan)
 	})
 }
@@ -56,7 +56,7 @@ func (a *adminAPI) ApplyRecovery(
 	if err := errors.Join(err, strict.DecodeRequestJSON(request.GetPlan(), &plan)); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "plan or certificate: %v", err)
 	}
-	return a.runChange(ctx, "apply recovery", a.node.config.Company, func(ctx context.Context) error {
+	return a.runChange(ctx, "apply recovery", a.node.Config.Company, func(ctx context.Context) error {
 		return a.node.applyRecovery(ctx, &plan, certificate)
 	})
 }

@@ -14,7 +14,7 @@ func (n *node) bindStorage() error {
 	n.maintenance.bindMutex.Lock()
 	defer n.maintenance.bindMutex.Unlock()
 	id := n.service.GetProgress().Restore.ID
-	return storage.BindIdentity(n.fs, n.GetStorageDirectory(), n.GetStorageOptions().Identity.WithRestoreID(id))
+	return storage.BindIdentity(n.FS, n.GetStorageDirectory(), n.GetStorageOptions().Identity.WithRestoreID(id))
 }
 
 // listStorageProblems describes what needs an operator's attention, but does not stop the node.
@@ -39,7 +39,7 @@ func (n *node) listStorageProblems() (problems []string) {
 }
 
 func (n *node) listDivergedLedgers() []string {
-	paths, _ := storage.ListDiverged(n.fs, n.GetStorageDirectory()) // The next flush fails too.
+	paths, _ := storage.ListDiverged(n.FS, n.GetStorageDirectory()) // The next flush fails too.
 	return paths
 }
 

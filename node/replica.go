@@ -20,7 +20,7 @@ const (
 
 // openDrivenReplica opens the replica that n.stateMachine drives.
 func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Replica, error) {
-	guard, err := openCrashGuard(n.config.DataDirectory, n.contracts)
+	guard, err := openCrashGuard(n.Config.DataDirectory, n.Contracts)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	options.IsAwaited = n.service.IsAwaited
 	options.BeginSlot = func(slot uint64) error { return errors.Join(n.rulesGuard.beginSlot(slot), guard.beginSlot(slot)) }
 	snapshotFiles := n.newSnapshotFiles()
-	n.committer = attest.NewCommitter(snapshotFiles, n.logger)
+	n.committer = attest.NewCommitter(snapshotFiles, n.Logger)
 	options.HandleCapture = n.committer.AddCapture
 	options.RetryEntryRead = n.retryEntryRead
 	options.PrivateObserver, options.SharedObserver = private, shared
@@ -51,7 +51,7 @@ func (n *node) retryEntryRead(read func(context.Context) error) error {
 		if err == nil {
 			return nil
 		}
-		n.logger.Warn("an increment waits for an earlier entry that this node cannot read", "error", err)
+		n.Logger.Warn("an increment waits for an earlier entry that this node cannot read", "error", err)
 		if !timing.Sleep(n.ctx, entryReadRetryInterval) {
 			return n.ctx.Err()
 		}

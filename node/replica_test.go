@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
@@ -16,7 +17,7 @@ func TestFailedEntryReadIsRepeatedAndNeverCondemnsTheLedger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		n := &node{settings: &settings{logger: slog.New(slog.DiscardHandler)}, ctx: ctx}
+		n := &node{settings: &settings{Settings: &assembly.Settings{Logger: slog.New(slog.DiscardHandler)}}, ctx: ctx}
 		attemptCount := 0
 		require.NoError(t, n.retryEntryRead(func(ctx context.Context) error {
 			switch attemptCount++; attemptCount {

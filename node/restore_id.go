@@ -9,9 +9,9 @@ import (
 
 // loadRestoreID must be called after the company log is opened. It refuses the log of another restore.
 func (n *node) loadRestoreID() error {
-	stored, err := config.ReadRestoreID(n.config.DataDirectory)
+	stored, err := config.ReadRestoreID(n.Config.DataDirectory)
 	if err != nil {
-		n.logger.Error("the log's restore id is unreadable; that of the ledger replaces it", "error", err)
+		n.Logger.Error("the log's restore id is unreadable; that of the ledger replaces it", "error", err)
 	}
 	if stored.GetGeneration() != n.log.Status().Generation {
 		return nil // The log has been deleted since.

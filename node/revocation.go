@@ -20,7 +20,7 @@ const restoreNoticeTimeout = time.Minute
 func (n *node) loadRevocations() {
 	stored, err := revocation.ReadList(n.GetStorageDirectory())
 	if err != nil {
-		n.logger.Error("the list of revocations is unreadable", "error", err)
+		n.Logger.Error("the list of revocations is unreadable", "error", err)
 	}
 	n.revocations.Store(&stored)
 	n.mesh.HandleStream(revocation.Service, n.serveRevocations)
@@ -35,7 +35,7 @@ func (n *node) getRevocations(status companylog.Status) revocation.List {
 // company it also merges the list of each other node once, since only the first had the backup.
 func (n *node) maintainRevocations() error {
 	startTime := time.Now()
-	stored, isMerged := n.revocations.Load().Encode(), map[string]bool{n.config.Name: true}
+	stored, isMerged := n.revocations.Load().Encode(), map[string]bool{n.Config.Name: true}
 	for interval := time.Duration(0); timing.Sleep(n.ctx, interval); interval = supervisionInterval {
 		status := n.log.Status()
 		list := n.getRevocations(status)
@@ -53,7 +53,7 @@ func (n *node) maintainRevocations() error {
 		n.revocations.Store(&list)
 		// A failed write, as on a full disk, is repeated.
 		if encoded := list.Encode(); !bytes.Equal(encoded, stored) &&
-			revocation.WriteList(n.fs, n.GetStorageDirectory(), list) == nil {
+			revocation.WriteList(n.FS, n.GetStorageDirectory(), list) == nil {
 			stored = encoded
 		}
 	}
@@ -68,7 +68,7 @@ func (n *node) checkRevocation(name string, issueTime time.Time, isStream bool) 
 	if err := checkRemoval(status, name, issueTime, isStream); err != nil {
 		return err
 	}
-	if _, isPeer := n.config.GetPeerAddresses()[name]; isPeer {
+	if _, isPeer := n.Config.GetPeerAddresses()[name]; isPeer {
 		return nil
 	}
 	return checkRestoreRemoval(status, list.RestoreTime, name, issueTime, isStream)

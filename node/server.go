@@ -15,7 +15,7 @@ import (
 
 // openServer creates the client server, with the endpoints that operators use.
 func (n *node) openServer(credentials *pki.Credentials) error {
-	tokens, err := n.config.LoadTokens(n.logger)
+	tokens, err := n.Config.LoadTokens(n.Logger)
 	if err != nil {
 		return err
 	}
@@ -27,16 +27,16 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	n.mesh.HandleStream(foundedService, n.serveFounded)
 	metrics := monitor.NewMetrics(func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
 	n.server, err = server.New(server.Options{
-		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens,
+		Service: n.service, Company: n.Config.Company, NodeName: n.Config.Name, Tokens: tokens,
 		TLSConfig:     credentials.NewClientListenerConfig(),
 		ListSlowNodes: n.log.ListSlowNodes, DialNode: n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
-		Logger:            n.logger,
+		Logger:            n.Logger,
 		WaitForCatchUp:    n.waitForCatchUp,
 		DescribeStaleness: n.describeStaleness,
 		GetCommittedTable: n.committer.GetTable,
 		ListSigningKeys:   n.listPublicSigningKeys,
-		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
+		Genesis:           n.Genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})
 	if err != nil {
 		return err
@@ -53,9 +53,9 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 }
 
 func (n *node) loadEncryptionKeys() []*ecdh.PrivateKey {
-	keys, err := n.config.LoadEncryptionKeys()
+	keys, err := n.Config.LoadEncryptionKeys()
 	if err != nil {
-		n.logger.Warn("an encryption key cannot be read, so some details may be undecryptable", "error", err)
+		n.Logger.Warn("an encryption key cannot be read, so some details may be undecryptable", "error", err)
 	}
 	return keys
 }

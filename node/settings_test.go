@@ -10,11 +10,11 @@ import (
 )
 
 func createTestSettings(t *testing.T, nodeNames ...string) *settings {
-	return newSettings(assemblytest.CreateSettings(t, nodeNames...))
+	return &settings{Settings: assemblytest.CreateSettings(t, nodeNames...)}
 }
 
 func TestNodeDoesNotStartAfterAnInterruptedSetup(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	require.ErrorIs(t, s.RunSetup(2, func() error { return os.ErrClosed }), os.ErrClosed)
-	require.ErrorContains(t, Run(t.Context(), Options{ConfigFile: s.config.File}), "was interrupted")
+	require.ErrorContains(t, Run(t.Context(), Options{ConfigFile: s.Config.File}), "was interrupted")
 }

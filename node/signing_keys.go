@@ -39,9 +39,9 @@ func (n *node) migrateKeyFiles(files []config.SigningKeyFile) (migrated []config
 // waitForKeyFiles returns the signing keys, or none once ctx has ended. It reads the files again, so that a rotation
 // needs no restart. An unreadable key must not stop the node, which still commits private transactions without it.
 func (n *node) waitForKeyFiles(ctx context.Context) []config.SigningKeyFile {
-	files, err := n.config.LoadSigningKeyFiles()
+	files, err := n.Config.LoadSigningKeyFiles()
 	if err != nil {
-		n.logger.Error("a signing key is unreadable", "error", err)
+		n.Logger.Error("a signing key is unreadable", "error", err)
 	}
 	for {
 		migrated, err := n.migrateKeyFiles(files)
@@ -66,7 +66,7 @@ func (n *node) loadSigningKeys() []ed25519.PrivateKey { return n.waitForSigningK
 
 // listPublicSigningKeys returns the keys that are known to be usable now.
 func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
-	files, _ := n.config.LoadSigningKeyFiles() // waitForKeyFiles logs the error.
+	files, _ := n.Config.LoadSigningKeyFiles() // waitForKeyFiles logs the error.
 	files, _ = n.migrateKeyFiles(files)
 	progress := n.service.GetProgress()
 	return revocation.ListPublicKeys(generation.ListUsableKeys(progress, progress.Keyring.Config, files))

@@ -36,8 +36,8 @@ type logStateMachine struct {
 
 func newStateMachine(n *node) *stateMachine {
 	m := &stateMachine{node: n, sharedLaneWakeup: make(chan struct{}, 1)}
-	m.monitors[contract.Private] = newContractMonitor(n.logger)
-	m.monitors[contract.Shared] = newContractMonitor(n.logger)
+	m.monitors[contract.Private] = newContractMonitor(n.Logger)
+	m.monitors[contract.Shared] = newContractMonitor(n.Logger)
 	return m
 }
 
@@ -83,7 +83,7 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 		m.group.Go(func() error { return err })
 		return err
 	}
-	m.logger.Info(
+	m.Logger.Info(
 		"restored the state from other nodes",
 		"applied_index",
 		m.pipeline.GetAppliedIndex(),
@@ -102,12 +102,12 @@ func (m *stateMachine) installCopy() error {
 	defer m.maintenance.users.setSuspended(false)
 	defer m.pipeline.ResumeSharedLane()
 	if !m.suspendSharedLane() {
-		if err := storage.InstallAtNextOpen(m.fs, m.GetStorageDirectory()); err != nil {
+		if err := storage.InstallAtNextOpen(m.FS, m.GetStorageDirectory()); err != nil {
 			return err
 		}
 		return fmt.Errorf("%w to return, so the node starts again to replace its state", errSharedContractFailed)
 	}
-	install := func() error { return storage.Install(m.fs, m.GetStorageDirectory()) }
+	install := func() error { return storage.Install(m.FS, m.GetStorageDirectory()) }
 	if err := m.pipeline.ReloadReplica(install); err != nil {
 		return err
 	}

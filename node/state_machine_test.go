@@ -13,7 +13,7 @@ import (
 func TestRestoreFlushesTheAppliedEntriesEvenIfNoSourceAnswers(t *testing.T) {
 	n := &node{settings: createTestSettings(t, "node1")}
 	n.group, n.ctx = errgroup.WithContext(t.Context())
-	credentials, err := n.config.LoadCredentials(n.logger)
+	credentials, err := n.Config.LoadCredentials(n.Logger)
 	require.NoError(t, err)
 	n.openNetwork(credentials)
 	require.NoError(t, n.openLedger())

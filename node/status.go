@@ -60,7 +60,7 @@ func (n *node) describeLocalStall(logStatus companylog.Status) string {
 	if logStatus.Reason != "" && logStatus.Leader == "" {
 		var unreachable []string
 		for _, member := range logStatus.Members {
-			if member.Name != n.config.Name && !n.mesh.IsConnected(member.Name) {
+			if member.Name != n.Config.Name && !n.mesh.IsConnected(member.Name) {
 				unreachable = append(unreachable, appendRefusal(member.Name, n.mesh.GetRefusal(member.Name)))
 			}
 		}
@@ -86,7 +86,7 @@ func describeTransfer(progress catchup.Progress) string {
 // describeDiskStall says why this node's disk refuses writes, or returns "".
 func (n *node) describeDiskStall() string {
 	if err := n.checkDiskSpace(); err != nil {
-		return fmt.Sprintf("node %s: %v", n.config.Name, err)
+		return fmt.Sprintf("node %s: %v", n.Config.Name, err)
 	}
 	return ""
 }
@@ -138,12 +138,12 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 			Name: member.Name, Address: member.Address, Voter: member.IsVoter, Role: string(member.Role),
 			Release: n.mesh.GetPeerRelease(member.Name),
 		}
-		if member.Name == n.config.Name {
+		if member.Name == n.Config.Name {
 			memberStatus.Release = release.GetVersion()
 		}
 		if member.Role != "" {
 			memberStatus.Lag = getLag(logStatus.CommitIndex, member.AppliedIndex)
-		} else if logStatus.Leader == "" && member.Name != n.config.Name && !n.mesh.IsConnected(member.Name) {
+		} else if logStatus.Leader == "" && member.Name != n.Config.Name && !n.mesh.IsConnected(member.Name) {
 			memberStatus.Role = string(companylog.RoleDown)
 		}
 		report.Members = append(report.Members, memberStatus)

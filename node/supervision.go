@@ -30,10 +30,10 @@ func (m *stateMachine) superviseReplica() error {
 
 func (n *node) logChanges(previous, progress *replica.Progress) {
 	if progress.SharedPause != nil && previous.SharedPause == nil {
-		n.logger.Error("the shared lane is paused; private writes go on", "error", progress.SharedPause)
+		n.Logger.Error("the shared lane is paused; private writes go on", "error", progress.SharedPause)
 	}
 	if rules := progress.Rules; !maps.Equal(rules.Contracts, previous.Rules.Contracts) {
-		n.logger.Info("private contracts are active", "versions", rules.Contracts)
+		n.Logger.Info("private contracts are active", "versions", rules.Contracts)
 	}
 }
 

@@ -36,7 +36,7 @@ func (n *node) checkUnlistedLeader(detector *unlistedLeaderDetector) bool {
 		detector.failureTime = time.Now()
 	case !detector.isDetected && time.Since(detector.failureTime) > unlistedLeaderTimeout:
 		detector.isDetected = true
-		n.logger.Warn("no company dials this leader, and it finds no leader of another company; "+
+		n.Logger.Warn("no company dials this leader, and it finds no leader of another company; "+
 			"publish this node's address with governance update-company", "peer_company", unlinkedCompany)
 	}
 	return detector.isDetected
