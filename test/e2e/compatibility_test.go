@@ -22,7 +22,7 @@ import (
 
 // A fixture is a ZIP file of a sandbox with one company of one node, as a past version left it after a crash. It also
 // holds two receipts, an imported file and responses of the node. Fixtures are never rewritten; see
-// docs/reference/formats.md.
+// test/README.md.
 const (
 	fixtureDirectory   = "testdata/compatibility"
 	responsesFileName  = "responses.json"
