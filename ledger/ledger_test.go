@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,22 @@ func TestRequestListAndBodyShareOneLimit(t *testing.T) {
 		require.NoError(t, err)
 		err = batch.CheckRuleVersion(consortiumtest.NewWithVersion(consortium.RuleVersion3, "pbft", 4, 1).Config)
 		require.Equal(t, isValid, err == nil, "list of %d bytes: %v", listBytes, err)
+	}
+}
+
+func TestBatchBodyIsLimitedByTheDecoderAndByEachRuleVersion(t *testing.T) {
+	transaction := ledger.AppendTransaction(nil, ledger.Transaction{Payload: make([]byte, 1021)})
+	require.Len(t, transaction, 1024)
+	const maxCount, maxEncryptedCount = 4 << 10, 5 << 10
+	for _, count := range []int{maxCount, maxCount + 1, maxEncryptedCount, maxEncryptedCount + 1} {
+		batch := makeBatch()
+		batch.Body, batch.TransactionCount = bytes.Repeat(transaction, count), count
+		_, err := ledger.DecodeBlock(ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
+		require.Equal(t, count <= maxEncryptedCount, err == nil, "%d KiB: %v", count, err)
+		for version, limit := range map[int]int{1: maxCount, 2: maxCount, 3: maxCount, 4: maxEncryptedCount} {
+			err = batch.CheckRuleVersion(consortiumtest.NewWithVersion(version, "pbft", 4, 1).Config)
+			require.Equal(t, count <= limit, err == nil, "%d KiB under rule version %d: %v", count, version, err)
+		}
 	}
 }
 

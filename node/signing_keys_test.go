@@ -3,11 +3,15 @@ package node
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/company/generation"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
+	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // openNodeWithRetiredKeys returns a node whose ledger was restored before the apply rules had restore IDs.
@@ -45,4 +49,21 @@ func TestKeyThatAnotherNodeHasRetiredIsNotUsed(t *testing.T) {
 	require.Len(t, n.loadSigningKeys(), 1)
 	n.revocations.Store(&revocation.List{RetiredKeys: n.listPublicSigningKeys()})
 	require.Empty(t, n.loadSigningKeys())
+}
+
+func TestApprovedRestoreOfAnEarlierReleaseIsRecognizedWithoutItsKey(t *testing.T) {
+	n := openNodeWithRetiredKeys(t)
+	defer n.replica.Close()
+	isRecognized := func(keys []config.SigningKeyFile) bool {
+		input := generation.Input{
+			Time: time.Now(), Progress: n.service.GetProgress(), LoadKeys: func() []config.SigningKeyFile { return keys },
+		}
+		core := generation.NewCore(input.Time, input.Progress)
+		approvalRecord, err := core.Step(input)
+		require.NoError(t, err)
+		return approvalRecord != nil || core.CanServe(input.Progress)
+	}
+	require.True(t, isRecognized(n.waitForKeyFiles(t.Context())))
+	isRecognizedWithoutKey := isRecognized(nil)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isRecognizedWithoutKey) })
 }

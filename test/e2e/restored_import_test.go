@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +56,9 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	c.startAndWaitUntilVoting(company.Nodes...)
 	sender = c.connect(company.Profile)
 	waitForEntry(sender, position)
+	unapproved := clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/import",
+		formatHandoff(returned))
+	require.Equal(t, http.StatusGatewayTimeout, unapproved.StatusCode, unapproved.Body)
 	c.approveNewKey()
 
 	requireImport(&nerovav1.ImportRequest{}, gateOut, "SKIPPED ")

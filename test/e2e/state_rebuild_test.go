@@ -180,7 +180,11 @@ func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T
 
 	c.restoreFromNode(company.Nodes[0], "ledger/discarded-1")
 	c.requireBookings(c.connect(company.Profile), bookingCount)
-	c.runAs(company, "container", "show", provedContainer, "--local")
+	require.Eventually(t, func() bool { // A local read does not wait for the shared lane.
+		_, err := c.RunCommand(c.newContext(),
+			"container", "show", provedContainer, "--local", "--profile", company.ProfileFile)
+		return err == nil
+	}, recoveryTimeout, pollInterval)
 	require.Equal(t, expected, put())
 }
 

@@ -62,6 +62,20 @@ func TestUnrecognizedRowBetweenDataRefusesTheFile(t *testing.T) {
 	}
 }
 
+func TestLastRowWithoutAContainerNamesTheCause(t *testing.T) {
+	require.Contains(t, parseText(t, insertBetweenData("")+",B3,S3\n", &options{}).Rows[2].Error, "container is empty")
+}
+
+func TestMisplacedQuoteAfterAQuotedDelimiterFailsAlone(t *testing.T) {
+	rows := parseText(t, `customer,container,cargo,seal
+"Acme, Inc.",NRVU0000002,Pipes,SL1001
+"Acme, Inc.","NRVU0000023","Pipes 12" long","SL1002"
+"Acme, Inc.",NRVU0000018,Pipes,SL1003
+`, &options{}).Rows
+	require.NotEmpty(t, rows[1].Error)
+	require.Empty(t, rows[2].Error)
+}
+
 func TestTotalsPageNumbersAndRepeatedTitlesAreIgnored(t *testing.T) {
 	const title = "Terminal,Delta\nDate,2026-07-01\n"
 	for _, row := range []string{

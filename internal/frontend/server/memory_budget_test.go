@@ -103,6 +103,7 @@ func TestIdleCallsAreChargedToTheMemoryBudget(t *testing.T) {
 	for (&call{budget: budget, connection: socket}).admitCall(&token.Grant{Name: strconv.Itoa(usedBytes)}) == nil {
 		usedBytes += idleCallBytes
 	}
+	require.Greater(t, usedBytes, 10_000*idleCallBytes)
 	for _, pool := range []*memoryPool{budget.pages, budget.receipts, budget.imports} {
 		if _, err := pool.tryReserve(pool.limit.Max); err == nil {
 			usedBytes += pool.limit.Max

@@ -122,7 +122,7 @@ func TestRestoredFormerMemberKnowsOfItsReturnWhileTheOthersAreDown(t *testing.T)
 
 	// A company that is still removed has the same state and messages, so only a plain read can be answered.
 	o.runAs(company, "record", "put", "booking", "1")
-	require.Equal(t, http.StatusOK, o.getHTTP(company, "/v1/containers/"+earlierContainer).StatusCode)
+	waitForResponse(t, company.Nodes[0], "/v1/containers/"+earlierContainer, http.StatusOK, earlierContainer)
 	require.Equal(t, http.StatusGatewayTimeout, o.getLinearizableStatus(laterContainer))
 
 	require.NoError(t, o.StartAndWait(ctx, o.ListNodes()...))

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -120,5 +121,5 @@ func TestDiscardedLedgerIsRestoredWithTheHistoryAfterTheFounderHasLeft(t *testin
 	history := os.DirFS(filepath.Join(oldDirectory, "history"))
 	require.NoError(t, os.CopyFS(filepath.Join(node.DataDirectory, "history"), history))
 	require.NoError(t, o.StartAndWait(newTestContext(t), node))
-	o.runAs(joined, "container", "show", container, "--local")
+	waitForResponse(t, node, "/v1/containers/"+container, http.StatusOK, container)
 }
