@@ -108,6 +108,9 @@ def test_invalid_input_names_its_cause(carrier: Client) -> None:
 
 def test_shared_reads(consortium: Sandbox, carrier: Client) -> None:
     imported = carrier.import_file(ImportRequest(file=f"Box\n{CONTAINER}\n".encode(), column=["container=Box"]))
+    assert carrier.import_file(ImportRequest(file=b"timezone = 'UTC'", source="gate", set_source=True)).source_stored
+    decided = carrier.import_file(ImportRequest(resolve=imported.rows[0].fact, new_move=True, dry_run=True))
+    assert decided.rows[0].line == 2
     assert (imported.status, imported.rows[0].action) == ("COMMITTED", "registered")
     handoff = carrier.submit(Transaction(handoff=CustodyOperation(container=CONTAINER, to="port1"))).results[0]
     carrier.submit(Transaction(correct=CustodyOperation(container=CONTAINER, location="NLRTM")))
