@@ -266,10 +266,7 @@ func joinRereadRows(nodes []*node) {
 // credential may amend. The two would otherwise be folded without the operation for which a scope is checked.
 func holdUnauthorizedAmendments(group []*node) {
 	for _, next := range group {
-		kind, eventType := custody.KindCorrect, next.Values.EventType
-		if next.isCancellation() && eventType != "DISC" && eventType != "LOAD" {
-			kind = custody.KindRetract
-		}
+		kind := next.getAmendmentKind()
 		isAmended := func(other *node) bool {
 			return other.isEffective() && other.Operations != next.Operations &&
 				(next.IsAmendment() || (!next.IsMessage() && other.Sequence < next.Sequence))
@@ -279,4 +276,12 @@ func holdUnauthorizedAmendments(group []*node) {
 				"run %s, or use --discard", kind, FormatCommand(next.Fact, "--apply"))
 		}
 	}
+}
+
+// getAmendmentKind returns the operation with which the fact would amend a recorded move.
+func (n *node) getAmendmentKind() custody.Kind {
+	if eventType := n.Values.EventType; n.isCancellation() && eventType != "DISC" && eventType != "LOAD" {
+		return custody.KindRetract
+	}
+	return custody.KindCorrect
 }

@@ -262,13 +262,14 @@ func describeCopy(move, other *Move, moves []*Move) string {
 // holdPossiblyAmendedMoves keeps a move out of the ledger while an amendment with its document number has no move.
 func holdPossiblyAmendedMoves(moves []*Move, nodes []*node) {
 	for _, amendment := range nodes {
-		if amendment.hold == nil || amendment.hold.Code == custody.CodeNotAuthorized || !amendment.IsAmendment() {
+		if amendment.hold == nil || !amendment.IsAmendment() {
 			continue
 		}
 		for _, move := range moves {
 			if original := move.Creator; move.isLive() && original.Source == amendment.Source && original.Document != "" &&
 				original.Document == cmp.Or(amendment.PreviousDocument, amendment.Document) &&
-				original.Values.EventType == amendment.Values.EventType {
+				original.Values.EventType == amendment.Values.EventType &&
+				(amendment.AllowsOperation(amendment.getAmendmentKind()) || amendment.Operations == original.Operations) {
 				move.CreationHold = newHold(amendment.hold.Code, "the held %s %s has this row's document number; "+
 					"run %s, or %s", amendment.Function, amendment.ID,
 					FormatCommand(amendment.Fact, "--same-as "+original.ID), FormatCommand(original, "--apply"))

@@ -110,6 +110,7 @@ func TestResolveMoves(t *testing.T) {
 		{"event", original + "C issue=2 doc=B hour=8 seal=2", "8/2"},
 		{"event", original + "C issue=2 doc=A hour=9", "8/1 missing_original"},
 		{"", original + "X issue=2 doc=A hour=8", "new:identity_undeclared identity_undeclared"},
+		{"", original + "X issue=2 doc=A scope=movement", "8/1 identity_undeclared"},
 		{"reference:BN", "O issue=1 key=K hour=8; C issue=2 key=K hour=9; O issue=3 key=L hour=7", "9/ 7/"},
 		{"", "row hour=8 seal=1 remark=dent; row hour=8 seal=2", "8/2"},
 		{"", "row hour=8 seal=1; row hour=8 seal=2 file=1", "unordered"},
