@@ -65,20 +65,21 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 	return nil
 }
 
-// namesReadersWithoutDetails reports whether operation is a correction that has readers, but nothing for them to read.
-func namesReadersWithoutDetails(operation *custody.Operation) bool {
-	return operation.Kind == custody.KindCorrect && !operation.Event.HasDetails() &&
-		(len(operation.Readers) > 0 || operation.Visibility == custody.VisibilityPublic)
+// mayAddReaders reports whether operation is a correction that names readers, or is public and has no details.
+func mayAddReaders(operation *custody.Operation) bool {
+	return operation.Kind == custody.KindCorrect &&
+		(len(operation.Readers) > 0 || operation.Visibility == custody.VisibilityPublic && !operation.Event.HasDetails())
 }
 
-// checkCorrectionReaders refuses next, which namesReadersWithoutDetails, if it changes nothing or has a reader that
+// checkCorrectionReaders refuses next, which mayAddReaders, if it changes nothing or has a reader that
 // cannot read target. Its sender would believe that it has added a reader.
 func (p *pass) checkCorrectionReaders(next *item, container *custody.Container, target *custody.HistoryEntry) error {
 	operation := &next.operation
-	refusal := fmt.Errorf("%w: transaction %d: readers and visibility apply only to a correction's own details, and it "+
-		"has none; add a reader of the corrected entry with disclose, which needs rule version 4, or send it a receipt",
+	refusal := fmt.Errorf("%w: transaction %d: readers and visibility apply only to a correction's own details; "+
+		"add a reader of the corrected entry with disclose, which needs rule version 4, or send it a receipt",
 		service.ErrInvalid, next.offset)
-	if operation.Event.Type == "" && operation.Event.Time.IsZero() && operation.ClearedFields == 0 && !operation.Reverse {
+	if operation.Event.Type == "" && operation.Event.Time.IsZero() && !operation.Event.HasDetails() &&
+		operation.ClearedFields == 0 && !operation.Reverse {
 		return refusal
 	}
 	sources, err := p.listEventSources(operation, target)
@@ -90,6 +91,11 @@ func (p *pass) checkCorrectionReaders(next *item, container *custody.Container, 
 	inherited.operation.Visibility = custody.VisibilityInvolved
 	if err := p.chooseCorrectionReaders(&inherited, container, target); err != nil {
 		return err
+	}
+	for _, source := range sources {
+		if source.Operation.DisclosesToInvolved { // That disclosure can still be pending.
+			inherited.readers = append(inherited.readers, custody.FindPrefixOwner(p.forecast.Clock.Config, container.Number))
+		}
 	}
 	isNew := func(reader string) bool { return !slices.Contains(inherited.readers, reader) }
 	if operation.Visibility == custody.VisibilityPublic || slices.ContainsFunc(operation.Readers, isNew) {

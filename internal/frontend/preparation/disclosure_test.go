@@ -243,6 +243,7 @@ func TestCorrectionThatWouldAddNoReaderIsRefused(t *testing.T) {
 			{Readers: []string{port}},
 			{Visibility: "public"},
 			{Readers: []string{rival}, EventTime: formatDay(2)},
+			{Readers: []string{rival}, Remark: "hole"},
 		} {
 			s.requireRefusal("disclose", carrier, client.Correct(fields))
 			fields.Reference = remark.Position
@@ -251,7 +252,15 @@ func TestCorrectionThatWouldAddNoReaderIsRefused(t *testing.T) {
 		fields := &client.Custody{Reference: remark.Position, Readers: []string{port}, EventTime: formatDay(2)}
 		s.commit(customs, client.Correct(fields))
 		fields.Readers, fields.Remark = []string{rival}, "hole"
+		if s.ruleVersion >= consortium.RuleVersion4 {
+			s.commit(customs, newDisclosure(remark, rival))
+			s.requireReaders(s.commit(customs, client.Correct(fields)), customs, port, rival)
+			require.Equal(s.t, "hole", s.getEvent(rival, remark).Remark)
+		}
+		fields.Reference = s.commit(customs, client.Remark(&client.Custody{Remark: "dent", Readers: fields.Readers})).Position
 		s.requireReaders(s.commit(customs, client.Correct(fields)), customs, port, rival)
+		s.commit(port, client.Handoff(&client.Custody{To: carrier, Remark: "dent", Readers: fields.Readers}),
+			client.Correct(&client.Custody{Remark: "hole", Readers: fields.Readers}))
 	})
 }
 

@@ -189,7 +189,7 @@ func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *c
 func (p *pass) prepareCorrection(ctx context.Context, next *item, container *custody.Container) error {
 	operation := &next.operation
 	index := cmp.Or(operation.Reference, container.TransferIndex)
-	needsReaders := needsSealing(operation) || namesReadersWithoutDetails(operation)
+	needsReaders := needsSealing(operation) || mayAddReaders(operation)
 	if index == 0 || (operation.Reference == 0 && !needsReaders && operation.Event.Time.IsZero()) {
 		return nil
 	}
@@ -203,7 +203,7 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 	target, _ := custody.DecodeHistoryEntry(index, &stored)
 	isParty := (target.Origin == p.Opener.Company || target.GetOtherParty() == p.Opener.Company) &&
 		target.Operation.Container == container.Number
-	if isParty && namesReadersWithoutDetails(operation) {
+	if isParty && mayAddReaders(operation) {
 		if err := p.checkCorrectionReaders(next, container, &target); err != nil {
 			return err
 		}
