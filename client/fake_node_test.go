@@ -46,6 +46,7 @@ type fakeNode struct {
 	importCount  atomic.Int32
 	// watchStatus, if set, is the error of Watch.
 	watchStatus atomic.Pointer[status.Status]
+	watchCount  atomic.Int32
 }
 
 type receivedFrame struct {
@@ -98,6 +99,7 @@ func (n *fakeNode) Import(ctx context.Context, _ *nerovav1.ImportRequest) (*nero
 
 // Watch sends one entry with the node's name and request.After.
 func (n *fakeNode) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger_WatchServer) error {
+	n.watchCount.Add(1)
 	if err := n.watchStatus.Load().Err(); err != nil {
 		return err
 	}

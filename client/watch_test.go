@@ -13,10 +13,10 @@ import (
 	"github.com/nerova-freight/ledger/client"
 )
 
-// watchWithRefusal returns the first entry after the cursor after, which every node but node2 refuses as malformed.
-func watchWithRefusal(t *testing.T, after string) (*nerovav1.Entry, error) {
+func TestWatchDoesNotRetryAMalformedPosition(t *testing.T) {
+	const after = "shared:seven"
 	nodes, profile := startFakeNodes(t, "node0", "node0", "node0")
-	for _, node := range nodes[:2] {
+	for _, node := range nodes {
 		node.watchStatus.Store(status.Newf(codes.InvalidArgument,
 			"after: position %q is not of the form shared:N or <company>:N", after))
 	}
@@ -25,11 +25,7 @@ func watchWithRefusal(t *testing.T, after string) (*nerovav1.Entry, error) {
 	reader := newClient(t, profile, client.Options{DisableLeaderPreference: true})
 	next, stop := iter.Pull2(reader.Watch(ctx, &nerovav1.WatchRequest{After: after}))
 	defer stop()
-	entry, err, _ := next()
-	return entry, err
-}
-
-func TestWatchDoesNotRetryAMalformedPosition(t *testing.T) {
-	_, err := watchWithRefusal(t, "shared:seven")
+	_, err, _ := next()
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	require.EqualValues(t, 1, nodes[0].watchCount.Load()+nodes[1].watchCount.Load()+nodes[2].watchCount.Load())
 }
