@@ -55,11 +55,14 @@ func TestMetricsCoverTheAlertsAndShowNoPrivateContents(t *testing.T) {
 	require.Regexp(t, `nerova_transactions_total\{scope="private",status="committed"\} [1-9]`, metrics)
 	require.Contains(t, metrics, `nerova_peer_reachable{peer="carrier2"} 1`)
 
-	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operate/monitoring.md"} {
+	// metric-names.txt lists the names on which users' dashboards can depend, although the manual omits some.
+	for _, path := range []string{
+		"../../../deploy/alerts.yml", "../../../docs/operate/monitoring.md", "testdata/metric-names.txt",
+	} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, name := range regexp.MustCompile(`nerova_\w+`).FindAllString(string(text), -1) {
-			require.Contains(t, metrics, "\n"+name, path)
+			require.Regexp(t, `\n`+name+`(_count)?[ {]`, metrics, path)
 		}
 	}
 
