@@ -73,7 +73,8 @@ func (p *Progress) getPositionConfig() *consortium.Config {
 	return cmp.Or(p.AppliedConfig, p.Keyring.Config)
 }
 
-// GetPosition returns the position of the entry at index in the chain of scope.
+// GetPosition returns the position of the entry at index in the chain of scope. index must be below GetSize, since a
+// later entry can have another generation: read the entry before the progress, or end the read at that size.
 func (p *Progress) GetPosition(scope contract.Scope, index uint64) ledger.Position {
 	if scope == contract.Shared {
 		return ledger.GetSharedPosition(p.getPositionConfig(), index)

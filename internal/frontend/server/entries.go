@@ -26,15 +26,17 @@ type chainReader struct {
 	query     *replica.Query
 	scope     contract.Scope
 	nextIndex uint64
+	endIndex  uint64
 	chunkSize int
 	buffered  []ledger.Entry
 }
 
-// peek returns the entry at nextIndex, or nil at the end of the chain.
+// peek returns the entry at nextIndex, or nil from endIndex on.
 func (r *chainReader) peek() (*ledger.Entry, error) {
 	if len(r.buffered) == 0 {
 		var err error
-		if r.buffered, err = r.query.ReadEntries(r.scope, r.nextIndex, r.chunkSize); len(r.buffered) == 0 {
+		maxCount := min(r.chunkSize, int(max(r.endIndex, r.nextIndex)-r.nextIndex))
+		if r.buffered, err = r.query.ReadEntries(r.scope, r.nextIndex, maxCount); len(r.buffered) == 0 {
 			return nil, err
 		}
 	}
@@ -87,9 +89,14 @@ type entryFilter interface {
 func (c *viewCursor) readPage(
 	query *replica.Query, describer *describer, filter entryFilter, pageSize int, isAligned bool,
 ) (*nerovav1.EntryPage, error) {
-	private := chainReader{query: query, scope: contract.Private, nextIndex: c.privateIndex, chunkSize: pageSize}
-	shared := chainReader{query: query, scope: contract.Shared, nextIndex: c.sharedIndex, chunkSize: pageSize}
-	page, progress := &nerovav1.EntryPage{}, query.GetProgress()
+	// The page ends with the describer's progress, which lacks the generation of any later entry.
+	page, progress := &nerovav1.EntryPage{}, describer.progress
+	newReader := func(scope contract.Scope, index uint64) chainReader {
+		return chainReader{
+			query: query, scope: scope, nextIndex: index, endIndex: progress.GetSize(scope), chunkSize: pageSize,
+		}
+	}
+	private, shared := newReader(contract.Private, c.privateIndex), newReader(contract.Shared, c.sharedIndex)
 	var last resumePoint
 	examinedCount, isAtBoundary := 0, false
 	for byteCount := 0; !isAtBoundary && len(page.Entries) < pageSize &&

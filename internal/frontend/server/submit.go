@@ -469,7 +469,9 @@ func addCustodyTimes(query *replica.Query, index uint64, response *nerovav1.Subm
 
 // readContractNames fails unless grant may see the outcomes of the count entries from first.
 func readContractNames(query *replica.Query, grant *token.Grant, first ledger.Position, count int) ([]string, error) {
-	reader := chainReader{query: query, scope: getScope(first), nextIndex: first.Index, chunkSize: count}
+	reader := chainReader{
+		query: query, scope: getScope(first), nextIndex: first.Index, endIndex: first.Index + uint64(count), chunkSize: count,
+	}
 	names := make([]string, count)
 	for offset := range names {
 		entry, err := reader.peekExisting()
