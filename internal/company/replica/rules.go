@@ -22,8 +22,8 @@ const (
 	ruleVersion3 = 3
 	// ruleVersion4 adds deferred requests and withheldSenders, and ends each batch at the limit of a request list.
 	ruleVersion4 = 4
-	// ruleVersion5 adds lineages, and lets a later write supersede a backup's pending linked write. Like
-	// ruleVersion2, it is activated by the first log entry of its format.
+	// ruleVersion5 adds lineages, restore IDs, rewinds and logged refusals, and lets a later write supersede a
+	// backup's pending linked write. Like ruleVersion2, it is activated by the first log entry of its format.
 	ruleVersion5 = 5
 	// LatestRuleVersion is the newest version that this executable supports.
 	LatestRuleVersion = ruleVersion5

@@ -82,7 +82,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "shared read before the approval of a restore", file: "internal/company/generation/core.go", promise: "P6",
-		original: "progress.Restore.IsApprovedIn(progress.Keyring.Config.Epoch) && ", test: "TestRestoreSeeds",
+		original: "case !progress.Restore.IsApprovedIn(progress.Keyring.Config.Epoch):", replacement: "case false:",
+		test: "TestRestoreSeeds",
 	},
 	{
 		name: "signature before the search for a rollback", file: "internal/company/generation/core.go", promise: "P8",
