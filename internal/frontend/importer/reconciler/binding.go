@@ -15,7 +15,12 @@ import (
 func (p *planner) bindRecords() {
 	for _, t := range p.tasks {
 		for _, entry := range t.entries {
-			record := p.FollowAcceptance(p.FindPosition(entry.Binding.Position))
+			for position := range strings.FieldsSeq(entry.WithdrawnPositions) {
+				if record := p.FindMove(position); record != nil {
+					p.owners[record.Index] = t
+				}
+			}
+			record := p.FindMove(entry.Binding.Position)
 			if record != nil {
 				p.owners[record.Index] = t
 				p.updateBinding(&entry.Binding, record)
@@ -91,7 +96,8 @@ func (t *task) adoptRecord() {
 		binding.Amendment, binding.IsProposed = t.FormatPosition(proposal.Index), true
 	}
 	binding.ApplySequence = t.anchor.Binding.ApplySequence
-	t.anchor.Binding, t.record, t.owners[record.Index] = binding, record, t
+	t.anchor.replaceBinding(binding)
+	t.record, t.owners[record.Index] = record, t
 }
 
 // listMinutes returns the minutes of the instant and of the clock time of eventTime.
@@ -272,7 +278,7 @@ func (input *Input) BindLegacyEntry(entry *Entry, record *custody.Record, isUnse
 	if proposal != nil && proposal.State != custody.StateConfirmed {
 		binding.Amendment, binding.IsProposed, binding.Applied = input.FormatPosition(proposal.Index), true, fact.Values
 		for field := range resolver.FieldCount {
-			if countStatedFields(proposal, []resolver.Field{field}) > 0 {
+			if countStatedFields(proposal, field) > 0 {
 				binding.Applied.SetField(field, present.GetField(field))
 			}
 		}
@@ -285,6 +291,11 @@ func (input *Input) FollowAcceptance(record *custody.Record) *custody.Record {
 		return input.DryRun.Projection.FindRecord(record.ChangedBy)
 	}
 	return record
+}
+
+// FindMove returns the entry that carries the event of the move at position, or nil.
+func (input *Input) FindMove(position string) *custody.Record {
+	return input.FollowAcceptance(input.FindPosition(position))
 }
 
 // IsStanding reports whether record, which may be nil, has happened or awaits its answer.

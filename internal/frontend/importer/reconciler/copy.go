@@ -73,6 +73,20 @@ func (t *task) checkSimilarEntries() {
 	}
 }
 
+// checkCorrectedTimes holds a new move if a correction outside the import has given its instant to another move of its
+// type. The resolver compares only the instants of facts.
+func (t *task) checkCorrectedTimes() {
+	for _, other := range t.tasks {
+		if record := other.record; IsStanding(record) && !other.IsCancelled && resolver.HasTimeOfDay(t.Time) &&
+			record.Event.Type == t.event.Type && record.Event.Time.UnixMilli == t.Time.UnixMilli && t.canBeMove(record) &&
+			resolver.ParseTime(other.anchor.Binding.Applied.EventTime).UnixMilli != t.Time.UnixMilli {
+			t.result = NewResult(StatusWaiting, resolver.CodeConflict, "a correction has given the row's event type and "+
+				"time to %s; if the row is that move, run %s, or else use --new-move", t.FormatPosition(record.Index),
+				resolver.FormatCommand(t.Creator, "--same-as "+other.Latest.ID))
+		}
+	}
+}
+
 // checkRepeatedEvent holds a CSV row without a key that may be an imported row with an edited time or location.
 func (t *task) checkRepeatedEvent() {
 	if t.Creator.IsMessage() {

@@ -21,8 +21,7 @@ func (t *task) planWithdrawal() {
 		if entry == t.anchor || !entry.isBound() {
 			continue
 		}
-		if record := t.FollowAcceptance(t.FindPosition(entry.Binding.Position)); IsStanding(record) &&
-			record != t.record && t.isOwn(record) {
+		if record := t.FindMove(entry.Binding.Position); IsStanding(record) && record != t.record && t.isOwn(record) {
 			t.withdrawRecord(entry, record)
 			return
 		}
@@ -71,6 +70,10 @@ func (t *task) findOwnProposal(binding *Binding) *custody.Record {
 	return t.FindPosition(binding.Amendment)
 }
 
+func isOpenEntry(record *custody.Record) bool {
+	return record != nil && record.State == custody.StateOpen
+}
+
 func isRefused(proposal *custody.Record) bool {
 	return proposal != nil && (proposal.State == custody.StateDeclined || proposal.State == custody.StateCancelled)
 }
@@ -90,7 +93,6 @@ func (t *task) closeProposal(entry *Entry, proposal *custody.Record) {
 func (t *task) withdrawRecord(entry *Entry, record *custody.Record) {
 	container, target := &t.DryRun.Container, t.findCorrectionTarget(record)
 	arguments, proposal := t.newCorrection(target, &resolver.Values{}), t.findOwnProposal(&entry.Binding)
-	isOpen := proposal != nil && proposal.State == custody.StateOpen
 	switch {
 	case !t.isOwn(record):
 		t.result = NewResult(StatusRejected, custody.CodeNotAuthorized, "%s reported the move %s", record.Origin,
@@ -100,9 +102,9 @@ func (t *task) withdrawRecord(entry *Entry, record *custody.Record) {
 			&nerovav1.CustodyOperation{Container: container.Number, ExpectedVersion: new(container.Version)})
 	case record.Output.Action == custody.ActionMoved:
 		t.planOperation(entry, purposeWithdraw, custody.KindRetract, arguments)
-	case isOpen && proposal.Operation.Reverse:
+	case isOpenEntry(proposal) && proposal.Operation.Reverse:
 		t.awaitAnswer(proposal)
-	case isOpen:
+	case isOpenEntry(proposal):
 		t.closeProposal(entry, proposal)
 	case isRefused(proposal) && proposal.Operation.Reverse && !t.isForced():
 		t.rejectRefusedProposal(proposal)
@@ -128,24 +130,12 @@ func (t *task) planCorrection() {
 	}
 	binding.IsWithdrawn = false
 	actual, proposal := resolver.NewValues(&record.Event), t.findOwnProposal(binding)
-	var changed, conflicting, overridden []resolver.Field
-	for _, field := range t.Values.ListDifferences(&actual) {
-		switch isApplied := t.Values.HasEqualField(&binding.Applied, field); {
-		case isApplied && t.Values.GetField(field) == "":
-		case isApplied && !t.isForced():
-			overridden = append(overridden, field)
-		case t.isForced() || actual.HasEqualField(&binding.Applied, field):
-			changed = append(changed, field)
-		default:
-			conflicting = append(conflicting, field)
-		}
-	}
-	isOpen := proposal != nil && proposal.State == custody.StateOpen
+	changed, conflicting, overridden := t.classifyDifferences(&actual)
 	switch {
-	case isOpen && (proposal.Operation.Reverse || !t.includesCorrection(proposal) ||
-		countStatedFields(proposal, changed) < max(len(changed), 1)):
+	case isOpenEntry(proposal) && (proposal.Operation.Reverse || !t.includesCorrection(proposal) ||
+		countStatedFields(proposal, changed...) < max(len(changed), 1)):
 		t.closeProposal(t.anchor, proposal)
-	case isOpen:
+	case isOpenEntry(proposal):
 		t.awaitAnswer(proposal)
 	case changed == nil && conflicting == nil:
 		t.acceptRecord(overridden)
@@ -165,6 +155,33 @@ func (t *task) planCorrection() {
 			t.correctFields(changed)
 		}
 	}
+}
+
+// classifyDifferences returns the fields in which actual differs from the desired values, by who has changed them since
+// they were last applied: the sender, both the sender and a correction outside the import, or only that correction.
+func (t *task) classifyDifferences(actual *resolver.Values) (changed, conflicting, overridden []resolver.Field) {
+	applied, proposal := &t.anchor.Binding.Applied, t.findOwnProposal(&t.anchor.Binding)
+	// Only --apply proposes to replace an earlier correction, and that decision holds until the proposal is answered.
+	isLatestProposal := isOpenEntry(proposal) &&
+		!slices.ContainsFunc(t.record.CorrectedBy, func(index uint64) bool { return index > proposal.Index })
+	for _, field := range t.Values.ListDifferences(actual) {
+		switch isApplied := t.Values.HasEqualField(applied, field); {
+		case isApplied && t.Values.GetField(field) == "":
+		case actual.HasEqualField(applied, field) || (isLatestProposal && countStatedFields(proposal, field) > 0):
+			changed = append(changed, field)
+		case isApplied:
+			overridden = append(overridden, field)
+		case t.isForced():
+			changed = append(changed, field)
+		default:
+			conflicting = append(conflicting, field)
+		}
+	}
+	// --apply sends the sender's new values. Only without any does it restore the overridden ones.
+	if t.isForced() && changed == nil {
+		return overridden, nil, nil
+	}
+	return changed, conflicting, overridden
 }
 
 // checkEditedRow holds a correction from a CSV row that may be another move, or damaged by a spreadsheet.
@@ -232,7 +249,7 @@ func (t *task) describeFields(fields []resolver.Field) string {
 }
 
 // countStatedFields returns how many of fields correction sets or clears.
-func countStatedFields(correction *custody.Record, fields []resolver.Field) (count int) {
+func countStatedFields(correction *custody.Record, fields ...resolver.Field) (count int) {
 	values, clearedNames := resolver.NewValues(&correction.Operation.Event), correction.Operation.ClearedFields.ListNames()
 	for _, field := range fields {
 		if values.GetField(field) != "" || slices.Contains(clearedNames, field.String()) {
@@ -245,7 +262,7 @@ func countStatedFields(correction *custody.Record, fields []resolver.Field) (cou
 // includesCorrection reports whether the move has every value that correction states.
 func (t *task) includesCorrection(correction *custody.Record) bool {
 	values := resolver.NewValues(&correction.Operation.Event)
-	return countStatedFields(correction, values.ListDifferences(&t.Values)) == 0
+	return countStatedFields(correction, values.ListDifferences(&t.Values)...) == 0
 }
 
 // repeatsProposal reports whether proposal had the desired value of one of fields.
@@ -253,7 +270,7 @@ func (t *task) repeatsProposal(proposal *custody.Record, fields []resolver.Field
 	values := resolver.NewValues(&proposal.Operation.Event)
 	return countStatedFields(proposal, slices.DeleteFunc(slices.Clone(fields), func(field resolver.Field) bool {
 		return !values.HasEqualField(&t.Values, field)
-	})) > 0
+	})...) > 0
 }
 
 // isProposalFor reports whether record makes or proposes a correction or the reversal of target.

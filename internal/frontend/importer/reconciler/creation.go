@@ -122,7 +122,8 @@ func (t *task) checkIdentity() {
 		}
 	case t.IsNewMove:
 	default:
-		t.runChecks((*task).checkLostFact, (*task).checkSimilarEntries, (*task).checkRepeatedEvent)
+		t.runChecks((*task).checkLostFact, (*task).checkSimilarEntries, (*task).checkRepeatedEvent,
+			(*task).checkCorrectedTimes)
 	}
 }
 
@@ -253,7 +254,21 @@ func (t *task) checkReceiver() {
 	case !t.hasOtherReceiver():
 	case isAdopted && !t.isForced() && !t.anchor.Binding.IsProposed:
 		t.holdUntilApplied(CodeDiffers, "the load %s has another receiver", t.FormatPosition(t.record.Index))
-	default:
+	case t.runChecks((*task).checkLostCorrections):
 		t.withdrawRecord(t.anchor, t.record)
+	}
+}
+
+// checkLostCorrections holds a new receiver, whose handoff would lack a correction from outside the import.
+func (t *task) checkLostCorrections() {
+	actual, proposal := resolver.NewValues(&t.record.Event), t.findOwnProposal(&t.anchor.Binding)
+	if t.isForced() || t.record.CorrectedBy == nil || (proposal != nil && proposal.Operation.Reverse) {
+		return
+	}
+	if lost := slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
+		return actual.HasEqualField(&t.anchor.Binding.Applied, field)
+	}); len(lost) > 0 {
+		t.holdUntilApplied(CodeLedgerChanged, "%s from a correction outside the import, which you must repeat for the "+
+			"handoff to %s", t.describeFields(lost), t.findReceiver())
 	}
 }

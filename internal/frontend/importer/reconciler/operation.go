@@ -150,7 +150,7 @@ func (input *Input) CompleteOperation(isProposed bool, position string) {
 	case pending.Purpose == purposeClose:
 		binding.Amendment, binding.IsProposed = "", false
 	case pending.Purpose == purposeCreate:
-		*binding = Binding{Position: position, Applied: values, Receiver: pending.Receiver}
+		entry.replaceBinding(Binding{Position: position, Applied: values, Receiver: pending.Receiver})
 	case isProposed:
 		binding.Amendment, binding.IsProposed = position, true
 	case pending.Purpose == purposeWithdraw:

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
@@ -62,6 +63,8 @@ type Entry struct {
 	Progress string  `json:"progress,omitempty"`
 	// AttemptVersion, unless 0, is 1 more than the container's version at the first attempt to record the fact.
 	AttemptVersion uint64 `json:"attempt_version,omitempty"`
+	// WithdrawnPositions lists the move's earlier entries whose withdrawal the facts called for, separated by spaces.
+	WithdrawnPositions string `json:"withdrawn_positions,omitempty"`
 }
 
 // Binding links the fact that created a move to the move's shared entry.
@@ -224,6 +227,14 @@ func (t *task) keepAppliedCells() {
 }
 
 func (e *Entry) isBound() bool { return e.Binding.Position != "" && !e.Binding.IsWithdrawn }
+
+// replaceBinding keeps the position of a withdrawn entry, so that no other move takes it for an operator's retraction.
+func (e *Entry) replaceBinding(binding Binding) {
+	if e.Binding.IsWithdrawn {
+		e.WithdrawnPositions = strings.TrimSpace(e.WithdrawnPositions + " " + e.Binding.Position)
+	}
+	e.Binding = binding
+}
 
 // needsPlan reports whether a move that the request does not state must be compared with the ledger.
 func (t *task) needsPlan() bool {

@@ -282,3 +282,53 @@ func TestDeclinedProposalIsRepeatedOnlyByADecision(t *testing.T) {
 		require.Len(t, l.payloads, 6)
 	}
 }
+
+// correctFirstMove commits a correction of the move after the registration, and confirms it if necessary.
+func (l *memoryLedger) correctFirstMove(arguments *nerovav1.CustodyOperation) {
+	arguments.Container, arguments.Reference = container, "shared:2"
+	l.commitOperation(terminal, custody.KindCorrect, arguments)
+	require.Empty(l.t, l.answerOpenEntries(custody.KindConfirmCorrection))
+}
+
+// applyLastFact stores an --apply decision, and confirms its proposals.
+func (l *memoryLedger) applyLastFact() {
+	l.index.Entries[len(l.index.Entries)-1].Fact.Decision = resolver.Decision{Sequence: 9, ApplySequence: 9}
+	require.Empty(l.t, l.answerOpenEntries(custody.KindConfirmCorrection))
+}
+
+func TestApplyReplacesOnlyTheConflictingFields(t *testing.T) {
+	for eventType, otherParty := range map[string]string{"GTOT": "", "LOAD": carrier} {
+		t.Run(eventType, func(t *testing.T) {
+			l := newMemoryLedger(t, terminal)
+			l.importFacts(newMessage(1, "original", "A", newValues(eventType, "1", "dent")))
+			l.correctFirstMove(&nerovav1.CustodyOperation{Company: otherParty, Seals: []string{"9"}, Remark: "rust"})
+			change := newMessage(2, "change", "A", newValues(eventType, "2", ""))
+			require.Equal(t, []string{"ledger_changed"}, l.importFacts(change))
+			l.applyLastFact()
+			require.Equal(t, []resolver.Values{newValues(eventType, "2", "rust")}, l.listMoves())
+		})
+	}
+}
+
+func TestNewOperatorDropsAManualCorrectionOnlyByADecision(t *testing.T) {
+	l := newMemoryLedger(t, terminal)
+	l.importFacts(newMessage(1, "original", "A", newValues("LOAD", "1", "")))
+	l.correctFirstMove(&nerovav1.CustodyOperation{Company: carrier, Seals: []string{"9"}})
+	change := newMessage(2, "change", "A", newValues("LOAD", "", ""))
+	change.OperatorCode = "company2"
+	require.Equal(t, []string{"ledger_changed"}, l.importFacts(change))
+	require.Equal(t, []resolver.Values{newValues("LOAD", "9", "")}, l.listMoves())
+	l.applyLastFact()
+	require.Equal(t, "company2", l.replayHistory().Container.Holder)
+}
+
+func TestMoveAtAManuallyCorrectedTimeIsHeld(t *testing.T) {
+	l, values := newMemoryLedger(t, terminal), newValues("GTOT", "1", "")
+	l.importFacts(newMessage(1, "original", "A", values))
+	values.EventTime = "2026-07-01T11:00:00Z"
+	l.correctFirstMove(&nerovav1.CustodyOperation{EventTime: values.EventTime})
+	require.Equal(t, []string{"conflict"}, l.importFacts(newMessage(2, "original", "B", values)))
+	l.index.Entries[1].Fact.Decision = resolver.Decision{Sequence: 3, SameAs: "1"}
+	require.Empty(t, l.importFacts())
+	require.Equal(t, []resolver.Values{values}, l.listMoves())
+}

@@ -93,7 +93,7 @@ func foldGroup(group []*node) (version, *Hold) {
 	for _, tied := range listTies(group, predecessors) {
 		next, isComplete := applyTiedFacts(versions, tied, predecessors)
 		if !isComplete {
-			return undecided, newUnorderedHold(tied[0], tied[len(tied)-1])
+			return undecided, describeTie([][]*node{tied}, predecessors)
 		}
 		if len(next) == 0 {
 			return undecided, describeInvalidSequence(versions[0], tied)
@@ -106,7 +106,7 @@ func foldGroup(group []*node) (version, *Hold) {
 	for _, other := range versions {
 		if other.repetitionCount == result.repetitionCount && (other.isLive != result.isLive ||
 			(other.isLive && (!isSameState(&other.state, &result.state) || other.state.Receiver != result.state.Receiver))) {
-			return undecided, describeTie(group, predecessors)
+			return undecided, describeTie(listTies(group, predecessors), predecessors)
 		}
 	}
 	return result, nil
@@ -160,25 +160,30 @@ func applyTiedFacts(versions []version, tied []*node, predecessors precedence) (
 	return results, true
 }
 
-func newUnorderedHold(first, second *node) *Hold {
-	return newHold(CodeUnordered, "nothing orders %s and %s, and the result depends on their order; run %s, "+
-		"swap the two, or use --new-move or --discard", first.ID, second.ID, FormatCommand(second.Fact, "--after "+first.ID))
-}
-
-// describeTie names the last two facts of group whose order is unknown.
-func describeTie(group []*node, predecessors precedence) *Hold {
-	for _, tied := range slices.Backward(listTies(group, predecessors)) {
-		// The position of an original usually follows from the functions.
-		slices.SortStableFunc(tied, func(left, right *node) int { return getFunctionRank(right) - getFunctionRank(left) })
-		for index, first := range tied {
-			for _, second := range tied[index+1:] {
-				if !predecessors.hasPath(first, second) && !predecessors.hasPath(second, first) {
-					return newUnorderedHold(second, first)
+// describeTie names two facts whose order is unknown, from the last of ties that has any.
+func describeTie(ties [][]*node, predecessors precedence) *Hold {
+	for _, tied := range slices.Backward(ties) {
+		// The position of an original usually follows from the functions. The latest decision ends the known order.
+		slices.SortStableFunc(tied, func(left, right *node) int {
+			return cmp.Or(getFunctionRank(right)-getFunctionRank(left), right.Decision.Sequence-left.Decision.Sequence)
+		})
+		for _, earlier := range tied {
+			for _, later := range tied {
+				// A new --after replaces the fact's previous one, and so must imply it.
+				isLost := func(next *node) bool {
+					return next.ID == later.Decision.After && slices.Contains(tied, next) && !predecessors.hasPath(next, earlier)
+				}
+				if !predecessors.hasPath(earlier, later) && !predecessors.hasPath(later, earlier) &&
+					!slices.ContainsFunc(predecessors[later], isLost) {
+					return newHold(CodeUnordered, "nothing orders %s and %s, and the result depends on their order; run %s, "+
+						"swap the two, or use --new-move or --discard", earlier.ID, later.ID,
+						FormatCommand(later.Fact, "--after "+earlier.ID))
 				}
 			}
 		}
 	}
-	panic("different results need two unordered facts")
+	return newHold(CodeUnordered, "too many facts of the move have one rank; run %s, or use --new-move",
+		FormatCommand(ties[0][0].Fact, "--discard"))
 }
 
 func getFunctionRank(fact *node) int {

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -118,8 +119,7 @@ func restoreSeconds(nodes []*node) {
 		}
 	}
 	for _, rows := range minutes {
-		precise := slices.MaxFunc(rows, func(left,
-			right *node) int {
+		precise := slices.MaxFunc(rows, func(left, right *node) int {
 			return int(left.time.UnixMilli - right.time.UnixMilli)
 		})
 		if slices.ContainsFunc(rows, func(next *node) bool {
@@ -183,7 +183,7 @@ func joinByKeys(nodes []*node) {
 		switch {
 		case keys == nil && next.isEffective():
 			next.hold = describeMissingKey(next)
-		case slices.ContainsFunc(keys, func(own key) bool { return slices.ContainsFunc(separated[own], next.mayFollow) }):
+		case slices.ContainsFunc(keys, func(own key) bool { return slices.ContainsFunc(separated[own], next.mayJoin) }):
 			followers = append(followers, next)
 		default:
 			addKeys(owners, next)
@@ -197,8 +197,7 @@ func joinByKeys(nodes []*node) {
 				joinNodes(candidates[0], next)
 				assigned = append(assigned, next)
 			case len(candidates) > 0 && next.isEffective():
-				next.hold = newHold(CodeConflict, "several moves have the row's key; run %s, or use --new-move",
-					FormatCommand(next.Fact, "--same-as "+candidates[0].ID))
+				next.hold = describeReusedKey(next, append([]*node{owners[own]}, candidates...))
 			}
 		}
 	}
@@ -221,13 +220,28 @@ func addKeys(owners map[key]*node, next *node) {
 	}
 }
 
-// mayFollow reports whether the fact can amend other.
-func (n *node) mayFollow(other *node) bool {
+// mayJoin reports whether the fact can amend other, which --new-move has separated, or be the original that other
+// lacked at that decision.
+func (n *node) mayJoin(other *node) bool {
 	if !n.IsMessage() {
 		return n.Sequence > other.Sequence
 	}
 	order := n.issueTime.Compare(other.issueTime)
-	return order > 0 || (order == 0 && n.IsAmendment())
+	return order > 0 || (order == 0 && n.IsAmendment()) ||
+		(other.IsAmendment() && !n.IsAmendment() && n.Sequence > other.Decision.Sequence)
+}
+
+// describeReusedKey lists the first of candidates, which can have nil, and suggests none of them.
+func describeReusedKey(fact *node, candidates []*node) *Hold {
+	const maxListedCount = 20
+	var names []string
+	for _, next := range candidates[:min(len(candidates), maxListedCount)] {
+		if next != nil {
+			names = append(names, next.ID+" at "+cmp.Or(next.state.Values.EventTime, "no time"))
+		}
+	}
+	return newHold(CodeConflict, "several moves have the row's key: %s; run %s with one of them, or use --new-move",
+		strings.Join(names, ", "), FormatCommand(fact.Fact, "--same-as FACT"))
 }
 
 func describeMissingKey(amendment *node) *Hold {

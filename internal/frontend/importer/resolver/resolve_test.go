@@ -3,6 +3,7 @@ package resolver_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -94,6 +95,8 @@ func TestResolveMoves(t *testing.T) {
 		{"document", original + "O issue=2 doc=A hour=9 same=1", "9/"},
 		{"document", original + "O issue=2 doc=A hour=9 new; X issue=3 doc=A", "new:conflict new:conflict conflict"},
 		{"document", original + "O issue=2 doc=A hour=9 new; X issue=3 doc=A same=2", "8/1"},
+		{"document", "R issue=2 doc=A hour=9 new decided=1; O issue=1 doc=A hour=8", "9/"},
+		{"document", original + "R issue=2 doc=A hour=9 new", "8/1 9/"},
 		{"document", "C issue=1 doc=A hour=8 new; C issue=2 doc=A hour=9", "9/"},
 		{"document", original + "X issue=2 doc=A; C issue=3 doc=A hour=8", "invalid_sequence"},
 		{"document", original + "X issue=2 doc=B hour=8", "8/1 missing_original"},
@@ -125,6 +128,30 @@ func TestResolveMoves(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, formatMoves(resolveFacts(parseFacts(test.facts), test.identity)), test)
 	}
+}
+
+func TestPrintedDecisionsOrderAllTiedFacts(t *testing.T) {
+	commandPattern := regexp.MustCompile(`resolve (\d) --after (\d)`)
+	text := "O issue=1 doc=A hour=8"
+	for tiedCount := 1; tiedCount <= 8; tiedCount++ {
+		text += fmt.Sprint("; R issue=2 doc=A hour=8 seal=", tiedCount)
+		facts := parseFacts(text)
+		for decisionCount := 1; ; decisionCount++ {
+			hold := resolveFacts(facts, "document")[0].Hold
+			if hold == nil {
+				break
+			}
+			require.Less(t, decisionCount, tiedCount, hold.Reason)
+			match := commandPattern.FindStringSubmatch(hold.Reason)
+			facts[match[1][0]-'1'].Decision = resolver.Decision{Sequence: 10 + decisionCount, After: match[2]}
+		}
+	}
+}
+
+func TestHoldOfAReusedKeyListsEveryMove(t *testing.T) {
+	moves := resolveFacts(parseFacts("O issue=1 doc=A hour=8; O issue=2 doc=A hour=9 new; X issue=3 doc=A"), "document")
+	require.Regexp(t, `1 at 2026-07-01T08:00:00Z, 2 at 2026-07-01T09:00:00Z.*resolve 3 --same-as FACT"`,
+		moves[2].Hold.Reason)
 }
 
 // generateFacts draws from few values, so that keys collide and ranks tie.
