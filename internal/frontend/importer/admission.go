@@ -22,6 +22,10 @@ const (
 	maxUpdateFactBytes = 256 << 10
 )
 
+func (c *containerImport) isUpdateFull() bool {
+	return !c.request.DryRun && (len(c.update.Puts) >= maxUpdateFactCount || c.update.SizeVT() >= maxUpdateFactBytes)
+}
+
 // admitRequest adds what the request says about the container to its index. isComplete is false if the next update
 // cannot hold all rows.
 func (c *containerImport) admitRequest(ledger reader) (isComplete bool, err error) {
@@ -41,7 +45,7 @@ func (c *containerImport) admitRequest(ledger reader) (isComplete bool, err erro
 		}
 	}
 	for rowIndex, next := range c.rows {
-		if len(c.update.Puts) >= maxUpdateFactCount || c.update.SizeVT() >= maxUpdateFactBytes {
+		if c.isUpdateFull() {
 			return false, nil
 		}
 		if next.result == nil {

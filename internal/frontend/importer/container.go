@@ -93,7 +93,9 @@ func (c *containerImport) planWrites(source reader) (err error) {
 			c.results = &containerResults{}
 			return nil
 		}
-		if err := c.convertLegacyRecords(source); err != nil {
+	}
+	if !c.index.isConverted {
+		if c.index.isConverted, err = c.convertLegacyRecords(source); err != nil || !c.index.isConverted {
 			return err
 		}
 	}

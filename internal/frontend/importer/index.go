@@ -26,14 +26,19 @@ type indexPage struct {
 	FullPageCount int                   `json:"full_page_count,omitempty"`
 	Pending       *reconciler.Operation `json:"pending,omitempty"`
 	Entries       []*reconciler.Entry   `json:"entries"`
+	// NextLegacyID, unless empty, is the first move record that the unfinished conversion has not reached.
+	NextLegacyID string `json:"next_legacy_id,omitempty"`
 }
 
 // containerIndex is the state of a container's imports.
 type containerIndex struct {
-	number   string
-	sequence int
-	pending  *reconciler.Operation
-	entries  []*reconciler.Entry
+	number       string
+	sequence     int
+	pending      *reconciler.Operation
+	entries      []*reconciler.Entry
+	nextLegacyID string
+	// isConverted means that no record of format 1 or 2 is left to convert.
+	isConverted bool
 
 	// version is that of the head, or 0. storedPending and storedEntries are what its pages hold.
 	version       uint64
@@ -76,7 +81,7 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 		return nil, newRecordError(getPageKey(number, 0))
 	}
 	index.markStored(version)
-	index.isListed = waitingVersion != 0
+	index.isListed, index.nextLegacyID = waitingVersion != 0, head.NextLegacyID
 	return index, nil
 }
 
@@ -131,7 +136,9 @@ func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Updat
 			update.Puts = append(update.Puts, &nerovav1.Put{Key: getPageKey(i.number, pageIndex+1), Value: encodeJSON(page)})
 		}
 	}
-	head := &indexPage{indexFormat, i.sequence, fullPageCount, i.pending, i.entries[fullPageCount*pageEntryCount:]}
+	head := &indexPage{
+		indexFormat, i.sequence, fullPageCount, i.pending, i.entries[fullPageCount*pageEntryCount:], i.nextLegacyID,
+	}
 	update.Puts = append(update.Puts,
 		&nerovav1.Put{Key: getPageKey(i.number, 0), Value: encodeJSON(head), ExpectedVersion: new(i.version)})
 	return update

@@ -19,7 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// A container's records of format 1 and 2 are converted with its first index. A move's record becomes a baseline whose
+// A container's records of format 1 and 2 are converted before its first fact. A move's record becomes a baseline whose
 // desired values are its last applied ones, so the conversion sends nothing. A waiting record becomes ordinary facts.
 
 // aliasPrefix and a row's fingerprint, or "route/" and a digest, name a record whose value is the key of a move.
@@ -111,9 +111,10 @@ func (c *containerImport) readLegacyRecords(source reader, prefix string) (found
 	return found, err
 }
 
-func (c *containerImport) convertLegacyRecords(source reader) (err error) {
+// convertLegacyRecords converts as many records as the next update can hold. isComplete means that none is left.
+func (c *containerImport) convertLegacyRecords(source reader) (isComplete bool, err error) {
 	var moves, waiting []*legacyRecord
-	if c.index.version == 0 && c.hasMoveRecords {
+	if (c.index.version == 0 && c.hasMoveRecords) || c.index.nextLegacyID != "" {
 		moves, err = c.readLegacyRecords(source, KeyPrefix)
 	}
 	if c.hasWaitingRecords && err == nil {
@@ -126,15 +127,19 @@ func (c *containerImport) convertLegacyRecords(source reader) (err error) {
 				return record.id == move.id || (record.File == move.File && record.Segment == move.Segment)
 			})
 	})
-	if len(moves) > 0 && err == nil {
+	moves = slices.DeleteFunc(moves, func(move *legacyRecord) bool { return move.id < c.index.nextLegacyID })
+	if c.index.nextLegacyID = ""; len(moves) > 0 && err == nil {
 		err = c.convertMoveRecords(source, moves)
 	}
 	for _, record := range waiting {
-		if err == nil && c.convertWaitingRecord(record) != nil {
+		if err != nil || c.index.nextLegacyID != "" || c.isUpdateFull() {
+			return false, err
+		}
+		if c.convertWaitingRecord(record) != nil {
 			err = newRecordError(WaitingPrefix + record.id)
 		}
 	}
-	return err
+	return c.index.nextLegacyID == "", err
 }
 
 func (c *containerImport) convertMoveRecords(source reader, moves []*legacyRecord) (err error) {
@@ -147,19 +152,26 @@ func (c *containerImport) convertMoveRecords(source reader, moves []*legacyRecor
 			return entry.Output.Version > move.ContainerVersion
 		})
 	})
+	byteCount := 0
 	for _, move := range moves {
-		if err == nil && (move.Shared == nil || c.convertMoveRecord(history, move) != nil) {
-			err = newRecordError(KeyPrefix + move.id)
+		if err != nil || (byteCount >= maxUpdateFactBytes && !c.request.DryRun) {
+			c.index.nextLegacyID = move.id
+			return err
 		}
+		entryCount := len(c.index.entries)
+		if move.Shared == nil || c.convertMoveRecord(history, move) != nil {
+			return newRecordError(KeyPrefix + move.id)
+		}
+		byteCount += len(encodeJSON(c.index.entries[entryCount:]))
 	}
-	return err
+	return nil
 }
 
 // findLegacyEntry returns the entry that the record's import made or found, or nil. Even a rejected row can have one,
 // because an attempt of another import may have been in flight.
 func (c *containerImport) findLegacyEntry(history *reconciler.Input, move *legacyRecord) *custody.Record {
 	if move.hasCommittedEntry() {
-		return history.FollowAcceptance(history.FindPosition(move.Position))
+		return history.FindMove(move.Position)
 	}
 	return history.FollowAcceptance(history.FindNewest(func(record *custody.Record) bool {
 		sent := &record.Operation
