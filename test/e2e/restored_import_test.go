@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -37,7 +38,22 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	}
 	corrected := clustertest.FormatContainerNumber(4)
 	formatSealedGateOut := func(seal string) string { return "container,event_type,seal\n" + corrected + ",GTOT," + seal }
-	for _, number := range []string{returned, departed, earlier, corrected} {
+	reissued := clustertest.FormatContainerNumber(5)
+	// importReissue imports an original, its cancellation and a reissue, which must have one entry each.
+	importReissue := func() {
+		for index, function := range []int{9, 1, 9} {
+			_, err := sender.Import(c.newContext(), &nerovav1.ImportRequest{
+				Identity: "document", Timezone: "UTC",
+				File: fmt.Appendf(nil, "UNB+UNOA:2+DELTA+LINE+260801:100%d+1'UNH+1+CODECO:D:95B:UN'BGM+36+G1+%d'"+
+					"EQD+CN+%s'DTM+7:202607020800:203'SEL+%[1]d'UNT+6+1'UNZ+1+1'", index, function, reissued),
+			})
+			require.NoError(t, err)
+		}
+		history, err := sender.GetHistory(c.newContext(), &nerovav1.GetHistoryRequest{Container: reissued})
+		require.NoError(t, err)
+		require.Len(t, history.Entries, 4)
+	}
+	for _, number := range []string{returned, departed, earlier, corrected, reissued} {
 		c.commit(sender, client.Register(&client.Custody{Container: number}))
 	}
 	position := c.commit(sender, client.Handoff(&client.Custody{Container: earlier, To: receiver.Name}))[0].Position
@@ -46,6 +62,7 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	c.commit(sender, client.Put("backup", nil))
 	gateOut := "container,event_type,booking\n" + departed + ",GTOT,B1\n"
 	c.restoreAfterWrites(func() {
+		importReissue()
 		requireImport(&nerovav1.ImportRequest{}, gateOut, "COMMITTED ")
 		for _, seal := range []string{"S1", "S2", "S3"} {
 			requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut(seal), "COMMITTED ")
@@ -61,6 +78,7 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	require.Equal(t, http.StatusGatewayTimeout, unapproved.StatusCode, unapproved.Body)
 	c.approveNewKey()
 
+	importReissue()
 	requireImport(&nerovav1.ImportRequest{}, gateOut, "SKIPPED ")
 	requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S2"), "SKIPPED superseded")
 	requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S3"), "SKIPPED ")

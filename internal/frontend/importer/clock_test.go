@@ -51,6 +51,15 @@ func testAmbiguousClockTimesAreNotGuessed(t *testing.T, ruleVersion int) {
 		r.requireImport(r.carrier, second, "SKIPPED")
 		require.Len(r.t, r.listEvents(), 2)
 	})
+	m.runTripAtPort(t, "two documents have one clock time and different offsets", func(r *trip) {
+		for _, expected := range []string{"COMMITTED", "SKIPPED"} {
+			for _, offset := range []string{"02", "01"} {
+				text := formatInterchange(1, "36+G"+offset+"+9", "020210")
+				r.requireImport(r.port, strings.Replace(text, "0210:203", "0210?+"+offset+":303", 1), expected)
+			}
+		}
+		require.Len(r.t, r.listGateOuts(), 2)
+	})
 	for _, text := range []string{formatMovements("GTOT,2026-07-02 08:00,1"), removeEnvelope(gateOut)} {
 		m.runTrip(t, "the same file without a source corrects its move under each time zone", func(r *trip) {
 			for _, timezone := range []string{"UTC", "+02:00", "-05:00"} {

@@ -256,6 +256,24 @@ func testREST(t *testing.T, m *members) {
 		r.requireImport(r.port, gateOut, "COMMITTED")
 		r.requireWaitingCount(0)
 	})
+	m.runTripAtPort(t, "a scoped token cannot read another credential's row in another zone", func(r *trip) {
+		gate := r.issuePortToken("zone", token.Scope{
+			Operations: []string{"read_shared", "read_records", "put", "delete", "movement", "correct"},
+		})
+		text := formatMovements("GTOT,2026-07-02 08:00,1")
+		r.requireImport(r.port, text, "COMMITTED")
+		require.Contains(r.t, r.postFile(gate, text).Body, `"SKIPPED"`)
+		require.Regexp(r.t, `"FAILED".*permission denied`, r.postToPort(gate, "/v1/import?timezone=Asia/Tokyo", text).Body)
+		require.Equal(r.t, "2026-07-02T08:00:00Z", r.listEvents()[0].EventTime)
+	})
+	m.runTripAtPort(t, "a scoped token runs another credential's waiting change", func(r *trip) {
+		gate := r.issuePortToken("change", token.Scope{
+			Operations: []string{"read_shared", "read_records", "put", "delete", "movement", "correct"},
+		})
+		r.requireImport(r.port, formatGateOut(3, "4", "SEL+2"), "WAITING missing_original")
+		require.NotContains(r.t, r.postFile(gate, formatGateOut(2, "9", "SEL+1")).Body, "FAILED")
+		require.Equal(r.t, []string{"08[2]"}, r.listGateOuts())
+	})
 	m.runTrip(t, "REST applies a token's scope and the memory limit", func(r *trip) {
 		response := r.postFile(r.issuePortToken("bookings", token.Scope{Prefixes: []string{"booking/"}}), discharge)
 		require.Equal(r.t, http.StatusForbidden, response.StatusCode)

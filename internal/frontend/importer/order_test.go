@@ -264,7 +264,7 @@ func testRestoredMovements(t *testing.T, m *members) {
 		})
 	}
 	m.runTrip(t, "a restored CSV row has the seal of a later file", func(r *trip) {
-		r.importAll(discharge, formatMovements("GTOT,2026-07-11 08:00,1"))
+		r.importAll(discharge, formatMovements("GTOT,2026-07-11 08:00:30,1"))
 		r.retractLaterMovements(load, 1)
 		r.requireImport(r.port, load, "COMMITTED")
 		later := formatMovements("GTIN,2026-07-10 08:00,", "GTOT,2026-07-11 08:00,2")

@@ -54,6 +54,18 @@ func (r *trip) startImport(attempts *errgroup.Group, text string) {
 		clustertest.Timeout, 10*time.Millisecond)
 }
 
+// importDuringOutage starts an import of each of texts during an outage, and returns when all have ended after it.
+func (r *trip) importDuringOutage(texts ...string) {
+	var attempts errgroup.Group
+	r.runDuringOutage(func() {
+		for _, text := range texts {
+			r.startImport(&attempts, text)
+		}
+	})
+	require.NoError(r.t, attempts.Wait())
+	r.waitForMembers(r.port)
+}
+
 // TestFilesThatFollowAnOperationInFlight imports files while an outage delays the first one's transaction.
 func TestFilesThatFollowAnOperationInFlight(t *testing.T) {
 	clustertest.RunFromRuleVersion2(t, testFilesThatFollowAnOperationInFlight)
@@ -76,17 +88,22 @@ func testFilesThatFollowAnOperationInFlight(t *testing.T, ruleVersion int) {
 			if test.committed != "" {
 				r.importAll(r.formatFiles(test.committed)...)
 			}
-			var attempts errgroup.Group
-			r.runDuringOutage(func() {
-				for _, text := range r.formatFiles(test.files) {
-					r.startImport(&attempts, text)
-				}
-			})
-			require.NoError(r.t, attempts.Wait())
+			r.importDuringOutage(r.formatFiles(test.files)...)
 			require.Equal(r.t, test.expected, r.listGateOuts())
 			r.requireWaitingCount(0)
 		})
 	}
+	m.runTripAtPort(t, "a new operator follows a proposed correction", func(r *trip) {
+		formatLoad := func(issueMinute int, function, seal, operator string) string {
+			return formatInterchange(issueMinute, "46+L1+"+function, "031000", "SEL+"+seal, "NAD+CF+"+operator)
+		}
+		r.importAll(formatLoad(2, "9", "1", "CARRIER1"))
+		r.importDuringOutage(formatLoad(3, "4", "2", "CARRIER1"), formatLoad(4, "4", "2", "CARRIER2"))
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.requireWaitingRun("COMMITTED")
+		require.Equal(r.t, "carrier2", r.getContainer().Holder)
+		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
+	})
 	m.runTripAtPort(t, "a correction whose result was not stored does not undo a manual one", func(r *trip) {
 		files := r.formatFiles("O1@8:A | C2@8:A")
 		r.importAll(files[0])

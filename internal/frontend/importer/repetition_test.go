@@ -116,6 +116,7 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		returnContainer(t, number)
 		requireOutcomes(t, carrier, formatFile("47,2026-07-21"), "WAITING differs")
 		requireOutcomes(t, carrier, formatFile("47,21/07/2026"), "WAITING differs")
+		requireOutcomes(t, carrier, formatFile("0047,2026-07-21"), "WAITING differs")
 		requireOutcomes(t, carrier, formatFile("0047,21/07/2026"), "REJECTED ambiguous_row")
 
 		// Another seal can be a correction as well as a new move.
@@ -135,8 +136,11 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		require.Equal(t, "COMMITTED", importMove("2026-07-01T14:00Z"))
 		waitForResult(t, clustertest.Commit(t, port,
 			client.Handoff(&client.Custody{Container: number, To: "carrier1", EventTime: "2026-07-10T08:00:00+02:00"})))
-		for _, corrected := range []string{"2026-06-30T14:00Z", "2026-07-01T14:30Z", "2026-07-10T06:00Z", ""} {
-			require.Contains(t, []string{"WAITING repeated_event", "REJECTED stale_event"}, importMove(corrected), corrected)
+		for _, test := range [][2]string{
+			{"2026-06-30T14:00Z", "WAITING repeated_event"}, {"2026-07-01T14:30Z", "WAITING repeated_event"},
+			{"2026-07-10T06:00Z", "WAITING repeated_event"}, {"", "WAITING repeated_event"},
+		} {
+			require.Equal(t, test[1], importMove(test[0]), test[0])
 		}
 		require.EqualValues(t, 3, getVersion(t, number))
 		require.Equal(t, "COMMITTED", importMove("2026-07-10T06:01Z"))
