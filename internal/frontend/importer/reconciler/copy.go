@@ -73,15 +73,20 @@ func (t *task) checkSimilarEntries() {
 	}
 }
 
-// checkCorrectedTimes holds a new move if a correction outside the import has given its instant to another move of its
-// type. The resolver compares only the instants of facts.
-func (t *task) checkCorrectedTimes() {
+// checkRecordedInstants holds a new move if another move's entry has its type and instant. The resolver has merged
+// the moves whose facts have equal times, but a correction can have set the entry's, or one time can lack its seconds.
+func (t *task) checkRecordedInstants() {
 	for _, other := range t.tasks {
-		if record := other.record; IsStanding(record) && !other.IsCancelled && resolver.HasTimeOfDay(t.Time) &&
-			record.Event.Type == t.event.Type && record.Event.Time.UnixMilli == t.Time.UnixMilli && t.canBeMove(record) &&
-			resolver.ParseTime(other.anchor.Binding.Applied.EventTime).UnixMilli != t.Time.UnixMilli {
-			t.result = NewResult(StatusWaiting, resolver.CodeConflict, "a correction has given the row's event type and "+
-				"time to %s; if the row is that move, run %s, or else use --new-move", t.FormatPosition(record.Index),
+		record := other.record
+		if !IsStanding(record) || other.IsCancelled || record.Event.Type != t.event.Type || !t.canBeMove(record) ||
+			!resolver.HasTimeOfDay(t.Time) || !resolver.IsSameInstant(record.Event.Time, t.Time) {
+			continue
+		}
+		appliedTime := resolver.ParseTime(other.anchor.Binding.Applied.EventTime)
+		isStatedSeparately := other.isRequested && appliedTime == record.Event.Time
+		if appliedTime.UnixMilli != t.Time.UnixMilli && !isStatedSeparately {
+			t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s has the row's event type and time; "+
+				"if the row is that move, run %s, or else use --new-move", t.FormatPosition(record.Index),
 				resolver.FormatCommand(t.Creator, "--same-as "+other.Latest.ID))
 		}
 	}

@@ -123,7 +123,7 @@ func (t *task) checkIdentity() {
 	case t.IsNewMove:
 	default:
 		t.runChecks((*task).checkLostFact, (*task).checkSimilarEntries, (*task).checkRepeatedEvent,
-			(*task).checkCorrectedTimes)
+			(*task).checkRecordedInstants)
 	}
 }
 

@@ -25,7 +25,11 @@ func (t *task) formatPlan(index uint64, isMatch func(*custody.Record) bool) stri
 			verb = "retract "
 		}
 		if record.Index > index && record.IsEffective && (t.isOwnMovement(record) || action.IsTransfer()) && isMatch(record) {
-			withdrawals = append(withdrawals, verb+t.FormatPosition(record.Index))
+			step := verb + t.FormatPosition(record.Index)
+			if record.CorrectedBy != nil {
+				step += " (whose manual corrections you must repeat)"
+			}
+			withdrawals = append(withdrawals, step)
 			if owner := t.owners[record.Index]; owner != nil && !owner.IsCancelled {
 				commands = append([]string{", then " + resolver.FormatCommand(owner.Latest, "--apply")}, commands...)
 			}

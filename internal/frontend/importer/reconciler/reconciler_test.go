@@ -332,3 +332,23 @@ func TestMoveAtAManuallyCorrectedTimeIsHeld(t *testing.T) {
 	require.Empty(t, l.importFacts())
 	require.Equal(t, []resolver.Values{values}, l.listMoves())
 }
+
+func TestMessageWithoutTheSecondsOfARecordedMoveIsHeld(t *testing.T) {
+	row, message := newMessage(1, "", "", newValues("GTOT", "", "")), newMessage(2, "original", "A", resolver.Values{})
+	message.Values, row.Values.EventTime = row.Values, "2026-07-01T10:00:27Z"
+	row.Source = "gate"
+	for _, facts := range [][]resolver.Fact{{row, message}, {message, row}} {
+		l := newMemoryLedger(t, terminal)
+		require.Empty(t, l.importFacts(facts[0]))
+		require.Len(t, l.importFacts(facts[1]), 1)
+		require.Equal(t, []resolver.Values{facts[0].Values}, l.listMoves())
+	}
+}
+
+func TestNewOperatorInheritsNoDefaultReceiver(t *testing.T) {
+	l, values := newMemoryLedger(t, terminal), newValues("LOAD", "", "")
+	original, change := newMessage(1, "original", "A", values), newMessage(2, "change", "A", values)
+	original.OperatorCode, original.Options.DefaultReceiver, change.OperatorCode = "ABC", carrier, "XYZ"
+	require.Empty(t, l.importFacts(original))
+	require.Equal(t, []string{"unknown_company"}, l.importFacts(change))
+}

@@ -23,6 +23,9 @@ type version struct {
 
 func mergeStates(base, change State, clearedNames []string) State {
 	base.Values.MergeFields(&change.Values, clearedNames)
+	if base.OperatorCode != "" && change.OperatorCode != "" && change.OperatorCode != base.OperatorCode {
+		base.Receiver = "" // It stood for the previous operator.
+	}
 	base.Receiver = cmp.Or(change.Receiver, base.Receiver)
 	if change.OperatorCode != "" && (change.OperatorCode != base.OperatorCode || change.Operator != "") {
 		base.OperatorCode, base.Operator = change.OperatorCode, change.Operator

@@ -100,6 +100,7 @@ func groupNodes(nodes []*node) [][]*node {
 		baselines.joinGroups(nodes)
 		for _, group := range listGroups(nodes) {
 			holdUnauthorizedAmendments(group)
+			holdCopiesOfDiscardedFacts(group)
 		}
 	}
 	return listGroups(nodes)
@@ -288,6 +289,28 @@ func holdUnauthorizedAmendments(group []*node) {
 		if next.isEffective() && !next.AllowsOperation(kind) && slices.ContainsFunc(group, isAmended) {
 			next.hold = newHold(custody.CodeNotAuthorized, "the credential that imported the row lacks the operation %s; "+
 				"run %s, or use --discard", kind, FormatCommand(next.Fact, "--apply"))
+		}
+	}
+}
+
+// holdCopiesOfDiscardedFacts separates a fact from its group if it would restore what was discarded before it arrived.
+func holdCopiesOfDiscardedFacts(group []*node) {
+	for _, discarded := range group {
+		if !discarded.Decision.IsDiscarded {
+			continue
+		}
+		copies := slices.DeleteFunc(slices.Clone(group), func(next *node) bool {
+			return !next.isEffective() || !isSameState(&next.state, &discarded.state) || next.Receiver != discarded.Receiver ||
+				((next.IsAmendment() || discarded.IsAmendment()) && next.Function != discarded.Function)
+		})
+		if slices.ContainsFunc(copies, func(next *node) bool {
+			return next.Sequence <= discarded.Decision.Sequence || next.Decision.Sequence != 0
+		}) {
+			continue // The operator has kept a fact with these values.
+		}
+		for _, next := range copies {
+			next.hold = newHold(CodeConflict, "the row has the shared values of the discarded row %s; run %s, or use --apply",
+				discarded.ID, FormatCommand(next.Fact, "--discard"))
 		}
 	}
 }

@@ -171,7 +171,8 @@ func holdDivergedMoves(moves []*Move) []*Move {
 				slices.ContainsFunc(other.Times, isItsTime) &&
 				other.Values.EventType == move.Values.EventType && other.Creator.Mode == move.Creator.Mode &&
 				!other.IsNewMove && other.Latest.Legacy == "" &&
-				(!move.Latest.IsMessage() || !other.Latest.IsMessage() || move.issueTime.Compare(other.issueTime) < 0)
+				(!move.Latest.IsMessage() || !other.Latest.IsMessage() || move.issueTime.Compare(other.issueTime) < 0 ||
+					move.Creator.Function == importfile.FunctionDuplicate)
 		})
 		if amendedIndex < 0 {
 			continue

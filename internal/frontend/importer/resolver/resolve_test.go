@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
@@ -97,6 +98,13 @@ func TestResolveMoves(t *testing.T) {
 		{"document", original + "O issue=2 doc=A hour=9 new; X issue=3 doc=A same=2", "8/1"},
 		{"document", "R issue=2 doc=A hour=9 new decided=1; O issue=1 doc=A hour=8", "9/"},
 		{"document", original + "R issue=2 doc=A hour=9 new", "8/1 9/"},
+		{"document", original + "X issue=2 doc=A; D issue=3 doc=B hour=8 seal=1", "conflict"},
+		{"document", original + "C issue=2 doc=A hour=9; D issue=3 doc=B hour=8 seal=1", "conflict"},
+		{"document", "O issue=1 doc=A hour=8 discard decided=1; D issue=1 doc=A hour=8", "conflict"},
+		{"", "row hour=8 discard decided=1; row hour=8", "conflict"},
+		{"", "row hour=8 discard decided=1; row hour=8 decided=3", "8/"},
+		{"", "row hour=8 seal=1 discard decided=1; row hour=8 seal=2", "8/2"},
+		{"", "row hour=8; row hour=8 discard decided=2; row hour=8", "8/"},
 		{"document", "C issue=1 doc=A hour=8 new; C issue=2 doc=A hour=9", "9/"},
 		{"document", original + "X issue=2 doc=A; C issue=3 doc=A hour=8", "invalid_sequence"},
 		{"document", original + "X issue=2 doc=B hour=8", "8/1 missing_original"},
@@ -126,7 +134,7 @@ func TestResolveMoves(t *testing.T) {
 		{"document", baseline + "C issue=6 doc=A hour=9", "9/2"},
 		{"document", baseline + "C issue=4 doc=A hour=8 seal=7", "8/2 legacy_conflict"},
 	} {
-		require.Equal(t, test.expected, formatMoves(resolveFacts(parseFacts(test.facts), test.identity)), test)
+		assert.Equal(t, test.expected, formatMoves(resolveFacts(parseFacts(test.facts), test.identity)), test)
 	}
 }
 
