@@ -197,15 +197,14 @@ func (c *containerImport) resolveFacts(source reader) error {
 func (c *containerImport) planOperation(source reader) (err error) {
 	input := c.input
 	input.Config = source.Clock.Config
-	isOldest, restored := input.FindHistoryStart(), c.newRestoreCheck(source)
+	isOldest := input.FindHistoryStart()
 	if input.DryRun, err = source.NewDryRun(c.number, func(entry *custody.HistoryEntry) bool {
-		return isOldest(entry) && (!restored.followsBackup(entry.Index) || !c.hasUndatedRow())
+		return isOldest(entry) && (!c.followsBackup(entry.Index) || !c.hasUndatedRow())
 	}); err != nil {
 		return err
 	}
-	if restored != nil {
-		input.MayLackFact = restored.mayLackFact
-	}
+	var readErr error
+	input.MayLackFact = c.newRestoreCheck(source, &readErr)
 	defer func() { input.DryRun, input.MayLackFact, c.index.pending = nil, nil, input.Pending }()
 	for lastIndex, hadPending := input.DryRun.Container.LastIndex, input.Pending != nil; ; {
 		operation, outcomes, err := input.PlanNextOperation()
@@ -215,8 +214,8 @@ func (c *containerImport) planOperation(source reader) (err error) {
 		switch {
 		case mayBeOutdated && c.hasNewEntries(source, lastIndex):
 			return errOutdatedPlan
-		case restored != nil && restored.err != nil:
-			return restored.err
+		case readErr != nil:
+			return readErr
 		case errors.Is(err, custody.ErrInconsistentRead):
 			return err
 		case err != nil:
@@ -261,7 +260,7 @@ func (c *containerImport) setSentResult(operation *reconciler.Operation, result 
 // getRequestID returns the id under which every import sends operation, or "" if it can share a request. A recovery
 // changes the id, because it can lose the entry.
 func (c *containerImport) getRequestID() string {
-	if c.operation == nil || c.operation.RequestID == "" {
+	if c.operation.RequestID == "" {
 		return ""
 	}
 	config := c.input.Config

@@ -92,7 +92,11 @@ func visitContainers(scan contract.ScanFunc, prefix string, numbers []string, vi
 }
 
 func (c *containerImport) readLegacyRecords(source reader, prefix string) (found []*legacyRecord, err error) {
-	keys, err := source.listKeys(prefix + c.number + "/")
+	var keys []string
+	err = source.Query.GetScan(records.Name).ScanPrefix(prefix+c.number+"/", "", func(suffix, _ []byte) bool {
+		keys = append(keys, prefix+c.number+"/"+string(suffix))
+		return true
+	})
 	for _, key := range keys {
 		stored, err := source.Query.GetRecord(key)
 		record := &legacyRecord{id: strings.TrimPrefix(key, prefix)}

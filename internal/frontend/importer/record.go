@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
@@ -107,15 +106,6 @@ func (r *runner) newReader(source *custodyquery.Source) reader {
 		sources[strings.ToLower(r.request.Source)] = r.flags
 	}
 	return reader{source, sources}
-}
-
-// listKeys returns the keys that start with prefix.
-func (r reader) listKeys(prefix string) (keys []string, err error) {
-	err = r.Query.GetScan(records.Name).ScanPrefix(prefix, "", func(suffix, _ []byte) bool {
-		keys = append(keys, prefix+string(suffix))
-		return true
-	})
-	return keys, err
 }
 
 // ReadSource returns the source under key, which has no options if it is not stored.

@@ -27,27 +27,20 @@ func (c *containerImport) hasUndatedRow() bool {
 	return slices.ContainsFunc(c.rows, func(next *row) bool { return next.eventTime.IsZero() && next.Report == nil })
 }
 
-// restoreCheck finds the entries whose facts a restore can have lost. err is its first failed read.
-type restoreCheck struct {
-	*runner
-	source reader
-	err    error
+// followsBackup reports whether the shared entry at index follows a restored backup.
+func (r *runner) followsBackup(index uint64) bool {
+	return r.backupSize != nil && index >= *r.backupSize
 }
 
-// newRestoreCheck returns nil if the company has not been restored.
-func (c *containerImport) newRestoreCheck(source reader) *restoreCheck {
-	if c.backupSize == nil {
+// newRestoreCheck returns nil if the company has not been restored, or else a function that reports whether it sent an
+// entry after the backup and before a restore. That function stores its first failed read in readErr.
+func (r *runner) newRestoreCheck(source reader, readErr *error) func(*custody.Record) bool {
+	if r.backupSize == nil {
 		return nil
 	}
-	return &restoreCheck{runner: c.runner, source: source}
-}
-
-// followsBackup reports whether the shared entry at index follows a restored backup. r may be nil.
-func (r *restoreCheck) followsBackup(index uint64) bool { return r != nil && index >= *r.backupSize }
-
-// mayLackFact reports whether the company sent record after the backup and before a restore.
-func (r *restoreCheck) mayLackFact(record *custody.Record) bool {
-	config, err := r.source.GetConfig(record.Index)
-	r.err = cmp.Or(r.err, err)
-	return err == nil && r.followsBackup(record.Index) && r.source.Query.MayPrecedeRestore(config)
+	return func(record *custody.Record) bool {
+		config, err := source.GetConfig(record.Index)
+		*readErr = cmp.Or(*readErr, err)
+		return err == nil && r.followsBackup(record.Index) && source.Query.MayPrecedeRestore(config)
+	}
 }

@@ -50,38 +50,45 @@ func (r *runner) runRounds(ctx context.Context, containers []*containerImport) e
 	return nil
 }
 
-func (r *runner) planContainers(ctx context.Context, containers []*containerImport) error {
-	queries, ctx := errgroup.WithContext(ctx)
-	queries.SetLimit(maxQueryCount)
-	for part := range slices.Chunk(containers, queryContainerCount) {
-		queries.Go(func() error {
-			return r.node.Query(ctx, func(source *custodyquery.Source) error {
-				ledger := r.newReader(source)
-				for _, container := range part {
-					if err := container.planRound(ledger); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
+// runConcurrently calls runPart with up to maxCallCount chunks of containers at once. An error only stops further
+// calls, since those in progress have results to record.
+func runConcurrently(
+	ctx context.Context, containers []*containerImport, chunkSize, maxCallCount int,
+	runPart func([]*containerImport) error,
+) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxCallCount)
+	for part := range slices.Chunk(containers, chunkSize) {
+		calls.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return runPart(part)
 		})
 	}
-	return queries.Wait()
+	return calls.Wait()
+}
+
+func (r *runner) planContainers(ctx context.Context, containers []*containerImport) error {
+	return runConcurrently(ctx, containers, queryContainerCount, maxQueryCount, func(part []*containerImport) error {
+		return r.node.Query(ctx, func(source *custodyquery.Source) error {
+			ledger := r.newReader(source)
+			for _, container := range part {
+				if err := container.planRound(ledger); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
 }
 
 func (r *runner) writeUpdates(ctx context.Context, containers []*containerImport) error {
-	// An error only stops further requests, since those in flight have results to record.
-	requests, sending := errgroup.WithContext(ctx)
-	requests.SetLimit(maxUpdateRequestCount)
-	for part := range slices.Chunk(containers, updateContainerCount) {
-		requests.Go(func() (err error) {
-			if err = sending.Err(); err == nil {
-				_, err = r.submitTogether(ctx, part, (*containerImport).getUpdate, (*containerImport).handleUpdateResult)
-			}
-			return err
-		})
+	writePart := func(part []*containerImport) error {
+		_, err := r.submitTogether(ctx, "", part, (*containerImport).getUpdate, (*containerImport).handleUpdateResult)
+		return err
 	}
-	return requests.Wait()
+	return runConcurrently(ctx, containers, updateContainerCount, maxUpdateRequestCount, writePart)
 }
 
 func (c *containerImport) getUpdate() *nerovav1.Transaction {
@@ -96,26 +103,32 @@ func (c *containerImport) getTransaction() *nerovav1.Transaction {
 }
 
 func (r *runner) sendOperations(ctx context.Context, containers []*containerImport) error {
-	getTransaction := func(container *containerImport) *nerovav1.Transaction {
-		if container.operation == nil || container.operation.RequestID != "" {
-			return nil
+	var together, separate []*containerImport
+	for _, container := range containers {
+		if container.operation != nil && container.operation.RequestID != "" {
+			separate = append(separate, container)
+		} else if container.operation != nil {
+			together = append(together, container)
 		}
-		return container.getTransaction()
 	}
-	pending, err := r.submitTogether(ctx, containers, getTransaction, (*containerImport).handleOperationResult)
-	if err == nil {
-		pending, err = r.submitSeparately(ctx, containers)
+	sendPart := func(part []*containerImport) error {
+		pending, err := r.submitTogether(ctx, part[0].getRequestID(), part, (*containerImport).getTransaction,
+			(*containerImport).handleOperationResult)
+		for _, container := range pending {
+			container.setSentResult(container.operation, reconciler.NewResult(reconciler.StatusPending, "", "%v", err))
+		}
+		return err
 	}
-	for _, container := range pending {
-		container.setSentResult(container.operation, reconciler.NewResult(reconciler.StatusPending, "", "%v", err))
+	if err := runConcurrently(ctx, together, maxActiveContainerCount, 1, sendPart); err != nil {
+		return err
 	}
-	return err
+	return runConcurrently(ctx, separate, 1, maxSingleRequestCount, sendPart)
 }
 
 // submitTogether submits what getTransaction returns for containers, and passes each result to handleResult.
 // With an error, it returns the containers whose transactions may still commit.
 func (r *runner) submitTogether(
-	ctx context.Context, containers []*containerImport,
+	ctx context.Context, requestID string, containers []*containerImport,
 	getTransaction func(*containerImport) *nerovav1.Transaction, handleResult func(*containerImport, *nerovav1.Result),
 ) (pending []*containerImport, err error) {
 	for maxCount := len(containers); ; {
@@ -132,7 +145,7 @@ func (r *runner) submitTogether(
 		if len(transactions) == 0 {
 			return nil, nil
 		}
-		response, err := r.node.Submit(ctx, "", transactions)
+		response, err := r.node.Submit(ctx, requestID, transactions)
 		// The node adds proofs and encrypted keys, whose size is not known here, and refuses a request that is too large.
 		if status.Code(err) == codes.InvalidArgument && len(transactions) > 1 {
 			maxCount = len(transactions) / 2
@@ -149,39 +162,4 @@ func (r *runner) submitTogether(
 			handleResult(sender, response.Results[index])
 		}
 	}
-}
-
-// submitSeparately is submitTogether for the operations that have their own request id.
-func (r *runner) submitSeparately(
-	ctx context.Context, containers []*containerImport,
-) (pending []*containerImport, err error) {
-	responses := make([]*nerovav1.SubmitResponse, len(containers))
-	// An error only stops further requests, since those in flight have results to record.
-	requests, sending := errgroup.WithContext(ctx)
-	requests.SetLimit(maxSingleRequestCount)
-	for index, container := range containers {
-		if requestID := container.getRequestID(); requestID != "" {
-			requests.Go(func() (err error) {
-				if err := sending.Err(); err != nil {
-					return err
-				}
-				responses[index], err = r.node.Submit(ctx, requestID, []*nerovav1.Transaction{container.getTransaction()})
-				if err == nil && responses[index].Status == nerovav1.Status_PENDING {
-					return errors.New(responses[index].Reason)
-				}
-				return err
-			})
-		}
-	}
-	err = requests.Wait()
-	for index, response := range responses {
-		switch {
-		case response == nil:
-		case response.Status == nerovav1.Status_PENDING:
-			pending = append(pending, containers[index])
-		default:
-			containers[index].handleOperationResult(response.Results[0])
-		}
-	}
-	return pending, err
 }

@@ -74,30 +74,22 @@ type columns struct {
 }
 
 // readColumns reads the table of text, and assigns the columns that request maps or that have a default field's name.
-func readColumns(text []byte, request *nerovav1.ImportRequest, acceptsMarkings bool) (*columns, error) {
-	mappedHeaders, err := parseColumnMappings(request.Column)
-	if err != nil {
-		return nil, err
-	}
+func readColumns(text []byte, options *parsedOptions, acceptsMarkings bool) (*columns, error) {
 	expectedNames := map[string]string{}
 	for _, field := range defaultFields {
 		expectedNames[field] = normalizeName(field)
 	}
-	for field, header := range mappedHeaders {
+	for field, header := range options.mappedHeaders {
 		expectedNames[field] = normalizeName(header)
-	}
-	ignorePatterns, err := compileIgnorePatterns(request.IgnoreRows)
-	if err != nil {
-		return nil, err
 	}
 	found, err := readTable(text, expectedNames)
 	if err != nil {
 		return nil, err
 	}
-	found.selectRows(rowRules{acceptsMarkings: acceptsMarkings, ignorePatterns: ignorePatterns})
+	found.selectRows(acceptsMarkings, options.ignorePatterns)
 	c := &columns{table: found, fieldIndexes: map[string]int{}, isDecided: make([]bool, len(found.header.cells))}
 	c.setColumn(fieldContainer, found.containerIndex)
-	if err := c.applyDecisions(mappedHeaders, request.PrivateColumn); err != nil {
+	if err := c.applyDecisions(options.mappedHeaders, options.request.PrivateColumn); err != nil {
 		return nil, err
 	}
 	for _, field := range defaultFields {
@@ -128,8 +120,8 @@ func (c *columns) applyDecisions(mappedHeaders map[string]string, privateHeaders
 			c.header.line, header, flag, c.header.cells[:min(len(c.header.cells), 100)])
 	}
 	headerNames, privateNames := map[string]bool{}, map[string]bool{}
-	for _, header := range c.header.cells {
-		headerNames[normalizeName(header)] = true
+	for _, name := range c.headerNames {
+		headerNames[name] = true
 	}
 	for _, header := range privateHeaders {
 		name := normalizeName(header)
@@ -147,7 +139,7 @@ func (c *columns) applyDecisions(mappedHeaders map[string]string, privateHeaders
 		if err := c.assignColumn(field, indexes); err != nil {
 			return err
 		}
-		if c.hasField(field) && privateNames[normalizeName(c.header.cells[c.fieldIndexes[field]])] {
+		if c.hasField(field) && privateNames[c.headerNames[c.fieldIndexes[field]]] {
 			return fmt.Errorf("--private-column names the column of the shared field %s", field)
 		}
 	}

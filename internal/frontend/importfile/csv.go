@@ -11,7 +11,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
 var (
@@ -25,24 +24,18 @@ var (
 // csvParser converts the records of one table.
 type csvParser struct {
 	*columns
-	request      *nerovav1.ImportRequest
-	times        timetext.Parser
+	*parsedOptions
 	mode         string
 	privateNames []string
-	locations    locationCodes
-	// patterns is nil for a yard list, which shares nothing.
-	patterns valuePatterns
 }
 
-func parseCSV(text []byte, request *nerovav1.ImportRequest, times timetext.Parser) (*File, error) {
-	found, err := readColumns(text, request, request.AsMarked)
+func parseCSV(text []byte, options *parsedOptions) (*File, error) {
+	found, err := readColumns(text, options, options.request.AsMarked)
 	if err != nil {
 		return nil, err
 	}
-	patterns, patternErr := compileValuePatterns(request.Pattern)
-	locations, locationErr := parseLocationCodes(request.LocationCode)
-	p := &csvParser{columns: found, request: request, times: times, locations: locations, patterns: patterns}
-	if err := cmp.Or(patternErr, locationErr, p.checkContainerDeclared()); err != nil {
+	p := &csvParser{columns: found, parsedOptions: options}
+	if err := p.checkContainerDeclared(); err != nil {
 		return nil, err
 	}
 	err = cmp.Or(p.chooseMode(), p.checkLoadColumn(), p.checkPatternsDeclared(), p.checkSingleTable())
@@ -64,10 +57,12 @@ func parseCSV(text []byte, request *nerovav1.ImportRequest, times timetext.Parse
 // Nothing of it is shared, so synonyms apply, and an unrecognized row fails alone.
 func ParseYardList(request *nerovav1.ImportRequest) (*File, error) {
 	text, err := decodeText(request.File, request.Encoding)
-	if err != nil {
+	options, optionErr := parseOptions(request)
+	if err := cmp.Or(err, optionErr); err != nil {
 		return nil, err
 	}
-	found, err := readColumns(text, request, true)
+	options.patterns = nil
+	found, err := readColumns(text, options, true)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +74,7 @@ func ParseYardList(request *nerovav1.ImportRequest) (*File, error) {
 			delete(found.fieldIndexes, field)
 		}
 	}
-	return (&csvParser{columns: found, request: request}).parseRows(), nil
+	return (&csvParser{columns: found, parsedOptions: options}).parseRows(), nil
 }
 
 func (p *csvParser) hasEventType() bool {

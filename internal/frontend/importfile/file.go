@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -71,8 +72,8 @@ func Parse(request *nerovav1.ImportRequest) (*File, error) {
 // ParseWithBudget is Parse that first calls reserveMemory with an estimate of the import's memory, and again with a
 // new total if the rows need more.
 func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCount int) error) (*File, error) {
-	times, err := newTimeParser(request)
-	if err := cmp.Or(checkOptionSizes(request), err); err != nil {
+	options, err := parseOptions(request)
+	if err != nil {
 		return nil, err
 	}
 	text, err := decodeText(request.File, request.Encoding)
@@ -85,9 +86,9 @@ func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCou
 	}
 	var file *File
 	if edifact.HasServiceSegment(text) {
-		file, err = parseEDIFACT(string(text), request, times)
+		file, err = parseEDIFACT(string(text), options)
 	} else {
-		file, err = parseCSV(text, request, times)
+		file, err = parseCSV(text, options)
 	}
 	if err != nil {
 		return nil, err
@@ -103,18 +104,37 @@ func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCou
 	return file, err
 }
 
+// parsedOptions holds a request with the parsed values of its options.
+type parsedOptions struct {
+	request *nerovav1.ImportRequest
+	times   timetext.Parser
+	// members maps operators' codes, in upper case, to members. mappedHeaders maps fields to the headers in --column.
+	members, mappedHeaders map[string]string
+	locations              locationCodes
+	// patterns is nil for a yard list, which shares nothing.
+	patterns       valuePatterns
+	ignorePatterns []*regexp.Regexp
+}
+
+func parseOptions(request *nerovav1.ImportRequest) (*parsedOptions, error) {
+	if err := checkOptionSizes(request); err != nil {
+		return nil, err
+	}
+	options := &parsedOptions{request: request}
+	var timeErr, partyErr, locationErr, columnErr, patternErr, ignoreErr error
+	options.times, timeErr = newTimeParser(request)
+	options.members, partyErr = parseParties(request.Party)
+	options.locations, locationErr = parseLocationCodes(request.LocationCode)
+	options.mappedHeaders, columnErr = parseColumnMappings(request.Column)
+	options.patterns, patternErr = compileValuePatterns(request.Pattern)
+	options.ignorePatterns, ignoreErr = compileIgnorePatterns(request.IgnoreRows)
+	return options, cmp.Or(timeErr, partyErr, locationErr, columnErr, patternErr, ignoreErr)
+}
+
 // CheckOptions fails if an option of request is invalid for every file.
 func CheckOptions(request *nerovav1.ImportRequest) error {
-	if err := checkOptionSizes(request); err != nil {
-		return err
-	}
-	_, timeErr := newTimeParser(request)
-	_, partyErr := parseParties(request.Party)
-	_, locationErr := parseLocationCodes(request.LocationCode)
-	_, columnErr := parseColumnMappings(request.Column)
-	_, patternErr := compileValuePatterns(request.Pattern)
-	_, ignoreErr := compileIgnorePatterns(request.IgnoreRows)
-	return cmp.Or(timeErr, partyErr, locationErr, columnErr, patternErr, ignoreErr)
+	_, err := parseOptions(request)
+	return err
 }
 
 // NormalizeTimezone restores the plus sign of an offset, which a URL's query decodes as a space.

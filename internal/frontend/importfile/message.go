@@ -10,7 +10,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/platform/edifact"
-	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
 var (
@@ -35,11 +34,7 @@ var (
 
 // messageParser converts the messages of one file.
 type messageParser struct {
-	request *nerovav1.ImportRequest
-	times   timetext.Parser
-	// members maps operators' codes, in upper case, to members.
-	members   map[string]string
-	locations locationCodes
+	*parsedOptions
 	// otherEquipmentCount counts the EQD segments that are no containers.
 	otherEquipmentCount int
 }
@@ -56,16 +51,12 @@ func parseParties(mappings []string) (map[string]string, error) {
 	return members, nil
 }
 
-func parseEDIFACT(text string, request *nerovav1.ImportRequest, times timetext.Parser) (*File, error) {
+func parseEDIFACT(text string, options *parsedOptions) (*File, error) {
+	request := options.request
 	if len(request.Column)+len(request.PrivateColumn) > 0 || request.Mode != "" || request.EventType != "" {
 		return nil, errors.New("--column, --private-column, --mode and --event-type do not apply to an EDIFACT file")
 	}
-	locations, locationErr := parseLocationCodes(request.LocationCode)
-	members, partyErr := parseParties(request.Party)
-	if err := cmp.Or(locationErr, partyErr); err != nil {
-		return nil, err
-	}
-	p := &messageParser{request: request, times: times, members: members, locations: locations}
+	p := &messageParser{parsedOptions: options}
 	file := &File{Layout: &nerovav1.ImportLayout{Format: FormatEDIFACT, Mode: ModeMovement}}
 	edifact.ReadMessages(text, func(message edifact.Message) {
 		rows, err := p.parseMessage(message)

@@ -47,18 +47,12 @@ const (
 	unrecognizedRow
 )
 
-// rowRules are the options that decide a record's kind.
-type rowRules struct {
-	acceptsMarkings bool
-	ignorePatterns  []*regexp.Regexp
-}
-
-func (t *table) classifyRow(row record, rules rowRules) rowKind {
+func (t *table) classifyRow(row record, acceptsMarkings bool, ignorePatterns []*regexp.Regexp) rowKind {
 	container := unquoteCode(row.getCell(t.containerIndex))
 	switch {
 	case t.isHeader(row.cells): // A header can repeat, as in joined files and printed reports.
 		return headerRow
-	case hasNumberShape(container) || (rules.acceptsMarkings && isMarking(container)):
+	case hasNumberShape(container) || (acceptsMarkings && isMarking(container)):
 		return dataRow
 	case (row.err != nil || row.line < t.header.line) && row.hasContainerNumber(): // Its columns are unknown.
 		return dataRow
@@ -66,7 +60,7 @@ func (t *table) classifyRow(row record, rules rowRules) rowKind {
 		return titleRow
 	case row.continuationLines != nil: // Stray quotes can have enclosed data rows.
 		return unrecognizedRow
-	case row.matchesAny(rules.ignorePatterns) && !t.namesContainerColumn(row):
+	case row.matchesAny(ignorePatterns) && !t.namesContainerColumn(row):
 		return ignoredRow
 	case hasOnlyLabelsAndQuantities(row, plainTotalPattern) && strings.ContainsAny(row.joinValues(), digits):
 		return ignoredRow
@@ -77,10 +71,10 @@ func (t *table) classifyRow(row record, rules rowRules) rowKind {
 }
 
 // selectRows reduces t.rows to the data rows and the unrecognized ones, and sets their kind.
-func (t *table) selectRows(rules rowRules) {
+func (t *table) selectRows(acceptsMarkings bool, ignorePatterns []*regexp.Regexp) {
 	selected, isTitle := t.rows[:0], map[string]bool{}
 	for _, row := range t.rows {
-		switch row.kind = t.classifyRow(row, rules); row.kind {
+		switch row.kind = t.classifyRow(row, acceptsMarkings, ignorePatterns); row.kind {
 		case titleRow:
 			isTitle[row.joinValues()] = true
 		case ignoredRow:

@@ -27,7 +27,7 @@ func (p *planner) bindRecords() {
 			} else if t.isActive && entry.Binding.Position != "" {
 				entry.Binding = Binding{ApplySequence: entry.Binding.ApplySequence} // A recovery has lost the entry.
 			}
-			if record != nil && (t.record == nil || (!IsStanding(t.record) && IsStanding(record))) {
+			if record != nil && (t.record == nil || (!isStanding(t.record) && isStanding(record))) {
 				t.anchor, t.record = entry, record
 			}
 		}
@@ -36,7 +36,7 @@ func (p *planner) bindRecords() {
 	}
 	for _, isCancelled := range []bool{false, true} {
 		for _, t := range p.tasks {
-			if t.isActive && t.Hold == nil && t.IsCancelled == isCancelled && !IsStanding(t.record) {
+			if t.isActive && t.Hold == nil && t.IsCancelled == isCancelled && !isStanding(t.record) {
 				t.adoptRecord()
 			}
 		}
@@ -72,10 +72,10 @@ func (t *task) adoptRecord() {
 		return
 	}
 	record := cmp.Or(t.findRecordWithLostCancellation(), t.findRecord(func(record *custody.Record) bool {
-		return IsStanding(record) && t.isSameMove(record) && (t.isOwn(record) || !t.IsCancelled)
+		return isStanding(record) && t.isSameMove(record) && (t.isOwn(record) || !t.IsCancelled)
 	}))
 	if record == nil && !t.IsCancelled {
-		record = t.findRecord(func(record *custody.Record) bool { return IsStanding(record) && t.isCopyOf(record) })
+		record = t.findRecord(func(record *custody.Record) bool { return isStanding(record) && t.isCopyOf(record) })
 	}
 	if record == nil && t.record == nil {
 		record = cmp.Or(t.findRecordWithoutFact(), t.findRecord(func(record *custody.Record) bool {
@@ -86,14 +86,14 @@ func (t *task) adoptRecord() {
 		return
 	}
 	binding := Binding{
-		Position: t.FormatPosition(record.Index), Applied: t.findBase(&t.Values, record),
+		Position: t.formatPosition(record.Index), Applied: t.findBase(&t.Values, record),
 		Adopted: new(resolver.NewValues(&record.Event)),
 	}
 	if owner := t.owners[record.Index]; owner != nil && owner.record == record {
 		binding, owner.anchor.Binding, owner.record = owner.anchor.Binding, Binding{}, nil
-	} else if proposal := t.FindProposal(record); proposal != nil && proposal.State == custody.StateOpen &&
+	} else if proposal := t.findProposal(record); proposal != nil && proposal.State == custody.StateOpen &&
 		proposal.Operation.Reverse == t.IsCancelled && t.includesCorrection(proposal) {
-		binding.Amendment, binding.IsProposed = t.FormatPosition(proposal.Index), true
+		binding.Amendment, binding.IsProposed = t.formatPosition(proposal.Index), true
 	}
 	binding.ApplySequence = t.anchor.Binding.ApplySequence
 	t.anchor.replaceBinding(binding)
@@ -201,7 +201,7 @@ func (t *task) checkLostFact() {
 	}
 	if sent := t.FindNewest(t.isEqualUndatedMove); sent != nil && t.MayLackFact(sent) {
 		t.holdUntilApplied(CodeAmbiguousRow, "the row equals the move %s, whose fact a restore may have lost; "+
-			"if it is that move, use --discard", t.FormatPosition(sent.Index))
+			"if it is that move, use --discard", t.formatPosition(sent.Index))
 	}
 }
 
@@ -266,17 +266,17 @@ func (input *Input) BindLegacyEntry(entry *Entry, record *custody.Record, isUnse
 	t.Receiver, t.OperatorCode = cmp.Or(fact.Receiver, fact.Options.DefaultReceiver), fact.OperatorCode
 	t.Operator = strings.ToLower(fact.Options.Operator)
 	entry.Progress, entry.Binding = ProgressDone, Binding{
-		Position: input.FormatPosition(record.Index), Applied: fact.Values, Receiver: t.findReceiver(),
-		IsWithdrawn: isCancelled && !IsStanding(record),
+		Position: input.formatPosition(record.Index), Applied: fact.Values, Receiver: t.findReceiver(),
+		IsWithdrawn: isCancelled && !isStanding(record),
 	}
 	if !isUnsettled {
 		return
 	}
-	binding, proposal := &entry.Binding, input.FindProposal(record)
+	binding, proposal := &entry.Binding, input.findProposal(record)
 	entry.Progress, binding.Applied = ProgressRejected, input.findBase(&fact.Values, record)
 	_, binding.Receiver = record.GetParties()
 	if proposal != nil && proposal.State != custody.StateConfirmed {
-		binding.Amendment, binding.IsProposed, binding.Applied = input.FormatPosition(proposal.Index), true, fact.Values
+		binding.Amendment, binding.IsProposed, binding.Applied = input.formatPosition(proposal.Index), true, fact.Values
 		for field := range resolver.FieldCount {
 			if countStatedFields(proposal, field) > 0 {
 				binding.Applied.SetField(field, present.GetField(field))
@@ -298,8 +298,8 @@ func (input *Input) FindMove(position string) *custody.Record {
 	return input.FollowAcceptance(input.FindPosition(position))
 }
 
-// IsStanding reports whether record, which may be nil, has happened or awaits its answer.
-func IsStanding(record *custody.Record) bool {
+// isStanding reports whether record, which may be nil, has happened or awaits its answer.
+func isStanding(record *custody.Record) bool {
 	return record != nil && (record.IsEffective || record.State == custody.StateOpen)
 }
 

@@ -52,9 +52,9 @@ func (t *task) checkSimilarEntries() {
 		case t.owners[record.Index] != nil || record.Event.Type != t.event.Type ||
 			!t.hasTime(record, resolver.IsSameReading):
 			return false
-		case t.isOwn(record) || (IsStanding(record) && giver == t.Company):
-			return IsStanding(record)
-		case !IsStanding(record) && !isMovement:
+		case t.isOwn(record) || (isStanding(record) && giver == t.Company):
+			return isStanding(record)
+		case !isStanding(record) && !isMovement:
 			return record.State == custody.StateReversed && t.isCarrierOf(record)
 		case !isMovement && resolver.HasTimeOfDay(t.Time):
 			return takesContainer
@@ -64,11 +64,11 @@ func (t *task) checkSimilarEntries() {
 	})
 	switch {
 	case similar == nil:
-	case !IsStanding(similar):
+	case !isStanding(similar):
 		t.rejectWithdrawnMove(similar, string(similar.State))
 	default:
 		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s of %s has the row's event type and "+
-			"clock time; if the row is another move, run %s, or else use --discard", t.FormatPosition(similar.Index),
+			"clock time; if the row is another move, run %s, or else use --discard", t.formatPosition(similar.Index),
 			similar.Origin, resolver.FormatCommand(t.Creator, "--new-move"))
 	}
 }
@@ -78,7 +78,7 @@ func (t *task) checkSimilarEntries() {
 func (t *task) checkRecordedInstants() {
 	for _, other := range t.tasks {
 		record := other.record
-		if !IsStanding(record) || other.IsCancelled || record.Event.Type != t.event.Type || !t.canBeMove(record) ||
+		if !isStanding(record) || other.IsCancelled || record.Event.Type != t.event.Type || !t.canBeMove(record) ||
 			!resolver.HasTimeOfDay(t.Time) || !resolver.IsSameInstant(record.Event.Time, t.Time) {
 			continue
 		}
@@ -86,7 +86,7 @@ func (t *task) checkRecordedInstants() {
 		isStatedSeparately := other.isRequested && appliedTime == record.Event.Time
 		if appliedTime.UnixMilli != t.Time.UnixMilli && !isStatedSeparately {
 			t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s has the row's event type and time; "+
-				"if the row is that move, run %s, or else use --new-move", t.FormatPosition(record.Index),
+				"if the row is that move, run %s, or else use --new-move", t.formatPosition(record.Index),
 				resolver.FormatCommand(t.Creator, "--same-as "+other.Latest.ID))
 		}
 	}

@@ -21,24 +21,24 @@ func (t *task) planWithdrawal() {
 		if entry == t.anchor || !entry.isBound() {
 			continue
 		}
-		if record := t.FindMove(entry.Binding.Position); IsStanding(record) && record != t.record && t.isOwn(record) {
+		if record := t.FindMove(entry.Binding.Position); isStanding(record) && record != t.record && t.isOwn(record) {
 			t.withdrawRecord(entry, record)
 			return
 		}
 		entry.Binding.IsWithdrawn = true
 	}
 	switch {
-	case IsStanding(t.record) && t.IsCancelled && t.anchor.Binding.Adopted != nil && t.Latest.Decision.IsDiscarded:
+	case isStanding(t.record) && t.IsCancelled && t.anchor.Binding.Adopted != nil && t.Latest.Decision.IsDiscarded:
 		t.releaseAdoptedRecord()
-	case IsStanding(t.record) && t.IsCancelled:
+	case isStanding(t.record) && t.IsCancelled:
 		t.withdrawRecord(t.anchor, t.record)
-	case IsStanding(t.record):
+	case isStanding(t.record):
 		t.checkReceiver()
 	case t.IsCancelled && t.record == nil:
 		t.result = NewResult(StatusSkipped, "", "the ledger does not have the cancelled move")
 	case t.IsCancelled:
 		t.anchor.Binding.IsWithdrawn, t.anchor.Binding.ApplySequence = true, t.ApplySequence
-		position := t.FormatPosition(t.record.Index)
+		position := t.formatPosition(t.record.Index)
 		t.result = NewResult(StatusSkipped, "", "its entry %s is %s", position, t.record.State)
 		t.result.Position = position
 	}
@@ -81,13 +81,13 @@ func isRefused(proposal *custody.Record) bool {
 // rejectRefusedProposal sets the result of a move whose proposal must not be repeated without a decision.
 func (t *task) rejectRefusedProposal(proposal *custody.Record) {
 	t.holdUntilApplied(string(proposal.State), "the correction %s was %s",
-		t.FormatPosition(proposal.Index), proposal.State)
+		t.formatPosition(proposal.Index), proposal.State)
 	t.result.Status = StatusRejected
 }
 
 func (t *task) closeProposal(entry *Entry, proposal *custody.Record) {
 	t.planOperation(entry, purposeClose, custody.KindDeclineCorrection,
-		&nerovav1.CustodyOperation{Container: t.DryRun.Container.Number, Reference: t.FormatPosition(proposal.Index)})
+		&nerovav1.CustodyOperation{Container: t.DryRun.Container.Number, Reference: t.formatPosition(proposal.Index)})
 }
 
 func (t *task) withdrawRecord(entry *Entry, record *custody.Record) {
@@ -119,7 +119,7 @@ func (t *task) withdrawRecord(entry *Entry, record *custody.Record) {
 // planCorrection merges the desired values into a standing entry.
 func (t *task) planCorrection() {
 	record, binding := t.record, &t.anchor.Binding
-	if t.Hold != nil || !IsStanding(record) || t.isAnnulled() {
+	if t.Hold != nil || !isStanding(record) || t.isAnnulled() {
 		return
 	}
 	if record.State == custody.StateOpen {
@@ -143,7 +143,7 @@ func (t *task) planCorrection() {
 		// The holder's own findings, such as damage at a discharge, become a movement, which needs no consent.
 	case !record.EventAccess.IsReadable():
 		t.result = NewResult(StatusRejected, CodeDiffers, "this company cannot read the details of %s to compare them",
-			t.FormatPosition(record.Index))
+			t.formatPosition(record.Index))
 		t.isFinal = true
 	case conflicting != nil:
 		t.holdUntilApplied(CodeLedgerChanged, "%s from a correction outside the import, which %s keeps",
@@ -203,7 +203,7 @@ func (t *task) checkEditedRow(actual *resolver.Values, changed []resolver.Field)
 
 // acceptRecord finishes a move that needs no correction. Corrections outside the import have replaced overridden.
 func (t *task) acceptRecord(overridden []resolver.Field) {
-	binding, position := &t.anchor.Binding, t.FormatPosition(t.record.Index)
+	binding, position := &t.anchor.Binding, t.formatPosition(t.record.Index)
 	binding.Applied, binding.Receiver, binding.ApplySequence = t.Values, t.findReceiver(), t.ApplySequence
 	t.result = &nerovav1.ImportResult{Status: StatusSkipped, Action: t.record.Output.Action.String(), Position: position}
 	if overridden != nil && t.record.CorrectedBy != nil && t.record.EventAccess.IsReadable() {
@@ -218,7 +218,7 @@ func (t *task) acceptRecord(overridden []resolver.Field) {
 	} else if load := t.findEarlierLoad(); load != nil {
 		t.result = NewResult(StatusWaiting, CodeTransferOrder, "the move %s is in a custody that the earlier load %s has "+
 			"ended; retract %[1]s, and run %[3]s",
-			position, t.FormatPosition(load.Index), resolver.FormatCommand(t.Latest, "--apply"))
+			position, t.formatPosition(load.Index), resolver.FormatCommand(t.Latest, "--apply"))
 	}
 }
 
@@ -245,7 +245,7 @@ func (t *task) describeFields(fields []resolver.Field) string {
 	for _, field := range fields {
 		parts = append(parts, fmt.Sprintf("%s %.80q", field, actual.GetField(field)))
 	}
-	return t.FormatPosition(t.record.Index) + " has " + strings.Join(parts, " and ")
+	return t.formatPosition(t.record.Index) + " has " + strings.Join(parts, " and ")
 }
 
 // countStatedFields returns how many of fields correction sets or clears.
@@ -278,8 +278,8 @@ func isProposalFor(record, target *custody.Record) bool {
 	return record.Operation.Kind == custody.KindCorrect && record.Output.Reference == target.Index
 }
 
-// FindProposal returns the company's last proposal to correct or reverse record, or nil.
-func (input *Input) FindProposal(record *custody.Record) *custody.Record {
+// findProposal returns the company's last proposal to correct or reverse record, or nil.
+func (input *Input) findProposal(record *custody.Record) *custody.Record {
 	target := input.findCorrectionTarget(record)
 	return input.FindNewest(func(next *custody.Record) bool {
 		return next.Origin == input.Company && next.Output.Action == custody.ActionCorrectionProposed &&
@@ -301,7 +301,7 @@ func (input *Input) findCorrectionTarget(record *custody.Record) *custody.Record
 
 func (t *task) newCorrection(target *custody.Record, values *resolver.Values) *nerovav1.CustodyOperation {
 	arguments := NewArguments(t.DryRun.Container.Number, values)
-	arguments.Reference = t.FormatPosition(target.Index)
+	arguments.Reference = t.formatPosition(target.Index)
 	switch giver, receiver := target.GetParties(); t.Company {
 	case giver:
 		arguments.Company = receiver

@@ -22,7 +22,7 @@ func (t *task) planCreation() {
 	} else {
 		t.createEntry()
 	}
-	if t.result == nil || t.result.Status != StatusWaiting || IsStanding(t.record) || t.Creator.IsAmendment() {
+	if t.result == nil || t.result.Status != StatusWaiting || isStanding(t.record) || t.Creator.IsAmendment() {
 		return
 	}
 	// A departure whose arrival is missing delays nothing, because that arrival may never be reported.
@@ -48,7 +48,7 @@ func (t *task) createEntry() {
 	}
 	arguments := NewArguments(t.DryRun.Container.Number, &t.Values)
 	if transfer := t.findLaterTransfer(); transfer != nil {
-		arguments.Reference = t.FormatPosition(transfer.Index)
+		arguments.Reference = t.formatPosition(transfer.Index)
 		t.planOperation(t.anchor, purposeCreate, custody.KindMovement, arguments)
 		return
 	}
@@ -96,17 +96,17 @@ func (t *task) checkWithdrawnEntry() {
 	case record == nil || t.anchor.Binding.IsWithdrawn:
 	case t.isAnnulled():
 		t.rejectWithdrawnMove(record, string(custody.StateAnnulled))
-	case IsStanding(record) || t.hasOtherReceiver() || (record.State == custody.StateExpired && t.Creator.IsMessage()):
+	case isStanding(record) || t.hasOtherReceiver() || (record.State == custody.StateExpired && t.Creator.IsMessage()):
 	case t.isReversedMovement():
 		t.holdUntilApplied(string(record.State), "the reversal %s has withdrawn its entry %s",
-			t.FormatPosition(record.ChangedBy), t.FormatPosition(record.Index))
+			t.formatPosition(record.ChangedBy), t.formatPosition(record.Index))
 	default:
 		t.rejectWithdrawnMove(record, string(record.State))
 	}
 }
 
 func (t *task) rejectWithdrawnMove(record *custody.Record, state string) {
-	t.holdUntilApplied(state, "its entry %s is %s", t.FormatPosition(record.Index), state)
+	t.holdUntilApplied(state, "its entry %s is %s", t.formatPosition(record.Index), state)
 	t.result.Status, t.isFinal = StatusRejected, record.State != custody.StateDeclined
 }
 
@@ -253,7 +253,7 @@ func (t *task) checkReceiver() {
 		t.rejectUnknownOperator()
 	case !t.hasOtherReceiver():
 	case isAdopted && !t.isForced() && !t.anchor.Binding.IsProposed:
-		t.holdUntilApplied(CodeDiffers, "the load %s has another receiver", t.FormatPosition(t.record.Index))
+		t.holdUntilApplied(CodeDiffers, "the load %s has another receiver", t.formatPosition(t.record.Index))
 	case t.runChecks((*task).checkLostCorrections):
 		t.withdrawRecord(t.anchor, t.record)
 	}

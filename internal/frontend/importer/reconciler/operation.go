@@ -114,7 +114,7 @@ func (input *Input) settlePendingOperation() (isRepeated bool, err error) {
 		return record.Index > pending.LastIndex && record.Origin == input.Company && isEntryOf(record, &sent, &values)
 	})
 	if record != nil {
-		input.CompleteOperation(record.Output.Action == custody.ActionCorrectionProposed, input.FormatPosition(record.Index))
+		input.CompleteOperation(record.Output.Action == custody.ActionCorrectionProposed, input.formatPosition(record.Index))
 		return false, nil
 	}
 	_, outcome, err := input.DryRun.Apply(input.Company, payload)
@@ -145,7 +145,7 @@ func (input *Input) CompleteOperation(isProposed bool, position string) {
 	input.Pending = nil
 	index := slices.IndexFunc(input.Entries, func(entry *Entry) bool { return entry.Fact.ID == pending.Fact })
 	entry := input.Entries[index]
-	binding, values := &entry.Binding, ConvertArguments(pending.Arguments)
+	binding, values := &entry.Binding, convertArguments(pending.Arguments)
 	switch {
 	case pending.Purpose == purposeClose:
 		binding.Amendment, binding.IsProposed = "", false
@@ -167,8 +167,8 @@ func (input *Input) CompleteOperation(isProposed bool, position string) {
 	}
 }
 
-// ConvertArguments returns the event fields of arguments.
-func ConvertArguments(arguments *nerovav1.CustodyOperation) resolver.Values {
+// convertArguments returns the event fields of arguments.
+func convertArguments(arguments *nerovav1.CustodyOperation) resolver.Values {
 	values := resolver.NewValues(&custody.Event{
 		Type: arguments.EventType, Location: arguments.Location, Seals: arguments.Seals, Remark: arguments.Remark,
 		OutsideParty: arguments.OutsideParty, Vessel: arguments.Vessel, Voyage: arguments.Voyage,

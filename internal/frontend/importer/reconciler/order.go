@@ -25,7 +25,7 @@ func (t *task) formatPlan(index uint64, isMatch func(*custody.Record) bool) stri
 			verb = "retract "
 		}
 		if record.Index > index && record.IsEffective && (t.isOwnMovement(record) || action.IsTransfer()) && isMatch(record) {
-			step := verb + t.FormatPosition(record.Index)
+			step := verb + t.formatPosition(record.Index)
 			if record.CorrectedBy != nil {
 				step += " (whose manual corrections you must repeat)"
 			}
@@ -46,7 +46,7 @@ func (t *task) formatPlan(index uint64, isMatch func(*custody.Record) bool) stri
 // awaitEntry holds the move until open, the company's own offer, request or proposal, has its answer.
 func (t *task) awaitEntry(open *custody.Record) {
 	t.result = NewResult(StatusWaiting, CodeMissingMove, "the row follows %s, which has no answer yet",
-		t.FormatPosition(open.Index))
+		t.formatPosition(open.Index))
 }
 
 // checkEarliestTime holds a move that is dated before the present custody. Rule version 1 would accept it.
@@ -63,7 +63,7 @@ func (t *task) checkEarliestTime() {
 	}
 	t.result = NewResult(StatusRejected, custody.CodeStaleEvent,
 		"the event time is before %s received the container in %s",
-		container.Holder, t.FormatPosition(container.HolderIndex))
+		container.Holder, t.formatPosition(container.HolderIndex))
 	if !t.Creator.IsMessage() {
 		return
 	}
@@ -97,7 +97,7 @@ func (t *task) checkEarlierMoves() {
 	case t.isReportOf("DISC"):
 		if arrival := t.findUnendedArrival(); arrival != nil {
 			t.holdUntilApplied(CodeMissingMove, "the ledger has no departure since the arrival %s",
-				t.FormatPosition(arrival.Index))
+				t.formatPosition(arrival.Index))
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (t *task) isOpenProposal(record *custody.Record) bool {
 // isLoadBefore reports whether record hands the company's container to a vessel before event.
 func (t *task) isLoadBefore(record *custody.Record, event *custody.Event) bool {
 	giver, _ := record.GetParties()
-	return giver == t.Company && record.Event.Type == "LOAD" && IsStanding(record) && isClearlyBefore(record, event)
+	return giver == t.Company && record.Event.Type == "LOAD" && isStanding(record) && isClearlyBefore(record, event)
 }
 
 // isClearlyBefore reports whether no difference of clocks, and no correction of its time, explains that transfer is
@@ -176,7 +176,7 @@ func (t *task) checkReversalOrder(transfer *custody.Record) {
 		return !t.isForced() || record.Output.Action.IsTransfer()
 	}); plan != "" {
 		t.result = NewResult(StatusWaiting, CodeTransferOrder, "later moves prevent the reversal of %s; %s",
-			t.FormatPosition(transfer.Index), plan)
+			t.formatPosition(transfer.Index), plan)
 	}
 }
 

@@ -375,12 +375,12 @@ func (t *task) awaitAnswer(open *custody.Record) {
 		reason = "the holder has not accepted yet"
 	}
 	t.result = &nerovav1.ImportResult{
-		Status: StatusWaiting, Action: open.Output.Action.String(), Position: t.FormatPosition(open.Index), Reason: reason,
+		Status: StatusWaiting, Action: open.Output.Action.String(), Position: t.formatPosition(open.Index), Reason: reason,
 	}
 }
 
-// FormatPosition returns the position of the shared entry at index.
-func (input *Input) FormatPosition(index uint64) string {
+// formatPosition returns the position of the shared entry at index.
+func (input *Input) formatPosition(index uint64) string {
 	return ledger.GetSharedPosition(input.Config, index).String()
 }
 
@@ -390,7 +390,7 @@ func (input *Input) parseIndex(position string) uint64 {
 		return 0
 	}
 	parsed, err := ledger.ParsePosition(position)
-	if err != nil || input.FormatPosition(parsed.Index) != position {
+	if err != nil || input.formatPosition(parsed.Index) != position {
 		return 0
 	}
 	return parsed.Index
