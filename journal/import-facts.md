@@ -32,6 +32,10 @@ in memory: 14,400 orders of five messages, half of them with interruptions.
   A move that still has an instant which an amendment took from another is now held.
 - **A repeated cancellation is always harmless.** With a reissue in the same minute it gives two results. The fold prefers the orders
   with the fewest repetitions.
+- **`--apply` can force every field.** It then reverted manual corrections that its reason had not named. It now sends only the sender's
+  new values, and restores the others only if there are none.
+- **A container converts in one transaction.** 4,000 move records took 2.5 MB, and 600 waiting records over 1,000 clauses. The head now
+  stores the next record to convert. Writing the pages before the head would have let two concurrent conversions mix theirs.
 - **A prefix scan for each container is cheap.** Each scan sorts the state's unflushed rows.
 
 ## Time
@@ -56,5 +60,5 @@ and 2.16 s now. The ratio of the medians is 1.13.
 Of 1,000 generated histories, 951 were right and none was silently wrong. The other 49 were held: 19 are ambiguous, and in 30 a transfer
 arrived after later moves.
 
-The importer did not shrink. It has about 5,700 lines, because sources, decisions and the conversion of old records are new, and
+The importer did not shrink. It has about 5,800 lines, because sources, decisions and the conversion of old records are new, and
 custody's ordering rules and the checks for a carrier's copy had to stay.
