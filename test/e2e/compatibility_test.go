@@ -54,6 +54,12 @@ type recordedResponse struct {
 	Version             uint64
 }
 
+func (r recordedResponse) parseIndex(t *testing.T) uint64 {
+	position, err := ledger.ParsePosition(r.Position)
+	require.NoError(t, err)
+	return position.Index
+}
+
 func newFixtureSpec(localEngine string) cluster.Spec {
 	return cluster.Spec{CompanyCount: 1, NodeCount: 1, LocalEngines: []string{localEngine}}
 }
@@ -180,8 +186,8 @@ func requireFlushBetween(t *testing.T, node *cluster.Node, responses fixtureResp
 	opened, err := storage.Open(vfs.Default, filepath.Join(node.DataDirectory, "ledger"),
 		storage.Options{Secret: ledger.NewSecret(secret)})
 	require.NoError(t, err)
-	require.Greater(t, opened.Private.GetSize(), responses.Flushed.Version)
-	require.LessOrEqual(t, opened.Private.GetSize(), responses.Tail.Version)
+	require.Greater(t, opened.Private.GetSize(), responses.Flushed.parseIndex(t))
+	require.LessOrEqual(t, opened.Private.GetSize(), responses.Tail.parseIndex(t))
 	require.NoError(t, opened.Close())
 	secondSegments, err := filepath.Glob(filepath.Join(node.DataDirectory, "ledger", "current", "*", "*1.segment"))
 	require.NoError(t, err)
