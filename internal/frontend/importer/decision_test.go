@@ -73,6 +73,12 @@ func testDecisions(t *testing.T, m *members) {
 		r.requireDecision(r.port, text, &options{Discard: true}, "COMMITTED")
 		require.Equal(r.t, []string{"08[]"}, r.listGateOuts())
 	})
+	m.runTripAtPort(t, "discarding a row names the copy that still states its move", func(r *trip) {
+		const text = "container,event_type,event_time,note\n#,GTOT,2026-07-02 08:00,"
+		r.importAll(text+"A", text+"B")
+		require.Contains(r.t, r.runPortCommand("import", "resolve", r.predictRow(r.port, text+"B").Fact, "--discard"),
+			r.predictRow(r.port, text+"A").Fact+" still states")
+	})
 	m.runTripAtPort(t, "invalid requests", func(r *trip) {
 		r.requireImportWith(r.port, "container,id\n#,2.02607E+11", &options{Identity: "column:id"}, "INVALID")
 		r.requireImportWith(r.port, "", &options{Resolve: r.number + "/0", Apply: true}, "INVALID")

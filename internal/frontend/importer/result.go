@@ -184,6 +184,11 @@ func (c *containerImport) setRowResults(
 				own.Status = reconciler.StatusSkipped
 			}
 			switch {
+			case IsSuccess(own.Status) && fact.Decision.IsDiscarded && !move.IsCancelled:
+				own.Reason = "the row is discarded, but " + move.Latest.ID + " still states the move"
+				if own.Status == reconciler.StatusSkipped {
+					own.Code = codeDiscarded
+				}
 			case own.Status != reconciler.StatusSkipped:
 			case fact.Decision.IsDiscarded:
 				own.Code = codeDiscarded

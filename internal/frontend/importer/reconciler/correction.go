@@ -208,7 +208,7 @@ func (t *task) acceptRecord(overridden []resolver.Field) {
 	t.result = &nerovav1.ImportResult{Status: StatusSkipped, Action: t.record.Output.Action.String(), Position: position}
 	if overridden != nil && t.record.CorrectedBy != nil && t.record.EventAccess.IsReadable() {
 		t.result.Code = CodeSuperseded
-		t.result.Reason = fmt.Sprintf("%s from a later correction; to restore the row's values, run %s",
+		t.result.Reason = fmt.Sprintf("%s from a later correction; to restore the imported values, run %s",
 			t.describeFields(overridden), resolver.FormatCommand(t.Latest, "--apply"))
 	}
 	if t.mayBeNextMove() {
