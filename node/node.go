@@ -79,6 +79,8 @@ type node struct {
 	generation  *generation.Core
 	// storedRestoreID is the result of config.ReadRestoreID.
 	storedRestoreID atomic.Uint64
+	// storedMinimumEpoch is the value in getMinimumEpochFile.
+	storedMinimumEpoch uint64
 	// lastCheckpoints holds the end of each removed company's last epoch.
 	lastCheckpoints atomic.Pointer[map[string]ledger.Checkpoint]
 
@@ -186,6 +188,7 @@ func (n *node) open() error {
 		return err
 	}
 	n.generation = generation.NewCore(time.Now(), n.service.GetProgress())
+	n.loadMinimumEpoch()
 	n.getBlockTime() // Steps are measured from the first reading.
 	n.loadQuotaDebt()
 	n.openReadiness(credentials)

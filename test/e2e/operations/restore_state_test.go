@@ -56,13 +56,19 @@ func TestEveryNodeOfARefusedInstallationIsSuperseded(t *testing.T) {
 	require.NoError(t, err)
 	followers := slices.DeleteFunc(slices.Clone(company.Nodes), func(node *cluster.Node) bool { return node == leader })
 	require.NoError(t, o.Kill(ctx, o.ListOtherNodes(followers)...))
-	for _, node := range followers {
-		waitUntil(t, node.Name+" refuses a linearizable read", func() bool {
-			response := getResponse(node, "/v1/containers/"+container+"?linearizable=true")
-			require.NotEqual(t, http.StatusOK, response.StatusCode)
-			return strings.Contains(response.Body, "superseded")
-		})
+	requireRefusals := func() {
+		for _, node := range followers {
+			waitUntil(t, node.Name+" refuses a linearizable read", func() bool {
+				response := getResponse(node, "/v1/containers/"+container+"?linearizable=true")
+				require.NotEqual(t, http.StatusOK, response.StatusCode)
+				return strings.Contains(response.Body, "superseded")
+			})
+		}
 	}
+	requireRefusals()
+	require.NoError(t, o.Stop(ctx, followers...))
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	requireRefusals()
 }
 
 func TestRolledBackNodeDoesNotReportItsApprovedRestoreAsUnapproved(t *testing.T) {
