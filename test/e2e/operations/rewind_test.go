@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // registerUnderLostID returns the response to a registration under the request id "lost".
@@ -125,6 +127,29 @@ func TestRejoinFromTheStoppedLedgerKeepsTheLastPrivateWrite(t *testing.T) {
 	require.NoError(t, o.StartAndWait(ctx, node))
 	o.requireOutput(holder, "12345", "record", "get", "booking")
 	o.requireOutput(holder, "not registered", "container", "show", lostContainer, "--local")
+}
+
+func TestCompanyThatJoinedFromAnAbandonedSnapshotKeepsItsRecords(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, participants := newTestContext(t), slices.Clone(o.Companies[:3])
+	added := admitCompany(t, o.Cluster, participants, "port2")
+	joinFromSnapshot(t, o.Cluster, added)
+	o.runAs(added, "record", "put", "booking", "12345")
+	o.runAs(added, "backup", "create", o.getPath(added.Name), "--config", added.Nodes[0].ConfigFile)
+	o.recoverFromBackups(3)
+	position := enactChange(t, o.Cluster, participants, "add-company", added.Files.GetPath(founding.MemberFileName))
+	for _, company := range participants {
+		waitForPosition(t, company, position)
+	}
+
+	node := added.Nodes[0]
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	output := tryAs(t, o.Cluster, added, "backup", "restore", "--config", node.ConfigFile, "--from", o.getPath(added.Name))
+	knownbug.ExpectFailure(t, func(recorder require.TestingT) {
+		require.NotContains(recorder, output, "cannot keep its records")
+		require.NoError(t, o.StartAndWait(ctx, node))
+		o.requireOutput(added, "12345", "record", "get", "booking")
+	})
 }
 
 // The private records of the rows outlast their shared entries.
