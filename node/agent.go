@@ -62,6 +62,7 @@ func (n *node) startAgent(term uint64) {
 	})
 	go n.readiness.Run(ctx)
 	go n.committer.SubmitClaims(ctx, n.service)
+	go n.committer.RequestIdlePoints(ctx, n.service)
 }
 
 func (n *node) stopAgent() {

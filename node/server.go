@@ -34,9 +34,9 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		Logger:            n.Logger,
 		WaitForCatchUp:    n.waitForCatchUp,
 		DescribeStaleness: n.describeStaleness,
-		GetCommittedTable: n.committer.GetTable,
-		ListSigningKeys:   n.listPublicSigningKeys,
-		Genesis:           n.Genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
+		GetCommittedTable: n.committer.GetTable, ReservePointRequest: n.committer.ReservePointRequest,
+		ListSigningKeys: n.listPublicSigningKeys,
+		Genesis:         n.Genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,6 +35,8 @@ const (
 
 var kinds = []commitment.Kind{commitment.KindTable, commitment.KindSnapshot}
 
+var errTableChanged = errors.New("the container table has changed since the certified point")
+
 // Divergence is a difference between a node's shared state and the certified one.
 type Divergence struct {
 	Own, Certified commitment.Claim
@@ -53,8 +56,12 @@ type Committer struct {
 	logger *slog.Logger
 	queues map[commitment.Kind]chan *sharedlane.Capture
 	pacer  pagePacer
+	// lastPointSize is the size of the last captured point of commitment.KindTable.
+	lastPointSize atomic.Uint64
 
 	mutex sync.Mutex
+	// lastPointTime is when that point was captured, or another was last requested.
+	lastPointTime time.Time
 	// results holds, for each kind, the last certified point and the later ones, oldest first.
 	results map[commitment.Kind][]result
 }
@@ -81,6 +88,9 @@ func NewCommitter(files *SnapshotFiles, logger *slog.Logger) *Committer {
 
 // AddCapture takes a capture from the shared lane, and never blocks.
 func (c *Committer) AddCapture(capture *sharedlane.Capture) {
+	if capture.Point.Kind == commitment.KindTable {
+		c.recordTablePoint(capture.Point.Size)
+	}
 	queue := c.queues[capture.Point.Kind]
 	if len(queue) == cap(queue) {
 		select {
@@ -141,7 +151,7 @@ func (c *Committer) HashCaptures(ctx context.Context) {
 					previous = computed
 					if err == nil {
 						c.updateResults(kind, 0, capture.Point.Size, computed)
-					} else if ctx.Err() == nil && !isCaptureClosed(err) {
+					} else if ctx.Err() == nil && !isCaptureClosed(err) && !errors.Is(err, errTableChanged) {
 						c.logger.Warn("hashing the shared state failed", "size", capture.Point.Size, "error", err)
 					}
 				case <-ctx.Done():
@@ -156,6 +166,9 @@ func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtabl
 	if capture.Point.Kind == commitment.KindTable {
 		c.pacer.start(rowtable.CountChangedPages(capture.Rows, previous))
 		tree, err := rowtable.BuildTree(capture.Rows, previous, c.pacer.hashPage)
+		if err == nil && capture.Expected != nil && capture.Expected.Digest != tree.GetRoot() {
+			err = errTableChanged
+		}
 		if err != nil {
 			capture.Close()
 			return result{}, err
@@ -210,6 +223,8 @@ func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Servi
 			c.updateResults(kind, certified.Size, math.MaxUint64)
 			if kind == commitment.KindSnapshot {
 				cleanup.Do(func() { c.removeUnusedSnapshots(source.GetProgress(), certified.Size) })
+			} else {
+				recaptureTable(ctx, source, certified)
 			}
 			results := c.listResults(kind)
 			if len(results) == 0 || results[0].claim.Size != certified.Size || results[0].claim == certified {

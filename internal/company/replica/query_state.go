@@ -139,3 +139,11 @@ func (q *Query) scanRows(start, end []byte, visit func(key, value []byte) bool) 
 	}
 	return cmp.Or(iterator.Close(), q.ctx.Err())
 }
+
+// RecaptureTable calls sharedlane.Lane.RecaptureTable.
+func (q *Query) RecaptureTable(expected commitment.Claim) {
+	defer q.finishRead()
+	if q.lockLane(contract.Shared) {
+		q.replica.shared.lane.RecaptureTable(expected)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"hash/maphash"
 	"math"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -46,6 +47,8 @@ type Lane struct {
 	position Position
 	// supportErr is set while position.Config activates a contract that the node lacks.
 	supportErr error
+	// capturedTableSize is the size of the last captured point of the container table.
+	capturedTableSize atomic.Uint64
 	// lock is a readers-writer lock whose readers can give up, because a contract may never return.
 	lock *semaphore.Weighted
 }

@@ -23,6 +23,8 @@ type Capture struct {
 	// Position and View, which holds the other rows, are set for commitment.KindSnapshot.
 	Position Position
 	View     *state.View
+	// Expected is set if Rows was captured after Point. Rows is that point's table only if it has this digest.
+	Expected *commitment.Claim
 
 	isClosed atomic.Bool
 }
@@ -31,8 +33,20 @@ func (l *Lane) captureState(point commitment.Point) *Capture {
 	capture := &Capture{Point: point, Rows: l.writer.State.GetResidentTable().TakeSnapshot()}
 	if point.Kind == commitment.KindSnapshot {
 		capture.Position, capture.View = l.GetPosition(), l.NewView()
+	} else {
+		l.capturedTableSize.Store(point.Size)
 	}
 	return capture
+}
+
+// RecaptureTable passes the current container table to Options.HandleCapture as that of expected, unless the lane has
+// captured that point or a later one since Open.
+func (l *Lane) RecaptureTable(expected commitment.Claim) {
+	if l.capturedTableSize.Load() < expected.Size {
+		capture := l.captureState(expected.Point)
+		capture.Expected = &expected
+		l.options.HandleCapture(capture)
+	}
 }
 
 // Close releases the captured state, and makes a running WriteSnapshot fail.

@@ -81,3 +81,25 @@ func TestOnlyAWriteCredentialRenewsTheTimeOfAHistoryReceipt(t *testing.T) {
 	require.Eventually(t, func() bool { return countBatchesAfterReceipt(company.Profile.Token) > initialCount },
 		clustertest.Timeout, 100*time.Millisecond)
 }
+
+func TestReadCredentialRequestsAtMostOnePointInATableInterval(t *testing.T) {
+	t.Parallel()
+	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 2}).Companies[0]
+	sender, arguments := clustertest.NewClient(t, company), &client.Custody{Container: "CSQU3054383"}
+	clustertest.Commit(t, sender, client.Register(arguments))
+	readToken, err := token.Issue(company.Files.GetPath(founding.TokensFileName),
+		token.Grant{Name: "reader", Level: token.LevelRead})
+	require.NoError(t, err)
+	startTime, batchCount := time.Now(), 0
+	for round := range 3 {
+		position := clustertest.Commit(t, sender, client.Movement(arguments)).Position
+		path := "/v1/receipt?container=" + arguments.Container + "&minimum_position=" + position
+		initialCount := countEmptyBatches(t, sender)
+		require.Eventually(t, func() bool {
+			return clustertest.RequestHTTP(t, company.Nodes[round%2], readToken, path, "").StatusCode == http.StatusOK
+		}, clustertest.Timeout, 100*time.Millisecond)
+		batchCount += countEmptyBatches(t, sender) - initialCount
+	}
+	// A slow machine only raises the limit.
+	require.LessOrEqual(t, batchCount, len(company.Nodes)*(1+int(time.Since(startTime)/commitment.TableInterval)))
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
@@ -43,6 +44,8 @@ type historyProver struct {
 	api       *ledgerAPI
 	container string
 	startTime time.Time
+	// canWrite reports that the credential and the company may send shared writes.
+	canWrite bool
 	// lastIndex is the container's latest entry at the first attempt. A busy container would never be covered
 	// otherwise.
 	lastIndex uint64
@@ -53,13 +56,22 @@ type historyProver struct {
 }
 
 // getHistoryReceipt asks the consortium to certify the container table, unless a recent one includes the container's
-// latest entry. For a credential of level read, a table of any age suffices, so that repeated calls write nothing.
+// latest entry. For a credential of level read, a table of any age suffices, and it requests a point only if the writes
+// open none within attest.IdlePointInterval.
 func (a *ledgerAPI) getHistoryReceipt(
 	ctx context.Context, request *nerovav1.GetReceiptRequest,
 ) (*nerovav1.Receipt, error) {
-	history := historyProver{api: a, container: request.Container, startTime: time.Now()}
+	isVoter := a.service.GetProgress().Keyring.Config.FindMember(a.options.Company) >= 0
+	history := historyProver{
+		api: a, container: request.Container, startTime: time.Now(),
+		canWrite: isVoter && getCredential(ctx).checkLevel(token.LevelWrite) == nil,
+	}
+	timeout := commitmentTimeout
+	if !history.canWrite {
+		timeout += attest.IdlePointInterval
+	}
 	prove := func(query *replica.Query) (*receipt.Receipt, error) { return history.prove(ctx, query) }
-	waitContext, cancel := context.WithTimeout(ctx, commitmentTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		history.needsPoint = false
@@ -72,7 +84,9 @@ func (a *ledgerAPI) getHistoryReceipt(
 				return nil, convertError(err)
 			}
 		}
-		a.pointRequests.request(a.lifetime, a.preparer)
+		if history.canWrite || isVoter && a.options.ReservePointRequest(attest.IdlePointInterval) {
+			a.pointRequests.request(a.lifetime, a.preparer)
+		}
 		select {
 		case <-time.After(commitmentPollInterval):
 		case <-waitContext.Done():
@@ -107,7 +121,7 @@ func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*recei
 		return nil, err
 	}
 	isOld := certified.Size > 0 && h.startTime.Sub(time.UnixMilli(certified.Time)) > maxCommitmentAge
-	if isOld && time.Since(h.startTime) < refreshTimeout && getCredential(ctx).checkLevel(token.LevelWrite) == nil {
+	if isOld && time.Since(h.startTime) < refreshTimeout && h.canWrite {
 		h.needsPoint = true
 		return nil, prover.ErrNoCommitment
 	}

@@ -64,6 +64,8 @@ type Options struct {
 	// LoadEncryptionKeys is groupkey.Opener.LoadKeys.
 	LoadEncryptionKeys func() []*ecdh.PrivateKey
 	GetCommittedTable  prover.TableFunc
+	// ReservePointRequest is attest.Committer.ReservePointRequest.
+	ReservePointRequest func(interval time.Duration) bool
 	// ListSigningKeys returns the signing keys that the node may use. It may be nil.
 	ListSigningKeys func() []ed25519.PublicKey
 	// TLSConfig supplies the node's certificate, and VerifyConnection for client certificates.
