@@ -49,6 +49,8 @@ type Description struct {
 	Source string `json:"source,omitempty"`
 	// DamagedSegmentDigests has the SHA-256 of each sealed segment's file with a block that no reachable node had intact.
 	DamagedSegmentDigests []string `json:"damaged_segment_digests,omitempty"`
+	// LostSegmentCount is the number of archived segments that Verify could not read.
+	LostSegmentCount int `json:"lost_segment_count,omitempty"`
 }
 
 // Create copies the company's ledger from its running nodes to directory,

@@ -45,7 +45,7 @@ func (s *settings) openArchiveCopy(
 	if err != nil {
 		return nil, Description{}, err
 	}
-	options := s.GetStorageOptions()
+	options := s.getCopyOptions()
 	options.SharedPrefix = sharedPrefix
 	source.Result, err = repository.Restore(ctx, source.Target, continuous.Destination{
 		FS: s.FS, Directory: directory, Storage: options, Replica: s.GetReplicaOptions(directory, options), Logger: s.Logger,

@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
@@ -28,6 +29,8 @@ type RestoreOptions struct {
 	Directory string
 	// Archive, unless nil, replaces Directory. Only the first node uses it.
 	Archive *ArchiveSource
+	// AcceptsLostSegments continues although archived segments are unreadable.
+	AcceptsLostSegments bool
 	// HasNoBackup starts the company with no private records. It replays the shared chain, for which another founder
 	// must still be a member.
 	HasNoBackup bool
@@ -50,6 +53,7 @@ func Restore(ctx context.Context, options RestoreOptions) (id consortium.Restore
 	if err != nil {
 		return 0, err
 	}
+	s.acceptsLostSegments = options.AcceptsLostSegments
 	firstNode := slices.Min(slices.Collect(maps.Keys(s.Config.GetPeerAddresses())))
 	if err := options.checkForNode(s.Config.Name, firstNode); err != nil {
 		return 0, err
@@ -142,8 +146,32 @@ func (j *restoreJob) stageBackup(ctx context.Context) (consortium.RestoreID, err
 			return 0, err
 		}
 	}
+	if err := j.checkRemovedPeers(list); err != nil {
+		return 0, err
+	}
 	list.Generation, list.RestoreTime, list.RetiredKeys = id.GetGeneration(), time.Now().UTC(), nil
 	return id, revocation.WriteList(j.FS, j.stagingDirectory, list)
+}
+
+// checkRemovedPeers fails if list revokes this node's certificate, because no other node would then copy its ledger.
+// It only warns of another removed peer, whose certificate may be a later one.
+func (j *restoreJob) checkRemovedPeers(list revocation.List) error {
+	for name := range j.Config.GetPeerAddresses() {
+		if _, wasRemoved := list.RemovalTimes[name]; wasRemoved && name != j.Config.Name {
+			j.Logger.Warn("peers lists a removed node, which is refused unless its certificate was renewed since", "peer", name)
+		}
+	}
+	removalTime, wasRemoved := list.RemovalTimes[j.Config.Name]
+	if !wasRemoved {
+		return nil
+	}
+	credentials, err := j.Config.LoadCredentials(j.Logger)
+	if err == nil && pki.GetIssueTime(credentials.GetCertificate().Leaf).Before(removalTime) {
+		err = fmt.Errorf("node %s was removed at %s, which revoked its certificate; delete it from peers in every "+
+			`node.toml and restore the node that then sorts first, or else run "nerova company renew"`,
+			j.Config.Name, removalTime.UTC().Format(time.RFC3339))
+	}
+	return err
 }
 
 // openStagedLedger opens a copy of the backup, or a new ledger if backupDirectory is "".

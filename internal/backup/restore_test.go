@@ -4,12 +4,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/assembly/assemblytest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/config"
 )
 
@@ -81,4 +83,18 @@ func TestOnlyTheOtherNodesTakeARestoreID(t *testing.T) {
 	for _, options := range []RestoreOptions{{RestoreID: id}, {Generation: 3}, {RestoreID: id, Generation: 2}} {
 		require.NoError(t, options.checkForNode("node2", "node1"))
 	}
+}
+
+func TestRestoreRefusesAFirstNodeWhoseCertificateIsRevoked(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	options := RestoreOptions{ConfigFile: s.Config.File, Directory: assemblytest.CreateLedger(t, s.Settings)}
+	restoreAfterRemoval := func(removalTime time.Time) error {
+		list := revocation.List{RemovalTimes: map[string]time.Time{s.Config.Name: removalTime}}
+		require.NoError(t, revocation.WriteList(s.FS, options.Directory, list))
+		_, err := Restore(t.Context(), options)
+		return err
+	}
+	require.ErrorContains(t, restoreAfterRemoval(time.Now().Add(time.Minute)), "delete it from peers")
+	require.NoDirExists(t, s.GetLogDirectory())
+	require.NoError(t, restoreAfterRemoval(time.Now().Add(-24*time.Hour)), "the certificate is newer than the removal")
 }

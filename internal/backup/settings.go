@@ -2,13 +2,34 @@
 package backup
 
 import (
+	"sync"
+
 	"github.com/nerova-freight/ledger/internal/assembly"
+	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // settings is the configuration of the node whose credentials and directories a command uses.
-type settings struct{ *assembly.Settings }
+type settings struct {
+	*assembly.Settings
+	// acceptsLostSegments lets a copy of a backup lack archived segments, which lostSegments then has as its keys.
+	acceptsLostSegments bool
+	lostSegments        sync.Map
+}
 
 func loadSettings(configFile string, extensions assembly.Extensions) (*settings, error) {
 	loaded, err := assembly.LoadSettings(configFile, extensions)
-	return &settings{loaded}, err
+	return &settings{Settings: loaded}, err
+}
+
+// getCopyOptions returns the storage options with which a backup is copied and verified.
+func (s *settings) getCopyOptions() storage.Options {
+	options := s.GetStorageOptions()
+	if s.acceptsLostSegments {
+		options.OnLostSegment = func(id storage.ChainID, number uint64, cause error) {
+			s.lostSegments.Store([2]uint64{uint64(id), number}, nil)
+			s.Logger.Error("a segment is lost, and its entries stay unreadable",
+				"chain", id.String(), "segment", number, "error", cause)
+		}
+	}
+	return options
 }

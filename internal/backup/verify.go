@@ -28,6 +28,8 @@ type VerifyOptions struct {
 	Directory string
 	// Archive, unless nil, replaces Directory.
 	Archive *ArchiveSource
+	// AcceptsLostSegments continues although archived segments are unreadable.
+	AcceptsLostSegments bool
 	// WorkDirectory holds a temporary copy of the backup. The default is the parent of Directory, or else the current
 	// directory.
 	WorkDirectory string
@@ -47,6 +49,7 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 	if err != nil {
 		return backup, err
 	}
+	s.acceptsLostSegments = options.AcceptsLostSegments
 	if options.VisitEntry != nil && storage.IsDiscarded(s.FS, options.Directory) {
 		return backup, storage.SalvagePrivateEntries(ctx, s.FS, options.Directory, options.FirstIndex, options.visitEncoded)
 	}
@@ -69,6 +72,9 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 	}
 	if err != nil {
 		return backup, err
+	}
+	for range s.lostSegments.Range {
+		backup.LostSegmentCount++
 	}
 	if options.ShouldAudit {
 		err = history.connectSources(s, restored)
@@ -144,7 +150,7 @@ func (s *settings) openBackupCopy(
 func (s *settings) cloneLedger(
 	ctx context.Context, source, directory string, listed Description,
 ) (hasLostRows bool, _ error) {
-	options := s.GetStorageOptions()
+	options := s.getCopyOptions()
 	options.DamagedSegmentDigests = listed.DamagedSegmentDigests
 	reportDamage := func(id storage.ChainID, number uint64, cause error) {
 		s.Logger.Error("a segment has lost a block, whose entries stay unreadable; another node's ledger may have it",

@@ -15,7 +15,7 @@ import (
 )
 
 func createTestSettings(t *testing.T, nodeNames ...string) *settings {
-	return &settings{assemblytest.CreateSettings(t, nodeNames...)}
+	return &settings{Settings: assemblytest.CreateSettings(t, nodeNames...)}
 }
 
 func TestAuditOfABackupExecutesItsWovenBlocks(t *testing.T) {

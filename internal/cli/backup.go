@@ -78,7 +78,9 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 				if options.Archive != nil {
 					subject = "The continuous backup up to " + continuous.FormatTime(description.Time)
 				}
-				if len(description.DamagedSegmentDigests) > 0 {
+				if description.LostSegmentCount > 0 {
+					condition = fmt.Sprintf("lacks %d of its archived segments", description.LostSegmentCount)
+				} else if len(description.DamagedSegmentDigests) > 0 {
 					condition = "lacks only the blocks that no reachable node had"
 				}
 				fmt.Fprintf(output, "%s %s, and %s can be restored from it.\n", subject, condition, description.Company)
@@ -87,7 +89,7 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 		},
 	}
 	addVerifyFlags(command, &options)
-	archive.addFlags(command)
+	archive.addFlags(command, &options.AcceptsLostSegments)
 	command.Flags().BoolVar(&options.ShouldAudit, "audit", false,
 		"also execute every entry again, archived ones included, and compare the state")
 	return command
@@ -139,7 +141,7 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 	addRestoreIDFlag(command, &options.RestoreID, "on the other nodes, the `ID` that the first node has printed")
 	command.Flags().BoolVar(&options.HasNoBackup, "without-backup", false,
 		"in place of --from, if no backup exists: start with no private records, and replay the shared chain")
-	archive.addFlags(command)
+	archive.addFlags(command, &options.AcceptsLostSegments)
 	command.MarkFlagsMutuallyExclusive("from", "from-archive", "without-backup")
 	requireFlags(command, "config")
 	return command

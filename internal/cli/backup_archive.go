@@ -21,21 +21,21 @@ type archiveFlags struct {
 	source     backup.ArchiveSource
 }
 
-func (f *archiveFlags) addFlags(command *cobra.Command) {
+func (f *archiveFlags) addFlags(command *cobra.Command, acceptsLostSegments *bool) {
 	flags := command.Flags()
 	flags.BoolVar(&f.isSelected, "from-archive", false, "use the continuous backup in the node's archive")
 	flags.StringVar(&f.until, "until", "",
 		"with --from-archive, leave out the writes after `TIME`, such as 2026-03-01T14:30:00Z")
 	flags.StringVar(&f.source.Target.TimelineID, "timeline", "",
 		"with --from-archive, the `ID` of a timeline that \"nerova backup list\" prints (default: the latest)")
-	flags.BoolVar(&f.source.Target.AcceptsLostSegments, "accept-lost-segments", false,
-		"with --from-archive, go on although a sealed segment is missing or corrupt")
+	flags.BoolVar(acceptsLostSegments, "accept-lost-segments", false,
+		"go on although an archived segment is missing or corrupt")
 }
 
 // parseSource returns nil without --from-archive.
 func (f *archiveFlags) parseSource(command *cobra.Command) (_ *backup.ArchiveSource, err error) {
 	if !f.isSelected {
-		for _, name := range []string{"until", "timeline", "accept-lost-segments"} {
+		for _, name := range []string{"until", "timeline"} {
 			if command.Flags().Changed(name) {
 				err = fmt.Errorf("--%s requires --from-archive", name)
 			}

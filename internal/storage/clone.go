@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,7 +48,8 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 		return err
 	}
 	return errors.Join(opened.verifyState(ctx), verifyChain(ctx, opened, PrivateChain, options),
-		verifyChain(ctx, opened, SharedChain, options), opened.Close(), durable.SyncDirectory(fs, directory))
+		verifyChain(ctx, opened, SharedChain, options), opened.checkArchivedSegments(ctx, options),
+		opened.Close(), durable.SyncDirectory(fs, directory))
 }
 
 // verifyState checks the digest of every state file, and repairs those that parity can.
@@ -64,7 +64,7 @@ func (s *Storage) verifyState(ctx context.Context) error {
 	return nil
 }
 
-// verifyChain verifies the whole catalog, the local segments and the last archived one.
+// verifyChain verifies the whole catalog and the local segments.
 func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Options) error {
 	source := opened.GetChain(id)
 	sizes, err := source.ListLocalSegments()
@@ -72,13 +72,12 @@ func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Optio
 		return err
 	}
 	end := source.GetDurableSegmentCount()
-	firstLocal := slices.Min(append(slices.Collect(maps.Keys(sizes)), end))
 	for number := range end {
 		segment, err := source.GetSegment(number)
 		if err != nil {
 			return err
 		}
-		if number+1 < firstLocal {
+		if _, isLocal := sizes[number]; !isLocal {
 			continue
 		}
 		file, err := source.OpenSegment(ctx, segment)

@@ -39,6 +39,7 @@ func CloneDiscarded(
 	if err != nil {
 		return err
 	}
+	options.IsLostAtSource = func(ChainID, uint64) bool { return options.OnLostSegment != nil }
 	incoming, err := BeginIncoming(ctx, fs, directory, original.Inventory, options)
 	if err == nil {
 		err = incoming.copyLocalSegments(ctx)
@@ -54,7 +55,10 @@ func CloneDiscarded(
 	if err != nil {
 		return err
 	}
-	return errors.Join(Install(fs, directory), fs.RemoveAll(to.getPath(copyName)))
+	if err := errors.Join(Install(fs, directory), fs.RemoveAll(to.getPath(copyName))); err != nil {
+		return err
+	}
+	return CheckArchivedSegments(ctx, fs, directory, options)
 }
 
 func (i *Incoming) copyLocalSegments(ctx context.Context) (err error) {

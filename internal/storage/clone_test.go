@@ -25,6 +25,15 @@ func (a directoryArchive) OpenSegment(_ context.Context, segment chain.Segment) 
 	return chain.OpenFile(a.fs, fmt.Sprintf("archive/%010d.segment", segment.Number))
 }
 
+func (a directoryArchive) VerifyCopy(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
+	file, err := a.OpenSegment(ctx, segment)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return source.VerifySegment(chain.NewSegmentReader(ctx, file), segment)
+}
+
 func TestCloneChecksTheCatalogRecordsOfArchivedSegments(t *testing.T) {
 	fs, options := vfs.NewMem(), storagetest.GetOptions()
 	options.Archives[storage.PrivateChain] = directoryArchive{fs: fs}

@@ -50,7 +50,7 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 		}
 		incoming.chains[id], err = chain.BeginCopy(fs, incoming.layout.getChainPath(incomingName, id),
 			inventory.Manifest.Marks[id], inventory.listSegments(id), options.GetSalt(id))
-		incoming.firstLocal[id] = countSkippedSegments(ctx, options.Archives[id], inventory.Segments[id], options.RecentBytes)
+		incoming.firstLocal[id] = countSkippedSegments(ctx, id, inventory.Segments[id], options)
 		if err != nil {
 			return nil, fmt.Errorf("%s chain: %w", id, err)
 		}
@@ -75,8 +75,8 @@ const archiveQueryTimeout = 3 * time.Second
 
 // countSkippedSegments returns how many leading segments the copy leaves to archive. Segments are archived in order,
 // so the last of them stands for all.
-func countSkippedSegments(ctx context.Context, archive chain.Archive, segments []SegmentSize,
-	recentBytes int64) uint64 {
+func countSkippedSegments(ctx context.Context, id ChainID, segments []SegmentSize, options Options) uint64 {
+	archive, recentBytes := options.Archives[id], options.RecentBytes
 	if archive == nil {
 		return 0
 	}
@@ -87,7 +87,8 @@ func countSkippedSegments(ctx context.Context, archive chain.Archive, segments [
 		movedCount++
 	}
 	// While the archive is down, the source could not supply the segments that it has moved there either.
-	if movedCount > 0 && errors.Is(archive.FindSegment(ctx, segments[movedCount-1].Segment), chain.ErrNotArchived) {
+	if movedCount > 0 && errors.Is(archive.FindSegment(ctx, segments[movedCount-1].Segment), chain.ErrNotArchived) &&
+		(options.IsLostAtSource == nil || !options.IsLostAtSource(id, segments[movedCount-1].Number)) {
 		return 0
 	}
 	older := segments[movedCount:]

@@ -73,6 +73,10 @@ type Options struct {
 	DamagedSegmentDigests []string
 	// OnSegmentDamage is called when a segment or its catalog record is found damaged. It must not block.
 	OnSegmentDamage func(id ChainID, number uint64, cause error)
+	// OnLostSegment, unless nil, lets CheckArchivedSegments accept an unreadable segment. Calls can be concurrent.
+	OnLostSegment func(id ChainID, number uint64, cause error)
+	// IsLostAtSource, unless nil, reports whether the source of BeginIncoming lacks an archived segment too.
+	IsLostAtSource func(id ChainID, number uint64) bool
 }
 
 // GetSalt returns the salt function of a chain.

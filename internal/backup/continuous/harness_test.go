@@ -98,6 +98,8 @@ type testCompany struct {
 	options    replica.Options
 	repository *Repository
 	writeCount int
+	// onLostSegment is storage.Options.OnLostSegment.
+	onLostSegment func(storage.ChainID, uint64, error)
 	// revocations is the list of every node.
 	revocations atomic.Pointer[revocation.List]
 }
@@ -132,6 +134,7 @@ func (c *testCompany) newRepository(store archive.Store) *Repository {
 func (c *testCompany) newDestination() Destination {
 	options := storage.Options{
 		Secret: c.options.Secret, SegmentBytes: 64 << 10, State: state.Options{DisableBackgroundWork: true},
+		OnLostSegment: c.onLostSegment,
 	}
 	for id, segments := range c.repository.segments {
 		options.Archives[id] = segments
@@ -165,6 +168,12 @@ type write struct {
 }
 
 func (c *testCompany) startNode(role companylog.Role, log ...write) *testNode {
+	node := c.newNode(role, log)
+	c.startUploader(node)
+	return node
+}
+
+func (c *testCompany) newNode(role companylog.Role, log []write) *testNode {
 	node := &testNode{replica: c.openReplica(c.newDestination()), store: &faultyStore{Store: c.store}, fs: vfs.NewMem()}
 	require.NoError(c, node.replica.ActivateLatestRules())
 	node.Node = continuoustest.NewNode(node.replica)
@@ -172,7 +181,6 @@ func (c *testCompany) startNode(role companylog.Role, log ...write) *testNode {
 	for _, written := range log {
 		require.NoError(c, node.CommitEntry(written.data))
 	}
-	c.startUploader(node)
 	return node
 }
 
@@ -196,7 +204,12 @@ func (c *testCompany) startUploader(node *testNode) {
 
 // startRestoredNode returns a leader that has the state after writes, and whose log continues no archived object.
 func (c *testCompany) startRestoredNode(writes ...write) *testNode {
-	return c.startNode(companylog.RoleLeader, append([]write{{}}, writes...)...)
+	node := c.newNode(companylog.RoleLeader, append([]write{{}}, writes...))
+	// The virtual clock starts in 2000, and generations follow only a time from 2026 on.
+	seed := replica.LineageSeed{Nonce: 2, Time: time.Now().AddDate(27, 0, 0)}
+	require.NoError(c, node.replica.StartGeneration(uint64(len(writes)+1), seed))
+	c.startUploader(node)
+	return node
 }
 
 // commitWrites commits count puts on nodes, and lets interval pass after each. Eight of them fill a segment.

@@ -76,6 +76,7 @@ func (u *Uploader) maintainRepository(ctx context.Context, state uploaderState) 
 		}
 		u.updateState(recordBase)
 		c.bases, c.addedBase = append(c.bases, base), base // It may share a file with an expired one.
+		defer u.scrubSegments(ctx, base.time)              // After the pruning, whose catalog would otherwise be stale.
 	}
 	if u.Log.Status().Role == companylog.RoleLeader {
 		if err = u.Repository.pruneObjects(ctx, c, current, u.Retention); err != nil && ctx.Err() == nil {

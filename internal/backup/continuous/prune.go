@@ -16,7 +16,7 @@ const minBaseCount = 2
 // Base backups go first, so an interrupted call leaves only objects that nothing refers to.
 func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timeline, retention time.Duration) error {
 	var err error
-	if current.originTime, err = r.readOriginTime(ctx, current); err != nil {
+	if current.ancestry, err = r.readAncestry(ctx, current); err != nil {
 		return err
 	}
 	// Either clock may be ahead.

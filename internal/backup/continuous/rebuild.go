@@ -49,10 +49,8 @@ func (b *Rebuilder) RebuildState(ctx context.Context, target *storage.Rebuild) e
 func (b *Rebuilder) rebuildFromTimeline(ctx context.Context, target *storage.Rebuild, timeline Timeline) error {
 	var flushed storage.Manifest
 	flushed.Metadata[storage.PrivateChain] = target.GetLane(storage.PrivateChain).GetMetadata()
-	job := restoreJob{
-		Repository: b.Repository, Destination: b.Destination, target: Target{AcceptsLostSegments: true},
-		maxIndex: replica.GetFlushedIndex(&flushed),
-	}
+	job := restoreJob{Repository: b.Repository, Destination: b.Destination, maxIndex: replica.GetFlushedIndex(&flushed)}
+	job.Storage.OnLostSegment = func(storage.ChainID, uint64, error) {} // Only the state is needed.
 	job.Logger.Warn("no node has some rows of the state; computing them from the archive", "timeline", timeline.ID)
 	if err := job.restoreTimeline(ctx, timeline); err != nil {
 		return err

@@ -12,16 +12,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
-
-// verifiedSegmentCount is how many of a chain's newest sealed segments a restore reads. It only looks the others up.
-const verifiedSegmentCount = 16
 
 // Destination is where a ledger is restored.
 type Destination struct {
@@ -135,39 +131,9 @@ func (j *restoreJob) downloadBase(ctx context.Context, base baseBackup) error {
 	if err := storage.Install(j.FS, j.Directory); err != nil {
 		return err
 	}
-	return j.checkSealedSegments(ctx, inventory)
+	return storage.CheckArchivedSegments(ctx, j.FS, j.Directory, j.Storage)
 }
 
 func (j *restoreJob) openStorage() (*storage.Storage, error) {
 	return storage.Open(j.FS, j.Directory, j.Storage)
-}
-
-func (j *restoreJob) checkSealedSegments(ctx context.Context, inventory *storage.Inventory) error {
-	opened, err := j.openStorage()
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequests)
-	for _, id := range storage.ChainIDs {
-		for number, segment := range inventory.Segments[id] {
-			group.Go(func() error {
-				err := j.segments[id].FindSegment(ctx, segment.Segment)
-				if err == nil && number+verifiedSegmentCount >= len(inventory.Segments[id]) {
-					err = j.segments[id].VerifyCopy(ctx, opened.GetChain(id), segment.Segment)
-				}
-				if !errors.Is(err, storage.ErrDamaged) {
-					return err
-				}
-				if !j.target.AcceptsLostSegments {
-					return fmt.Errorf("segment %d of the %s chain: %w; --accept-lost-segments restores the other entries",
-						number, id, err)
-				}
-				j.Logger.Error("a segment is lost, and its entries stay unreadable",
-					"chain", id.String(), "segment", number, "error", err)
-				return nil
-			})
-		}
-	}
-	return errors.Join(group.Wait(), opened.Close())
 }

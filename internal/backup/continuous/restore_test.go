@@ -59,6 +59,35 @@ func TestOperatorChoosesAmongTheBranchesOfARollback(t *testing.T) {
 	})
 }
 
+func TestRollbackToBeforeEveryBaseBackupIsNotTheDefault(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		writes := c.commitWrites(20, testRetention/10, node)
+		node.stop()
+		node = c.startNode(leader, writes[0])
+		c.commitWrites(25, testBaseInterval/20, node) // Its next base backup has more entries than the lost history.
+		node.stop()
+		lostID := c.listTimelines()[0].ID
+		_, _, err := c.restoreLedger(Target{})
+		require.ErrorContains(c, err, "--timeline among "+lostID)
+		c.requireRestoreEndsWith(getLast(writes), Target{TimelineID: lostID})
+		c.requireRestoreEndsWith(getLast(c.commitWrites(3, time.Second, c.startRestoredNode(writes...))), Target{})
+	})
+}
+
+func TestBaseBackupReplacesACorruptArchivedSegment(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		c.commitWrites(20, testBaseInterval/10, node)
+		path := c.listPaths("private")[0]
+		contents := c.readFile(path)
+		contents[len(contents)/2] ^= 1
+		require.NoError(c, durable.WriteBytes(c.store.FS, path, contents))
+		c.requireRestoreEndsWith(getLast(c.commitWrites(10, testBaseInterval/2, node)), Target{})
+		require.NoError(c, node.uploader.GetStatus().Err)
+	})
+}
+
 func TestTimelineOfARestoredLedgerIsTheDefault(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {
 		node := c.startNode(leader)
@@ -165,7 +194,8 @@ func TestLostSegmentNeedsTheOperatorsConsent(t *testing.T) {
 		require.NoError(c, c.store.FS.Remove(getLast(c.listPaths("private"))))
 		_, _, err := c.restoreLedger(Target{})
 		require.ErrorContains(c, err, "--accept-lost-segments")
-		c.requireRestoreEndsWith(last, Target{AcceptsLostSegments: true})
+		c.onLostSegment = func(storage.ChainID, uint64, error) {}
+		c.requireRestoreEndsWith(last, Target{})
 	})
 }
 

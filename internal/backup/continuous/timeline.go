@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // maxGapEntryCount tells a gap in one log from a restore, whose log starts at a multiple of 2^44.
@@ -28,24 +30,51 @@ type Timeline struct {
 	bases []baseBackup
 	// nextEdges leads to end from each earlier point.
 	nextEdges map[point]edge
-	// originTime is when its ledger was empty. It is set by readOriginTime.
-	originTime time.Time
+	ancestry
+}
+
+// ancestry describes the private chain in a timeline's newest intact base backup.
+type ancestry struct {
+	// originTime is when the ledger was empty.
+	originTime  time.Time
+	lineages    ledger.Lineages
+	privateSize uint64
+}
+
+// isRollbackOf reports whether a lacks entries of other, and no later restore has discarded them on purpose.
+func (a ancestry) isRollbackOf(other ancestry) bool {
+	hasAllEntries := other.privateSize == 0 || a.privateSize >= other.privateSize &&
+		a.lineages.FindByIndex(other.privateSize-1).Generation == other.lineages.GetLast().Generation
+	return !hasAllEntries && a.getLastRestoreGeneration() <= other.getLastRestoreGeneration()
+}
+
+// getLastRestoreGeneration returns 0 for a ledger that was never restored. Generations follow the clock.
+func (a ancestry) getLastRestoreGeneration() uint64 {
+	for _, lineage := range slices.Backward(a.lineages) {
+		if lineage.IsRestore {
+			return lineage.Generation
+		}
+	}
+	return 0
 }
 
 // canSupersede reports whether t can replace other as the default, and expire it. A ledger that has started empty after
 // that of other, as at a second bootstrap, holds none of its writes.
 func (t Timeline) canSupersede(other Timeline) bool { return !t.originTime.After(other.originTime) }
 
-// readOriginTime returns timeline.End, an upper bound, if no intact base backup has the time.
-func (r *Repository) readOriginTime(ctx context.Context, timeline Timeline) (time.Time, error) {
+// readAncestry takes timeline.End, an upper bound, as the origin time if no intact base backup has that.
+func (r *Repository) readAncestry(ctx context.Context, timeline Timeline) (ancestry, error) {
 	for _, base := range slices.Backward(timeline.bases) {
 		if manifest, err := r.readManifest(ctx, base); err == nil {
-			return cmp.Or(replica.GetOriginTime(manifest.inventory.Manifest), timeline.End), nil
+			flushed := manifest.inventory.Manifest
+			lineages := replica.GetFlushedLineages(flushed)
+			originTime := cmp.Or(replica.GetOriginTime(lineages), timeline.End)
+			return ancestry{originTime, lineages, flushed.Marks[storage.PrivateChain].GetSize()}, nil
 		} else if ignoreCorruption(err) != nil {
-			return time.Time{}, err
+			return ancestry{}, err
 		}
 	}
-	return timeline.End, nil
+	return ancestry{originTime: timeline.End}, nil
 }
 
 // Contents is what a repository holds.
@@ -81,7 +110,7 @@ func (r *Repository) listTimelines(ctx context.Context, c *catalog) (_ []Timelin
 	for end, edges := range c.outgoing {
 		if len(edges) == 0 {
 			timeline := c.getTimeline(end)
-			if timeline.originTime, err = r.readOriginTime(ctx, timeline); err != nil {
+			if timeline.ancestry, err = r.readAncestry(ctx, timeline); err != nil {
 				return nil, err
 			}
 			timelines = append(timelines, timeline)
@@ -129,8 +158,6 @@ type Target struct {
 	Until time.Time
 	// TimelineID can be empty unless the history has branched.
 	TimelineID string
-	// AcceptsLostSegments restores a ledger although some of its sealed segments are missing or corrupt.
-	AcceptsLostSegments bool
 }
 
 func (t Target) includesTime(value time.Time) bool { return t.Until.IsZero() || !value.After(t.Until) }
@@ -152,7 +179,7 @@ func (c Contents) selectTimeline(target Target) (Timeline, error) {
 	}
 	selected := candidates[len(candidates)-1]
 	candidates = slices.DeleteFunc(candidates, func(t Timeline) bool {
-		return t.End.Before(selected.Start) && selected.canSupersede(t)
+		return t.End.Before(selected.Start) && selected.canSupersede(t) && !selected.isRollbackOf(t.ancestry)
 	})
 	if len(candidates) > 1 {
 		return Timeline{}, fmt.Errorf("the company's history has branched, as after a rollback or a start from an "+

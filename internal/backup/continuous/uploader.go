@@ -73,7 +73,7 @@ type uploaderState struct {
 	// gapTime, unless zero, is since when no base backup is known to lead to archived. gapCount counts such gaps.
 	gapTime                   time.Time
 	gapCount                  int
-	baseTime                  time.Time
+	baseTime, scrubTime       time.Time
 	logErr, baseErr, pruneErr error
 	// stored is what ProgressFile holds.
 	stored progress

@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -163,6 +164,9 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 			report(id, number, cause)
 		}
 	}
+	options.IsLostAtSource = func(id storage.ChainID, number uint64) bool {
+		return j.isLostAtSource(ctx, segmentID{id, number})
+	}
 	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, options)
 	if err == nil {
 		err = j.runWorkers(ctx)
@@ -177,6 +181,21 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 		err = fmt.Errorf("snapshot of %s: %w", source, err)
 	}
 	return j.counter.getProgress(), err
+}
+
+// isLostAtSource reports whether the snapshot's source responds that its archive lacks the segment id.
+func (j *fetchJob) isLostAtSource(ctx context.Context, id segmentID) bool {
+	if j.snapshot.stream == nil {
+		return false
+	}
+	peer, err := j.dial(ctx, j.snapshot.source)
+	if err != nil {
+		return false
+	}
+	defer peer.close()
+	_, err = peer.requestFile(request{kind: requestSegment, segment: id}, func(int) {})
+	// The protocol carries an error only as text.
+	return err != nil && strings.Contains(err.Error(), chain.ErrNotArchived.Error())
 }
 
 func (j *fetchJob) runWorkers(ctx context.Context) error {

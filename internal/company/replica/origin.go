@@ -5,23 +5,29 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
-// GetOriginTime returns a time just before the flush with manifest opened its first random lineage, or the zero time if
-// it has none. Every ledger that is copied or restored from that flush has the same.
-func GetOriginTime(manifest *storage.Manifest) time.Time {
+// GetFlushedLineages returns the lineages of the flush with manifest, or nil if its metadata is invalid.
+func GetFlushedLineages(manifest *storage.Manifest) ledger.Lineages {
 	data, owner := manifest.Metadata[storage.PrivateChain], &Replica{}
 	reader := codec.NewReader(data)
 	reader.ReadUint8() // the version
 	reader.ReadInto(owner.id[:])
 	if owner.options.Company = reader.ReadString(); reader.Err() != nil {
-		return time.Time{}
+		return nil
 	}
 	stored, err := owner.decodeMetadata(data)
 	if err != nil {
-		return time.Time{}
+		return nil
 	}
-	for _, lineage := range stored.lineages {
+	return stored.lineages
+}
+
+// GetOriginTime returns a time just before the first random one of lineages was opened, or the zero time if there is
+// none. Every copy and restore of a ledger has the same.
+func GetOriginTime(lineages ledger.Lineages) time.Time {
+	for _, lineage := range lineages {
 		if !lineage.IsNumbered() {
 			clockValue := int64(lineage.Generation) - 1<<generationRange.clockBits
 			return time.UnixMilli(lineageEpoch + clockValue/generationsPerMillisecond).UTC()

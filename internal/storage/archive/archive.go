@@ -80,6 +80,18 @@ func (a *Archive) CopySegment(ctx context.Context, source *chain.Chain, segment 
 	return a.uploadSegment(ctx, source, segment)
 }
 
+// ReplaceCorruptCopy uploads a local segment of source again if the archive has a corrupt copy of it.
+func (a *Archive) ReplaceCorruptCopy(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
+	err := a.VerifyCopy(ctx, source, segment)
+	switch {
+	case errors.Is(err, chain.ErrNotArchived), errors.Is(err, errOfflineObject):
+		return nil // Only CopySegment adds a segment, so that they are archived in order.
+	case errors.Is(err, chain.ErrDamaged):
+		return a.uploadSegment(ctx, source, segment)
+	}
+	return err
+}
+
 // moveSegment deletes a sealed segment of source from the local disk, after it
 // has read the archive's copy back and verified it against the chain's root. It
 // first uploads the segment if the archive has no intact, readable copy.
