@@ -17,6 +17,8 @@ Only the chosen options were built and measured. The others were rejected by arg
 | Fencing | None. An object holds only committed entries, and is named after the (index, digest) points at which it starts and ends. A deposed leader can only duplicate entries. | A lease or a head object needs conditional writes, which directories and many S3 servers lack. |
 | Branches | They follow from the digests. | A restore id or term in the name: a rollback keeps both. |
 | Which timeline replaces another | A later one, if its ledger's first lineage is no later. Each base backup holds that lineage, and a restore or a gap keeps it. | Time alone, which was built first: a mistaken bootstrap became the default, and would have expired the real backup. The log's generation: `--without-backup` raises it too. |
+| A rollback to before every base backup | Needs `--timeline`: its lineages lack the other timeline's last position, and show no later restore. | Overlapping times alone, which was built first. The log index: a restore can repeat it, and a rollback overtakes it. |
+| Corrupt archived segments | A daily scrub of 32 local segments of each chain, at most 8 GiB. | A look-up alone kept them in every base backup. A scrub at each base backup could read more than the log uploads. |
 | Removed nodes | Every object holds the list, about 40 bytes a node. A restore merges the newest of each timeline, whatever its `--until`. | Only base backups, which was built first, forgot a day of removals. An object of its own needs its own lag, retries and pruning. |
 | The key | The archive has always been encrypted under a key that derives from the company secret, which a restore needs anyway. | A second key is one more file to lose. A public key would stop nodes from reading their own backup. |
 | Digests in names | Keyed with the company secret. | The plain XXH64 chain: with both ends known, the store could test guesses of a one-entry object. |

@@ -14,7 +14,7 @@ certified, which appends a permanent entry at every company. With a read-only to
 | History receipt with a table over 20 s old | A batch and every company's claim | The same, but only for a `write` credential |
 | History receipt during an outage | A queued batch every 5 s | One for the outage |
 | An overdue offer, request or correction | One batch for each expiry | The same |
-| The first receipt that covers a new entry | One point, or one anchor | The same |
+| The first receipt that covers a new entry | One point, or one anchor | For a read token, only after 11 s without a point |
 
 The last two rows finish the work of a write. Their number depends on the writes, and a repeated read adds nothing.
 
@@ -67,3 +67,15 @@ We did not use this for expiries. A proposer with a slow clock could then accept
 
 A receipt is complete up to a time that n - f companies have signed, and they sign through the shared chain. A later time cannot be had without
 entries, so it needs a `write` credential, as the anchor of a private receipt does.
+
+We first thought that the writes bound the other requests. But under continuous writes, a polling reader opened a point each second instead of
+each 10 s, with about four batches for each: three receipts sent 11.
+
+| Option | Result |
+|---|---|
+| A rate limit for each node | The nodes and companies multiply it. |
+| The voters always open a point after the last write | No read writes, but each burst of writes costs a point that nobody may need. |
+| **A read token requests a point only after 11 s without one** | Continuous writes leave it none to request. It waits up to 12 s for a new entry. |
+
+A non-voting member cannot send a batch, so the voters take the second option while the consortium has one, half a second apart.
+Such a member also loses the certified table in a restart. It hashes its current table, and keeps that if the digest is the certified one.

@@ -44,8 +44,8 @@ only plain reads. Its state and messages equal those of one that has returned me
 
 A superseded restore may never see its successor's epoch, key file or batches, because the other companies drop its links. Its leader therefore
 also counts their refusals, and believes more than f. At first its followers did not learn of those, and the leader forgot them
-5 s after the last one. It now sends its result to them each second, and only a later epoch or links to a quorum end it. A log record would
-survive a restart of all nodes too. We chose a message because the result must be revocable: f faulty members and one that lags can refuse the right restore.
+5 s after the last one. It now sends its result to them each second, and only a later epoch or links to a quorum end it. Each node stores it in a file,
+so that it survives a restart of all of them. We chose that over a log record because the result must be revocable: f faulty members and one that lags can refuse the right restore.
 
 ## Pending linked writes
 
