@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -148,7 +149,10 @@ func TestTransferLeadershipWaitsForAHealthyFollower(t *testing.T) {
 		"--profile", profileFile)
 	require.NoError(t, testCluster.Start(ctx, added))
 	clustertest.RunCommand(t, testCluster, "node", "transfer-leadership", "--profile", profileFile)
-	require.Equal(t, added.Name, getStatus(t, testCluster, added.Company).Leader)
+	// The status could be too late, because a leader with that disk transfers the leadership back after a second.
+	log, err := os.ReadFile(added.LogFile)
+	require.NoError(t, err)
+	require.Contains(t, string(log), `"msg":"elected leader"`)
 }
 
 func TestTransferLeadershipFromALeaderThatIsNotInTheProfile(t *testing.T) {
