@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // importAll imports each of texts at the port, whatever its result.
@@ -361,5 +362,22 @@ func testCancellationTargets(t *testing.T, m *members) {
 		cancellation := strings.Replace(gateOutCancellation, ":203", "UTC:303", 1)
 		require.Contains(r.t, r.postFile(gate, cancellation).Body, "WAITING")
 		r.requireImport(r.port, gateOut, "COMMITTED, WAITING not_authorized")
+	})
+}
+
+func TestMoveThatAPlanRecordsAgainKeepsItsManualCorrection(t *testing.T) {
+	startMembers(t, 3).runTripAtPort(t, "a gate-in", func(r *trip) {
+		agreement := client.Agree(&client.Custody{Company: "port1", ReceiverReports: true})
+		waitForEntry(r.t, r.port, clustertest.Commit(r.t, r.carrier, agreement).Position)
+		gateIn := formatInterchange(3, "34+N3", "100800")
+		r.importAll(gateIn)
+		r.commit(r.port, client.Correct, &client.Custody{Reference: r.getContainer().Position, Remark: "RUST"})
+		load := formatInterchange(2, "46+L1+9", "020900", "NAD+CF+CARRIER1")
+		require.Contains(r.t, r.predictRow(r.port, load).Reason, "manual corrections you must repeat")
+		r.retractLaterMovements(load, 1)
+		r.requireWaitingRun("COMMITTED")
+		r.requireDecision(r.port, gateIn, &options{Apply: true}, "COMMITTED")
+		remark := r.listEvents()[0].Remark
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, "RUST", remark) })
 	})
 }
