@@ -416,6 +416,9 @@ func (c *Client) handleReplyLocked(
 		code == codes.Unimplemented && len(answered.unansweredNodes) == 0 && !answered.needsFinalRefusal
 	// Any other INVALID_ARGUMENT can depend on the state, in which another node may have admitted an earlier attempt.
 	isStateRefusal := code == codes.InvalidArgument && namedCount == 0 && answered.requestID != ""
+	// So can a denial, since the nodes' tokens files can differ. With final_refusal, it names transactions only if final.
+	isStateRefusal = isStateRefusal ||
+		code == codes.PermissionDenied && namedCount > 0 && answered.requestID != "" && !answered.isAdmitted
 	if isStateRefusal && answered.mayBeWritten && !answered.needsFinalRefusal {
 		answered.needsFinalRefusal = true
 		field := protowire.AppendVarint(protowire.AppendTag(nil, apiwire.FinalRefusalField, protowire.VarintType), 1)

@@ -63,3 +63,27 @@ func TestRefusalAfterAnUnansweredAttemptCountsOnlyIfItIsFinal(t *testing.T) {
 	repeated.commit("") // The first attempt has reached the log before the refusal.
 	requireCommitted(t, futures[1], "b")
 }
+
+func TestForbiddenTransactionFailsAloneAfterAnUnansweredAttemptIfItsDenialIsFinal(t *testing.T) {
+	for _, isFinal := range []bool{true, false} {
+		nodes, profile := startFakeNodes(t, "node0")
+		futures := startBatch(t, newClient(t, profile, client.Options{BatchInterval: time.Hour}), nodes[0], "a", "b")
+		receive(t, nodes[0].frames)
+		loseAnswers(t, nodes[0], profile)
+		forbidden := &nerovav1.InvalidTransaction{Message: "forbidden"}
+		receive(t, nodes[0].frames).refuse(codes.PermissionDenied, forbidden)
+		repeated := receive(t, nodes[0].frames)
+		require.True(t, repeated.getSubmit().FinalRefusal)
+		if !isFinal {
+			repeated.refuse(codes.PermissionDenied)
+			_, err := futures[1].Wait()
+			require.ErrorIs(t, err, client.ErrPending)
+			continue
+		}
+		repeated.refuse(codes.PermissionDenied, forbidden)
+		_, err := futures[0].Wait()
+		require.EqualError(t, err, "forbidden")
+		receive(t, nodes[0].frames).commit("")
+		requireCommitted(t, futures[1], "b")
+	}
+}

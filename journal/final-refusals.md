@@ -20,6 +20,9 @@ whose request stays pending or unknown. Dropping the oldest would let a late cop
 
 A request whose reads keep failing is not invalid. Its refusal only keeps the reason, and the request may be repeated under its id.
 
+A denial takes the same path, because the nodes' tokens files can differ. It returns no outcome of an earlier attempt, which may be outside the
+token's scope. It needs a UUIDv7, or a limited token could discard another credential's pending request by guessing its id.
+
 ## Ids after a wrong clock
 
 After the clocks were ahead for many windows, the company has forgotten ids with today's date, and must refuse that date. Dating all ids by the

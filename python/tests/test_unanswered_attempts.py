@@ -211,3 +211,9 @@ def test_new_id_is_dated_as_the_company_requires(tmp_path: Path) -> None:
 
     with open_fake_client(tmp_path, handle_request) as client:
         assert client.submit(PUT).status == "COMMITTED"
+
+
+def test_forbidden_transaction_fails_alone_after_an_unanswered_attempt(tmp_path: Path) -> None:
+    futures = submit_batch(tmp_path, PUT, REFUSED_PUT, StatusCode.PERMISSION_DENIED, is_named=True, first_answer="lost")
+    assert_fails_alone(futures)
+    assert not isinstance(futures[1].exception(), PendingError)

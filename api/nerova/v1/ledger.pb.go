@@ -35,7 +35,8 @@ type SubmitRequest struct {
 	// How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Set it to repeat a request that got INVALID_ARGUMENT after an attempt with an unknown outcome. That error then
-	// means that no attempt has run or will run. These contents then need a new id.
+	// means that no attempt has run or will run. These contents then need a new id. PERMISSION_DENIED then means the
+	// same if it has invalid_transactions, which needs a UUIDv7 id.
 	FinalRefusal  bool `protobuf:"varint,4,opt,name=final_refusal,json=finalRefusal,proto3" json:"final_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -100,9 +100,19 @@ func (a *ledgerAPI) startSubmission(
 		admitted.deferredRefusal = a.checkLostRequestsKnown()
 	}
 	transactions, payloads, err := encodeTransactions(admitted.contracts, *buffer, admitted)
+	var denial error
+	// Only a UUIDv7 is refused for good, so that a credential cannot guess the id of another one's pending request.
+	if admitted.refusalCode == codes.PermissionDenied && request.FinalRefusal {
+		denial = recodedError{err, codes.PermissionDenied}
+		if replica.NewRequestKey(request.RequestId).GetTime() == 0 {
+			return omitInvalidTransactions(denial)
+		}
+		admitted.skipsAuthorization = true // The refusal needs the digest of all transactions.
+		transactions, payloads, err = encodeTransactions(admitted.contracts, *buffer, admitted)
+	}
 	*buffer = payloads
 	if err != nil {
-		return recodedError{err, cmp.Or(admitted.refusalCode, codes.InvalidArgument)}
+		return cmp.Or[error](denial, recodedError{err, cmp.Or(admitted.refusalCode, codes.InvalidArgument)})
 	}
 	started := &submission{
 		requestID: strings.Clone(request.RequestId), scope: contract.Private,
@@ -131,6 +141,10 @@ func (a *ledgerAPI) startSubmission(
 		started.response, started.err = response, err
 		done(started)
 	}
+	if denial != nil {
+		a.finalizeDenial(submitted, denial, timeout, finish)
+		return nil
+	}
 	if slotRefusal != nil { // The retry of a final request waits for no other company.
 		a.service.AnswerRefused(submitted, slotRefusal, timeout, finish)
 		return nil
@@ -152,6 +166,30 @@ func (a *ledgerAPI) startSubmission(
 	return nil
 }
 
+// finalizeDenial logs the refusal of request, which a node with another tokens file may have admitted. done gets no
+// outcome, and denial with its invalid transactions only if no attempt can run.
+func (a *ledgerAPI) finalizeDenial(
+	request service.Request, denial error, timeout time.Duration, done func(service.Response, error),
+) {
+	refusal := fmt.Errorf("%w: its credential does not allow one of its transactions", service.ErrInvalid)
+	a.service.AnswerRefused(request, refusal, timeout, func(response service.Response, err error) {
+		switch {
+		case errors.Is(err, service.ErrInvalid):
+			err = denial
+		case err != nil:
+		case response.IsPending:
+			err = fmt.Errorf("%w: the refusal of the request is not final yet", service.ErrUnavailable)
+		default:
+			err = omitInvalidTransactions(denial)
+		}
+		done(service.Response{}, err)
+	})
+}
+
+func omitInvalidTransactions(denial error) error {
+	return status.Error(codes.PermissionDenied, denial.Error())
+}
+
 // admittedTransactions refuses each transaction that grant does not allow, or whose contract the node lacks.
 type admittedTransactions struct {
 	transactionList
@@ -159,6 +197,8 @@ type admittedTransactions struct {
 	contracts       execution.Registry
 	hasLinkedWrites bool
 	progress        *replica.Progress
+	// skipsAuthorization is set only for a request that will be refused.
+	skipsAuthorization bool
 	// refusalCode is set once a transaction was refused that another node or credential might admit.
 	refusalCode codes.Code
 	// deferredRefusal is the first failure of a check that an earlier attempt may have passed. It applies only to an
@@ -174,7 +214,7 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 		l.refusalCode = codes.Unimplemented
 		return nil, fmt.Errorf("no contract is named %.40q", call.Contract)
 	}
-	if _, isAuthorized := l.transactionList.(importRecordWrites); err == nil && !isAuthorized {
+	if _, isAuthorized := l.transactionList.(importRecordWrites); err == nil && !isAuthorized && !l.skipsAuthorization {
 		err = authorizeWrite(l.grant, transaction)
 	}
 	if err == nil && l.deferredRefusal == nil {

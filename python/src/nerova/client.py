@@ -62,11 +62,16 @@ def _is_refused_everywhere(error: StatusError) -> bool:
     return error.code == StatusCode.INVALID_ARGUMENT and bool(error.invalid_transactions)
 
 
-def _is_state_refusal(error: BaseException | None) -> TypeGuard[StatusError]:
-    """Report whether error can come from a check that an earlier attempt has passed, in another state."""
-    return (
-        isinstance(error, StatusError) and error.code == StatusCode.INVALID_ARGUMENT and not error.invalid_transactions
-    )
+def _is_state_refusal(error: BaseException | None, *, includes_denial: bool) -> TypeGuard[StatusError]:
+    """Report whether error can come from a check that an earlier attempt has passed, in another state.
+
+    includes_denial adds the denial of named transactions, which depends on the node's tokens file.
+    """
+    if not isinstance(error, StatusError):
+        return False
+    if error.invalid_transactions:
+        return includes_denial and error.code == StatusCode.PERMISSION_DENIED
+    return error.code == StatusCode.INVALID_ARGUMENT
 
 
 class Client:
@@ -139,13 +144,13 @@ class Client:
             refusal = error.__cause__
             if is_batch and not is_admitted and isinstance(refusal, StatusError) and _is_refused_everywhere(refusal):
                 raise refusal from None
-            if _is_state_refusal(refusal):
+            if _is_state_refusal(refusal, includes_denial=not is_admitted):
                 if is_final:
                     raise refusal from None
                 return self._submit_request(transactions, request_id, is_batch=is_batch, is_final=True)
             raise PendingError(request_id, str(error), transactions) from error
         except StatusError as error:
-            if is_final and not _is_state_refusal(error):
+            if is_final and not _is_state_refusal(error, includes_denial=not is_admitted):
                 raise PendingError(request_id, str(error), transactions) from error
             raise
 

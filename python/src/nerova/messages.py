@@ -337,7 +337,8 @@ class SubmitRequest:
     # How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
     timeout_ms: int = 0
     # Set it to repeat a request that got INVALID_ARGUMENT after an attempt with an unknown outcome. That error then
-    # means that no attempt has run or will run. These contents then need a new id.
+    # means that no attempt has run or will run. These contents then need a new id. PERMISSION_DENIED then means the
+    # same if it has invalid_transactions, which needs a UUIDv7 id.
     final_refusal: bool = False
 
 
