@@ -118,7 +118,7 @@ func printAuditReport(output io.Writer, nodeName string, report *audit.Report, h
 	fmt.Fprintf(output, "The ledger of %s on node %s passed the audit.\n", report.Company, nodeName)
 	fmt.Fprintf(output, "consortium\t%s, epoch %d\n", report.Consortium, report.Epoch)
 	fmt.Fprintf(output, "shared entries\t%d, of which %d are certified\n", report.SharedSize, report.CertifiedSize)
-	fmt.Fprintf(output, "private entries\t%d, generation %d\n", report.PrivateSize, report.Generation)
+	fmt.Fprintf(output, "private entries\t%d, restore count %d\n", report.PrivateSize, max(report.Generation, 1)-1)
 	fmt.Fprintf(output, "transactions executed again\t%d\n", report.TransactionCount)
 	fmt.Fprintf(output, "batch signatures\t%d\n", report.BatchSignatureCount)
 	fmt.Fprintf(output, "DAG links\t%d weave markers, %d anchors\n", report.WeaveCount, report.AnchorCount)
