@@ -24,7 +24,8 @@ func (r *trip) reservePrefix(owner string) {
 		require.NoError(r.t, json.Unmarshal([]byte(output), &result))
 		arguments = []string{"approve", result.Approvals.ProposalID}
 	}
-	r.commit(r.carrier, client.Remark, &client.Custody{Remark: "in the next epoch"})
+	// A public remark causes no disclosure, which would add an entry at an unknown time.
+	r.commit(r.carrier, client.Remark, &client.Custody{Remark: "in the next epoch", Visibility: "public"})
 }
 
 func TestPrefixOwnerIsTheCarrierThatGetsCopies(t *testing.T) {
