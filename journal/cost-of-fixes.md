@@ -58,3 +58,15 @@ each row: a company of three nodes gets about 85 private writes and 4 MB a secon
 A disk thus behaves like one with twice its sync time under 0.2.0, and writes reach the documented admission limit of 400 ms sooner. No promise is
 broken. Every admitted write committed within 0.8 s, so the rate fell in proportion (P13), and the other companies sent nothing (P12). In the one
 run of the last row that cleared the fault, writes took 10 ms and none was refused from 2 s later.
+
+## Lineages, the pipeline and the admission policy
+
+Release 0.3.0 and `150ac6e` ran alternately on an otherwise idle 32-core machine, with the standard mix for 10 s. A pair is the private and the handoff p99 in ms.
+
+| Writes a second | 0.3.0 | `150ac6e` | Node cores, before and after |
+|---|---|---|---|
+| 44,000 | 23 / 98, 16 / 80, 14 / 56 | 15 / 59, 14 / 55, 14 / 55 | 13.0 to 13.6; 13.0 to 13.2 |
+| 300,000 | 87 / 195, 39 / 176, 73 / 313 | 77 / 365, 34 / 154, 76 / 317 | 20.6 to 21.2; 20.4 to 21.2 |
+
+The host took the most processor time in the first pair of runs. At 250,000 for 15 s, an earlier commit (`40ab52a`) had 38 / 203, 35 / 166 and 31 / 186,
+against 55 / 190, 32 / 139 and 34 / 145. Processor time is unchanged. The handoff p99 at the high rates was higher in five of six pairs, but the ranges overlap.
