@@ -92,6 +92,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Workloads other than the standard mix](width.md)
 - [The peer benchmark](peers.md)
 - [The figures of release 0.1.0](figures-0.1.md)
+- [Figures and targets before release 0.3.0](figures-0.3.md)
 - [The failures at scale, at their size](cases-at-full-size.md)
 - [The workload generator](workload-generator.md)
 - [The aged mix, its backlog, and the balance of containers](aged-mix-and-backlog.md)

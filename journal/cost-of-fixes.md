@@ -70,3 +70,5 @@ Release 0.3.0 and `150ac6e` ran alternately on an otherwise idle 32-core machine
 
 The host took the most processor time in the first pair of runs. At 250,000 for 15 s, an earlier commit (`40ab52a`) had 38 / 203, 35 / 166 and 31 / 186,
 against 55 / 190, 32 / 139 and 34 / 145. Processor time is unchanged. The handoff p99 at the high rates was higher in five of six pairs, but the ranges overlap.
+
+On a busier host at 44,000, the same code had 40 / 159, 17 / 81 and 16 / 69 on 13.5 to 13.8 cores. Release 0.1.0, which syncs once, had 28 / 134, 16 / 64 and 9 / 36 on 11.0 to 12.6.
