@@ -12,7 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // importAll imports each of texts at the port, whatever its result.
@@ -371,13 +370,14 @@ func TestMoveThatAPlanRecordsAgainKeepsItsManualCorrection(t *testing.T) {
 		waitForEntry(r.t, r.port, clustertest.Commit(r.t, r.carrier, agreement).Position)
 		gateIn := formatInterchange(3, "34+N3", "100800")
 		r.importAll(gateIn)
-		r.commit(r.port, client.Correct, &client.Custody{Reference: r.getContainer().Position, Remark: "RUST"})
+		correction := &client.Custody{Reference: r.getContainer().Position, Remark: "RUST", Location: "BEANR"}
+		r.commit(r.port, client.Correct, correction)
 		load := formatInterchange(2, "46+L1+9", "020900", "NAD+CF+CARRIER1")
-		require.Contains(r.t, r.predictRow(r.port, load).Reason, "manual corrections you must repeat")
 		r.retractLaterMovements(load, 1)
 		r.requireWaitingRun("COMMITTED")
 		r.requireDecision(r.port, gateIn, &options{Apply: true}, "COMMITTED")
-		remark := r.listEvents()[0].Remark
-		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, "RUST", remark) })
+		r.requireImport(r.port, gateIn, "SKIPPED")
+		event := r.listEvents()[0]
+		require.Equal(r.t, []string{"GTIN", "RUST", "BEANR"}, []string{event.EventType, event.Remark, event.Location})
 	})
 }

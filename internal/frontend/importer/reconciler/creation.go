@@ -46,6 +46,16 @@ func (t *task) createEntry() {
 	if !t.isForced() && !t.runChecks((*task).checkWithdrawnEntry, (*task).checkIdentity, (*task).checkStaleRow) {
 		return
 	}
+	if fields := t.listManualCorrections(); fields != nil && (!t.anchor.Binding.IsWithdrawn || t.hasOtherReceiver()) {
+		values, actual := t.Values, resolver.NewValues(&t.record.Event)
+		for _, field := range fields {
+			if t.Values.HasEqualField(&t.anchor.Binding.Applied, field) {
+				values.SetField(field, actual.GetField(field))
+			}
+		}
+		t.senderValues = new(t.Values)
+		t.setValues(values)
+	}
 	arguments := NewArguments(t.DryRun.Container.Number, &t.Values)
 	if transfer := t.findLaterTransfer(); transfer != nil {
 		arguments.Reference = t.formatPosition(transfer.Index)
@@ -254,21 +264,28 @@ func (t *task) checkReceiver() {
 	case !t.hasOtherReceiver():
 	case isAdopted && !t.isForced() && !t.anchor.Binding.IsProposed:
 		t.holdUntilApplied(CodeDiffers, "the load %s has another receiver", t.formatPosition(t.record.Index))
-	case t.runChecks((*task).checkLostCorrections):
+	case t.runChecks((*task).checkManualCorrections):
 		t.withdrawRecord(t.anchor, t.record)
 	}
 }
 
-// checkLostCorrections holds a new receiver, whose handoff would lack a correction from outside the import.
-func (t *task) checkLostCorrections() {
-	actual, proposal := resolver.NewValues(&t.record.Event), t.findOwnProposal(&t.anchor.Binding)
-	if t.isForced() || t.record.CorrectedBy == nil || (proposal != nil && proposal.Operation.Reverse) {
-		return
+// listManualCorrections returns the fields of the company's entry that were set outside the import. An entry that
+// replaces it keeps those that the sender has not changed since.
+func (t *task) listManualCorrections() []resolver.Field {
+	if t.record == nil || !t.isOwn(t.record) || !t.record.EventAccess.IsReadable() {
+		return nil
 	}
-	if lost := slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
+	actual := resolver.NewValues(&t.record.Event)
+	return slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
 		return actual.HasEqualField(&t.anchor.Binding.Applied, field)
-	}); len(lost) > 0 {
-		t.holdUntilApplied(CodeLedgerChanged, "%s from a correction outside the import, which you must repeat for the "+
-			"handoff to %s", t.describeFields(lost), t.findReceiver())
+	})
+}
+
+// checkManualCorrections holds a new receiver, which would read a correction that was agreed with the former one.
+func (t *task) checkManualCorrections() {
+	fields, proposal := t.listManualCorrections(), t.findOwnProposal(&t.anchor.Binding)
+	if fields != nil && !t.isForced() && (proposal == nil || !proposal.Operation.Reverse) {
+		t.holdUntilApplied(CodeLedgerChanged, "%s from a correction outside the import, which the handoff to %s would keep",
+			t.describeFields(fields), t.findReceiver())
 	}
 }

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,6 +35,8 @@ type Operation struct {
 	// Receiver and ApplySequence are those of the binding after the operation.
 	Receiver      string `json:"receiver,omitempty"`
 	ApplySequence int    `json:"apply_sequence,omitempty"`
+	// SenderValues is set if Arguments include manual corrections, which must not count as applied.
+	SenderValues *resolver.Values `json:"sender_values,omitempty"`
 	// RequestID is set by the caller if Kind is custody.KindCorrect.
 	RequestID string `json:"request_id,omitempty"`
 }
@@ -84,7 +87,7 @@ func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, ar
 	}
 	operation := &Operation{
 		Fact: entry.Fact.ID, Purpose: purpose, Kind: kind, Arguments: arguments, LastIndex: t.DryRun.Container.LastIndex,
-		Receiver: t.findReceiver(), ApplySequence: t.ApplySequence,
+		Receiver: t.findReceiver(), ApplySequence: t.ApplySequence, SenderValues: t.senderValues,
 	}
 	_, outcome, err := t.DryRun.Apply(t.Company, payload)
 	if t.err = err; outcome.IsCommitted() {
@@ -150,7 +153,9 @@ func (input *Input) CompleteOperation(isProposed bool, position string) {
 	case pending.Purpose == purposeClose:
 		binding.Amendment, binding.IsProposed = "", false
 	case pending.Purpose == purposeCreate:
-		entry.replaceBinding(Binding{Position: position, Applied: values, Receiver: pending.Receiver})
+		entry.replaceBinding(Binding{
+			Position: position, Applied: *cmp.Or(pending.SenderValues, &values), Receiver: pending.Receiver,
+		})
 	case isProposed:
 		binding.Amendment, binding.IsProposed = position, true
 	case pending.Purpose == purposeWithdraw:

@@ -26,13 +26,12 @@ func (t *task) formatPlan(index uint64, isMatch func(*custody.Record) bool) stri
 		}
 		if record.Index > index && record.IsEffective && (t.isOwnMovement(record) || action.IsTransfer()) && isMatch(record) {
 			step := verb + t.formatPosition(record.Index)
-			if record.CorrectedBy != nil {
-				step += " (whose manual corrections you must repeat)"
-			}
-			withdrawals = append(withdrawals, step)
-			if owner := t.owners[record.Index]; owner != nil && !owner.IsCancelled {
+			if owner := t.owners[record.Index]; owner == nil {
+				step += " (which no import of this company records again)"
+			} else if !owner.IsCancelled {
 				commands = append([]string{", then " + resolver.FormatCommand(owner.Latest, "--apply")}, commands...)
 			}
+			withdrawals = append(withdrawals, step)
 		}
 		return record.Index <= index || len(withdrawals) == maxStepCount
 	})

@@ -136,6 +136,8 @@ type task struct {
 	anchor  *Entry
 	// record is the move's shared entry, or nil.
 	record *custody.Record
+	// senderValues, unless nil, is Values without the manual corrections of a withdrawn record.
+	senderValues *resolver.Values
 	// event has the move's type and time.
 	event                 custody.Event
 	isActive, isRequested bool
@@ -219,6 +221,11 @@ func (t *task) keepAppliedCells() {
 			values.SetField(field, applied.GetField(field))
 		}
 	}
+	t.setValues(values)
+}
+
+// setValues replaces the desired values in this plan only.
+func (t *task) setValues(values resolver.Values) {
 	if values != t.Values {
 		t.Move = new(*t.Move)
 		t.Values, t.Time = values, resolver.ParseTime(values.EventTime)

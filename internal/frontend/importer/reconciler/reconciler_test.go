@@ -310,7 +310,7 @@ func TestApplyReplacesOnlyTheConflictingFields(t *testing.T) {
 	}
 }
 
-func TestNewOperatorDropsAManualCorrectionOnlyByADecision(t *testing.T) {
+func TestNewOperatorReceivesAManualCorrectionOnlyByADecision(t *testing.T) {
 	l := newMemoryLedger(t, terminal)
 	l.importFacts(newMessage(1, "original", "A", newValues("LOAD", "1", "")))
 	l.correctFirstMove(&nerovav1.CustodyOperation{Company: carrier, Seals: []string{"9"}})
@@ -320,6 +320,9 @@ func TestNewOperatorDropsAManualCorrectionOnlyByADecision(t *testing.T) {
 	require.Equal(t, []resolver.Values{newValues("LOAD", "9", "")}, l.listMoves())
 	l.applyLastFact()
 	require.Equal(t, "company2", l.replayHistory().Container.Holder)
+	require.Equal(t, []resolver.Values{newValues("LOAD", "9", "")}, l.listMoves())
+	require.Empty(t, l.importFacts(change))
+	require.Equal(t, []resolver.Values{newValues("LOAD", "9", "")}, l.listMoves())
 }
 
 func TestMoveAtAManuallyCorrectedTimeIsHeld(t *testing.T) {
