@@ -46,6 +46,8 @@ const (
 	batchVersion = 1
 	// requestListBatchVersion starts a batch that has a RequestList.
 	requestListBatchVersion = 2
+	// attachmentVersionOffset is added to either version if the batch has an AttachmentDigest.
+	attachmentVersionOffset = 2
 	blockVersion            = 1
 	// recoveryBlockVersion starts a block that has only RecoveryConfig.
 	recoveryBlockVersion = 2
@@ -93,6 +95,8 @@ type BatchHeader struct {
 	// Anchor commits to the origin's private chain.
 	Anchor           Hash
 	TransactionCount int
+	// AttachmentDigest commits to Batch.Attachments. It is zero if the origin attached none.
+	AttachmentDigest Hash
 	// Signature is zero while the batch is in its origin's outbox.
 	Signature consortium.Signature
 }
@@ -106,10 +110,16 @@ type Batch struct {
 	RequestList string
 	// Body is a transaction list.
 	Body []byte
+	// Attachments are the batches of participants that the origin relays, from rule version 4 on. Voters do not check
+	// their origins, numbers or signatures. A block that was rebuilt from the shared chain has none: there, those that
+	// execution took follow the relay's batch in Block.Batches.
+	Attachments []Batch
 }
 
-// GetContentBytes returns the size of Body and RequestList.
-func (b *Batch) GetContentBytes() int { return len(b.Body) + len(b.RequestList) }
+// GetContentBytes returns the size of Body, RequestList and Attachments.
+func (b *Batch) GetContentBytes() int {
+	return len(b.Body) + len(b.RequestList) + b.countAttachmentBytes()
+}
 
 // CutRequestListPart splits the remaining request list of a batch into the next transaction's Entry.RequestListPart and
 // the rest. The slot header omits the lists, because each private receipt contains a whole slot header.
@@ -125,7 +135,12 @@ func IsRequestListPartAt(part string, offset, precedingBytes int) bool {
 }
 
 func (h *BatchHeader) appendFields(buffer []byte, version byte) []byte {
-	buffer = codec.AppendString(append(buffer, version), h.Origin)
+	if h.HasAttachmentDigest() {
+		buffer = append(append(buffer, version+attachmentVersionOffset), h.AttachmentDigest[:]...)
+	} else {
+		buffer = append(buffer, version)
+	}
+	buffer = codec.AppendString(buffer, h.Origin)
 	buffer = append(codec.AppendUint(buffer, h.Number), h.Anchor[:]...)
 	return codec.AppendCount(buffer, h.TransactionCount)
 }
@@ -161,6 +176,9 @@ func (b *Batch) CheckRuleVersion(config *consortium.Config) error {
 	if b.RequestList != "" && !config.HasRuleVersion(consortium.RuleVersion3) {
 		return fmt.Errorf("batch %d of %s has a request list, which needs rule version 3", b.Number, b.Origin)
 	}
+	if b.HasAttachmentDigest() && !config.HasRuleVersion(consortium.RuleVersion4) {
+		return fmt.Errorf("batch %d of %s has attachments, which need rule version 4", b.Number, b.Origin)
+	}
 	if limit := b.getBodyLimit() + GetEncryptionAllowance(config); len(b.Body) > limit {
 		return fmt.Errorf("batch %d of %s has %d bytes, limit %d", b.Number, b.Origin, len(b.Body), limit)
 	}
@@ -168,7 +186,7 @@ func (b *Batch) CheckRuleVersion(config *consortium.Config) error {
 }
 
 func (b *Batch) getBodyLimit() int {
-	return min(MaxBatchBytes, MaxBatchContentBytes-len(b.RequestList))
+	return min(MaxBatchBytes, MaxBatchContentBytes-len(b.RequestList)-b.countAttachmentBytes())
 }
 
 // Verify reports whether the batch's origin is in keyring and signed it.
@@ -187,8 +205,16 @@ func readBatchHeader(reader *codec.Reader) BatchHeader {
 }
 
 func readBatchFields(reader *codec.Reader, version byte) BatchHeader {
-	reader.ReadVersion("batch", version)
-	header := BatchHeader{Origin: reader.ReadString(), Number: reader.ReadUint()}
+	var header BatchHeader
+	if peekVersion(reader) == version+attachmentVersionOffset {
+		reader.ReadUint8()
+		if reader.ReadInto(header.AttachmentDigest[:]); !header.HasAttachmentDigest() {
+			reader.Fail("batch has a zero attachment digest")
+		}
+	} else {
+		reader.ReadVersion("batch", version)
+	}
+	header.Origin, header.Number = reader.ReadString(), reader.ReadUint()
 	reader.ReadInto(header.Anchor[:])
 	count := reader.ReadUint()
 	if count > MaxBatchTransactionCount {
@@ -197,6 +223,14 @@ func readBatchFields(reader *codec.Reader, version byte) BatchHeader {
 	}
 	header.TransactionCount = int(count)
 	return header
+}
+
+// peekVersion returns the next byte of reader without consuming it, or 0 at the end.
+func peekVersion(reader *codec.Reader) byte {
+	if reader.Len() == 0 {
+		return 0
+	}
+	return reader.GetUnread()[0]
 }
 
 // readRequestList reads a request list or a part of one.
@@ -208,23 +242,36 @@ func readRequestList(reader *codec.Reader, maxBytes int) string {
 	return string(list)
 }
 
-// AppendBatch appends the version byte, origin, number, anchor, transaction
-// count, request list unless it is empty, signature and body.
+// AppendBatch appends the version byte, attachment digest unless it is zero, origin, number, anchor, transaction
+// count, request list unless it is empty, signature, list of attachments if there is their digest, and body.
 func AppendBatch(buffer []byte, batch Batch) []byte {
-	return codec.AppendBytes(append(batch.appendSignedFields(buffer), batch.Signature[:]...), batch.Body)
+	buffer = append(batch.appendSignedFields(buffer), batch.Signature[:]...)
+	if batch.HasAttachmentDigest() {
+		buffer = codec.AppendList(buffer, batch.Attachments, AppendBatch)
+	}
+	return codec.AppendBytes(buffer, batch.Body)
 }
 
 // ReadBatch reads what AppendBatch wrote, and checks that the body holds
 // exactly TransactionCount transactions within the limits of the newest rule version. It checks no signature.
 func ReadBatch(reader *codec.Reader) (batch Batch) {
-	if bytes.HasPrefix(reader.GetUnread(), []byte{requestListBatchVersion}) {
+	version := peekVersion(reader)
+	if version == requestListBatchVersion || version == requestListBatchVersion+attachmentVersionOffset {
 		batch.BatchHeader = readBatchFields(reader, requestListBatchVersion)
 		batch.RequestList = readRequestList(reader, maxRequestListPartBytes*batch.TransactionCount)
 		reader.ReadInto(batch.Signature[:])
 	} else {
 		batch.BatchHeader = readBatchHeader(reader)
 	}
-	batch.Body = reader.ReadLimitedBytes(batch.getBodyLimit() + MaxEncryptionBytes)
+	if batch.HasAttachmentDigest() {
+		batch.Attachments = readAttachments(reader, batch.AttachmentDigest)
+	}
+	bodyLimit := batch.getBodyLimit() + MaxEncryptionBytes
+	if bodyLimit < 0 {
+		reader.Fail("attachments of batch %d exceed the limit by %d bytes", batch.Number, -bodyLimit)
+		return Batch{}
+	}
+	batch.Body = reader.ReadLimitedBytes(bodyLimit)
 	body := codec.NewReader(batch.Body)
 	for index := 0; index < batch.TransactionCount && body.Err() == nil; index++ {
 		if _, payload := ReadTransaction(body); len(payload) > MaxSharedPayloadBytes {
@@ -254,7 +301,7 @@ func (b Block) Encode() []byte {
 	}
 	size := 32
 	for index := range b.Batches {
-		size += 160 + b.Batches[index].GetContentBytes()
+		size += b.Batches[index].GetAttachedBytes()
 	}
 	buffer := codec.AppendInt(append(make([]byte, 0, size), blockVersion), b.Time)
 	return codec.AppendList(buffer, b.Batches, AppendBatch)
