@@ -46,7 +46,7 @@ func (t *task) createEntry() {
 	if !t.isForced() && !t.runChecks((*task).checkWithdrawnEntry, (*task).checkIdentity, (*task).checkStaleRow) {
 		return
 	}
-	if fields := t.listManualCorrections(); fields != nil && (!t.anchor.Binding.IsWithdrawn || t.hasOtherReceiver()) {
+	if fields := t.listManualCorrections(); len(fields) > 0 && (!t.anchor.Binding.IsWithdrawn || t.hasOtherReceiver()) {
 		values, actual := t.Values, resolver.NewValues(&t.record.Event)
 		for _, field := range fields {
 			if t.Values.HasEqualField(&t.anchor.Binding.Applied, field) {
@@ -284,7 +284,7 @@ func (t *task) listManualCorrections() []resolver.Field {
 // checkManualCorrections holds a new receiver, which would read a correction that was agreed with the former one.
 func (t *task) checkManualCorrections() {
 	fields, proposal := t.listManualCorrections(), t.findOwnProposal(&t.anchor.Binding)
-	if fields != nil && !t.isForced() && (proposal == nil || !proposal.Operation.Reverse) {
+	if len(fields) > 0 && !t.isForced() && (proposal == nil || !proposal.Operation.Reverse) {
 		t.holdUntilApplied(CodeLedgerChanged, "%s from a correction outside the import, which the handoff to %s would keep",
 			t.describeFields(fields), t.findReceiver())
 	}
