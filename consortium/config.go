@@ -104,11 +104,16 @@ type Config struct {
 	Limits Limits `json:"limits,omitzero"`
 	// Contracts holds the active version of each shared contract that is not built in.
 	Contracts map[string]int `json:"contracts,omitempty"`
-	// NonVotingMembers follow the shared chain, but neither vote nor send transactions.
+	// NonVotingMembers follow the shared chain, but neither vote nor send transactions. From RuleVersion4 on, they are
+	// only new voters that catch up before their promotion.
 	NonVotingMembers []Member         `json:"non_voting_members,omitempty"`
 	FormerMembers    []FormerMember   `json:"former_members,omitempty"`
 	TimeCorrections  []TimeCorrection `json:"time_corrections,omitempty"`
 	Recoveries       []Recovery       `json:"recoveries,omitempty"`
+
+	// Participants is shared state, which changes within an epoch, and which Encode and ParseConfig omit. Two Configs of
+	// one epoch can therefore differ, and a cache of what one contains must be keyed by its pointer.
+	Participants *Participants `json:"-"`
 }
 
 // ParseConfig decodes and validates a JSON configuration.
@@ -128,20 +133,14 @@ func ParseConfig(data []byte) (*Config, error) {
 
 // Encode returns the canonical JSON form, which does not depend on the white
 // space of the file that the configuration was read from.
-func (c *Config) Encode() []byte {
-	data, err := json.Marshal(c)
-	if err != nil {
-		panic(err) // Config holds only strings, numbers and lists.
-	}
-	return data
-}
+func (c *Config) Encode() []byte { return encodeJSON(c) }
 
 // ComputeID returns the ID of the consortium whose genesis configuration is c.
 func (c *Config) ComputeID() ID { return sha256.Sum256(c.Encode()) }
 
-// Clone returns a deep copy.
+// Clone returns a deep copy, which shares the immutable Participants.
 func (c *Config) Clone() *Config {
-	clone := &Config{}
+	clone := &Config{Participants: c.Participants}
 	if err := json.Unmarshal(c.Encode(), clone); err != nil {
 		panic(err) // Encode's output always decodes.
 	}
@@ -151,7 +150,7 @@ func (c *Config) Clone() *Config {
 // GetQuorum returns n - f.
 func (c *Config) GetQuorum() int { return len(c.Members) - c.FaultCount }
 
-// FindMember returns the index of the member called name, or -1.
+// FindMember returns the index in Members of the voter called name, or -1.
 func (c *Config) FindMember(name string) int {
 	for index := range c.Members {
 		if c.Members[index].Name == name {
@@ -161,7 +160,7 @@ func (c *Config) FindMember(name string) int {
 	return -1
 }
 
-// GetMember returns the member called name, or nil.
+// GetMember returns the voter called name, or nil. See also GetActiveMember.
 func (c *Config) GetMember(name string) *Member {
 	if index := c.FindMember(name); index >= 0 {
 		return &c.Members[index]
@@ -205,7 +204,7 @@ func (c *Config) Validate() error {
 	if err := checkPrefixes(members); err != nil {
 		return err
 	}
-	return cmp.Or(c.checkVersionedFields(), c.checkRestoreIDs())
+	return cmp.Or(c.checkVersionedFields(), c.checkRestoreIDs(), c.checkRegistry())
 }
 
 func checkDistinct(member, other *Member) error {

@@ -73,17 +73,17 @@ func (m *Member) checkVersion2Fields() error {
 		checkRange("registration_limit of "+m.Name, m.RegistrationLimit))
 }
 
-// ListAllMembers returns the voting members, then the non-voting ones.
+// ListAllMembers returns the voting members, then the non-voting ones. It omits the participants.
 func (c *Config) ListAllMembers() []Member { return slices.Concat(c.Members, c.NonVotingMembers) }
 
-// GetAnyMember returns the voting or non-voting member called name, or nil.
+// GetAnyMember returns the voter, non-voting member or active participant called name, or nil.
 func (c *Config) GetAnyMember(name string) *Member {
 	for index := range c.NonVotingMembers {
 		if c.NonVotingMembers[index].Name == name {
 			return &c.NonVotingMembers[index]
 		}
 	}
-	return c.GetMember(name)
+	return c.GetActiveMember(name)
 }
 
 // visitIdentities yields the ID and name of each voting, non-voting and former member.
@@ -104,6 +104,9 @@ func (c *Config) visitIdentities(yield func(MemberID, string) bool) {
 
 // GetMemberID returns the ID of the current or former member called name, or 0.
 func (c *Config) GetMemberID(name string) MemberID {
+	if row := c.Participants.Find(name); row != nil {
+		return row.ID
+	}
 	for id, candidate := range c.visitIdentities {
 		if candidate == name {
 			return id
@@ -118,6 +121,9 @@ func (c *Config) GetMemberName(id MemberID) string {
 	if index := int(id) - 1; index >= 0 && index < len(c.Members) && c.Members[index].ID == id {
 		return c.Members[index].Name
 	}
+	if row := c.Participants.FindByID(id); row != nil {
+		return row.Name
+	}
 	for candidate, name := range c.visitIdentities {
 		if candidate == id && id != 0 {
 			return name
@@ -128,7 +134,7 @@ func (c *Config) GetMemberName(id MemberID) string {
 
 // GetNextMemberID returns the ID of the next new company. It is 0, which Validate refuses, once all IDs are used.
 func (c *Config) GetNextMemberID() MemberID {
-	var highest MemberID
+	highest := MemberID(max(len(c.Participants.getRows())-1, 0))
 	for id := range c.visitIdentities {
 		highest = max(highest, id)
 	}
@@ -136,16 +142,10 @@ func (c *Config) GetNextMemberID() MemberID {
 }
 
 func (c *Config) checkIdentities() error {
-	keyOwners := map[string]string{}
+	keyOwners := keyOwners{}
 	for _, member := range c.ListAllMembers() {
-		if err := member.checkVersion2Fields(); err != nil {
+		if err := cmp.Or(member.checkVersion2Fields(), keyOwners.addKeys(&member)); err != nil {
 			return err
-		}
-		for _, key := range member.ListKeys() {
-			if owner := keyOwners[string(key)]; owner != "" {
-				return fmt.Errorf("the key %.8x of %s is also a key of %s", key, member.Name, owner)
-			}
-			keyOwners[string(key)] = member.Name
 		}
 	}
 	ids, names := map[MemberID]bool{}, map[string]bool{}
@@ -154,7 +154,7 @@ func (c *Config) checkIdentities() error {
 			return err
 		}
 		if id == 0 || ids[id] || names[name] {
-			return fmt.Errorf("%s has id %d, but each company needs a unique name and a unique id above 0", name, id)
+			return newIdentityError(id, name)
 		}
 		ids[id], names[name] = true, true
 	}

@@ -65,6 +65,9 @@ func (c *Config) GetQuota(member *Member) int {
 	if !c.HasRuleVersion(RuleVersion2) {
 		return member.GetQuota()
 	}
+	if c.Participants.FindByID(member.ID).IsActive() {
+		return cmp.Or(member.Quota, DefaultParticipantQuota)
+	}
 	return cmp.Or(member.Quota, c.Limits.Quota, DefaultStandardQuota)
 }
 
@@ -73,5 +76,8 @@ func (c *Config) GetCostQuota(member *Member) int64 { return int64(c.GetQuota(me
 
 // GetRegistrationLimit returns the number of containers that member may register under RuleVersion2.
 func (c *Config) GetRegistrationLimit(member *Member) int {
+	if c.Participants.FindByID(member.ID).IsActive() {
+		return cmp.Or(member.RegistrationLimit, DefaultParticipantRegistrationLimit)
+	}
 	return cmp.Or(member.RegistrationLimit, c.Limits.RegistrationLimit, DefaultRegistrationLimit)
 }

@@ -26,7 +26,7 @@ func decodeAgreement(row []byte) byte {
 
 // HasAgreement reports whether receiver has a standing agreement to receive from giver.
 func HasAgreement(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
-	return receiver != giver && config.FindMember(giver) >= 0 && isAgreementRecorded(state, config, receiver, giver)
+	return receiver != giver && config.IsActiveMember(giver) && isAgreementRecorded(state, config, receiver, giver)
 }
 
 // HasReportAgreement reports whether giver has a standing agreement that receiver's reports move its containers.
@@ -41,7 +41,7 @@ func isAgreedAt(state contract.Reader, key []byte) bool {
 
 // isAgreementRecorded is HasAgreement for a giver that need not be a member.
 func isAgreementRecorded(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
-	member := config.GetMember(receiver)
+	member := config.GetActiveMember(receiver)
 	row, _ := state.Get(appendPairKey(nil, agreementPrefix, receiver, giver))
 	return member != nil && resolveAgreement(row, member, giver)
 }
@@ -52,7 +52,7 @@ func isAgreementRecorded(state contract.Reader, config *consortium.Config, recei
 func (e *execution) loadAgreement(receiver string) bool {
 	key := e.reserve(appendPairKey(e.scratch, agreementPrefix, receiver, e.Origin))
 	row, found := e.State.Get(key)
-	if !resolveAgreement(row, e.Config.GetMember(receiver), e.Origin) {
+	if !resolveAgreement(row, e.Config.GetActiveMember(receiver), e.Origin) {
 		return false
 	}
 	format := byte(rowFormat1)

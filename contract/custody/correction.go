@@ -363,7 +363,7 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	switch {
 	case correction.IsSuperseded(container):
 		return e.rejectSupersededReversal()
-	case e.Config.FindMember(giver) < 0:
+	case !e.Config.IsActiveMember(giver):
 		return rejectNonMember(giver)
 	}
 	// The container returns to an outside party that only the history shows.

@@ -215,7 +215,7 @@ func (e *execution) checkCounterparty(company string) contract.Outcome {
 	if company == e.Origin {
 		return contract.Reject(CodeSameCompany, "%s cannot be its own counterparty", company)
 	}
-	if e.Config.FindMember(company) < 0 {
+	if !e.Config.IsActiveMember(company) {
 		return rejectNonMember(company)
 	}
 	return contract.Outcome{}

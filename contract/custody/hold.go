@@ -113,7 +113,7 @@ func readHold(reader *codec.Reader) Hold {
 func (e *execution) isFromCustoms() bool { return e.isCustoms(e.Origin) }
 
 func (e *execution) isCustoms(company string) bool {
-	member := e.Config.GetMember(company)
+	member := e.Config.GetActiveMember(company)
 	return member != nil && member.HasRole(consortium.RoleCustoms)
 }
 
@@ -170,7 +170,7 @@ func (e *execution) releaseHold() contract.Outcome {
 		return contract.Reject(CodeNoHold, "%s is not an open hold on %s", e.getPosition(reference), container.Number)
 	}
 	hold := container.Holds[index]
-	isOrphaned := e.Config.FindMember(hold.Issuer) < 0 || (e.isVersion3 && !e.isCustoms(hold.Issuer))
+	isOrphaned := !e.Config.IsActiveMember(hold.Issuer) || (e.isVersion3 && !e.isCustoms(hold.Issuer))
 	canInherit := reference != 0 && isOrphaned && e.isFromCustoms()
 	if hold.Issuer != e.Origin && !canInherit {
 		return contract.Reject(CodeNotAuthorized, "only %s can lift the hold %s on %s",

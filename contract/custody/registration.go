@@ -21,7 +21,7 @@ func FindPrefixOwner(config *consortium.Config, number string) string {
 			}
 		}
 	}
-	return ""
+	return config.Participants.FindPrefixOwner(number)
 }
 
 func (e *execution) register() contract.Outcome {
@@ -88,7 +88,7 @@ func (e *execution) addToTable() contract.Outcome {
 	var registrant string
 	if e.output.Action == ActionRegistered {
 		registrant = e.Origin
-		limit := e.Config.GetRegistrationLimit(e.Config.GetMember(registrant))
+		limit := e.Config.GetRegistrationLimit(e.Config.GetActiveMember(registrant))
 		if e.incrementCounter(registrant) > uint64(limit) {
 			return contract.Reject(CodeRegistrationLimit,
 				"%s has registered %d containers, which is its registration_limit", registrant, limit)
@@ -155,10 +155,13 @@ type annulledClaim struct {
 }
 
 func (e *execution) approveAnnulment() contract.Outcome {
+	if e.Config.HasRuleVersion(consortium.RuleVersion4) && !e.Config.IsVoter(e.Origin) {
+		return contract.Reject(contract.CodeNotVoter, "%s does not vote, so it cannot approve an annulment", e.Origin)
+	}
 	container := &e.container
 	approvals := annulment{claim: annulledClaim{epoch: e.Config.Epoch}}
 	if !e.isVersion2 {
-		if container.TransferIndex != 0 && e.Config.FindMember(container.Holder) >= 0 {
+		if container.TransferIndex != 0 && e.Config.IsActiveMember(container.Holder) {
 			return contract.Reject(CodeNotAnnullable, "%s accepted a handoff of %s in %s",
 				container.Holder, container.Number, e.getPosition(container.TransferIndex))
 		}
@@ -183,7 +186,7 @@ func (e *execution) approveAnnulment() contract.Outcome {
 		return e.commit(ActionAnnulmentApproved)
 	}
 	e.State.Delete(key)
-	if e.isVersion3 && container.isInTable && e.Config.FindMember(container.Holder) < 0 {
+	if e.isVersion3 && container.isInTable && !e.Config.IsActiveMember(container.Holder) {
 		// The annulment only frees the container, so its registrant may register it again.
 		e.storeRegistration("")
 	}

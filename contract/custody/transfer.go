@@ -205,7 +205,7 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 		}
 	}
 	event := e.operation.getPublicEvent().completeWith(offer.event)
-	if offer.Receiver != e.Origin && e.Config.FindMember(offer.Receiver) < 0 {
+	if offer.Receiver != e.Origin && !e.Config.IsActiveMember(offer.Receiver) {
 		return rejectNonMember(offer.Receiver)
 	}
 	if outcome := e.checkNotStale(event.time); !outcome.IsCommitted() {

@@ -1,8 +1,11 @@
 package sharedlane
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
@@ -16,7 +19,7 @@ const metadataVersion = 2
 
 // Position describes the shared chain at the end of a slot.
 type Position struct {
-	// Config is the configuration of the next slot.
+	// Config is the configuration of the next slot, with its participants.
 	Config *consortium.Config
 	// Time is the slot's time, in Unix milliseconds.
 	Time       int64
@@ -44,9 +47,7 @@ func (p *Position) Clone() Position {
 func (p *Position) Advance(next *Summary) {
 	p.Time, p.Checkpoint = next.Time, next.Checkpoint
 	maps.Copy(p.LastBatchNumbers, next.LastBatchNumbers)
-	if next.NextConfig != nil {
-		p.Config = next.NextConfig
-	}
+	p.Config = cmp.Or(next.NextConfig, p.Config).WithParticipants(p.Config.Participants.Update(next.ChangedParticipants))
 }
 
 // AppendPosition appends the fields of position in order.
@@ -82,23 +83,48 @@ func DecodeMetadata(data []byte) (*Position, error) {
 	return &position, nil
 }
 
-// AppendConfig appends the length and the encoding of config, which may be nil.
+// participantSeparator precedes the participant rows that follow an encoded configuration, which has no line break.
+var participantSeparator = []byte{'\n'}
+
+// AppendConfig appends, as one byte string, the encoding of config and any participants. config may be nil.
 func AppendConfig(buffer []byte, config *consortium.Config) []byte {
-	if config == nil {
-		return codec.AppendBytes(buffer, nil)
+	if config == nil || config.Participants == nil {
+		return appendConfigAndRows(buffer, config, nil)
 	}
-	return codec.AppendBytes(buffer, config.Encode())
+	return appendConfigAndRows(buffer, config, config.Participants.Encode())
+}
+
+func appendConfigAndRows(buffer []byte, config *consortium.Config, encodedRows []byte) []byte {
+	var data []byte
+	if config != nil {
+		data = config.Encode()
+	}
+	if encodedRows != nil {
+		data = slices.Concat(data, participantSeparator, encodedRows)
+	}
+	return codec.AppendBytes(buffer, data)
 }
 
 // ReadConfig reads what AppendConfig wrote.
 func ReadConfig(reader *codec.Reader) *consortium.Config {
-	data := reader.ReadBytes()
-	if len(data) == 0 {
-		return nil
+	config, rows := readConfigAndRows(reader)
+	if config != nil {
+		config.Participants = config.Participants.Update(rows)
 	}
-	config, err := consortium.ParseConfig(data)
+	return config
+}
+
+func readConfigAndRows(reader *codec.Reader) (config *consortium.Config, rows []consortium.Participant) {
+	encodedConfig, encodedRows, hasRows := bytes.Cut(reader.ReadBytes(), participantSeparator)
+	var err error
+	if len(encodedConfig) > 0 {
+		config, err = consortium.ParseConfig(encodedConfig)
+	}
+	if hasRows && err == nil {
+		rows, err = consortium.ParseParticipants(encodedRows)
+	}
 	if err != nil {
 		reader.Fail("%v", err)
 	}
-	return config
+	return config, rows
 }

@@ -16,8 +16,10 @@ type Summary struct {
 	Checkpoint ledger.Checkpoint
 	// Time is the slot's time, in Unix milliseconds.
 	Time int64
-	// NextConfig is set if the slot ends its epoch.
+	// NextConfig is set if the slot ends its epoch. Its participants are not encoded; Position.Advance supplies them.
 	NextConfig *consortium.Config
+	// ChangedParticipants are the rows that the slot has changed.
+	ChangedParticipants []consortium.Participant
 	// LastBatchNumbers holds the last batch of each origin that has one in the slot.
 	LastBatchNumbers map[string]uint64
 	OwnBatches       []OwnBatch
@@ -63,7 +65,12 @@ type Result struct {
 // AppendSummary appends the fields of summary in order.
 func AppendSummary(buffer []byte, summary *Summary) []byte {
 	buffer = codec.AppendInt(ledger.AppendCheckpoint(buffer, summary.Checkpoint), summary.Time)
-	buffer = codec.AppendMap(AppendConfig(buffer, summary.NextConfig), summary.LastBatchNumbers, codec.AppendUint)
+	var encodedRows []byte
+	if len(summary.ChangedParticipants) > 0 {
+		encodedRows = consortium.EncodeParticipants(summary.ChangedParticipants)
+	}
+	buffer = appendConfigAndRows(buffer, summary.NextConfig, encodedRows)
+	buffer = codec.AppendMap(buffer, summary.LastBatchNumbers, codec.AppendUint)
 	return codec.AppendList(buffer, summary.OwnBatches, appendOwnBatch)
 }
 
@@ -83,11 +90,11 @@ func appendOwnBatch(buffer []byte, batch OwnBatch) []byte {
 
 // ReadSummary reads what AppendSummary wrote.
 func ReadSummary(reader *codec.Reader) *Summary {
-	return &Summary{
-		Checkpoint: ledger.ReadCheckpoint(reader), Time: reader.ReadInt(), NextConfig: ReadConfig(reader),
-		LastBatchNumbers: codec.ReadMap(reader, (*codec.Reader).ReadUint),
-		OwnBatches:       codec.ReadList(reader, ledger.MaxBlockBatchCount, readOwnBatch),
-	}
+	summary := &Summary{Checkpoint: ledger.ReadCheckpoint(reader), Time: reader.ReadInt()}
+	summary.NextConfig, summary.ChangedParticipants = readConfigAndRows(reader)
+	summary.LastBatchNumbers = codec.ReadMap(reader, (*codec.Reader).ReadUint)
+	summary.OwnBatches = codec.ReadList(reader, ledger.MaxBlockBatchCount, readOwnBatch)
+	return summary
 }
 
 func readOwnBatch(reader *codec.Reader) OwnBatch {

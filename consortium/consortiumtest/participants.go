@@ -1,0 +1,19 @@
+package consortiumtest
+
+import (
+	"fmt"
+
+	"github.com/nerova-freight/ledger/consortium"
+)
+
+// NewParticipants returns a table of the active participants participant1 to participantN, where N is count. Each is
+// NewMember of its name, with an ID after those of config.
+func NewParticipants(config *consortium.Config, count int) *consortium.Participants {
+	rows := make([]consortium.Participant, count)
+	for index := range rows {
+		member, _ := NewMember(fmt.Sprintf("participant%d", index+1))
+		member.ID = config.GetNextMemberID() + consortium.MemberID(index)
+		rows[index] = consortium.Participant{Member: member, Status: consortium.ParticipantActive, Version: 1}
+	}
+	return config.Participants.Update(rows)
+}

@@ -1,0 +1,45 @@
+package consortium
+
+import "time"
+
+// Quotas of a participant. Limits does not apply to it; its own Quota and RegistrationLimit do.
+const (
+	// ParticipantBatchQuota is the number of its batches that execution takes per second.
+	ParticipantBatchQuota = 10
+	// DefaultParticipantQuota is in StandardCost per second.
+	DefaultParticipantQuota = 100
+	// DefaultParticipantRegistrationLimit lets 1,000 participants take as much memory as one voter.
+	DefaultParticipantRegistrationLimit = 10_000
+	// ParticipantBurst is the time of each quota that a participant may use at once, before one further batch.
+	ParticipantBurst = 2 * time.Second
+
+	millisecondsPerSecond = 1000
+)
+
+// QuotaDebt is the state of a participant's two token buckets. The zero value has full buckets.
+type QuotaDebt struct {
+	// Time is that of the last Repay, in milliseconds.
+	Time int64
+	// Batches and Cost are in thousandths, so that a millisecond repays a whole number of each.
+	Batches, Cost int64
+}
+
+// Repay subtracts what the quotas have covered until now, in milliseconds. costQuota is Config.GetCostQuota.
+func (d *QuotaDebt) Repay(now, costQuota int64) {
+	elapsed := max(now-d.Time, 0)
+	d.Time = now
+	d.Batches = max(d.Batches-min(elapsed, d.Batches)*ParticipantBatchQuota, 0)
+	d.Cost = max(d.Cost-min(elapsed, d.Cost/costQuota+1)*costQuota, 0) // The minimum prevents an overflow.
+}
+
+// AllowsBatch reports whether the participant may have one more batch, of any cost.
+func (d *QuotaDebt) AllowsBatch(costQuota int64) bool {
+	burst := ParticipantBurst.Milliseconds()
+	return d.Batches <= burst*ParticipantBatchQuota && d.Cost <= burst*costQuota
+}
+
+// Charge adds batchCount batches and cost to the debt. Charging a sum equals charging its parts.
+func (d *QuotaDebt) Charge(batchCount, cost int64) {
+	d.Batches += batchCount * millisecondsPerSecond
+	d.Cost += cost * millisecondsPerSecond
+}
