@@ -40,8 +40,17 @@ a rebuild ignores deletions, and would take the ids from older runs. Pending sha
 details can be encrypted under a key that an abandoned entry granted, and before rule version 4 their references
 could name other entries.
 
+## A snapshot of abandoned entries
+
+A company that joined from such a snapshot has no shared entry to keep, and no ledger has the states that its private
+transactions read: the snapshot's rows have been overwritten since, and a backup lacks the history before it.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where does the shared chain restart? | At the genesis, which needs no network. But the kept entries would then follow the private ones in the ledger view, so a follower that rolls back to the last common position would miss every record. A new snapshot need not exist. | At the recovery's index, with the frontier that f + 1 companies report. The usual replay then reads the earlier entries from them. |
+| How do audits and rebuilds get the private rows? | Trust the stored outcomes, which fails for a custom contract that copies shared rows. | The restore appends the whole private state to the chain. Replays skip the earlier transactions, and an audit prints their count. |
+
 ## Cost and limits
 
 The restore takes as long as a rebuild of the shared state, and holds the rows that the abandoned entries wrote in
-memory. It was not measured on a large ledger. A company that joined from a snapshot of abandoned entries has no
-earlier shared state, and its restore is refused.
+memory. It was not measured on a large ledger.

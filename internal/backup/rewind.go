@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -38,7 +39,11 @@ func (s *settings) removeAbandonedEntries(
 	options := s.GetStorageOptions()
 	options.State.DisableBackgroundWork = true
 	options.SharedPrefix = join.NewHistory(join.HistoryOptions{Sources: sources})
-	if restored, err = replica.OpenRewound(ctx, s.GetReplicaOptions(directory, options), index); err != nil {
+	fetchFrontier := func(ctx context.Context, size uint64) ([]chain.Hash, error) {
+		return sources.FetchForkFrontier(ctx, progress.Keyring.Config, size)
+	}
+	restored, err = replica.OpenRewound(ctx, s.GetReplicaOptions(directory, options), index, fetchFrontier)
+	if err != nil {
 		return nil, fmt.Errorf("remove the abandoned shared entries: %w", err)
 	}
 	return restored, nil

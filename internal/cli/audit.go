@@ -131,6 +131,10 @@ func printAuditReport(output io.Writer, nodeName string, report *audit.Report, h
 		fmt.Fprintf(output, "%d markers are of shared entries that an offline recovery abandoned, and are not checked.\n",
 			report.AbandonedWeaveCount)
 	}
+	if report.UncheckedTransactionCount > 0 {
+		fmt.Fprintf(output, "%d private transactions ran on an abandoned snapshot, and are not executed again.\n",
+			report.UncheckedTransactionCount)
+	}
 	if !hasGenesis {
 		fmt.Fprintln(output, "The consortium ID is the node's own claim; pass --genesis FILE to check it.")
 	}

@@ -1,6 +1,10 @@
 package storage
 
-import "context"
+import (
+	"context"
+
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
 
 // RewindSharedLane removes the shared entries from index size on, and flushes that lane with metadata. It leaves the
 // rows unchanged. After an error or a crash, the storage must be discarded.
@@ -9,6 +13,20 @@ func (s *Storage) RewindSharedLane(ctx context.Context, size uint64, metadata []
 	if err != nil {
 		return err
 	}
-	s.Shared, s.lanes[SharedChain].Chain = rewound, rewound
+	return s.replaceSharedChain(rewound, metadata)
+}
+
+// ResetSharedChain is chain.Chain.ResetTo. It leaves the lane's rows and metadata unchanged. After an error or a crash,
+// the storage must be discarded.
+func (s *Storage) ResetSharedChain(size uint64, frontier []chain.Hash) error {
+	reset, err := s.Shared.ResetTo(size, frontier)
+	if err != nil {
+		return err
+	}
+	return s.replaceSharedChain(reset, s.lanes[SharedChain].GetMetadata())
+}
+
+func (s *Storage) replaceSharedChain(replacement *chain.Chain, metadata []byte) error {
+	s.Shared, s.lanes[SharedChain].Chain = replacement, replacement
 	return s.lanes[SharedChain].BeginFlush(metadata).Commit()
 }

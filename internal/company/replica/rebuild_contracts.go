@@ -114,6 +114,8 @@ func (r *chainReplay) replayPrivateEntry(ctx context.Context, index uint64, data
 		r.private.Executor.SetLineages(r.lineages)
 	case entry.Kind == ledger.KindWeave:
 		return r.replayWeave(ctx, r.flushed.rewinds.GetKeptSize(index, entry.SharedSize))
+	case entry.Kind == ledger.KindAbandonedState:
+		return r.abandoned.LoadCheckpointRows(r.State, index, &entry)
 	case entry.Kind == ledger.KindActivation:
 		r.versions[entry.Transaction.Contract] = entry.ContractVersion
 		r.private.Executor.SetPrivateVersions(r.versions, 1)

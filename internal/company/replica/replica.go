@@ -91,8 +91,8 @@ type Replica struct {
 	pendingBarrier *agentlog.BarrierApplied
 	// abandonedIndex is Progress.AbandonedIndex. The stored writes of the agent determine it.
 	abandonedIndex uint64
-	// abandonedStates holds the entries that OpenRewound leaves to StartGeneration.
-	abandonedStates []ledger.Entry
+	// pendingRewind is the rewind whose entries OpenRewound leaves to StartGeneration, or nil.
+	pendingRewind *rewinder
 
 	err       error
 	output    Output
@@ -211,9 +211,12 @@ func (r *Replica) StartGeneration(appliedIndex uint64, seed LineageSeed) error {
 	} else {
 		r.openGeneration()
 	}
-	r.appendAbandonedStates()
+	err := r.finishRewind()
 	r.publishProgress()
 	r.stateMutex.Unlock()
+	if err != nil {
+		return err
+	}
 	return r.BeginFlush()()
 }
 

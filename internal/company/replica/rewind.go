@@ -23,9 +23,14 @@ var requestKeyspaces = []byte{tableDatedRequests, tableUndatedRequests, tableNam
 // OpenRewound opens the flushed copy of a backup without its shared entries from index size on, which an offline
 // recovery has abandoned. It replays the whole shared chain, and keeps the whole private one. The storage must do no
 // background work. The caller then calls StartGeneration, and discards the storage unless both succeed.
-func OpenRewound(ctx context.Context, options Options, size uint64) (*Replica, error) {
+func OpenRewound(ctx context.Context, options Options, size uint64, fetchFrontier FetchFrontierFunc) (*Replica, error) {
 	job := &rewinder{options: options, size: size}
-	err := job.useStorage(func(opened *storage.Storage) error { return job.replayChains(ctx, opened) })
+	err := job.useStorage(func(opened *storage.Storage) error {
+		return job.discardAbandonedSnapshot(ctx, opened, fetchFrontier)
+	})
+	if err == nil {
+		err = job.useStorage(func(opened *storage.Storage) error { return job.replayChains(ctx, opened) })
+	}
 	if err == nil && job.flushedPosition != nil {
 		err = job.useStorage(func(opened *storage.Storage) error {
 			return opened.RewindSharedLane(ctx, job.size, job.flushedPosition.EncodeMetadata())
@@ -41,7 +46,7 @@ func OpenRewound(ctx context.Context, options Options, size uint64) (*Replica, e
 	if err := errors.Join(r.ActivateLatestRules(), r.rewindLogLane(&job.position)); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.abandonedStates = job.states
+	r.pendingRewind = job
 	return r, nil
 }
 
@@ -49,6 +54,8 @@ func OpenRewound(ctx context.Context, options Options, size uint64) (*Replica, e
 type rewinder struct {
 	options Options
 	size    uint64
+	// isSnapshotAbandoned reports that the shared chain has been restarted at size. states then stays empty.
+	isSnapshotAbandoned bool
 	// position is that at size. flushedPosition is nil unless the lane's flush must return to it too.
 	position        sharedlane.Position
 	flushedPosition *sharedlane.Position
@@ -77,9 +84,6 @@ func (j *rewinder) replayChains(ctx context.Context, opened *storage.Storage) (e
 	if j.size == markedSize && j.size >= flushedSize {
 		return nil
 	}
-	if skippedSize, _ := opened.Shared.GetSkipped(); j.size < skippedSize {
-		return errors.New("the company has joined from a snapshot of abandoned entries, and cannot keep its records")
-	}
 	if first, err := opened.Shared.Get(ctx, j.size); err == nil && ledger.EntryKind(first[0]) == ledger.KindShared {
 		return fmt.Errorf("no slot starts at index %d, so the shared chain differs before the recovery", j.size)
 	}
@@ -95,8 +99,11 @@ func (j *rewinder) replayChains(ctx context.Context, opened *storage.Storage) (e
 	if j.position.Checkpoint.Root, err = opened.Shared.GetRootAt(ctx, j.size); err != nil {
 		return err
 	}
-	if j.size < flushedSize {
+	if j.size < flushedSize || j.isSnapshotAbandoned {
 		j.flushedPosition = &j.position
+	}
+	if j.isSnapshotAbandoned {
+		return nil
 	}
 	return j.collectStates(ctx, replay, flushedSize)
 }
@@ -210,11 +217,22 @@ func (r *Replica) dropSharedRequests() (err error) {
 	return err
 }
 
-// appendAbandonedStates completes a rewind, after the opening entry of its restore.
-func (r *Replica) appendAbandonedStates() {
-	for index := range r.abandonedStates {
-		r.appendPrivateEntry(&r.abandonedStates[index])
-		r.rewinds[len(r.rewinds)-1].End = r.writer.Chain.GetSize()
+// finishRewind appends the entries of a pending rewind, after the opening entry of its restore.
+func (r *Replica) finishRewind() error {
+	job := r.pendingRewind
+	if r.pendingRewind = nil; job == nil {
+		return nil
 	}
-	r.abandonedStates = nil
+	if job.isSnapshotAbandoned {
+		return r.appendPrivateCheckpoint()
+	}
+	for index := range job.states {
+		r.appendRewindEntry(&job.states[index])
+	}
+	return nil
+}
+
+func (r *Replica) appendRewindEntry(entry *ledger.Entry) {
+	r.appendPrivateEntry(entry)
+	r.rewinds[len(r.rewinds)-1].End = r.writer.Chain.GetSize()
 }

@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,24 +11,28 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 // restoreRewound restores the replica from its own files, without the shared entries from size on, and crashes.
-func (h *harness) restoreRewound(size uint64) {
+func (h *harness) restoreRewound(size uint64, frontier ...chain.Hash) {
 	h.flush()
 	require.NoError(h, h.replica.Close())
 	options, storageOptions := h.getRebuildOptions(), getStorageOptions()
 	storageOptions.State.DisableBackgroundWork, options.Secret = true, storageOptions.Secret
 	options.OpenStorage = func() (*storage.Storage, error) { return storage.Open(h.fs, "ledger", storageOptions) }
-	rewound, err := replica.OpenRewound(h.Context(), options, size)
+	rewound, err := replica.OpenRewound(h.Context(), options, size,
+		func(context.Context, uint64) ([]chain.Hash, error) { return frontier, nil })
 	require.NoError(h, err)
 	h.replica = rewound
 	require.NoError(h, rewound.ActivateLatestRules())
@@ -166,5 +172,31 @@ func TestRewindOfSlotsWithoutAMarkerKeepsThePendingRequests(t *testing.T) {
 		require.Empty(t, progress.Rewinds)
 		require.Equal(t, 1, progress.OutboxBatchCount)
 		h.requireAuditPasses()
+	}
+}
+
+func TestRewindBeforeTheJoinSnapshotKeepsThePrivateRowsForRebuilds(t *testing.T) {
+	source := newHarness(t)
+	source.applyBarrier()
+	genesis := source.getProgress().Applied
+	position := sharedlane.Position{Config: source.consortium.Config, Checkpoint: source.weave(1).Progress.Applied}
+	encoded := codec.AppendBytes(codec.AppendBytes(nil, sharedlane.AppendPosition([]byte{1}, &position)), nil)
+	for _, recordCount := range []int{0, 3000} { // The rows of the second case need several entries.
+		h := newHarness(t)
+		state, err := sharedlane.NewSnapshotReader(bytes.NewReader(encoded))
+		require.NoError(t, err)
+		snapshot := &replica.JoinSnapshot{State: state, Frontier: []chain.Hash{position.Checkpoint.Root}}
+		require.NoError(t, h.replica.LoadJoinSnapshot(snapshot, 0))
+		h.applyBarrier()
+		for number := range recordCount {
+			put := records.Operation{Writes: []records.Write{{Key: fmt.Sprintf("%0200d", number), Value: []byte("1")}}}
+			h.apply(encodeRequest(contract.Private, fmt.Sprint(number), h.makeTransaction(records.Name, put)))
+		}
+		h.restoreRewound(genesis.Size, genesis.Root)
+		require.Equal(t, genesis, h.getProgress().Applied)
+		require.GreaterOrEqual(t, len(h.readRows()), 2*recordCount) // a record and a request id
+		h.apply(encodeRequest(contract.Private, "later", h.makeTransaction(records.Name,
+			records.Operation{Writes: []records.Write{{Key: "later", Value: []byte("2")}}})))
+		h.requireRebuildKeepsRows()
 	}
 }

@@ -60,6 +60,9 @@ type Report struct {
 	// AbandonedWeaveCount counts the markers of shared entries that an offline recovery has abandoned. Their roots and
 	// the rows that private transactions have read from them cannot be checked.
 	AbandonedWeaveCount uint64 `json:"abandoned_weave_count,omitempty"`
+	// UncheckedTransactionCount counts the private transactions that ran on an abandoned snapshot. The audit takes their
+	// result from the private state that the restore has recorded.
+	UncheckedTransactionCount uint64 `json:"unchecked_transaction_count,omitempty"`
 }
 
 // Violation is a fault of the ledger, as opposed to a failure to read it. It
@@ -215,7 +218,13 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 		return a.private.fail("it is not an opening entry")
 	case entry.Kind == ledger.KindWeave:
 		return a.checkWeave(ctx)
-	case entry.Kind == ledger.KindAbandonedState: // The transactions before it have used it.
+	case entry.Kind == ledger.KindAbandonedState:
+		if err := a.abandoned.LoadCheckpointRows(a.state, a.private.index, entry); err != nil {
+			return err
+		}
+		if err := a.flushStateIfDue(); err != nil {
+			return err
+		}
 	case entry.Kind == ledger.KindAnchor:
 		a.openedAnchors[entry.BatchNumber] = append(a.openedAnchors[entry.BatchNumber],
 			openedAnchor{a.private.anchor, a.report.Generation})
@@ -237,7 +246,11 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 			expected.RuleVersion, expected.Credential = entry.RuleVersion, entry.Credential
 			expected.Generation, expected.LinkedIndex = a.lineages.GetLast().Generation, entry.LinkedIndex
 		}
-		check := func() error { return a.checkTransaction(contract.Private, a.private, expected) }
+		a.report.UncheckedTransactionCount++
+		check := func() error {
+			a.report.UncheckedTransactionCount--
+			return a.checkTransaction(contract.Private, a.private, expected)
+		}
 		if err := a.abandoned.RunTransaction(a.executor, a.private.index, entry, check); err != nil {
 			return err
 		}
@@ -448,6 +461,10 @@ func (a *auditor) checkTransaction(scope contract.Scope, at *cursor, expected *l
 	if a.report.TransactionCount++; a.OnProgress != nil && a.report.TransactionCount%progressEntryCount == 0 {
 		a.OnProgress(a.private.tree.GetSize()+a.shared.tree.GetSize(), a.private.size+a.shared.size)
 	}
+	return a.flushStateIfDue()
+}
+
+func (a *auditor) flushStateIfDue() error {
 	if a.state.GetDirtyBytes() >= flushDirtyBytes {
 		return a.state.BeginFlush(nil).Commit()
 	}

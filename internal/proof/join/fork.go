@@ -2,43 +2,78 @@ package join
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
-// forkQueryTimeout is how long FetchFork waits for companies that do not respond.
+// forkQueryTimeout is how long fetchAgreedValue waits for companies that do not respond.
 const forkQueryTimeout = 10 * time.Second
 
 // FetchFork returns the offline recovery at whose index the shared chain of config leaves that of the other companies,
 // if more than f of them report the same one.
 func (s Sources) FetchFork(ctx context.Context, config *consortium.Config) (fork consortium.Recovery, found bool) {
+	return fetchAgreedValue(ctx, s, config.FaultCount, func(ctx context.Context, company string) consortium.Recovery {
+		return findFork(config.Recoveries, s.fetchRecoveries(ctx, company))
+	})
+}
+
+// FetchForkFrontier returns the frontier of the first size shared entries, if more than f companies report the same
+// one, and that their chains leave that of config at index size.
+func (s Sources) FetchForkFrontier(ctx context.Context, config *consortium.Config, size uint64) ([]chain.Hash, error) {
+	encoded, found := fetchAgreedValue(ctx, s, config.FaultCount, func(ctx context.Context, company string) string {
+		if findFork(config.Recoveries, s.fetchRecoveries(ctx, company)).Index != size {
+			return ""
+		}
+		return string(s.fetchResponse(ctx, company, request{requestRange, size, size, size}))
+	})
+	if !found {
+		return nil, fmt.Errorf("fewer than %d other companies supply the recovered shared chain; they must be reachable, "+
+			`and approve "nerova governance add-company" again if the recovery has lost it`, config.FaultCount+1)
+	}
+	reader := codec.NewReader([]byte(encoded))
+	return readRange(reader).Proof, reader.Finish()
+}
+
+// fetchAgreedValue returns the value other than zero that fetch returns for more than faultCount companies.
+func fetchAgreedValue[T comparable](
+	ctx context.Context, sources Sources, faultCount int, fetch func(ctx context.Context, company string) T,
+) (zero T, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, forkQueryTimeout)
 	defer cancel()
-	companies := s.ListCompanies()
-	forks := make(chan consortium.Recovery, len(companies))
+	companies := sources.ListCompanies()
+	values := make(chan T, len(companies))
 	for _, company := range companies {
-		go func() { forks <- findFork(config.Recoveries, s.fetchRecoveries(ctx, company)) }()
+		go func() { values <- fetch(ctx, company) }()
 	}
-	reportCounts, maxReportCount := map[consortium.Recovery]int{}, 0
-	for pendingCount := len(companies); maxReportCount+pendingCount > config.FaultCount; pendingCount-- {
-		if fork = <-forks; fork.Index != 0 {
-			reportCounts[fork]++
+	reportCounts, maxReportCount := map[T]int{}, 0
+	for pendingCount := len(companies); maxReportCount+pendingCount > faultCount; pendingCount-- {
+		value := <-values
+		if value != zero {
+			reportCounts[value]++
 		}
-		if maxReportCount = max(maxReportCount, reportCounts[fork]); maxReportCount > config.FaultCount {
-			return fork, true
+		if maxReportCount = max(maxReportCount, reportCounts[value]); maxReportCount > faultCount {
+			return value, true
 		}
 	}
-	return consortium.Recovery{}, false
+	return zero, false
+}
+
+// fetchResponse returns nil if company fails or refuses the request.
+func (s Sources) fetchResponse(ctx context.Context, company string, asked request) []byte {
+	source := &session{sources: s}
+	defer source.closeStream()
+	response, _ := source.exchangeMessages(ctx, company, asked)
+	return response
 }
 
 // fetchRecoveries returns nil unless company gives a valid response.
 func (s Sources) fetchRecoveries(ctx context.Context, company string) []consortium.Recovery {
-	source := &session{sources: s}
-	defer source.closeStream()
-	response, _ := source.exchangeMessages(ctx, company, request{kind: requestRecoveries})
-	recoveries, err := wire.DecodeRecoveries(response)
+	recoveries, err := wire.DecodeRecoveries(s.fetchResponse(ctx, company, request{kind: requestRecoveries}))
 	if err != nil {
 		return nil
 	}

@@ -11,9 +11,13 @@ import (
 )
 
 // Rewind removes the entries from index size on. It closes c, which must be flushed, and returns the shorter chain. No
-// stored mark is valid until that chain is flushed, so a crash requires discarding the directory.
+// stored mark is valid until that chain is flushed, so a crash requires discarding the directory. If there are no such
+// entries, it returns c.
 func (c *Chain) Rewind(ctx context.Context, size uint64) (_ *Chain, err error) {
-	if size < max(c.skipped.size, 1) || size >= c.GetSize() {
+	if size == c.GetSize() {
+		return c, nil
+	}
+	if size < max(c.skipped.size, 1) || size > c.GetSize() {
 		return nil, fmt.Errorf("size is %d, but the chain stores the entries [%d, %d)", size, c.skipped.size, c.GetSize())
 	}
 	// The segment of the first removed entry is written again from its start.
@@ -23,12 +27,8 @@ func (c *Chain) Rewind(ctx context.Context, size uint64) (_ *Chain, err error) {
 			return nil, err
 		}
 	}
-	mark := &Mark{
-		blockBytes: c.options.BlockBytes, segmentBytes: c.options.SegmentBytes, skipped: c.skipped,
-		saltFingerprint: computeSaltFingerprint(c.options.Salt),
-		sealedCount:     segment.Number, activeStart: segment.Start, tail: block{start: segment.Start},
-	}
-	if mark.tree, err = c.readFrontier(ctx, segment.Start); err != nil {
+	tree, err := c.readFrontier(ctx, segment.Start)
+	if err != nil {
 		return nil, err
 	}
 	var entries [][]byte
@@ -36,17 +36,36 @@ func (c *Chain) Rewind(ctx context.Context, size uint64) (_ *Chain, err error) {
 		entries = append(entries, bytes.Clone(entry))
 		return nil
 	})
-	if err = errors.Join(err, c.Close()); err == nil {
-		err = c.resetSegments(mark)
-	}
 	if err != nil {
 		return nil, err
 	}
-	rewound, err := Open(c.fs, c.directory, mark, c.options)
+	rewound, err := c.reopenAtSegment(segment.Number, c.skipped, tree)
 	for index := 0; index < len(entries) && err == nil; index++ {
 		rewound.Append(entries[index])
 	}
 	return rewound, err
+}
+
+// ResetTo is Rewind to a size within the skipped entries. edge is the frontier of ResumeTree, and must be trusted.
+func (c *Chain) ResetTo(size uint64, edge []Hash) (*Chain, error) {
+	if len(edge) != bits.OnesCount64(size) {
+		return nil, fmt.Errorf("frontier of size %d has %d hashes, expected %d", size, len(edge), bits.OnesCount64(size))
+	}
+	tree := newFrontier(size, edge)
+	return c.reopenAtSegment(0, tree, tree)
+}
+
+// reopenAtSegment closes c, and returns a chain whose empty active segment has the given number and continues tree.
+func (c *Chain) reopenAtSegment(number uint64, skipped, tree frontier) (*Chain, error) {
+	mark := &Mark{
+		blockBytes: c.options.BlockBytes, segmentBytes: c.options.SegmentBytes, skipped: skipped, tree: tree,
+		saltFingerprint: computeSaltFingerprint(c.options.Salt),
+		sealedCount:     number, activeStart: tree.size, tail: block{start: tree.size},
+	}
+	if err := errors.Join(c.Close(), c.resetSegments(mark)); err != nil {
+		return nil, err
+	}
+	return Open(c.fs, c.directory, mark, c.options)
 }
 
 // readFrontier returns the tree of the first size entries, which must not be all of them.

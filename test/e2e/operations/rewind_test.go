@@ -17,7 +17,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // registerUnderLostID returns the response to a registration under the request id "lost".
@@ -133,25 +132,44 @@ func TestRejoinFromTheStoppedLedgerKeepsTheLastPrivateWrite(t *testing.T) {
 
 func TestCompanyThatJoinedFromAnAbandonedSnapshotKeepsItsRecords(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	ctx, participants := newTestContext(t), slices.Clone(o.Companies[:3])
+	participants := slices.Clone(o.Companies[:3])
+	lostContainer, _ := o.registerContainer(participants[0])
 	added := admitCompany(t, o.Cluster, participants, "port2")
 	joinFromSnapshot(t, o.Cluster, added)
-	o.runAs(added, "record", "put", "booking", "12345")
-	o.runAs(added, "backup", "create", o.getPath(added.Name), "--config", added.Nodes[0].ConfigFile)
+	node := added.Nodes[0]
+	booking := clustertest.Commit(t, clustertest.NewClient(t, added), &nerovav1.Transaction{
+		Operation: &nerovav1.Transaction_Update{Update: &nerovav1.Update{
+			Puts:             []*nerovav1.Put{{Key: "booking", Value: []byte("12345")}},
+			HolderConditions: []*nerovav1.HolderCondition{{Container: lostContainer, Holder: participants[0].Name}},
+		}},
+	})
+	incrementCounter := func() {
+		body := `{"request_id":"once","transactions":[{"update":{"increments":[{"key":"counter","by":700001}]}}]}`
+		require.Contains(t, clustertest.RequestHTTP(t, node, added.Profile.Token, "/v1/submit", body).Body, "COMMITTED")
+		o.requireOutput(added, "700001", "record", "get", "counter")
+	}
+	incrementCounter()
+	require.Contains(t, o.registerUnderLostID(added, generateContainerNumber("TSTU"), time.Minute), "COMMITTED")
+	backupArguments := []string{"backup", "create", o.getPath(added.Name), "--config", node.ConfigFile}
+	o.runAs(added, backupArguments...)
 	o.recoverFromBackups(3)
 	position := enactChange(t, o.Cluster, participants, "add-company", added.Files.GetPath(founding.MemberFileName))
 	for _, company := range participants {
 		waitForPosition(t, company, position)
 	}
 
-	node := added.Nodes[0]
-	require.NoError(t, os.RemoveAll(node.DataDirectory))
-	output := tryAs(t, o.Cluster, added, "backup", "restore", "--config", node.ConfigFile, "--from", o.getPath(added.Name))
-	knownbug.ExpectFailure(t, func(recorder require.TestingT) {
-		require.NotContains(recorder, output, "cannot keep its records")
-		require.NoError(t, o.StartAndWait(ctx, node))
-		o.requireOutput(added, "12345", "record", "get", "booking")
-	})
+	o.rejoinFromBackup(added)
+	o.requireOutput(added, "12345", "record", "get", "booking")
+	require.Contains(t, o.getHTTP(added, "/v1/records/booking").Body, fmt.Sprint(booking.Version))
+	incrementCounter()
+	waitForPosition(t, added, enactChange(t, o.Cluster, participants, "promote", added.Name))
+	o.requireOutput(added, "not registered", "container", "show", lostContainer)
+	require.Contains(t, o.registerUnderLostID(added, lostContainer, time.Minute), "COMMITTED")
+	verifyReceipt(t, o.Cluster, added, booking.Position)
+	o.requireOutput(added, "2 private transactions ran on an abandoned snapshot", "audit", "--genesis", o.GetGenesisFile())
+	checkLedgerViewAfterRewind(t, clustertest.NewClient(t, added), booking.Position)
+	o.runAs(added, backupArguments...)
+	o.runAs(added, "backup", "verify", o.getPath(added.Name), "--config", node.ConfigFile, "--audit")
 }
 
 // The private records of the rows outlast their shared entries.
