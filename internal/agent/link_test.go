@@ -14,7 +14,8 @@ type testLink struct {
 	// delay is added to the network's.
 	delay time.Duration
 	// hasNoRate makes it report a DeliveryRate of 0, as a real link does that is new or was idle.
-	hasNoRate bool
+	hasNoRate              bool
+	packetCount, wireBytes int
 }
 
 func (l *testLink) GetStatus() link.Status {
@@ -50,5 +51,18 @@ func (l *testLink) getDelay() time.Duration {
 }
 
 func (l *testLink) sendFrame(class link.Class, size int, deliver func()) {
+	l.countPackets(class, size)
 	l.Send(class, size, func(arrivalDelay time.Duration) { l.from.schedule(arrivalDelay, deliver) })
+}
+
+// countPackets adds what a real link sends for a frame of size bytes: packets of 1,500 bytes with the headers of IP,
+// TCP, TLS and the link, and a second copy on a long link. It omits TCP's acknowledgements and the link's own packets.
+func (l *testLink) countPackets(class link.Class, size int) {
+	const headerBytes, dataBytes = 100, 1400
+	copyCount, packetCount := 1, (size+dataBytes-1)/dataBytes
+	if class != link.Bulk && 2*l.getDelay() >= 20*time.Millisecond {
+		copyCount = 2
+	}
+	l.packetCount += copyCount * packetCount
+	l.wireBytes += copyCount * (size + packetCount*headerBytes)
 }

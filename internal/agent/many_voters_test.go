@@ -1,0 +1,167 @@
+package agent_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
+)
+
+var (
+	threeContinents = [3][3]time.Duration{{0, 80, 160}, {80, 0, 180}, {160, 180, 0}}
+	oneContinent    = [3][3]time.Duration{{20, 20, 20}, {20, 20, 20}, {20, 20, 20}}
+)
+
+// newVoterNetwork assigns voterCount companies in rotation to three sites with roundTrips in milliseconds. It uses
+// pbft with the highest f, the default quotas, and commits of 4 ms.
+func newVoterNetwork(t testing.TB, voterCount int, roundTrips [3][3]time.Duration) *network {
+	n := newNetwork(t, consortiumtest.New("pbft", voterCount, (voterCount-1)/3))
+	n.delay = 500 * time.Microsecond
+	n.visitLinks(func(l *testLink) { l.delay = roundTrips[l.from.index%3][l.to.index%3] * time.Millisecond / 2 })
+	for _, c := range n.companies {
+		c.logDelay = 4 * time.Millisecond
+	}
+	n.runFor(time.Second)
+	return n
+}
+
+// loadResult describes the honest companies during one call of unevenLoad.run.
+type loadResult struct {
+	// median and p99 are the latencies of the company that has the highest.
+	median, p99 time.Duration
+	// longestPause is the longest time in which a company had a pending request and completed none.
+	longestPause time.Duration
+	// byteRate and packetRate are the means of what a company sends in a second. See testLink.countPackets.
+	byteRate, packetRate float64
+	slotRate             float64
+}
+
+// unevenLoad submits single handoffs at random times. The first company gets eight times as many as the last.
+type unevenLoad struct {
+	*network
+	random            *rand.Rand
+	handoffsPerSecond int
+}
+
+func (n *network) newUnevenLoad(handoffsPerSecond int) unevenLoad {
+	return unevenLoad{n, rand.New(rand.NewPCG(1, 2)), handoffsPerSecond}
+}
+
+func (l unevenLoad) run(duration time.Duration) (result loadResult) {
+	honest := l.listHonest()
+	firstSlot := honest[0].progress.Executed.Slot
+	l.visitLinks(func(l *testLink) { l.packetCount, l.wireBytes = 0, 0 })
+	l.takeMaxLatency()
+	completedCounts, pauses := make([]int, len(honest)), make([]time.Duration, len(honest))
+	for end, arrivalAt := l.now+duration, l.now; l.now < end; l.runFor(time.Millisecond) {
+		for ; arrivalAt <= l.now; arrivalAt += time.Duration(l.random.ExpFloat64() * 1e9 / float64(l.handoffsPerSecond)) {
+			c := honest[int(-math.Log2(1-l.random.Float64()*7/8)/3*float64(len(honest)))]
+			c.intake = append(c.intake, c.createRequest(c.makeHandoffs(1)))
+		}
+		for index, c := range honest {
+			if len(c.intake) > 0 && l.now >= c.batchAt+max(c.batchInterval, c.logDelay) {
+				c.appendToLog(c.intake...)
+				c.intake, c.batchAt = nil, l.now
+			}
+			pauses[index] += time.Millisecond
+			if len(c.pending) == 0 || len(c.latencies) > completedCounts[index] {
+				completedCounts[index], pauses[index] = len(c.latencies), 0
+			}
+			result.longestPause = max(result.longestPause, pauses[index])
+		}
+	}
+	scale := 1 / duration.Seconds() / float64(len(honest))
+	for _, c := range honest {
+		result.median, result.p99 = max(result.median, c.getLatency(50)), max(result.p99, c.getLatency(99))
+		for _, sent := range c.links {
+			result.byteRate += float64(sent.wireBytes) * scale
+			result.packetRate += float64(sent.packetCount) * scale
+		}
+	}
+	result.slotRate = float64(honest[0].progress.Executed.Slot-firstSlot) / duration.Seconds()
+	return result
+}
+
+// getLatency returns a percentile of the latencies. A pending request that is older than that counts with its age.
+func (c *company) getLatency(percentile int) time.Duration {
+	selectPercentile := func(values []time.Duration) time.Duration {
+		slices.Sort(values)
+		return values[len(values)*percentile/100]
+	}
+	latencies := append([]time.Duration{0}, c.latencies...)
+	completed := selectPercentile(latencies)
+	for _, pending := range c.pending {
+		if age := c.now - pending.submittedAt; age > completed {
+			latencies = append(latencies, age)
+		}
+	}
+	return selectPercentile(latencies)
+}
+
+// listFaultyVoters returns f member indexes: those of the first proposerCount proposers, and then the lowest others
+// except that of the next proposer.
+func (n *network) listFaultyVoters(proposerCount int) []int {
+	var order []int
+	for view, schedule := uint64(0), bft.NewSchedule(n.Keyring); len(order) < len(n.companies); {
+		order, view = append(order, int(view)%len(n.companies)), schedule.GetNextView(view)
+	}
+	others := slices.Sorted(slices.Values(order[proposerCount+1:]))
+	return append(order[:proposerCount], others...)[:n.Config.FaultCount]
+}
+
+func (n *network) stopAgents(indexes ...int) {
+	for _, index := range indexes {
+		n.companies[index].stopAgent()
+	}
+}
+
+func (n *network) setMode(mode string, indexes ...int) {
+	n.setByzantine(fault.Byzantine{Modes: []string{mode}}, indexes...)
+}
+
+// BenchmarkThirtyOneVoters reports figures in virtual time, which are equal in each run. Use -benchtime 1x.
+func BenchmarkThirtyOneVoters(b *testing.B) {
+	stopSix := func(mode string) func(*network, []int) {
+		return func(n *network, faulty []int) {
+			n.setMode(mode, faulty[:4]...)
+			n.stopAgents(faulty[4:]...)
+		}
+	}
+	for _, sites := range []struct {
+		name       string
+		roundTrips [3][3]time.Duration
+		rate       int
+	}{{"three continents", threeContinents, 4000}, {"20 ms", oneContinent, 8000}} {
+		for _, scenario := range []struct {
+			name         string
+			injectFaults func(n *network, faulty []int)
+		}{
+			{"healthy", func(*network, []int) {}},
+			{"ten down", func(n *network, faulty []int) { n.stopAgents(faulty...) }},
+			{"ten silent", func(n *network, faulty []int) { n.setMode("silent", faulty...) }},
+			{"six down and four equivocate", stopSix("equivocate")},
+			{"six down and four hide batches", stopSix("hide-batches")},
+			{"six down and four slow", stopSix("slow")},
+		} {
+			b.Run(sites.name+"/"+scenario.name, func(b *testing.B) {
+				n := newVoterNetwork(b, 31, sites.roundTrips)
+				load := n.newUnevenLoad(sites.rate)
+				load.run(time.Second)
+				scenario.injectFaults(n, n.listFaultyVoters(4))
+				onset, steady := load.run(8*time.Second), load.run(3*time.Second)
+				b.ReportMetric(float64(onset.longestPause.Milliseconds()), "pause-ms")
+				b.ReportMetric(float64(steady.median.Milliseconds()), "p50-ms")
+				b.ReportMetric(float64(steady.p99.Milliseconds()), "p99-ms")
+				b.ReportMetric(steady.byteRate/1e6, "sent-MB/s")
+				b.ReportMetric(steady.packetRate, "packets/s")
+				b.ReportMetric(steady.slotRate, "slots/s")
+				n.checkChains()
+			})
+		}
+	}
+}
