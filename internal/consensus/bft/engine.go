@@ -57,6 +57,7 @@ type Engine struct {
 	signer   *consortium.Signer
 	host     global.Host
 	protocol Protocol
+	schedule Schedule
 	self     int
 	window   uint64
 	quorum   int
@@ -137,6 +138,7 @@ func New(
 		keyring:   config.Keyring,
 		signer:    config.Signer,
 		host:      config.Host,
+		schedule:  NewSchedule(config.Keyring),
 		self:      config.Self,
 		window:    config.Window,
 		quorum:    config.Keyring.Config.GetQuorum(),

@@ -74,6 +74,10 @@ func (e *Engine) restoreState(writes []global.Write) error {
 	for _, slot := range e.listSlots() {
 		e.advanceSlot(slot)
 	}
+	if e.isVoter() && e.members[e.self].nextView > 0 {
+		// A complaint that was stored without a schedule can name an omitted view, which the others would round down.
+		e.raiseComplaint(e.schedule.GetNextView(e.members[e.self].nextView - 1))
+	}
 	e.synchronizeView()
 	e.advanceViewChange()
 	return nil

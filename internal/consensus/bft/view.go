@@ -16,7 +16,7 @@ import (
 
 // Complain implements global.Engine.
 func (e *Engine) Complain() {
-	e.raiseComplaint(e.view + 1)
+	e.raiseComplaint(e.schedule.GetNextView(e.view))
 	e.synchronizeView()
 }
 
@@ -31,8 +31,9 @@ func (e *Engine) raiseComplaint(nextView uint64) {
 }
 
 func (e *Engine) receiveComplaint(from int, complaint Complaint) {
-	if complaint.NextView > e.members[from].nextView {
-		e.members[from].nextView = complaint.NextView
+	// With a view between two scheduled ones, faulty members could select the next proposer.
+	if nextView := e.schedule.roundDownView(complaint.NextView); nextView > e.members[from].nextView {
+		e.members[from].nextView = nextView
 		e.synchronizeView()
 	}
 }

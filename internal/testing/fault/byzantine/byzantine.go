@@ -90,6 +90,12 @@ func (s *scope) isVictim(member int) bool {
 	return laterCount < max(1, config.FaultCount)
 }
 
+// getAccusedProposer returns the member index of the last proposer that complaint asks to replace.
+func (s *scope) getAccusedProposer(complaint bft.Complaint) int {
+	view := bft.NewSchedule(s.Keyring).GetPreviousView(complaint.NextView)
+	return int(view % uint64(len(s.Keyring.Config.Members)))
+}
+
 func (s *scope) newMessage(kind wire.Kind, body []byte) wire.Message {
 	return wire.Message{Kind: kind, Epoch: s.Keyring.Config.Epoch, Body: body}
 }
@@ -176,7 +182,7 @@ func (i *Interceptor) rewriteMessage(s *scope, to int, message wire.Message) []w
 	switch {
 	case message.Kind == wire.KindEvidence:
 		return nil
-	case isComplaint && s.isAccomplice(int((complaint.NextView-1)%uint64(len(s.Keyring.Config.Members)))):
+	case isComplaint && s.isAccomplice(s.getAccusedProposer(complaint)):
 		return nil
 	case s.hasMode("withhold") && isWithheld(s, to, message.Kind):
 		return nil
