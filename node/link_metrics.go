@@ -17,14 +17,20 @@ func (n *node) collectLinkMetrics(sink monitor.Sink) {
 		peerSink.AddFlag("link_reachable", "Whether some node of a company answers this node's probes.",
 			slices.Contains(reachable, member.Name))
 		if status := n.link.GetStatus(member.Name); status.ConnectionCount > 0 {
+			collectConnectionCount(peerSink, status)
 			collectSessionMetrics(peerSink, status)
+		} else if n.agent.Load() == nil && n.link.HasStandby(member.Name) {
+			collectConnectionCount(peerSink, link.Status{ConnectionCount: 1})
 		}
 	}
 }
 
-func collectSessionMetrics(sink monitor.Sink, status link.Status) {
+func collectConnectionCount(sink monitor.Sink, status link.Status) {
 	sink.WithLabel("congestion_control", status.CongestionControl).
 		AddGauge("link_connections", "TCP connections to a company's leader.", float64(status.ConnectionCount))
+}
+
+func collectSessionMetrics(sink monitor.Sink, status link.Status) {
 	sink.AddGauge("link_min_round_trip_seconds", "Least recent round trip to a company.", status.MinRoundTrip.Seconds())
 	for class, counts := range status.Classes {
 		classSink := sink.WithLabel("class", link.Class(class).String())

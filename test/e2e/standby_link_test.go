@@ -9,7 +9,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // A new leader that has no link yet pauses its company's handoffs for the round trips of the handshakes, which take
@@ -19,14 +18,10 @@ func TestSuccessorHasLinksBeforeTheLeadershipMoves(t *testing.T) {
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCount: 3}, useDefaultConfig)
 	company := c.Companies[0]
 	c.commit(c.clients[company], makeRegistrations(0, 1)...)
-	linkedCount := 0
-	for deadline := time.Now().Add(clustertest.Timeout); linkedCount == 0; {
-		require.True(t, time.Now().Before(deadline), "no node reports %s", linkMetric)
-		for _, node := range company.Nodes {
-			if bytes.Contains(c.readMetrics(node), []byte(linkMetric)) {
-				linkedCount++
-			}
+	deadline := time.Now().Add(clustertest.Timeout)
+	for _, node := range company.Nodes {
+		for !bytes.Contains(c.readMetrics(node), []byte(linkMetric)) {
+			require.True(t, time.Now().Before(deadline), "%s does not report %s", node.Name, linkMetric)
 		}
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, len(company.Nodes), linkedCount) })
 }

@@ -47,6 +47,8 @@ type connection struct {
 	certificate *x509.Certificate
 	peerHello   hello
 	isDialer    bool
+	// isPromoted is set at both ends of a connection that was a stream of probeService.
+	isPromoted bool
 	// dialNumber is from the dialer's hello, so both ends have the same.
 	dialNumber uint64
 	// peerStartTime is when the peer's Mesh or Link was created, on this node's monotonic clock.

@@ -100,13 +100,18 @@ func (c *connection) runHandshake(ctx context.Context, exchange func() error) er
 	return err
 }
 
-func (e *endpoint) exchangeHellosAsDialer(c *connection, own hello) (err error) {
+func (e *endpoint) exchangeHellosAsDialer(c *connection, own hello) error {
 	if err := c.tls.Handshake(); err != nil {
 		return err
 	}
 	if err := e.sendHello(c, own); err != nil {
 		return err
 	}
+	return e.receiveAnswer(c, own)
+}
+
+// receiveAnswer reads and checks the acceptor's answer to the hello own.
+func (e *endpoint) receiveAnswer(c *connection, own hello) (err error) {
 	c.dialNumber = own.dialNumber
 	c.peerHello, err = readHello(c.tls)
 	if err != nil {
@@ -209,7 +214,7 @@ func (e *endpoint) sendHello(c *connection, own hello) error {
 		own.secretProof = e.computeSecretProof(c, c.isDialer)
 		own.release = release.GetVersion()
 	}
-	isFirstOfLink := c.getProtocol() == linkProtocol && own.service == "" && c.peerHello.service == ""
+	isFirstOfLink := (c.isPromoted || c.getProtocol() == linkProtocol) && own.service == "" && c.peerHello.service == ""
 	if isFirstOfLink && own.verdict == verdictAccepted && e.ListSigningKeys != nil {
 		own.signingKeys = e.ListSigningKeys()
 	}

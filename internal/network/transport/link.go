@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/identity"
@@ -31,8 +30,8 @@ type LinkHandler interface {
 }
 
 // Link connects a company's leader to the leaders of the other companies. Every node listens, but only an active one
-// accepts or dials. A new leader dials all nodes of all companies at once, so discovery takes one handshake. A
-// connection from a lower term never displaces one from a higher term.
+// accepts or dials. A new leader promotes its standby connections, and dials all nodes of all companies at once, so
+// discovery takes at most one handshake. A connection from a lower term never displaces one from a higher term.
 //
 // Within one session, the messages of each class arrive in order and with no gaps. All methods are safe for concurrent
 // use.
@@ -71,8 +70,8 @@ func NewLink(options Options) *Link {
 		},
 		isFormerMember: func(company string) bool { return (*l.members.Load())[company].anchors == nil },
 	})
-	l.prober = &prober{link: l, stopFunctions: map[string]context.CancelFunc{}, answerTimes: map[string]time.Time{}}
-	l.HandleStream(probeService, serveProbe)
+	l.prober = newProber(l)
+	l.HandleStream(probeService, l.prober.serveProbes)
 	return l
 }
 
@@ -109,22 +108,28 @@ func (l *Link) getAcceptor(ctx context.Context, protocol string) *acceptor {
 		l.wasDialed.Store(true)
 	}
 	peers := l.pool.Load()
+	serveStream := func(c *connection) { l.endpoint.serveStream(ctx, c, maxLinkStreamCount) }
 	switch {
 	case len(*l.members.Load()) == 0: // No certificate can be verified yet.
 	case protocol == linkStreamProtocol:
-		return &acceptor{serve: func(c *connection) { l.endpoint.serveStream(ctx, c, maxLinkStreamCount) }}
+		return &acceptor{serve: serveStream}
 	case protocol == linkProtocol && peers != nil:
-		return newLinkAcceptor(peers)
+		return newLinkAcceptor(peers, serveStream)
 	}
 	return nil
 }
 
-// newLinkAcceptor returns the acceptor of one connection, which starts a session or joins one.
-func newLinkAcceptor(peers *pool) *acceptor {
+// newLinkAcceptor returns the acceptor of one connection, which starts a session or joins one. serveProbe, unless nil,
+// takes a stream of probeService.
+func newLinkAcceptor(peers *pool, serveProbe func(*connection)) *acceptor {
 	accepting := &acceptor{hello: peers.hello, serve: peers.addConnection}
 	accepting.admit = func(c *connection) error {
 		if c.peerHello.service == "" {
 			return peers.admitConnection(c)
+		}
+		if c.peerHello.service == probeService && serveProbe != nil {
+			accepting.serve = serveProbe
+			return nil
 		}
 		first := peers.getConnection(c.peer.Company)
 		if first == nil || first.isDialer || first.peer != c.peer ||
@@ -202,6 +207,9 @@ func (l *Link) Activate(term uint64, handler LinkHandler) {
 	}
 	l.pool.Store(peers)
 	peers.setAddresses(l.addresses)
+	for company := range l.addresses {
+		go l.prober.promoteStandby(company, peers)
+	}
 }
 
 // admitLeader chooses between two nodes that both claim to lead a company. Within a restore the higher term wins.
@@ -271,6 +279,9 @@ func (l *Link) GetRefusal(company string) error { return l.endpoint.getRefusal(c
 // ListReachableCompanies returns, in order, the other companies of which some node has just answered this one.
 // It works on an inactive link too.
 func (l *Link) ListReachableCompanies() []string { return l.prober.listReachableCompanies() }
+
+// HasStandby reports whether this node has a connection to the leader of company that Activate would use.
+func (l *Link) HasStandby(company string) bool { return l.prober.hasStandby(company) }
 
 // WasDialed reports whether any peer has tried to connect to this node, which shows that its address is published.
 func (l *Link) WasDialed() bool { return l.wasDialed.Load() }

@@ -115,6 +115,8 @@ func (p *pool) checkCandidate(current, candidate *connection) error {
 		return nil
 	case candidate.peerHello.session != current.peerHello.session:
 		return p.admit(current, candidate)
+	case candidate.isPromoted != current.isPromoted:
+		isBetter = candidate.isPromoted
 	case candidate.isDialer == current.isDialer:
 		isBetter = candidate.dialNumber > current.dialNumber
 	default:

@@ -9,19 +9,26 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
-	// probeService echoes single bytes.
-	probeService  = "probe"
+	// probeService answers each probeRequest with followerAnswer or leaderAnswer. After a promotionRequest, both ends
+	// exchange hellos again, and the stream becomes the first connection of a link.
+	probeService                   = "probe"
+	probeRequest, promotionRequest = 0, 1
+	followerAnswer, leaderAnswer   = 0, 1
+
 	probeInterval = 500 * time.Millisecond
 	// probeTimeout is how long an answer counts, and how long the next one is awaited.
 	probeTimeout = 3 * probeInterval
 )
 
-// prober finds out which companies this node can reach, whether it leads or not. It keeps a stream to any one node
-// of each.
+// prober finds out which companies this node can reach, whether it leads or not. It keeps a stream to one node of each,
+// and prefers the leader. That stream is a standby connection: a new leader starts its link on it in one round trip,
+// where a new connection takes three.
 type prober struct {
 	link *Link
 
@@ -30,6 +37,27 @@ type prober struct {
 	ctx           context.Context
 	stopFunctions map[string]context.CancelFunc
 	answerTimes   map[string]time.Time
+	// standbys holds the streams whose last answer came from a leader.
+	standbys map[string]*probeStream
+}
+
+// probeStream is the dialer's end of a stream of probeService.
+type probeStream struct {
+	*stream
+	// timeout is at least the time of the handshake, so that a slow path does not cause one after another.
+	timeout time.Duration
+	// promoted is closed before the promotionRequest is written. writeMutex keeps a probeRequest from following that.
+	promoted   chan struct{}
+	writeMutex sync.Mutex
+	// released is closed once the prober has read its last answer.
+	released chan struct{}
+}
+
+func newProber(link *Link) *prober {
+	return &prober{
+		link: link, stopFunctions: map[string]context.CancelFunc{},
+		answerTimes: map[string]time.Time{}, standbys: map[string]*probeStream{},
+	}
 }
 
 func (p *prober) start(ctx context.Context) {
@@ -69,49 +97,203 @@ func (p *prober) listReachableCompanies() []string {
 	return slices.Sorted(maps.Keys(p.answerTimes))
 }
 
+func (p *prober) recordAnswer(company string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.answerTimes[company] = time.Now()
+}
+
+// swapStandby returns the previous standby connection of company. Either may be nil.
+func (p *prober) swapStandby(company string, standby *probeStream) *probeStream {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := p.standbys[company]
+	p.standbys[company] = standby
+	return previous
+}
+
+func (p *prober) hasStandby(company string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.standbys[company] != nil
+}
+
 func (p *prober) probeCompany(ctx context.Context, company string) {
 	for delay := time.Duration(0); waitToRedial(ctx, delay); delay = increaseRedialDelay(delay) {
-		dialTime := time.Now()
-		probe, err := p.link.DialStream(ctx, company, "", probeService)
-		if err != nil {
-			continue
+		probe := p.dialProbe(ctx, company, linkStreamProtocol)
+		startTime := time.Now()
+		for probe != nil {
+			probe = p.sendProbes(ctx, company, probe)
 		}
-		timeout := max(probeTimeout, time.Since(dialTime)) // A slow path must not cause one handshake after another.
-		keepOpen := context.AfterFunc(ctx, func() { _ = probe.Close() })
-		for sendTime := time.Now(); exchangeProbe(probe, timeout) == nil; sendTime = time.Now() {
-			p.mutex.Lock()
-			p.answerTimes[company] = time.Now()
-			p.mutex.Unlock()
+		if time.Since(startTime) >= probeInterval {
 			delay = 0
-			timing.Sleep(ctx, probeInterval-time.Since(sendTime))
 		}
-		keepOpen()
-		_ = probe.Close()
 	}
 }
 
-func exchangeProbe(probe net.Conn, timeout time.Duration) error {
+// dialProbe returns nil if no node of company accepts protocol. Only a leader accepts linkProtocol.
+func (p *prober) dialProbe(ctx context.Context, company, protocol string) *probeStream {
+	startTime := time.Now()
+	own := hello{target: company, service: probeService}
+	c, err := p.link.endpoint.dialAny(ctx, p.link.listShuffledAddresses(company), protocol, own)
+	if err != nil {
+		return nil
+	}
+	return &probeStream{
+		stream: newStream(context.Background(), c), timeout: max(probeTimeout, time.Since(startTime)),
+		promoted: make(chan struct{}), released: make(chan struct{}),
+	}
+}
+
+// sendProbes uses probe until it fails or is promoted, or until it can return a stream to the leader in its place.
+func (p *prober) sendProbes(ctx context.Context, company string, probe *probeStream) *probeStream {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = probe.Close() })
+	defer close(probe.released)
+	defer p.swapStandby(company, nil)
+	var dialed chan *probeStream // nil unless dialLeader is running
+	for {
+		nextProbe := time.After(probeInterval)
+		answer, err := probe.exchangeProbe()
+		if err != nil {
+			return nil
+		}
+		p.recordAnswer(company)
+		if answer == leaderAnswer {
+			p.swapStandby(company, probe)
+		} else if p.swapStandby(company, nil); dialed == nil {
+			dialed = make(chan *probeStream)
+			go p.dialLeader(ctx, company, dialed)
+		}
+		select {
+		case <-nextProbe:
+		case <-probe.promoted:
+		case <-ctx.Done():
+		}
+		select {
+		case leader := <-dialed:
+			if dialed = nil; leader != nil {
+				return leader
+			}
+		default:
+		}
+	}
+}
+
+// dialLeader sends a stream to result, or nil after maxRedialDelay, unless ctx ends first.
+func (p *prober) dialLeader(ctx context.Context, company string, result chan<- *probeStream) {
+	leader := p.dialProbe(ctx, company, linkProtocol)
+	if leader == nil {
+		timing.Sleep(ctx, maxRedialDelay)
+	}
+	select {
+	case result <- leader:
+	case <-ctx.Done():
+		if leader != nil {
+			_ = leader.Close()
+		}
+	}
+}
+
+func (s *probeStream) exchangeProbe() (answer byte, err error) {
+	if err := s.writeRequest(probeRequest); err != nil {
+		return 0, err
+	}
 	var data [1]byte
-	if err := probe.SetDeadline(time.Now().Add(timeout)); err != nil {
+	_, err = io.ReadFull(s, data[:])
+	return data[0], err
+}
+
+// writeRequest sets the deadline of the answer too. After a promotionRequest, the caller owns the connection.
+func (s *probeStream) writeRequest(request byte) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.isDetached.Load() {
+		return net.ErrClosed
+	}
+	if request == promotionRequest {
+		s.isDetached.Store(true)
+		close(s.promoted)
+	}
+	if err := s.SetDeadline(time.Now().Add(s.timeout)); err != nil {
 		return err
 	}
-	if _, err := probe.Write(data[:]); err != nil {
-		return err
-	}
-	_, err := io.ReadFull(probe, data[:])
+	_, err := s.Write([]byte{request})
 	return err
 }
 
-// serveProbe answers at most twice as often as a correct peer asks.
-func serveProbe(_ string, probe net.Conn) {
+// promoteStandby offers the standby connection to company, if there is one, to the pool of a new activation.
+func (p *prober) promoteStandby(company string, peers *pool) {
+	probe := p.swapStandby(company, nil)
+	if probe == nil {
+		return
+	}
+	c, own := newPromotedConnection(probe.connection), peers.hello
+	own.target = company
+	err := c.runHandshake(peers.ctx, func() error {
+		if err := probe.writeRequest(promotionRequest); err != nil {
+			return err
+		}
+		if err := c.endpoint.sendHello(c, own); err != nil {
+			return err
+		}
+		<-probe.released
+		if err := c.endpoint.receiveAnswer(c, own); err != nil {
+			return err
+		}
+		return probe.SetDeadline(time.Time{})
+	})
+	if err == nil {
+		p.recordAnswer(company)
+		peers.addConnection(c)
+	}
+}
+
+func newPromotedConnection(standby *connection) *connection {
+	return &connection{
+		endpoint: standby.endpoint, socket: standby.socket, tls: standby.tls, peer: standby.peer,
+		certificate: standby.certificate, isDialer: standby.isDialer, isPromoted: true,
+	}
+}
+
+// serveProbes answers at most twice as often as a correct peer asks.
+func (p *prober) serveProbes(_ string, accepted net.Conn) {
+	probe, limit := accepted.(*stream), rate.NewLimiter(rate.Every(probeInterval/2), 1)
 	var data [1]byte
 	for probe.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		if _, err := io.ReadFull(probe, data[:]); err != nil {
 			return
 		}
+		peers := p.link.pool.Load()
+		if data[0] == promotionRequest {
+			if peers != nil {
+				acceptPromotion(probe, peers)
+			}
+			return
+		}
+		if data[0] = followerAnswer; peers != nil {
+			data[0] = leaderAnswer
+		}
+		if limit.Wait(probe.ctx) != nil {
+			return
+		}
 		if _, err := probe.Write(data[:]); err != nil {
 			return
 		}
-		timing.Sleep(probe.(*stream).ctx, probeInterval/2)
+	}
+}
+
+func acceptPromotion(probe *stream, peers *pool) {
+	probe.isDetached.Store(true)
+	c, accepting := newPromotedConnection(probe.connection), newLinkAcceptor(peers, nil)
+	err := c.runHandshake(peers.ctx, func() error {
+		if err := c.endpoint.exchangeHellosAsAcceptor(c, accepting); err != nil {
+			return err
+		}
+		return probe.SetDeadline(time.Time{})
+	})
+	if err == nil {
+		accepting.serve(c)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -46,12 +47,17 @@ func (m *Mesh) DialStream(ctx context.Context, node, service string) (net.Conn, 
 func (l *Link) DialStream(ctx context.Context, company, address, service string) (net.Conn, error) {
 	addresses := []string{address}
 	if address == "" {
-		l.mutex.Lock()
-		addresses = slices.Clone(l.addresses[company])
-		l.mutex.Unlock()
-		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+		addresses = l.listShuffledAddresses(company)
 	}
 	return l.endpoint.dialStream(ctx, addresses, linkStreamProtocol, hello{target: company, service: service})
+}
+
+func (l *Link) listShuffledAddresses(company string) []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	addresses := slices.Clone(l.addresses[company])
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
 }
 
 func (e *endpoint) dialStream(ctx context.Context, addresses []string, protocol string, own hello) (net.Conn, error) {
@@ -133,16 +139,26 @@ type stream struct {
 	// The socket is closed when ctx ends.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// isDetached is set once the connection has another owner, so that the stream must not close it.
+	isDetached atomic.Bool
 }
 
 func newStream(ctx context.Context, c *connection) *stream {
 	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { _ = c.socket.Close() })
-	return &stream{Conn: c.tls, connection: c, ctx: ctx, cancel: cancel}
+	s := &stream{Conn: c.tls, connection: c, ctx: ctx, cancel: cancel}
+	context.AfterFunc(ctx, func() {
+		if !s.isDetached.Load() {
+			_ = c.socket.Close()
+		}
+	})
+	return s
 }
 
 func (s *stream) Close() error {
 	defer s.cancel()
+	if s.isDetached.Load() {
+		return nil
+	}
 	return s.Conn.Close()
 }
 
