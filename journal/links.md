@@ -70,3 +70,16 @@ round trips and packets of 1,500 bytes, for 60 s in each direction. Control mess
 | 200 kB/s | 3 ms | not measured |
 | 1 MB/s | 137 ms | 157 ms |
 | 800 kB at once, every 5 s (the slowest of 12) | 639 ms | 302 ms |
+
+## Standby connections
+
+A new leader needed three round trips for each link (TCP, TLS and the hellos), which is 540 ms between continents before the first vote. Three designs were compared on paper:
+
+| Option | Idle connections | Covers |
+|---|---|---|
+| Each follower keeps a full link to each leader | 32 more for each follower and company | every change of leader |
+| The successor dials before a planned move | none | planned moves, with a new phase in the transfer |
+| **The probe stream goes to the leader, and becomes the link's first connection** | none | every change of leader |
+
+With the third, the successor sends its first message after one round trip (`TestSuccessorIsLinkedAfterOneRoundTrip`). Both ends still dial, since the standby connection may be dead.
+A promoted connection wins against those, or the tie-break by name would restart half of the sessions two round trips later.
