@@ -169,6 +169,10 @@ func (c *Core) handleElectionTimeout() {
 		c.scheduleElection(2 * c.options.HeartbeatInterval)
 		return
 	}
+	campaignID := c.generateNonce()
+	if c.isPreVoting() {
+		campaignID = e.campaign.id // A reply waits for its elector's sync, which can outlast several attempts.
+	}
 	e.clearLeader()
 	e.campaign, e.hasYielded = nil, false
 	c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now))
@@ -176,7 +180,7 @@ func (c *Core) handleElectionTimeout() {
 	if c.engine == nil || !c.membership.IsVoter(c.saved.replicaID) {
 		return
 	}
-	e.campaign = &campaign{id: c.generateNonce(), preVotes: map[local.ReplicaID]*preVoteReply{}}
+	e.campaign = &campaign{id: campaignID, preVotes: map[local.ReplicaID]*preVoteReply{}}
 	request := &preVoteRequest{
 		term: c.saved.Term, campaignID: e.campaign.id, position: c.getLogPosition(),
 		commit: c.getLogPoint(c.commitIndex), configuration: c.saved.configuration,
@@ -236,10 +240,13 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 		}
 		return
 	}
-	isBetter := ownPosition.isBefore(request.position) || from < c.options.NodeName
+	// The reply waits for up to two syncs. This node's own pre-vote would end at the same time, and split the vote.
+	syncDelay := c.monitor.GetSyncDelay(c.options.NodeName)
+	isBetter := ownPosition.isBefore(request.position) || from < c.options.NodeName ||
+		syncDelay > c.monitor.GetSyncDelay(from)+c.options.HeartbeatInterval
 	if from != c.options.NodeName && !e.hasYielded && (e.campaign == nil || c.isPreVoting() && isBetter) {
 		e.campaign, e.hasYielded = nil, true
-		c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now))
+		c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now)+2*syncDelay)
 	}
 	// Waiting for the disk keeps a node with a stuck sync out of the electorate.
 	reply.challenge = e.challenge

@@ -86,3 +86,37 @@ func TestResignationThatReachesOneFollowerElectsTheSuccessor(t *testing.T) {
 	c.runFor(110 * time.Millisecond)
 	require.Same(t, successor, c.findLeader())
 }
+
+// startClusterThatNeedsASlowDisk kills the leader of three nodes, after a record that only a follower with a fast disk
+// has received if isSlowNodeBehind.
+func startClusterThatNeedsASlowDisk(
+	t *testing.T, engine local.Factory, slowIndex int, syncDuration time.Duration, isSlowNodeBehind bool,
+) *cluster {
+	c := startCluster(t, engine, 3)
+	leader, slowNode := c.findLeader(), c.listFollowers()[slowIndex]
+	slowNode.syncDuration = syncDuration
+	for end := c.now.Add(3 * syncDuration); c.now.Before(end); c.runFor(100 * time.Millisecond) {
+		c.commitRecords(1) // The slow node reports its sync duration from the second sync on.
+	}
+	if isSlowNodeBehind {
+		c.commitWithout(slowNode)
+	}
+	leader.kill()
+	c.heal()
+	return c
+}
+
+func TestMajorityThatNeedsASlowDiskCommitsWithoutATransfer(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, syncDuration := range []time.Duration{700 * time.Millisecond, 1300 * time.Millisecond, 3 * time.Second} {
+			for variant := range 4 {
+				c := startClusterThatNeedsASlowDisk(t, engine, variant%2, syncDuration, variant >= 2)
+				elapsed := c.waitUntil("a node leads", func() bool { return c.findLeader() != nil })
+				require.Less(t, elapsed, time.Second+4*syncDuration, "variant %d", variant)
+				term := c.findLeader().core.saved.Term
+				c.commitRecords(10)
+				require.Equal(t, term, c.findLeader().core.saved.Term, "variant %d", variant)
+			}
+		}
+	})
+}

@@ -129,6 +129,7 @@ func (c *Core) endLeadership() {
 	}
 	c.leadership = nil
 	c.election.postponed = nil
+	c.election.handover = m.handover // If this node is elected again, its next transfer backs off.
 	c.scheduleElection(l.electionTimeout / 2)
 }
 

@@ -55,7 +55,17 @@ func (c *Core) assessNodes() (own placement.Assessment, candidates []placement.A
 			candidates = append(candidates, candidate)
 		}
 	}
+	if !c.hasQuorumWithoutLeader() {
+		own.DiskDelay = 0 // Each commit waits for this disk under any leader.
+	}
 	return own, candidates
+}
+
+func (c *Core) hasQuorumWithoutLeader() bool {
+	return c.membership.HasQuorum(func(id local.ReplicaID) bool {
+		follower := c.findPeerByID(id)
+		return follower != nil && c.isActive(follower)
+	})
 }
 
 // transferToBetterNode runs at each heartbeat of a leader.
