@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -36,6 +37,8 @@ type Query struct {
 	// isGrouping is set during GroupReads.
 	isGrouping bool
 	reserved   queryReservation
+	// waitLocker is the argument of ReleaseDuringWaits, or nil.
+	waitLocker sync.Locker
 }
 
 // Query calls read, and returns the first error of its state reads, or else its own. read must not wait
@@ -97,12 +100,17 @@ func (q *Query) waitForMarker(slot uint64) {
 
 // waitUntil fails the query if the shared lane is paused, or timeout fires before isReached is true.
 func (q *Query) waitUntil(timeout <-chan time.Time, isReached func(*Progress) bool) {
+	isReleased := false
 	for q.err == nil {
 		published := q.replica.published.Load()
 		q.recordFailure(published.err)
 		q.err = cmp.Or(q.err, published.SharedPause)
 		if q.err != nil || isReached(&published.Progress) {
-			return
+			break
+		}
+		if q.waitLocker != nil && !isReleased {
+			isReleased = true
+			q.waitLocker.Unlock()
 		}
 		select {
 		case <-published.sharedLaneChange.Done():
@@ -112,7 +120,13 @@ func (q *Query) waitUntil(timeout <-chan time.Time, isReached func(*Progress) bo
 			q.err = q.ctx.Err()
 		}
 	}
+	if isReleased {
+		q.waitLocker.Lock()
+	}
 }
+
+// ReleaseDuringWaits makes the query release held while it waits for the execution or the marker of a slot.
+func (q *Query) ReleaseDuringWaits(held sync.Locker) { q.waitLocker = held }
 
 // lockLane takes the read lock of the lane of scope, and reports whether its state may be read.
 func (q *Query) lockLane(scope contract.Scope) bool {

@@ -180,9 +180,11 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 			return err
 		}
 	}
+	held := p.concurrency.acquireSlot()
+	defer held.Unlock()
 	ctx, cancel := context.WithTimeout(p.Lifetime, r.getReadTimeout())
 	defer cancel()
-	items, err := p.readState(ctx, r)
+	items, err := p.readState(ctx, r, held)
 	if err == nil {
 		return p.submitPrepared(true, r, items)
 	}

@@ -37,6 +37,7 @@ type Preparer struct {
 	deferred      deferredRequests
 	confirmations epochConfirmations
 	adoption      adoption
+	concurrency   concurrencyLimit
 	recentReports recentReports
 
 	disclosureBacklog atomic.Pointer[DisclosureBacklog]

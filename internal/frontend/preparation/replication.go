@@ -2,6 +2,7 @@ package preparation
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,28 @@ type adoption struct {
 	mutex sync.Mutex
 	// lastNumber is the Progress.DeferralCount that the turns include.
 	lastNumber atomic.Uint64
+
+	waiterMutex sync.Mutex
+	waiters     []adoptionWaiter
+}
+
+// adoptionWaiter is a call of waitForLeadership. RunReplication polls for all of them, on one goroutine.
+type adoptionWaiter struct {
+	request *backgroundRequest
+	result  chan error
+}
+
+func (a *adoption) addWaiters(waiters ...adoptionWaiter) {
+	a.waiterMutex.Lock()
+	defer a.waiterMutex.Unlock()
+	a.waiters = append(a.waiters, waiters...)
+}
+
+func (a *adoption) takeWaiters() (waiters []adoptionWaiter) {
+	a.waiterMutex.Lock()
+	defer a.waiterMutex.Unlock()
+	waiters, a.waiters = a.waiters, nil
+	return waiters
 }
 
 // RunReplication defers the requests that wait, and adopts those in the company log, until Lifetime ends.
@@ -56,6 +79,7 @@ func (p *Preparer) RunReplication() {
 		if p.Service.CheckAvailable() != nil {
 			continue
 		}
+		p.adoption.addWaiters(slices.DeleteFunc(p.adoption.takeWaiters(), p.wakeIfDecided)...)
 		now := time.Now()
 		for _, r := range p.deferred.listDueRequests(now) {
 			if !p.deferRequest(r, now) {
@@ -159,15 +183,28 @@ func (p *Preparer) waitForLeadership(r *backgroundRequest) error {
 	if err := p.ConfirmState(p.Lifetime, r.arrivalTime); err != nil {
 		return err
 	}
-	for {
-		state, err := p.findState(r)
-		switch {
-		case err == nil && state.Phase != replica.PhaseDeferred:
-			return errNotDeferred
-		case err == nil && p.Service.IsLeader():
-			return nil
-		case !timing.Sleep(p.Lifetime, pollInterval):
-			return p.Lifetime.Err()
-		}
+	waiter, held := adoptionWaiter{r, make(chan error, 1)}, p.concurrency.acquireSlot()
+	if !p.wakeIfDecided(waiter) {
+		p.adoption.addWaiters(waiter)
 	}
+	held.Unlock()
+	select {
+	case err := <-waiter.result:
+		return err
+	case <-p.Lifetime.Done():
+		return p.Lifetime.Err()
+	}
+}
+
+// wakeIfDecided sends the result of waitForLeadership to waiter, and reports whether there is one.
+func (p *Preparer) wakeIfDecided(waiter adoptionWaiter) bool {
+	switch state, err := p.findState(waiter.request); {
+	case err == nil && state.Phase != replica.PhaseDeferred:
+		waiter.result <- errNotDeferred
+	case err == nil && p.Service.IsLeader():
+		waiter.result <- nil
+	default:
+		return false
+	}
+	return true
 }

@@ -100,11 +100,12 @@ func mayBeStale(next *item, now time.Time) bool {
 }
 
 // readState returns the completed items of r. If a proof lacks a certificate, it obtains one and starts again.
-func (p *Preparer) readState(ctx context.Context, r *backgroundRequest) ([]item, error) {
+func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
 	for {
 		items := slices.Clone(r.items)
 		var requiredSize uint64
 		err := p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+			query.ReleaseDuringWaits(held)
 			source := custodyquery.NewSource(query, p.Opener)
 			forecast := source.NewForecast()
 			if r.needsPresentState {
