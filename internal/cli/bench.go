@@ -43,7 +43,7 @@ func (f *consortiumFlags) register(command *cobra.Command) {
 	registerSpecFlags(flags, &f.spec)
 	for _, name := range []string{
 		"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval", "cache-size",
-		"round-trips",
+		"round-trips", "sync-delay",
 	} {
 		command.MarkFlagsMutuallyExclusive("dir", name)
 		if name != "profiles" {
@@ -230,6 +230,8 @@ func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 		"number of nodes in each company, or a list that is assigned to the companies in rotation")
 	flags.TextVar(&spec.RoundTrips, "round-trips", cluster.RoundTrips(nil),
 		"`MATRIX` of milliseconds between regions, such as 0,80/80,0; the companies are assigned to them in rotation")
+	flags.DurationVar(&spec.SyncDelay, "sync-delay", 0,
+		"time added to each disk sync, such as 3ms; concurrent syncs overlap, as on a cloud disk")
 	flags.StringSliceVar(&spec.LocalEngines, "local-engine", []string{"raft"},
 		"local engines, assigned to the companies in rotation: raft, paxos")
 	flags.StringVar(&spec.GlobalEngine, "global-engine", "pbft", "global engine: pbft, fastbft")

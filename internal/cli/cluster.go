@@ -98,6 +98,7 @@ func checkSpecFlags(command *cobra.Command, requested, existing cluster.Spec) er
 			"local-engine", slices.Equal(requested.LocalEngines, existing.LocalEngines),
 			strings.Join(existing.LocalEngines, ","),
 		},
+		{"sync-delay", requested.SyncDelay == existing.SyncDelay, existing.SyncDelay},
 		{"global-engine", requested.GlobalEngine == existing.GlobalEngine, existing.GlobalEngine},
 		{"rule-version", requested.RuleVersion == existing.RuleVersion, existing.RuleVersion},
 		{"min-commit-interval", requested.MinCommitInterval == existing.MinCommitInterval, existing.MinCommitInterval},

@@ -22,6 +22,7 @@ const (
 	DefaultNodeCount    = 5
 	MaxCompanyCount     = 100
 	MaxNodeCount        = 9
+	maxSyncDelay        = time.Second
 )
 
 // The limits in a sandbox's genesis suit a capacity benchmark on the loopback interface.
@@ -39,6 +40,8 @@ type Spec struct {
 	NodeCounts []int `json:"node_counts,omitempty"`
 	// RoundTrips, if set, define regions, to which the companies are assigned in rotation.
 	RoundTrips RoundTrips `json:"round_trips_ms,omitempty"`
+	// SyncDelay is added to each disk sync of each node.
+	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
 	// LocalEngines are assigned to the companies in rotation. The default is raft.
 	LocalEngines []string `json:"local_engines"`
 	// GlobalEngine defaults to pbft.
@@ -67,6 +70,9 @@ func (s *Spec) normalize() error {
 		if nodeCount < 1 || nodeCount > MaxNodeCount {
 			return fmt.Errorf("node count is %d, expected 1 to %d", nodeCount, MaxNodeCount)
 		}
+	}
+	if s.SyncDelay < 0 || s.SyncDelay > maxSyncDelay {
+		return fmt.Errorf("sync delay is %v, expected 0 to %v", s.SyncDelay, maxSyncDelay)
 	}
 	s.NodeCount = slices.Min(s.ListNodeCounts())
 	return s.RoundTrips.validate()
@@ -165,7 +171,7 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) (err erro
 	}); err != nil {
 		return err
 	}
-	if err := c.assignRegions(ctx); err != nil {
+	if err := c.assignDelays(ctx); err != nil {
 		return err
 	}
 	return c.writeManifest()
@@ -229,7 +235,7 @@ func (c *Cluster) CreateCompany(ctx context.Context, name string) (*Company, err
 	if err := c.bootstrapCompany(ctx, company); err != nil {
 		return nil, err
 	}
-	return company, errors.Join(c.assignRegions(ctx), c.writeManifest())
+	return company, errors.Join(c.assignDelays(ctx), c.writeManifest())
 }
 
 // CreateNode generates the directory of one more node of a company, and reloads the cluster. The caller must then add
@@ -257,5 +263,5 @@ func (c *Cluster) CreateNode(companyName string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nodes[0], c.assignRegions(context.Background())
+	return nodes[0], c.assignDelays(context.Background())
 }

@@ -48,7 +48,7 @@ func (c *Cluster) ClearFaults(ctx context.Context, nodes ...*Node) error {
 	})
 	return c.UpdateFaults(ctx, affected, func(node *Node, state *fault.State) {
 		if slices.Contains(nodes, node) {
-			*state = fault.State{RegionDelays: state.RegionDelays}
+			*state = fault.State{RegionDelays: state.RegionDelays, SyncDelay: state.SyncDelay}
 			return
 		}
 		for _, peer := range formatPeers(nodes) {

@@ -65,13 +65,17 @@ func (r RoundTrips) validate() error {
 	return nil
 }
 
-// assignRegions assigns the companies to the regions in rotation, and gives each node its delays.
-func (c *Cluster) assignRegions(ctx context.Context) error {
+// assignDelays gives each node the delays of its disk and its region. The companies take the regions in rotation.
+func (c *Cluster) assignDelays(ctx context.Context) error {
 	matrix := c.Spec.RoundTrips
-	if len(matrix) == 0 {
+	if len(matrix) == 0 && c.Spec.SyncDelay == 0 {
 		return nil
 	}
 	return c.UpdateFaults(ctx, c.ListNodes(), func(node *Node, state *fault.State) {
+		state.SyncDelay = c.Spec.SyncDelay
+		if len(matrix) == 0 {
+			return
+		}
 		row := matrix[slices.Index(c.Companies, node.Company)%len(matrix)]
 		for index, other := range c.Companies {
 			if other != node.Company {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // diskPollInterval is how soon a delayed operation notices that its fault was cleared.
@@ -23,6 +24,14 @@ func (i *Injector) waitForDisk() {
 			return
 		}
 		time.Sleep(min(remaining, diskPollInterval))
+	}
+}
+
+// waitForSync blocks the thread in a system call, as a disk does. Concurrent calls overlap.
+func (i *Injector) waitForSync() {
+	delay := i.current.Load().SyncDelay
+	for deadline := time.Now().Add(delay); delay > 0; delay = time.Until(deadline) {
+		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(delay)))) // The loop handles EINTR.
 	}
 }
 
@@ -48,6 +57,14 @@ func (f *faultFS) OpenReadWrite(
 	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
 }
 
+func (f *faultFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &faultDirectory{directory, f.injector}, nil
+}
+
 func (f *faultFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return f.wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
 }
@@ -61,6 +78,16 @@ func (f *faultFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func (f *faultFS) Unwrap() vfs.FS { return f.FS }
+
+type faultDirectory struct {
+	vfs.File
+	injector *Injector
+}
+
+func (d *faultDirectory) Sync() error {
+	d.injector.waitForSync()
+	return d.File.Sync()
+}
 
 type faultFile struct {
 	vfs.File
@@ -80,15 +107,25 @@ func (f *faultFile) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, syscall.ENOSPC
 	}
 	f.injector.waitForDisk()
+	if f.injector.current.Load().SyncDelay > 0 && f.hasSynchronousWrites() {
+		f.injector.waitForSync()
+	}
 	return f.File.WriteAt(data, offset)
+}
+
+func (f *faultFile) hasSynchronousWrites() bool {
+	flags, err := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0)
+	return err == nil && flags&unix.O_DSYNC != 0
 }
 
 func (f *faultFile) Sync() error {
 	f.injector.waitForDisk()
+	f.injector.waitForSync()
 	return f.File.Sync()
 }
 
 func (f *faultFile) SyncData() error {
 	f.injector.waitForDisk()
+	f.injector.waitForSync()
 	return f.File.SyncData()
 }

@@ -47,6 +47,8 @@ type State struct {
 	Bandwidths map[string]int64 `json:"bytes_per_second,omitempty"`
 	// DiskDelay is added to each sync and each positional write.
 	DiskDelay time.Duration `json:"disk_delay_ns,omitempty"`
+	// SyncDelay is added to each sync and each write with O_DSYNC. It models a cloud disk, so it is never cleared.
+	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
 	// IsDiskFull makes writes fail with ENOSPC.
 	IsDiskFull bool      `json:"disk_full,omitempty"`
 	Byzantine  Byzantine `json:"byzantine,omitzero"`
