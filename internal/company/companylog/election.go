@@ -292,11 +292,7 @@ func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
 	}
 	current := c.election.campaign
 	current.preVotes[reply.replicaID] = reply
-	hasQuorum := c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
-		preVote := current.preVotes[id]
-		return preVote != nil, preVote != nil && preVote.isVerified
-	})
-	if hasQuorum && current.preVotes[c.saved.replicaID] != nil {
+	if c.hasEvidenceQuorum(current.getPreVoteEvidence) && current.preVotes[c.saved.replicaID] != nil {
 		current.isVoting, current.votes = true, map[local.ReplicaID]bool{}
 		c.logger.Info("campaigning for leadership", "previous_term", c.saved.Term)
 		c.timer.waitForVote(c.now, c.estimateVoteDuration(current))
@@ -341,11 +337,7 @@ func (c *Core) handleVote(from string, vote *engineMessage) {
 	} else if len(current.heldVotes) < maxHeldMessages {
 		current.heldVotes = append(current.heldVotes, heldVote{from, vote})
 	}
-	hasQuorum := c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
-		isVerified, hasVoted := current.votes[id]
-		return hasVoted, isVerified
-	})
-	if hasQuorum {
+	if c.hasEvidenceQuorum(current.getVoteEvidence) {
 		heldVotes := current.heldVotes
 		current.heldVotes = nil
 		for _, held := range heldVotes {

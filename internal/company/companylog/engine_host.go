@@ -303,8 +303,11 @@ func (h engineHost) SendSnapshot(to local.ReplicaID) {
 
 func (h engineHost) IsElectionQuorum(hasVoted func(local.ReplicaID) bool) bool {
 	current := h.core.election.campaign
-	return current != nil && h.core.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
-		return hasVoted(id), current.votes[id]
+	return current != nil && h.core.hasEvidenceQuorum(func(id local.ReplicaID) diskEvidence {
+		if !hasVoted(id) {
+			return evidenceNone
+		}
+		return current.getVoteEvidence(id)
 	})
 }
 

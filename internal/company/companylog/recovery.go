@@ -204,13 +204,21 @@ func (c *Core) deleteReplacedLog() {
 // hasRecoveryQuorum reports whether some nodes can speak for the company: a
 // majority with trusted disks or, which tolerates one stale disk, a majority plus one.
 func (c *Core) hasRecoveryQuorum(getResponse func(local.ReplicaID) (hasResponded, isTrusted bool)) bool {
-	return c.membership.HasQuorum(func(id local.ReplicaID) bool {
-		hasResponded, isTrusted := getResponse(id)
-		return hasResponded && isTrusted
-	}) || c.membership.HasQuorumWithMargin(1, func(id local.ReplicaID) bool {
-		hasResponded, _ := getResponse(id)
-		return hasResponded
-	}) && (!c.isSoleVoter() || c.options.IsConfiguredAlone())
+	return c.hasEvidenceQuorum(func(id local.ReplicaID) diskEvidence {
+		switch hasResponded, isTrusted := getResponse(id); {
+		case !hasResponded:
+			return evidenceNone
+		case isTrusted:
+			return evidenceVerified
+		}
+		return evidenceUnverified
+	})
+}
+
+// hasEvidenceQuorum is hasSufficientEvidence with the rule for a sole voter.
+func (c *Core) hasEvidenceQuorum(getEvidence func(local.ReplicaID) diskEvidence) bool {
+	return hasSufficientEvidence(c.membership, getEvidence) &&
+		(getEvidence(c.saved.replicaID) == evidenceVerified || !c.isSoleVoter() || c.options.IsConfiguredAlone())
 }
 
 // isSoleVoter reports whether no other voter can show that this node's membership is outdated.
