@@ -16,7 +16,7 @@ const (
 	RequestInterval = time.Second
 	// SnapshotEntryCount separates the points of KindSnapshot.
 	SnapshotEntryCount = 1 << 24
-	// JoinSnapshotInterval separates them while there is a non-voting member.
+	// JoinSnapshotInterval separates them while there is a non-voting member, and those of participants' admissions.
 	JoinSnapshotInterval = 10 * time.Minute
 	// MaxOpenPointCount is the number of recent points of each Kind that accept claims.
 	MaxOpenPointCount = 16
@@ -37,6 +37,9 @@ type Slot struct {
 	HasEmptyBatch, HasOtherTransactions bool
 	// EndsEpoch is set for the last slot of an epoch. HasNonVotingMembers describes the next slot's configuration.
 	EndsEpoch, HasNonVotingMembers bool
+	// AdmitsParticipant is set if the slot makes a company a participant, and IsFirstAdmission if none was one before.
+	// From then on voters keep the last snapshot, so a later participant can start from one that precedes its admission.
+	AdmitsParticipant, IsFirstAdmission bool
 	// DiscardsFutureRows is set from rule version 3 on. It discards a schedule or a certified claim that is later than
 	// the slot. Only a custom contract with this Name can have left one, and it would prevent every certification.
 	DiscardsFutureRows bool
@@ -118,7 +121,9 @@ func EndSlot(state contract.State, slot Slot) []Point {
 	if isRequested || tables.hasElapsed(&slot, TableInterval) {
 		points = append(points, tables.openPoint(state, KindTable, &slot))
 	}
-	isJoining := slot.HasNonVotingMembers && (slot.EndsEpoch || snapshots.hasElapsed(&slot, JoinSnapshotInterval))
+	isSnapshotOld := snapshots.hasElapsed(&slot, JoinSnapshotInterval)
+	isJoining := slot.HasNonVotingMembers && (slot.EndsEpoch || isSnapshotOld) ||
+		slot.AdmitsParticipant && (slot.IsFirstAdmission || isSnapshotOld)
 	if isJoining || slot.Size-snapshots.getLastSize() >= SnapshotEntryCount {
 		points = append(points, snapshots.openPoint(state, KindSnapshot, &slot))
 	}

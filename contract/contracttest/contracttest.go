@@ -110,7 +110,7 @@ func (l *Ledger) endSlot() {
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	l.Points = points
+	l.Points, l.Config = points, l.executor.GetKeyring().Config
 	if next := l.executor.GetNextConfig(); next != nil {
 		keyring, err := consortium.NewKeyring(l.Consortium.ID, next)
 		if err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 )
 
-// Change is the difference between one epoch's configuration and the next.
+// Change is the difference between one configuration and the next. Remove, Update and Promote also name participants.
 type Change struct {
 	// Add appends voting members, each as its public member file describes it. A member that has the name of a former
 	// one must also have its ID, which states that it is the same company. Any other has no ID.
@@ -27,9 +27,10 @@ type Change struct {
 	RuleParameters []byte `json:"rule_parameters,omitempty"`
 	// FormerMembers names the companies that were removed under rule version 1, which kept no list of them.
 	FormerMembers []string `json:"former_members,omitempty"`
-	// AddNonVoting is like Add, for members that catch up before they count toward n.
+	// AddNonVoting is like Add, for members that catch up before they count toward n. From rule version 4 on, only
+	// the enactment of Add uses it.
 	AddNonVoting []consortium.Member `json:"add_non_voting,omitempty"`
-	// Promote makes non-voting members vote.
+	// Promote makes non-voting members and participants vote.
 	Promote []string `json:"promote,omitempty"`
 	// Limits, unless nil, replaces the consortium-wide limits.
 	Limits *consortium.Limits `json:"limits,omitempty"`
@@ -37,6 +38,14 @@ type Change struct {
 	Contracts map[string]int `json:"contracts,omitempty"`
 	// SharedTime, unless 0, sets the shared time back to these Unix milliseconds.
 	SharedTime int64 `json:"shared_time,omitempty"`
+
+	// The remaining fields need rule version 4. AddParticipants is like Add, for members without a vote.
+	AddParticipants []consortium.Member `json:"add_participants,omitempty"`
+	// Demote makes voters participants.
+	Demote []string `json:"demote,omitempty"`
+	// RowVersions holds the expected Version of each participant row that the change names; see GetRowVersions. Without
+	// it, a minority could complete the approvals of a change long after a later one has superseded it.
+	RowVersions map[string]uint64 `json:"row_versions,omitempty"`
 }
 
 // Update replaces the fields of the member called Name that are not nil or
@@ -76,6 +85,12 @@ func (c *Change) CheckRuleVersion(current *consortium.Config) error {
 	if c.hasRestoreID() && !current.HasRuleVersion(consortium.RuleVersion4) {
 		return fmt.Errorf("restore_id needs rule version 4, but epoch %d runs version %d", current.Epoch, current.Version)
 	}
+	if c.hasParticipantFields() && !current.HasRuleVersion(consortium.RuleVersion4) {
+		return fmt.Errorf("participants need rule version 4, but epoch %d runs version %d", current.Epoch, current.Version)
+	}
+	if len(c.AddNonVoting) > 0 && current.HasRuleVersion(consortium.RuleVersion4) {
+		return errors.New("from rule version 4 on, participants replace non-voting members; add it as a participant")
+	}
 	if c.getFormat() == extendedFormat && !current.HasRuleVersion(consortium.RuleVersion2) {
 		return fmt.Errorf("the change needs rule version 2, but epoch %d runs version 1", current.Epoch)
 	}
@@ -83,13 +98,23 @@ func (c *Change) CheckRuleVersion(current *consortium.Config) error {
 }
 
 // BuildConfig returns the configuration that follows current under the change.
-// It does not validate the result, and leaves SharedTime to the enactment.
+// It does not validate the result, and leaves SharedTime and the versions of changed rows to the enactment.
 func (c *Change) BuildConfig(current *consortium.Config) (*consortium.Config, error) {
-	if len(c.Add)+len(c.Remove)+len(c.Update) == 0 && c.FaultCount == nil && !c.hasVersion2Fields() {
+	return c.buildConfigAt(current, 0)
+}
+
+// buildConfigAt is BuildConfig for the enactment by the shared entry at index.
+func (c *Change) buildConfigAt(current *consortium.Config, index uint64) (*consortium.Config, error) {
+	if len(c.ListCompanies()) == 0 && c.FaultCount == nil && !c.hasVersion2Fields() {
 		return nil, errors.New("change is empty")
 	}
+	if err := c.CheckRowVersions(current); err != nil {
+		return nil, err
+	}
 	next := current.Clone()
-	next.Epoch++
+	if !c.KeepsEpoch(current) {
+		next.Epoch++
+	}
 	if c.RuleVersion != 0 {
 		if c.RuleVersion <= current.Version {
 			return nil, fmt.Errorf("rule_version is %d, but version %d is active already", c.RuleVersion,
@@ -100,7 +125,11 @@ func (c *Change) BuildConfig(current *consortium.Config) (*consortium.Config, er
 	for _, name := range c.FormerMembers {
 		next.FormerMembers = append(next.FormerMembers, consortium.FormerMember{ID: next.GetNextMemberID(), Name: name})
 	}
-	if err := c.changeMembers(current, next); err != nil {
+	rest, err := c.changeParticipants(next, index)
+	if err != nil {
+		return nil, err
+	}
+	if err := rest.changeMembers(current, next); err != nil {
 		return nil, err
 	}
 	replaceOptional(&next.FaultCount, c.FaultCount)
@@ -116,10 +145,7 @@ func (c *Change) BuildConfig(current *consortium.Config) (*consortium.Config, er
 
 func (c *Change) changeMembers(current, next *consortium.Config) error {
 	for _, name := range c.Remove {
-		member, found := takeMember(&next.Members, name)
-		if !found {
-			member, found = takeMember(&next.NonVotingMembers, name)
-		}
+		member, found := takeAnyMember(next, name)
 		if !found {
 			return fmt.Errorf("remove: %+.40q is not a member", name)
 		}
@@ -136,7 +162,9 @@ func (c *Change) changeMembers(current, next *consortium.Config) error {
 	}
 	for _, name := range c.Promote {
 		member, found := takeMember(&next.NonVotingMembers, name)
-		if !found {
+		if !found && current.HasRuleVersion(consortium.RuleVersion4) {
+			return fmt.Errorf("promote: %+.40q is not a participant", name)
+		} else if !found {
 			return fmt.Errorf("promote: %+.40q is not a non-voting member", name)
 		}
 		next.Members = append(next.Members, member)
@@ -145,6 +173,14 @@ func (c *Change) changeMembers(current, next *consortium.Config) error {
 		return err
 	}
 	return addMembers(current, next, &next.NonVotingMembers, c.AddNonVoting)
+}
+
+// takeAnyMember removes the voting or non-voting member called name from config, and returns it.
+func takeAnyMember(config *consortium.Config, name string) (consortium.Member, bool) {
+	if member, found := takeMember(&config.Members, name); found {
+		return member, true
+	}
+	return takeMember(&config.NonVotingMembers, name)
 }
 
 // takeMember removes the member called name from members, and returns it.
@@ -180,22 +216,26 @@ func assignMemberID(next *consortium.Config, member *consortium.Member) error {
 	index := slices.IndexFunc(next.FormerMembers, func(former consortium.FormerMember) bool {
 		return former.Name == member.Name
 	})
-	switch {
-	case index < 0 && member.ID != 0:
-		return fmt.Errorf("add: %+.40q has id %d, but is not a former member", member.Name, member.ID)
-	case index < 0:
+	if index < 0 {
+		err := checkFormerID(member, 0)
 		member.ID = next.GetNextMemberID()
-	case member.ID != next.FormerMembers[index].ID:
-		return fmt.Errorf(
-			"add: %s is the name of a removed company, whose containers it would receive; choose another "+
-				"name, or state with id %d that it is the same company",
-			member.Name,
-			next.FormerMembers[index].ID,
-		)
-	default:
-		next.FormerMembers = slices.Delete(next.FormerMembers, index, index+1)
+		return err
 	}
-	return nil
+	err := checkFormerID(member, next.FormerMembers[index].ID)
+	next.FormerMembers = slices.Delete(next.FormerMembers, index, index+1)
+	return err
+}
+
+// checkFormerID returns an error unless an added member has formerID, the ID that its name once had, or 0.
+func checkFormerID(member *consortium.Member, formerID consortium.MemberID) error {
+	switch {
+	case member.ID == formerID:
+		return nil
+	case formerID == 0:
+		return fmt.Errorf("add: %+.40q has id %d, but is not a former member", member.Name, member.ID)
+	}
+	return fmt.Errorf("add: %s is the name of a removed company, whose containers it would receive; choose another "+
+		"name, or state with id %d that it is the same company", member.Name, formerID)
 }
 
 func (u *Update) applyTo(member *consortium.Member) {

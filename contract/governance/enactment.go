@@ -14,6 +14,8 @@ import (
 func checkChange(ctx *contract.Context, change Change) error {
 	if !ctx.Config.HasRuleVersion(consortium.RuleVersion2) {
 		change = change.convertToVersion1()
+	} else if err := change.CheckRuleVersion(ctx.Config); err != nil {
+		return err
 	}
 	_, err := buildNextConfig(ctx, &change)
 	if admission, _, isSplit := splitAdmission(ctx.Config, change); err == nil && isSplit {
@@ -24,7 +26,7 @@ func checkChange(ctx *contract.Context, change Change) error {
 
 // buildNextConfig returns the valid configuration that change leads to.
 func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config, error) {
-	next, err := change.BuildConfig(ctx.Config)
+	next, err := change.buildConfigAt(ctx.Config, ctx.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -36,13 +38,14 @@ func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config,
 	}
 	// Until a later rule version starts, releases with and without it must give the same outcomes.
 	checked := *next
+	checked.Epoch = ctx.Config.Epoch + 1 // CheckConfig expects that also of a change that keeps the epoch.
 	if ctx.Config.HasRuleVersion(consortium.RuleVersion2) {
 		checked.Version, checked.Draft = ctx.Config.Version, ctx.Config.Draft
 	}
 	if err := ctx.Host.CheckConfig(&checked); err != nil {
 		return nil, err
 	}
-	for _, member := range next.ListAllMembers() {
+	for _, member := range listMembersToCompare(next, ctx.Config) {
 		previous := ctx.Config.GetAnyMember(member.Name)
 		if err := checkRestoreID(previous, &member); err != nil {
 			return nil, err
@@ -97,10 +100,12 @@ func splitAdmission(current *consortium.Config, change Change) (admission, promo
 	for _, member := range change.Add {
 		promotion.Promote = append(promotion.Promote, member.Name)
 	}
-	return Change{AddNonVoting: change.Add}, promotion, true
+	admission.AddNonVoting = change.Add
+	admission.RowVersions = admission.GetRowVersions(current)
+	return admission, promotion, true
 }
 
-// enactProposal ends the epoch with an approved proposal, unless that must await readiness.
+// enactProposal applies an approved proposal, unless that must await readiness.
 func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, err error) {
 	change, promotion, isSplit := splitAdmission(ctx.Config, proposal.Change)
 	next, err := buildNextConfig(ctx, &change)
@@ -108,6 +113,7 @@ func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, e
 		return false, err
 	}
 	if isSplit {
+		promotion.RowVersions = promotion.GetRowVersions(next) // The admission changes the row of a former participant.
 		// The admission leaves the voters unchanged, so their approvals hold in the next epoch.
 		carried := Proposal{
 			ID: ComputeProposalID(next.Epoch, &promotion), Epoch: next.Epoch, Index: proposal.Index,
@@ -116,7 +122,16 @@ func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, e
 		ctx.State.Put(carried.getKey(), encodeProposal(&carried))
 		addProposalCount(ctx.State, &carried, 1)
 	}
+	if next.HasRuleVersion(consortium.RuleVersion4) && !ctx.Config.HasRuleVersion(consortium.RuleVersion4) {
+		if err := convertNonVotingMembers(next, ctx.Index); err != nil {
+			return false, err
+		}
+	}
 	RetireKeys(ctx.State, ctx.Config, next)
+	ctx.Host.(participantHost).SetNextParticipants(next.Participants)
+	if next.Epoch == ctx.Config.Epoch {
+		return true, nil
+	}
 	return true, ctx.Host.Reconfigure(next)
 }
 
@@ -126,7 +141,7 @@ func RetireKeys(state contract.State, current, next *consortium.Config) {
 	if current.HasRuleVersion(consortium.RuleVersion3) {
 		retireFormerKeys(state, current, next)
 	}
-	for _, member := range current.ListAllMembers() {
+	for _, member := range listMembersToCompare(current, next) {
 		successor := next.GetAnyMember(member.Name)
 		if successor == nil || !current.HasRuleVersion(consortium.RuleVersion2) {
 			continue
@@ -162,13 +177,13 @@ func recordAuthorityChange(state contract.State, member, successor *consortium.M
 // retireFormerKeys remembers the keys of each company that next removes, and retires those that a company replaces
 // when it returns.
 func retireFormerKeys(state contract.State, current, next *consortium.Config) {
-	for _, member := range current.ListAllMembers() {
+	for _, member := range listMembersToCompare(current, next) {
 		if next.GetAnyMember(member.Name) == nil {
 			row := codec.AppendList([]byte{baseFormat}, listRetirableKeys(current, &member), codec.AppendBytes)
 			state.Put(append([]byte{formerKeysPrefix}, member.Name...), row)
 		}
 	}
-	for _, member := range next.ListAllMembers() {
+	for _, member := range listMembersToCompare(next, current) {
 		rowKey := append([]byte{formerKeysPrefix}, member.Name...)
 		row, found := state.Get(rowKey)
 		if !found {

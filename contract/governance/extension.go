@@ -14,6 +14,9 @@ const upgradeMarker = "\x00nerova upgrade from rule version 1\x00"
 
 // getFormat returns the lowest format that holds the change.
 func (c *Change) getFormat() byte {
+	if c.hasParticipantFields() {
+		return participantFormat
+	}
 	if c.hasRestoreID() {
 		return restoreFormat
 	}
@@ -33,8 +36,12 @@ func (c *Change) isUpgradeFromVersion1() bool {
 // Its extension therefore travels as the signing key of an additional first Update, which the second one overwrites.
 // That is a valid change of rule version 1, and the extension has no effect until n - f companies have approved it.
 func appendChange(buffer []byte, change *Change) []byte {
-	if change.hasRestoreID() {
-		return appendRestoreIDs(appendExtension(appendBaseChange(buffer, change), change), change)
+	if format := change.getFormat(); format >= restoreFormat {
+		buffer = appendRestoreIDs(appendExtension(appendBaseChange(buffer, change), change), change)
+		if format == participantFormat {
+			buffer = appendParticipantFields(buffer, change)
+		}
+		return buffer
 	}
 	if change.isUpgradeFromVersion1() {
 		wrapped := *change
@@ -54,8 +61,11 @@ func readChange(reader *codec.Reader, format byte) Change {
 	change := readBaseChange(reader)
 	if format >= extendedFormat {
 		readExtension(reader, &change)
-		if format == restoreFormat {
+		if format >= restoreFormat {
 			readRestoreIDs(reader, &change)
+		}
+		if format == participantFormat {
+			readParticipantFields(reader, &change)
 		}
 		if expected := change.getFormat(); expected != format {
 			reader.Fail("change has format %d, expected %d", format, expected)
@@ -98,9 +108,7 @@ func appendExtension(buffer []byte, change *Change) []byte {
 			appendInt)
 	}
 	buffer = appendStrings(appendInt(buffer, change.RuleVersion), change.FormerMembers)
-	buffer = codec.AppendList(buffer, change.AddNonVoting, func(buffer []byte, member consortium.Member) []byte {
-		return appendMemberExtension(appendBaseMember(buffer, member), member)
-	})
+	buffer = codec.AppendList(buffer, change.AddNonVoting, appendMember)
 	buffer = appendOptional(appendStrings(buffer, change.Promote), change.Limits, appendLimits)
 	buffer = codec.AppendCount(buffer, len(change.Contracts))
 	for _, name := range slices.Sorted(maps.Keys(change.Contracts)) {
@@ -124,20 +132,22 @@ func readExtension(reader *codec.Reader, change *Change) {
 	}
 	change.RuleVersion = readInt(reader)
 	change.FormerMembers = codec.ReadList(reader, consortium.MaxMemberCount, readString)
-	change.AddNonVoting = codec.ReadList(
-		reader,
-		consortium.MaxMemberCount,
-		func(reader *codec.Reader) consortium.Member {
-			member := readBaseMember(reader)
-			readMemberExtension(reader, &member)
-			return member
-		},
-	)
+	change.AddNonVoting = codec.ReadList(reader, consortium.MaxMemberCount, readMember)
 	change.Promote, change.Limits = readStrings(reader), readOptional(reader, readLimits)
 	change.Contracts, change.SharedTime = readContracts(reader), reader.ReadInt()
 	if change.RuleVersion > consortium.RuleVersion2 {
 		change.RuleParameters = bytes.Clone(reader.ReadBytes())
 	}
+}
+
+func appendMember(buffer []byte, member consortium.Member) []byte {
+	return appendMemberExtension(appendBaseMember(buffer, member), member)
+}
+
+func readMember(reader *codec.Reader) consortium.Member {
+	member := readBaseMember(reader)
+	readMemberExtension(reader, &member)
+	return member
 }
 
 func appendMemberExtension(buffer []byte, member consortium.Member) []byte {

@@ -2,7 +2,8 @@
 // configuration. A change takes effect when n - f members approve it in one
 // epoch; that ends the epoch, and with it all other proposals. From rule version 2
 // on, a change that could end the quorum also waits until a quorum of the next
-// epoch has signed readiness statements.
+// epoch has signed readiness statements. From rule version 4 on, a change that concerns only
+// participants applies from the next slot, and leaves the epoch and its other proposals open.
 package governance
 
 import (
@@ -61,6 +62,7 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 		return contract.Reject(CodeWrongEpoch, "the operation names epoch %d, which an enacted change has ended; "+
 			"any other change must be proposed again, and needs all its approvals again", operation.Epoch)
 	}
+	ctx = withNextParticipants(ctx)
 	proposal, outcome := loadProposal(ctx, &operation)
 	if !outcome.IsCommitted() {
 		return outcome
@@ -68,7 +70,7 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	if outcome := recordOperation(ctx, &proposal, &operation); !outcome.IsCommitted() {
 		return outcome
 	}
-	return advanceProposal(ctx, &proposal)
+	return advanceProposal(ctx, &proposal, operation.Kind)
 }
 
 // loadProposal returns the stored proposal, or a new one for KindPropose.
@@ -117,13 +119,16 @@ func recordOperation(ctx *contract.Context, proposal *Proposal, operation *Opera
 	case index >= 0:
 		return contract.Reject(CodeAlreadyApproved, "%s has approved the proposal %s already", ctx.Origin, proposal.ID)
 	default:
+		if err := proposal.Change.CheckRowVersions(ctx.Config); err != nil {
+			return rejectChange(err)
+		}
 		proposal.Approvers = append(proposal.Approvers, ctx.Origin)
 	}
 	return contract.Outcome{}
 }
 
 // advanceProposal enacts, closes or stores proposal.
-func advanceProposal(ctx *contract.Context, proposal *Proposal) contract.Outcome {
+func advanceProposal(ctx *contract.Context, proposal *Proposal, kind Kind) contract.Outcome {
 	output := Output{
 		ID: proposal.ID, ApprovalCount: uint64(len(proposal.Approvers)), RequiredCount: uint64(ctx.Config.GetQuorum()),
 	}
@@ -131,9 +136,11 @@ func advanceProposal(ctx *contract.Context, proposal *Proposal) contract.Outcome
 		proposal.ApprovalIndex, proposal.ReadyMembers = 0, nil
 	} else {
 		isEnacted, err := enactProposal(ctx, proposal)
-		if err != nil {
+		// A change of a participant can invalidate an approved proposal, whose approvers must still be able to close it.
+		if err != nil && (kind != KindWithdraw || !ctx.Config.HasRuleVersion(consortium.RuleVersion4)) {
 			return rejectChange(err)
 		}
+		output.KeepsEpoch = isEnacted && proposal.Change.KeepsEpoch(ctx.Config)
 		proposal.ApprovalIndex = cmp.Or(proposal.ApprovalIndex, ctx.Index)
 		output.IsAwaitingReadiness = !isEnacted
 	}

@@ -12,15 +12,16 @@ import (
 
 // The first byte of a payload, output or state row. Rule version 1 knows only baseFormat.
 const (
-	baseFormat     = 1
-	extendedFormat = 2
-	restoreFormat  = 3
+	baseFormat        = 1
+	extendedFormat    = 2
+	restoreFormat     = 3
+	participantFormat = 4
 )
 
 // getMaxFormat returns the highest format of a payload under the rules of config.
 func getMaxFormat(config *consortium.Config) byte {
 	if config.HasRuleVersion(consortium.RuleVersion4) {
-		return restoreFormat
+		return participantFormat
 	}
 	return byte(min(config.Version, extendedFormat))
 }
@@ -108,7 +109,7 @@ func (o Operation) Encode() ([]byte, error) {
 
 // DecodeOperation reads what Operation.Encode wrote. It sets ID for every kind.
 func DecodeOperation(payload []byte) (Operation, error) {
-	return decodeOperation(payload, restoreFormat)
+	return decodeOperation(payload, participantFormat)
 }
 
 func decodeOperation(payload []byte, maxFormat byte) (Operation, error) {
@@ -139,16 +140,21 @@ type Output struct {
 	RequiredCount uint64
 	// IsAwaitingReadiness is set if the proposal has its approvals, but too few readiness statements.
 	IsAwaitingReadiness bool
+	// KeepsEpoch is set if the transaction enacted a change that concerns only participants.
+	KeepsEpoch bool
 }
 
-// IsEnacted reports whether the transaction ended the epoch.
+// IsEnacted reports whether the transaction enacted the change. That ends the epoch, unless KeepsEpoch is set.
 func (o Output) IsEnacted() bool { return o.ApprovalCount >= o.RequiredCount && !o.IsAwaitingReadiness }
 
-// encode returns the format, ID and the two counts. extendedFormat stands for IsAwaitingReadiness.
+// encode returns the format, ID and the two counts. extendedFormat stands for IsAwaitingReadiness, and
+// participantFormat for KeepsEpoch.
 func (o Output) encode() []byte {
 	format := byte(baseFormat)
 	if o.IsAwaitingReadiness {
 		format = extendedFormat
+	} else if o.KeepsEpoch {
+		format = participantFormat
 	}
 	return codec.AppendUint(codec.AppendUint(append([]byte{format}, o.ID[:]...), o.ApprovalCount), o.RequiredCount)
 }
@@ -156,7 +162,8 @@ func (o Output) encode() []byte {
 // DecodeOutput reads the Outcome.Output of a committed governance transaction.
 func DecodeOutput(data []byte) (Output, error) {
 	reader := codec.NewReader(data)
-	output := Output{IsAwaitingReadiness: readFormat(reader, "governance output", extendedFormat) == extendedFormat}
+	format := readFormat(reader, "governance output", participantFormat)
+	output := Output{IsAwaitingReadiness: format == extendedFormat, KeepsEpoch: format == participantFormat}
 	reader.ReadInto(output.ID[:])
 	output.ApprovalCount, output.RequiredCount = reader.ReadUint(), reader.ReadUint()
 	return output, reader.Finish()

@@ -18,5 +18,6 @@ func (c *Change) ReplacesEncryptionKey(current *consortium.Config) bool {
 // ChangesReaders reports whether the change replaces an encryption key, or can change the owner of a prefix.
 func (c *Change) ChangesReaders(current *consortium.Config) bool {
 	return c.ReplacesEncryptionKey(current) ||
+		slices.ContainsFunc(c.AddParticipants, func(member consortium.Member) bool { return len(member.Prefixes) > 0 }) ||
 		slices.ContainsFunc(c.Update, func(update Update) bool { return update.Prefixes != nil })
 }

@@ -180,7 +180,7 @@ func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtabl
 	}
 	defer capture.Close()
 	claim, digests, err := HashSnapshot(capture)
-	if err == nil && len(capture.Position.Config.NonVotingMembers) > 0 {
+	if err == nil && capture.IsServed {
 		// A capture is closed when later ones replace it, as in a replay.
 		if err := c.files.writeSnapshot(capture, digests); err != nil && !isCaptureClosed(err) {
 			c.logger.Warn("this node cannot serve the snapshot for a joining company", "error", err)
@@ -251,7 +251,9 @@ func waitForOwnClaim(ctx context.Context, source *service.Service, claim commitm
 // removeUnusedSnapshots removes the files that no joining company needs.
 func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedSize uint64) {
 	minSize, idleTimeout := certifiedSize, downloadIdleTimeout
-	if ended := progress.EpochCertificates; len(ended) > 0 && len(progress.Keyring.Config.NonVotingMembers) == 0 {
+	config := progress.Keyring.Config
+	if ended := progress.EpochCertificates; len(ended) > 0 && len(config.NonVotingMembers) == 0 &&
+		config.Participants == nil {
 		minSize, idleTimeout = ended[len(ended)-1].Size, 0
 	}
 	if err := c.files.removeSnapshots(minSize, idleTimeout); err != nil {

@@ -118,10 +118,14 @@ func (r *Replica) markSlot(summary *sharedlane.Summary) error {
 	}
 	r.marked.Advance(summary)
 	r.uncertified = appendBounded(r.uncertified, summary.Checkpoint)
-	if summary.NextConfig == nil {
+	switch {
+	case summary.NextConfig != nil:
+		r.blocks.truncate(r.writer.State, summary.Checkpoint.Slot)
+	case len(summary.ChangedParticipants) > 0:
+		r.keyring = r.keyring.WithParticipants(r.marked.Config.Participants)
+	default:
 		return nil
 	}
-	r.blocks.truncate(r.writer.State, summary.Checkpoint.Slot)
 	return r.passConfigToExecutor()
 }
 

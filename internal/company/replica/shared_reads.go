@@ -187,7 +187,7 @@ func (s *sharedState) describeUnverifiedSlots() (earliestSlot uint64, writeSlots
 		}
 		earliestSlot = min(earliestSlot, slot-1)
 		// A private transaction also reads the configuration.
-		if unmarked.NextConfig != nil || unmarked.hasUnknownWrites {
+		if unmarked.NextConfig != nil || len(unmarked.ChangedParticipants) > 0 || unmarked.hasUnknownWrites {
 			requiredSlot = slot
 		}
 		for _, hash := range unmarked.writtenKeyHashes {

@@ -26,7 +26,8 @@ func (c *Core) measureBacklogs(now time.Time) {
 // chargeCall adds call to the backlog of its scope, or refuses it.
 func (c *Core) chargeCall(now time.Time, call *Call) error {
 	// An added company is not a member on its own nodes until it has caught up, so a retry can succeed.
-	if company := c.progress.Company; call.scope == contract.Shared && c.progress.Keyring.Config.FindMember(company) < 0 {
+	if company := c.progress.Company; call.scope == contract.Shared &&
+		!c.progress.Keyring.Config.IsActiveMember(company) {
 		config, membership := c.progress.Keyring.Config, "not a member"
 		if config.GetAnyMember(company) != nil {
 			membership = "a non-voting member"

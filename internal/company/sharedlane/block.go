@@ -51,25 +51,24 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 		return nil, err
 	}
 	result := &Result{Summary: Summary{Time: l.getSlotTime(block.Time), LastBatchNumbers: map[string]uint64{}}}
+	header := &ledger.Entry{Kind: ledger.KindSlotHeader, Epoch: l.position.Config.Epoch, Slot: slot, Time: result.Time}
+	if l.position.Config.HasRuleVersion(consortium.RuleVersion3) {
+		header.ClockLag = result.Time - max(block.Time, 0)
+	}
+	l.writer.Executor.BeginSlot(header)
 	batches := l.selectBatches(block.Batches, result)
 	for index := range batches {
 		l.writer.RequestDeclaredRows(batches[index].Body)
 	}
 	l.writer.State.InstallRows(l.writer.LoadRequestedRows())
 
-	header := &ledger.Entry{
-		Kind: ledger.KindSlotHeader, Epoch: l.position.Config.Epoch, Slot: slot, Time: result.Time,
-		Batches: result.Batches,
-	}
-	if l.position.Config.HasRuleVersion(consortium.RuleVersion3) {
-		header.ClockLag = result.Time - max(block.Time, 0)
-	}
+	header.Batches = result.Batches
 	l.writer.AppendEntry(header)
-	l.writer.Executor.BeginSlot(header)
 	for index := range batches {
 		l.executeBatch(&batches[index], result, lastAwaitedBatch)
 	}
 	result.NextConfig = l.writer.Executor.GetNextConfig()
+	result.ChangedParticipants = l.writer.Executor.ListChangedParticipants()
 	return result, nil
 }
 
@@ -87,6 +86,7 @@ func (l *Lane) finishSlot(next *consortium.Config) error {
 		}
 	}
 	if next == nil {
+		l.position.Config = l.writer.Executor.GetKeyring().Config
 		return nil
 	}
 	return l.startEpoch(next)
@@ -98,21 +98,6 @@ func (l *Lane) getSlotTime(blockTime int64) int64 {
 		earliest = config.GetEpochStartTime(earliest)
 	}
 	return max(earliest, blockTime)
-}
-
-// selectBatches returns the batches that the slot takes, and lists them in result. It takes a batch only
-// if that is its origin's next, so replays and conflicting variants have no effect.
-func (l *Lane) selectBatches(offered []ledger.Batch, result *Result) []ledger.Batch {
-	taken := offered[:0]
-	for _, batch := range offered {
-		lastNumber := max(l.position.LastBatchNumbers[batch.Origin], result.LastBatchNumbers[batch.Origin])
-		if l.position.Config.FindMember(batch.Origin) >= 0 && batch.Number == lastNumber+1 {
-			result.LastBatchNumbers[batch.Origin] = batch.Number
-			result.Batches = append(result.Batches, batch.BatchHeader)
-			taken = append(taken, batch)
-		}
-	}
-	return taken
 }
 
 func (l *Lane) executeBatch(batch *ledger.Batch, result *Result, lastAwaitedBatch uint64) {

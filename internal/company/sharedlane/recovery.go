@@ -18,6 +18,7 @@ func ExecuteRecovery(
 	if err != nil {
 		return nil, err
 	}
+	next.Participants = current.Participants
 	recovery, _ := next.GetStartingRecovery()
 	expected := consortium.Recovery{Epoch: current.Epoch + 1, Slot: slot, Index: index, ID: recovery.ID}
 	if recovery != expected {

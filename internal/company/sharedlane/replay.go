@@ -73,6 +73,7 @@ func (r *Replayer) replayEntry(data []byte) error {
 	r.size++
 	switch {
 	case entry.Kind == ledger.KindShared:
+		executor.ChargeTransaction(&entry)
 		return r.writer.ReplayTransaction(index, entry, data)
 	case endsEpoch:
 		return r.endSlot()

@@ -23,6 +23,8 @@ type Capture struct {
 	// Position and View, which holds the other rows, are set for commitment.KindSnapshot.
 	Position Position
 	View     *state.View
+	// IsServed reports that the node keeps the snapshot for joining companies.
+	IsServed bool
 	// Expected is set if Rows was captured after Point. Rows is that point's table only if it has this digest.
 	Expected *commitment.Claim
 
@@ -33,6 +35,9 @@ func (l *Lane) captureState(point commitment.Point) *Capture {
 	capture := &Capture{Point: point, Rows: l.writer.State.GetResidentTable().TakeSnapshot()}
 	if point.Kind == commitment.KindSnapshot {
 		capture.Position, capture.View = l.GetPosition(), l.NewView()
+		config := l.position.Config
+		capture.IsServed = (len(config.NonVotingMembers) > 0 || config.Participants != nil) &&
+			config.GetParticipant(l.options.Company) == nil
 	} else {
 		l.capturedTableSize.Store(point.Size)
 	}

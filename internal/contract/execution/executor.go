@@ -3,6 +3,7 @@
 package execution
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -34,6 +35,8 @@ type binding struct {
 	rateLimit contract.RateLimit
 	// activationEpoch is the first epoch in which the contract runs.
 	activationEpoch uint64
+	// isForVoters is set for a shared contract that participants may not call.
+	isForVoters bool
 }
 
 // Executor runs the transactions of both chains, one at a time.
@@ -62,6 +65,9 @@ type Executor struct {
 	request          requestContext
 	// customContracts names the custom contracts that ran since TakeCustomContracts.
 	customContracts []string
+	// nextParticipants is nil unless this slot has set the table. pendingParticipants is that of the running transaction.
+	nextParticipants, pendingParticipants *consortium.Participants
+	participantCosts                      contract.CostModel
 }
 
 // NewExecutor returns an Executor on store. checkEngine returns an error for a
@@ -105,6 +111,7 @@ func (e *Executor) addBinding(registry Registry, name string) {
 func (e *Executor) StartEpoch(keyring *consortium.Keyring) {
 	e.keyring, e.nextConfig, e.slotCertificates = keyring, nil, nil
 	e.activateSharedVersions(keyring.Config)
+	e.selectParticipantContracts()
 }
 
 // GetNextConfig returns the configuration that a transaction of this epoch has
@@ -128,6 +135,11 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 		return
 	}
 	entry.Transaction.Contract, entry.Transaction.Payload = binding.name, payload
+	if binding.isForVoters && e.keyring.Config.GetParticipant(entry.Origin) != nil {
+		entry.Outcome = contract.Reject(contract.CodeNotVoter,
+			"%s is a participant, and only voters may call the contract %s", entry.Origin, binding.name)
+		return
+	}
 	if binding.rateLimit.Interval > 0 && !e.admitTransaction(binding.name, binding.rateLimit, entry) {
 		entry.Outcome = contract.Outcome{
 			Code:   contract.CodeRateLimited,
@@ -135,7 +147,7 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 		}
 		return
 	}
-	e.scope, e.pendingConfig = scope, nil
+	e.scope, e.pendingConfig, e.pendingParticipants = scope, nil, nil
 	e.buffer.reset(binding.prefix)
 	// Assigning a whole struct would build it on the stack and stall on the copy.
 	context := &e.context
@@ -165,6 +177,9 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 		e.buffer.commit()
 		if e.pendingConfig != nil {
 			e.nextConfig = e.pendingConfig
+		}
+		if e.pendingParticipants != nil {
+			e.nextParticipants = e.pendingParticipants
 		}
 	}
 }
@@ -234,6 +249,7 @@ func (h *host) Reconfigure(next *consortium.Config) error {
 			fmt.Errorf("governance has started epoch %d, which needs a later release: %w", next.Epoch, err),
 		}
 	}
+	next = next.WithParticipants(cmp.Or(h.pendingParticipants, h.GetNextParticipants()))
 	if err := h.CheckConfig(next); err != nil {
 		return err
 	}

@@ -20,15 +20,13 @@ var steadyTimeKey = []byte{RateLimitKeyPrefix}
 // Point is a point of the commitment contract.
 type Point = commitment.Point
 
-// BeginSlot must precede the shared transactions of each slot. header is its KindSlotHeader entry.
+// BeginSlot must precede the shared transactions of each slot. header is its KindSlotHeader entry. A replay
+// passes it with its Batches, and calls ChargeTransaction. The first execution passes none, and calls TakeBatch.
 func (e *Executor) BeginSlot(header *ledger.Entry) {
 	e.slot = commitment.Slot{Time: header.Time, SteadyTime: header.Time}
 	e.slotCertificates, e.rateLimitOffset = nil, 0
 	if !e.keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
 		return
-	}
-	for index := range header.Batches {
-		e.slot.HasEmptyBatch = e.slot.HasEmptyBatch || header.Batches[index].TransactionCount == 0
 	}
 	if row, found := e.buffer.store.Get(steadyTimeKey); found {
 		reader := codec.NewReader(row)
@@ -37,6 +35,9 @@ func (e *Executor) BeginSlot(header *ledger.Entry) {
 	}
 	e.buffer.store.Put(steadyTimeKey, codec.AppendInt(codec.AppendInt(e.scratch, header.Time), e.slot.SteadyTime))
 	e.advanceRateLimitTime(header)
+	for _, batchHeader := range header.Batches {
+		e.TakeBatch(&ledger.Batch{BatchHeader: batchHeader})
+	}
 }
 
 // EndSlot must follow the transactions of each slot, and precede StartEpoch. size is that of the shared chain with
@@ -49,6 +50,7 @@ func (e *Executor) EndSlot(size uint64) (points []Point, err error) {
 	e.slot.Size, e.slot.EndsEpoch = size, e.nextConfig != nil
 	e.slot.HasNonVotingMembers = len(cmp.Or(e.nextConfig, e.keyring.Config).NonVotingMembers) > 0
 	e.slot.DiscardsFutureRows = e.keyring.Config.HasRuleVersion(consortium.RuleVersion3)
+	e.applyChangedParticipants()
 	e.UpdateSharedState(commitment.Name, func(state contract.State) { points = commitment.EndSlot(state, e.slot) })
 	e.slot = commitment.Slot{} // The slot of a recovery has no header, and opens no point.
 	return points, e.unsupportedErr

@@ -357,6 +357,7 @@ func (a *auditor) checkSlot(ctx context.Context) error {
 	if _, err := a.executor.EndSlot(a.shared.tree.GetSize()); err != nil {
 		return err
 	}
+	a.keyring = a.executor.GetKeyring()
 	return a.finishSlot(next)
 }
 
@@ -416,6 +417,7 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 			return a.shared.fail("batch %d of %q has a part of its request list in the wrong entry", batch.Number, batch.Origin)
 		}
 		requestList = append(requestList, expected.RequestListPart...)
+		a.executor.ChargeTransaction(&a.shared.entry)
 		if err := a.checkTransaction(contract.Shared, a.shared, expected); err != nil {
 			return err
 		}
@@ -424,7 +426,8 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 	if err := batch.CheckRuleVersion(a.keyring.Config); err != nil {
 		return a.shared.fail("%v", err)
 	}
-	if !batch.Verify(a.keyring) {
+	if config := a.keyring.Config; !batch.Verify(a.keyring) &&
+		!config.Participants.Verify(a.keyring.ID, batch.Origin, batch.ComputeStatement(config), batch.Signature) {
 		return a.shared.fail("batch %d of %q in slot %d does not match its signature", batch.Number, batch.Origin,
 			a.slot)
 	}
