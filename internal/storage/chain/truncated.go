@@ -28,7 +28,8 @@ func getFileCopy(fs vfs.FS, path string, offset int64) OpenCopyFunc {
 		if err != nil {
 			return nil, err
 		}
-		return readCloser{io.NewSectionReader(damage.SalvagingReader{File: file.File}, offset, file.size), file}, nil
+		length := max(0, file.size-offset)
+		return readCloser{io.NewSectionReader(damage.SalvagingReader{File: file.File}, offset, length), file}, nil
 	}
 }
 

@@ -2,11 +2,13 @@ package chain
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,4 +51,20 @@ func TestTruncationScanLimitsTheChecksumsOfATornBlock(t *testing.T) {
 	require.Nil(t, salvager.peekFrame())
 	require.Positive(t, salvager.rejectedBytes)
 	require.LessOrEqual(t, salvager.rejectedBytes, 5*maxFrameBytes)
+}
+
+// A scan takes about 15 ns for each byte outside a block, so padding would delay every start of a node.
+func TestFileCopyEndsAtTheEndOfTheFile(t *testing.T) {
+	fs := vfs.NewMem()
+	file, err := fs.Create("segment", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("flushed tail"))
+	require.NoError(t, errors.Join(err, file.Close()))
+	for offset, expected := range map[int64]string{0: "flushed tail", 8: "tail", 12: "", 100: ""} {
+		source, err := getFileCopy(fs, "segment", offset)()
+		require.NoError(t, err)
+		data, err := io.ReadAll(source)
+		require.NoError(t, errors.Join(err, source.Close()))
+		require.Equal(t, expected, string(data))
+	}
 }
