@@ -27,6 +27,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -68,6 +69,7 @@ type node struct {
 	pipeline     *pipeline.Pipeline
 	service      *service.Service
 	server       *server.Server
+	accessLog    *accesslog.Log
 
 	readiness  *attest.Readiness
 	committer  *attest.Committer
@@ -133,7 +135,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	partsContext, stopParts := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopParts()
 	n.group, n.ctx = errgroup.WithContext(partsContext)
-	defer func() { err = errors.Join(err, n.close()) }()
+	defer func() { err = errors.Join(err, n.close(), n.accessLog.Close()) }()
 	if err := n.open(); err != nil {
 		return err
 	}

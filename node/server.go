@@ -2,11 +2,14 @@ package node
 
 import (
 	"crypto/ecdh"
+	"fmt"
+	"io"
 	"net/http"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/pki"
@@ -19,6 +22,13 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	if err != nil {
 		return err
 	}
+	var accessFile io.WriteCloser
+	if settings := n.Config.AccessLog; settings.File != "" {
+		if accessFile, err = accesslog.OpenFile(settings.File, settings.GetMaxBytes()); err != nil {
+			return fmt.Errorf("%s: access_log.file: %w", n.Config.File, err)
+		}
+	}
+	n.accessLog = accesslog.New(accessFile, n.Logger)
 	tokens.StartReloading(n.ctx)
 	credentials.StartReloading(n.ctx)
 	reporter := &statusReporter{node: n, tokens: tokens}
@@ -31,7 +41,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		TLSConfig:     credentials.NewClientListenerConfig(),
 		ListSlowNodes: n.log.ListSlowNodes, DialNode: n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
-		Logger:            n.Logger,
+		Logger: n.Logger, AccessLog: n.accessLog,
 		WaitForCatchUp:    n.waitForCatchUp,
 		DescribeStaleness: n.describeStaleness,
 		GetCommittedTable: n.committer.GetTable, ReservePointRequest: n.committer.ReservePointRequest,

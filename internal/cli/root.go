@@ -56,7 +56,8 @@ func NewRootCommand(extensions node.Extensions) *cobra.Command {
 	root.AddCommand(newClusterCommand(flags))
 
 	// Operator commands.
-	root.AddCommand(newCompanyCommand(flags), newTokenCommand(flags), newGenesisCommand(flags, extensions))
+	root.AddCommand(newCompanyCommand(flags), newTokenCommand(flags), newOIDCCommand(flags),
+		newGenesisCommand(flags, extensions))
 	root.AddCommand(newNodeCommand(flags, extensions), newStatusCommand(flags), newGovernanceCommand(flags, extensions))
 	root.AddCommand(newRecoveryCommand(flags))
 	root.AddCommand(newBackupCommand(flags, extensions))

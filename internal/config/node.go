@@ -50,11 +50,13 @@ type Node struct {
 	CacheSize ByteSize   `toml:"cache_size,omitempty"`
 	LogLevel  slog.Level `toml:"log_level"`
 
-	Listen  Listen  `toml:"listen"`
-	Keys    Keys    `toml:"keys"`
-	Storage Storage `toml:"storage,omitempty"`
-	Archive Archive `toml:"archive,omitempty"`
-	Peers   []Peer  `toml:"peers" comment:"The company's nodes that this node contacts first. The company log holds the membership."`
+	Listen    Listen    `toml:"listen"`
+	Keys      Keys      `toml:"keys"`
+	Storage   Storage   `toml:"storage,omitempty"`
+	Archive   Archive   `toml:"archive,omitempty"`
+	AccessLog AccessLog `toml:"access_log,omitempty"`
+
+	Peers []Peer `toml:"peers" comment:"The company's nodes that this node contacts first. The company log holds the membership."`
 
 	// File is the absolute path that the configuration was loaded from.
 	File string `toml:"-"`
@@ -117,7 +119,7 @@ type namedField struct {
 }
 
 func (n *Node) listPathFields() []namedField {
-	return []namedField{
+	fields := []namedField{
 		{"data_directory", &n.DataDirectory},
 		{"genesis_file", &n.GenesisFile},
 		{"keys.ca_file", &n.Keys.CAFile},
@@ -126,6 +128,10 @@ func (n *Node) listPathFields() []namedField {
 		{"keys.company_secret_file", &n.Keys.CompanySecretFile},
 		{"keys.tokens_file", &n.Keys.TokensFile},
 	}
+	if n.AccessLog != (AccessLog{}) {
+		fields = append(fields, namedField{"access_log.file", &n.AccessLog.File})
+	}
+	return fields
 }
 
 // Validate returns an error that names each invalid field. It opens no file.
@@ -161,6 +167,7 @@ func (n *Node) Validate() error {
 	if n.CacheSize < 0 {
 		checkField("cache_size", fmt.Errorf("is %d, expected a positive size", n.CacheSize))
 	}
+	checkField("access_log.max_size", n.AccessLog.checkMaxSize())
 	n.Storage.validate(checkField)
 	n.Archive.validate(checkField)
 	fieldsByValue := map[string]string{}

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/x509"
@@ -13,13 +14,21 @@ import (
 	"regexp"
 	"strings"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 type digest = [sha256.Size]byte
 
-type grantTable map[digest]Grant
+// credentialKey has either field.
+type credentialKey struct {
+	digest digest
+	Group
+}
+
+type grantTable map[credentialKey]Grant
 
 // Store checks credentials against a tokens file. A change of the file takes effect within configfile.ReloadInterval.
 //
@@ -27,13 +36,17 @@ type grantTable map[digest]Grant
 // is invalid, a credential stays valid only if it was valid before and its own entry is intact. Such a file can
 // remove a credential or lower its level, and can grant nothing.
 type Store struct {
-	loaded *configfile.Reloader[loadResult]
+	loaded        *configfile.Reloader[loadResult]
+	verifications *lru.Cache[digest, verification]
 }
 
 // loadResult is the outcome of one read of the tokens file.
 type loadResult struct {
 	grants grantTable
-	err    error
+	// groups is in the order of the last valid file, and issuers is by URL.
+	groups  []Group
+	issuers map[string]*issuer
+	err     error
 }
 
 // Open loads the tokens file at path, which must be valid.
@@ -42,7 +55,8 @@ func Open(path string, logger *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{loaded}, nil
+	verifications, err := lru.New[digest, verification](maxCachedJWTCount)
+	return &Store{loaded, verifications}, err
 }
 
 // StartReloading reads the file in the background until ctx ends, so that no other method waits for a read.
@@ -70,13 +84,13 @@ func (s *Store) CheckToken(token string) (Grant, bool) {
 	if !strings.HasPrefix(token, tokenPrefix) { // a client certificate is public, and must not work as a token
 		return Grant{}, false
 	}
-	grant, isFound := s.getResult().grants[sha256.Sum256([]byte(token))]
+	grant, isFound := s.getResult().grants[credentialKey{digest: sha256.Sum256([]byte(token))}]
 	return grant, isFound
 }
 
 // CheckCertificate returns the grant of a client certificate whose private key the TLS handshake has proved.
 func (s *Store) CheckCertificate(certificate *x509.Certificate) (Grant, bool) {
-	grant, isFound := s.getResult().grants[sha256.Sum256(certificate.Raw)]
+	grant, isFound := s.getResult().grants[credentialKey{digest: sha256.Sum256(certificate.Raw)}]
 	return grant, isFound
 }
 
@@ -86,8 +100,8 @@ type loader struct {
 	logger   *slog.Logger
 	readFile func(path string) ([]byte, error)
 
-	// validGrants is from the last valid file, and is nil before the first.
-	validGrants grantTable
+	// valid is from the last valid file, and has no grants before the first.
+	valid loadResult
 	// data and info are from the last successful read.
 	data          []byte
 	info          fs.FileInfo
@@ -97,24 +111,27 @@ type loader struct {
 // loadFile fails only if no file has been valid yet.
 func (l *loader) loadFile() (*loadResult, error) {
 	data, err := l.readContents()
-	var grants grantTable
 	if err == nil {
-		grants, err = parseGrants(l.path, data)
+		err = l.parseFile(data)
+	}
+	result := l.valid
+	for _, source := range result.issuers {
+		source.startFetch(keyRefreshInterval)
 	}
 	if err == nil {
-		l.validGrants, l.lastErrorText = grants, ""
-		return &loadResult{grants: grants}, nil
+		l.lastErrorText = ""
+		return &result, nil
 	}
-	if l.validGrants == nil {
+	if result.grants == nil {
 		return nil, err
 	}
-	grants = selectIntactGrants(data, l.validGrants)
+	result.grants, result.err = selectIntactGrants(data, l.valid.grants), err
 	if err.Error() != l.lastErrorText {
 		l.lastErrorText = err.Error()
 		l.logger.Error("the tokens file is invalid; only earlier credentials with an intact entry are accepted",
-			"error", err, "accepted_count", len(grants), "earlier_count", len(l.validGrants))
+			"error", err, "accepted_count", len(result.grants), "earlier_count", len(l.valid.grants))
 	}
-	return &loadResult{grants: grants, err: err}, nil
+	return &result, nil
 }
 
 // readContents returns the previous contents if a read fails, as with no free file descriptor, and the
@@ -134,38 +151,48 @@ func (l *loader) readContents() ([]byte, error) {
 	return l.data, nil
 }
 
-func parseGrants(path string, data []byte) (grantTable, error) {
-	entries, err := parseEntries(path, data)
+// parseFile sets valid, unless data is invalid.
+func (l *loader) parseFile(data []byte) error {
+	entries, err := parseEntries(l.path, data)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	grants := grantTable{}
+	parsed := loadResult{grants: grantTable{}, issuers: map[string]*issuer{}}
 	for index, entry := range entries {
 		key, grant, err := entry.parseGrant()
 		if err != nil {
-			return nil, fmt.Errorf("%s: tokens[%d]: %w", path, index, err)
+			return fmt.Errorf("%s: tokens[%d]: %w", l.path, index, err)
 		}
-		grants[key] = grant
+		if parsed.grants[key] = grant; key.Issuer != "" {
+			parsed.groups = append(parsed.groups, key.Group)
+			parsed.issuers[key.Issuer] = cmp.Or(l.valid.issuers[key.Issuer], &issuer{url: key.Issuer, logger: l.logger})
+		}
 	}
-	return grants, nil
+	l.valid = parsed
+	return nil
 }
 
-func (e Entry) parseGrant() (digest, Grant, error) {
+func (e Entry) parseGrant() (credentialKey, Grant, error) {
 	level, err := ParseLevel(e.Level)
-	if err != nil {
-		return digest{}, Grant{}, err
+	key := credentialKey{Group: e.Group}
+	switch decoded, decodeErr := hex.DecodeString(e.SHA256); {
+	case err != nil:
+	case e.Group != Group{} && (e.SHA256 != "" || e.Expiry != nil):
+		err = errors.New("an entry with an issuer must have neither sha256 nor expires")
+	case e.Group != Group{}:
+		err = e.checkFields()
+	case decodeErr != nil || len(decoded) != sha256.Size:
+		err = errors.New("sha256 must be 64 hexadecimal digits")
+	default:
+		key.digest = digest(decoded)
 	}
-	decoded, err := hex.DecodeString(e.SHA256)
-	if err != nil || len(decoded) != sha256.Size {
-		return digest{}, Grant{}, errors.New("sha256 must be 64 hexadecimal digits")
-	}
-	return digest(decoded), Grant{e.Name, level, e.Scope}, e.validate()
+	return key, Grant{e.Name, level, e.Scope, e.Expiry}, cmp.Or(err, e.validate())
 }
 
 var entryHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[tokens\]\]`)
 
-// selectIntactGrants returns those of earlier whose table in data is valid by itself and has the same scope,
-// at the lower of the two levels.
+// selectIntactGrants returns those of earlier whose table in data is valid by itself and has the same scope
+// and expiry, at the lower of the two levels.
 func selectIntactGrants(data []byte, earlier grantTable) grantTable {
 	grants := grantTable{}
 	for _, table := range entryHeaderPattern.Split(string(data), -1) {
@@ -174,8 +201,11 @@ func selectIntactGrants(data []byte, earlier grantTable) grantTable {
 			continue
 		}
 		key, grant, err := entry.parseGrant()
-		if err == nil && earlier[key].Level != 0 && grant.isEqual(earlier[key].Scope) {
-			grants[key] = Grant{grant.Name, min(grant.Level, earlier[key].Level), grant.Scope}
+		previous := earlier[key]
+		if err == nil && previous.Level != 0 && grant.isEqual(previous.Scope) &&
+			grant.FormatExpiry() == previous.FormatExpiry() {
+			grant.Level = min(grant.Level, previous.Level)
+			grants[key] = grant
 		}
 	}
 	return grants

@@ -1,7 +1,7 @@
 // Package token issues, revokes and checks the credentials of a company's clients.
 //
 // The tokens file is TOML, format version 1. It holds only SHA-256 digests, of either a bearer token or the DER bytes
-// of a client certificate, so reading it grants no access:
+// of a client certificate, and the groups of OpenID Connect issuers, so reading it grants no access:
 //
 //	version = 1
 //
@@ -24,6 +24,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -62,15 +63,28 @@ type Grant struct {
 	Name  string
 	Level Level
 	Scope
+	// Expiry is nil for a credential that never expires.
+	Expiry *time.Time
+}
+
+// FormatExpiry returns Expiry in UTC, or "never".
+func (g *Grant) FormatExpiry() string {
+	if g.Expiry == nil {
+		return "never"
+	}
+	return g.Expiry.UTC().Format(time.RFC3339)
 }
 
 // Entry is one credential in the tokens file.
 type Entry struct {
 	Name  string `toml:"name" json:"name"`
 	Level string `toml:"level" json:"level"`
-	// Scope precedes SHA256, so that a truncated file cannot widen it.
+	// Scope and Expiry precede the required fields, so that a truncated file cannot widen them.
 	Scope
-	SHA256 string `toml:"sha256" json:"sha256"`
+	Expiry *time.Time `toml:"expires,omitempty" json:"expires,omitempty"`
+	// An entry has either a Group or SHA256.
+	Group
+	SHA256 string `toml:"sha256,omitempty" json:"sha256,omitempty"`
 }
 
 type fileContents struct {
@@ -112,18 +126,29 @@ func AddCertificate(path string, grant Grant, certificate *x509.Certificate) err
 }
 
 func addEntry(path string, grant Grant, credential []byte) error {
-	if grant.Name == "" {
-		return errors.New("token name is empty")
-	}
-	if err := grant.validate(); err != nil {
-		return err
-	}
+	digest := sha256.Sum256(credential)
+	return AddEntries(path, Entry{
+		Name: grant.Name, Level: grant.Level.String(), Scope: grant.Scope, Expiry: grant.Expiry,
+		SHA256: hex.EncodeToString(digest[:]),
+	})
+}
+
+// AddEntries adds all of added to the tokens file at path, or none.
+func AddEntries(path string, added ...Entry) error {
 	return updateEntries(path, func(entries []Entry) ([]Entry, error) {
-		if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Name == grant.Name }) {
-			return nil, fmt.Errorf("%s already has a token named %q", path, grant.Name)
+		for _, next := range added {
+			if next.Name == "" || strings.HasPrefix(next.Name, subjectPrefix) {
+				return nil, fmt.Errorf("token name is empty, or starts with %q, which names a JWT's subject", subjectPrefix)
+			}
+			if _, _, err := next.parseGrant(); err != nil {
+				return nil, err
+			}
+			if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Name == next.Name }) {
+				return nil, fmt.Errorf("%s already has a token named %q", path, next.Name)
+			}
+			entries = append(entries, next)
 		}
-		digest := sha256.Sum256(credential)
-		return append(entries, Entry{grant.Name, grant.Level.String(), grant.Scope, hex.EncodeToString(digest[:])}), nil
+		return entries, nil
 	})
 }
 

@@ -163,7 +163,7 @@ func TestBlockedReadDelaysNoCheckAndHidesNoRevocation(t *testing.T) {
 		}
 		loaded, err := configfile.NewReloader((&loader{path: path, logger: logger, readFile: readFile}).loadFile, logger)
 		require.NoError(t, err)
-		store := &Store{loaded}
+		store := &Store{loaded: loaded}
 		store.StartReloading(t.Context())
 		isAccepted := func(token string) bool {
 			_, isKnown := store.CheckToken(token)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
 )
 
 const (
@@ -136,8 +138,13 @@ func (c *call) checkSubmissionSlot(list transactionList) error {
 	return refusal
 }
 
-// refusalKey holds the error for which an HTTP request is not a call.
+// refusalKey holds the refusedRequest of an HTTP request that is not a call.
 type refusalKey struct{}
+
+type refusedRequest struct {
+	err    error
+	access *callAccess
+}
 
 // admitRequest charges each HTTP request, whatever its route. The context of handler has the call or the refusal.
 func (s *Server) admitRequest(handler http.Handler) http.Handler {
@@ -151,12 +158,18 @@ func (s *Server) admitRequest(handler http.Handler) http.Handler {
 			writer.Header().Set("Connection", "close")
 			defer func() { _ = http.NewResponseController(writer).SetReadDeadline(time.Now()) }()
 		}
-		grant, refusal := started.credential.getGrant(token.LevelRead)
+		grant, refusal := started.waitForGrant(request.Context(), headerBytes)
+		started.access = callAccess{log: s.options.AccessLog, isDescribed: !strings.HasPrefix(request.URL.Path, "/v1/")}
+		started.access.Entry = accesslog.Entry{
+			Subject: grant.Name, RemoteAddress: request.RemoteAddr, Operation: copyText(request.Method),
+			Resource: copyText(request.URL.Path),
+		}
 		if started.ticket.HeaderBytes = headerBytes; refusal == nil {
 			refusal = started.admitCall(grant)
 		}
 		if refusal != nil {
-			request = request.WithContext(context.WithValue(request.Context(), refusalKey{}, refusal))
+			refused := refusedRequest{refusal, &started.access}
+			request = request.WithContext(context.WithValue(request.Context(), refusalKey{}, refused))
 			s.serveAnonymous(handler, writer, request, headerBytes)
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
 )
 
 // credential is what a client presented. A call checks it again for each message, and while it is idle.
@@ -62,35 +64,74 @@ func (s *Server) verifyCertificate(state *tls.ConnectionState, socket *connectio
 
 func getCredential(ctx context.Context) *credential { return &getCall(ctx).credential }
 
-// getGrant returns a gRPC status error unless the credential grants level.
+// getGrant returns a gRPC status error unless the credential grants level. Only the name is valid with an error.
 func (c *credential) getGrant(level token.Level) (*token.Grant, error) {
-	var grant token.Grant
+	grant, err := c.findGrant(level)
+	_, isKeyUnknown := errors.AsType[token.UnknownKeyError](err)
+	switch {
+	case err == nil && grant.Expiry != nil && !time.Now().Before(*grant.Expiry):
+		err = status.Errorf(codes.Unauthenticated, "the credential %q expired at %s", grant.Name, grant.FormatExpiry())
+	case err == nil:
+		err = grant.CheckLevel(level)
+	case status.Code(err) == codes.Unauthenticated:
+	case isKeyUnknown:
+		err = recodedError{err, codes.Unavailable}
+	case c.tokens.Err() != nil:
+		// The file may be half written, so the client tries another node. The cause is for known clients only.
+		err = status.Error(codes.Unavailable,
+			"this node's tokens file is invalid, and has no intact entry for the credential")
+	case !errors.Is(err, token.ErrDenied):
+		err = recodedError{err, codes.Unauthenticated}
+	}
+	return &grant, convertError(err)
+}
+
+func (c *credential) findGrant(level token.Level) (grant token.Grant, err error) {
 	var isKnown bool
 	switch {
 	case c.peerGrant != nil:
-		grant, isKnown = *c.peerGrant, true
+		return *c.peerGrant, nil
+	case token.IsJWT(c.bearerToken):
+		return c.tokens.CheckJWT(c.bearerToken, level)
 	case c.bearerToken != "":
 		grant, isKnown = c.tokens.CheckToken(c.bearerToken)
 	case c.certificate == nil:
-		return nil, status.Error(codes.Unauthenticated, `no credential: send the header "Authorization: Bearer TOKEN"`)
+		return grant, status.Error(codes.Unauthenticated, `no credential: send the header "Authorization: Bearer TOKEN"`)
 	case time.Now().After(c.certificate.NotAfter):
-		return nil, status.Errorf(codes.Unauthenticated, "the client certificate expired at %s",
+		return grant, status.Errorf(codes.Unauthenticated, "the client certificate expired at %s",
 			c.certificate.NotAfter.Format(time.RFC3339))
 	default:
 		if err := c.verifyCertificate(); err != nil {
-			return nil, status.Errorf(codes.Unauthenticated, "the client certificate is not valid: %v", err)
+			return grant, status.Errorf(codes.Unauthenticated, "the client certificate is not valid: %v", err)
 		}
 		grant, isKnown = c.tokens.CheckCertificate(c.certificate)
 	}
-	if !isKnown && c.tokens.Err() != nil {
-		// The file may be half written, so the client tries another node. The cause is for known clients only.
-		return nil, status.Error(codes.Unavailable,
-			"this node's tokens file is invalid, and has no intact entry for the credential")
-	}
 	if !isKnown {
-		return nil, status.Error(codes.Unauthenticated, "the credential is unknown to this company, or revoked")
+		return grant, errors.New("the credential is unknown to this company, or revoked")
 	}
-	return &grant, convertError(grant.CheckLevel(level))
+	return grant, nil
+}
+
+// waitForGrant is getGrant for a new HTTP request with headerBytes, which waits for the keys of a JWT's issuer.
+// A gRPC call cannot, because a tap handle must not block.
+func (c *call) waitForGrant(ctx context.Context, headerBytes int) (*token.Grant, error) {
+	// The first fetch may have started before the key was published.
+	for fetchCount := 0; ; fetchCount++ {
+		grant, err := c.credential.getGrant(token.LevelRead)
+		unknown, isKeyUnknown := errors.AsType[token.UnknownKeyError](err)
+		if !isKeyUnknown || fetchCount == 2 {
+			return grant, err
+		}
+		reserved, reserveErr := c.budget.anonymous.tryReserve(anonymousRequestBytes + headerBytes)
+		if reserveErr != nil {
+			return grant, err
+		}
+		select {
+		case <-unknown.FetchDone:
+		case <-ctx.Done():
+		}
+		reserved.release()
+	}
 }
 
 func (c *credential) checkLevel(level token.Level) error {
@@ -123,11 +164,16 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 		return grant, err
 	}
 	grant, err := getGrant()
+	started.access = callAccess{log: s.options.AccessLog, Entry: accesslog.Entry{
+		Subject: grant.Name, RemoteAddress: remote.Addr.String(), Operation: copyText(methodName),
+		IsAdministrative: level == token.LevelAdmin,
+	}}
 	if err = cmp.Or(err, s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader))); err == nil {
 		started.ticket.HeaderBytes, started.ticket.IsStream = countHeaderBytes(info.Header), methodName == "Multiplex"
 		err = started.admitCall(grant)
 	}
 	if err != nil {
+		started.access.logCall(getErrorCode(err))
 		return ctx, convertError(err)
 	}
 	if info.FullMethodName == nerovav1.Ledger_Submit_FullMethodName {
@@ -165,12 +211,14 @@ func getMetadata(ctx context.Context, key string) string {
 // authenticateRequest runs handler if admitRequest has made the request a call. A browser presents a client certificate
 // by itself, also for a form on another site, so a cross-origin write needs a token.
 func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if refusal, isRefused := request.Context().Value(refusalKey{}).(error); isRefused {
-			writeHTTPError(writer, request, refusal)
+	return http.HandlerFunc(func(plainWriter http.ResponseWriter, request *http.Request) {
+		if refused, isRefused := request.Context().Value(refusalKey{}).(refusedRequest); isRefused {
+			refused.access.logCall(getErrorCode(refused.err))
+			writeHTTPError(plainWriter, request, refused.err)
 			return
 		}
-		started := getCall(request.Context())
+		started, writer := getCall(request.Context()), &outcomeWriter{ResponseWriter: plainWriter}
+		defer func() { started.access.logCall(writer.outcome) }()
 		if started.credential.bearerToken == "" && new(http.CrossOriginProtection).Check(request) != nil {
 			writeHTTPError(
 				writer,

@@ -27,6 +27,7 @@ const (
 // except that a stream's receiver owns decoding.
 type call struct {
 	credential credential
+	access     callAccess
 	// authorized is set for gRPC. It ends with the call, or with the refusal of its credential as the cause.
 	authorized      context.Context
 	hasUnaryRequest atomic.Bool

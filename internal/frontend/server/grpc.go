@@ -30,12 +30,16 @@ func wrapMethods(description grpc.ServiceDesc) *grpc.ServiceDesc {
 }
 
 func wrapMethod(handler grpc.MethodHandler) grpc.MethodHandler {
-	return func(server any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	return func(
+		server any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor,
+	) (_ any, err error) {
 		current := getCall(ctx)
+		defer func() { current.access.logCall(getErrorCode(err)) }()
 		defer current.releaseRequest()
 		defer current.releaseResponse()
 		receiveUnary := func(request any) error {
 			defer current.hasUnaryRequest.Store(true)
+			defer current.access.describeRequest(request)
 			return receiveRequest(ctx, receive, request)
 		}
 		response, err := handler(server, ctx, receiveUnary, nil)
@@ -70,7 +74,9 @@ func (s decodingStream) RecvMsg(request any) error {
 }
 
 func wrapStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	return handler(server, decodingStream{stream})
+	err := handler(server, decodingStream{stream})
+	getCall(stream.Context()).access.logCall(getErrorCode(err))
+	return err
 }
 
 // receiveRequest decodes the next message into a *requestFrame or a proto.Message. The caller must call

@@ -48,6 +48,7 @@ var linearizableRead readRequest = &nerovav1.GetContainerRequest{Linearizable: t
 // Import implements nerovav1.LedgerServer.
 func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
 	current := getCall(ctx)
+	current.access.describeRequest(request)
 	current.connection.importCount.Add(1)
 	defer current.connection.importCount.Add(-1)
 	grant, err := authorizeImport(&current.credential, request)

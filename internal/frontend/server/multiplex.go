@@ -141,12 +141,16 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 	var refusals []*nerovav1.Reply
 	for _, call := range frame.calls {
 		err := cmp.Or(convertDecodingError(call.refusal), overload)
-		if err == nil && call.GetSubmit() != nil {
+		if err == nil && call.GetSubmit() == nil {
+			err = m.api.authorizeRead(grant, getReadRequest(call.Call))
+		}
+		switch {
+		case err != nil:
+			m.call.access.logMultiplexedCall(call.Call, getErrorCode(err))
+		case call.GetSubmit() != nil:
 			err = m.startSubmit(call)
-		} else if err == nil {
-			if err = m.api.authorizeRead(grant, getReadRequest(call.Call)); err == nil {
-				reads = append(reads, call.Call)
-			}
+		default:
+			reads = append(reads, call.Call)
 		}
 		if err == nil {
 			continue

@@ -33,6 +33,7 @@ func (m *multiplexer) failCalls(calls []*nerovav1.Call, err error) {
 	replies := make([]*nerovav1.Reply, len(calls))
 	for index, call := range calls {
 		replies[index] = newErrorReply(call.Id, err)
+		m.call.access.logMultiplexedCall(call, getErrorCode(err))
 	}
 	m.queueRefusals(replies...)
 }
@@ -52,7 +53,7 @@ func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string)
 		own, err := m.api.parseConsistency(getReadRequest(call), "")
 		switch {
 		case err != nil:
-			m.queueRefusals(newErrorReply(call.Id, err))
+			m.failCalls([]*nerovav1.Call{call}, err)
 		case !m.api.isSatisfied(service.Consistency{MinimumPositions: own.MinimumPositions}):
 			own.MinimumPositions = append(own.MinimumPositions, session.MinimumPositions...)
 			own.SessionPosition = session.SessionPosition
@@ -117,6 +118,9 @@ func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 		if err != nil {
 			m.failCalls(calls, err)
 			return
+		}
+		for index, reply := range replies {
+			m.call.access.logMultiplexedCall(calls[index], codes.Code(reply.GetError().GetCode()))
 		}
 		calls = calls[len(replies):]
 	}

@@ -294,11 +294,15 @@ func readAtOnePosition[Response any](
 
 // checkRead returns a gRPC status error unless the credential of the call may make request now.
 func (a *ledgerAPI) checkRead(ctx context.Context, request any) error {
-	grant, err := getCredential(ctx).getGrant(token.LevelRead)
-	if err != nil {
-		return err
+	current := getCall(ctx)
+	grant, err := current.credential.getGrant(token.LevelRead)
+	if err == nil {
+		err = a.authorizeRead(grant, request)
 	}
-	return convertError(a.authorizeRead(grant, request))
+	if _, isWatch := request.(*nerovav1.WatchRequest); current.access.describeRequest(request) && isWatch && err == nil {
+		current.access.logStart()
+	}
+	return convertError(err)
 }
 
 // admitScan takes a scan slot until release, and waits for the memory of the response.

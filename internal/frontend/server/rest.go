@@ -170,6 +170,9 @@ func setPendingStatusCode(_ context.Context, writer http.ResponseWriter, message
 
 func writeHTTPError(writer http.ResponseWriter, request *http.Request, err error) {
 	described := describeError(err)
+	if recorder, isRecorder := writer.(*outcomeWriter); isRecorder {
+		recorder.outcome = codes.Code(described.Code)
+	}
 	statusCode := runtime.HTTPStatusFromCode(codes.Code(described.Code))
 	switch codes.Code(described.Code) {
 	case codes.Unauthenticated:

@@ -25,6 +25,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
 	"github.com/nerova-freight/ledger/internal/frontend/preparation"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
@@ -88,7 +89,9 @@ type Options struct {
 	// ObserveRequest, if not nil, is called for each write request that the node answers. It must not
 	// retain response.
 	ObserveRequest func(scope contract.Scope, response *nerovav1.SubmitResponse, latency time.Duration)
-	Logger         *slog.Logger
+	// AccessLog may be nil.
+	AccessLog *accesslog.Log
+	Logger    *slog.Logger
 }
 
 // Server is the gRPC and HTTP front end of one node.
@@ -217,6 +220,7 @@ func (s *Server) HandleOperation(pattern string, level token.Level, operation st
 		return
 	}
 	authorized := func(writer http.ResponseWriter, request *http.Request) {
+		getCall(request.Context()).access.IsAdministrative = level == token.LevelAdmin
 		if err := getCredential(request.Context()).checkOperation(level, operation); err != nil {
 			writeHTTPError(writer, request, err)
 			return

@@ -74,8 +74,13 @@ type submission struct {
 // takes the transactions from list instead of request.
 func (a *ledgerAPI) startSubmission(
 	ctx context.Context, request *nerovav1.SubmitRequest, list transactionList, done func(*submission),
-) error {
+) (refusal error) {
 	current := getCall(ctx)
+	defer func() {
+		if refusal != nil && (current.access.log.HasFile() || isRefusal(getErrorCode(refusal))) {
+			current.access.describeWrite(request.RequestId, list).logOutcomes(service.Response{}, refusal)
+		}
+	}()
 	grant, err := current.credential.getGrant(token.LevelWrite)
 	if err != nil {
 		return err
@@ -137,7 +142,12 @@ func (a *ledgerAPI) startSubmission(
 	if len(payloads) > service.MaxPrivateRequestBytes/2 { // A smaller request is within the limit by either measure.
 		submitted.SentBytes = list.countEncodedBytes()
 	}
+	var access *writeAccess
+	if current.access.log.HasFile() || admitted.hasControlTransaction || denial != nil {
+		access = current.access.describeWrite(started.requestID, list)
+	}
 	finish := func(response service.Response, err error) {
+		access.logOutcomes(response, err)
 		started.response, started.err = response, err
 		done(started)
 	}
@@ -193,10 +203,11 @@ func omitInvalidTransactions(denial error) error {
 // admittedTransactions refuses each transaction that grant does not allow, or whose contract the node lacks.
 type admittedTransactions struct {
 	transactionList
-	grant           *token.Grant
-	contracts       execution.Registry
-	hasLinkedWrites bool
-	progress        *replica.Progress
+	grant                 *token.Grant
+	contracts             execution.Registry
+	hasLinkedWrites       bool
+	progress              *replica.Progress
+	hasControlTransaction bool
 	// skipsAuthorization is set only for a request that will be refused.
 	skipsAuthorization bool
 	// refusalCode is set once a transaction was refused that another node or credential might admit.
@@ -216,6 +227,7 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 	}
 	if _, isAuthorized := l.transactionList.(importRecordWrites); err == nil && !isAuthorized && !l.skipsAuthorization {
 		err = authorizeWrite(l.grant, transaction)
+		l.hasControlTransaction = l.hasControlTransaction || contract.IsControlContract(getContractName(transaction))
 	}
 	if err == nil && l.deferredRefusal == nil {
 		l.missingReference = cmp.Or(l.missingReference, findMissingReference(l.progress, transaction))
@@ -411,6 +423,7 @@ func omitExcessOutputs(response *nerovav1.SubmitResponse) {
 func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
 	done := make(chan *submission, 1)
 	current := getCall(ctx)
+	current.access.isLogged = true
 	err := a.startSubmission(ctx, request, decodedTransactions(request.Transactions), func(finished *submission) {
 		done <- finished
 	})

@@ -1,0 +1,188 @@
+package token
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+)
+
+const (
+	// subjectPrefix and a JWT's subject are the name of its Grant.
+	subjectPrefix     = "oidc:"
+	maxSubjectBytes   = 255
+	maxCachedJWTCount = 16384
+	// maxIssuerClockLead is how far the start of a JWT's validity may be ahead of the node's clock.
+	maxIssuerClockLead = time.Minute
+)
+
+var signatureAlgorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+}
+
+// Group names the users of an OpenID Connect issuer to whom an Entry applies.
+type Group struct {
+	Issuer   string `toml:"issuer,omitempty" json:"issuer,omitempty"`
+	Audience string `toml:"audience,omitempty" json:"audience,omitempty"`
+	// Claim is the name or the dotted path of the claim that must equal or list Value.
+	Claim string `toml:"claim,omitempty" json:"claim,omitempty"`
+	Value string `toml:"group,omitempty" json:"group,omitempty"`
+}
+
+func (g Group) checkFields() error {
+	if g.Audience == "" || g.Claim == "" || g.Value == "" {
+		return errors.New("an entry with an issuer needs an audience, a claim and a group")
+	}
+	if err := checkURL(g.Issuer); err != nil {
+		return fmt.Errorf("issuer: %w", err)
+	}
+	return nil
+}
+
+// UnknownKeyError means that only a fetch of its issuer's keys can tell whether a JWT is valid.
+type UnknownKeyError struct {
+	// FetchDone is closed after that fetch, even if it fails.
+	FetchDone <-chan struct{}
+}
+
+func (UnknownKeyError) Error() string {
+	return "this node lacks the key that signed the JWT, and its issuer has not answered yet"
+}
+
+// verification is the result for a JWT under one read of the tokens file.
+type verification struct {
+	loaded    *loadResult
+	firstTime time.Time
+	name      string
+	// grants has one Grant for each of the JWT's groups, in the order of the file.
+	grants []Grant
+	err    error
+}
+
+// IsJWT reports whether token has the form of a signed JWT.
+func IsJWT(token string) bool {
+	return !strings.HasPrefix(token, tokenPrefix) && strings.Count(token, ".") == 2
+}
+
+// CheckJWT returns the grant of a JWT for a call that needs level, or a lower one if it has none. It never blocks. With
+// an error, the grant has at most a name.
+func (s *Store) CheckJWT(token string, level Level) (Grant, error) {
+	key, loaded := sha256.Sum256([]byte(token)), s.getResult()
+	result, isCached := s.verifications.Get(key)
+	if _, isPending := errors.AsType[UnknownKeyError](result.err); result.loaded != loaded || isPending {
+		if !isCached {
+			result.firstTime = time.Now()
+		}
+		result = verification{loaded: loaded, firstTime: result.firstTime}
+		result.err = result.verifyToken(token)
+		s.verifications.Add(key, result)
+	}
+	if result.err != nil {
+		return Grant{Name: result.name}, result.err
+	}
+	return combineGrants(result.grants, level), nil
+}
+
+func (v *verification) verifyToken(token string) error {
+	var claims jwt.Claims
+	parsed, err := jwt.ParseSigned(token, signatureAlgorithms)
+	if err != nil || parsed.UnsafeClaimsWithoutVerification(&claims) != nil {
+		return errors.New("the token is not a JWT with a public-key signature")
+	}
+	source := v.loaded.issuers[claims.Issuer]
+	if source == nil {
+		return fmt.Errorf("the company does not accept JWTs of the issuer %.200q", claims.Issuer)
+	}
+	allClaims, err := v.verifySignature(parsed, source)
+	switch {
+	case err != nil:
+		return err
+	case claims.Subject == "" || len(claims.Subject) > maxSubjectBytes || claims.Expiry == nil:
+		return fmt.Errorf("the JWT needs the claim exp, and a sub of 1 to %d bytes", maxSubjectBytes)
+	}
+	if v.name = subjectPrefix + claims.Subject; time.Until(claims.NotBefore.Time()) > maxIssuerClockLead {
+		return fmt.Errorf("the JWT is not valid before %s", claims.NotBefore.Time().UTC().Format(time.RFC3339))
+	}
+	err = fmt.Errorf("the company does not accept JWTs with the audience %.80q", strings.Join(claims.Audience, " "))
+	for _, group := range v.loaded.groups {
+		if group.Issuer != claims.Issuer || !claims.Audience.Contains(group.Audience) {
+			continue
+		}
+		err = fmt.Errorf("%w: credential %q is in no group of the company's tokens file", ErrDenied, v.name)
+		if grant, isKnown := v.loaded.grants[credentialKey{Group: group}]; isKnown && hasClaim(allClaims, group) {
+			grant.Name, grant.Expiry = v.name, new(claims.Expiry.Time())
+			v.grants = append(v.grants, grant)
+		}
+	}
+	if v.grants == nil {
+		return err
+	}
+	return nil
+}
+
+func (v *verification) verifySignature(parsed *jwt.JSONWebToken, source *issuer) (claims map[string]any, err error) {
+	keys, fetchTime := source.getKeys()
+	keyID, isKeyKnown := parsed.Headers[0].KeyID, false
+	for _, key := range keys {
+		if keyID != "" && keyID != key.KeyID {
+			continue
+		}
+		if isKeyKnown = keyID != ""; parsed.Claims(key, &claims) == nil {
+			return claims, nil
+		}
+	}
+	if !isKeyKnown && fetchTime.Before(v.firstTime) {
+		return nil, UnknownKeyError{source.startFetch(0)}
+	}
+	return nil, errors.New("no present key of its issuer has signed the JWT")
+}
+
+func hasClaim(claims map[string]any, group Group) bool {
+	value, isFound := claims[group.Claim]
+	if parent, path, isNested := strings.Cut(group.Claim, "."); !isFound && isNested {
+		nested, _ := claims[parent].(map[string]any)
+		return nested != nil && hasClaim(nested, Group{Claim: path, Value: group.Value})
+	}
+	if list, isList := value.([]any); isList {
+		return slices.Contains(list, any(group.Value))
+	}
+	return value == any(group.Value)
+}
+
+// combineGrants returns the widest Grant with level that allows nothing beyond grants. Two scopes are combined only if
+// they differ in one list, because an operation of one must not apply to a prefix of the other.
+func combineGrants(grants []Grant, level Level) Grant {
+	best := grants[0]
+	for _, next := range grants[1:] {
+		switch {
+		case min(next.Level, level) != min(best.Level, level):
+			if next.Level > best.Level {
+				best = next
+			}
+		case !next.IsScoped():
+			if best.IsScoped() || next.Level > best.Level {
+				best = next
+			}
+		case best.IsScoped() && slices.Equal(best.Operations, next.Operations) && !best.isEqual(next.Scope):
+			best.Level, best.Prefixes = min(best.Level, next.Level), mergeLimits(best.Prefixes, next.Prefixes)
+		case best.isEqual(next.Scope):
+			best.Level = max(best.Level, next.Level)
+		case best.IsScoped() && slices.Equal(best.Prefixes, next.Prefixes):
+			best.Level, best.Operations = min(best.Level, next.Level), mergeLimits(best.Operations, next.Operations)
+		}
+	}
+	return best
+}
+
+// mergeLimits returns the union of two lists of a Scope.
+func mergeLimits(left, right []string) []string {
+	if len(left) == 0 || len(right) == 0 {
+		return nil
+	}
+	return slices.Concat(left, right)
+}

@@ -1,0 +1,187 @@
+package server
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"google.golang.org/genproto/googleapis/rpc/code"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
+)
+
+// maxLoggedTextBytes is at least the size of any valid key.
+const maxLoggedTextBytes = 1024
+
+// resourceFields are the fields that can name the resource of a request, in order of preference.
+var resourceFields = []protoreflect.Name{
+	"contract", "key", "container", "prefix", "position", "request_id", "file_name", "name", "view",
+}
+
+// callAccess is what the access log records of a call.
+type callAccess struct {
+	log *accesslog.Log
+	accesslog.Entry
+	// isDescribed means that Operation and Resource are final, and isLogged that the call's transactions replace it.
+	isDescribed, isLogged bool
+}
+
+// copyText returns a bounded copy of text, which may alias a request's buffer.
+func copyText(text string) string { return strings.Clone(text[:min(len(text), maxLoggedTextBytes)]) }
+
+func getErrorCode(err error) codes.Code { return status.Code(convertError(err)) }
+
+func isRefusal(outcome codes.Code) bool {
+	return outcome == codes.Unauthenticated || outcome == codes.PermissionDenied
+}
+
+// describeRequest takes the operation and the resource from the call's first request, and reports whether this is it.
+func (a *callAccess) describeRequest(request any) bool {
+	if a.isDescribed {
+		return false
+	}
+	a.isDescribed = true
+	message := request.(proto.Message).ProtoReflect()
+	a.Operation, a.Resource = strings.TrimSuffix(string(message.Descriptor().Name()), "Request"), ""
+	if !a.log.HasFile() && !a.IsAdministrative {
+		return true
+	}
+	for _, name := range resourceFields {
+		switch field := message.Descriptor().Fields().ByName(name); {
+		case field == nil || a.Resource != "":
+		case field.Kind() == protoreflect.StringKind:
+			a.Resource = copyText(message.Get(field).String())
+		case field.Kind() == protoreflect.EnumKind:
+			a.Resource = strings.ToLower(nerovav1.View(message.Get(field).Enum()).String())
+		}
+	}
+	return true
+}
+
+// logStart records a call that can outlast the node's process.
+func (a *callAccess) logStart() {
+	if entry := a.Entry; a.log.HasFile() {
+		entry.Outcome = "STARTED"
+		a.log.AddEntries(entry)
+	}
+}
+
+// logCall records the end of the call.
+func (a *callAccess) logCall(outcome codes.Code) {
+	if entry := a.Entry; !a.isLogged && (a.log.HasFile() || entry.IsAdministrative || isRefusal(outcome)) {
+		entry.Outcome, entry.IsRefusal = code.Code_name[int32(outcome)], isRefusal(outcome)
+		a.log.AddEntries(entry)
+	}
+}
+
+// logMultiplexedCall records a read of a stream, or a write that was refused before its transactions were decoded.
+func (a *callAccess) logMultiplexedCall(call *nerovav1.Call, outcome codes.Code) {
+	if !a.log.HasFile() && !isRefusal(outcome) {
+		return
+	}
+	access := callAccess{log: a.log, Entry: a.Entry}
+	if submit := call.GetSubmit(); submit != nil {
+		access.describeRequest(submit)
+	}
+	access.describeRequest(getReadRequest(call))
+	access.logCall(outcome)
+}
+
+// writeAccess has an entry for each record, container or change that a write request names.
+type writeAccess struct {
+	log     *accesslog.Log
+	entries []accesslog.Entry
+	// transactionIndexes has the index in the request for each of entries.
+	transactionIndexes []int
+}
+
+func (a *callAccess) describeWrite(requestID string, list transactionList) *writeAccess {
+	count := min(list.getCount(), nerovav1.MaxTransactionCount)
+	write := &writeAccess{a.log, make([]accesslog.Entry, 0, count), make([]int, 0, count)}
+	entry := accesslog.Entry{Subject: a.Subject, RemoteAddress: a.RemoteAddress, RequestID: copyText(requestID)}
+	for index := range max(count, 1) {
+		var transaction *nerovav1.Transaction
+		if index < count {
+			transaction, _ = list.getTransaction(index) // The outcome shows that one cannot be decoded.
+		}
+		entry.IsAdministrative = contract.IsControlContract(getContractName(transaction))
+		visitResources(transaction, func(operation, resource string) {
+			entry.Operation, entry.Resource = operation, copyText(resource)
+			write.entries, write.transactionIndexes = append(write.entries, entry), append(write.transactionIndexes, index)
+		})
+	}
+	return write
+}
+
+// visitResources calls visit at least once, with what transaction writes.
+func visitResources(transaction *nerovav1.Transaction, visit func(operation, resource string)) {
+	update := transaction.GetUpdate()
+	for _, put := range update.GetPuts() {
+		visit("put", put.GetKey())
+	}
+	for _, deletion := range update.GetDeletes() {
+		visit("delete", deletion.GetKey())
+	}
+	for _, increment := range update.GetIncrements() {
+		visit("increment", increment.GetKey())
+	}
+	if put := transaction.GetPut(); put != nil {
+		visit("put", put.Key)
+	} else if operation, arguments := transaction.GetCustody(); arguments != nil {
+		visit(operation, arguments.Container)
+	} else if len(update.GetPuts())+len(update.GetDeletes())+len(update.GetIncrements()) == 0 {
+		visit(cmp.Or(transaction.GetOperationName(), "Submit"), cmp.Or(transaction.GetDelete().GetKey(),
+			transaction.GetIncrement().GetKey(), transaction.GetCall().GetContract()))
+	}
+}
+
+// logOutcomes does nothing if w is nil. The apply goroutine may call it.
+func (w *writeAccess) logOutcomes(response service.Response, err error) {
+	if w == nil {
+		return
+	}
+	errorCode := getErrorCode(err)
+	for entryIndex, index := range w.transactionIndexes {
+		switch entry := &w.entries[entryIndex]; {
+		case err != nil:
+			entry.Outcome, entry.IsRefusal = code.Code_name[int32(errorCode)], isRefusal(errorCode)
+		case response.IsPending || index >= len(response.Outcomes):
+			entry.Outcome = "PENDING"
+		case response.Outcomes[index].IsCommitted():
+			entry.Outcome = "COMMITTED"
+		default:
+			entry.Outcome = "REJECTED"
+		}
+	}
+	w.log.AddEntries(w.entries...)
+}
+
+// outcomeWriter keeps the outcome of an HTTP request.
+type outcomeWriter struct {
+	http.ResponseWriter
+	outcome codes.Code
+}
+
+// httpOutcomes is for the handlers that do not use writeHTTPError.
+var httpOutcomes = map[int]codes.Code{
+	http.StatusBadRequest: codes.InvalidArgument, http.StatusUnauthorized: codes.Unauthenticated,
+	http.StatusForbidden: codes.PermissionDenied, http.StatusNotFound: codes.NotFound,
+	http.StatusTooManyRequests: codes.ResourceExhausted, http.StatusServiceUnavailable: codes.Unavailable,
+}
+
+func (w *outcomeWriter) WriteHeader(statusCode int) {
+	if statusCode >= http.StatusBadRequest {
+		w.outcome = cmp.Or(w.outcome, httpOutcomes[statusCode], codes.Unknown)
+	}
+	w.ResponseWriter.WriteHeader(statusCode)
+}
+
+// Unwrap is for http.ResponseController.
+func (w *outcomeWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
