@@ -28,6 +28,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Admission under overload](admission.md)
 - [Refusals that pass through the log](final-refusals.md)
 - [The memory of requests and responses](request-memory.md)
+- [Expiring credentials and the access log](access-control.md)
 - [Request id expiry](request-id-expiry.md)
 - [Two lanes](two-lanes.md)
 - [What a local engine does, and what its host does](local-engine-seam.md)

@@ -31,7 +31,7 @@ func newOIDCCommand(global *globalFlags) *cobra.Command {
 			return fmt.Sprintf("Added %s. %s", strings.Join(names, ", "), distributeTokensMessage),
 				token.AddEntries(company.GetPath(founding.TokensFileName), entries...)
 		})
-	add.Example = "  nerova oidc add --issuer https://login.example.com --audience nerova --group gate=write --dir carrier1"
+	add.Example = "  nerova oidc add --issuer https://login.example.com --audience nerova --group gate=write"
 	add.Flags().StringVar(&template.Issuer, "issuer", "", "`URL` of the issuer, exactly as in the claim iss")
 	add.Flags().StringVar(&template.Audience, "audience", "", "`VALUE` that the claim aud must include")
 	add.Flags().StringArrayVar(&mappings, "group", nil, "`GROUP=LEVEL`, with read, write or admin; may be repeated")
