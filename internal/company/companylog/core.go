@@ -55,18 +55,20 @@ type Core struct {
 	loopback []message
 
 	// leadership is nil unless the engine leads.
-	leadership *leadership
-	election   electionState
-	timer      electionTimer
-	reads      readTracker
-	syncs      syncScheduler
-	applies    applyTracker
-	states     stateHistory
-	copyMarker copyMarker
-	repair     logRepair
-	outbox     outbox
-	monitor    *placement.Monitor
-	slowNodes  []string
+	leadership  *leadership
+	election    electionState
+	timer       electionTimer
+	leaderLink  leaderLink
+	depositions depositionHistory
+	reads       readTracker
+	syncs       syncScheduler
+	applies     applyTracker
+	states      stateHistory
+	copyMarker  copyMarker
+	repair      logRepair
+	outbox      outbox
+	monitor     *placement.Monitor
+	slowNodes   []string
 	// intervalDeadline ends the current heartbeat interval.
 	intervalDeadline time.Time
 
@@ -327,6 +329,14 @@ func (c *Core) handleProtocolMessage(from string, received message) {
 		c.handleSnapshot(from, m)
 	case *resignation:
 		c.handleResignation(m)
+	case *transferProgress:
+		c.handleTransferProgress(from, m)
+	case *voteProgress:
+		c.handleVoteProgress(m)
+	case *linkProbe:
+		c.handleLinkProbe(from, m)
+	case *linkProbeReply:
+		c.handleLinkProbeReply(from, m)
 	case *readRequest:
 		c.handleReadRequest(from, *m)
 	case *readReply:

@@ -20,8 +20,8 @@ type electionState struct {
 	leader              string
 	isLeaderEstablished bool
 	lastContactTime     time.Time
-	// partialMessageDuration is how long the leader's only contact has been an incomplete message.
-	partialMessageDuration time.Duration
+	// voteEndTime is when a candidate that has reported a voteProgress counts as failed.
+	voteEndTime time.Time
 	// timeout is the election timeout that the leader last announced, or zero.
 	timeout time.Duration
 	// unheardCount is the number of consecutive heartbeats whose sender had not heard this node.
@@ -52,6 +52,8 @@ type campaign struct {
 	preVotes map[local.ReplicaID]*preVoteReply
 	// isVoting reports that the pre-vote has succeeded.
 	isVoting bool
+	// hasSpareElector reports a pre-vote that was granted too late to count. isExtended is set by extendVote.
+	hasSpareElector, isExtended bool
 	// votes maps each elector that has voted to whether its disk is verified.
 	votes map[local.ReplicaID]bool
 	// heldVotes are the unverified votes that the engine must not count yet.
@@ -113,7 +115,7 @@ func (c *Core) shortenElectionTimeout() {
 
 func (c *Core) recordLeaderContact(leader string) {
 	e := &c.election
-	e.leader, e.lastContactTime, e.partialMessageDuration = leader, c.now, 0
+	e.leader, e.lastContactTime, e.voteEndTime = leader, c.now, time.Time{}
 	e.challenge++
 	e.campaign, e.handover = nil, handover{}
 	e.hasYielded, e.hasWaitedAfterPause = false, false
@@ -124,6 +126,7 @@ func (c *Core) recordLeaderContact(leader string) {
 // handleResignation passes m on to the successor, which passes it to all, because a leader may resign for its
 // lossy network.
 func (c *Core) handleResignation(m *resignation) {
+	c.recordDeposition(m)
 	if c.election.leader == "" || m.term < c.saved.Term || m.term <= c.election.resignedTerm {
 		return
 	}
@@ -169,6 +172,7 @@ func (c *Core) handleElectionTimeout() {
 		c.scheduleElection(2 * c.options.HeartbeatInterval)
 		return
 	}
+	c.repeatDeposition()
 	campaignID := c.generateNonce()
 	if c.isPreVoting() {
 		campaignID = e.campaign.id // A reply waits for its elector's sync, which can outlast several attempts.
@@ -221,7 +225,8 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 		c.sendMessage(from, reply)
 		return
 	}
-	if c.leadership != nil || e.leader != "" && c.now.Sub(e.lastContactTime) < c.getLeaderTimeout()*2/3 {
+	if c.leadership != nil || c.now.Before(e.voteEndTime) ||
+		e.leader != "" && c.now.Sub(e.lastContactTime) < c.getLeaderTimeout()*2/3 {
 		e.postponed = slices.DeleteFunc(
 			e.postponed,
 			func(preVote postponedPreVote) bool { return preVote.from == from },
@@ -273,7 +278,12 @@ func (c *Core) describeConflict() string {
 }
 
 func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
-	if c.recordConflict(from, reply.configuration) || !c.isPreVoting() || reply.campaignID != c.election.campaign.id {
+	current := c.election.campaign
+	if c.recordConflict(from, reply.configuration) || current == nil || reply.campaignID != current.id {
+		return
+	}
+	if current.isVoting {
+		current.hasSpareElector = current.hasSpareElector || reply.challenge != 0 && current.preVotes[reply.replicaID] == nil
 		return
 	}
 	if c.conflictsWith(reply.commit) {
@@ -290,7 +300,6 @@ func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
 	if reply.challenge == 0 {
 		return
 	}
-	current := c.election.campaign
 	current.preVotes[reply.replicaID] = reply
 	if c.hasEvidenceQuorum(current.getPreVoteEvidence) && current.preVotes[c.saved.replicaID] != nil {
 		current.isVoting, current.votes = true, map[local.ReplicaID]bool{}
@@ -330,6 +339,9 @@ func (c *Core) handleVote(from string, vote *engineMessage) {
 	current := c.election.campaign
 	if current == nil || !current.isVoting || vote.campaignID != current.id {
 		return
+	}
+	if len(vote.Entries) > 0 {
+		c.extendVote() // Further pages may follow.
 	}
 	current.votes[vote.From] = vote.isVerified
 	if vote.isVerified {

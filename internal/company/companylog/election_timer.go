@@ -20,12 +20,6 @@ type electionTimer struct {
 	deadline          time.Time
 	// preVoteCount and voteCount are the phases that this node has entered since it last heard a leader.
 	preVoteCount, voteCount int
-	// messageTimeoutCount is the number of times that the message timeout has doubled.
-	messageTimeoutCount int
-	// onlySlowNode is the sender that caused all those doublings, or empty if several did.
-	onlySlowNode string
-	// transferStartTime and transferEndTime delimit the last continuous period in which slow messages arrived.
-	transferStartTime, transferEndTime time.Time
 }
 
 // resetBackoff restores the shortest timeouts.

@@ -162,7 +162,7 @@ func (c *Core) handleEngineMessage(from string, m *engineMessage) {
 		c.recordLeaderContact(from)
 	} else if m.Kind == local.MessageAppendReply && c.leadership != nil {
 		if follower := c.leadership.findPeer(from); follower != nil {
-			follower.recordReply(c.now)
+			follower.lastContactTime = c.now
 		}
 	}
 }

@@ -97,12 +97,7 @@ func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
 		return
 	}
 	follower := l.findPeer(from)
-	if follower != nil && reply.round == 0 {
-		// The follower is receiving a slow message, so it is neither silent nor stalled. No round is confirmed.
-		follower.lastContactTime, follower.progressTime = c.now, c.now
-		return
-	}
-	if follower == nil || reply.round < follower.round {
+	if follower == nil || reply.round < max(1, follower.round) {
 		return
 	}
 	if c.conflictsWithFollower(reply.commit) {
@@ -116,7 +111,7 @@ func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
 		l.isRoundNeeded = true
 	}
 	follower.heartbeatReply = *reply
-	follower.recordReply(c.now)
+	follower.lastContactTime = c.now
 	var highestAppliedIndex uint64
 	for _, other := range l.peers {
 		highestAppliedIndex = max(highestAppliedIndex, other.appliedIndex)

@@ -27,8 +27,6 @@ type leadership struct {
 	// wasQuorumSilent reports that no quorum had answered by the previous interval. The leader waits for one more
 	// interval, because after a pause of this process the replies are still unread.
 	wasQuorumSilent bool
-	// slowQuorumTime is when only incomplete messages last kept a quorum in contact.
-	slowQuorumTime time.Time
 
 	// transfer is nil unless a leadership transfer is in progress.
 	transfer *transfer
@@ -62,13 +60,9 @@ type peer struct {
 	name string
 	// heartbeatReply is the reply to the highest round so far.
 	heartbeatReply
-	// lastReplyTime is lastContactTime without the incomplete messages in either direction.
-	lastContactTime, lastReplyTime time.Time
-	queue                          appendQueue
-	stateReport                    stateReport
-	// partialMessageTimeout, unless zero, limits the incomplete message first reported at partialMessageStartTime.
-	partialMessageTimeout   time.Duration
-	partialMessageStartTime time.Time
+	lastContactTime time.Time
+	queue           appendQueue
+	stateReport     stateReport
 	// divergedIncarnation, unless zero, is a process of this node whose log conflicts with the leader's.
 	divergedIncarnation uint64
 	// rejoinRound is the first round sent after this incarnation was heard of,
@@ -79,10 +73,6 @@ type peer struct {
 	// progressTime and progressIndex detect replication that has stalled.
 	progressTime  time.Time
 	progressIndex uint64
-}
-
-func (p *peer) recordReply(now time.Time) {
-	p.lastContactTime, p.lastReplyTime, p.partialMessageTimeout = now, now, 0
 }
 
 // findPeer returns nil if name is not a member or l is nil.
@@ -119,7 +109,6 @@ func (c *Core) beginLeadership() {
 func (c *Core) endLeadership() {
 	l := c.leadership
 	c.logger.Info("no longer the leader", "term", l.term)
-	c.penalizeSlowLinks()
 	m := &resignation{term: l.term}
 	if l.transfer != nil {
 		m.handover = l.transfer.handover
@@ -281,9 +270,6 @@ func (c *Core) finishLeaderInterval() {
 	l.electionTimeout = c.computeElectionTimeout()
 	isQuorumSilent := c.now.Sub(l.startTime) >= l.electionTimeout &&
 		!c.hasQuorumAnsweredWithin(l.electionTimeout-c.options.HeartbeatInterval)
-	if !isQuorumSilent && c.now.Sub(l.startTime) >= l.electionTimeout && c.isQuorumDelayedByTransfers() {
-		l.slowQuorumTime = c.now
-	}
 	switch {
 	case isQuorumSilent && l.wasQuorumSilent:
 		c.logger.Warn("stepping down: no quorum of nodes is answering", "term", l.term)
@@ -300,6 +286,7 @@ func (c *Core) finishLeaderInterval() {
 // For a while that node learns of each commit without delay.
 func (c *Core) NotifyClientActivity(node string) {
 	if follower := c.leadership.findPeer(node); follower != nil && c.beginStep() {
+		follower.lastContactTime = c.now // Its heartbeat replies can wait behind many such requests.
 		hadClients := follower.queue.hasClients(c.now)
 		follower.queue.recordClientActivity(c.now)
 		if !hadClients {

@@ -138,10 +138,10 @@ func (l *Log) NotifyDisconnected(node string) {
 }
 
 // NotifyPartialMessage reports that more bytes of a message from node have arrived; see Core.NotifyPartialMessage.
-func (l *Log) NotifyPartialMessage(node string) {
+func (l *Log) NotifyPartialMessage(node string, byteCount int, duration time.Duration) {
 	l.mutex.Lock()
 	defer l.unlockAfterStep()
-	l.core.NotifyPartialMessage(node)
+	l.core.NotifyPartialMessage(node, byteCount, duration)
 }
 
 // NotifyClientActivity reports a request that node forwarded; see Core.NotifyClientActivity.

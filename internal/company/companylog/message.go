@@ -39,6 +39,10 @@ const (
 	typeEntryRequest
 	typeEntryReply
 	typeRemovalNotice
+	typeTransferProgress
+	typeVoteProgress
+	typeLinkProbe
+	typeLinkProbeReply
 )
 
 // position orders logs by their most recent entry.
@@ -167,10 +171,12 @@ type snapshot struct {
 	configuration       configuration
 }
 
-// resignation tells the members that the leader of term has stepped down.
+// resignation tells the members that the leader of term has stepped down, or must.
 type resignation struct {
 	term uint64
 	handover
+	// deposedNode is that leader if successor has deposed it, and otherwise empty.
+	deposedNode string
 }
 
 // handover describes a leadership transfer to its successor.
@@ -235,6 +241,11 @@ var messageConstructors = map[messageType]func() message{
 	typeEntryRequest:    func() message { return new(entryRequest) },
 	typeEntryReply:      func() message { return new(entryReply) },
 	typeRemovalNotice:   func() message { return new(removalNotice) },
+
+	typeTransferProgress: func() message { return new(transferProgress) },
+	typeVoteProgress:     func() message { return new(voteProgress) },
+	typeLinkProbe:        func() message { return new(linkProbe) },
+	typeLinkProbeReply:   func() message { return new(linkProbeReply) },
 }
 
 func (m *engineMessage) visitFields(c *fieldCoder) {
@@ -290,7 +301,7 @@ func (m *snapshot) visitFields(c *fieldCoder) {
 func (m *resignation) visitFields(c *fieldCoder) {
 	c.visitUints(&m.term, &m.futileCount)
 	c.visitBools(&m.isNamed)
-	c.visitStrings(&m.successor)
+	c.visitStrings(&m.successor, &m.deposedNode)
 }
 
 func (m *readRequest) visitFields(c *fieldCoder) { c.visitUints(&m.incarnation, &m.sequence) }

@@ -1,6 +1,7 @@
 package companylog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const largeRecordBytes = 1 << 20
@@ -19,17 +19,18 @@ const largeRecordBytes = 1 << 20
 type slowLinks struct {
 	*cluster
 	// idleTimes has the arrival time of the last packet of each link, by the names of its two ends.
-	idleTimes map[string]time.Time
+	idleTimes      map[string]time.Time
+	bytesPerSecond float64
 }
 
 // limitBandwidth makes largeRecordBytes take transferTime on each link of senders. Small packets only queue.
 func (c *cluster) limitBandwidth(transferTime time.Duration, senders ...*testNode) slowLinks {
-	links := slowLinks{c, map[string]time.Time{}}
+	links := slowLinks{c, map[string]time.Time{}, largeRecordBytes / cmp.Or(transferTime, 7*time.Second).Seconds()}
 	c.disableSnapshots()
 	c.getDelay = func(sent packet) time.Duration {
 		delay := max(0, links.idleTimes[sent.from+sent.to].Sub(c.now))
 		if slices.Contains(senders, c.getNode(sent.from)) {
-			delay += time.Duration(len(sent.data)/largeRecordBytes) * transferTime
+			delay += time.Duration(len(sent.data)/minProbeBytes) * (transferTime / (largeRecordBytes / minProbeBytes))
 		}
 		links.idleTimes[sent.from+sent.to] = c.now.Add(delay)
 		return delay
@@ -45,7 +46,7 @@ func (l slowLinks) runUntil(description string, isSatisfied func() bool) time.Du
 			for _, to := range l.nodes {
 				if l.now.UnixMilli()%50 == 0 && from.isRunning() && to.isRunning() &&
 					l.idleTimes[from.name+to.name].After(l.now) {
-					to.core.NotifyPartialMessage(from.name)
+					to.core.NotifyPartialMessage(from.name, int(l.bytesPerSecond/20), 50*time.Millisecond)
 				}
 			}
 		}
@@ -131,7 +132,7 @@ func TestLeaderIsReplacedDuringASlowEntry(t *testing.T) {
 	})
 }
 
-func TestMessageTimeoutGrowsUntilAnEntryCommits(t *testing.T) {
+func TestLargeEntryCommitsIfAllLinksAreSlow(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		links := c.limitBandwidth(7*time.Second, c.nodes...)
@@ -160,7 +161,7 @@ func TestLeaderIsReplacedDuringSlowForwardedRequests(t *testing.T) {
 	})
 }
 
-func TestMessageTimeoutIsRestoredAfterSlowTransfersEnd(t *testing.T) {
+func TestEachOfSeveralLeadersWithSlowLinksIsReplaced(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		for range 4 {
@@ -192,7 +193,8 @@ func TestLeaderIsReplacedDuringConsecutiveSlowEntries(t *testing.T) {
 	links := c.limitBandwidth(2*time.Second, leader)
 	c.proposeLargeRecords(leader, 10)
 	links.runUntil("7 s have passed", func() bool { return c.now.After(endTime) })
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotSame(t, leader, c.findLeader()) })
+	require.NotNil(t, c.findLeader())
+	require.NotSame(t, leader, c.findLeader())
 }
 
 // replaceLeaderOverLargeEntries kills the leader while all nodes hold two large, uncommitted entries, which then take
@@ -235,8 +237,9 @@ func TestNewLeaderCommitsLargeRecoveredEntriesOnSlowLinks(t *testing.T) {
 }
 
 func TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout(t *testing.T) {
-	isCommitted := startCluster(t, engines[1], 3).replaceLeaderOverLargeEntries(7 * time.Second)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isCommitted) })
+	for _, nodeCount := range []int{3, 5, 7} {
+		require.True(t, startCluster(t, engines[1], nodeCount).replaceLeaderOverLargeEntries(7*time.Second), nodeCount)
+	}
 }
 
 func TestPreferredNodeWithSlowLinksLeadsAgainOnlyAfterAPenalty(t *testing.T) {
@@ -280,6 +283,80 @@ func TestDelayedRetryCommitsOnSlowLinks(t *testing.T) {
 }
 
 func TestRetryAfterAMinuteCommitsOnSlowLinks(t *testing.T) {
-	isCommitted := startCluster(t, engines[0], 3).retryLargeRecord(time.Minute)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isCommitted) })
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		require.True(t, startCluster(t, engine, 3).retryLargeRecord(time.Minute))
+	})
+}
+
+// runUntilCommitted returns the time until record has committed, or timeout.
+func (l slowLinks) runUntilCommitted(record string, timeout time.Duration) (elapsed time.Duration) {
+	for ; !l.isCommitted(record) && elapsed < timeout; elapsed += time.Second {
+		endTime := l.now.Add(time.Second)
+		l.runUntil("1 s has passed", func() bool { return !l.now.Before(endTime) })
+	}
+	return elapsed
+}
+
+func TestEntryOfTwoMinutesCommitsInOneTransferIfAllLinksAreSlow(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, nodeCount := range []int{3, 5} {
+			c := startCluster(t, engine, nodeCount)
+			links := c.limitBandwidth(2*time.Minute, c.nodes...)
+			record := c.proposeLargeRecord(c.findLeader())
+			require.LessOrEqual(t, links.runUntilCommitted(record, 3*time.Minute), 2*time.Minute+time.Second)
+		}
+	})
+}
+
+func TestLeaderWithFastLinksToAQuorumIsNotDeposed(t *testing.T) {
+	c := startCluster(t, engines[0], 5)
+	leader, links, endTime := c.findLeader(), c.limitBandwidth(0), c.now.Add(20*time.Second)
+	for _, follower := range c.listFollowers()[:2] {
+		links.idleTimes[leader.name+follower.name] = endTime
+	}
+	links.runUntil("the transfers end", func() bool {
+		require.Same(t, leader, c.findLeader())
+		return !c.now.Before(endTime)
+	})
+}
+
+// The probes pass at once, so each follower finds itself faster than any leader.
+func TestDepositionsThatDoNotHelpEndBeforeTheyPreventACommit(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		links := c.limitBandwidth(7*time.Second, c.nodes...)
+		getDelay := c.getDelay
+		c.getDelay = func(sent packet) time.Duration {
+			if c.hasMessage(sent, func(m message) bool {
+				return m.getType() == typeLinkProbe || m.getType() == typeLinkProbeReply
+			}) {
+				return 0
+			}
+			return getDelay(sent)
+		}
+		var term uint64
+		isLarge := func(record string) bool { return len(record) > largeRecordBytes }
+		for endTime := c.now.Add(time.Minute); !slices.ContainsFunc(c.committed, isLarge); {
+			require.True(t, c.now.Before(endTime))
+			if leader := c.findLeader(); leader != nil && leader.core.saved.Term > term {
+				term = leader.core.saved.Term
+				c.proposeLargeRecord(leader)
+			}
+			links.runUntilCommitted("none", time.Second)
+		}
+		require.NotZero(t, c.nodes[0].core.depositions.last.term)
+	})
+}
+
+func TestPaxosElectionAvoidsANodeWithSlowLinks(t *testing.T) {
+	for slowIndex := range 4 {
+		c := startCluster(t, engines[1], 5)
+		leader, slowNode := c.findLeader(), c.listFollowers()[slowIndex]
+		c.isBlocked = func(sent packet) bool { return sent.to == leader.name }
+		record := c.proposeLargeRecord(leader)
+		c.runFor(50 * time.Millisecond)
+		links := c.limitBandwidth(time.Hour, slowNode)
+		leader.kill()
+		require.Less(t, links.runUntilCommitted(record, time.Minute), 5*time.Second, slowIndex)
+	}
 }

@@ -254,11 +254,13 @@ func (c *connection) flush() error {
 }
 
 // runReader passes messages of up to maxBytes to handle until the connection closes. handleProgress may be nil.
-func (c *connection) runReader(maxBytes int, handleProgress func(), handle func(Channel, []byte)) {
-	reader := &frameReader{source: c.tls, maxBytes: maxBytes, handleProgress: handleProgress}
+func (c *connection) runReader(maxBytes int, handleProgress func(int, time.Duration), handle func(Channel, []byte)) {
+	reader := &frameReader{source: c.tls, maxBytes: maxBytes}
+	c.socket.progress.report = handleProgress
 	controlLimit := rate.NewLimiter(maxControlFrameRate, maxControlFrameRate)
 	for c.ctx.Err() == nil {
 		channel, payload, err := reader.readFrame()
+		c.socket.progress.finishFrame()
 		switch {
 		case err != nil:
 			c.close(err)

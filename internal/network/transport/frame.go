@@ -28,24 +28,33 @@ type frameReader struct {
 	source   io.Reader
 	maxBytes int
 	header   [frameHeaderBytes]byte
-	// handleProgress, unless nil, is called while the payload of a frame arrives slowly.
-	handleProgress func()
 }
 
-// progressReader reads the payload of one frame, and calls its handleProgress at most once per progressInterval.
-type progressReader struct {
-	frames     *frameReader
-	reportTime time.Time
+// progressMeter reports the bytes that a socket receives while one frame is incomplete. It counts ciphertext, because
+// a TLS record takes longer than an election timeout on a link below 32 KiB/s.
+type progressMeter struct {
+	// report may be nil.
+	report func(byteCount int, duration time.Duration)
+	// startTime is that of the frame's first read or of the last report, and zero between frames.
+	startTime time.Time
+	byteCount int
 }
 
-func (r *progressReader) Read(buffer []byte) (int, error) {
-	count, err := r.frames.source.Read(buffer)
-	if count > 0 && time.Since(r.reportTime) >= progressInterval {
-		r.frames.handleProgress()
-		r.reportTime = time.Now()
+func (m *progressMeter) recordRead(byteCount int) {
+	switch {
+	case m.report == nil || byteCount == 0:
+	case m.startTime.IsZero():
+		m.startTime, m.byteCount = time.Now(), 0
+	default:
+		m.byteCount += byteCount
+		if duration := time.Since(m.startTime); duration >= progressInterval {
+			m.report(m.byteCount, duration)
+			m.startTime, m.byteCount = time.Now(), 0
+		}
 	}
-	return count, err
 }
+
+func (m *progressMeter) finishFrame() { m.startTime = time.Time{} }
 
 // readFrame returns the next frame, with a newly allocated payload.
 func (r *frameReader) readFrame() (Channel, []byte, error) {
@@ -56,13 +65,9 @@ func (r *frameReader) readFrame() (Channel, []byte, error) {
 	if length > r.maxBytes {
 		return 0, nil, fmt.Errorf("frame of %d bytes exceeds the limit %d", length, r.maxBytes)
 	}
-	source := r.source
-	if r.handleProgress != nil && length > tlsRecordBytes {
-		source = &progressReader{frames: r, reportTime: time.Now()}
-	}
 	payload := make([]byte, min(length, maxPreallocationBytes))
 	for offset := 0; ; {
-		if _, err := io.ReadFull(source, payload[offset:]); err != nil {
+		if _, err := io.ReadFull(r.source, payload[offset:]); err != nil {
 			return 0, nil, err
 		}
 		if offset = len(payload); offset == length {

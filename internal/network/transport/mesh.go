@@ -25,7 +25,7 @@ type Mesh struct {
 	pool            atomic.Pointer[pool] // nil until Run
 	handlers        [controlChannel]func(from string, message []byte)
 	changeHandlers  []func(node string, isConnected bool)
-	progressHandler func(from string)
+	progressHandler func(from string, byteCount int, duration time.Duration)
 
 	mutex sync.Mutex
 	// Both maps hold addresses by node name.
@@ -56,7 +56,9 @@ func (m *Mesh) Handle(channel Channel, handler func(from string, message []byte)
 
 // HandleProgress registers a callback that runs on the sender's reader goroutine, up to 20 times a second, while the
 // bytes of one slow message arrive. That message delays the sender's later ones on all channels.
-func (m *Mesh) HandleProgress(handler func(from string)) { m.progressHandler = handler }
+func (m *Mesh) HandleProgress(handler func(from string, byteCount int, duration time.Duration)) {
+	m.progressHandler = handler
+}
 
 // HandleConnectionChange adds a callback for connects and disconnects. A connect follows a connect when the
 // connection was replaced; messages may have been lost in between.
@@ -109,9 +111,9 @@ func (m *Mesh) Run(ctx context.Context) error {
 
 func (m *Mesh) runReader(c *connection) {
 	go m.endpoint.watchTrust(c.ctx, c, c.close)
-	handleProgress := func() {
+	handleProgress := func(byteCount int, duration time.Duration) {
 		if m.progressHandler != nil && !c.getCondition().DropsReceive {
-			m.progressHandler(c.peer.Node)
+			m.progressHandler(c.peer.Node, byteCount, duration)
 		}
 	}
 	c.runReader(MaxMessageBytes, handleProgress, func(channel Channel, message []byte) {

@@ -1,7 +1,8 @@
 package transport
 
 import (
-	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,10 +13,10 @@ import (
 func TestProgressIsReportedOnlyWhileBytesOfASlowFrameArrive(t *testing.T) {
 	const chunkCount = 10
 	for chunkDelay, expectedCount := range map[time.Duration]int{
-		0: 0, progressInterval / 2: chunkCount / 2, time.Minute: chunkCount,
+		0: 0, progressInterval / 2: chunkCount / 2, idleTimeout / 2: chunkCount,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			source, sink := io.Pipe()
+			source, sink := net.Pipe()
 			go func() {
 				_, _ = sink.Write(appendFrameHeader(nil, 1, chunkCount*tlsRecordBytes))
 				for range chunkCount {
@@ -24,7 +25,14 @@ func TestProgressIsReportedOnlyWhileBytesOfASlowFrameArrive(t *testing.T) {
 				}
 			}()
 			reportCount := 0
-			reader := &frameReader{source: source, maxBytes: MaxMessageBytes, handleProgress: func() { reportCount++ }}
+			receiver := newSocket(source, new(atomic.Uint64))
+			defer receiver.Close()
+			receiver.enableBuffering(new(atomic.Uint64))
+			receiver.progress.report = func(byteCount int, duration time.Duration) {
+				reportCount++
+				require.Equal(t, int(duration/chunkDelay)*tlsRecordBytes, byteCount)
+			}
+			reader := &frameReader{source: receiver, maxBytes: MaxMessageBytes}
 			_, payload, err := reader.readFrame()
 			require.NoError(t, err)
 			require.Len(t, payload, chunkCount*tlsRecordBytes)

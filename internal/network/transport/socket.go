@@ -30,6 +30,8 @@ type socket struct {
 	input   *bufio.Reader   // nil until enableBuffering
 	// sentBytes is shared by the sockets of an endpoint.
 	sentBytes *atomic.Uint64
+	// progress is owned by the goroutine that reads.
+	progress progressMeter
 
 	outputMutex sync.Mutex
 	output      []byte
@@ -115,7 +117,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.input == nil {
 		return s.Conn.Read(buffer)
 	}
-	return s.input.Read(buffer)
+	count, err := s.input.Read(buffer)
+	s.progress.recordRead(count)
+	return count, err
 }
 
 func (s *socket) Write(data []byte) (int, error) {

@@ -255,6 +255,14 @@ func (m *Monitor) EstimateReplyDelay(now time.Time) time.Duration {
 	return delay
 }
 
+// GetRoundTrip returns the lowest recent round-trip time to the named node, or 0 if none is known.
+func (m *Monitor) GetRoundTrip(name string) time.Duration {
+	if p := m.findPeer(name); p != nil && len(p.roundTrips) > 0 {
+		return slices.Min(p.roundTrips)
+	}
+	return 0
+}
+
 // GetSyncDelay returns the last reported duration of a sync on the named node.
 func (m *Monitor) GetSyncDelay(name string) time.Duration {
 	if p := m.findPeer(name); p != nil {
