@@ -12,6 +12,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [The path of a handoff](handoff-path.md)
 - [Replacing a dead, slow or censoring proposer](proposer-replacement.md)
 - [The order of proposers](proposer-order.md)
+- [Pacing many voters](many-voters.md)
 - [Links between companies over real networks](links.md)
 - [Ordering over real links](real-links.md)
 - [Catching a company up from the others](company-catch-up.md)

@@ -70,7 +70,7 @@ func (b *blockBuilder) hasWaitingBatch() bool {
 }
 
 func (b *blockBuilder) isQuorumOverdue(batch *pooledBatch) bool {
-	return b.now > batch.arrivedAt+b.peers.latency.roundTrip+acknowledgementTimeout
+	return b.now > batch.arrivedAt+b.peers.latency.roundTrip+b.peers.latency.pacing/2+acknowledgementTimeout
 }
 
 // releaseAllowances removes the early batches that have their quorum by now.

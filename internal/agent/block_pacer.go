@@ -82,12 +82,12 @@ func (p *blockPacer) adjustWeightLimit(settled timedSlot) {
 func (p *blockPacer) discardProposals() { p.open, p.decidedCount = nil, 0 }
 
 // pollInterval reports whether the next block may be proposed, and otherwise schedules a Step for it.
-func (p *blockPacer) pollInterval(commitLatency, roundTrip time.Duration, isCongested bool) bool {
-	linkInterval := roundTrip / blocksPerRoundTrip
+func (p *blockPacer) pollInterval(commitLatency time.Duration, latency latencyEstimate, isCongested bool) bool {
+	linkInterval := latency.roundTrip / blocksPerRoundTrip
 	if isCongested || len(p.open)-p.decidedCount >= maxUndecidedSlotCount {
-		linkInterval = maxBlockInterval + roundTrip/2
+		linkInterval = maxBlockInterval + latency.roundTrip/2
 	}
-	return p.pollDeadline(p.proposedAt + max(p.getInterval(commitLatency), linkInterval))
+	return p.pollDeadline(p.proposedAt + max(p.getInterval(commitLatency), linkInterval, latency.pacing))
 }
 
 // getInterval returns how long the next block waits after the last one.

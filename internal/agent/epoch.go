@@ -221,6 +221,7 @@ func (e *epoch) addDecision(id global.BlockID) {
 }
 
 func (e *epoch) observeStatus(previous global.Status) {
+	e.group.proposer = e.view.Proposer
 	e.monitor.observeStatus(previous, e.view)
 	if e.view.ReplacementCount != previous.ReplacementCount {
 		e.viewChangeCount++

@@ -107,7 +107,7 @@ func (e *epoch) exchangeHeartbeats() {
 	if !e.pollDeadline(e.heartbeatAt) {
 		return
 	}
-	e.heartbeatAt = e.now + heartbeatInterval
+	e.heartbeatAt = e.now + e.group.getHeartbeatInterval()
 	e.scheduleStep(e.heartbeatAt)
 	e.log.latency.decay()
 	e.log.latency.observe(e.log.getWaitTime(e.now))
@@ -138,7 +138,7 @@ func (e *epoch) computeBatchInterval() time.Duration {
 		backlog := e.now - own[0].arrivedAt - 2*latency.getDecisionTime() - baseMedianLimit
 		interval = max(interval, backlog/batchesPerBacklog)
 	}
-	return min(interval, maxBatchInterval).Truncate(time.Millisecond)
+	return max(min(interval, maxBatchInterval), latency.pacing).Truncate(time.Millisecond)
 }
 
 func (e *epoch) sendHeartbeat(recipient *peer) {

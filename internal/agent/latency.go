@@ -56,11 +56,13 @@ func (m *roundTripMeter) getUpperEstimate(now time.Duration) time.Duration {
 }
 
 // latencyEstimate describes the slowest member of the fastest quorum, so neither the proposer nor any f companies
-// can inflate it.
-type latencyEstimate struct{ roundTrip, commit time.Duration }
+// can inflate it. pacing is the result of computePacingInterval.
+type latencyEstimate struct{ roundTrip, commit, pacing time.Duration }
 
 // getDecisionTime returns the expected time from a batch's creation to its decision.
-func (l latencyEstimate) getDecisionTime() time.Duration { return 2*l.roundTrip + 4*l.commit }
+func (l latencyEstimate) getDecisionTime() time.Duration {
+	return 2*l.roundTrip + 4*l.commit + l.pacing
+}
 
 // getCongestionDelay returns how much longer a batch or a response may take because many links have queues. Requesting
 // it again sooner would only add to those.
@@ -85,5 +87,5 @@ func (g *peerGroup) estimateLatency(ownCommitLatency time.Duration) {
 		slices.Sort(values)
 		return values[min(len(values), g.config.GetQuorum())-1]
 	}
-	g.latency = latencyEstimate{roundTrip: selectQuorumValue(roundTrips), commit: selectQuorumValue(commits)}
+	g.latency.roundTrip, g.latency.commit = selectQuorumValue(roundTrips), selectQuorumValue(commits)
 }

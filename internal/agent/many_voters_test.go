@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 var (
@@ -164,4 +167,17 @@ func BenchmarkThirtyOneVoters(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestThirtyOneVotersOnThreeContinentsSendUnderThreeMegabytesASecond(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n := newVoterNetwork(t, 31, threeContinents)
+	load := n.newUnevenLoad(4000)
+	load.run(500 * time.Millisecond)
+	result := load.run(time.Second)
+	require.Less(t, result.byteRate, 3e6)
+	require.Less(t, result.packetRate, 5000.0)
+	require.Less(t, result.p99, 450*time.Millisecond)
+	n.requireView(0)
 }

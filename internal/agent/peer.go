@@ -24,7 +24,7 @@ const (
 	maxFrameBytes = 16 << 10
 	// maxDataFrameBytes replaces it for batches, none of which can be acknowledged before its whole frame has arrived.
 	maxDataFrameBytes = 2 << 10
-	// An acknowledgement waits to share a frame for an eighth of the round trip, within these bounds.
+	// An acknowledgement waits to share a frame for a part of the round trip that has these bounds.
 	minAcknowledgementDelay = 10 * time.Millisecond
 	maxAcknowledgementDelay = 100 * time.Millisecond
 )
@@ -48,6 +48,8 @@ type peer struct {
 	queues           [link.ClassCount][]wire.Message
 	acknowledgements []wire.BatchReference
 	flushAt          time.Duration
+	// nextFrameAt is the earliest flushAt that an ordinary control message sets.
+	nextFrameAt time.Duration
 
 	report    peerReport
 	roundTrip roundTripMeter
@@ -80,8 +82,10 @@ func (p *peer) enqueue(class link.Class, message wire.Message) {
 		return
 	}
 	p.queues[class] = append(p.queues[class], message)
-	if class == link.Control {
-		p.flushAt = 0
+	if message.Kind == wire.KindHeartbeat || message.Kind == wire.KindEcho {
+		p.flushAt = 0 // They measure the round trip.
+	} else if class == link.Control {
+		p.flushAt = min(p.flushAt, p.nextFrameAt)
 	}
 }
 
@@ -89,8 +93,8 @@ func (p *peer) enqueue(class link.Class, message wire.Message) {
 type peerGroup struct {
 	*clock
 	config *consortium.Config
-	// self is the company's member index, or -1.
-	self int
+	// self is the company's member index, or -1. proposer is that of the current proposer.
+	self, proposer int
 	// members holds the voting peers by member index, with nil for the company itself.
 	members []*peer
 	// others holds the same peers without the nil, and all the non-voting ones too.
@@ -104,6 +108,7 @@ func newPeerGroup(core *Core, config *consortium.Config) *peerGroup {
 	g := &peerGroup{
 		clock: &core.clock, config: config, self: config.FindMember(core.options.Company),
 		members:       make([]*peer, len(config.Members)),
+		latency:       latencyEstimate{pacing: computePacingInterval(len(config.Members))},
 		getLinkStatus: core.options.GetLinkStatus, logger: core.options.Logger,
 	}
 	for _, former := range core.peers {
@@ -211,9 +216,8 @@ func (g *peerGroup) sendEngineMessage(message global.Message) {
 
 func (g *peerGroup) sendAcknowledgements(recipient *peer, references []wire.BatchReference) {
 	if recipient.isConnected && len(references) > 0 {
-		delay := min(max(recipient.roundTrip.peak.value/8, minAcknowledgementDelay), maxAcknowledgementDelay)
 		recipient.acknowledgements = append(recipient.acknowledgements, references...)
-		recipient.flushAt = min(recipient.flushAt, g.now+delay)
+		recipient.flushAt = min(recipient.flushAt, g.now+g.getAcknowledgementDelay(recipient))
 	}
 }
 
@@ -227,6 +231,7 @@ func (g *peerGroup) takeMessages(recipient *peer, class link.Class) []wire.Messa
 			g.send(recipient, wire.KindAcknowledgement, wire.EncodeReferences(g.config, references))
 		}
 		recipient.acknowledgements, recipient.flushAt = recipient.acknowledgements[:0], never
+		recipient.nextFrameAt = g.now + g.getFrameInterval(recipient)
 	}
 	messages := recipient.queues[class]
 	recipient.queues[class] = messages[:0]

@@ -17,7 +17,7 @@ func (e *epoch) proposeBlock() {
 	slot := e.view.HighestSlot + 1
 	if e.weaver.isEnding || e.sequence.getLastSlot()+1 != slot || !e.builder.hasWaitingBatch() ||
 		!e.engine.CanPropose() || !e.monitor.isQuorumResponsive() ||
-		!e.pacer.pollInterval(e.log.averageLatency.value, e.group.latency.roundTrip, e.group.areManyCongested()) {
+		!e.pacer.pollInterval(e.log.averageLatency.value, e.group.latency, e.group.areManyCongested()) {
 		return
 	}
 	if e.group.hasControlBacklog() {

@@ -100,7 +100,7 @@ func (m *proposerMonitor) getSilenceTimeout() time.Duration {
 }
 
 func (m *proposerMonitor) getBaseTimeout() time.Duration {
-	return baseTimeout + 6*m.peers.latency.roundTrip + 4*m.peers.latency.commit
+	return baseTimeout + 6*m.peers.latency.roundTrip + 4*m.peers.latency.commit + 2*m.peers.latency.pacing
 }
 
 func (m *proposerMonitor) getDoublingCount() int {
@@ -123,7 +123,8 @@ func (m *proposerMonitor) getExcessDelay() time.Duration {
 }
 
 func (m *proposerMonitor) getMedianLimit() time.Duration {
-	return (baseMedianLimit + 4*m.peers.latency.roundTrip + 2*m.peers.latency.commit) << m.levels.level
+	latency := m.peers.latency
+	return (baseMedianLimit + 4*latency.roundTrip + 2*latency.commit + latency.pacing) << m.levels.level
 }
 
 // observeStatus takes a change of the engine's status.
@@ -261,12 +262,12 @@ func (m *proposerMonitor) isDown(other *peer) bool {
 	case other.report.isKnown && other.report.epoch == m.peers.config.Epoch && !other.report.IsAbleToPropose:
 		return true
 	}
-	return m.pollDeadline(other.lastFrameAt + heartbeatInterval + m.getSilenceTimeout())
+	return m.pollDeadline(other.lastFrameAt + m.peers.getHeartbeatInterval() + m.getSilenceTimeout())
 }
 
 // isQuorumResponsive reports whether n - f members are connected, and have sent a frame within the silence timeout.
 func (m *proposerMonitor) isQuorumResponsive() bool {
-	count, oldestFrameAt := 1, m.now-heartbeatInterval-m.getSilenceTimeout()
+	count, oldestFrameAt := 1, m.now-m.peers.getHeartbeatInterval()-m.getSilenceTimeout()
 	for _, other := range m.peers.others {
 		if other.report.isKnown && other.lastFrameAt >= oldestFrameAt {
 			count++
@@ -282,7 +283,7 @@ func (m *proposerMonitor) countSuspectingPeers(replacementCount uint64) int {
 		report := &other.report
 		if report.SuspectsProposer && report.epoch == m.peers.config.Epoch &&
 			report.ReplacementCount == replacementCount &&
-			m.now < report.receivedAt+heartbeatInterval+2*m.getSilenceTimeout() {
+			m.now < report.receivedAt+m.peers.getHeartbeatInterval()+2*m.getSilenceTimeout() {
 			count++
 		}
 	}

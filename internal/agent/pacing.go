@@ -1,0 +1,42 @@
+package agent
+
+import "time"
+
+// Each batch and each slot costs every voter a message to all others, whatever it holds. journal/many-voters.md gives
+// the reasons for these values.
+const (
+	maxUnpacedVoterCount  = 10
+	pacingIntervalPerPair = 50 * time.Microsecond
+	maxPacingInterval     = 250 * time.Millisecond
+	// Control frames to one member are apart by the lesser of these parts of the pacing interval and the round trip.
+	framesPerPacingInterval = 3
+	framesPerRoundTrip      = 8
+)
+
+// computePacingInterval returns the least time between two slots, and between two batches of one origin.
+func computePacingInterval(voterCount int) time.Duration {
+	if voterCount <= maxUnpacedVoterCount {
+		return 0
+	}
+	return min(time.Duration(voterCount*voterCount)*pacingIntervalPerPair, maxPacingInterval)
+}
+
+// getFrameInterval returns the least time between two control frames to recipient that hold no heartbeat or echo.
+func (g *peerGroup) getFrameInterval(recipient *peer) time.Duration {
+	return min(g.latency.pacing/framesPerPacingInterval, recipient.roundTrip.peak.value/framesPerRoundTrip)
+}
+
+// getAcknowledgementDelay returns how long an acknowledgement waits to share a frame. Only the proposer needs it before
+// the votes of the next slot.
+func (g *peerGroup) getAcknowledgementDelay(recipient *peer) time.Duration {
+	delay := min(max(recipient.roundTrip.peak.value/framesPerRoundTrip, minAcknowledgementDelay), maxAcknowledgementDelay)
+	if recipient.index == g.proposer {
+		return max(delay, g.latency.pacing/framesPerPacingInterval)
+	}
+	return max(delay, g.latency.pacing)
+}
+
+// getHeartbeatInterval keeps heartbeats and their echoes to one frame for each slot.
+func (g *peerGroup) getHeartbeatInterval() time.Duration {
+	return max(heartbeatInterval, 2*g.latency.pacing)
+}
