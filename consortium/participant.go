@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"sync/atomic"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // MaxParticipantTableBytes limits Participants.Encode. A row with one CA has about 900 bytes.
@@ -160,7 +157,7 @@ func (p *Participants) Verify(id ID, name string, statement Statement, signature
 	return voi.VerifyExpandedWithOptions(key, statement.encodeForSigning(id), signature[:], verifyOptions)
 }
 
-// Encode returns EncodeParticipants of all rows.
+// Encode returns the canonical JSON array of all rows.
 func (p *Participants) Encode() []byte {
 	var rows [][]byte
 	for row := range p.visitRows {
@@ -169,16 +166,8 @@ func (p *Participants) Encode() []byte {
 	return slices.Concat([]byte("["), bytes.Join(rows, []byte(",")), []byte("]"))
 }
 
-// EncodeParticipants returns the canonical JSON array of rows.
-func EncodeParticipants(rows []Participant) []byte { return encodeJSON(rows) }
-
-// ParseParticipants decodes the result of EncodeParticipants. Config.Validate checks the rows against each other.
-func ParseParticipants(data []byte) (rows []Participant, err error) {
-	if err := strict.DecodeJSON(data, &rows); err != nil {
-		return nil, fmt.Errorf("participant rows are not valid JSON: %w", err)
-	}
-	return rows, nil
-}
+// EncodeMember returns the canonical JSON form of Member.
+func (p *Participant) EncodeMember() []byte { return encodeJSON(p.Member) }
 
 func encodeJSON(value any) []byte {
 	data, err := json.Marshal(value)

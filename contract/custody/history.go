@@ -60,7 +60,10 @@ type HistoryEntry struct {
 // SetMembership sets IsHolderRemoved, and records the rule version, from the configuration of the entry's epoch.
 func (h *HistoryEntry) SetMembership(config *consortium.Config) {
 	h.isBeforeVersion3 = !config.HasRuleVersion(consortium.RuleVersion3)
-	h.IsHolderRemoved = h.Output.Action == ActionAnnulled && !config.IsActiveMember(h.Output.Counterparty)
+	h.IsHolderRemoved = h.Output.IsHolderRemoved
+	if !config.HasRuleVersion(consortium.RuleVersion4) {
+		h.IsHolderRemoved = h.Output.Action == ActionAnnulled && !config.IsVoter(h.Output.Counterparty)
+	}
 }
 
 // GetOtherParty returns the company that the sender dealt with, or "".

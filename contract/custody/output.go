@@ -44,10 +44,11 @@ const (
 	ActionDisclosed
 )
 
-// Flags in the action byte of an encoded Output, for IsExcessRemark and HasExplicitExpiry.
+// Flags in the action byte of an encoded Output, for IsExcessRemark, HasExplicitExpiry and IsHolderRemoved.
 const (
 	outputExcessRemark   = 0x80
 	outputExplicitExpiry = 0x40
+	outputHolderRemoved  = 0x20
 )
 
 var actionNames = []string{
@@ -106,6 +107,9 @@ type Output struct {
 	// HasExplicitExpiry marks, from rule version 4 on, an offer or a request with an OfferExpiry. A correction of the
 	// shared time does not shorten it.
 	HasExplicitExpiry bool
+	// IsHolderRemoved marks, from rule version 4 on, an annulment whose Counterparty was no member. The epoch's
+	// configuration does not show that of a participant.
+	IsHolderRemoved bool
 }
 
 // appendOutput appends the action byte, Version, PreviousIndex and Holder,
@@ -119,6 +123,9 @@ func appendOutput(buffer []byte, output *Output) []byte {
 	}
 	if output.HasExplicitExpiry {
 		actionByte |= outputExplicitExpiry
+	}
+	if output.IsHolderRemoved {
+		actionByte |= outputHolderRemoved
 	}
 	buffer = codec.AppendUint(append(buffer, actionByte), output.Version)
 	buffer = codec.AppendString(codec.AppendUint(buffer, output.PreviousIndex), output.Holder)
@@ -142,9 +149,10 @@ func DecodeOutput(data []byte) (Output, error) {
 	reader := codec.NewReader(bytes.Clone(data))
 	actionByte := reader.ReadUint8()
 	output := Output{
-		Action:         Action(actionByte &^ (outputExcessRemark | outputExplicitExpiry)),
+		Action:         Action(actionByte &^ (outputExcessRemark | outputExplicitExpiry | outputHolderRemoved)),
 		IsExcessRemark: actionByte&outputExcessRemark != 0, HasExplicitExpiry: actionByte&outputExplicitExpiry != 0,
-		Version: reader.ReadUint(), PreviousIndex: reader.ReadUint(), Holder: readText(reader),
+		IsHolderRemoved: actionByte&outputHolderRemoved != 0,
+		Version:         reader.ReadUint(), PreviousIndex: reader.ReadUint(), Holder: readText(reader),
 	}
 	if reader.Len() > 0 {
 		output.Counterparty, output.Reference = readText(reader), reader.ReadUint()

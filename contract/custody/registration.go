@@ -186,7 +186,9 @@ func (e *execution) approveAnnulment() contract.Outcome {
 		return e.commit(ActionAnnulmentApproved)
 	}
 	e.State.Delete(key)
-	if e.isVersion3 && container.isInTable && !e.Config.IsActiveMember(container.Holder) {
+	isHolderRemoved := !e.Config.IsActiveMember(container.Holder)
+	e.output.IsHolderRemoved = isHolderRemoved && e.isVersion4
+	if e.isVersion3 && container.isInTable && isHolderRemoved {
 		// The annulment only frees the container, so its registrant may register it again.
 		e.storeRegistration("")
 	}

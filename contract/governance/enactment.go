@@ -109,8 +109,13 @@ func splitAdmission(current *consortium.Config, change Change) (admission, promo
 func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, err error) {
 	change, promotion, isSplit := splitAdmission(ctx.Config, proposal.Change)
 	next, err := buildNextConfig(ctx, &change)
-	if err != nil || needsReadiness(ctx.Config, next) && !proposal.isReady(ctx.Config, next) {
+	if err != nil {
 		return false, err
+	}
+	// The voters delay their statements until no lease on a participant's old encryption key remains.
+	awaitsLeases := ctx.Config.HasRuleVersion(consortium.RuleVersion4) && change.ReplacesEncryptionKey(ctx.Config)
+	if (awaitsLeases || needsReadiness(ctx.Config, next)) && !proposal.isReady(ctx.Config, next) {
+		return false, nil
 	}
 	if isSplit {
 		promotion.RowVersions = promotion.GetRowVersions(next) // The admission changes the row of a former participant.

@@ -196,3 +196,22 @@ func TestAdmissionSchedulesASnapshotAtMostEveryTenMinutes(t *testing.T) {
 	chain.Time += commitment.JoinSnapshotInterval.Milliseconds()
 	require.True(t, admitsWithSnapshot("depot"))
 }
+
+func TestNewEncryptionKeyOfAParticipantAwaitsTheEndOfLeases(t *testing.T) {
+	chain := newParticipantLedger(t, "forwarder")
+	newKey := newMembers("rotated")[0].EncryptionKey
+	propose := chain.newProposal(Change{Update: []Update{{Name: "forwarder", EncryptionKey: newKey}}})
+	require.ErrorContains(t, propose.Change.CheckEndorsements(chain.Config), "no current key of forwarder")
+	require.True(t, propose.Change.ChangesReaders(chain.Config))
+	for _, voter := range chain.Config.Members {
+		require.False(t, execute(t, chain.Ledger, voter.Name, "", propose).IsEnacted())
+	}
+	proposals, err := ListProposals(chain.GetScanFunc(Name), 0)
+	require.NoError(t, err)
+	for index, voter := range chain.Config.Members[:3] {
+		execute(t, chain.Ledger, voter.Name, "", proposals[0].SignReadiness(voter.Name, chain.Consortium.Signers[index]))
+	}
+	require.Zero(t, chain.Config.Epoch)
+	require.Equal(t, newKey, chain.Config.GetParticipant("forwarder").EncryptionKey)
+	require.False(t, propose.Change.ChangesReaders(chain.Config), "a superseded proposal ends no lease")
+}

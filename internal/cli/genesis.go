@@ -91,9 +91,11 @@ func printConfiguration(output io.Writer, configuration *consortium.Config) {
 		configuration.Name, configuration.Epoch, configuration.GlobalEngine, len(configuration.Members),
 		configuration.FaultCount, configuration.Version)
 	fmt.Fprintln(output, "COMPANY\tSIGNING KEY\tCA SHA-256\tROLES\tPREFIXES\tQUOTA\tADDRESSES")
-	for index, member := range configuration.ListAllMembers() {
+	for index, member := range append(configuration.ListAllMembers(), configuration.ListParticipants()...) {
 		name := member.Name
-		if index >= len(configuration.Members) {
+		if configuration.GetParticipant(name) != nil {
+			name += " (participant)"
+		} else if index >= len(configuration.Members) {
 			name += " (non-voting)"
 		}
 		fmt.Fprintf(output, "%s\t%.8x\t%.8x\t%s\t%s\t%d\t%q\n", name, []byte(member.SigningKey),

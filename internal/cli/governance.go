@@ -26,7 +26,7 @@ const waitFlag = "wait"
 
 func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	command := newGroupCommand("governance", "Propose and approve changes of the consortium's configuration",
-		newGovernanceShowCommand(flags), newAddCompanyCommand(flags), newPromoteCommand(flags),
+		newGovernanceShowCommand(flags), newAddCompanyCommand(flags), newPromoteCommand(flags), newDemoteCommand(flags),
 		newRemoveCompanyCommand(flags), newUpdateCompanyCommand(flags), newSetTermsCommand(flags),
 		newSetLimitsCommand(flags), newSetContractCommand(flags), newCorrectTimeCommand(flags),
 		newUpgradeRulesCommand(flags, extensions),
@@ -45,8 +45,8 @@ func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra
 	command.Long = `A change takes effect when n - f companies approve it. A company approves by proposing the same
 change, or with "approve PROPOSAL_ID". A change of members, keys, addresses or contracts also waits until a
 quorum of the companies is ready for it, and "withdraw" cancels it meanwhile. An enacted change starts a new epoch
-and closes all other proposals, so approve one change at a time. "nerova governance show" tells whether a change is
-in effect, open or closed.`
+and closes all other proposals, so approve one change at a time. A change of participants alone does neither.
+"nerova governance show" tells whether a change is in effect, open or closed.`
 	return command
 }
 
@@ -57,7 +57,7 @@ func (c *clientCall) fetchConfiguration(ctx context.Context) (*nerovav1.Configur
 	if err != nil {
 		return nil, nil, err
 	}
-	config, err := consortium.ParseConfig(message.GetConfig())
+	config, err := client.ParseConfiguration(message)
 	return message, config, err
 }
 
@@ -121,16 +121,38 @@ func (f *globalFlags) newProposeCommand(
 			return err
 		}
 		change.FaultCount = getFlagValue(request, "fault-count", *faultCount)
+		change.RowVersions = change.GetRowVersions(config)
 		if err := checkChange(&change, config); err != nil {
 			return err
 		}
-		operation := &nerovav1.GovernanceOperation{Epoch: config.Epoch}
-		if operation.Change, err = json.Marshal(change); err != nil {
+		transactions, err := newProposals(config, change)
+		if err != nil {
 			return err
 		}
-		transaction := &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: operation}}
-		return call.submitGovernance(ctx, config, &change, transaction)
+		return call.submitGovernance(ctx, config, &change, transactions...)
 	})
+}
+
+// newProposals returns the transaction that proposes change, or several for an admission that exceeds one.
+func newProposals(current *consortium.Config, change governance.Change) ([]*nerovav1.Transaction, error) {
+	parts := []governance.Change{change}
+	if len(change.AddParticipants) > 0 && change.FaultCount == nil {
+		parts = governance.NewAdmissions(current, change.AddParticipants)
+	}
+	if len(parts) > governance.MaxProposalCount {
+		return nil, fmt.Errorf("%d member files need %d proposals, but a company may have %d open; pass fewer files",
+			len(change.AddParticipants), len(parts), governance.MaxProposalCount)
+	}
+	transactions := make([]*nerovav1.Transaction, len(parts))
+	for index, part := range parts {
+		encoded, err := json.Marshal(part)
+		if err != nil {
+			return nil, err
+		}
+		operation := &nerovav1.GovernanceOperation{Epoch: current.Epoch, Change: encoded}
+		transactions[index] = &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: operation}}
+	}
+	return transactions, nil
 }
 
 // checkChange refuses an invalid change, and one without effect, which is what a company proposes when it approves
@@ -146,7 +168,7 @@ func checkChange(change *governance.Change, current *consortium.Config) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
-	if change.SharedTime == 0 && haveSameTerms(next, current) {
+	if change.SharedTime == 0 && haveSameTerms(next, current) && haveSameRows(next, current, change) {
 		return fmt.Errorf("the configuration of epoch %d already has this change", current.Epoch)
 	}
 	return nil
@@ -159,12 +181,26 @@ func haveSameTerms(first, second *consortium.Config) bool {
 	return slices.Equal(adjusted.Encode(), second.Encode())
 }
 
-// submitGovernance submits a transaction about change. If that completes its approvals, it briefly waits for the
+// haveSameRows reports whether the participant rows that change names differ at most in their versions.
+func haveSameRows(first, second *consortium.Config, change *governance.Change) bool {
+	encodeRows := func(config *consortium.Config) []byte {
+		var rows []consortium.Participant
+		for _, name := range change.ListCompanies() {
+			if row := config.Participants.Find(name); row != nil {
+				rows = append(rows, consortium.Participant{Member: row.Member, Status: row.Status})
+			}
+		}
+		return consortium.EncodeConfigAndRows(nil, rows)
+	}
+	return slices.Equal(encodeRows(first), encodeRows(second))
+}
+
+// submitGovernance submits transactions about change. If that completes its approvals, it briefly waits for the
 // readiness statements, so that the output says whether the change is in effect.
 func (c *clientCall) submitGovernance(
-	ctx context.Context, current *consortium.Config, change *governance.Change, transaction *nerovav1.Transaction,
+	ctx context.Context, current *consortium.Config, change *governance.Change, transactions ...*nerovav1.Transaction,
 ) error {
-	response, err := c.sendRequest(ctx, transaction)
+	response, err := c.sendRequest(ctx, transactions...)
 	if err != nil {
 		return err
 	}
@@ -179,7 +215,7 @@ func (c *clientCall) submitGovernance(
 				`is, and "nerova status" at another company says why it is not.`)
 		}
 	}
-	return c.printResponse(response, []*nerovav1.Transaction{transaction})
+	return c.printResponse(response, transactions)
 }
 
 func (c *clientCall) waitForEnactment(ctx context.Context, current *consortium.Config, change *governance.Change) bool {
@@ -191,7 +227,11 @@ func (c *clientCall) waitForEnactment(ctx context.Context, current *consortium.C
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for timing.Sleep(ctx, outcomePollInterval) {
-		if next, err := c.fetchEpochConfig(ctx, expected.Epoch); !errors.Is(err, client.ErrNotFound) {
+		if expected.Epoch == current.Epoch {
+			if _, next, err := c.fetchConfiguration(ctx); err != nil || haveSameRows(expected, next, change) {
+				return err == nil
+			}
+		} else if next, err := c.fetchEpochConfig(ctx, expected.Epoch); !errors.Is(err, client.ErrNotFound) {
 			return err == nil && haveSameTerms(expected, next)
 		}
 	}
@@ -225,7 +265,9 @@ func printProposal(output io.Writer, proposal *nerovav1.Proposal, current *conso
 	fmt.Fprintf(output, "\nProposal %s by %s has %d of %d approvals (%s):\n%s\n",
 		proposal.GetProposalId(), proposal.GetProposer(), len(proposal.GetApprovers()), current.GetQuorum(),
 		strings.Join(proposal.GetApprovers(), ", "), escapeText(string(proposal.GetChange())))
-	if proposal.GetAwaitsReadiness() {
+	if proposal.GetSuperseded() {
+		fmt.Fprintln(output, `A later change of a participant has superseded it. Close it with "withdraw".`)
+	} else if proposal.GetAwaitsReadiness() {
 		fmt.Fprintf(output, "It awaits readiness statements. Not ready yet: %s.\n",
 			strings.Join(proposal.GetUnreadyCompanies(), ", "))
 	}

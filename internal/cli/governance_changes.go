@@ -19,44 +19,71 @@ import (
 )
 
 func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
-	var isSameCompany, isNonVoting bool
-	command := flags.newProposeCommand("add-company MEMBER_FILE", "Propose to add a company", 1,
+	var isSameCompany, isNonVoting, isParticipant bool
+	command := flags.newProposeCommand("add-company MEMBER_FILE...", "Propose to add a voter, or participants", 1,
 		func(ctx context.Context, request changeRequest) (governance.Change, error) {
-			current := request.current
-			member, err := founding.ReadMember(request.arguments[0])
-			if err != nil {
-				return governance.Change{}, err
-			}
-			member.ID = current.GetMemberID(member.Name)
-			if member.ID != 0 && current.GetAnyMember(member.Name) == nil && !isSameCompany {
-				return governance.Change{}, fmt.Errorf(
-					"%s is the name of a removed company, whose containers it would "+
-						"receive; pass --same-company if that company returns, or else choose another name",
-					member.Name,
-				)
-			}
-			if member.ID != 0 {
-				if err := request.checkKeyNotReplaced(ctx, member); err != nil {
+			var members []consortium.Member
+			for _, path := range request.arguments {
+				member, err := request.readAddedMember(ctx, path, isSameCompany)
+				if err != nil {
 					return governance.Change{}, err
 				}
+				members = append(members, member)
 			}
-			if isNonVoting {
-				return governance.Change{AddNonVoting: []consortium.Member{member}}, nil
+			switch {
+			case isParticipant:
+				// Companies that pass the files in another order approve the same proposal.
+				slices.SortFunc(members, func(a, b consortium.Member) int { return strings.Compare(a.Name, b.Name) })
+				return governance.Change{AddParticipants: members}, nil
+			case isNonVoting:
+				return governance.Change{AddNonVoting: members}, nil
+			case !request.current.HasRuleVersion(consortium.RuleVersion2):
+				members[0] = members[0].ConvertToVersion1()
 			}
-			if !current.HasRuleVersion(consortium.RuleVersion2) {
-				member = member.ConvertToVersion1()
-			}
-			return governance.Change{Add: []consortium.Member{member}}, nil
+			return governance.Change{Add: members}, nil
 		})
+	command.Args = cobra.MatchAll(cobra.MinimumNArgs(1), func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) > 1 && !isParticipant {
+			return fmt.Errorf("received %d member files, but only --participant takes more than one", len(arguments))
+		}
+		return nil
+	})
 	command.Flags().BoolVar(&isSameCompany, "same-company", false, "state that it is the removed company of that name")
-	command.Flags().BoolVar(&isNonVoting, "non-voting", false, `keep it non-voting until "promote"`)
+	command.Flags().BoolVar(&isParticipant, "participant", false,
+		"add members that hold containers and write, but do not vote (from rule version 4 on)")
+	command.Flags().BoolVar(&isNonVoting, "non-voting", false, `keep it read-only until "promote" (before rule version 4)`)
+	command.MarkFlagsMutuallyExclusive("participant", "non-voting")
 	return command
 }
 
+// readAddedMember returns the member in the file at path, with its ID if it is a company that returns.
+func (r changeRequest) readAddedMember(
+	ctx context.Context, path string, isSameCompany bool,
+) (consortium.Member, error) {
+	member, err := founding.ReadMember(path)
+	member.ID = r.current.GetMemberID(member.Name)
+	if err != nil || member.ID == 0 {
+		return member, err
+	}
+	if r.current.GetAnyMember(member.Name) == nil && !isSameCompany {
+		return member, fmt.Errorf("%s is the name of a removed company, whose containers it would "+
+			"receive; pass --same-company if that company returns, or else choose another name", member.Name)
+	}
+	return member, r.checkKeyNotReplaced(ctx, member)
+}
+
 func newPromoteCommand(flags *globalFlags) *cobra.Command {
-	return flags.newProposeCommand("promote NAME", "Propose that a non-voting company votes once it has caught up", 1,
+	const summary = "Propose that a participant or non-voting company votes once it has caught up"
+	return flags.newProposeCommand("promote NAME", summary, 1,
 		func(_ context.Context, request changeRequest) (governance.Change, error) {
 			return governance.Change{Promote: request.arguments}, nil
+		})
+}
+
+func newDemoteCommand(flags *globalFlags) *cobra.Command {
+	return flags.newProposeCommand("demote NAME", "Propose that a voter becomes a participant", 1,
+		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			return governance.Change{Demote: request.arguments}, nil
 		})
 }
 

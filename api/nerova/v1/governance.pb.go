@@ -159,8 +159,10 @@ type Proposal struct {
 	AwaitsReadiness bool `protobuf:"varint,6,opt,name=awaits_readiness,json=awaitsReadiness,proto3" json:"awaits_readiness,omitempty"`
 	// The voting members of the next epoch whose readiness statement it then lacks.
 	UnreadyCompanies []string `protobuf:"bytes,7,rep,name=unready_companies,json=unreadyCompanies,proto3" json:"unready_companies,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if a participant that it names has changed since. It can then only be withdrawn.
+	Superseded    bool `protobuf:"varint,8,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Proposal) Reset() {
@@ -242,6 +244,13 @@ func (x *Proposal) GetUnreadyCompanies() []string {
 	return nil
 }
 
+func (x *Proposal) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
 type GetConfigurationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An epoch that has started. The default is the current one; earlier ones have no proposals.
@@ -314,7 +323,9 @@ type Configuration struct {
 	// The number of approvals that enacts a proposal.
 	RequiredApprovalCount uint64 `protobuf:"varint,5,opt,name=required_approval_count,json=requiredApprovalCount,proto3" json:"required_approval_count,omitempty"`
 	// The commit time of the last slot, if the epoch is the current one.
-	SharedTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=shared_time,json=sharedTime,proto3" json:"shared_time,omitempty"`
+	SharedTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=shared_time,json=sharedTime,proto3" json:"shared_time,omitempty"`
+	// Each company that is or was a participant, if the epoch is the current one.
+	Participants  []*Participant `protobuf:"bytes,7,rep,name=participants,proto3" json:"participants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +402,85 @@ func (x *Configuration) GetSharedTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Configuration) GetParticipants() []*Participant {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+// Participant is the row of a member that writes without a vote, from rule version 4 on.
+type Participant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// "active", "removed" or "promoted".
+	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// What the row_versions of a change that names the company must hold.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Its keys and terms, in the format of a member of the genesis file.
+	Config        []byte `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Participant) Reset() {
+	*x = Participant{}
+	mi := &file_nerova_v1_governance_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Participant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Participant) ProtoMessage() {}
+
+func (x *Participant) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_governance_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Participant.ProtoReflect.Descriptor instead.
+func (*Participant) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_governance_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Participant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Participant) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *Participant) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Participant) GetConfig() []byte {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
 // Evidence is a recorded proof that a company signed two conflicting messages.
 type Evidence struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -407,7 +497,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_nerova_v1_governance_proto_msgTypes[5]
+	mi := &file_nerova_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +509,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_governance_proto_msgTypes[5]
+	mi := &file_nerova_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +522,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_governance_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Evidence) GetCompany() string {
@@ -480,7 +570,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_nerova_v1_governance_proto_msgTypes[6]
+	mi := &file_nerova_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +582,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_governance_proto_msgTypes[6]
+	mi := &file_nerova_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +595,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_governance_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListEvidenceRequest) GetMinimumPosition() string {
@@ -531,7 +621,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_nerova_v1_governance_proto_msgTypes[7]
+	mi := &file_nerova_v1_governance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +633,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_governance_proto_msgTypes[7]
+	mi := &file_nerova_v1_governance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +646,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_governance_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_governance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -581,7 +671,7 @@ const file_nerova_v1_governance_proto_rawDesc = "" +
 	"\vproposal_id\x18\x01 \x01(\tR\n" +
 	"proposalId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12%\n" +
-	"\x0erequired_count\x18\x03 \x01(\x04R\rrequiredCount\"\xf1\x01\n" +
+	"\x0erequired_count\x18\x03 \x01(\x04R\rrequiredCount\"\x91\x02\n" +
 	"\bProposal\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\tR\n" +
 	"proposalId\x12\x1a\n" +
@@ -590,12 +680,15 @@ const file_nerova_v1_governance_proto_rawDesc = "" +
 	"\tapprovers\x18\x04 \x03(\tR\tapprovers\x12\x16\n" +
 	"\x06change\x18\x05 \x01(\fR\x06change\x12)\n" +
 	"\x10awaits_readiness\x18\x06 \x01(\bR\x0fawaitsReadiness\x12+\n" +
-	"\x11unready_companies\x18\a \x03(\tR\x10unreadyCompanies\"\x8d\x01\n" +
+	"\x11unready_companies\x18\a \x03(\tR\x10unreadyCompanies\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\b \x01(\bR\n" +
+	"superseded\"\x8d\x01\n" +
 	"\x17GetConfigurationRequest\x12\x19\n" +
 	"\x05epoch\x18\x01 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
 	"\flinearizable\x18\x0f \x01(\bR\flinearizableB\b\n" +
-	"\x06_epoch\"\x8a\x02\n" +
+	"\x06_epoch\"\xc6\x02\n" +
 	"\rConfiguration\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\tR\fconsortiumId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -603,7 +696,13 @@ const file_nerova_v1_governance_proto_rawDesc = "" +
 	"\tproposals\x18\x04 \x03(\v2\x13.nerova.v1.ProposalR\tproposals\x126\n" +
 	"\x17required_approval_count\x18\x05 \x01(\x04R\x15requiredApprovalCount\x12;\n" +
 	"\vshared_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"sharedTime\"\xa2\x01\n" +
+	"sharedTime\x12:\n" +
+	"\fparticipants\x18\a \x03(\v2\x16.nerova.v1.ParticipantR\fparticipants\"k\n" +
+	"\vParticipant\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06status\x18\x02 \x01(\tR\x06status\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06config\x18\x04 \x01(\fR\x06config\"\xa2\x01\n" +
 	"\bEvidence\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1a\n" +
 	"\breporter\x18\x02 \x01(\tR\breporter\x12\x1a\n" +
@@ -628,28 +727,30 @@ func file_nerova_v1_governance_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_governance_proto_rawDescData
 }
 
-var file_nerova_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_nerova_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_nerova_v1_governance_proto_goTypes = []any{
 	(*GovernanceOperation)(nil),     // 0: nerova.v1.GovernanceOperation
 	(*Approvals)(nil),               // 1: nerova.v1.Approvals
 	(*Proposal)(nil),                // 2: nerova.v1.Proposal
 	(*GetConfigurationRequest)(nil), // 3: nerova.v1.GetConfigurationRequest
 	(*Configuration)(nil),           // 4: nerova.v1.Configuration
-	(*Evidence)(nil),                // 5: nerova.v1.Evidence
-	(*ListEvidenceRequest)(nil),     // 6: nerova.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),    // 7: nerova.v1.ListEvidenceResponse
-	(*timestamppb.Timestamp)(nil),   // 8: google.protobuf.Timestamp
+	(*Participant)(nil),             // 5: nerova.v1.Participant
+	(*Evidence)(nil),                // 6: nerova.v1.Evidence
+	(*ListEvidenceRequest)(nil),     // 7: nerova.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),    // 8: nerova.v1.ListEvidenceResponse
+	(*timestamppb.Timestamp)(nil),   // 9: google.protobuf.Timestamp
 }
 var file_nerova_v1_governance_proto_depIdxs = []int32{
 	2, // 0: nerova.v1.Configuration.proposals:type_name -> nerova.v1.Proposal
-	8, // 1: nerova.v1.Configuration.shared_time:type_name -> google.protobuf.Timestamp
-	8, // 2: nerova.v1.Evidence.time:type_name -> google.protobuf.Timestamp
-	5, // 3: nerova.v1.ListEvidenceResponse.evidence:type_name -> nerova.v1.Evidence
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9, // 1: nerova.v1.Configuration.shared_time:type_name -> google.protobuf.Timestamp
+	5, // 2: nerova.v1.Configuration.participants:type_name -> nerova.v1.Participant
+	9, // 3: nerova.v1.Evidence.time:type_name -> google.protobuf.Timestamp
+	6, // 4: nerova.v1.ListEvidenceResponse.evidence:type_name -> nerova.v1.Evidence
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_governance_proto_init() }
@@ -665,7 +766,7 @@ func file_nerova_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_governance_proto_rawDesc), len(file_nerova_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

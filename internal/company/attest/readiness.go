@@ -79,7 +79,8 @@ func (r *Readiness) Run(ctx context.Context) {
 		var obstacles []string
 		for index := range proposals {
 			proposal := &proposals[index]
-			if proposal.ApprovalIndex == 0 || slices.Contains(proposal.ReadyMembers, r.getCompany()) {
+			if proposal.ApprovalIndex == 0 || slices.Contains(proposal.ReadyMembers, r.getCompany()) ||
+				proposal.Change.CheckRowVersions(keyring.Config) != nil {
 				continue
 			}
 			if proposal.Change.ReplacesEncryptionKey(keyring.Config) {

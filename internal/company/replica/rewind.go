@@ -126,8 +126,9 @@ func (j *rewinder) collectStates(ctx context.Context, replay *chainReplay, flush
 			err = replay.advanceSharedState(ctx, entry.SharedSize)
 		}
 		next := ledger.Entry{Kind: ledger.KindAbandonedState, AbandonedSize: entry.SharedSize}
-		if config := replay.shared.GetConfig(); replay.config == nil || config.Epoch != replay.config.Epoch {
-			replay.config, next.Config = config, config.Encode()
+		if config := replay.shared.GetConfig(); replay.config == nil || config.Epoch != replay.config.Epoch ||
+			config.Participants != replay.config.Participants {
+			replay.config, next.Config = config, config.EncodeWithParticipants()
 		}
 		j.addRows(next, replay.shared.CollectSharedReads(ledger.AppendTransaction(nil, entry.Transaction)))
 		return errors.Join(err, replay.Err())

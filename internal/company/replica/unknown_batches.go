@@ -16,7 +16,7 @@ type UnknownBatch struct {
 
 // recordUnknownBatch remembers the first unknown batch of each signing key.
 func (r *Replica) recordUnknownBatch(number uint64) {
-	member := r.marked.Config.GetMember(r.options.Company)
+	member := r.marked.Config.GetActiveMember(r.options.Company)
 	hasKey := func(known UnknownBatch) bool { return known.SigningKey.Equal(member.SigningKey) }
 	if member != nil && !slices.ContainsFunc(r.unknownBatches, hasKey) {
 		r.unknownBatches = append(r.unknownBatches, UnknownBatch{number, member.SigningKey})

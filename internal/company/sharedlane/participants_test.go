@@ -268,7 +268,8 @@ func TestSnapshotHoldsTheParticipants(t *testing.T) {
 	snapshot, err := sharedlane.NewSnapshotReader(bytes.NewReader(l.snapshots[0]))
 	require.NoError(t, err)
 	require.Len(t, snapshot.Position.Config.ListParticipants(), 3)
-	require.Equal(t, l.voter.GetPosition().Config.Participants.ListRows(), snapshot.Position.Config.Participants.ListRows())
+	require.Equal(t, l.voter.GetPosition().Config.Participants.ListRows(),
+		snapshot.Position.Config.Participants.ListRows())
 }
 
 // BenchmarkSlotWithAttachments executes slots that each have 8 attachments of one transaction.

@@ -1,11 +1,9 @@
 package sharedlane
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
@@ -83,48 +81,19 @@ func DecodeMetadata(data []byte) (*Position, error) {
 	return &position, nil
 }
 
-// participantSeparator precedes the participant rows that follow an encoded configuration, which has no line break.
-var participantSeparator = []byte{'\n'}
-
-// AppendConfig appends, as one byte string, the encoding of config and any participants. config may be nil.
+// AppendConfig appends the length and the encoding of config, which may be nil, with its participants.
 func AppendConfig(buffer []byte, config *consortium.Config) []byte {
-	if config == nil || config.Participants == nil {
-		return appendConfigAndRows(buffer, config, nil)
+	if config == nil {
+		return codec.AppendBytes(buffer, nil)
 	}
-	return appendConfigAndRows(buffer, config, config.Participants.Encode())
-}
-
-func appendConfigAndRows(buffer []byte, config *consortium.Config, encodedRows []byte) []byte {
-	var data []byte
-	if config != nil {
-		data = config.Encode()
-	}
-	if encodedRows != nil {
-		data = slices.Concat(data, participantSeparator, encodedRows)
-	}
-	return codec.AppendBytes(buffer, data)
+	return codec.AppendBytes(buffer, config.EncodeWithParticipants())
 }
 
 // ReadConfig reads what AppendConfig wrote.
 func ReadConfig(reader *codec.Reader) *consortium.Config {
-	config, rows := readConfigAndRows(reader)
-	if config != nil {
-		config.Participants = config.Participants.Update(rows)
-	}
-	return config
-}
-
-func readConfigAndRows(reader *codec.Reader) (config *consortium.Config, rows []consortium.Participant) {
-	encodedConfig, encodedRows, hasRows := bytes.Cut(reader.ReadBytes(), participantSeparator)
-	var err error
-	if len(encodedConfig) > 0 {
-		config, err = consortium.ParseConfig(encodedConfig)
-	}
-	if hasRows && err == nil {
-		rows, err = consortium.ParseParticipants(encodedRows)
-	}
+	config, err := consortium.ParseConfigWithParticipants(reader.ReadBytes())
 	if err != nil {
 		reader.Fail("%v", err)
 	}
-	return config, rows
+	return config
 }

@@ -65,11 +65,7 @@ type Result struct {
 // AppendSummary appends the fields of summary in order.
 func AppendSummary(buffer []byte, summary *Summary) []byte {
 	buffer = codec.AppendInt(ledger.AppendCheckpoint(buffer, summary.Checkpoint), summary.Time)
-	var encodedRows []byte
-	if len(summary.ChangedParticipants) > 0 {
-		encodedRows = consortium.EncodeParticipants(summary.ChangedParticipants)
-	}
-	buffer = appendConfigAndRows(buffer, summary.NextConfig, encodedRows)
+	buffer = codec.AppendBytes(buffer, consortium.EncodeConfigAndRows(summary.NextConfig, summary.ChangedParticipants))
 	buffer = codec.AppendMap(buffer, summary.LastBatchNumbers, codec.AppendUint)
 	return codec.AppendList(buffer, summary.OwnBatches, appendOwnBatch)
 }
@@ -91,7 +87,11 @@ func appendOwnBatch(buffer []byte, batch OwnBatch) []byte {
 // ReadSummary reads what AppendSummary wrote.
 func ReadSummary(reader *codec.Reader) *Summary {
 	summary := &Summary{Checkpoint: ledger.ReadCheckpoint(reader), Time: reader.ReadInt()}
-	summary.NextConfig, summary.ChangedParticipants = readConfigAndRows(reader)
+	var err error
+	summary.NextConfig, summary.ChangedParticipants, err = consortium.ParseConfigAndRows(reader.ReadBytes())
+	if err != nil {
+		reader.Fail("%v", err)
+	}
 	summary.LastBatchNumbers = codec.ReadMap(reader, (*codec.Reader).ReadUint)
 	summary.OwnBatches = codec.ReadList(reader, ledger.MaxBlockBatchCount, readOwnBatch)
 	return summary

@@ -134,7 +134,7 @@ func (a *AbandonedStates) loadState(id consortium.ID, index uint64) error {
 	if err := reader.Finish(); err != nil || len(entry.Config) == 0 && state.keyring != nil {
 		return err
 	}
-	config, err := consortium.ParseConfig(entry.Config)
+	config, err := consortium.ParseConfigWithParticipants(entry.Config)
 	if err == nil {
 		state.keyring, err = consortium.NewKeyring(id, config)
 	}

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"crypto/rand"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -27,12 +27,12 @@ const (
 // that before it declares itself ready for a new encryption key, so no such lease outlasts the old key.
 const KeyLease = 2 * time.Second
 
-// Sealer encrypts the details that one node sends. Its keys are only in memory, and it replaces them in each epoch.
-// The zero value is ready, and it is safe for concurrent use.
+// Sealer encrypts the details that one node sends. Its keys are only in memory, and it replaces them in each epoch,
+// and when the participant row of a reader changes. The zero value is ready, and it is safe for concurrent use.
 type Sealer struct {
 	mutex sync.Mutex
 	epoch uint64
-	// groups is indexed by the sorted names of the readers, joined with spaces.
+	// groups is indexed by the result of appendGroupName.
 	groups map[string]*sendingGroup
 }
 
@@ -64,13 +64,13 @@ func (s *Sealer) StartRequest(keyring *consortium.Keyring, company string, share
 func (r *Request) getGroup(readers []string) (*sendingGroup, error) {
 	slices.Sort(readers)
 	readers = slices.Compact(readers)
-	name, sealer := strings.Join(readers, " "), r.sealer
+	name, sealer := appendGroupName(make([]byte, 0, 128), r.config, readers), r.sealer
 	sealer.mutex.Lock()
 	defer sealer.mutex.Unlock()
 	if sealer.groups == nil || sealer.epoch != r.config.Epoch || len(sealer.groups) == maxGroupCount {
 		sealer.groups, sealer.epoch = map[string]*sendingGroup{}, r.config.Epoch
 	}
-	if group := sealer.groups[name]; group != nil {
+	if group := sealer.groups[string(name)]; group != nil {
 		return group, nil
 	}
 	group := &sendingGroup{}
@@ -80,8 +80,20 @@ func (r *Request) getGroup(readers []string) (*sendingGroup, error) {
 		return nil, err
 	}
 	group.grant = grant
-	sealer.groups[strings.Clone(name)] = group
+	sealer.groups[string(name)] = group
 	return group, nil
+}
+
+// appendGroupName appends the name of each of readers, with the version of its participant row or 0.
+func appendGroupName(buffer []byte, config *consortium.Config, readers []string) []byte {
+	for _, reader := range readers {
+		var version uint64
+		if row := config.Participants.Find(reader); row != nil {
+			version = row.Version
+		}
+		buffer = codec.AppendUint(codec.AppendString(buffer, reader), version)
+	}
+	return buffer
 }
 
 // AppendSealed appends the payload of operation, which is the request's transaction at offset, with its details

@@ -251,7 +251,7 @@ func (r *runner) updateSource(
 				put = &nerovav1.Put{Key: key, Value: encodeJSON(updated), ExpectedVersion: &record.Version}
 			}
 			for code, member := range r.flags.Parties {
-				if put != nil && stored.Parties[code] != member && source.Clock.Config.FindMember(strings.ToLower(member)) < 0 {
+				if put != nil && stored.Parties[code] != member && !source.Clock.Config.IsActiveMember(strings.ToLower(member)) {
 					err = fmt.Errorf("the party %.40s is %.40q, which is no member", code, member)
 				}
 			}

@@ -103,7 +103,7 @@ func (p *Preparer) hasStableReaders() (isStable bool) {
 		isImminent := func(proposal governance.Proposal) bool {
 			return len(proposal.Approvers) > config.FaultCount && proposal.Change.ChangesReaders(config)
 		}
-		isStable = !slices.ContainsFunc(proposals, isImminent) && query.GetProgress().Keyring.Config.Epoch == config.Epoch
+		isStable = !slices.ContainsFunc(proposals, isImminent) && query.GetProgress().Keyring.Config == config
 		return err
 	})
 	return isStable && err == nil

@@ -25,16 +25,23 @@ func concernsEntry(operation *custody.Operation) bool {
 
 // hasUnnamedReaders reports whether the container can add a reader to those that operation names.
 func hasUnnamedReaders(operation *custody.Operation, config *consortium.Config) bool {
-	isUnnamed := func(member consortium.Member) bool { return !slices.Contains(operation.Readers, member.Name) }
-	return operation.Company == "" && operation.Kind != custody.KindRegister && needsSealing(operation) &&
-		!isDisclosedAfterCommit(operation, config) && slices.ContainsFunc(config.Members, isUnnamed)
+	if operation.Company != "" || operation.Kind == custody.KindRegister || !needsSealing(operation) ||
+		isDisclosedAfterCommit(operation, config) {
+		return false
+	}
+	for member := range config.VisitActiveMembers {
+		if !slices.Contains(operation.Readers, member.Name) {
+			return true
+		}
+	}
+	return false
 }
 
-// namesNonVoter reports whether operation names a company that is no voting member of config. Governance can add such a
-// company or replace its key without readiness statements, so no lease covers it.
-func namesNonVoter(operation *custody.Operation, config *consortium.Config) bool {
-	isNonVoter := func(name string) bool { return name != "" && config.GetMember(name) == nil }
-	return isNonVoter(operation.Company) || slices.ContainsFunc(operation.Readers, isNonVoter)
+// namesInactiveCompany reports whether operation names a company that is no active member of config. Governance can add
+// such a company or replace its key without readiness statements, so no lease covers it.
+func namesInactiveCompany(operation *custody.Operation, config *consortium.Config) bool {
+	isInactive := func(name string) bool { return name != "" && !config.IsActiveMember(name) }
+	return isInactive(operation.Company) || slices.ContainsFunc(operation.Readers, isInactive)
 }
 
 // addsPrefixOwner reports whether the owner of the container's prefix reads operation, which sender sends, for that
@@ -52,7 +59,8 @@ func (p *Preparer) addContractChecks(operation *custody.Operation, config *conso
 		return
 	}
 	operation.OmitsPrefixOwner = operation.Visibility == custody.VisibilityInvolved && operation.Company != "" &&
-		readerCount < len(config.Members) && !operation.HasThirdPartyOwner(config, p.Opener.Company)
+		(readerCount < len(config.Members) || config.Participants != nil) &&
+		!operation.HasThirdPartyOwner(config, p.Opener.Company)
 	operation.DisclosesToInvolved = operation.Visibility == custody.VisibilityInvolved &&
 		isDisclosedAfterCommit(operation, config)
 }

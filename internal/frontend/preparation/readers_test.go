@@ -14,7 +14,7 @@ func TestLeaseCoversOnlyTheKeysOfVotingMembers(t *testing.T) {
 		Members: []consortium.Member{{Name: "voting"}}, NonVotingMembers: []consortium.Member{{Name: "joining"}},
 	}
 	for name, expected := range map[string]bool{"voting": false, "joining": true, "unknown": true} {
-		require.Equal(t, expected, namesNonVoter(&custody.Operation{Company: name}, config), name)
-		require.Equal(t, expected, namesNonVoter(&custody.Operation{Readers: []string{name}}, config), name)
+		require.Equal(t, expected, namesInactiveCompany(&custody.Operation{Company: name}, config), name)
+		require.Equal(t, expected, namesInactiveCompany(&custody.Operation{Readers: []string{name}}, config), name)
 	}
 }

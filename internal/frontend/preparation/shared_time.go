@@ -23,7 +23,7 @@ func (l *clockLead) hasElapsed(now time.Time) bool {
 }
 
 // WaitForSharedTime returns once the node has every entry with a commit time before unixMilli, which has passed. A
-// company that does not vote cannot advance the shared time, and does not wait. Nor does a node whose clock has
+// company that cannot write cannot advance the shared time, and does not wait. Nor does a node whose clock has
 // proved to be ahead. timeout counts from getWaitStart.
 func (p *Preparer) WaitForSharedTime(ctx context.Context, unixMilli int64, timeout time.Duration) error {
 	if !p.confirmations.clockLead.Load().hasElapsed(time.Now()) {
@@ -33,7 +33,7 @@ func (p *Preparer) WaitForSharedTime(ctx context.Context, unixMilli int64, timeo
 	defer cancel()
 	for range maxTimeConfirmationCount {
 		progress := p.Service.GetProgress()
-		if progress.GetPresentSharedTime() >= unixMilli || progress.Keyring.Config.FindMember(progress.Company) < 0 {
+		if progress.GetPresentSharedTime() >= unixMilli || !progress.Keyring.Config.IsActiveMember(progress.Company) {
 			return nil
 		}
 		if err := p.ConfirmState(ctx, time.Now()); err != nil {

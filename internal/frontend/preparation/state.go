@@ -50,7 +50,7 @@ func (p *Preparer) findRequirements(requestID string, items []item, now time.Tim
 		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation, config)
 		if needsSealing(operation) {
 			hasDetails = true
-			found.needsPresentKeys = found.needsPresentKeys || namesNonVoter(operation, config) ||
+			found.needsPresentKeys = found.needsPresentKeys || namesInactiveCompany(operation, config) ||
 				addsPrefixOwner(operation, p.Opener.Company, config)
 		}
 	}

@@ -31,6 +31,11 @@ func (a *ledgerAPI) GetConfiguration(
 		if config.Epoch < keyring.Config.Epoch {
 			return response, nil
 		}
+		for _, row := range config.Participants.ListRows() {
+			response.Participants = append(response.Participants, &nerovav1.Participant{
+				Name: row.Name, Status: string(row.Status), Version: row.Version, Config: row.EncodeMember(),
+			})
+		}
 		progress := query.GetProgress()
 		response.SharedTime = newTimestamp(progress.GetPresentSharedTime())
 		proposals, err := governance.ListProposals(query.GetScan(governance.Name), config.Epoch)
@@ -46,7 +51,7 @@ func describeProposal(proposal *governance.Proposal, current *consortium.Config)
 		ProposalId: proposal.ID.String(), Position: formatSharedPosition(current, proposal.Index),
 		Proposer:  proposal.Proposer,
 		Approvers: proposal.Approvers, Change: describeChange(&proposal.Change),
-		AwaitsReadiness: proposal.ApprovalIndex != 0,
+		AwaitsReadiness: proposal.ApprovalIndex != 0, Superseded: proposal.Change.CheckRowVersions(current) != nil,
 	}
 	if described.AwaitsReadiness {
 		described.UnreadyCompanies = proposal.ListUnreadyMembers(current)

@@ -177,7 +177,7 @@ func appendGovernance(buffer []byte, kind governance.Kind, arguments *nerovav1.G
 // because what crypto/x509 accepts depends on the Go release.
 func checkAuthorities(change *governance.Change) error {
 	updates := slices.Clone(change.Update)
-	for _, member := range slices.Concat(change.Add, change.AddNonVoting) {
+	for _, member := range slices.Concat(change.Add, change.AddNonVoting, change.AddParticipants) {
 		updates = append(updates, governance.Update{Name: member.Name, CACertificates: member.CACertificates})
 	}
 	for _, update := range updates {

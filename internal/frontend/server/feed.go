@@ -24,7 +24,7 @@ func (s *Server) HandleFeed(waitForProposedBlocks func(context.Context) error) {
 	s.httpRoutes.Handle(dcsa.PathPrefix, s.authenticateRequest(limitMemory(checkParameters(handler))))
 }
 
-// waitForSharedTime implements dcsa.WaitFunc, and writes nothing. A company that does not vote does not wait.
+// waitForSharedTime implements dcsa.WaitFunc, and writes nothing. A company that cannot write does not wait.
 func (a *ledgerAPI) waitForSharedTime(
 	ctx context.Context, unixMilli int64, waitForProposedBlocks func(context.Context) error,
 ) error {
@@ -35,7 +35,7 @@ func (a *ledgerAPI) waitForSharedTime(
 		return convertError(err)
 	}
 	isReached := func(progress *replica.Progress) bool {
-		return progress.GetPresentSharedTime() >= unixMilli || progress.Keyring.Config.FindMember(progress.Company) < 0
+		return progress.GetPresentSharedTime() >= unixMilli || !progress.Keyring.Config.IsActiveMember(progress.Company)
 	}
 	if isReached(a.service.GetProgress()) {
 		return nil

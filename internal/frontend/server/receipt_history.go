@@ -61,10 +61,10 @@ type historyProver struct {
 func (a *ledgerAPI) getHistoryReceipt(
 	ctx context.Context, request *nerovav1.GetReceiptRequest,
 ) (*nerovav1.Receipt, error) {
-	isVoter := a.service.GetProgress().Keyring.Config.FindMember(a.options.Company) >= 0
+	isActive := a.service.GetProgress().Keyring.Config.IsActiveMember(a.options.Company)
 	history := historyProver{
 		api: a, container: request.Container, startTime: time.Now(),
-		canWrite: isVoter && getCredential(ctx).checkLevel(token.LevelWrite) == nil,
+		canWrite: isActive && getCredential(ctx).checkLevel(token.LevelWrite) == nil,
 	}
 	timeout := commitmentTimeout
 	if !history.canWrite {
@@ -84,7 +84,7 @@ func (a *ledgerAPI) getHistoryReceipt(
 				return nil, convertError(err)
 			}
 		}
-		if history.canWrite || isVoter && a.options.ReservePointRequest(attest.IdlePointInterval) {
+		if history.canWrite || isActive && a.options.ReservePointRequest(attest.IdlePointInterval) {
 			a.pointRequests.request(a.lifetime, a.preparer)
 		}
 		select {

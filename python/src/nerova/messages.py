@@ -860,6 +860,20 @@ class Proposal:
     awaits_readiness: bool = False
     # The voting members of the next epoch whose readiness statement it then lacks.
     unready_companies: list[str] = dataclasses.field(default_factory=list)
+    # Set if a participant that it names has changed since. It can then only be withdrawn.
+    superseded: bool = False
+
+
+# Participant is the row of a member that writes without a vote, from rule version 4 on.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class Participant:
+    name: str = ""
+    # "active", "removed" or "promoted".
+    status: str = ""
+    # What the row_versions of a change that names the company must hold.
+    version: int = 0
+    # Its keys and terms, in the format of a member of the genesis file.
+    config: Document = b""
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
@@ -874,6 +888,8 @@ class Configuration:
     required_approval_count: int = 0
     # The commit time of the last slot, if the epoch is the current one.
     shared_time: datetime | None = None
+    # Each company that is or was a participant, if the epoch is the current one.
+    participants: list[Participant] = dataclasses.field(default_factory=list)
 
 
 # Evidence is a recorded proof that a company signed two conflicting messages.

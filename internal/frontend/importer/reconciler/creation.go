@@ -226,7 +226,7 @@ func (t *task) chooseLoadOperation(arguments *nerovav1.CustodyOperation) custody
 
 // findOperator returns the member that the move names as the container's operator, or "".
 func (t *task) findOperator() string {
-	if code := strings.ToLower(t.OperatorCode); t.Operator == "" && t.Config.FindMember(code) >= 0 {
+	if code := strings.ToLower(t.OperatorCode); t.Operator == "" && t.Config.IsActiveMember(code) {
 		return code
 	}
 	return t.Operator
