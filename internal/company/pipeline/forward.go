@@ -11,7 +11,7 @@ import (
 
 // A message between the pipelines of a company starts with one of these bytes.
 const (
-	// messageRequests is followed by the uvarint ID and the records of a service.Message.
+	// messageRequests is followed by the uvarint ID, MayJoin, the fingerprints and the records of a service.Message.
 	messageRequests byte = iota + 1
 	// messageCertified is followed by the uvarint argument of AnnounceCertificate.
 	messageCertified
@@ -19,13 +19,15 @@ const (
 	messageInquiry
 	// messageReceipt is followed by such a list and the uvarint log index of a service.Receipt.
 	messageReceipt
+	// messageOfferResponse is followed by the arguments of service.Core.HandleOfferResponse.
+	messageOfferResponse
 )
 
 // Receive takes a message of another node's Options.Send, and keeps it. It ignores a malformed one.
 func (p *Pipeline) Receive(from string, message []byte) {
 	switch reader := codec.NewReader(message); reader.ReadUint8() {
 	case messageRequests:
-		if requests := (service.Message{ID: reader.ReadUint(), Records: reader.ReadRest()}); reader.Err() == nil {
+		if requests := readRequests(reader); reader.Err() == nil {
 			p.options.Log.NotifyClientActivity(from)
 			p.service.HandleForwarded(from, requests.Records)
 			p.receiveRequests(from, requests)
@@ -38,6 +40,10 @@ func (p *Pipeline) Receive(from string, message []byte) {
 		receipt := service.Receipt{MessageIDs: readMessageIDs(reader), LogIndex: reader.ReadUint()}
 		if reader.Finish() == nil {
 			p.service.HandleReceipt(receipt)
+		}
+	case messageOfferResponse:
+		if id, isKnown := reader.ReadUint(), reader.ReadBool(); reader.Finish() == nil {
+			p.service.HandleOfferResponse(id, isKnown)
 		}
 	case messageCertified:
 		p.service.HandleCertified(reader.ReadUint())
@@ -58,11 +64,30 @@ func readMessageIDs(reader *codec.Reader) []uint64 {
 	return codec.ReadList(reader, reader.Len(), (*codec.Reader).ReadUint)
 }
 
+func encodeRequestsHeader(message service.Message) []byte {
+	header := codec.AppendBool(codec.AppendUint([]byte{messageRequests}, message.ID), message.MayJoin)
+	return codec.AppendList(header, message.Fingerprints, func(buffer []byte, fingerprint service.Fingerprint) []byte {
+		return append(codec.AppendString(buffer, string(fingerprint.Key)), fingerprint.Digest[:]...)
+	})
+}
+
+func readRequests(reader *codec.Reader) service.Message {
+	readFingerprint := func(reader *codec.Reader) service.Fingerprint {
+		fingerprint := service.Fingerprint{Key: replica.RequestKey(reader.ReadString())}
+		reader.ReadInto(fingerprint.Digest[:])
+		return fingerprint
+	}
+	return service.Message{
+		ID: reader.ReadUint(), MayJoin: reader.ReadBool(),
+		Fingerprints: codec.ReadList(reader, reader.Len(), readFingerprint), Records: reader.ReadRest(),
+	}
+}
+
 func (p *Pipeline) sendRequests(leader string, message service.Message) {
 	if leader == p.options.NodeName {
 		p.receiveRequests(leader, message)
 	} else {
-		p.options.Send(leader, codec.AppendUint([]byte{messageRequests}, message.ID), message.Records)
+		p.options.Send(leader, encodeRequestsHeader(message), message.Records)
 	}
 }
 
@@ -86,6 +111,13 @@ func (p *Pipeline) sendMessage(node string, message []byte) {
 
 // receiveRequests queues message on the leader, or refuses it.
 func (p *Pipeline) receiveRequests(from string, message service.Message) {
+	isJoined := p.largeRequests.joinMessage(message)
+	if message.IsOffer() {
+		p.sendMessage(from, codec.AppendBool(codec.AppendUint([]byte{messageOfferResponse}, message.ID), isJoined))
+	}
+	if isJoined || message.IsOffer() {
+		return
+	}
 	var isAdded bool
 	if replica.IsUnresolvedRecord(message.Records) {
 		isAdded = p.addUnresolvedRequests(message)

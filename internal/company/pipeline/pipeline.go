@@ -92,6 +92,8 @@ type Pipeline struct {
 	preparer   entryPreparer
 	unresolved unresolvedMessages
 
+	largeRequests largeRequests
+
 	// mutex serializes the calls of the replica, and guards the next fields. Nobody waits for a flush or a SharedTask
 	// while holding it.
 	mutex      sync.Mutex
@@ -136,6 +138,7 @@ func (p *Pipeline) HandleStatus(status companylog.Status) {
 		isLeader := status.Leader == p.options.NodeName
 		p.options.StopAgent()
 		p.intake.SetLeader(isLeader)
+		p.largeRequests.clearEntries()
 		if isLeader {
 			p.options.StartAgent(status.Term)
 		}

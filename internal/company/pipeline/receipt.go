@@ -14,12 +14,12 @@ import (
 func (p *Pipeline) answerInquiry(from string, ids []uint64) {
 	isReleased := make(map[uint64]bool, len(ids))
 	for _, id := range ids {
-		isReleased[id] = true
+		isReleased[p.largeRequests.getCarrier(id)] = true
 	}
 	markHeld := func(id uint64) { delete(isReleased, id) }
 	p.unresolved.visitMessages(markHeld)
 	p.intake.VisitHeldMessages(markHeld)
-	released := slices.DeleteFunc(ids, func(id uint64) bool { return !isReleased[id] })
+	released := slices.DeleteFunc(ids, func(id uint64) bool { return !isReleased[p.largeRequests.getCarrier(id)] })
 	if index, isKnown := p.options.Log.GetProposedIndex(); isKnown && len(released) > 0 {
 		p.sendReceipt(from, service.Receipt{MessageIDs: released, LogIndex: index})
 	}

@@ -113,7 +113,7 @@ func (c *Core) AbandonCalls() {
 func (c *Core) abandonCalls(isSelected func(*Call) bool) {
 	for _, call := range c.calls {
 		if !call.isAnswered && isSelected(call) {
-			if call.delivery != nil {
+			if call.delivery != nil && !call.delivery.isOffer {
 				call.delivery.isRetained = true
 				c.deliveries.abandoned[call.key] = call.sentRequest
 			}

@@ -62,7 +62,7 @@ func (s *Service) sendDeferralRecord(id deferralKey, record []byte) error {
 	started := table.startDelivery(s.getTime())
 	started.isRetained, table.deferrals[id] = true, started
 	s.unlockAndAnswer()
-	s.options.Send(leader, Message{started.messageID, record})
+	s.options.Send(leader, Message{ID: started.messageID, Records: record})
 	return nil
 }
 

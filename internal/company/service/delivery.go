@@ -35,6 +35,8 @@ type delivery struct {
 	callCount int
 	// isRetained keeps it without such a call, because deliveryTable.abandoned or deferrals refers to it.
 	isRetained bool
+	// isOffer reports that it stands for no copy, so that no other call may join it.
+	isOffer bool
 	// dropCount is the highest one among its calls.
 	dropCount  int
 	hasReceipt bool
@@ -73,7 +75,7 @@ func (t *deliveryTable) startDelivery(now time.Time) *delivery {
 func (c *Core) joinDelivery(call *Call) bool {
 	carrier := c.deliveries.abandoned[call.key]
 	for _, sibling := range c.callsByKey[call.key] {
-		if sibling.delivery != nil && sibling.digest == call.digest {
+		if sibling.delivery != nil && !sibling.delivery.isOffer && sibling.digest == call.digest {
 			carrier = sibling.sentRequest
 			break
 		}

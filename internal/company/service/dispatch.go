@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -23,7 +24,14 @@ type Message struct {
 	// ID is unique in the company.
 	ID      uint64
 	Records []byte
+	// Fingerprints names the large requests.
+	Fingerprints []Fingerprint
+	// MayJoin lets the leader drop the message, which has one request, if it has received that in this term.
+	MayJoin bool
 }
+
+// IsOffer reports whether the message omits its record. The leader responds through HandleOfferResponse.
+func (m Message) IsOffer() bool { return len(m.Records) == 0 }
 
 // Dispatch holds messages for Leader, which may be this node.
 type Dispatch struct {
@@ -40,13 +48,15 @@ type formingMessage struct {
 	isUnresolved bool
 	records      [][]byte
 	byteCount    int
+	fingerprints []Fingerprint
+	mayJoin      bool
 }
 
 // findMessage returns the last message of the kind of call if that has room for it, and otherwise nil.
 func (d Dispatch) findMessage(call *Call) *formingMessage {
 	for index := len(d.messages) - 1; index >= 0; index-- {
 		if message := &d.messages[index]; message.scope == call.scope && message.isUnresolved == call.needsSharedRows {
-			if message.byteCount+len(call.record) > maxMessageBytes {
+			if message.delivery.isOffer || message.byteCount+len(call.record) > maxMessageBytes {
 				return nil
 			}
 			return message
@@ -58,7 +68,11 @@ func (d Dispatch) findMessage(call *Call) *formingMessage {
 // EncodeMessages returns the messages in the order of sending. It does not access the Core.
 func (d Dispatch) EncodeMessages() (messages []Message) {
 	for _, message := range d.messages {
-		messages = append(messages, Message{message.delivery.messageID, d.joinRecords(message.records)})
+		encoded := Message{ID: message.delivery.messageID, Fingerprints: message.fingerprints, MayJoin: message.mayJoin}
+		if len(message.records) > 0 {
+			encoded.Records = d.joinRecords(message.records)
+		}
+		messages = append(messages, encoded)
 	}
 	return messages
 }
@@ -80,6 +94,8 @@ type dispatcher struct {
 	// queue is in the order of submission.
 	queue   []*Call
 	inquiry []uint64
+	// blockedCount is the length of the prefix of queue that waits for the response to an offer.
+	blockedCount int
 	// inFlightCount is the number of calls that have a delivery.
 	inFlightCount int
 	lastSendTime  time.Time
@@ -93,6 +109,9 @@ func (d *dispatcher) queueCall(call *Call) {
 
 // setDelivery takes nil once call is logged, answered or queued again.
 func (d *dispatcher) setDelivery(call *Call, next *delivery) {
+	if call.isOffered {
+		call.isOffered, call.isQueued, d.blockedCount = false, false, 0
+	}
 	if call.delivery != nil {
 		call.delivery.callCount--
 		d.inFlightCount--
@@ -109,7 +128,7 @@ func (c *Core) getDispatchTime() (dueTime time.Time, hasDispatch bool) {
 	if c.Leader != c.nodeName {
 		dueTime = dueTime.Add(min(time.Duration(c.dispatcher.inFlightCount)*intervalPerCall, maxDispatchInterval))
 	}
-	return dueTime, c.Leader != "" && len(c.dispatcher.queue)+len(c.dispatcher.inquiry) > 0
+	return dueTime, c.Leader != "" && len(c.dispatcher.queue)+len(c.dispatcher.inquiry) > c.dispatcher.blockedCount
 }
 
 // TakeDispatch returns the queued records if they are due. The driver sends dispatches in the order that it
@@ -119,35 +138,70 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 		return Dispatch{}, false
 	}
 	dispatch.Leader, dispatch.isRemote = c.Leader, c.Leader != c.nodeName
-	for _, call := range c.dispatcher.queue {
-		call.isQueued = false
-		if call.isAnswered || call.isRepeated && c.joinDelivery(call) {
-			continue
+	d := &c.dispatcher
+	var isBlocked [contract.Shared + 1]bool
+	d.queue = slices.DeleteFunc(d.queue, func(call *Call) bool {
+		switch {
+		case call.isOffered:
+		case !call.isQueued || call.isAnswered || call.isRepeated && c.joinDelivery(call):
+			call.isQueued = false
+		case call.needsOffer && call.dropCount == 0 && dispatch.isRemote:
+			c.addOffer(now, &dispatch, call)
+		case !isBlocked[call.scope]:
+			c.addRecord(now, &dispatch, call)
 		}
-		message := dispatch.findMessage(call)
-		if message == nil {
-			dispatch.messages = append(dispatch.messages, formingMessage{
-				delivery: c.deliveries.startDelivery(now), scope: call.scope, isUnresolved: call.needsSharedRows,
-			})
-			message = &dispatch.messages[len(dispatch.messages)-1]
-		}
-		message.records, message.byteCount = append(message.records, call.record), message.byteCount+len(call.record)
-		c.dispatcher.setDelivery(call, message.delivery)
-		call.copyCount++
-	}
-	dispatch.Inquiry, c.dispatcher.inquiry = c.dispatcher.inquiry, nil
-	clear(c.dispatcher.queue)
-	c.dispatcher.queue, c.dispatcher.lastSendTime = c.dispatcher.queue[:0], now
+		isBlocked[call.scope] = isBlocked[call.scope] || call.isQueued
+		return !call.isQueued
+	})
+	dispatch.Inquiry, d.inquiry = d.inquiry, nil
+	d.blockedCount, d.lastSendTime = len(d.queue), now
 	return dispatch, true
+}
+
+func (c *Core) startMessage(now time.Time, dispatch *Dispatch, call *Call) *formingMessage {
+	dispatch.messages = append(dispatch.messages, formingMessage{
+		delivery: c.deliveries.startDelivery(now), scope: call.scope, isUnresolved: call.needsSharedRows,
+	})
+	return &dispatch.messages[len(dispatch.messages)-1]
+}
+
+func (c *Core) addOffer(now time.Time, dispatch *Dispatch, call *Call) {
+	message := c.startMessage(now, dispatch, call)
+	c.assignCall(message, call)
+	message.delivery.isOffer, call.isOffered = true, true
+}
+
+func (c *Core) addRecord(now time.Time, dispatch *Dispatch, call *Call) {
+	message := dispatch.findMessage(call)
+	if message == nil {
+		message = c.startMessage(now, dispatch, call)
+	}
+	c.assignCall(message, call)
+	message.records, message.byteCount = append(message.records, call.record), message.byteCount+len(call.record)
+	call.isQueued = false
+}
+
+func (c *Core) assignCall(message *formingMessage, call *Call) {
+	message.mayJoin = len(message.records) == 0 && call.hasFingerprint() && call.dropCount == 0
+	if call.hasFingerprint() {
+		message.fingerprints = append(message.fingerprints, Fingerprint{call.key, call.digest})
+	}
+	c.dispatcher.setDelivery(call, message.delivery)
+	call.copyCount++
 }
 
 // resendCalls adds the selected calls to the queue, which keeps the order of submission.
 func (c *Core) resendCalls(isSelected func(*Call) bool) {
-	clear(c.dispatcher.queue)
-	c.dispatcher.queue = c.dispatcher.queue[:0]
+	d := &c.dispatcher
+	clear(d.queue)
+	d.queue, d.blockedCount = d.queue[:0], 0
 	for _, call := range c.calls {
-		if !call.isAnswered && (call.isQueued || isSelected(call)) {
-			c.dispatcher.queueCall(call)
+		switch {
+		case call.isAnswered:
+		case isSelected(call):
+			d.queueCall(call)
+		case call.isQueued:
+			d.queue = append(d.queue, call)
 		}
 	}
 }

@@ -84,6 +84,8 @@ type Call struct {
 	event replica.RequestEvent
 	// isQueued reports that the call waits for the next Dispatch.
 	isQueued bool
+	// needsOffer makes an offer precede the record. isOffered holds while the call waits for the response.
+	needsOffer, isOffered bool
 	// isRepeated reports that the node awaited the request id when the call was submitted.
 	isRepeated bool
 	isAnswered bool

@@ -22,7 +22,7 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 	if err != nil {
 		return err
 	}
-	call.Done = done
+	call.Done, call.needsOffer = done, call.hasFingerprint() && call.mayBeRetry(s.options.Scheduler.GetWallTime())
 	if request.NeedsFinalRefusal {
 		s.finalizeLateRefusal(call, timeout)
 	}

@@ -63,6 +63,9 @@ func (c *Core) HandleStatus(now time.Time, status companylog.Status) {
 // HandleConnected reports a new connection to the node called peer. The previous one may have lost messages.
 func (c *Core) HandleConnected(peer string) {
 	if peer == c.Leader {
+		for _, call := range c.calls {
+			call.needsOffer = call.hasFingerprint()
+		}
 		c.restartDeliveries(false)
 	}
 }
