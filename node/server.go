@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
@@ -47,6 +48,8 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		GetCommittedTable: n.committer.GetTable, ReservePointRequest: n.committer.ReservePointRequest,
 		ListSigningKeys: n.listPublicSigningKeys,
 		Genesis:         n.Genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
+		ContainerIndexDirectory: filepath.Join(n.Config.DataDirectory, "container-index"),
+		ContainerIndexBytes:     int64(n.Config.Storage.GetContainerIndexMemory()),
 	})
 	if err != nil {
 		return err

@@ -251,6 +251,3 @@ func (p *Projection) addDisclosedRecords(reporter *Record) {
 		}
 	}
 }
-
-// ListDisclosedRecords returns the records of the earlier events whose EventDisclosedBy is index.
-func (p *Projection) ListDisclosedRecords(index uint64) []*Record { return p.disclosures[index] }

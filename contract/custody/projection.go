@@ -330,6 +330,3 @@ func (p *Projection) withdraw(record *Record, state State, cause *Record) {
 	record.setState(state, cause)
 	p.withdrawals[cause.Index] = append(p.withdrawals[cause.Index], record)
 }
-
-// ListWithdrawnRecords returns the records that the retraction, reversal or annulment at index has withdrawn.
-func (p *Projection) ListWithdrawnRecords(index uint64) []*Record { return p.withdrawals[index] }

@@ -50,6 +50,30 @@ func (l *loader) getMemberName(id consortium.MemberID) string {
 	return string(value[min(1, len(value)):])
 }
 
+// memberNameCache is a state that keeps the rows of the members' names, which never change.
+type memberNameCache struct {
+	contract.Reader
+	rows map[string][]byte
+}
+
+// CacheMemberNames returns state for many calls of GetContainer, each of which reads two names.
+func CacheMemberNames(state contract.Reader) contract.Reader {
+	return &memberNameCache{state, map[string][]byte{}}
+}
+
+func (c *memberNameCache) Get(key []byte) (value []byte, found bool) {
+	if key[0] != memberPrefix[0] {
+		return c.Reader.Get(key)
+	}
+	if value, found = c.rows[string(key)]; found {
+		return value, true
+	}
+	if value, found = c.Reader.Get(key); found {
+		c.rows[string(key)] = value
+	}
+	return value, found
+}
+
 // DescribeUnknown explains that the normalised identifier number is not
 // registered, and names the expected check digit if it is wrong.
 func DescribeUnknown(number string) string {

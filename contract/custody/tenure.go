@@ -139,9 +139,9 @@ func (p *Projection) findSeparateRequest(transfer *Record) *Record {
 }
 
 // findLatestMove returns the latest move at unixMilli. As in the container table, movements are compared by the
-// second, and then by their order in the chain.
-func (p *Projection) findLatestMove(t *tenure, unixMilli int64) *Record {
-	latest, latestSecond := t.holderChange, uint32(0)
+// second, and then by their order in the chain. A further movement would replace it from latestSecond on.
+func (p *Projection) findLatestMove(t *tenure, unixMilli int64) (latest *Record, latestSecond uint32) {
+	latest = t.holderChange
 	// The receiver's own event follows the giver's, in whichever order they were reported, unless their times differ.
 	if request := p.findSeparateRequest(latest); request != nil {
 		switch requestTime := request.GetEffectiveTime(); {
@@ -157,14 +157,15 @@ func (p *Projection) findLatestMove(t *tenure, unixMilli int64) *Record {
 			latest, latestSecond = movement, convertToSecond(eventTime)
 		}
 	}
-	return latest
+	return latest, latestSecond
 }
 
 // FindCustody returns who had the container at the event time unixMilli. found is false before the first tenure.
 func (p *Projection) FindCustody(unixMilli int64) (custody Custody, found bool) {
 	for _, current := range slices.Backward(p.tenures) {
 		if current.start <= unixMilli {
-			holderChange, move := current.holderChange, p.findLatestMove(&current, unixMilli)
+			holderChange := current.holderChange
+			move, _ := p.findLatestMove(&current, unixMilli)
 			return Custody{holderChange.Output.Holder, move.OutsideParty, holderChange, move, p, unixMilli}, true
 		}
 	}

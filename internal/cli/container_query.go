@@ -116,31 +116,6 @@ func newContainerHolderCommand(flags *globalFlags) *cobra.Command {
 	return command
 }
 
-func newContainerListCommand(flags *globalFlags) *cobra.Command {
-	var paging pagingFlags
-	var request nerovav1.ListContainersRequest
-	var isAll bool
-	command := newReadCommand(flags, &cobra.Command{
-		Use: "list", Short: "List the containers that a company holds, or those under a customs hold", Args: cobra.NoArgs,
-	}, func(ctx context.Context, call *clientCall, _ []string) (err error) {
-		var emptyNotice string
-		if request.Holder == "" && !isAll && !request.OnHold {
-			request.Holder, err = call.getCompany(ctx)
-			emptyNotice = request.Holder + " holds no container; --all lists those of every company."
-		}
-		if err != nil {
-			return err
-		}
-		return printContainers(ctx, call, &paging, &request, emptyNotice)
-	})
-	command.Flags().StringVar(&request.Holder, "holder", "",
-		"the `COMPANY` (default: this company, or with --on-hold every company)")
-	command.Flags().BoolVar(&isAll, "all", false, "list every company's containers")
-	command.Flags().BoolVar(&request.OnHold, "on-hold", false, "list only the containers under a customs hold")
-	command.MarkFlagsMutuallyExclusive("holder", "all")
-	return paging.register(command)
-}
-
 func newContainerOffersCommand(flags *globalFlags) *cobra.Command {
 	command := &cobra.Command{Use: "offers", Short: "List the offers that await this company"}
 	return newAwaitingListCommand(flags, command, func(company string) *nerovav1.ListContainersRequest {
@@ -159,17 +134,17 @@ func newContainerRequestsCommand(flags *globalFlags) *cobra.Command {
 func newAwaitingListCommand(
 	flags *globalFlags, command *cobra.Command, newRequest func(company string) *nerovav1.ListContainersRequest,
 ) *cobra.Command {
-	var paging pagingFlags
+	var listing containerListFlags
 	command.Args = cobra.NoArgs
 	command = newReadCommand(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
 		company, err := call.getCompany(ctx)
 		if err != nil {
 			return err
 		}
-		return printContainers(ctx, call, &paging, newRequest(company),
+		return listing.printContainers(ctx, call, newRequest(company),
 			fmt.Sprintf("No %s await %s. Those that it has sent are not listed.", command.Name(), company))
 	})
-	return paging.register(command)
+	return listing.register(command)
 }
 
 // getCompany returns the company's name. It prefers the profile's, because a token may lack read_status.
@@ -179,35 +154,6 @@ func (c *clientCall) getCompany(ctx context.Context) (string, error) {
 	}
 	status, err := c.GetStatus(ctx)
 	return status.GetCompany(), err
-}
-
-// printContainers writes emptyNotice, which names an implicit filter, to standard error if the table is empty.
-func printContainers(
-	ctx context.Context, call *clientCall, paging *pagingFlags, request *nerovav1.ListContainersRequest,
-	emptyNotice string,
-) error {
-	request.MinimumPosition, request.Linearizable = call.minimumPosition, !call.isLocal
-	readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Container, string, error) {
-		request.PageSize, request.PageToken = pageSize, pageToken
-		page, err := call.ListContainers(ctx, request)
-		return page.GetContainers(), page.GetNextPageToken(), err
-	}
-	containers, pageToken, err := collectPages(paging, readPage)
-	if err != nil {
-		return err
-	}
-	response := &nerovav1.ListContainersResponse{Containers: containers, NextPageToken: pageToken}
-	return call.printMessage(response, func(output io.Writer) {
-		fmt.Fprintln(output, "CONTAINER\tHOLDER\tVERSION\tNOTES")
-		for _, container := range containers {
-			notes := strings.Join(listContainerNotes(container), "; ")
-			fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", container.Container, container.Holder, container.Version, notes)
-		}
-		if len(containers) == 0 && emptyNotice != "" && !call.command.Flags().Changed("page-token") {
-			call.command.PrintErrln(emptyNotice)
-		}
-		printNextPage(output, pageToken)
-	})
 }
 
 func newContainerCorrectionsCommand(flags *globalFlags) *cobra.Command {

@@ -20,6 +20,22 @@ type viewFlags struct {
 	viewName   string
 	after      string
 	includeAll bool
+	changeFilterFlags
+}
+
+// changeFilterFlags holds the filters of the view events.
+type changeFilterFlags struct {
+	actions                 []string
+	container, party, owner string
+}
+
+func (f *changeFilterFlags) register(command *cobra.Command) {
+	set := command.Flags()
+	set.StringSliceVar(&f.actions, "action", nil, "events: only the changes by these `ACTIONS`, such as held,released")
+	set.StringVar(&f.container, "container", "", "events: only those of the container with this `ID`")
+	set.StringVar(&f.party, "party", "", "events: only those whose sender, holder or other party is this `COMPANY`")
+	set.StringVar(&f.owner, "owner", "", "events: only those of the containers that this `COMPANY` owns")
+	refuseEmptyFlags(command, "action", "container", "party", "owner")
 }
 
 func (f *viewFlags) register(command *cobra.Command) *cobra.Command {
@@ -32,10 +48,17 @@ func (f *viewFlags) register(command *cobra.Command) *cobra.Command {
 	return command
 }
 
+// registerWithEvents is register for a command that supports the view events too.
+func (f *viewFlags) registerWithEvents(command *cobra.Command) *cobra.Command {
+	f.changeFilterFlags.register(command)
+	f.register(command).Flag("view").Usage += "; or events: upserts and deletions of events, holds and containers"
+	return command
+}
+
 func (f *viewFlags) getView() (nerovav1.View, error) {
 	view := nerovav1.View(nerovav1.View_value[strings.ToUpper(f.viewName)])
 	if view == nerovav1.View_VIEW_UNSPECIFIED {
-		return view, fmt.Errorf("--view is %q, expected ledger, shared or private", f.viewName)
+		return view, fmt.Errorf("--view is %q, expected ledger, shared, private or events", f.viewName)
 	}
 	return view, nil
 }
@@ -85,6 +108,7 @@ func newEntryListCommand(flags *globalFlags) *cobra.Command {
 			}
 			page, err := call.ListEntries(ctx, &nerovav1.ListEntriesRequest{
 				View: view, After: selection.after, TransactionsOnly: !selection.includeAll, PageSize: limit,
+				Action: selection.actions, Container: selection.container, Party: selection.party, Owner: selection.owner,
 				MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
 			})
 			if err != nil {
@@ -100,7 +124,7 @@ func newEntryListCommand(flags *globalFlags) *cobra.Command {
 			})
 		})
 	command.Flags().Uint32Var(&limit, "limit", 100, "print at most this many, up to 10000")
-	return selection.register(command)
+	return selection.registerWithEvents(command)
 }
 
 // formatEntryLine returns an entry's position, time, origin, summary and any cursor, joined by separator.
@@ -116,6 +140,8 @@ func formatEntryLine(entry *nerovav1.Entry, separator string) string {
 	case entry.Transaction != nil:
 		summary = fmt.Sprintf("%s: %s %s", summarizeTransaction(entry.Transaction), entry.Result.Status,
 			summarizeResult(entry.Result))
+	case entry.Change != nil:
+		summary = summarizeRowChange(entry.Change)
 	case entry.Slot != nil:
 		summary = fmt.Sprintf("slot %d of epoch %d, batch count %d", entry.Slot.Number, entry.Slot.Epoch,
 			len(entry.Slot.Batches))
@@ -161,8 +187,11 @@ func newWatchCommand(flags *globalFlags) *cobra.Command {
 			after = end.Cursor
 		}
 		var line bytes.Buffer
-		for entry, err := range call.Watch(ctx,
-			&nerovav1.WatchRequest{View: view, After: after, TransactionsOnly: !selection.includeAll}) {
+		request := &nerovav1.WatchRequest{
+			View: view, After: after, TransactionsOnly: !selection.includeAll,
+			Action: selection.actions, Container: selection.container, Party: selection.party, Owner: selection.owner,
+		}
+		for entry, err := range call.Watch(ctx, request) {
 			if ctx.Err() != nil {
 				return nil // An interrupt is the normal end.
 			}
@@ -184,5 +213,5 @@ func newWatchCommand(flags *globalFlags) *cobra.Command {
 		return nil
 	})
 	command.Flags().IntVar(&limit, "limit", 0, "exit after this many entries (default: never)")
-	return selection.register(command)
+	return selection.registerWithEvents(command)
 }

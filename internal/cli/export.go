@@ -68,6 +68,9 @@ transaction in the column json. In the other columns, ' precedes what a spreadsh
 			if values.format != "" && values.format != "jsonl" && values.format != "csv" {
 				return fmt.Errorf("--format is %q, expected jsonl or csv", values.format)
 			}
+			if strings.EqualFold(values.selection.viewName, "events") {
+				return errors.New(`--view is "events", expected ledger, shared or private; "nerova watch" has that view`)
+			}
 			if values.outputFile == "" {
 				return values.export(ctx, call, command.OutOrStdout())
 			}

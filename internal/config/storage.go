@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	defaultDiskReserve ByteSize = 512 << 20
-	defaultLocalSize   ByteSize = 64 << 30
+	defaultDiskReserve          ByteSize = 512 << 20
+	defaultContainerIndexMemory ByteSize = 1 << 30
+	defaultLocalSize            ByteSize = 64 << 30
 
 	defaultBaseBackupInterval = 24 * time.Hour
 	defaultBackupRetention    = 7 * 24 * time.Hour
@@ -37,12 +38,19 @@ type Storage struct {
 	// of disk for each write until then. It is off because that first request waits for the whole chain to be read. Set
 	// it if no client reads histories (journal/bookings.md).
 	IndexHistoryOnDemand bool `toml:"index_history_on_demand,omitempty"`
+	// ContainerIndexMemory is the size above which the node keeps no index for lists of containers.
+	ContainerIndexMemory ByteSize `toml:"container_index_memory,omitempty"`
 	// DiskReserve is the free space below which the node refuses new writes.
 	DiskReserve ByteSize `toml:"disk_reserve,omitempty"`
 }
 
 // GetDiskReserve returns DiskReserve or its default.
 func (s Storage) GetDiskReserve() ByteSize { return cmp.Or(s.DiskReserve, defaultDiskReserve) }
+
+// GetContainerIndexMemory returns ContainerIndexMemory or its default.
+func (s Storage) GetContainerIndexMemory() ByteSize {
+	return cmp.Or(s.ContainerIndexMemory, defaultContainerIndexMemory)
+}
 
 func (s Storage) validate(checkField func(name string, err error)) {
 	if s.SegmentSize != 0 && (s.SegmentSize < minimumSegmentSize || s.SegmentSize > maximumSegmentSize) {
@@ -53,6 +61,9 @@ func (s Storage) validate(checkField func(name string, err error)) {
 	}
 	if s.IndexMemory < 0 {
 		checkField("storage.index_memory", fmt.Errorf("is %d, expected a positive size", s.IndexMemory))
+	}
+	if s.ContainerIndexMemory < 0 {
+		checkField("storage.container_index_memory", fmt.Errorf("is %d, expected a positive size", s.ContainerIndexMemory))
 	}
 	if s.DiskReserve < 0 {
 		checkField("storage.disk_reserve", fmt.Errorf("is %d, expected a positive size", s.DiskReserve))

@@ -476,7 +476,17 @@ type Container struct {
 	// The access to outside_party.
 	DetailsAccess DetailsAccess `protobuf:"varint,11,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
 	// The reports of receivers that await the holder's answer.
-	Requests      []*TransferRequest `protobuf:"bytes,12,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests []*TransferRequest `protobuf:"bytes,12,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Only ListContainers sets this and the next fields, which ContainerSummary describes.
+	Owner         *string                `protobuf:"bytes,13,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	State         *string                `protobuf:"bytes,14,opt,name=state,proto3,oneof" json:"state,omitempty"`
+	HeldSince     *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
+	Location      *string                `protobuf:"bytes,16,opt,name=location,proto3,oneof" json:"location,omitempty"`
+	Facility      *string                `protobuf:"bytes,17,opt,name=facility,proto3,oneof" json:"facility,omitempty"`
+	Vessel        *string                `protobuf:"bytes,18,opt,name=vessel,proto3,oneof" json:"vessel,omitempty"`
+	Voyage        *string                `protobuf:"bytes,19,opt,name=voyage,proto3,oneof" json:"voyage,omitempty"`
+	Load          *string                `protobuf:"bytes,20,opt,name=load,proto3,oneof" json:"load,omitempty"`
+	LastEvent     *LastEvent             `protobuf:"bytes,21,opt,name=last_event,json=lastEvent,proto3" json:"last_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +605,585 @@ func (x *Container) GetRequests() []*TransferRequest {
 	return nil
 }
 
+func (x *Container) GetOwner() string {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return ""
+}
+
+func (x *Container) GetState() string {
+	if x != nil && x.State != nil {
+		return *x.State
+	}
+	return ""
+}
+
+func (x *Container) GetHeldSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.HeldSince
+	}
+	return nil
+}
+
+func (x *Container) GetLocation() string {
+	if x != nil && x.Location != nil {
+		return *x.Location
+	}
+	return ""
+}
+
+func (x *Container) GetFacility() string {
+	if x != nil && x.Facility != nil {
+		return *x.Facility
+	}
+	return ""
+}
+
+func (x *Container) GetVessel() string {
+	if x != nil && x.Vessel != nil {
+		return *x.Vessel
+	}
+	return ""
+}
+
+func (x *Container) GetVoyage() string {
+	if x != nil && x.Voyage != nil {
+		return *x.Voyage
+	}
+	return ""
+}
+
+func (x *Container) GetLoad() string {
+	if x != nil && x.Load != nil {
+		return *x.Load
+	}
+	return ""
+}
+
+func (x *Container) GetLastEvent() *LastEvent {
+	if x != nil {
+		return x.LastEvent
+	}
+	return nil
+}
+
+// ContainerSummary says where a container is, after all corrections.
+type ContainerSummary struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The company that has reserved the container's prefix, or else the one that registered it.
+	Owner string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// "on-vessel" after a LOAD, "departed" after a GTOT or a PICK or with an outside party, and otherwise "in-yard".
+	// Empty, like held_since, if the history is too long or unavailable.
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// The event time at which the holder's custody began.
+	HeldSince *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
+	// This and the next six fields are those of last_event.
+	Location         string     `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
+	Facility         string     `protobuf:"bytes,6,opt,name=facility,proto3" json:"facility,omitempty"`
+	Vessel           string     `protobuf:"bytes,7,opt,name=vessel,proto3" json:"vessel,omitempty"`
+	Voyage           string     `protobuf:"bytes,8,opt,name=voyage,proto3" json:"voyage,omitempty"`
+	Load             string     `protobuf:"bytes,9,opt,name=load,proto3" json:"load,omitempty"`
+	WithOutsideParty bool       `protobuf:"varint,10,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
+	OutsideParty     string     `protobuf:"bytes,11,opt,name=outside_party,json=outsideParty,proto3" json:"outside_party,omitempty"`
+	LastEvent        *LastEvent `protobuf:"bytes,12,opt,name=last_event,json=lastEvent,proto3" json:"last_event,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ContainerSummary) Reset() {
+	*x = ContainerSummary{}
+	mi := &file_nerova_v1_custody_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContainerSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContainerSummary) ProtoMessage() {}
+
+func (x *ContainerSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_custody_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContainerSummary.ProtoReflect.Descriptor instead.
+func (*ContainerSummary) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ContainerSummary) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetHeldSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.HeldSince
+	}
+	return nil
+}
+
+func (x *ContainerSummary) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetFacility() string {
+	if x != nil {
+		return x.Facility
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetVessel() string {
+	if x != nil {
+		return x.Vessel
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetVoyage() string {
+	if x != nil {
+		return x.Voyage
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetLoad() string {
+	if x != nil {
+		return x.Load
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetWithOutsideParty() bool {
+	if x != nil {
+		return x.WithOutsideParty
+	}
+	return false
+}
+
+func (x *ContainerSummary) GetOutsideParty() string {
+	if x != nil {
+		return x.OutsideParty
+	}
+	return ""
+}
+
+func (x *ContainerSummary) GetLastEvent() *LastEvent {
+	if x != nil {
+		return x.LastEvent
+	}
+	return nil
+}
+
+// LastEvent is a container's latest registration, transfer or movement by event time.
+type LastEvent struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	EventType string                 `protobuf:"bytes,2,opt,name=event_type,json=eventType,proto3" json:"event_type,omitempty"`
+	// In RFC 3339 with its offset, or empty.
+	EventTime     string        `protobuf:"bytes,3,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"`
+	DetailsAccess DetailsAccess `protobuf:"varint,4,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastEvent) Reset() {
+	*x = LastEvent{}
+	mi := &file_nerova_v1_custody_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastEvent) ProtoMessage() {}
+
+func (x *LastEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_custody_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastEvent.ProtoReflect.Descriptor instead.
+func (*LastEvent) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LastEvent) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *LastEvent) GetEventType() string {
+	if x != nil {
+		return x.EventType
+	}
+	return ""
+}
+
+func (x *LastEvent) GetEventTime() string {
+	if x != nil {
+		return x.EventTime
+	}
+	return ""
+}
+
+func (x *LastEvent) GetDetailsAccess() DetailsAccess {
+	if x != nil {
+		return x.DetailsAccess
+	}
+	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
+}
+
+// Event is a registration, a transfer, a movement or a remark that stands, after all corrections.
+type Event struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The action of the entry at position. An accepted offer or request is an event if its event type is not that of
+	// its acceptance.
+	Action string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// The company that sent that entry.
+	Origin string `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The holder after that entry.
+	Holder     string                 `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	Giver      string                 `protobuf:"bytes,5,opt,name=giver,proto3" json:"giver,omitempty"`
+	Receiver   string                 `protobuf:"bytes,6,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	CommitTime *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	EventType  string                 `protobuf:"bytes,8,opt,name=event_type,json=eventType,proto3" json:"event_type,omitempty"`
+	// In RFC 3339 with its offset, or empty.
+	EventTime        string        `protobuf:"bytes,9,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"`
+	Location         string        `protobuf:"bytes,10,opt,name=location,proto3" json:"location,omitempty"`
+	Facility         string        `protobuf:"bytes,11,opt,name=facility,proto3" json:"facility,omitempty"`
+	Vessel           string        `protobuf:"bytes,12,opt,name=vessel,proto3" json:"vessel,omitempty"`
+	Voyage           string        `protobuf:"bytes,13,opt,name=voyage,proto3" json:"voyage,omitempty"`
+	Load             string        `protobuf:"bytes,14,opt,name=load,proto3" json:"load,omitempty"`
+	Seals            []string      `protobuf:"bytes,15,rep,name=seals,proto3" json:"seals,omitempty"`
+	Remark           string        `protobuf:"bytes,16,opt,name=remark,proto3" json:"remark,omitempty"`
+	WithOutsideParty bool          `protobuf:"varint,17,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
+	OutsideParty     string        `protobuf:"bytes,18,opt,name=outside_party,json=outsideParty,proto3" json:"outside_party,omitempty"`
+	DetailsAccess    DetailsAccess `protobuf:"varint,19,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
+	// The last 64 entries that corrected the event, oldest first.
+	CorrectedBy   []string `protobuf:"bytes,20,rep,name=corrected_by,json=correctedBy,proto3" json:"corrected_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_nerova_v1_custody_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_custody_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Event) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *Event) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *Event) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Event) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Event) GetGiver() string {
+	if x != nil {
+		return x.Giver
+	}
+	return ""
+}
+
+func (x *Event) GetReceiver() string {
+	if x != nil {
+		return x.Receiver
+	}
+	return ""
+}
+
+func (x *Event) GetCommitTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
+func (x *Event) GetEventType() string {
+	if x != nil {
+		return x.EventType
+	}
+	return ""
+}
+
+func (x *Event) GetEventTime() string {
+	if x != nil {
+		return x.EventTime
+	}
+	return ""
+}
+
+func (x *Event) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Event) GetFacility() string {
+	if x != nil {
+		return x.Facility
+	}
+	return ""
+}
+
+func (x *Event) GetVessel() string {
+	if x != nil {
+		return x.Vessel
+	}
+	return ""
+}
+
+func (x *Event) GetVoyage() string {
+	if x != nil {
+		return x.Voyage
+	}
+	return ""
+}
+
+func (x *Event) GetLoad() string {
+	if x != nil {
+		return x.Load
+	}
+	return ""
+}
+
+func (x *Event) GetSeals() []string {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *Event) GetRemark() string {
+	if x != nil {
+		return x.Remark
+	}
+	return ""
+}
+
+func (x *Event) GetWithOutsideParty() bool {
+	if x != nil {
+		return x.WithOutsideParty
+	}
+	return false
+}
+
+func (x *Event) GetOutsideParty() string {
+	if x != nil {
+		return x.OutsideParty
+	}
+	return ""
+}
+
+func (x *Event) GetDetailsAccess() DetailsAccess {
+	if x != nil {
+		return x.DetailsAccess
+	}
+	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
+}
+
+func (x *Event) GetCorrectedBy() []string {
+	if x != nil {
+		return x.CorrectedBy
+	}
+	return nil
+}
+
+// RowChange is an upsert or a deletion in the view EVENTS. An upsert has one of event, hold and summary.
+type RowChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "events", "holds" or "containers".
+	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The position of an event or a hold, or the number of a container.
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// A deletion can name a key that no upsert has had.
+	Deleted bool `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The action of the entry that makes the change, such as "transferred", "held" or "reversed".
+	Action        string            `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	Container     string            `protobuf:"bytes,5,opt,name=container,proto3" json:"container,omitempty"`
+	Event         *Event            `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
+	Hold          *Hold             `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	Summary       *ContainerSummary `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowChange) Reset() {
+	*x = RowChange{}
+	mi := &file_nerova_v1_custody_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowChange) ProtoMessage() {}
+
+func (x *RowChange) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_custody_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowChange.ProtoReflect.Descriptor instead.
+func (*RowChange) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RowChange) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *RowChange) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RowChange) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *RowChange) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *RowChange) GetContainer() string {
+	if x != nil {
+		return x.Container
+	}
+	return ""
+}
+
+func (x *RowChange) GetEvent() *Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *RowChange) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *RowChange) GetSummary() *ContainerSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 // TransferRequest is a company's report that it received a container, made without the holder's standing agreement.
 type TransferRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +1196,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[3]
+	mi := &file_nerova_v1_custody_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +1208,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[3]
+	mi := &file_nerova_v1_custody_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +1221,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferRequest) GetPosition() string {
@@ -667,7 +1256,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[4]
+	mi := &file_nerova_v1_custody_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +1268,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[4]
+	mi := &file_nerova_v1_custody_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +1281,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Offer) GetPosition() string {
@@ -732,7 +1321,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[5]
+	mi := &file_nerova_v1_custody_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +1333,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[5]
+	mi := &file_nerova_v1_custody_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +1346,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hold) GetPosition() string {
@@ -811,7 +1400,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[6]
+	mi := &file_nerova_v1_custody_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1412,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[6]
+	mi := &file_nerova_v1_custody_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1425,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Correction) GetPosition() string {
@@ -899,7 +1488,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[7]
+	mi := &file_nerova_v1_custody_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1500,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[7]
+	mi := &file_nerova_v1_custody_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1513,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Agreement) GetGiver() string {
@@ -952,7 +1541,7 @@ type GetContainerRequest struct {
 
 func (x *GetContainerRequest) Reset() {
 	*x = GetContainerRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[8]
+	mi := &file_nerova_v1_custody_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1553,7 @@ func (x *GetContainerRequest) String() string {
 func (*GetContainerRequest) ProtoMessage() {}
 
 func (x *GetContainerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[8]
+	mi := &file_nerova_v1_custody_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1566,7 @@ func (x *GetContainerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContainerRequest.ProtoReflect.Descriptor instead.
 func (*GetContainerRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetContainerRequest) GetContainer() string {
@@ -1005,12 +1594,23 @@ type ListContainersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the containers that this company holds.
 	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	// Only the containers with an open offer to this company. Cannot be combined with another filter.
+	// Only the containers with an open offer to this company. Excludes holder, requested and on_hold.
 	OfferedTo string `protobuf:"bytes,2,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
 	// Only the containers of holder that have an open request.
 	Requested bool `protobuf:"varint,3,opt,name=requested,proto3" json:"requested,omitempty"`
 	// Only the containers under a customs hold.
 	OnHold bool `protobuf:"varint,4,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	// Only the containers whose prefix this company has reserved, or that it registered with an unreserved prefix.
+	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// "in-yard", "departed" or "on-vessel".
+	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// A UN/LOCODE. This and the next three filters apply to the last event, and ignore case.
+	Location string `protobuf:"bytes,7,opt,name=location,proto3" json:"location,omitempty"`
+	Facility string `protobuf:"bytes,8,opt,name=facility,proto3" json:"facility,omitempty"`
+	Vessel   string `protobuf:"bytes,9,opt,name=vessel,proto3" json:"vessel,omitempty"`
+	Voyage   string `protobuf:"bytes,10,opt,name=voyage,proto3" json:"voyage,omitempty"`
+	// A duration, such as "5d" or "36h", that the time from held_since to the first page must exceed.
+	HeldLongerThan string `protobuf:"bytes,11,opt,name=held_longer_than,json=heldLongerThan,proto3" json:"held_longer_than,omitempty"`
 	// Default 100, at most 10,000.
 	PageSize        uint32 `protobuf:"varint,12,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken       string `protobuf:"bytes,13,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -1022,7 +1622,7 @@ type ListContainersRequest struct {
 
 func (x *ListContainersRequest) Reset() {
 	*x = ListContainersRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[9]
+	mi := &file_nerova_v1_custody_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1634,7 @@ func (x *ListContainersRequest) String() string {
 func (*ListContainersRequest) ProtoMessage() {}
 
 func (x *ListContainersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[9]
+	mi := &file_nerova_v1_custody_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1647,7 @@ func (x *ListContainersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContainersRequest.ProtoReflect.Descriptor instead.
 func (*ListContainersRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListContainersRequest) GetHolder() string {
@@ -1076,6 +1676,55 @@ func (x *ListContainersRequest) GetOnHold() bool {
 		return x.OnHold
 	}
 	return false
+}
+
+func (x *ListContainersRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ListContainersRequest) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ListContainersRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *ListContainersRequest) GetFacility() string {
+	if x != nil {
+		return x.Facility
+	}
+	return ""
+}
+
+func (x *ListContainersRequest) GetVessel() string {
+	if x != nil {
+		return x.Vessel
+	}
+	return ""
+}
+
+func (x *ListContainersRequest) GetVoyage() string {
+	if x != nil {
+		return x.Voyage
+	}
+	return ""
+}
+
+func (x *ListContainersRequest) GetHeldLongerThan() string {
+	if x != nil {
+		return x.HeldLongerThan
+	}
+	return ""
 }
 
 func (x *ListContainersRequest) GetPageSize() uint32 {
@@ -1112,13 +1761,20 @@ type ListContainersResponse struct {
 	Containers []*Container `protobuf:"bytes,1,rep,name=containers,proto3" json:"containers,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The containers whose last event the company cannot read, and that pass every filter which it can evaluate. They
+	// are left out if a filter needs their details. Add up the counts of all pages.
+	UnreadableCount uint32 `protobuf:"varint,3,opt,name=unreadable_count,json=unreadableCount,proto3" json:"unreadable_count,omitempty"`
+	// The last shared entry that the list shows.
+	Position string `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	// How far the node's index has covered the list. Before position, or empty, the page was read without the index.
+	IndexPosition string `protobuf:"bytes,5,opt,name=index_position,json=indexPosition,proto3" json:"index_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListContainersResponse) Reset() {
 	*x = ListContainersResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[10]
+	mi := &file_nerova_v1_custody_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1786,7 @@ func (x *ListContainersResponse) String() string {
 func (*ListContainersResponse) ProtoMessage() {}
 
 func (x *ListContainersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[10]
+	mi := &file_nerova_v1_custody_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1799,7 @@ func (x *ListContainersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContainersResponse.ProtoReflect.Descriptor instead.
 func (*ListContainersResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListContainersResponse) GetContainers() []*Container {
@@ -1156,6 +1812,27 @@ func (x *ListContainersResponse) GetContainers() []*Container {
 func (x *ListContainersResponse) GetNextPageToken() string {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListContainersResponse) GetUnreadableCount() uint32 {
+	if x != nil {
+		return x.UnreadableCount
+	}
+	return 0
+}
+
+func (x *ListContainersResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *ListContainersResponse) GetIndexPosition() string {
+	if x != nil {
+		return x.IndexPosition
 	}
 	return ""
 }
@@ -1175,7 +1852,7 @@ type ListCorrectionsRequest struct {
 
 func (x *ListCorrectionsRequest) Reset() {
 	*x = ListCorrectionsRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[11]
+	mi := &file_nerova_v1_custody_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1864,7 @@ func (x *ListCorrectionsRequest) String() string {
 func (*ListCorrectionsRequest) ProtoMessage() {}
 
 func (x *ListCorrectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[11]
+	mi := &file_nerova_v1_custody_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1877,7 @@ func (x *ListCorrectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCorrectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCorrectionsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCorrectionsRequest) GetCompany() string {
@@ -1249,7 +1926,7 @@ type ListCorrectionsResponse struct {
 
 func (x *ListCorrectionsResponse) Reset() {
 	*x = ListCorrectionsResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[12]
+	mi := &file_nerova_v1_custody_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1938,7 @@ func (x *ListCorrectionsResponse) String() string {
 func (*ListCorrectionsResponse) ProtoMessage() {}
 
 func (x *ListCorrectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[12]
+	mi := &file_nerova_v1_custody_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1951,7 @@ func (x *ListCorrectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCorrectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCorrectionsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCorrectionsResponse) GetCorrections() []*Correction {
@@ -1303,7 +1980,7 @@ type ListAgreementsRequest struct {
 
 func (x *ListAgreementsRequest) Reset() {
 	*x = ListAgreementsRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[13]
+	mi := &file_nerova_v1_custody_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1992,7 @@ func (x *ListAgreementsRequest) String() string {
 func (*ListAgreementsRequest) ProtoMessage() {}
 
 func (x *ListAgreementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[13]
+	mi := &file_nerova_v1_custody_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +2005,7 @@ func (x *ListAgreementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAgreementsRequest.ProtoReflect.Descriptor instead.
 func (*ListAgreementsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{13}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListAgreementsRequest) GetCompany() string {
@@ -1364,7 +2041,7 @@ type ListAgreementsResponse struct {
 
 func (x *ListAgreementsResponse) Reset() {
 	*x = ListAgreementsResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[14]
+	mi := &file_nerova_v1_custody_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +2053,7 @@ func (x *ListAgreementsResponse) String() string {
 func (*ListAgreementsResponse) ProtoMessage() {}
 
 func (x *ListAgreementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[14]
+	mi := &file_nerova_v1_custody_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +2066,7 @@ func (x *ListAgreementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAgreementsResponse.ProtoReflect.Descriptor instead.
 func (*ListAgreementsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{14}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListAgreementsResponse) GetAgreements() []*Agreement {
@@ -1452,7 +2129,7 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x05event\x18\x04 \x01(\v2\x1b.nerova.v1.CustodyOperationR\x05event\x12\x1c\n" +
 	"\teffective\x18\x05 \x01(\bR\teffective\x12?\n" +
 	"\x0edetails_access\x18\x06 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12,\n" +
-	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\xd8\x03\n" +
+	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\xe0\x06\n" +
 	"\tContainer\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1466,7 +2143,82 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x12with_outside_party\x18\n" +
 	" \x01(\bR\x10withOutsideParty\x12?\n" +
 	"\x0edetails_access\x18\v \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x126\n" +
-	"\brequests\x18\f \x03(\v2\x1a.nerova.v1.TransferRequestR\brequests\"}\n" +
+	"\brequests\x18\f \x03(\v2\x1a.nerova.v1.TransferRequestR\brequests\x12\x19\n" +
+	"\x05owner\x18\r \x01(\tH\x00R\x05owner\x88\x01\x01\x12\x19\n" +
+	"\x05state\x18\x0e \x01(\tH\x01R\x05state\x88\x01\x01\x129\n" +
+	"\n" +
+	"held_since\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\theldSince\x12\x1f\n" +
+	"\blocation\x18\x10 \x01(\tH\x02R\blocation\x88\x01\x01\x12\x1f\n" +
+	"\bfacility\x18\x11 \x01(\tH\x03R\bfacility\x88\x01\x01\x12\x1b\n" +
+	"\x06vessel\x18\x12 \x01(\tH\x04R\x06vessel\x88\x01\x01\x12\x1b\n" +
+	"\x06voyage\x18\x13 \x01(\tH\x05R\x06voyage\x88\x01\x01\x12\x17\n" +
+	"\x04load\x18\x14 \x01(\tH\x06R\x04load\x88\x01\x01\x123\n" +
+	"\n" +
+	"last_event\x18\x15 \x01(\v2\x14.nerova.v1.LastEventR\tlastEventB\b\n" +
+	"\x06_ownerB\b\n" +
+	"\x06_stateB\v\n" +
+	"\t_locationB\v\n" +
+	"\t_facilityB\t\n" +
+	"\a_vesselB\t\n" +
+	"\a_voyageB\a\n" +
+	"\x05_load\"\x95\x03\n" +
+	"\x10ContainerSummary\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x129\n" +
+	"\n" +
+	"held_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\theldSince\x12\x1a\n" +
+	"\blocation\x18\x05 \x01(\tR\blocation\x12\x1a\n" +
+	"\bfacility\x18\x06 \x01(\tR\bfacility\x12\x16\n" +
+	"\x06vessel\x18\a \x01(\tR\x06vessel\x12\x16\n" +
+	"\x06voyage\x18\b \x01(\tR\x06voyage\x12\x12\n" +
+	"\x04load\x18\t \x01(\tR\x04load\x12,\n" +
+	"\x12with_outside_party\x18\n" +
+	" \x01(\bR\x10withOutsideParty\x12#\n" +
+	"\routside_party\x18\v \x01(\tR\foutsideParty\x123\n" +
+	"\n" +
+	"last_event\x18\f \x01(\v2\x14.nerova.v1.LastEventR\tlastEvent\"\xa6\x01\n" +
+	"\tLastEvent\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1d\n" +
+	"\n" +
+	"event_type\x18\x02 \x01(\tR\teventType\x12\x1d\n" +
+	"\n" +
+	"event_time\x18\x03 \x01(\tR\teventTime\x12?\n" +
+	"\x0edetails_access\x18\x04 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\"\xf9\x04\n" +
+	"\x05Event\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\tR\bposition\x12\x16\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
+	"\x06origin\x18\x03 \x01(\tR\x06origin\x12\x16\n" +
+	"\x06holder\x18\x04 \x01(\tR\x06holder\x12\x14\n" +
+	"\x05giver\x18\x05 \x01(\tR\x05giver\x12\x1a\n" +
+	"\breceiver\x18\x06 \x01(\tR\breceiver\x12;\n" +
+	"\vcommit_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"commitTime\x12\x1d\n" +
+	"\n" +
+	"event_type\x18\b \x01(\tR\teventType\x12\x1d\n" +
+	"\n" +
+	"event_time\x18\t \x01(\tR\teventTime\x12\x1a\n" +
+	"\blocation\x18\n" +
+	" \x01(\tR\blocation\x12\x1a\n" +
+	"\bfacility\x18\v \x01(\tR\bfacility\x12\x16\n" +
+	"\x06vessel\x18\f \x01(\tR\x06vessel\x12\x16\n" +
+	"\x06voyage\x18\r \x01(\tR\x06voyage\x12\x12\n" +
+	"\x04load\x18\x0e \x01(\tR\x04load\x12\x14\n" +
+	"\x05seals\x18\x0f \x03(\tR\x05seals\x12\x16\n" +
+	"\x06remark\x18\x10 \x01(\tR\x06remark\x12,\n" +
+	"\x12with_outside_party\x18\x11 \x01(\bR\x10withOutsideParty\x12#\n" +
+	"\routside_party\x18\x12 \x01(\tR\foutsideParty\x12?\n" +
+	"\x0edetails_access\x18\x13 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12!\n" +
+	"\fcorrected_by\x18\x14 \x03(\tR\vcorrectedBy\"\x87\x02\n" +
+	"\tRowChange\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x16\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\x12\x1c\n" +
+	"\tcontainer\x18\x05 \x01(\tR\tcontainer\x12&\n" +
+	"\x05event\x18\x06 \x01(\v2\x10.nerova.v1.EventR\x05event\x12#\n" +
+	"\x04hold\x18\a \x01(\v2\x0f.nerova.v1.HoldR\x04hold\x125\n" +
+	"\asummary\x18\b \x01(\v2\x1b.nerova.v1.ContainerSummaryR\asummary\"}\n" +
 	"\x0fTransferRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\tR\breceiver\x122\n" +
@@ -1496,23 +2248,34 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x13GetContainerRequest\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x90\x02\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xce\x03\n" +
 	"\x15ListContainersRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1d\n" +
 	"\n" +
 	"offered_to\x18\x02 \x01(\tR\tofferedTo\x12\x1c\n" +
 	"\trequested\x18\x03 \x01(\bR\trequested\x12\x17\n" +
-	"\aon_hold\x18\x04 \x01(\bR\x06onHold\x12\x1b\n" +
+	"\aon_hold\x18\x04 \x01(\bR\x06onHold\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05state\x18\x06 \x01(\tR\x05state\x12\x1a\n" +
+	"\blocation\x18\a \x01(\tR\blocation\x12\x1a\n" +
+	"\bfacility\x18\b \x01(\tR\bfacility\x12\x16\n" +
+	"\x06vessel\x18\t \x01(\tR\x06vessel\x12\x16\n" +
+	"\x06voyage\x18\n" +
+	" \x01(\tR\x06voyage\x12(\n" +
+	"\x10held_longer_than\x18\v \x01(\tR\x0eheldLongerThan\x12\x1b\n" +
 	"\tpage_size\x18\f \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\r \x01(\tR\tpageToken\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"v\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xe4\x01\n" +
 	"\x16ListContainersResponse\x124\n" +
 	"\n" +
 	"containers\x18\x01 \x03(\v2\x14.nerova.v1.ContainerR\n" +
 	"containers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xbd\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12)\n" +
+	"\x10unreadable_count\x18\x03 \x01(\rR\x0funreadableCount\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\tR\bposition\x12%\n" +
+	"\x0eindex_position\x18\x05 \x01(\tR\rindexPosition\"\xbd\x01\n" +
 	"\x16ListCorrectionsRequest\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1b\n" +
 	"\tpage_size\x18\f \x01(\rR\bpageSize\x12\x1d\n" +
@@ -1552,48 +2315,62 @@ func file_nerova_v1_custody_proto_rawDescGZIP() []byte {
 }
 
 var file_nerova_v1_custody_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_nerova_v1_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_nerova_v1_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_nerova_v1_custody_proto_goTypes = []any{
 	(DetailsAccess)(0),              // 0: nerova.v1.DetailsAccess
 	(*CustodyOperation)(nil),        // 1: nerova.v1.CustodyOperation
 	(*CustodyStatus)(nil),           // 2: nerova.v1.CustodyStatus
 	(*Container)(nil),               // 3: nerova.v1.Container
-	(*TransferRequest)(nil),         // 4: nerova.v1.TransferRequest
-	(*Offer)(nil),                   // 5: nerova.v1.Offer
-	(*Hold)(nil),                    // 6: nerova.v1.Hold
-	(*Correction)(nil),              // 7: nerova.v1.Correction
-	(*Agreement)(nil),               // 8: nerova.v1.Agreement
-	(*GetContainerRequest)(nil),     // 9: nerova.v1.GetContainerRequest
-	(*ListContainersRequest)(nil),   // 10: nerova.v1.ListContainersRequest
-	(*ListContainersResponse)(nil),  // 11: nerova.v1.ListContainersResponse
-	(*ListCorrectionsRequest)(nil),  // 12: nerova.v1.ListCorrectionsRequest
-	(*ListCorrectionsResponse)(nil), // 13: nerova.v1.ListCorrectionsResponse
-	(*ListAgreementsRequest)(nil),   // 14: nerova.v1.ListAgreementsRequest
-	(*ListAgreementsResponse)(nil),  // 15: nerova.v1.ListAgreementsResponse
-	(*timestamppb.Timestamp)(nil),   // 16: google.protobuf.Timestamp
+	(*ContainerSummary)(nil),        // 4: nerova.v1.ContainerSummary
+	(*LastEvent)(nil),               // 5: nerova.v1.LastEvent
+	(*Event)(nil),                   // 6: nerova.v1.Event
+	(*RowChange)(nil),               // 7: nerova.v1.RowChange
+	(*TransferRequest)(nil),         // 8: nerova.v1.TransferRequest
+	(*Offer)(nil),                   // 9: nerova.v1.Offer
+	(*Hold)(nil),                    // 10: nerova.v1.Hold
+	(*Correction)(nil),              // 11: nerova.v1.Correction
+	(*Agreement)(nil),               // 12: nerova.v1.Agreement
+	(*GetContainerRequest)(nil),     // 13: nerova.v1.GetContainerRequest
+	(*ListContainersRequest)(nil),   // 14: nerova.v1.ListContainersRequest
+	(*ListContainersResponse)(nil),  // 15: nerova.v1.ListContainersResponse
+	(*ListCorrectionsRequest)(nil),  // 16: nerova.v1.ListCorrectionsRequest
+	(*ListCorrectionsResponse)(nil), // 17: nerova.v1.ListCorrectionsResponse
+	(*ListAgreementsRequest)(nil),   // 18: nerova.v1.ListAgreementsRequest
+	(*ListAgreementsResponse)(nil),  // 19: nerova.v1.ListAgreementsResponse
+	(*timestamppb.Timestamp)(nil),   // 20: google.protobuf.Timestamp
 }
 var file_nerova_v1_custody_proto_depIdxs = []int32{
-	16, // 0: nerova.v1.CustodyOperation.deadline:type_name -> google.protobuf.Timestamp
-	16, // 1: nerova.v1.CustodyOperation.offer_expiry:type_name -> google.protobuf.Timestamp
+	20, // 0: nerova.v1.CustodyOperation.deadline:type_name -> google.protobuf.Timestamp
+	20, // 1: nerova.v1.CustodyOperation.offer_expiry:type_name -> google.protobuf.Timestamp
 	1,  // 2: nerova.v1.CustodyStatus.event:type_name -> nerova.v1.CustodyOperation
 	0,  // 3: nerova.v1.CustodyStatus.details_access:type_name -> nerova.v1.DetailsAccess
-	5,  // 4: nerova.v1.Container.offer:type_name -> nerova.v1.Offer
-	6,  // 5: nerova.v1.Container.holds:type_name -> nerova.v1.Hold
+	9,  // 4: nerova.v1.Container.offer:type_name -> nerova.v1.Offer
+	10, // 5: nerova.v1.Container.holds:type_name -> nerova.v1.Hold
 	0,  // 6: nerova.v1.Container.details_access:type_name -> nerova.v1.DetailsAccess
-	4,  // 7: nerova.v1.Container.requests:type_name -> nerova.v1.TransferRequest
-	16, // 8: nerova.v1.TransferRequest.expiry:type_name -> google.protobuf.Timestamp
-	16, // 9: nerova.v1.Offer.expiry:type_name -> google.protobuf.Timestamp
-	0,  // 10: nerova.v1.Hold.details_access:type_name -> nerova.v1.DetailsAccess
-	16, // 11: nerova.v1.Correction.expiry:type_name -> google.protobuf.Timestamp
-	3,  // 12: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
-	7,  // 13: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
-	8,  // 14: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
-	8,  // 15: nerova.v1.ListAgreementsResponse.report_agreements:type_name -> nerova.v1.Agreement
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 7: nerova.v1.Container.requests:type_name -> nerova.v1.TransferRequest
+	20, // 8: nerova.v1.Container.held_since:type_name -> google.protobuf.Timestamp
+	5,  // 9: nerova.v1.Container.last_event:type_name -> nerova.v1.LastEvent
+	20, // 10: nerova.v1.ContainerSummary.held_since:type_name -> google.protobuf.Timestamp
+	5,  // 11: nerova.v1.ContainerSummary.last_event:type_name -> nerova.v1.LastEvent
+	0,  // 12: nerova.v1.LastEvent.details_access:type_name -> nerova.v1.DetailsAccess
+	20, // 13: nerova.v1.Event.commit_time:type_name -> google.protobuf.Timestamp
+	0,  // 14: nerova.v1.Event.details_access:type_name -> nerova.v1.DetailsAccess
+	6,  // 15: nerova.v1.RowChange.event:type_name -> nerova.v1.Event
+	10, // 16: nerova.v1.RowChange.hold:type_name -> nerova.v1.Hold
+	4,  // 17: nerova.v1.RowChange.summary:type_name -> nerova.v1.ContainerSummary
+	20, // 18: nerova.v1.TransferRequest.expiry:type_name -> google.protobuf.Timestamp
+	20, // 19: nerova.v1.Offer.expiry:type_name -> google.protobuf.Timestamp
+	0,  // 20: nerova.v1.Hold.details_access:type_name -> nerova.v1.DetailsAccess
+	20, // 21: nerova.v1.Correction.expiry:type_name -> google.protobuf.Timestamp
+	3,  // 22: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
+	11, // 23: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
+	12, // 24: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
+	12, // 25: nerova.v1.ListAgreementsResponse.report_agreements:type_name -> nerova.v1.Agreement
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_custody_proto_init() }
@@ -1602,13 +2379,14 @@ func file_nerova_v1_custody_proto_init() {
 		return
 	}
 	file_nerova_v1_custody_proto_msgTypes[0].OneofWrappers = []any{}
+	file_nerova_v1_custody_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_custody_proto_rawDesc), len(file_nerova_v1_custody_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,20 +42,23 @@ const (
 	EntryKind_ACTIVATION EntryKind = 7
 	// For audits: the shared rows that private transactions read from entries that an offline recovery has abandoned.
 	EntryKind_ABANDONED_STATE EntryKind = 8
+	// Only in the view EVENTS: one of the changes that the custody entry at position makes.
+	EntryKind_CHANGE EntryKind = 20
 )
 
 // Enum value maps for EntryKind.
 var (
 	EntryKind_name = map[int32]string{
-		0: "ENTRY_KIND_UNSPECIFIED",
-		1: "TRANSACTION",
-		2: "CONFIGURATION",
-		3: "SLOT_HEADER",
-		4: "OPENING",
-		5: "WEAVE",
-		6: "ANCHOR",
-		7: "ACTIVATION",
-		8: "ABANDONED_STATE",
+		0:  "ENTRY_KIND_UNSPECIFIED",
+		1:  "TRANSACTION",
+		2:  "CONFIGURATION",
+		3:  "SLOT_HEADER",
+		4:  "OPENING",
+		5:  "WEAVE",
+		6:  "ANCHOR",
+		7:  "ACTIVATION",
+		8:  "ABANDONED_STATE",
+		20: "CHANGE",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_UNSPECIFIED": 0,
@@ -67,6 +70,7 @@ var (
 		"ANCHOR":                 6,
 		"ACTIVATION":             7,
 		"ABANDONED_STATE":        8,
+		"CHANGE":                 20,
 	}
 )
 
@@ -109,6 +113,8 @@ const (
 	View_SHARED View = 2
 	// The company's private chain.
 	View_PRIVATE View = 3
+	// The upserts and deletions that the shared chain makes to the effective events, the open holds and the containers.
+	View_EVENTS View = 4
 )
 
 // Enum value maps for View.
@@ -118,12 +124,14 @@ var (
 		1: "LEDGER",
 		2: "SHARED",
 		3: "PRIVATE",
+		4: "EVENTS",
 	}
 	View_value = map[string]int32{
 		"VIEW_UNSPECIFIED": 0,
 		"LEDGER":           1,
 		"SHARED":           2,
 		"PRIVATE":          3,
+		"EVENTS":           4,
 	}
 )
 
@@ -199,12 +207,14 @@ type Entry struct {
 	Raw []byte `protobuf:"bytes,12,opt,name=raw,proto3" json:"raw,omitempty"`
 	// Set if kind is ACTIVATION.
 	Activation *Activation `protobuf:"bytes,40,opt,name=activation,proto3" json:"activation,omitempty"`
-	// If set, pass it as after in place of position. Each shared entry in the view LEDGER has one.
+	// If set, pass it as after in place of position. Each change, and each shared entry in the view LEDGER, has one.
 	Cursor *string `protobuf:"bytes,41,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	// The company that signed conflicting messages. Set only for committed evidence, whose origin is its reporter.
 	EquivocatingCompany string `protobuf:"bytes,60,opt,name=equivocating_company,json=equivocatingCompany,proto3" json:"equivocating_company,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if kind is CHANGE.
+	Change        *RowChange `protobuf:"bytes,70,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -403,6 +413,13 @@ func (x *Entry) GetEquivocatingCompany() string {
 		return x.EquivocatingCompany
 	}
 	return ""
+}
+
+func (x *Entry) GetChange() *RowChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
 }
 
 type DisclosedEntries struct {
@@ -925,6 +942,13 @@ type ListEntriesRequest struct {
 	// Leave out every entry that is not a transaction.
 	TransactionsOnly bool `protobuf:"varint,3,opt,name=transactions_only,json=transactionsOnly,proto3" json:"transactions_only,omitempty"`
 	IncludeRaw       bool `protobuf:"varint,4,opt,name=include_raw,json=includeRaw,proto3" json:"include_raw,omitempty"`
+	// Only the changes that entries with one of these actions make. This and the next three filters need the view EVENTS.
+	Action    []string `protobuf:"bytes,5,rep,name=action,proto3" json:"action,omitempty"`
+	Container string   `protobuf:"bytes,6,opt,name=container,proto3" json:"container,omitempty"`
+	// The sender, the holder or the other party of the entry, or of the event or hold that it changes.
+	Party string `protobuf:"bytes,7,opt,name=party,proto3" json:"party,omitempty"`
+	// The container's present owner.
+	Owner string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Default 100, at most 10,000.
 	PageSize        uint32 `protobuf:"varint,12,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	MinimumPosition string `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
@@ -991,6 +1015,34 @@ func (x *ListEntriesRequest) GetIncludeRaw() bool {
 	return false
 }
 
+func (x *ListEntriesRequest) GetAction() []string {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *ListEntriesRequest) GetContainer() string {
+	if x != nil {
+		return x.Container
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 func (x *ListEntriesRequest) GetPageSize() uint32 {
 	if x != nil {
 		return x.PageSize
@@ -1020,8 +1072,15 @@ type WatchRequest struct {
 	// Leave out every entry that is not a transaction.
 	TransactionsOnly bool `protobuf:"varint,3,opt,name=transactions_only,json=transactionsOnly,proto3" json:"transactions_only,omitempty"`
 	IncludeRaw       bool `protobuf:"varint,4,opt,name=include_raw,json=includeRaw,proto3" json:"include_raw,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only the changes that entries with one of these actions make. This and the next three filters need the view EVENTS.
+	Action    []string `protobuf:"bytes,5,rep,name=action,proto3" json:"action,omitempty"`
+	Container string   `protobuf:"bytes,6,opt,name=container,proto3" json:"container,omitempty"`
+	// The sender, the holder or the other party of the entry, or of the event or hold that it changes.
+	Party string `protobuf:"bytes,7,opt,name=party,proto3" json:"party,omitempty"`
+	// The container's present owner.
+	Owner         string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -1080,6 +1139,34 @@ func (x *WatchRequest) GetIncludeRaw() bool {
 		return x.IncludeRaw
 	}
 	return false
+}
+
+func (x *WatchRequest) GetAction() []string {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetContainer() string {
+	if x != nil {
+		return x.Container
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // EntryPage is a run of consecutive entries of a view.
@@ -1749,7 +1836,7 @@ var File_nerova_v1_entry_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xb8\b\n" +
+	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xe6\b\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.nerova.v1.EntryKindR\x04kind\x12\x16\n" +
@@ -1779,7 +1866,8 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"activation\x18( \x01(\v2\x15.nerova.v1.ActivationR\n" +
 	"activation\x12\x1b\n" +
 	"\x06cursor\x18) \x01(\tH\x03R\x06cursor\x88\x01\x01\x121\n" +
-	"\x14equivocating_company\x18< \x01(\tR\x13equivocatingCompanyB\t\n" +
+	"\x14equivocating_company\x18< \x01(\tR\x13equivocatingCompany\x12,\n" +
+	"\x06change\x18F \x01(\v2\x14.nerova.v1.RowChangeR\x06changeB\t\n" +
 	"\a_configB\x16\n" +
 	"\x14_anchor_batch_numberB\x0f\n" +
 	"\r_disclosed_byB\t\n" +
@@ -1820,22 +1908,30 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\vinclude_raw\x18\x02 \x01(\bR\n" +
 	"includeRaw\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x89\x02\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xeb\x02\n" +
 	"\x12ListEntriesRequest\x12#\n" +
 	"\x04view\x18\x01 \x01(\x0e2\x0f.nerova.v1.ViewR\x04view\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12+\n" +
 	"\x11transactions_only\x18\x03 \x01(\bR\x10transactionsOnly\x12\x1f\n" +
 	"\vinclude_raw\x18\x04 \x01(\bR\n" +
-	"includeRaw\x12\x1b\n" +
+	"includeRaw\x12\x16\n" +
+	"\x06action\x18\x05 \x03(\tR\x06action\x12\x1c\n" +
+	"\tcontainer\x18\x06 \x01(\tR\tcontainer\x12\x14\n" +
+	"\x05party\x18\a \x01(\tR\x05party\x12\x14\n" +
+	"\x05owner\x18\b \x01(\tR\x05owner\x12\x1b\n" +
 	"\tpage_size\x18\f \x01(\rR\bpageSize\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x97\x01\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xf9\x01\n" +
 	"\fWatchRequest\x12#\n" +
 	"\x04view\x18\x01 \x01(\x0e2\x0f.nerova.v1.ViewR\x04view\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12+\n" +
 	"\x11transactions_only\x18\x03 \x01(\bR\x10transactionsOnly\x12\x1f\n" +
 	"\vinclude_raw\x18\x04 \x01(\bR\n" +
-	"includeRaw\"\x8b\x01\n" +
+	"includeRaw\x12\x16\n" +
+	"\x06action\x18\x05 \x03(\tR\x06action\x12\x1c\n" +
+	"\tcontainer\x18\x06 \x01(\tR\tcontainer\x12\x14\n" +
+	"\x05party\x18\a \x01(\tR\x05party\x12\x14\n" +
+	"\x05owner\x18\b \x01(\tR\x05owner\"\x8b\x01\n" +
 	"\tEntryPage\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.nerova.v1.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x15\n" +
@@ -1891,7 +1987,7 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
 	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"%\n" +
 	"\aReceipt\x12\x1a\n" +
-	"\bdocument\x18\x01 \x01(\fR\bdocument*\xa5\x01\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument*\xb1\x01\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTRANSACTION\x10\x01\x12\x11\n" +
@@ -1903,14 +1999,18 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x06ANCHOR\x10\x06\x12\x0e\n" +
 	"\n" +
 	"ACTIVATION\x10\a\x12\x13\n" +
-	"\x0fABANDONED_STATE\x10\b*A\n" +
+	"\x0fABANDONED_STATE\x10\b\x12\n" +
+	"\n" +
+	"\x06CHANGE\x10\x14*M\n" +
 	"\x04View\x12\x14\n" +
 	"\x10VIEW_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
 	"\x06LEDGER\x10\x01\x12\n" +
 	"\n" +
 	"\x06SHARED\x10\x02\x12\v\n" +
-	"\aPRIVATE\x10\x03B9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
+	"\aPRIVATE\x10\x03\x12\n" +
+	"\n" +
+	"\x06EVENTS\x10\x04B9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_entry_proto_rawDescOnce sync.Once
@@ -1954,7 +2054,8 @@ var file_nerova_v1_entry_proto_goTypes = []any{
 	(*Result)(nil),                // 24: nerova.v1.Result
 	(DetailsAccess)(0),            // 25: nerova.v1.DetailsAccess
 	(*CustodyStatus)(nil),         // 26: nerova.v1.CustodyStatus
-	(*CustodyOperation)(nil),      // 27: nerova.v1.CustodyOperation
+	(*RowChange)(nil),             // 27: nerova.v1.RowChange
+	(*CustodyOperation)(nil),      // 28: nerova.v1.CustodyOperation
 }
 var file_nerova_v1_entry_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.Entry.kind:type_name -> nerova.v1.EntryKind
@@ -1969,25 +2070,26 @@ var file_nerova_v1_entry_proto_depIdxs = []int32{
 	3,  // 9: nerova.v1.Entry.disclosed:type_name -> nerova.v1.DisclosedEntries
 	7,  // 10: nerova.v1.Entry.links:type_name -> nerova.v1.Link
 	4,  // 11: nerova.v1.Entry.activation:type_name -> nerova.v1.Activation
-	2,  // 12: nerova.v1.DisclosedEntries.entries:type_name -> nerova.v1.Entry
-	6,  // 13: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
-	9,  // 14: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
-	1,  // 15: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
-	1,  // 16: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
-	2,  // 17: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
-	2,  // 18: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
-	22, // 19: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
-	2,  // 20: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
-	25, // 21: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
-	27, // 22: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
-	2,  // 23: nerova.v1.Holder.move_entry:type_name -> nerova.v1.Entry
-	19, // 24: nerova.v1.Holder.corrections:type_name -> nerova.v1.AppliedCorrection
-	22, // 25: nerova.v1.AppliedCorrection.commit_time:type_name -> google.protobuf.Timestamp
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	27, // 12: nerova.v1.Entry.change:type_name -> nerova.v1.RowChange
+	2,  // 13: nerova.v1.DisclosedEntries.entries:type_name -> nerova.v1.Entry
+	6,  // 14: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
+	9,  // 15: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
+	1,  // 16: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
+	1,  // 17: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
+	2,  // 18: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
+	2,  // 19: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
+	22, // 20: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
+	2,  // 21: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
+	25, // 22: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
+	28, // 23: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
+	2,  // 24: nerova.v1.Holder.move_entry:type_name -> nerova.v1.Entry
+	19, // 25: nerova.v1.Holder.corrections:type_name -> nerova.v1.AppliedCorrection
+	22, // 26: nerova.v1.AppliedCorrection.commit_time:type_name -> google.protobuf.Timestamp
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_entry_proto_init() }

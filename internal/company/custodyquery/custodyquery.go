@@ -27,6 +27,8 @@ type Source struct {
 	opener             *groupkey.Opener
 	receivedKeys       custody.ReceivedKeyReader
 	isSharedLanePaused bool
+	// scannedBytes counts the reads since BeginScan.
+	scannedBytes int
 }
 
 // NewSource returns the Source of query. It is valid until the query ends.

@@ -53,6 +53,9 @@ func (q *Query) run(read func(*Query) error) error {
 	return cmp.Or(q.err, err)
 }
 
+// Err returns the first error of the query's state reads, after which each finds nothing.
+func (q *Query) Err() error { return q.err }
+
 // recordFailure makes the query fail with ErrFailed, unless err is nil.
 func (q *Query) recordFailure(err error) {
 	if err != nil && q.err == nil {

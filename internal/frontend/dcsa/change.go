@@ -17,65 +17,26 @@ type change struct {
 }
 
 // mayChangeEvents reports whether listChanges can return a change for entry, which is committed.
-func mayChangeEvents(entry *custody.HistoryEntry) bool {
-	switch entry.Output.Action {
-	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed, custody.ActionAnnulled,
-		custody.ActionAccepted:
-		return true
-	case custody.ActionRegistered, custody.ActionTransferred, custody.ActionReceived, custody.ActionMoved,
-		custody.ActionRemarked:
-		return entry.Operation.Event.Type != "" && !entry.Output.IsExcessRemark
-	case custody.ActionDisclosed:
-		return entry.Output.PreviousIndex != 0
-	default:
-		return false
-	}
-}
-
-// getSubjectIndex returns the index of the first entry whose events entry can report, correct or withdraw.
-func getSubjectIndex(entry *custody.HistoryEntry) uint64 {
-	switch entry.Output.Action {
-	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed:
-		return entry.Output.Reference
-	case custody.ActionAnnulled:
-		return 1
-	case custody.ActionDisclosed:
-		if entry.Operation.ReaderRole != 0 {
-			return entry.Output.Reference
-		}
-		return 1 // It can hold the last missing key of a correction of any event.
-	default:
-		return entry.Index
-	}
+func (p *page) mayChangeEvents(entry *custody.HistoryEntry) bool {
+	return entry.MayChangeEvents(p.progress.Company) && (!entry.IsSelfContained() || entry.Operation.Event.Type != "")
 }
 
 // listChanges returns the changes that the entry at index makes. projection must be final from its subject on.
 func listChanges(projection *custody.Projection, index uint64) (changes []change) {
-	entry := projection.FindRecord(index)
-	action := entry.Output.Action
+	action := projection.FindRecord(index).Output.Action
 	if action == custody.ActionDisclosed {
 		return listDisclosedEvents(projection, index)
 	}
-	isWithdrawal := action == custody.ActionRetracted || action == custody.ActionReversed ||
-		action == custody.ActionAnnulled
-	var records []*custody.Record
-	if isWithdrawal {
-		records = projection.ListWithdrawnRecords(index)
-	} else {
-		records = listEventRecords(projection, projection.FindRecord(getSubjectIndex(&entry.HistoryEntry)))
-	}
-	for _, record := range records {
+	for _, record := range projection.ListChangedRecords(index) {
 		versions := listVersions(record)
 		next := change{record: record, versionIndex: record.Index}
-		switch position := slices.Index(versions, index); {
+		switch {
 		case record.Event.Type == "":
 			continue
-		case isWithdrawal:
+		case action.IsWithdrawal():
 			next.replacedIndex = versions[len(versions)-1]
-		case action == custody.ActionCorrected && position > 0:
-			next.versionIndex, next.replacedIndex = index, versions[position-1]
 		case action == custody.ActionCorrected:
-			continue
+			next.versionIndex, next.replacedIndex = index, versions[slices.Index(versions, index)-1]
 		}
 		if !isEquipmentEvent(record) || next.versionIndex != versions[len(versions)-1] || isDisclosedAfter(record, index) {
 			next.versionIndex = 0
@@ -93,7 +54,7 @@ func isDisclosedAfter(record *custody.Record, index uint64) bool {
 // listDisclosedEvents returns the events that the disclosure at index has made readable, unless a later entry reports
 // or corrects them.
 func listDisclosedEvents(projection *custody.Projection, index uint64) (changes []change) {
-	for _, record := range projection.ListDisclosedRecords(index) {
+	for _, record := range projection.ListChangedRecords(index) {
 		versionIndex := slices.Max(listVersions(record))
 		if record.Event.Type != "" && isEquipmentEvent(record) && isDisclosedAfter(record, versionIndex) {
 			changes = append(changes, change{record: record, versionIndex: versionIndex})
@@ -104,20 +65,6 @@ func listDisclosedEvents(projection *custody.Projection, index uint64) (changes 
 
 func listVersions(record *custody.Record) []uint64 {
 	return append([]uint64{record.Index}, record.CorrectedBy...)
-}
-
-// listEventRecords returns the records of the events that subject, which may be nil, reports. An offer's event counts
-// only from its acceptance on.
-func listEventRecords(projection *custody.Projection, subject *custody.Record) []*custody.Record {
-	if subject == nil {
-		return nil
-	}
-	if subject.Output.Action == custody.ActionAccepted {
-		if offer := projection.FindRecord(subject.Output.Reference); offer.IsEffective || offer.IsWithdrawn() {
-			return []*custody.Record{offer, subject}
-		}
-	}
-	return []*custody.Record{subject}
 }
 
 // isEquipmentEvent reports whether the record, as it stands now, belongs in the feed.

@@ -1,7 +1,6 @@
 package dcsa
 
 import (
-	"regexp"
 	"strings"
 	"time"
 
@@ -59,8 +58,6 @@ const (
 	maxVoyageLength       = 50
 )
 
-var imoNumberPattern = regexp.MustCompile(`^(?i:IMO ?)?([0-9]{7})$`)
-
 // deriveID returns an identifier that every member of the consortium derives alike from name.
 func deriveID(consortiumID, name string) string {
 	return uuid.NewSHA1(uuid.NameSpaceURL, []byte("nerova:"+consortiumID+"/"+name)).String()
@@ -94,8 +91,8 @@ func newTransportCall(consortiumID string, source *custody.Event, eventLocation 
 		TransportCallID: deriveID(consortiumID, name), ModeOfTransport: "VESSEL",
 		UNLocationCode: eventLocation.UNLocationCode, FacilityCode: eventLocation.FacilityCode,
 	}
-	if match := imoNumberPattern.FindStringSubmatch(source.Vessel); match != nil {
-		call.Vessel.VesselIMONumber = match[1]
+	if number, isNumber := custody.ParseIMONumber(source.Vessel); isNumber {
+		call.Vessel.VesselIMONumber = number
 	} else {
 		call.VesselName = source.Vessel
 	}

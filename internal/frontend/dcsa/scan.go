@@ -80,7 +80,7 @@ func (s *scan) scanHistory() error {
 	firstIndex := s.last.Index + 1
 	for position := range projection.Records {
 		if record := &projection.Records[position]; record.Index > s.last.Index {
-			firstIndex = min(firstIndex, getSubjectIndex(&record.HistoryEntry))
+			firstIndex = min(firstIndex, record.GetSubjectIndex())
 		}
 	}
 	// A changed event also depends on its earlier corrections.
@@ -92,7 +92,7 @@ func (s *scan) scanHistory() error {
 	for position := 0; position < len(projection.Records) && !s.hasMore; position++ {
 		switch record := &projection.Records[position]; {
 		case record.Index <= s.last.Index:
-		case s.filter.containsTime(record.Time) && mayChangeEvents(&record.HistoryEntry):
+		case s.filter.containsTime(record.Time) && s.mayChangeEvents(&record.HistoryEntry):
 			s.addEntry(projection, record.Index)
 			fallthrough
 		default:
@@ -152,7 +152,7 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 	if isNeeded, err := s.needsProjection(&entry); err != nil || !isNeeded {
 		return err
 	}
-	subjectIndex := getSubjectIndex(&entry)
+	subjectIndex := entry.GetSubjectIndex()
 	known, isKnown := s.projections[number]
 	if !isKnown || (known.projection != nil && known.firstIndex > subjectIndex) {
 		known.firstIndex = subjectIndex
@@ -166,9 +166,9 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 	}
 	if known.projection == nil && err == nil {
 		// The history as it stood at index may be short enough.
-		known.projection, err = s.source.ReadProjection(&custody.Container{Number: number, LastIndex: index}, subjectIndex)
+		known.projection, err = s.source.ReadChangeProjection(&entry, 0)
 		if errors.Is(err, custody.ErrHistoryTooLong) {
-			return s.addDistantChange(&entry)
+			return s.retractWithdrawnMoves(&entry)
 		}
 	}
 	if err == nil {
@@ -179,7 +179,7 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 
 // needsProjection reports whether entry can change the page. Most of the other companies' entries cannot.
 func (s *scan) needsProjection(entry *custody.HistoryEntry) (bool, error) {
-	if !mayChangeEvents(entry) || s.isDisclosureToOthers(entry) {
+	if !s.mayChangeEvents(entry) {
 		return false, nil
 	}
 	number := entry.Operation.Container
@@ -189,17 +189,11 @@ func (s *scan) needsProjection(entry *custody.HistoryEntry) (bool, error) {
 	if err := s.loadOwnership(number); err != nil {
 		return false, err
 	}
-	isSelfContained := getSubjectIndex(entry) == entry.Index && entry.Output.Action != custody.ActionAccepted
-	if !isSelfContained || entry.Access != custody.AccessConfidential || s.isOwnContainer[number] {
+	if !entry.IsSelfContained() || entry.Access != custody.AccessConfidential || s.isOwnContainer[number] {
 		return true, nil
 	}
 	err := s.source.Open(entry)
 	return entry.Access != custody.AccessConfidential, err
-}
-
-func (s *scan) isDisclosureToOthers(entry *custody.HistoryEntry) bool {
-	return entry.Output.Action == custody.ActionDisclosed &&
-		entry.Operation.Company != s.source.Query.GetProgress().Company
 }
 
 // loadOwnership adds the container number to isOwnContainer.

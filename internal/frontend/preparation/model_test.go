@@ -37,6 +37,10 @@ type feedEvent struct{ EventID, EquipmentEventTypeCode, EventDateTime string }
 type feedCopy struct {
 	link   string
 	events []feedEvent
+	// cursor, rows and isOnHold are from the view EVENTS.
+	cursor   string
+	rows     map[string]string
+	isOnHold bool
 }
 
 // modelRun sends random operations, and compares all that each company sees with custodymodel.Timeline.
@@ -75,6 +79,7 @@ func (r *modelRun) drawMove(sender, receiver string) (*custodymodel.Move, *nerov
 	}
 	fields := &client.Custody{
 		EventType: move.EventType, EventTime: move.Time.Format(time.RFC3339), OutsideParty: move.OutsideParty, Load: "laden",
+		Voyage: r.formatVoyage(move),
 	}
 	if move.IsPublic {
 		fields.Visibility = "public"
@@ -288,6 +293,8 @@ func (r *modelRun) checkViews() {
 	company, ctx := drawItem(r.random, companies...), r.t.Context()
 	reader := r.clients[company]
 	r.checkFeed(company)
+	r.checkLists(company)
+	r.checkChanges(company, r.feeds[company])
 	container, err := reader.GetContainer(ctx, &nerovav1.GetContainerRequest{Container: r.number})
 	require.NoError(r.t, err)
 	require.Equal(r.t, r.describeCustody(company, time.Now()),

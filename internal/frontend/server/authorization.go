@@ -44,7 +44,7 @@ func (a *ledgerAPI) authorizeRead(grant *token.Grant, request any) error {
 	case *nerovav1.GetReceiptRequest:
 		isShared = request.Position == "" || isSharedPosition(request.Position)
 	case interface{ GetView() nerovav1.View }:
-		isShared = request.GetView() == nerovav1.View_SHARED
+		isShared = isSharedView(request.GetView())
 	case *nerovav1.GetContainerRequest, *nerovav1.GetHolderRequest, *nerovav1.GetHistoryRequest,
 		*nerovav1.ListContainersRequest, *nerovav1.ListCorrectionsRequest, *nerovav1.ListAgreementsRequest,
 		*nerovav1.GetConfigurationRequest, *nerovav1.ListEvidenceRequest:

@@ -13,17 +13,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/ledger"
-)
-
-const (
-	// maxPageHistoryBytes of entries that were read end a page of containers, since their holders, which may be other
-	// companies, decide the lengths of their histories. A read counts as its payload and entryReadOverheadBytes.
-	maxPageHistoryBytes    = custody.MaxScannedBytes
-	entryReadOverheadBytes = maxPageHistoryBytes / custody.MaxScannedEntryCount
 )
 
 func (a *ledgerAPI) newCustodySource(query *replica.Query) *custodyquery.Source {
@@ -65,6 +58,13 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 	if err != nil {
 		return nil, err
 	}
+	return describeContainerState(source, container, outsideParty, previousHolder)
+}
+
+// describeContainerState takes the two values that can depend on the history.
+func describeContainerState(
+	source *custodyquery.Source, container *custody.Container, outsideParty custody.OutsideParty, previousHolder string,
+) (*nerovav1.Container, error) {
 	config := source.Clock.Config
 	described := &nerovav1.Container{
 		Container: container.Number, Holder: container.Holder, Version: container.Version,
@@ -92,18 +92,17 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 		if err != nil {
 			return nil, err
 		}
-		described.Holds = append(described.Holds, &nerovav1.Hold{
-			Position: formatSharedPosition(
-				config,
-				hold.Index,
-			),
-			Issuer:        hold.Issuer,
-			Reason:        strings.Clone(entry.Operation.Event.Remark),
-			Scope:         holdScopeNames[hold.Scope],
-			DetailsAccess: nerovav1.DetailsAccess(entry.Access),
-		})
+		described.Holds = append(described.Holds, describeHold(config, &entry))
 	}
 	return described, nil
+}
+
+func describeHold(config *consortium.Config, entry *custody.HistoryEntry) *nerovav1.Hold {
+	return &nerovav1.Hold{
+		Position: formatSharedPosition(config, entry.Index), Issuer: entry.Origin,
+		Reason: strings.Clone(entry.Operation.Event.Remark), Scope: holdScopeNames[entry.Operation.HoldScope],
+		DetailsAccess: nerovav1.DetailsAccess(entry.Access),
+	}
 }
 
 // GetContainer implements nerovav1.LedgerServer.
@@ -114,71 +113,6 @@ func (a *ledgerAPI) GetContainer(
 		return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Container, error) {
 			return a.readContainer(query, request.Container)
 		})
-	})
-}
-
-// ListContainers implements nerovav1.LedgerServer.
-func (a *ledgerAPI) ListContainers(
-	ctx context.Context, request *nerovav1.ListContainersRequest,
-) (*nerovav1.ListContainersResponse, error) {
-	lookahead := &expiryLookahead{api: a, startTime: time.Now()}
-	isOverdue := func(page *nerovav1.ListContainersResponse) bool {
-		return lookahead.isOverdue || slices.ContainsFunc(page.Containers, hasOverdueOffer)
-	}
-	read := func(ctx context.Context) (*nerovav1.ListContainersResponse, error) {
-		return a.listContainers(ctx, request, lookahead)
-	}
-	return readWithExpiryAt(ctx, a, lookahead.startTime, isOverdue, read)
-}
-
-func (a *ledgerAPI) listContainers(
-	ctx context.Context, request *nerovav1.ListContainersRequest, lookahead *expiryLookahead,
-) (*nerovav1.ListContainersResponse, error) {
-	pageSize, after, err := parsePage(request)
-	if err != nil {
-		return nil, err
-	}
-	filter := custody.Filter{
-		Holder: normalizeCompanyName(request.Holder), OfferedTo: normalizeCompanyName(request.OfferedTo),
-		IsRequested: request.Requested, IsOnHold: request.OnHold, HasVersion1Rows: a.preparer.HasVersion1History,
-	}
-	if filter.OfferedTo != "" && (filter.Holder != "" || filter.IsRequested || filter.IsOnHold) {
-		return nil, newInvalidArgument("offered_to", errors.New("cannot be combined with holder, requested or on_hold"))
-	}
-	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListContainersResponse, error) {
-		source := a.newExpirySource(query)
-		filter.Clock = source.Clock
-		page, err := custody.ListContainers(query.GetScan(custody.Name), source.GetContainer, filter, after, pageSize)
-		if err != nil {
-			return nil, err
-		}
-		if err := checkListedCompany(source, cmp.Or(filter.Holder, filter.OfferedTo), after, page); err != nil {
-			return nil, err
-		}
-		response, byteCount, historyBytes := &nerovav1.ListContainersResponse{}, 0, 0
-		readEntry := source.ReadEntry
-		source.ReadEntry = func(index uint64) (ledger.Entry, error) {
-			entry, err := readEntry(index)
-			historyBytes += entryReadOverheadBytes + len(entry.Transaction.Payload)
-			return entry, err
-		}
-		for index := range page.Items {
-			if byteCount >= maxPageBytes || historyBytes >= maxPageHistoryBytes {
-				page.Next = page.Items[index-1].Number
-				break
-			}
-			described, err := describeContainer(source, &page.Items[index])
-			if err != nil {
-				return nil, err
-			}
-			response.Containers = append(response.Containers, described)
-			byteCount += described.SizeVT()
-		}
-		response.NextPageToken = formatPageToken(request, page.Next)
-		if after == "" && page.Next != "" {
-			err = lookahead.scanOffers(source)
-		}
-		return response, err
 	})
 }
 

@@ -91,15 +91,18 @@ func (d *describer) describeDisclosedEntries(disclosure *custody.HistoryEntry) (
 }
 
 func describeEvent(event *custody.Event) *nerovav1.CustodyOperation {
-	described := &nerovav1.CustodyOperation{
+	return &nerovav1.CustodyOperation{
 		EventType: event.Type, Location: event.Location, Load: loadNames[event.Load], Seals: event.Seals,
 		Remark: event.Remark, OutsideParty: event.OutsideParty,
-		Vessel: event.Vessel, Voyage: event.Voyage, Facility: event.Facility,
+		Vessel: event.Vessel, Voyage: event.Voyage, Facility: event.Facility, EventTime: formatEventTime(event.Time),
 	}
-	if !event.Time.IsZero() {
-		described.EventTime = event.Time.ToTime().Format(time.RFC3339Nano)
+}
+
+func formatEventTime(eventTime custody.EventTime) string {
+	if eventTime.IsZero() {
+		return ""
 	}
-	return described
+	return eventTime.ToTime().Format(time.RFC3339Nano)
 }
 
 func describeCustodyOperation(config *consortium.Config, operation *custody.Operation) *nerovav1.Transaction {

@@ -60,6 +60,8 @@ func (r *chainReader) advance() { r.buffered, r.nextIndex = r.buffered[1:], r.ne
 type viewCursor struct {
 	view                      nerovav1.View
 	privateIndex, sharedIndex uint64
+	// changeCount is the number of changes of the entry at sharedIndex that precede the cursor.
+	changeCount int
 	// position is the resumePoint of the last entry before the cursor; empty at the start.
 	position string
 }
@@ -80,6 +82,7 @@ func checkEntryExists(query *replica.Query, field string, position ledger.Positi
 
 // entryFilter is a request that selects and formats the entries of a view.
 type entryFilter interface {
+	changeRequest
 	GetTransactionsOnly() bool
 	GetIncludeRaw() bool
 }
@@ -166,7 +169,7 @@ func (c *viewCursor) selectNext(
 
 // hasNext reports whether progress has an entry after the cursor.
 func (c *viewCursor) hasNext(progress *replica.Progress) bool {
-	if c.view == nerovav1.View_SHARED {
+	if isSharedView(c.view) {
 		return progress.Applied.Size > c.sharedIndex
 	}
 	return progress.PrivateSize > c.privateIndex
@@ -207,7 +210,8 @@ func (a *ledgerAPI) ListEntries(
 		return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.EntryPage, error) {
 			progress := query.GetProgress()
 			cursor := resolveAfterNow(&progress, request.View, request.After)
-			return &nerovav1.EntryPage{Cursor: cursor, AtEnd: true, NodePosition: formatEndPosition(&progress)}, nil
+			_, err := parseChangeFilter(a.newCustodySource(query), request)
+			return &nerovav1.EntryPage{Cursor: cursor, AtEnd: true, NodePosition: formatEndPosition(&progress)}, err
 		})
 	}
 	after, err := a.parseAfter(ctx, request.View, request.After)
@@ -227,6 +231,6 @@ func (a *ledgerAPI) ListEntries(
 		if err != nil {
 			return nil, err
 		}
-		return cursor.readPage(query, a.newDescriber(query), request, pageSize, false)
+		return a.readViewPage(a.newDescriber(query), &cursor, request, pageSize, false)
 	})
 }

@@ -18,6 +18,8 @@ type pageKey struct {
 	view                                   nerovav1.View
 	privateIndex, sharedIndex              uint64
 	isTransactionsOnly, includeRaw, isJSON bool
+	changeCount                            int
+	changeFilter                           [len(changeFilterFields)]string
 }
 
 // encodedPage is an immutable page of a watch.

@@ -15,6 +15,9 @@ import (
 // generationSeparator joins a position and resumePoint.markerGeneration, as in "shared:42@2".
 const generationSeparator = "@"
 
+// changeSeparator joins a position and resumePoint.changeCount, as in "shared:42/1".
+const changeSeparator = "/"
+
 // resumePoint is the value of the parameter after.
 type resumePoint struct {
 	ledger.Position
@@ -22,9 +25,14 @@ type resumePoint struct {
 	// restore or a rollback, a company weaves shared entries again, at other indexes than before. For a private
 	// entry that followed abandoned shared entries, it is the generation of the restore that removed them.
 	markerGeneration uint64
+	// changeCount, unless 0, is the number of the entry's changes that the client has. Otherwise it has all.
+	changeCount int
 }
 
 func (p resumePoint) String() string {
+	if p.changeCount != 0 {
+		return p.Position.String() + changeSeparator + strconv.Itoa(p.changeCount)
+	}
 	if p.markerGeneration == 0 {
 		return p.Position.String()
 	}
@@ -35,17 +43,24 @@ func (p resumePoint) String() string {
 // for the start of the view.
 func (a *ledgerAPI) parseAfter(ctx context.Context, view nerovav1.View, after string) (*resumePoint, error) {
 	if nerovav1.View_name[int32(view)] == "" {
-		return nil, newInvalidArgument("view", fmt.Errorf("%d is not LEDGER, SHARED or PRIVATE", view))
+		return nil, newInvalidArgument("view", fmt.Errorf("%d is not LEDGER, SHARED, PRIVATE or EVENTS", view))
 	}
 	if after == "" {
 		return nil, nil
 	}
 	positionText, generationText, hasGeneration := strings.Cut(after, generationSeparator)
+	changeCount := 0
+	if prefix, countText, hasCount := strings.Cut(after, changeSeparator); hasCount && view == nerovav1.View_EVENTS {
+		// Any other suffix fails with the position.
+		if count, err := strconv.ParseUint(countText, 10, 31); err == nil && count > 0 {
+			positionText, changeCount = prefix, int(count)
+		}
+	}
 	position, err := a.parsePosition("after", positionText)
 	if err != nil {
 		return nil, err
 	}
-	if view == nerovav1.View_SHARED && !position.IsShared() || view == nerovav1.View_PRIVATE && position.IsShared() {
+	if isSharedView(view) && !position.IsShared() || view == nerovav1.View_PRIVATE && position.IsShared() {
 		return nil, newInvalidArgument("after", fmt.Errorf("%s is not in the view %s", position, view))
 	}
 	generation, err := strconv.ParseUint(generationText, 10, 63)
@@ -53,8 +68,8 @@ func (a *ledgerAPI) parseAfter(ctx context.Context, view nerovav1.View, after st
 		return nil, newInvalidArgument("after",
 			fmt.Errorf("cursor %.80q is not of the form <position>@<generation>", after))
 	}
-	parsed := &resumePoint{position, generation}
-	if !hasGeneration || view == nerovav1.View_SHARED {
+	parsed := &resumePoint{position, generation, changeCount}
+	if !hasGeneration || isSharedView(view) {
 		return parsed, a.waitForLineage(ctx, position)
 	}
 	if err := a.waitForLineage(ctx, ledger.Position{Company: a.options.Company, Generation: generation}); err != nil {
@@ -81,7 +96,11 @@ func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (c
 	if !after.IsShared() {
 		return findPrivateCursor(query, view, *after)
 	}
-	if cursor.sharedIndex = after.Index + 1; view == nerovav1.View_SHARED {
+	if after.changeCount != 0 {
+		cursor.sharedIndex, cursor.changeCount = after.Index, after.changeCount
+		return cursor, nil
+	}
+	if cursor.sharedIndex = after.Index + 1; isSharedView(view) {
 		return cursor, nil
 	}
 	cursor.privateIndex, err = query.SearchChain(contract.Private, 0, query.GetProgress().PrivateSize,
@@ -92,7 +111,8 @@ func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (c
 	if err != nil {
 		return cursor, err
 	}
-	cursor.position = resumePoint{after.Position, query.GetPrivatePosition(cursor.privateIndex).Generation}.String()
+	generation := query.GetPrivatePosition(cursor.privateIndex).Generation
+	cursor.position = resumePoint{Position: after.Position, markerGeneration: generation}.String()
 	return cursor, checkMarkerGeneration(query, *after, cursor.privateIndex)
 }
 
@@ -142,5 +162,5 @@ func checkMarkerGeneration(query *replica.Query, after resumePoint, markerIndex 
 	}
 	return newInvalidArgument("after", fmt.Errorf("%s is ambiguous in the view LEDGER since the restore of "+
 		"generation %d: if you read it before that restore, discard your copy and read from the start; otherwise pass %s",
-		after, generation, resumePoint{after.Position, generation}))
+		after, generation, resumePoint{Position: after.Position, markerGeneration: generation}))
 }

@@ -22,6 +22,8 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/containerindex"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
@@ -65,6 +67,9 @@ type Options struct {
 	// LoadEncryptionKeys is groupkey.Opener.LoadKeys.
 	LoadEncryptionKeys func() []*ecdh.PrivateKey
 	GetCommittedTable  prover.TableFunc
+	// ContainerIndexDirectory and ContainerIndexBytes are the Directory and MemoryBytes of containerindex.Options.
+	ContainerIndexDirectory string
+	ContainerIndexBytes     int64
 	// ReservePointRequest is attest.Committer.ReservePointRequest.
 	ReservePointRequest func(interval time.Duration) bool
 	// ListSigningKeys returns the signing keys that the node may use. It may be nil.
@@ -114,9 +119,11 @@ type Server struct {
 // ledgerAPI implements the Ledger service.
 type ledgerAPI struct {
 	nerovav1.UnsafeLedgerServer
-	options  Options
-	service  *service.Service
-	preparer *preparation.Preparer
+	options    Options
+	service    *service.Service
+	preparer   *preparation.Preparer
+	containers *containerindex.Index
+	summaries  custodyquery.SummaryCache
 	// lifetime ends when the server starts to shut down.
 	lifetime                                context.Context
 	scanWorkers, watchWorkers, pointWorkers workerLimit
@@ -161,6 +168,7 @@ func New(options Options) (*Server, error) {
 			pointWorkers: newWorkerLimit(pointLease),
 		},
 	}
+	server.api.containers = server.api.newContainerIndex()
 	server.grpcServer = grpc.NewServer(
 		grpc.Creds(meteredCredentials{credentials.NewTLS(server.newTLSConfig())}),
 		grpc.ForceServerCodecV2(nerovav1.Codec{}),
@@ -267,6 +275,10 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		return nil
 	})
 	group.Go(func() error { return s.api.views.expireViews(ctx) })
+	group.Go(func() error {
+		s.api.containers.Run(ctx)
+		return nil
+	})
 	<-ctx.Done()
 	s.stop()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)

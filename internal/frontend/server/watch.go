@@ -109,7 +109,7 @@ func resolveAfterNow(progress *replica.Progress, view nerovav1.View, after strin
 	if after != nerovav1.AfterNow {
 		return after
 	}
-	if view == nerovav1.View_SHARED {
+	if isSharedView(view) {
 		return progress.GetPosition(contract.Shared, progress.Applied.Size-1).String()
 	}
 	return formatEndPosition(progress)
@@ -166,8 +166,10 @@ func (w *watcher) getPageKey() pageKey {
 		isTransactionsOnly: w.request.TransactionsOnly,
 		includeRaw:         w.request.IncludeRaw,
 		isJSON:             w.isJSON,
+		changeCount:        w.cursor.changeCount,
+		changeFilter:       getChangeFilterTexts(w.request),
 	}
-	if key.view != nerovav1.View_SHARED {
+	if !isSharedView(key.view) {
 		key.privateIndex = w.cursor.privateIndex
 	}
 	if key.view != nerovav1.View_PRIVATE {
@@ -207,7 +209,7 @@ func (w *watcher) readNextPage(ctx context.Context) (*encodedPage, error) {
 	encoded := &encodedPage{next: w.cursor, readTime: time.Now()}
 	var page *nerovav1.EntryPage
 	err := w.api.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
-		page, err = encoded.next.readPage(query, w.api.newDescriber(query), w.request, watchPageSize, true)
+		page, err = w.api.readViewPage(w.api.newDescriber(query), &encoded.next, w.request, watchPageSize, true)
 		return err
 	})
 	if err == nil {

@@ -3,7 +3,7 @@
 import math
 import os
 from collections.abc import Iterator, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from time import sleep
 from typing import Literal, Protocol, Self, TypedDict, TypeGuard, TypeVar, Unpack
 from urllib.parse import quote
@@ -17,7 +17,7 @@ from nerova.feed import Feed
 from nerova.profile import Profile, ProfileSource
 from nerova.request_id import create_request_id
 
-View = Literal["ledger", "shared", "private"]
+View = Literal["ledger", "shared", "private", "events"]
 
 # The node answers PENDING after this part of an attempt's timeout.
 _NODE_WAIT_FRACTION = 2 / 3
@@ -35,6 +35,23 @@ class Consistency(TypedDict, total=False):
     minimum_position: str
     # Every write that any node of the company has acknowledged.
     linearizable: bool
+
+
+class ContainerFilter(Consistency, total=False):
+    """The filters of a list of containers, which combine."""
+
+    holder: str
+    offered_to: str
+    requested: bool
+    on_hold: bool
+    owner: str
+    state: Literal["in-yard", "departed", "on-vessel"]
+    location: str
+    facility: str
+    vessel: str
+    voyage: str
+    # A timedelta, or a text such as "5d".
+    held_longer_than: timedelta | str
 
 
 class _Page(Protocol):
@@ -241,18 +258,15 @@ class Client:
         for page in self._read_pages(messages.GetHistoryResponse, path, excess_remarks=excess_remarks, **consistency):
             yield from page.entries
 
-    def list_containers(
-        self,
-        *,
-        holder: str = "",
-        offered_to: str = "",
-        requested: bool = False,
-        on_hold: bool = False,
-        **consistency: Unpack[Consistency],
-    ) -> Iterator[messages.Container]:
-        filters = {"holder": holder, "offered_to": offered_to, "requested": requested, "on_hold": on_hold}
-        for page in self._read_pages(messages.ListContainersResponse, "containers", **filters, **consistency):
+    def list_containers(self, **filters: Unpack[ContainerFilter]) -> Iterator[messages.Container]:
+        for page in self.list_container_pages(**filters):
             yield from page.containers
+
+    def list_container_pages(self, **filters: Unpack[ContainerFilter]) -> Iterator[messages.ListContainersResponse]:
+        """Yield the pages of list_containers, which also have its position and an unreadable_count."""
+        if isinstance(duration := filters.get("held_longer_than"), timedelta):
+            filters["held_longer_than"] = f"{duration // timedelta(milliseconds=1)}ms"
+        return self._read_pages(messages.ListContainersResponse, "containers", **filters)
 
     def list_corrections(self, company: str = "", **consistency: Unpack[Consistency]) -> Iterator[messages.Correction]:
         for page in self._read_pages(messages.ListCorrectionsResponse, "corrections", company=company, **consistency):
@@ -290,14 +304,26 @@ class Client:
         """
         return self._read_body("receipt", position=position, container=container, disclose=disclose, **consistency)
 
-    def watch_entries(self, *, view: View = "ledger", after: str = "", transactions_only: bool = False) -> Feed:
+    def watch_entries(
+        self,
+        *,
+        view: View = "ledger",
+        after: str = "",
+        transactions_only: bool = False,
+        action: str | Sequence[str] = (),
+        container: str = "",
+        party: str = "",
+        owner: str = "",
+    ) -> Feed:
         """Return the feed of the entries of view that follow the position after.
 
-        An empty after starts at the first entry, and "now" after the last.
+        An empty after starts at the first entry, and "now" after the last. In the view "events", each entry has a
+        change, and action, container, party and owner filter them.
         """
+        selection = {"view": view, "action": action, "container": container, "party": party, "owner": owner}
         if after == "now":
-            after = self._read_message(messages.EntryPage, "entries", view=view, after=after).cursor
-        return Feed(self._transport, after, {"view": view, "transactions_only": transactions_only})
+            after = self._read_message(messages.EntryPage, "entries", after=after, **selection).cursor
+        return Feed(self._transport, after, {**selection, "transactions_only": transactions_only})
 
     def _read_body(self, path: str, /, **parameters: object) -> bytes:
         target = format_target(path, parameters)

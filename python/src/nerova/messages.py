@@ -560,6 +560,22 @@ class TransferRequest:
     expiry: datetime | None = None
 
 
+# LastEvent is a container's latest registration, transfer or movement by event time.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class LastEvent:
+    position: str = ""
+    event_type: str = ""
+    # In RFC 3339 with its offset, or empty.
+    event_time: str = ""
+    details_access: Literal[
+        "DETAILS_ACCESS_UNSPECIFIED",
+        "DECRYPTED",
+        "CONFIDENTIAL",
+        "UNDECRYPTABLE",
+        "UNAVAILABLE",
+    ] = "DETAILS_ACCESS_UNSPECIFIED"
+
+
 # Container is a container's present custody.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class Container:
@@ -588,6 +604,16 @@ class Container:
     ] = "DETAILS_ACCESS_UNSPECIFIED"
     # The reports of receivers that await the holder's answer.
     requests: list[TransferRequest] = dataclasses.field(default_factory=list)
+    # Only ListContainers sets this and the next fields, which ContainerSummary describes.
+    owner: str | None = None
+    state: str | None = None
+    held_since: datetime | None = None
+    location: str | None = None
+    facility: str | None = None
+    vessel: str | None = None
+    voyage: str | None = None
+    load: str | None = None
+    last_event: LastEvent | None = None
 
 
 # Batch is one company's numbered list of shared transactions in a slot.
@@ -680,6 +706,82 @@ class Activation:
     version: int = 0
 
 
+# Event is a registration, a transfer, a movement or a remark that stands, after all corrections.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class Event:
+    position: str = ""
+    # The action of the entry at position. An accepted offer or request is an event if its event type is not that of
+    # its acceptance.
+    action: str = ""
+    # The company that sent that entry.
+    origin: str = ""
+    # The holder after that entry.
+    holder: str = ""
+    giver: str = ""
+    receiver: str = ""
+    commit_time: datetime | None = None
+    event_type: str = ""
+    # In RFC 3339 with its offset, or empty.
+    event_time: str = ""
+    location: str = ""
+    facility: str = ""
+    vessel: str = ""
+    voyage: str = ""
+    load: str = ""
+    seals: list[str] = dataclasses.field(default_factory=list)
+    remark: str = ""
+    with_outside_party: bool = False
+    outside_party: str = ""
+    details_access: Literal[
+        "DETAILS_ACCESS_UNSPECIFIED",
+        "DECRYPTED",
+        "CONFIDENTIAL",
+        "UNDECRYPTABLE",
+        "UNAVAILABLE",
+    ] = "DETAILS_ACCESS_UNSPECIFIED"
+    # The last 64 entries that corrected the event, oldest first.
+    corrected_by: list[str] = dataclasses.field(default_factory=list)
+
+
+# ContainerSummary says where a container is, after all corrections.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class ContainerSummary:
+    holder: str = ""
+    # The company that has reserved the container's prefix, or else the one that registered it.
+    owner: str = ""
+    # "on-vessel" after a LOAD, "departed" after a GTOT or a PICK or with an outside party, and otherwise "in-yard".
+    # Empty, like held_since, if the history is too long or unavailable.
+    state: str = ""
+    # The event time at which the holder's custody began.
+    held_since: datetime | None = None
+    # This and the next six fields are those of last_event.
+    location: str = ""
+    facility: str = ""
+    vessel: str = ""
+    voyage: str = ""
+    load: str = ""
+    with_outside_party: bool = False
+    outside_party: str = ""
+    last_event: LastEvent | None = None
+
+
+# RowChange is an upsert or a deletion in the view EVENTS. An upsert has one of event, hold and summary.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class RowChange:
+    # "events", "holds" or "containers".
+    table: str = ""
+    # The position of an event or a hold, or the number of a container.
+    key: str = ""
+    # A deletion can name a key that no upsert has had.
+    deleted: bool = False
+    # The action of the entry that makes the change, such as "transferred", "held" or "reversed".
+    action: str = ""
+    container: str = ""
+    event: Event | None = None
+    hold: Hold | None = None
+    summary: ContainerSummary | None = None
+
+
 # Entry is one entry of the shared chain or of the company's private chain.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class Entry:
@@ -695,6 +797,7 @@ class Entry:
         "ANCHOR",
         "ACTIVATION",
         "ABANDONED_STATE",
+        "CHANGE",
     ] = "ENTRY_KIND_UNSPECIFIED"
     # The company that sent the transaction or owns the private chain.
     origin: str = ""
@@ -741,10 +844,12 @@ class Entry:
     raw: bytes = b""
     # Set if kind is ACTIVATION.
     activation: Activation | None = None
-    # If set, pass it as after in place of position. Each shared entry in the view LEDGER has one.
+    # If set, pass it as after in place of position. Each change, and each shared entry in the view LEDGER, has one.
     cursor: str | None = None
     # The company that signed conflicting messages. Set only for committed evidence, whose origin is its reporter.
     equivocating_company: str = ""
+    # Set if kind is CHANGE.
+    change: RowChange | None = None
 
 
 # AppliedCorrection is an entry that changed the time or the outside party of an earlier move, or withdrew that move.
@@ -811,6 +916,13 @@ class ListContainersResponse:
     containers: list[Container] = dataclasses.field(default_factory=list)
     # Empty on the last page.
     next_page_token: str = ""
+    # The containers whose last event the company cannot read, and that pass every filter which it can evaluate. They
+    # are left out if a filter needs their details. Add up the counts of all pages.
+    unreadable_count: int = 0
+    # The last shared entry that the list shows.
+    position: str = ""
+    # How far the node's index has covered the list. Before position, or empty, the page was read without the index.
+    index_position: str = ""
 
 
 # Correction is a proposed correction that awaits its counterparty.

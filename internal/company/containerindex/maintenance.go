@@ -1,0 +1,256 @@
+package containerindex
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// stepEntryCount and stepRowCount bound one query, because it delays a reload of the replica.
+	stepEntryCount = 8192
+	stepRowCount   = 2048
+	// A build replays the chain if it lacks at most replayedEntriesPerRow entries for each container, plus
+	// maxListLagCount. Beyond that, reading the end of each history is faster.
+	replayedEntriesPerRow = 32
+
+	keyCheckInterval = 5 * time.Second
+	// retryInterval follows a failure, and separates the passes over the rows with flagRetry.
+	retryInterval      = time.Minute
+	checkpointInterval = 10 * time.Minute
+	// checkpointRowsPerEntry skips a checkpoint that would write more rows for each new entry.
+	checkpointRowsPerEntry = 8
+)
+
+var errMemoryLimit = errors.New("the index exceeds storage.container_index_memory")
+
+// maintainer is the state of Index.Run.
+type maintainer struct {
+	*Index
+	keyDigest               ledger.Hash
+	keyCheckTime, retryTime time.Time
+	// checkpointTime is zero if the current build has no checkpoint.
+	checkpointTime time.Time
+	checkpointSize uint64
+	// skipsReplay means that an entry was unavailable, so that the next build starts from the state.
+	skipsReplay bool
+}
+
+// Run maintains the index until ctx ends. It waits for the first list, unless an earlier run has left a checkpoint.
+func (x *Index) Run(ctx context.Context) {
+	if _, err := os.Stat(x.getCheckpointPath()); err != nil {
+		select {
+		case <-x.demand:
+		case <-ctx.Done():
+		}
+	}
+	m := &maintainer{Index: x, retryTime: time.Now()}
+	for delay := time.Duration(0); timing.Sleep(ctx, delay) && ctx.Err() == nil; {
+		err := m.updateIndex(ctx)
+		if delay = pollInterval; err == nil || errors.Is(err, service.ErrUnavailable) || ctx.Err() != nil {
+			continue
+		}
+		x.options.Logger.Warn("updating the container index failed, so lists may be slow", "error", err)
+		if delay = retryInterval; errors.Is(err, errMemoryLimit) {
+			x.current.Store(nil)
+			delay = time.Hour
+		}
+	}
+}
+
+func (m *maintainer) updateIndex(ctx context.Context) error {
+	if time.Since(m.keyCheckTime) >= keyCheckInterval {
+		var publicKeys []byte
+		for _, key := range m.options.LoadKeys() {
+			publicKeys = append(publicKeys, key.PublicKey().Bytes()...)
+		}
+		m.keyDigest, m.keyCheckTime = sha256.Sum256(publicKeys), time.Now()
+	}
+	for isCurrent := false; !isCurrent; {
+		err := m.options.RunQuery(ctx, func(query *replica.Query) (err error) {
+			isCurrent, err = m.extendIndex(ctx, query)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	current := m.current.Load()
+	current.mutex.Lock()
+	hasPendingRows := current.hasPendingRows
+	current.hasPendingRows = false
+	current.mutex.Unlock()
+	isRetryDue := time.Since(m.retryTime) >= retryInterval
+	if hasPendingRows {
+		if err := m.resolveRows(ctx, current, false); err != nil {
+			current.mutex.Lock()
+			defer current.mutex.Unlock()
+			current.hasPendingRows = true
+			return err
+		}
+	}
+	if isRetryDue {
+		err := m.resolveRows(ctx, current, true)
+		if m.retryTime = time.Now(); err != nil {
+			return err
+		}
+	}
+	return m.saveCheckpointIfDue(ctx, current)
+}
+
+// extendIndex adds some entries to a valid build, and reports whether that has reached the end of the chain.
+func (m *maintainer) extendIndex(ctx context.Context, query *replica.Query) (isCurrent bool, err error) {
+	shared, size, err := query.GetChain(contract.Shared, math.MaxUint64)
+	if err != nil {
+		return false, err
+	}
+	source, current := m.options.NewSource(query), m.current.Load()
+	if current == nil || current.chain != shared || !m.isBuildValid(current, source) {
+		m.current.Store(nil)
+		if current, err = m.startBuild(ctx, source, shared, size); err != nil {
+			return false, err
+		}
+	}
+	current.setConfig(source.Clock.Config)
+	m.current.Store(current)
+	err = current.extendTo(ctx, source, min(size, current.size.Load()+stepEntryCount))
+	if m.skipsReplay = isEntryUnavailable(err); m.skipsReplay {
+		m.current.Store(nil)
+		return false, nil
+	}
+	return current.size.Load() >= size, errors.Join(err, ctx.Err(), m.checkMemory(current))
+}
+
+func (m *maintainer) isBuildValid(current *build, source *custodyquery.Source) bool {
+	return current.keyDigest == m.keyDigest && current.timeCorrectionCount == len(source.Clock.Config.TimeCorrections)
+}
+
+func (m *maintainer) checkMemory(current *build) error {
+	current.mutex.RLock()
+	defer current.mutex.RUnlock()
+	return m.checkByteCount(current.estimateBytes())
+}
+
+func (m *maintainer) checkByteCount(byteCount int64) error {
+	if byteCount > m.options.MemoryBytes {
+		return fmt.Errorf("%w: it needs at least %d bytes, limit %d", errMemoryLimit, byteCount, m.options.MemoryBytes)
+	}
+	return nil
+}
+
+// startBuild returns a build of shared, which has size entries: the checkpoint, an empty one, or one from the state.
+func (m *maintainer) startBuild(
+	ctx context.Context, source *custodyquery.Source, shared replica.ChainReader, size uint64,
+) (*build, error) {
+	containerCount := custody.CountContainers(source.Query.GetState(custody.Name))
+	if err := errors.Join(source.Query.Err(), m.checkByteCount(int64(containerCount)*rowBytes)); err != nil {
+		return nil, err
+	}
+	started, err := m.loadCheckpoint(func(loaded *build, root ledger.Hash) bool {
+		if loaded.size.Load() > size || !m.isBuildValid(loaded, source) || m.skipsReplay {
+			return false
+		}
+		actual, err := shared.GetRootAt(ctx, loaded.size.Load())
+		return err == nil && ledger.Hash(actual) == root
+	})
+	if m.checkpointTime = time.Now(); err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			m.options.Logger.Info("the container index is rebuilt", "cause", err)
+		}
+		started, m.checkpointTime = newBuild(), time.Time{}
+	}
+	m.checkpointSize, err = started.size.Load(), nil
+	if m.skipsReplay || size-started.size.Load() > maxListLagCount+replayedEntriesPerRow*containerCount {
+		started, m.checkpointTime = newBuild(), time.Time{}
+		err = m.readView(source.Query, started.addStateRows)
+	}
+	started.chain, started.keyDigest = shared, m.keyDigest
+	started.timeCorrectionCount = len(source.Clock.Config.TimeCorrections)
+	return started, err
+}
+
+// readView calls read with a Source of a new view.
+func (m *maintainer) readView(query *replica.Query, read func(*custodyquery.Source) error) error {
+	view, err := query.OpenView(true)
+	if errors.Is(err, replica.ErrNoViewPosition) {
+		return errors.Join(service.ErrUnavailable, err)
+	} else if err != nil {
+		return err
+	}
+	defer view.Close()
+	return query.ReadView(view, func(viewQuery *replica.Query) error { return read(m.options.NewSource(viewQuery)) })
+}
+
+// resolveRows makes one pass over the rows that table.listRowsToResolve selects.
+func (m *maintainer) resolveRows(ctx context.Context, current *build, isRetry bool) error {
+	for after, isValid := "", true; isValid; {
+		current.mutex.RLock()
+		numbers := current.listRowsToResolve(after, isRetry, stepRowCount)
+		current.mutex.RUnlock()
+		if len(numbers) == 0 {
+			break
+		}
+		resolve := func(source *custodyquery.Source) error {
+			shared, size, err := source.Query.GetChain(contract.Shared, math.MaxUint64)
+			if isValid = current.chain == shared && m.isBuildValid(current, source); err != nil || !isValid {
+				return err
+			}
+			current.setConfig(source.Clock.Config)
+			source.BeginScan()
+			err = current.extendTo(ctx, source, size)
+			deadline := time.Now().Add(pollInterval)
+			for hasTime := true; err == nil && hasTime && len(numbers) > 0; hasTime = time.Now().Before(deadline) {
+				after, numbers = numbers[0], numbers[1:]
+				err = current.resolveRow(source, after)
+			}
+			return errors.Join(err, ctx.Err(), m.checkMemory(current))
+		}
+		err := m.options.RunQuery(ctx, func(query *replica.Query) error { return m.readView(query, resolve) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *maintainer) saveCheckpointIfDue(ctx context.Context, current *build) error {
+	current.mutex.RLock()
+	size, rowCount := current.size.Load(), uint64(current.rowCount)
+	current.mutex.RUnlock()
+	if !m.checkpointTime.IsZero() &&
+		(time.Since(m.checkpointTime) < checkpointInterval || (size-m.checkpointSize)*checkpointRowsPerEntry <= rowCount) {
+		return nil
+	}
+	var root ledger.Hash
+	err := m.options.RunQuery(ctx, func(query *replica.Query) error {
+		shared, _, err := query.GetChain(contract.Shared, size)
+		if err != nil || shared != current.chain {
+			return errors.Join(service.ErrUnavailable, err)
+		}
+		hash, err := shared.GetRootAt(ctx, size)
+		root = ledger.Hash(hash)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	m.checkpointTime, m.checkpointSize = time.Now(), size
+	if err := m.saveCheckpoint(ctx, current, size, root); err != nil && ctx.Err() == nil {
+		m.options.Logger.Warn("saving the container index failed, so a restart will rebuild it", "error", err)
+	}
+	return nil
+}
