@@ -53,8 +53,10 @@ func (l participantLedger) enactChange(change Change) {
 	require.NoError(l.t, err)
 	for _, proposal := range proposals {
 		for _, name := range proposal.ListUnreadyMembers(l.Config) {
-			if _, key := consortiumtest.NewMember(name); proposal.ApprovalIndex != 0 && proposal.Epoch == l.Config.Epoch {
-				execute(l.t, l.Ledger, "company0", "", proposal.SignReadiness(name, consortium.NewSigner(l.Consortium.ID, key)))
+			_, key := consortiumtest.NewMember(name)
+			statement := proposal.SignReadiness(name, consortium.NewSigner(l.Consortium.ID, key))
+			if proposal.ApprovalIndex == 0 || execute(l.t, l.Ledger, "company0", "", statement).IsEnacted() {
+				break
 			}
 		}
 	}
