@@ -153,10 +153,13 @@ func (b *Batch) appendSignedFields(buffer []byte) []byte {
 }
 
 // ComputeStatement returns what the origin signs in an epoch with config. Its View changes at rule version 3, so that
-// a pending batch can gain its RequestList: the earlier signature is then neither valid nor evidence.
+// a pending batch can gain its RequestList: the earlier signature is then neither valid nor evidence. It also
+// differs for a participant, whose pending batch loses the attachments that it had before a demotion.
 func (b *Batch) ComputeStatement(config *consortium.Config) consortium.Statement {
 	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: b.Number, Digest: b.ComputeDigest()}
-	if config.HasRuleVersion(consortium.RuleVersion3) {
+	if config.HasRuleVersion(consortium.RuleVersion4) && !config.IsVoter(b.Origin) {
+		statement.View = 2
+	} else if config.HasRuleVersion(consortium.RuleVersion3) {
 		statement.View = 1
 	}
 	return statement

@@ -8,7 +8,6 @@ import (
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -60,12 +59,12 @@ func (x *batchExchange) holdBatch(
 		return pooled
 	}
 	if encoded == nil {
-		encoded = ledger.AppendBatch(make([]byte, 0, batchHeaderBytes+batch.GetContentBytes()), batch)
+		encoded = ledger.AppendBatch(make([]byte, 0, batch.GetAttachedBytes()), batch)
 	}
 	batch.Body = encoded[len(encoded)-len(batch.Body):]
 	held := x.pool.addBatch(reference, &batchContents{
 		Batch: batch, signedDigest: signedDigest, encoded: encoded, arrivedAt: x.peers.now,
-		cost: computeBatchCost(x.peers.config, x.costModel, origin, &batch), hasDeadline: custody.HasDeadline(batch.Body),
+		cost: computeBatchCost(x.peers.config, x.costModel, origin, &batch), hasDeadline: hasDeadline(batch),
 	})
 	x.blocks.supplyBatch(held)
 	return held
@@ -137,7 +136,8 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 // isUnknown reports whether a batch in the company's name is neither applied nor one that its log has created.
 func (x *batchExchange) isUnknown(batch *ledger.Batch) bool {
 	isEqual := func(own ledger.Batch) bool {
-		return own.Number == batch.Number && own.Anchor == batch.Anchor && bytes.Equal(own.Body, batch.Body)
+		return own.Number == batch.Number && own.Anchor == batch.Anchor && bytes.Equal(own.Body, batch.Body) &&
+			own.AttachmentDigest == batch.AttachmentDigest
 	}
 	return batch.Number > x.pool.origins[x.peers.self].appliedNumber && !slices.ContainsFunc(x.outbox, isEqual) &&
 		!slices.ContainsFunc(x.sender.own, func(own *pooledBatch) bool { return isEqual(own.Batch) })
@@ -196,6 +196,9 @@ func (x *batchExchange) confirmBatches(references []wire.BatchReference, recipie
 func (x *batchExchange) markApplied(headers []ledger.BatchHeader) {
 	for _, header := range headers {
 		origin := x.peers.config.FindMember(header.Origin)
+		if origin < 0 { // A participant's batch is in no pool.
+			continue
+		}
 		x.pool.markApplied(origin, header.Number)
 		if origin == x.peers.self {
 			x.sender.markApplied(header.Number)

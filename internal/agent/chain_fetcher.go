@@ -348,15 +348,24 @@ func (f *chainFetcher) receiveResponse(sender *peer, body []byte) error {
 	}
 	if len(response.Entries) == 0 {
 		sender.source.busyUntil = f.now + busySourceDelay
+		if f.peers.self < 0 { // A removed participant is refused until its readmission.
+			sender.source.busyUntil += min(time.Duration(sender.source.failureCount)*busySourceDelay, slowSourceDelay)
+		}
 		sender.source.failureCount++
 		return nil
 	}
-	if err := checkResponse(response, answered.end, f.target.Checkpoint); err != nil {
+	// The response to a participant has a lower limit, and ends at the slot of its removal.
+	byteCount, isShort := countEntryBytes(response), answered.start+uint64(len(response.Entries)) < answered.end
+	mayBeShort := byteCount >= wire.FullFetchBytes || f.peers.self < 0
+	if err := checkResponse(response, answered.end, f.target.Checkpoint, mayBeShort); err != nil {
 		sender.source.falseUntil = f.now + falseSourceDelay
 		return err
 	}
 	sender.source.responseTime, sender.source.failureCount = max(1, f.now-request.sentAt), 0
 	sender.source.adjustChunkSize(len(response.Entries), f.peers.getLinkStatus(sender.name))
+	if isShort && byteCount < wire.FullParticipantFetchBytes {
+		sender.source.failureCount, sender.source.slowUntil = 1, f.now+slowSourceDelay
+	}
 	if end := answered.start + uint64(len(response.Entries)); end < answered.end {
 		f.chunks = slices.Insert(f.chunks, position+1, &chunk{start: end, end: answered.end})
 	}
@@ -364,17 +373,18 @@ func (f *chainFetcher) receiveResponse(sender *peer, body []byte) error {
 	return nil
 }
 
-// checkResponse returns nil if response holds all entries up to end, or as many
-// as fit, and they are in the tree of target.
-func checkResponse(response wire.FetchResponse, end uint64, target ledger.Checkpoint) error {
-	byteCount := 0
+func countEntryBytes(response wire.FetchResponse) (byteCount int) {
 	for _, entry := range response.Entries {
 		byteCount += len(entry)
 	}
-	if count, expected := uint64(
-		len(response.Entries),
-	), end-response.Start; count > expected ||
-		count < expected && byteCount < wire.FullFetchBytes {
+	return byteCount
+}
+
+// checkResponse returns nil if response holds all entries up to end, or fewer if
+// mayBeShort, and they are in the tree of target.
+func checkResponse(response wire.FetchResponse, end uint64, target ledger.Checkpoint, mayBeShort bool) error {
+	count, expected := uint64(len(response.Entries)), end-response.Start
+	if count > expected || count < expected && !mayBeShort {
 		return fmt.Errorf("fetch response has %d entries, expected %d", count, expected)
 	}
 	return chain.VerifyRange(response.Start, response.Entries, response.Proof, target.Size, target.Root)

@@ -14,6 +14,10 @@
 // the company log (weaver) and are certified (certifier). A company that has
 // missed a slot copies its entries (chainFetcher).
 //
+// A participant has no vote. It sends its batches to a voter (participantSender,
+// relaySelector), which attaches them to its own (attachmentQueue). It gets the
+// certified entries from that voter's relay.Server (subscriber).
+//
 // Invariants:
 //
 //   - An engine message leaves only after apply has accepted every record that
@@ -194,7 +198,7 @@ func (c *Core) HandleEvent(now time.Duration, event agentlog.Event) {
 	case agentlog.RecordApplied:
 		c.handleRecordApplied(event)
 	case agentlog.BatchCreated:
-		c.epoch.batches.outbox = append(c.epoch.batches.outbox, event.Batch)
+		c.epoch.handleBatchCreated(event.Batch)
 	case agentlog.SlotApplied:
 		c.epoch.handleSlotApplied(event)
 	case agentlog.EpochStarted:
@@ -286,7 +290,7 @@ func (c *Core) GetSuspension(company string) time.Duration {
 func (c *Core) Step(now time.Duration) (Output, error) {
 	c.advanceRollbackCheck(now)
 	c.clock = clock{now: now, deadline: never}
-	if c.epoch == nil {
+	if c.restartIfRowChanged(); c.epoch == nil {
 		c.output.Record = c.log.takeBarrier(now)
 	} else {
 		c.epoch.step()

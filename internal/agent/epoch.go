@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // epoch is the volatile state of a Core under one configuration. It is built
@@ -39,6 +40,10 @@ type epoch struct {
 	weaver    *weaver
 	certifier *certifier
 	fetcher   chainFetcher
+
+	attachments *attachmentQueue
+	// participant is nil unless the company is one.
+	participant *participant
 
 	heartbeatAt time.Duration
 	// suspicion is why the company suspects the proposer, or "".
@@ -70,6 +75,7 @@ func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
 	for _, checkpoint := range snapshot.Uncertified {
 		e.certifier.signCheckpoint(checkpoint)
 	}
+	e.attachments, e.participant = newAttachmentQueue(e, snapshot), newParticipant(e, snapshot)
 	core.options.Logger.Info("agent started",
 		"epoch", config.Epoch, "view", e.view.View, "slot", snapshot.Applied.Slot, "voting", e.signer != nil)
 	return e, nil
@@ -153,6 +159,10 @@ func (e *epoch) startEngine(snapshot agentlog.Snapshot) (err error) {
 
 // step does all work that inputs and timers have made possible.
 func (e *epoch) step() {
+	if e.participant != nil {
+		e.participant.step()
+		return
+	}
 	for _, slot := range e.host.takeChangedSlots(max(e.sequence.getLastSlot(), e.view.CertifiedSlot)) {
 		e.engine.RecheckSlot(slot)
 	}
@@ -173,6 +183,7 @@ func (e *epoch) step() {
 		e.scheduleStep(e.now + 1) // A decision or a new view has follow-up work.
 	}
 	e.advanceSequence()
+	e.relayAttachments()
 	var settledNumber uint64
 	if self := e.group.self; self >= 0 {
 		settledNumber = e.sequence.slots[0].cursors[self].number
@@ -285,7 +296,19 @@ func (e *epoch) shouldDeferRecord() bool {
 		!e.pollDeadline(e.log.certificateAt+certificateDelay)
 }
 
+func (e *epoch) handleBatchCreated(batch ledger.Batch) {
+	if e.participant != nil {
+		e.participant.sender.addBatch(batch)
+		return
+	}
+	e.batches.outbox = append(e.batches.outbox, batch)
+	e.attachments.addCarrier(batch)
+}
+
 func (e *epoch) handleSlotApplied(event agentlog.SlotApplied) {
+	if e.attachments.markApplied(event); e.participant != nil {
+		e.participant.markApplied(event)
+	}
 	e.weaver.markApplied(event)
 	e.batches.markApplied(event.Batches)
 	e.certifier.addApplied(event.Checkpoint)
@@ -300,6 +323,10 @@ func (e *epoch) receive(sender *peer, messages []wire.Message, frameBytes int) e
 	if !sender.isObserver {
 		e.monitor.levels.markHeard(sender.index)
 	}
+	dispatch := e.dispatch
+	if e.participant != nil {
+		dispatch = e.participant.dispatch
+	}
 	for _, message := range messages {
 		if e.now < sender.suspendedUntil || !e.shouldHandle(sender, message) {
 			continue
@@ -307,7 +334,7 @@ func (e *epoch) receive(sender *peer, messages []wire.Message, frameBytes int) e
 		if frameBytes > 4096+2*len(message.Body) {
 			message.Body = bytes.Clone(message.Body) // A small message must not retain a large frame.
 		}
-		if err := e.dispatch(sender, message); err != nil {
+		if err := dispatch(sender, message); err != nil {
 			return fmt.Errorf("message of kind %d: %w", message.Kind, err)
 		}
 	}

@@ -25,7 +25,7 @@ const (
 	maxAccrualTime      = 365 * 24 * time.Hour
 
 	// batchHeaderBytes is at least the size of an encoded batch without its body and request list.
-	batchHeaderBytes = 160
+	batchHeaderBytes = ledger.MaxBatchHeaderBytes
 	// minBatchQuotaTime covers the signature check that each batch costs every agent.
 	minBatchQuotaTime = 200 * time.Microsecond
 	// Under rule version 1, a batch counts as one transaction for each
@@ -42,7 +42,7 @@ type batchCost struct {
 
 func computeBatchCost(config *consortium.Config, model contract.CostModel, origin int, batch *ledger.Batch) batchCost {
 	member, cost := &config.Members[origin], model.ComputeCost(batch.Body)
-	byteCount := int64(batchHeaderBytes + batch.GetContentBytes())
+	byteCount := int64(batch.GetAttachedBytes())
 	result := batchCost{weight: 1 + (cost.Ordinary+cost.Control)/consortium.StandardCost}
 	if config.HasRuleVersion(consortium.RuleVersion2) {
 		result.ordinaryTime = getAccrualTime(cost.Ordinary, config.GetCostQuota(member))
@@ -50,6 +50,10 @@ func computeBatchCost(config *consortium.Config, model contract.CostModel, origi
 	} else {
 		transactionCount := max(1, batch.TransactionCount, len(batch.Body)/quotaBytesPerTransaction)
 		result.ordinaryTime = getAccrualTime(int64(transactionCount), int64(config.GetQuota(member)))
+	}
+	for index := range batch.Attachments {
+		attached := computeAttachmentCost(config, model, origin, &batch.Attachments[index])
+		result.ordinaryTime, result.weight = result.ordinaryTime+attached.ordinaryTime, result.weight+attached.weight
 	}
 	if result.controlTime == 0 {
 		result.ordinaryTime = max(result.ordinaryTime, minBatchQuotaTime)

@@ -121,7 +121,12 @@ func (l *recordLog) isNextAwaited() bool {
 
 // hasOnlyCertificates reports whether the next record holds certificates and nothing else.
 func (l *recordLog) hasOnlyCertificates() bool {
-	return len(l.next.Certificates) > 0 && len(l.next.Writes)+len(l.next.Blocks)+len(l.next.Weaves) == 0
+	return len(l.next.Certificates) > 0 && countParts(&l.next) == len(l.next.Certificates)
+}
+
+func countParts(record *agentlog.Record) int {
+	return len(record.Writes) + len(record.Blocks) + len(record.Weaves) + len(record.Certificates) +
+		len(record.Attachments)
 }
 
 // takeRecord returns the next record, or nil if there is nothing to write. An
@@ -133,7 +138,7 @@ func (l *recordLog) takeRecord(now time.Duration, epoch uint64) []byte {
 		// Blocks alone bind the engine to nothing, so they can go ahead of the rest.
 		record = agentlog.Record{Blocks: l.next.Blocks[:blockCount]}
 	}
-	if len(record.Writes)+len(record.Blocks)+len(record.Weaves)+len(record.Certificates) == 0 && now < l.retryAt {
+	if countParts(&record) == 0 && now < l.retryAt {
 		return nil
 	}
 	l.proposedSequence++

@@ -125,7 +125,11 @@ func (c *rollbackCheck) isPassed(now time.Duration, e *epoch) bool {
 	}
 	slots, checkedSlot := c.readReports(e), c.getCheckedSlot()
 	hasClaim := c.searchLostBatch(now, e)
-	if len(slots) < e.config.GetQuorum()-1 || c.hasLostBatch {
+	requiredCount := e.config.GetQuorum() - 1
+	if e.participant != nil {
+		requiredCount++
+	}
+	if len(slots) < requiredCount || c.hasLostBatch {
 		return false
 	}
 	c.timeoutAt = min(c.timeoutAt, now+allMembersTimeout)

@@ -113,32 +113,36 @@ func ServeRead(ctx context.Context, shared Chain, read Read) (Read, error) {
 		}
 		return read, nil
 	}
-	request := read.request
+	request := *read.request
+	response, err := ReadFetchResponse(ctx, shared, request, wire.FullFetchBytes)
+	if read.response = response.Encode(); err != nil {
+		return read, fmt.Errorf("read shared entries %d to %d for %s: %w", request.Start, request.End, read.to, err)
+	}
+	return read, nil
+}
+
+// ReadFetchResponse reads the entries of request until they have fullBytes. With an error, it returns a refusal.
+func ReadFetchResponse(
+	ctx context.Context, shared Chain, request wire.FetchRequest, fullBytes int,
+) (wire.FetchResponse, error) {
 	response := wire.FetchResponse{Start: request.Start, TreeSize: request.TreeSize}
-	read.response = response.Encode()
-	buffer := make([]byte, 0, 128*(request.End-request.Start))
-	response.Entries = make([][]byte, 0, request.End-request.Start)
+	buffer := make([]byte, 0, min(128*int(request.End-request.Start), fullBytes))
+	entries := make([][]byte, 0, request.End-request.Start)
 	err := shared.Read(ctx, request.Start, request.End, func(_ uint64, entry []byte) error {
 		buffer = append(buffer, entry...)
-		response.Entries = append(response.Entries, buffer[len(buffer)-len(entry):])
-		if len(buffer) >= wire.FullFetchBytes {
+		entries = append(entries, buffer[len(buffer)-len(entry):])
+		if len(buffer) >= fullBytes {
 			return errResponseFull
 		}
 		return nil
 	})
 	if err == nil || errors.Is(err, errResponseFull) {
-		response.Proof, err = shared.ProveRange(
-			ctx,
-			request.Start,
-			request.Start+uint64(len(response.Entries)),
-			request.TreeSize,
-		)
+		response.Proof, err = shared.ProveRange(ctx, request.Start, request.Start+uint64(len(entries)), request.TreeSize)
 	}
-	if err != nil {
-		return read, fmt.Errorf("read shared entries %d to %d for %s: %w", request.Start, request.End, read.to, err)
+	if err == nil {
+		response.Entries = entries
 	}
-	read.response = response.Encode()
-	return read, nil
+	return response, err
 }
 
 // CompleteRead takes the result of ServeRead.

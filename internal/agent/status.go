@@ -95,15 +95,17 @@ func (c *Core) GetStatus() Status {
 	}
 	if self := e.group.self; self >= 0 {
 		status.QuotaDebt = max(0, e.sequence.getCursors()[self].ordinaryAt-e.now)
-		status.IsByteQuotaBinding = e.isByteQuotaBinding(status.Companies)
+		status.IsByteQuotaBinding = e.isByteQuotaBinding()
+	} else if e.participant != nil {
+		e.participant.completeStatus(&status)
 	}
 	return status
 }
 
-func (e *epoch) isByteQuotaBinding(companies []CompanyStatus) bool {
+func (e *epoch) isByteQuotaBinding() bool {
 	unreachableCount := 0
-	for _, company := range companies {
-		if !company.IsReachable {
+	for _, other := range e.group.others {
+		if !e.isReachable(other) {
 			unreachableCount++
 		}
 	}
@@ -117,6 +119,15 @@ func (e *epoch) isByteQuotaBinding(companies []CompanyStatus) bool {
 // stallThreshold is the delay, beyond the expected latency, from which the status names a cause.
 const stallThreshold = 650 * time.Millisecond
 
+const logStallCause = "the company log is not committing the agent's records"
+
+func (e *epoch) isReachable(other *peer) bool {
+	if e.participant != nil { // It polls each voter only rarely.
+		return other.isConnected && other.roundTrip.getUpperEstimate(e.now) < stallThreshold+other.roundTrip.peak.value
+	}
+	return other.isConnected && e.now < other.lastFrameAt+stallThreshold+other.roundTrip.peak.value
+}
+
 func (e *epoch) describeCompany(index int) CompanyStatus {
 	name, isProvenFaulty := e.config.Members[index].Name, e.evidence.isProvenFaulty(index)
 	other := e.group.members[index]
@@ -127,7 +138,7 @@ func (e *epoch) describeCompany(index int) CompanyStatus {
 	}
 	company := CompanyStatus{
 		Name:            name,
-		IsReachable:     other.isConnected && e.now < other.lastFrameAt+stallThreshold+other.roundTrip.peak.value,
+		IsReachable:     e.isReachable(other),
 		RoundTrip:       other.roundTrip.peak.value,
 		AppliedSlot:     other.report.AppliedSlot,
 		IsProvenFaulty:  isProvenFaulty,
@@ -173,7 +184,7 @@ func (e *epoch) describeStall(status *Status) string {
 	case isVoter && e.signer == nil:
 		return fmt.Sprintf("this node does not have the company's signing key of epoch %d", status.Epoch)
 	case e.log.getWaitTime(e.now) > stallThreshold:
-		return "the company log is not committing the agent's records"
+		return logStallCause
 	case len(unreachable) > e.config.FaultCount:
 		return fmt.Sprintf("%d companies are unreachable and %d are tolerated: %s",
 			len(unreachable), e.config.FaultCount, strings.Join(unreachable, ", "))

@@ -29,8 +29,12 @@ type Snapshot struct {
 	LastBatchNumbers map[string]uint64
 	// Outbox holds the company's own unapplied batches, unsigned, in order.
 	Outbox []ledger.Batch
-	Writes []global.Write
-	Blocks []global.Block
+	// HasUnmarkedBatch reports that one of the company's applied batches has no marker yet.
+	HasUnmarkedBatch bool
+	// Participants holds the rows after the last applied slot.
+	Participants *consortium.Participants
+	Writes       []global.Write
+	Blocks       []global.Block
 }
 
 // MaxUncertifiedCount limits Snapshot.Uncertified during a long catch-up. A
@@ -61,6 +65,8 @@ type SlotApplied struct {
 	Checkpoint ledger.Checkpoint
 	// Batches are those that apply took.
 	Batches []ledger.BatchHeader
+	// Participants holds the rows after this slot.
+	Participants *consortium.Participants
 	// NextConfig is set if this slot ends the epoch.
 	NextConfig *consortium.Config
 }

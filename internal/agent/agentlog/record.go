@@ -34,6 +34,8 @@ type Record struct {
 	Weaves []Weave
 	// Certificates are verified. One for a slot that is not applied is ignored.
 	Certificates []ledger.Certificate
+	// Attachments join one new batch of the company, from consortium.RuleVersion4 on. Epoch scopes them too.
+	Attachments []ledger.Batch
 }
 
 // Weave orders the replica to apply one slot.
@@ -63,7 +65,7 @@ func (w *Weave) MatchesCertifiedRoot(root ledger.Hash) bool {
 	return bytes.HasPrefix(root[:], w.Digest[len(certifiedRootTag):])
 }
 
-// Encode returns the version byte followed by the fields in order.
+// Encode returns the version byte followed by the fields in order. It omits empty Attachments.
 func (r *Record) Encode() []byte {
 	buffer := append(make([]byte, 0, 1024), recordVersion)
 	for _, number := range []uint64{r.Nonce, r.Barrier, r.Sequence, r.Epoch} {
@@ -72,7 +74,11 @@ func (r *Record) Encode() []byte {
 	buffer = codec.AppendList(buffer, r.Writes, appendWrite)
 	buffer = codec.AppendList(buffer, r.Blocks, global.AppendBlock)
 	buffer = codec.AppendList(buffer, r.Weaves, appendWeave)
-	return codec.AppendList(buffer, r.Certificates, ledger.AppendCertificate)
+	buffer = codec.AppendList(buffer, r.Certificates, ledger.AppendCertificate)
+	if len(r.Attachments) == 0 {
+		return buffer
+	}
+	return codec.AppendList(buffer, r.Attachments, ledger.AppendBatch)
 }
 
 // DecodeRecord reads what Record.Encode wrote. The result aliases data.
@@ -85,6 +91,12 @@ func DecodeRecord(data []byte) (*Record, error) {
 		Blocks:       codec.ReadList(reader, math.MaxInt, global.ReadBlock),
 		Weaves:       codec.ReadList(reader, math.MaxInt, readWeave),
 		Certificates: codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate),
+	}
+	if reader.Len() > 0 {
+		record.Attachments = codec.ReadList(reader, ledger.MaxAttachmentCount, ledger.ReadAttachment)
+		if len(record.Attachments) == 0 {
+			reader.Fail("agent record has trailing bytes")
+		}
 	}
 	return record, reader.Finish()
 }

@@ -7,6 +7,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -52,6 +53,8 @@ const (
 	KindConfirmation    Kind = 14 // EncodeReferences, of batches that all members have acknowledged to the sender
 	KindRecoveries      Kind = 15 // EncodeRecoveries, of the sender's configuration; it follows a Heartbeat
 	KindQuotaDebts      Kind = 16 // EncodeQuotaDebts, in the order of the members
+	KindSubscription    Kind = 17 // Subscription, from a participant
+	KindDelivery        Kind = 18 // Delivery, to a participant
 )
 
 // Message is one element of a frame.
@@ -90,6 +93,9 @@ func DecodeFrame(data []byte) ([]Message, error) {
 func DecodeBatch(body []byte) (ledger.Batch, error) {
 	reader := codec.NewReader(body)
 	batch := ledger.ReadBatch(reader)
+	if batch.LacksAttachments() { // It would have the same reference as the complete batch.
+		reader.Fail("batch %d has an attachment digest, but no attachments", batch.Number)
+	}
 	return batch, reader.Finish()
 }
 
@@ -257,12 +263,14 @@ type FetchResponse struct {
 }
 
 // Encode returns the fields in order.
-func (r FetchResponse) Encode() []byte {
+func (r FetchResponse) Encode() []byte { return r.appendTo(nil) }
+
+func (r FetchResponse) appendTo(buffer []byte) []byte {
 	size := 32 + len(r.Proof)*len(tlog.Hash{})
 	for _, entry := range r.Entries {
 		size += 3 + len(entry)
 	}
-	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, size), r.Start), r.TreeSize)
+	buffer = codec.AppendUint(codec.AppendUint(slices.Grow(buffer, size), r.Start), r.TreeSize)
 	buffer = codec.AppendList(buffer, r.Entries, codec.AppendBytes)
 	return codec.AppendList(
 		buffer,

@@ -26,6 +26,9 @@ func (r *Replica) applyAgentRecord(data []byte) error {
 	if isAccepted && record.Epoch == r.keyring.Config.Epoch {
 		r.agent.Store(record.Writes, record.Blocks)
 		r.abandonedIndex = cmp.Or(r.abandonedIndex, agentlog.GetAbandonedIndex(record.Writes))
+		if len(record.Attachments) > 0 {
+			r.outbox.attachments = append(r.outbox.attachments, record.Attachments)
+		}
 		if err := r.weaveSlots(record.Weaves); err != nil {
 			return err
 		}
@@ -93,7 +96,8 @@ func (r *Replica) takeSnapshot() agentlog.Snapshot {
 		Config: r.keyring.Config, Certificate: r.certificate, Applied: position.Checkpoint, Uncertified: uncertified,
 		LastBatchNumbers: maps.Clone(position.LastBatchNumbers),
 		Outbox:           r.outbox.listBatchesAfter(position.LastBatchNumbers[r.options.Company]),
-		Writes:           r.agent.ListWrites(), Blocks: r.agent.ListBlocks(),
+		Writes:           r.agent.ListWrites(), Blocks: r.agent.ListBlocks(), Participants: position.Config.Participants,
+		HasUnmarkedBatch: position.LastBatchNumbers[r.options.Company] > r.marked.LastBatchNumbers[r.options.Company],
 	}
 	if r.endsEpoch(position) {
 		snapshot.NextConfig = position.Config

@@ -98,6 +98,7 @@ func (r *Replica) applyEntry(index uint64, data []byte, prepared *PreparedEntry)
 		}
 	}
 	r.finishLinkedRequests()
+	r.attachBatches()
 	r.finishFormingBatch()
 	r.output.RanCustomContract = len(r.writer.Executor.TakeCustomContracts()) > 0
 	r.advanceDigest()

@@ -22,6 +22,8 @@ type outbox struct {
 	byteCount int
 	// forming collects the shared requests of the log entry that is being applied.
 	forming outboxBatch
+	// attachments holds those of each agent record of that log entry.
+	attachments [][]ledger.Batch
 }
 
 // outboxBatch is a batch with the requests that it holds, in order. Their ids leave the company only encrypted.
@@ -57,7 +59,7 @@ func (r *Replica) queueSharedRequest(request *Request) {
 	// A marker later in this log entry can start the use of request lists.
 	mayGetList := r.rules.Version >= ruleVersion4 || r.usesRequestLists()
 	if forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
-		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes ||
+		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes || r.exceedsAttachmentLimit(len(request.Body)+listBytes) ||
 		mayGetList && forming.listBytes+listBytes > ledger.MaxRequestListPlaintextBytes {
 		r.finishFormingBatch()
 	}

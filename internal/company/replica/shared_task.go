@@ -204,6 +204,7 @@ func (r *Replica) acceptResult(result *sharedlane.Result) {
 	if s.pause == nil {
 		r.emit(agentlog.SlotApplied{
 			Checkpoint: result.Checkpoint, Batches: result.Batches, NextConfig: result.NextConfig,
+			Participants: s.position.Config.Participants,
 		})
 	}
 }

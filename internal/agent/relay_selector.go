@@ -1,0 +1,107 @@
+package agent
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// A batch times out after baseRelayTimeout and twice the expected or the average latency.
+	baseRelayTimeout = 400 * time.Millisecond
+	// A relay is persistently slow if maxSlowBatchCount consecutive batches took baseRelayLatency longer than expected.
+	baseRelayLatency  = 200 * time.Millisecond
+	maxSlowBatchCount = 8
+	// A voter that has timed out is avoided for relayPenalty times the number of its timeouts, up to maxRelayPenalty.
+	relayPenalty    = time.Minute
+	maxRelayPenalty = time.Hour
+)
+
+type relayRating struct {
+	*peer
+	timeoutCount int
+	avoidedUntil time.Duration
+}
+
+// relaySelector chooses a participant's primary: the voter that relays its batches and delivers its entries. It goes
+// through the voters in a random order of its own, so that no voter's claim can attract the participants.
+type relaySelector struct {
+	peers *peerGroup
+	order []relayRating
+	// primaryIndex is an index in order.
+	primaryIndex   int
+	averageLatency movingAverage
+	slowBatchCount int
+}
+
+func newRelaySelector(peers *peerGroup, random rand.Source) *relaySelector {
+	s := &relaySelector{peers: peers}
+	for _, index := range rand.New(random).Perm(len(peers.others)) {
+		s.order = append(s.order, relayRating{peer: peers.others[index]})
+	}
+	return s
+}
+
+func (s *relaySelector) getPrimary() *peer { return s.order[s.primaryIndex].peer }
+
+func (s *relaySelector) isUsable(relay *peer) bool {
+	return relay.isConnected && s.peers.now >= relay.suspendedUntil && !relay.report.isForked
+}
+
+// listAlternates returns the indexes in order of the usable voters after the primary, with the avoided ones last.
+func (s *relaySelector) listAlternates() []int {
+	var preferred, avoided []int
+	for offset := 1; offset < len(s.order); offset++ {
+		index := (s.primaryIndex + offset) % len(s.order)
+		switch relay := &s.order[index]; {
+		case !s.isUsable(relay.peer):
+		case s.peers.now < relay.avoidedUntil:
+			avoided = append(avoided, index)
+		default:
+			preferred = append(preferred, index)
+		}
+	}
+	return slices.Concat(preferred, avoided)
+}
+
+func (s *relaySelector) replacePrimary(reason string) {
+	if alternates := s.listAlternates(); len(alternates) > 0 {
+		s.peers.logger.Debug("changing the relay", "from", s.getPrimary().name, "to", s.order[alternates[0]].name,
+			"reason", reason)
+		s.primaryIndex, s.slowBatchCount = alternates[0], 0
+	}
+}
+
+func (s *relaySelector) replaceUnusablePrimary() {
+	if !s.isUsable(s.getPrimary()) {
+		s.replacePrimary("it is disconnected or suspended")
+	}
+}
+
+// reportTimeout replaces the primary, and avoids it.
+func (s *relaySelector) reportTimeout(reason string) {
+	primary := &s.order[s.primaryIndex]
+	primary.timeoutCount++
+	primary.avoidedUntil = s.peers.now + min(time.Duration(primary.timeoutCount)*relayPenalty, maxRelayPenalty)
+	s.replacePrimary(reason)
+}
+
+// getExpectedLatency returns the time from sending a batch to applying it that distance and commits explain.
+func (s *relaySelector) getExpectedLatency() time.Duration {
+	return 2 * s.peers.latency.getDecisionTime()
+}
+
+func (s *relaySelector) getTimeout() time.Duration {
+	return baseRelayTimeout + 2*max(s.getExpectedLatency(), s.averageLatency.value)
+}
+
+// observeLatency takes the time from the last transmission of a batch to its apply. The limit does not depend on the
+// average, which the primary can raise step by step.
+func (s *relaySelector) observeLatency(latency time.Duration) {
+	s.averageLatency.observe(latency)
+	if latency <= baseRelayLatency+s.getExpectedLatency() {
+		s.slowBatchCount = 0
+	} else if s.slowBatchCount++; s.slowBatchCount >= maxSlowBatchCount {
+		s.replacePrimary("it is persistently slow")
+	}
+}
