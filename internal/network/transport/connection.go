@@ -28,12 +28,15 @@ const (
 	pingFrame   = "\x01"
 	pongFrame   = "\x02"
 	pingTimeout = time.Second
+	// retirementFrame follows the last packet on a surplus connection of a link.
+	retirementFrame = "\x03"
 	// maxControlFrameRate limits the keepalives, pings and pongs that one connection reads in a second.
 	maxControlFrameRate = 100
 )
 
 var (
 	errReplaced   = errors.New("replaced by another connection")
+	errRetired    = errors.New("the peer retired a connection")
 	errQueueFull  = errors.New("send queue is full")
 	errFaultEnded = errors.New("messages were dropped by an injected fault")
 )
@@ -56,6 +59,9 @@ type connection struct {
 	// session is set on the first connection of a link, and sessionIndex on each of its connections.
 	session      *linkSession
 	sessionIndex int
+	// handleRetirement is set on a link's further connections. The session's mutex guards isRetired.
+	handleRetirement func()
+	isRetired        bool
 	// lastState is what the session last read from the kernel.
 	lastState tcpState
 	// grantedBytes may be written without waiting for an injected bandwidth limit.
@@ -277,6 +283,10 @@ func (c *connection) handleControlFrame(payload []byte) {
 	switch string(payload) {
 	case pingFrame:
 		c.send(controlChannel, nil, []byte(pongFrame))
+	case retirementFrame:
+		if c.handleRetirement != nil {
+			c.handleRetirement()
+		}
 	case pongFrame:
 		select {
 		case c.pongs <- struct{}{}:

@@ -195,6 +195,7 @@ func (l *Link) Activate(term uint64, handler LinkHandler) {
 		ctx: ctx, endpoint: l.endpoint, hello: own, peers: map[string]*peer{}, admit: l.admitLeader,
 		prepare: func(c *connection) func() {
 			c.session = newLinkSession(c, own, handler)
+			c.session.isPreconnected = len(*l.members.Load()) <= maxPreconnectedMemberCount
 			return c.session.run
 		},
 		handleChange: func(company string, isConnected bool) {

@@ -32,11 +32,7 @@ const (
 	inboundPacketCost = 8 << 10
 )
 
-// longConnectionCounts holds the number of connections of each class on a long link. A short link has one of each
-// (journal/links.md).
-var longConnectionCounts = [link.ClassCount]int{link.Control: 12, link.Payload: 16, link.Bulk: 4}
-
-// linkSession drives a link.Session over the connections to one company's leader. It ends with any of them.
+// linkSession drives a link.Session over the connections to one company's leader. It ends when one of them fails.
 type linkSession struct {
 	first        *connection
 	ownHello     hello
@@ -47,17 +43,22 @@ type linkSession struct {
 	readers          sync.WaitGroup
 	dialSlots        chan struct{}
 	unconfirmedCount atomic.Int32
+	// isPreconnected is set in a consortium of at most maxPreconnectedMemberCount members.
+	isPreconnected bool
 
 	mutex             sync.Mutex
 	startTime         time.Time
 	core              *link.Session
 	groups            [link.ClassCount]connectionGroup
 	connectionCount   int
+	nextSessionIndex  int
 	isTunedAsLong     bool
 	congestionControl string
 	timer             *time.Timer
 	// timerDeadline is 0 while the timer is not set.
 	timerDeadline time.Duration
+	// sampleTime is when the traffic was last sampled, and retirementTime when surplus connections were last retired.
+	sampleTime, retirementTime time.Duration
 }
 
 // connectionGroup holds the connections of one class, which are used in rotation.
@@ -66,6 +67,9 @@ type connectionGroup struct {
 	nextIndex   int
 	// dialedCount includes the connections that are still being dialed.
 	dialedCount int
+	traffic     trafficMeter
+	// peakCount is the most connections that a sample has needed since the session's retirementTime.
+	peakCount int
 	// isDelivering is set while a reader goroutine passes messages of the class to the handler.
 	isDelivering bool
 }
@@ -97,7 +101,8 @@ func (s *linkSession) run() {
 }
 
 func (s *linkSession) registerLocked(class link.Class, c *connection) {
-	c.sessionIndex = s.connectionCount
+	c.sessionIndex = s.nextSessionIndex
+	s.nextSessionIndex++
 	s.connectionCount++
 	s.groups[class].connections = append(s.groups[class].connections, c)
 	s.selectCongestionControlLocked(c)
@@ -148,7 +153,8 @@ func (s *linkSession) addConnection(class link.Class, c *connection) {
 		s.first.close(errors.New("the peer opened too many connections"))
 		return
 	}
-	context.AfterFunc(c.ctx, func() { s.first.close(context.Cause(c.ctx)) })
+	context.AfterFunc(c.ctx, func() { s.handleClose(c) })
+	c.handleRetirement = func() { s.handleRetirement(class, c) }
 	if c.isDialer {
 		c.send(controlChannel, nil, nil) // for acceptConnection
 	}
@@ -162,26 +168,6 @@ func (s *linkSession) addConnection(class link.Class, c *connection) {
 		}
 	})
 	s.writePacketsLocked()
-}
-
-// adjustConnectionsLocked fits the connections to the link's round trip. It never closes one.
-func (s *linkSession) adjustConnectionsLocked() {
-	becameLong := s.core.IsLong() && !s.isTunedAsLong
-	s.isTunedAsLong = s.isTunedAsLong || becameLong
-	for class := range link.Class(link.ClassCount) {
-		group := &s.groups[class]
-		expectedCount := 1
-		if becameLong {
-			expectedCount = longConnectionCounts[class]
-			for _, c := range group.connections {
-				s.selectCongestionControlLocked(c)
-			}
-		}
-		for s.first.isDialer && group.dialedCount < expectedCount {
-			group.dialedCount++
-			go s.dialConnection(class, group.dialedCount == 1)
-		}
-	}
 }
 
 func (s *linkSession) dialConnection(class link.Class, isFirstOfClass bool) {
@@ -284,6 +270,7 @@ func (s *linkSession) writePacketLocked(now time.Duration, class link.Class) boo
 		c := group.connections[group.nextIndex]
 		packet, isTaken := s.core.TakePacket(now, class, c.sessionIndex, s.pollConnectionLocked(now, c))
 		if isTaken {
+			s.groups[class].traffic.sentCount += countSegments(len(packet.Data))
 			if !c.send(Channel(class), packet.Header, packet.Data) {
 				s.first.close(errQueueFull)
 				return false
@@ -333,6 +320,7 @@ func (s *linkSession) handlePacket(class link.Class, packet []byte) error {
 		return err
 	}
 	group := &s.groups[class]
+	group.traffic.receivedCount += countSegments(len(packet))
 	if group.isDelivering {
 		s.writePacketsLocked()
 		return nil
