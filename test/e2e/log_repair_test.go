@@ -33,6 +33,7 @@ func TestLogRepairCopiesNoLedgerBeforeAComparison(t *testing.T) {
 	offset := bytes.Index(data, []byte(damagedKey))
 	require.Positive(t, offset)
 	data[offset] ^= 1
+	data[offset+4096] ^= 1 // Parity would repair one block.
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 
 	require.NoError(t, c.Start(c.newContext(), source, damaged))

@@ -18,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local/paxos"
 	"github.com/nerova-freight/ledger/consensus/local/raft"
 	"github.com/nerova-freight/ledger/internal/network/identity"
+	"github.com/nerova-freight/ledger/internal/platform/durable/tornwrite"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -65,6 +66,7 @@ type cluster struct {
 	committed        []string
 	leaders          map[uint64]string
 	maxRetainedBytes int64
+	segmentBytes     int64
 	recordCount      int
 }
 
@@ -82,20 +84,25 @@ type testNode struct {
 	// wrapFS injects faults at the next start.
 	wrapFS func(vfs.FS) vfs.FS
 	// core is nil while the node is down.
-	core  *Core
-	write *Write
+	core   *Core
+	writes []startedWrite
 	// records is the state machine: a prefix of cluster.committed.
 	records []string
 
 	isPaused, isDiskStalled, isApplyStalled, isRestoreStalled, isFlushDisabled bool
-	// syncDuration is the least time from writeTime to the end of write.
-	syncDuration      time.Duration
-	writeTime         time.Time
+	// syncDuration and markerDuration are the least times to write a frame and the end marker.
+	syncDuration, markerDuration time.Duration
+
 	clockOffset       time.Duration
 	isConfiguredAlone bool
 	// stateError stands for a contract that differs from the other nodes': it is added to each state digest.
 	stateError   uint64
 	restoreCount int
+}
+
+type startedWrite struct {
+	*Write
+	startTime time.Time
 }
 
 // diskImage is a node's data directory: its log and its durable state.
@@ -107,7 +114,7 @@ type diskImage struct {
 func newCluster(t *testing.T, engine local.Factory, nodeCount int, seed uint64) *cluster {
 	c := &cluster{
 		t: t, engine: engine, now: time.Unix(1_800_000_000, 0), random: rand.New(rand.NewPCG(seed, 1)),
-		leaders: map[uint64]string{}, maxRetainedBytes: 256 << 10,
+		leaders: map[uint64]string{}, maxRetainedBytes: 512 << 10, segmentBytes: 64 << 10,
 	}
 	var members []Member
 	for range nodeCount {
@@ -213,7 +220,7 @@ func (n *testNode) Restore(_ context.Context, minimumIndex uint64, sourceNodes [
 
 func (n *testNode) start() {
 	c := n.cluster
-	n.records, n.write, n.isPaused = n.disk.durableRecords, nil, false
+	n.records, n.writes, n.isPaused = n.disk.durableRecords, nil, false
 	options := Options{
 		FS:                 n.disk.fs,
 		Directory:          logDirectory,
@@ -228,7 +235,7 @@ func (n *testNode) start() {
 		GetCertificateTime: func() time.Time { return c.certificateTime },
 		IsConfiguredAlone:  func() bool { return n.isConfiguredAlone },
 		MaxRetainedBytes:   c.maxRetainedBytes,
-		WAL:                wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
+		WAL:                wal.Options{SegmentBytes: c.segmentBytes, CacheBytes: 1 << 10, MaxFreeBytes: 128 << 10},
 	}
 	if n.wrapFS != nil {
 		options.FS = n.wrapFS(options.FS)
@@ -258,7 +265,7 @@ func (d diskImage) clone() diskImage {
 // kill ends the process. The sync counter survives.
 func (n *testNode) kill() {
 	n.sendPackets()
-	n.core, n.write = nil, nil
+	n.core, n.writes = nil, nil
 	n.disk = n.copyDisk()
 }
 
@@ -266,6 +273,18 @@ func (n *testNode) kill() {
 func (n *testNode) cutPower() {
 	n.kill()
 	n.counter = new(MemorySyncCounter)
+}
+
+// tearWrites is kill with a random part of the blocks that are in flight.
+func (n *testNode) tearWrites() {
+	torn := n.copyDisk()
+	for _, write := range n.writes {
+		write.Execute()
+	}
+	directory := torn.fs.PathJoin(logDirectory, currentDirectory)
+	require.NoError(n.cluster.t, tornwrite.ApplyPartially(torn.fs, n.disk.fs, directory, n.cluster.random))
+	n.disk = torn
+	n.kill()
 }
 
 func (n *testNode) wipe() {
@@ -282,20 +301,31 @@ func (n *testNode) getRole() Role {
 	return n.core.getRole()
 }
 
-// advanceWrite starts a write, or executes and finishes the one that has started.
+// advanceWrite starts a write, or executes and finishes one of those that have started.
 func (n *testNode) advanceWrite() bool {
-	if n.write == nil {
-		n.write, n.writeTime = n.core.TakeWrite(), n.cluster.now
-		return n.write != nil
+	if write := n.core.TakeWrite(); write != nil {
+		n.writes = append(n.writes, startedWrite{write, n.cluster.now})
+		return true
 	}
-	if n.isDiskStalled || n.write.hasChanges && n.cluster.now.Sub(n.writeTime) < n.syncDuration {
-		return false
+	var dueIndexes []int
+	for i, write := range n.writes {
+		elapsed := n.cluster.now.Sub(write.startTime)
+		if !n.isDiskStalled && (write.frame == nil || elapsed >= n.syncDuration) &&
+			(write.markerNumber == 0 || elapsed >= n.markerDuration) {
+			dueIndexes = append(dueIndexes, i)
+		}
 	}
-	write := n.write
-	n.write = nil
+	if len(dueIndexes) > 0 {
+		n.finishWrite(dueIndexes[n.cluster.random.IntN(len(dueIndexes))])
+	}
+	return len(dueIndexes) > 0
+}
+
+func (n *testNode) finishWrite(index int) {
+	write := n.writes[index].Write
+	n.writes = slices.Delete(n.writes, index, index+1)
 	write.Execute()
 	n.core.FinishWrite(write)
-	return true
 }
 
 func (n *testNode) advanceApply() bool {

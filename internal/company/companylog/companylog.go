@@ -148,6 +148,8 @@ type Status struct {
 	ReplicaID  local.ReplicaID
 
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
+	// DiscardedIndex, unless zero, is the last entry of a tail that this process found torn or damaged after a reboot.
+	DiscardedIndex uint64
 	// Members is sorted by name. It is empty on a node that has no log yet.
 	Members []MemberStatus
 	// RemovalTimes has the time, in whole seconds, of each name's last committed removal.

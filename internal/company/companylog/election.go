@@ -96,13 +96,13 @@ func (c *Core) getLeaderTimeout() time.Duration {
 	return max(c.options.ElectionTimeout, c.election.timeout)
 }
 
-// estimateVoteDuration returns a round trip plus the slowest sync among the electors.
+// estimateVoteDuration returns a round trip plus the syncs of the slowest elector.
 func (c *Core) estimateVoteDuration(current *campaign) time.Duration {
 	var syncDelay time.Duration
 	for id := range current.preVotes {
 		syncDelay = max(syncDelay, c.monitor.GetSyncDelay(c.saved.configuration.findNode(id)))
 	}
-	return c.monitor.EstimateReplyDelay(c.now) + syncDelay
+	return c.monitor.EstimateReplyDelay(c.now) + syncsPerVote*syncDelay
 }
 
 // shortenElectionTimeout starts the next campaign sooner, after a change that can let it succeed.
@@ -254,7 +254,7 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 		c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now)+2*syncDelay)
 	}
 	// Waiting for the disk keeps a node with a stuck sync out of the electorate.
-	reply.challenge = e.challenge
+	reply.challenge, reply.uncertainTail = e.challenge, getUncertainTail(c.log)
 	c.sendAfterSync(from, reply)
 }
 
@@ -300,6 +300,9 @@ func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
 	if reply.challenge == 0 {
 		return
 	}
+	if !c.lacksEntry(reply.uncertainTail) {
+		reply.uncertainTail = position{}
+	}
 	current.preVotes[reply.replicaID] = reply
 	if c.hasEvidenceQuorum(current.getPreVoteEvidence) && current.preVotes[c.saved.replicaID] != nil {
 		current.isVoting, current.votes = true, map[local.ReplicaID]bool{}
@@ -328,7 +331,7 @@ func (c *Core) acceptVoteRequest(from string, request *engineMessage) bool {
 	if from != c.options.NodeName && request.Term > c.saved.Term {
 		c.election.campaign, c.election.hasYielded = nil, true
 		syncDelay := max(c.monitor.GetSyncDelay(from), c.monitor.GetSyncDelay(c.options.NodeName))
-		c.timer.waitForVote(c.now, c.monitor.EstimateReplyDelay(c.now)+syncDelay)
+		c.timer.waitForVote(c.now, c.monitor.EstimateReplyDelay(c.now)+syncsPerVote*syncDelay)
 	}
 	return true
 }

@@ -38,6 +38,8 @@ func (c *campaign) getPreVoteEvidence(id local.ReplicaID) diskEvidence {
 		return evidenceNone
 	case preVote.isVerified:
 		return evidenceVerified
+	case preVote.uncertainTail.index != 0:
+		return evidenceUncertain
 	}
 	return evidenceUnverified
 }

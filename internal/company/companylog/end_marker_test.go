@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
@@ -18,26 +19,58 @@ func TestDamagedLastFrameAndAnOldDiskCannotElect(t *testing.T) {
 		followers[0].cutPower()
 		followers[0].disk = oldDisk
 		followers[1].cutPower()
-		require.True(t, flipByte(t, followers[1].disk.fs, []byte(record), 0))
+		require.True(t, damageFrame(t, followers[1].disk.fs, []byte(record), 0))
 		require.Empty(t, c.runElectionWithoutRecord(record, followers...), "a leader lacks the committed record")
 	})
 }
 
 func TestCompanyRestartsAfterAPowerLossWithOneDamagedLastFrame(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startCluster(t, engine, 5)
+		c := startClusterWithOneSegment(t, engine, 5)
 		damaged := c.listFollowers()[0]
-		replicaID := damaged.core.saved.replicaID
-		record := c.commitWithout()
+		record := c.commitBeforeTheEndMarker()
+		index := c.findLeader().core.commitIndex
 		for _, node := range c.nodes {
 			node.cutPower()
 		}
-		require.True(t, flipByte(t, damaged.disk.fs, []byte(record), 0))
+		require.True(t, damageFrame(t, damaged.disk.fs, []byte(record), 0))
 		for _, node := range c.nodes {
 			node.start()
 		}
 		c.waitUntilHealthy()
+		require.Equal(t, index, damaged.core.GetStatus().DiscardedIndex)
+	})
+}
+
+func TestEndMarkerCoversAFrameAfterItsDelay(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startClusterWithOneSegment(t, engine, 5)
+		damaged := c.findLeader()
+		replicaID, path := damaged.core.saved.replicaID, logDirectory+"/current/00000001.wal"
+		c.runFor(time.Second)
+		earlier := damaged.copyDisk()
+		c.proposeRecord(damaged)
+		c.runFor(endMarkerDelay + stepDuration)
+		damaged.cutPower()
+		require.NoError(t, vfs.CopyAcrossFS(earlier.fs, path, damaged.disk.fs, path)) // No header of the frame remains.
+		damaged.start()
 		require.NotEqual(t, replicaID, damaged.core.saved.replicaID)
+		c.waitUntilHealthy()
+	})
+}
+
+func TestElectionEndsWithSlowFramesAndEndMarkers(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, duration := range []time.Duration{300 * time.Millisecond, 2 * time.Second} {
+			c := startCluster(t, engine, 3)
+			for _, node := range c.listFollowers() {
+				node.syncDuration, node.markerDuration = duration, duration
+			}
+			c.commitRecords(3)
+			c.findLeader().kill()
+			elapsed := c.waitUntil("a node leads", func() bool { return c.findLeader() != nil })
+			require.Less(t, elapsed, time.Second+6*duration)
+		}
 	})
 }
 
@@ -47,7 +80,7 @@ func TestSoleVoterWithADamagedLastFrameWaitsForAnOperator(t *testing.T) {
 		node := c.nodes[0]
 		record := c.commitWithout()
 		node.cutPower()
-		require.True(t, flipByte(t, node.disk.fs, []byte(record), 0))
+		require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
 		require.Empty(t, c.runElectionWithoutRecord(record, node))
 		require.NoError(t, node.core.Vouch())
 		c.runFor(2 * time.Second)

@@ -231,12 +231,13 @@ func (h engineHost) Append(entries []local.Entry) {
 		c.requestSync(len(entry.Data))
 		if entry.Kind == local.EntryMembership {
 			c.recordConfigurationEntry(entry.Index, entry.Data)
+			c.syncs.marker.state = markedState{}
 		}
 	}
 	c.fail(c.log.Append(stored))
 	clear(stored)
 	c.entryBuffer = stored
-	c.syncs.syncedIndex = min(c.syncs.syncedIndex, firstIndex-1)
+	c.syncs.recordTruncation(firstIndex - 1)
 }
 
 func (h engineHost) SaveHardState(state local.HardState) {

@@ -15,9 +15,14 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local"
 )
 
-// flipByte flips a bit at offset within the first copy of pattern in the current
+// damageFrame is flipBits in two blocks, which is more than parity repairs.
+func damageFrame(t *testing.T, fileSystem vfs.FS, pattern []byte, offset int) bool {
+	return flipBits(t, fileSystem, pattern, offset, offset+4096)
+}
+
+// flipBits flips a bit at each offset from the first copy of pattern in the current
 // log's files, and reports whether there was one.
-func flipByte(t *testing.T, fileSystem vfs.FS, pattern []byte, offset int) bool {
+func flipBits(t *testing.T, fileSystem vfs.FS, pattern []byte, offsets ...int) bool {
 	directory := fileSystem.PathJoin(logDirectory, currentDirectory)
 	names, err := fileSystem.List(directory)
 	require.NoError(t, err)
@@ -28,7 +33,10 @@ func flipByte(t *testing.T, fileSystem vfs.FS, pattern []byte, offset int) bool 
 		contents, err := io.ReadAll(file)
 		require.NoError(t, err)
 		start := bytes.Index(contents, pattern)
-		if start >= 0 {
+		for _, offset := range offsets {
+			if start < 0 {
+				break
+			}
 			_, err = file.WriteAt([]byte{contents[start+offset] ^ 1}, int64(start+offset))
 			require.NoError(t, err)
 			require.NoError(t, file.Sync())

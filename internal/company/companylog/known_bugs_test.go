@@ -93,7 +93,7 @@ func TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode(t *testing.T
 	records := c.commitSealedRecords(20)
 	damaged.kill()
 	c.nodes[2].kill()
-	require.True(t, flipByte(t, damaged.disk.fs, []byte(records[0]), 0))
+	require.True(t, damageFrame(t, damaged.disk.fs, []byte(records[0]), 0))
 	damaged.start()
 	c.runFor(waitTimeout)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, damaged.records, records[19]) })

@@ -15,7 +15,7 @@ import (
 const changePollInterval = 10 * time.Millisecond
 
 // Log drives a Core and is safe for concurrent use. Messages and proposals are
-// handled on the caller's goroutine; Run adds one goroutine for syncs, one for
+// handled on the caller's goroutine; Run adds goroutines for syncs, one for
 // the state machine and one for status changes.
 type Log struct {
 	network        Network
@@ -66,7 +66,9 @@ func Open(options Options) (*Log, error) {
 func (l *Log) Run(ctx context.Context) error {
 	workerContext, cancelWorkers := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	workers.Go(func() { l.serveSignal(workerContext, l.writeSignal, l.executeWrites) })
+	for range maxFramesInFlight + 1 {
+		workers.Go(func() { l.serveSignal(workerContext, l.writeSignal, l.executeWrites) })
+	}
 	workers.Go(func() { l.serveSignal(workerContext, l.applySignal, func() { l.executeApplies(workerContext) }) })
 	workers.Go(func() { l.serveSignal(workerContext, l.statusSignal, l.reportStatus) })
 	l.mutex.Lock()
@@ -97,7 +99,7 @@ func (l *Log) sealLog() error {
 	if l.core.diskState == diskEmpty {
 		return nil
 	}
-	err := l.core.log.Sync()
+	err := errors.Join(l.core.log.Sync(), l.core.log.SyncEndMarker(l.core.log.GetSyncCount()))
 	l.core.saveState()
 	return errors.Join(err, l.core.log.Sync())
 }

@@ -159,6 +159,8 @@ type preVoteReply struct {
 	isVerified    bool
 	commit        logPoint
 	configuration configuration
+	// uncertainTail is the result of getUncertainTail. The candidate clears it if it lacks no such entry.
+	uncertainTail position
 }
 
 // snapshot restarts a follower's log after the leader's trim point. It carries
@@ -289,6 +291,7 @@ func (m *preVoteReply) visitFields(c *fieldCoder) {
 	c.visitBools(&m.isVerified)
 	c.visitLogPoints(&m.commit)
 	c.visitConfiguration(&m.configuration)
+	c.visitUints(&m.uncertainTail.term, &m.uncertainTail.index)
 }
 
 func (m *snapshot) visitFields(c *fieldCoder) {

@@ -32,7 +32,7 @@ var sampleMessages = []message{
 	},
 	&heartbeatReply{1, 2, 3, 4, diskAdmitted, 5, samplePoint, 6, true, true},
 	&preVoteRequest{1, 2, position{3, 4}, samplePoint, sampleConfiguration},
-	&preVoteReply{1, 2, 3, 4, true, samplePoint, sampleConfiguration},
+	&preVoteReply{1, 2, 3, 4, true, samplePoint, sampleConfiguration, position{7, 8}},
 	&snapshot{1, 2, 3, samplePoint, sampleConfiguration},
 	&resignation{1, handover{"b", true, 2}, "a"},
 	&transferProgress{1, 2, 3},

@@ -25,6 +25,8 @@ type faultProfile struct {
 	// spareCount is the number of further nodes that are added and removed.
 	spareCount                    int
 	allowsReboots, allowsBitFlips bool
+	// allowsPowerLosses tears the writes in flight on some or all nodes, and damages their last frames.
+	allowsPowerLosses bool
 }
 
 var faultProfiles = []faultProfile{
@@ -71,6 +73,9 @@ func TestRandomFaults(t *testing.T) {
 				if seed%3 == 0 {
 					runRandomFaults(t, engine, growthAndDamageProfiles, seed)
 				}
+				if seed%3 == 1 {
+					runRandomFaults(t, engine, powerLossProfiles, seed)
+				}
 			})
 		}
 	})
@@ -111,6 +116,9 @@ func runRandomFaults(t *testing.T, engine local.Factory, profiles []faultProfile
 	r.clearFaults()
 	r.packets = append(r.packets, r.delayed...)
 	r.runFor(3 * time.Second)
+	if profile.allowsPowerLosses {
+		r.vouchForUncertainTails()
+	}
 	r.waitUntilHealthy()
 	r.commitRecords(1)
 	r.waitUntilHealthy()
@@ -257,6 +265,8 @@ func (r *randomRun) injectFault(node *testNode) {
 		r.backups[node] = append(r.backups[node], node.copyDisk())
 	case draw < 13:
 		r.crashNode(node)
+	case draw < 16 && r.profile.allowsPowerLosses:
+		r.injectPowerLoss(node)
 	case draw < 16 && r.profile.allowsBitFlips:
 		r.damageEntry(node)
 	case draw < 16:
@@ -275,8 +285,10 @@ func (r *randomRun) injectFault(node *testNode) {
 }
 
 func (r *randomRun) crashNode(node *testNode) {
-	if node.write != nil && r.random.IntN(2) == 0 {
-		node.write.Execute() // durable, but neither counted nor acknowledged
+	for _, write := range node.writes {
+		if r.random.IntN(2) == 0 {
+			write.Execute() // written, but neither counted nor acknowledged
+		}
 	}
 	if r.profile.allowsReboots && r.random.IntN(2) == 0 {
 		node.cutPower()
@@ -316,7 +328,7 @@ func (r *randomRun) damageEntry(node *testNode) {
 	r.waitUntilHealthy()
 	r.runFor(time.Second) // seals the logs
 	if holder != node && index <= uint64(len(r.committed)) && r.committed[index-1] != "" {
-		flipByte(r.t, node.disk.fs, []byte(r.committed[index-1]), 0)
+		damageFrame(r.t, node.disk.fs, []byte(r.committed[index-1]), 0)
 		r.crashNode(node)
 	}
 }
@@ -329,7 +341,7 @@ func (r *randomRun) isRepaired(node *testNode) bool {
 	}
 	return !slices.ContainsFunc(node.core.saved.configuration.members, func(member memberRecord) bool {
 		other := r.getNode(member.Name).core
-		return other == nil || other.syncs.isNeeded || other.syncs.running != nil || other.diskState != diskEmpty &&
+		return other == nil || other.syncs.isNeeded || len(other.syncs.writes) > 0 || other.diskState != diskEmpty &&
 			(other.membership.IsJoint() || !other.membership.IsVoter(node.core.saved.replicaID))
 	})
 }

@@ -17,7 +17,7 @@ import (
 //     majority of trusted voters, and the node then catches up with that leader's
 //     log (admitUnverifiedNodes, checkRejoinProgress);
 //  3. the same happens with a majority plus one of any voters, which is also the
-//     quorum that elects a leader among unverified nodes (hasRecoveryQuorum); or
+//     quorum that elects a leader among unverified nodes without uncertain tails (hasSufficientEvidence); or
 //  4. an operator vouches for it (Vouch).
 //
 // The confirmation of rules 2 and 3 voids the votes that the node may have
@@ -58,7 +58,7 @@ func (c *Core) loadLog(isVouched bool) {
 	c.loopback, c.sender = nil, messageSender{}
 	c.repair = logRepair{}
 	c.timer = electionTimer{heartbeatInterval: c.options.HeartbeatInterval, random: c.options.Random}
-	c.syncs = syncScheduler{running: c.syncs.running}
+	c.syncs = syncScheduler{}
 	c.election = electionState{challenge: c.generateNonce()}
 	c.scheduleElection(c.getStaggerDelay(""))
 	c.reads.requireStartupRead(c.applies.appliedIndex)
@@ -89,6 +89,7 @@ func (c *Core) loadLog(isVouched bool) {
 	if readErr := log.GetReadError(); readErr != nil {
 		c.logger.Error("skipping an unreadable file of the company log; check the disk", "error", readErr)
 	}
+	c.recordLogRecovery()
 	c.saveState()
 	if c.repair.isActive() {
 		c.beginRepair()
@@ -288,6 +289,7 @@ func (c *Core) checkRejoinProgress() {
 
 func (c *Core) markVerified(verifier string) {
 	c.diskState = diskVerified
+	c.log.ResolveUncertainTail()
 	c.syncs.isNeeded = true // FinishWrite stores the sync counter
 	c.logger.Info("disk verified", "by", verifier)
 }

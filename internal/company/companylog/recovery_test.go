@@ -313,9 +313,9 @@ func TestPowerLossWithTornTails(t *testing.T) {
 		c.runFor(20 * time.Millisecond) // includes the bundle interval
 		for i, node := range c.nodes {
 			// The frame reaches the disk only in part, so neither its end marker nor a reply follows.
-			require.NoError(t, node.write.log.Sync())
+			require.NoError(t, node.core.log.Sync())
 			node.cutPower()
-			require.True(t, flipByte(t, node.disk.fs, make([]byte, 20<<10), 4096*i))
+			require.True(t, damageFrame(t, node.disk.fs, make([]byte, 20<<10), 4096*i))
 			node.isDiskStalled = false
 			node.start()
 		}

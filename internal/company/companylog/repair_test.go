@@ -35,7 +35,7 @@ func TestBitFlipsOnAllNodesAreRepaired(t *testing.T) {
 					if isFlushed {
 						i = 0
 					}
-					require.True(t, flipByte(t, node.disk.fs, []byte(records[3*i]), 0))
+					require.True(t, damageFrame(t, node.disk.fs, []byte(records[3*i]), 0))
 					node.start()
 				}
 				c.commitRecords(1)
@@ -61,7 +61,7 @@ func TestRepairedEntrySurvivesARestart(t *testing.T) {
 			for _, node := range c.nodes {
 				node.kill()
 			}
-			require.True(t, flipByte(t, damaged.disk.fs, []byte(records[1]), 0))
+			require.True(t, damageFrame(t, damaged.disk.fs, []byte(records[1]), 0))
 			for _, node := range c.nodes {
 				node.start()
 			}
@@ -83,7 +83,7 @@ func TestDamagedEntryThatThePeersHaveTrimmedIsSkippedByARestore(t *testing.T) {
 		node.isFlushDisabled = true
 		records := c.commitSealedRecords(20)
 		node.kill()
-		require.True(t, flipByte(t, node.disk.fs, []byte(records[0]), 0))
+		require.True(t, damageFrame(t, node.disk.fs, []byte(records[0]), 0))
 		node.start()
 		require.Contains(t, node.core.GetStatus().Reason, "is damaged")
 		c.waitUntilHealthy()
@@ -105,7 +105,7 @@ func TestBitFlipInTheLastEntry(t *testing.T) {
 				c.runFor(200 * time.Millisecond)
 			}
 			node.kill()
-			require.True(t, flipByte(t, node.disk.fs, []byte(record), 0))
+			require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
 			node.start()
 			require.Equal(t, isSealed, replicaID == node.core.saved.replicaID)
 			c.waitUntilHealthy()
@@ -121,7 +121,7 @@ func TestBitFlipFoundByTheLeader(t *testing.T) {
 		c.partition(lagging)
 		record := c.proposeRecord(leader)
 		c.commitRecords(6) // evicts the record from the cache
-		require.True(t, flipByte(t, leader.disk.fs, []byte(record), 0))
+		require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
 		c.heal()
 		c.waitUntilHealthy()
 		require.Greater(t, leader.core.saved.Term, term, "the leader did not read the damaged entry")
@@ -144,7 +144,7 @@ func TestRepairKeepsIntactEntriesUntilTheStateIsCopied(t *testing.T) {
 		for i, node := range []*testNode{early, late} {
 			node.kill()
 			node.isRestoreStalled = true
-			require.True(t, flipByte(t, node.disk.fs, []byte(records[2+4*i]), 0))
+			require.True(t, damageFrame(t, node.disk.fs, []byte(records[2+4*i]), 0))
 		}
 		early.start()
 		c.runFor(3 * time.Second)
@@ -197,7 +197,7 @@ func TestDamagedEntryIsTakenFromANodeThatMissedItsCommit(t *testing.T) {
 			c.commitSealedRecords(laterCount)
 			followers[1].kill()
 			leader.kill()
-			require.True(t, flipByte(t, leader.disk.fs, []byte(record), 0))
+			require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
 			leader.start()
 			lagging.start()
 			require.Less(t, lagging.core.commitIndex, index)
@@ -230,7 +230,7 @@ func startLogRepairWithoutALeader(t *testing.T, engine local.Factory, isRebooted
 			node.kill()
 		}
 	}
-	require.True(t, flipByte(t, damaged.disk.fs, []byte(records[0]), 0))
+	require.True(t, damageFrame(t, damaged.disk.fs, []byte(records[0]), 0))
 	damaged.start()
 	c.nodes[1].start()
 	c.runFor(3 * time.Second)

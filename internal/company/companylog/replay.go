@@ -95,6 +95,10 @@ func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap) error {
 		return fmt.Errorf("%w: it has %d syncs, and its end marker has %d",
 			ErrIncompleteReplay, log.GetSyncCount(), log.GetEndMarker())
 	}
+	if tail := getUncertainTail(log); tail.index > r.AppliedIndex &&
+		!needsMarkerForEachFrame(saved.configuration.buildMembership()) {
+		return fmt.Errorf("%w: its tail up to index %d is torn or damaged", ErrIncompleteReplay, tail.index)
+	}
 	if lastIndex := log.GetLastIndex(); lastIndex > r.AppliedIndex {
 		return fmt.Errorf("%w: entries %d to %d are not known to be committed",
 			ErrIncompleteReplay, r.AppliedIndex+1, lastIndex)

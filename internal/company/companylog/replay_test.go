@@ -55,7 +55,7 @@ func TestReplayEndsBeforeADamagedEntry(t *testing.T) {
 		require.Equal(t, expected, records)
 
 		require.NoError(t, store{leader.disk.fs, logDirectory}.renameLog(retiredDirectory, currentDirectory))
-		require.True(t, flipByte(t, leader.disk.fs, []byte(expected[1]), 0))
+		require.True(t, damageFrame(t, leader.disk.fs, []byte(expected[1]), 0))
 		records, err = leader.replayLog(appliedIndex)
 		require.ErrorIs(t, err, ErrIncompleteReplay)
 		require.Equal(t, expected[:1], records)
@@ -69,7 +69,7 @@ func TestReplayReportsALogThatIsBehindItsEndMarker(t *testing.T) {
 		appliedIndex := node.core.commitIndex
 		record := c.commitWithout()
 		node.cutPower()
-		require.True(t, flipByte(t, node.disk.fs, []byte(record), 0))
+		require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
 		_, err := node.replayLog(appliedIndex)
 		require.ErrorIs(t, err, ErrIncompleteReplay)
 	})

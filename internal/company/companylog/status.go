@@ -86,7 +86,8 @@ func (c *Core) getReason() string {
 			"waiting for a leader, for an operator to vouch for it, or for the configuration file to list no other peer"
 	case c.diskState == diskUnverified:
 		return "the disk is unverified; waiting for a leader, for a majority plus one of the voters, " +
-			"or for an operator to vouch for it; a node that is replacing its log does not count"
+			"or for an operator to vouch for it; a node that is replacing its log does not count, " +
+			"and each discarded log tail can take one more voter"
 	case c.election.isUnheard():
 		return "the leader does not receive this node's messages"
 	case c.isRestoring():
@@ -109,7 +110,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		Role: c.getRole(), IsReady: c.isReady(), IsRestoring: c.isRestoring(), Leader: c.getLeaderName(),
 		Reason: c.getReason(), Term: c.saved.Term, ReplicaID: c.saved.replicaID,
-		CommitIndex: c.commitIndex, AppliedIndex: c.applies.appliedIndex,
+		CommitIndex: c.commitIndex, AppliedIndex: c.applies.appliedIndex, DiscardedIndex: c.syncs.discardedIndex,
 		Generation: c.getGeneration(), RemovalTimes: map[string]time.Time{},
 	}
 	for _, removed := range c.saved.configuration.removals {

@@ -2,6 +2,7 @@ package companylog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/storage/wal"
@@ -12,6 +13,9 @@ const deferredSyncsPerHeartbeat = 4
 
 // syncsPerSealDelay postpones the seal on a slow disk, where the next write would have to wait for it.
 const syncsPerSealDelay = 10
+
+// maxFramesInFlight limits the Writes whose replies have not left. One for the end marker can run beside them.
+const maxFramesInFlight = 4
 
 type heldMessage struct {
 	node    string
@@ -29,9 +33,12 @@ type syncScheduler struct {
 	// whole log, whereas earlier frames are repaired, so that frame should hold nothing of value.
 	sealDeadline time.Time
 	held         []heldMessage
-	// running is the Write between TakeWrite and FinishWrite.
-	running     *Write
+	// writes are the taken Writes whose replies have not left, in order.
+	writes      []*Write
 	syncedIndex uint64
+	marker      endMarkerScheduler
+	// discardedIndex is Status.DiscardedIndex.
+	discardedIndex uint64
 }
 
 // deferSync asks for a sync of byteCount more bytes by deadline.
@@ -41,10 +48,14 @@ func (s *syncScheduler) deferSync(deadline time.Time, byteCount int) {
 	s.isNeeded = s.isNeeded || s.deferredBytes >= maxBundleBytes
 }
 
-// getDeadline returns when a sync becomes due without another event, or zero.
+// getDeadline returns when a Write becomes due without another event, or zero.
 func (s *syncScheduler) getDeadline() time.Time {
+	return getEarliestDeadline(s.getFrameDeadline(), s.marker.getDeadline())
+}
+
+func (s *syncScheduler) getFrameDeadline() time.Time {
 	switch {
-	case s.running != nil || s.isNeeded:
+	case len(s.writes) > 0 || s.isNeeded:
 		return time.Time{}
 	case !s.deferredDeadline.IsZero():
 		return s.deferredDeadline
@@ -53,28 +64,37 @@ func (s *syncScheduler) getDeadline() time.Time {
 }
 
 func (s *syncScheduler) isSyncDue(now time.Time) bool {
-	return s.isNeeded && s.running == nil || hasExpired(s.getDeadline(), now)
+	return s.isNeeded && len(s.writes) < maxFramesInFlight || hasExpired(s.getDeadline(), now)
 }
 
-// Write is one sync of the log, with the replies that depend on it.
-type Write struct {
-	log        *wal.Log
-	hasChanges bool
-	isSeal     bool
-	isVerified bool
-	lastIndex  uint64
-	held       []heldMessage
-	err        error
-}
-
-// Execute syncs the log. It can run concurrently with calls of the Core.
-func (w *Write) Execute() {
-	if !w.hasChanges {
-		return
+// recordTruncation is called when the entries after lastIndex are replaced.
+func (s *syncScheduler) recordTruncation(lastIndex uint64) {
+	s.syncedIndex = min(s.syncedIndex, lastIndex)
+	for _, write := range s.writes {
+		write.lastIndex = min(write.lastIndex, lastIndex)
 	}
-	// A reply leaves only once the loss of its frame is detectable after a reboot. None depends on a seal.
-	if w.err = w.log.Sync(); w.err == nil && !w.isSeal {
-		w.err = w.log.SyncEndMarker()
+}
+
+// Write is one sync of the log with the replies that depend on it, or a sync of the end marker.
+type Write struct {
+	log *wal.Log
+	// frame is nil if the log has no changes. markerNumber is zero unless this is a sync of the end marker.
+	frame        *wal.PreparedSync
+	markerNumber uint64
+	// requiredMarker is the end marker for which held waits.
+	requiredMarker                 uint64
+	isSeal, isVerified, isFinished bool
+	lastIndex                      uint64
+	held                           []heldMessage
+	err                            error
+}
+
+// Execute syncs the log. It can run concurrently with calls of the Core and with other Writes.
+func (w *Write) Execute() {
+	if w.frame != nil {
+		w.err = w.frame.Execute()
+	} else if w.markerNumber != 0 {
+		w.err = w.log.SyncEndMarker(w.markerNumber)
 	}
 }
 
@@ -100,44 +120,81 @@ func (c *Core) requestSync(byteCount int) {
 // HasWrite reports whether TakeWrite would return a Write.
 func (c *Core) HasWrite() bool { return c.err == nil && c.syncs.isSyncDue(c.now) }
 
-// TakeWrite returns a Write for all changes so far. It returns nil if there are
-// none or the previous Write has not been passed to FinishWrite.
+// TakeWrite returns the next Write, or nil. Several can be in flight, and they can finish in any order.
 func (c *Core) TakeWrite() *Write {
+	s := &c.syncs
 	if !c.HasWrite() {
 		return nil
 	}
-	isSeal := !c.syncs.isNeeded && c.syncs.deferredDeadline.IsZero()
+	if hasExpired(s.marker.getDeadline(), c.now) {
+		s.marker.startedNumber, s.marker.deadline = s.marker.targetNumber, time.Time{}
+		return &Write{log: c.log, markerNumber: s.marker.targetNumber}
+	}
+	isSeal := !s.isNeeded && s.deferredDeadline.IsZero()
 	if c.diskState != diskEmpty && (isSeal || c.saved.commit.index < c.commitIndex) {
 		c.saveState()
 	}
 	write := &Write{
-		log: c.log, hasChanges: c.log.PrepareSync(), isSeal: isSeal, isVerified: c.diskState == diskVerified,
-		lastIndex: c.log.GetLastIndex(), held: c.syncs.held,
+		log: c.log, isSeal: isSeal, isVerified: c.diskState == diskVerified, lastIndex: c.log.GetLastIndex(), held: s.held,
 	}
-	c.syncs = syncScheduler{running: write, syncedIndex: c.syncs.syncedIndex}
-	if write.hasChanges {
+	if write.frame, write.err = c.log.PrepareSync(); write.frame != nil {
 		c.monitor.BeginSync(c.now)
+		if !isSeal {
+			write.requiredMarker = c.takeRequiredMarker(write.frame)
+		}
 	}
+	s.writes, s.held, s.isNeeded, s.deferredBytes = append(s.writes, write), nil, false, 0
+	s.deferredDeadline, s.sealDeadline = time.Time{}, time.Time{}
 	return write
 }
 
 // FinishWrite reports an executed Write. A failed sync stops the core.
 func (c *Core) FinishWrite(write *Write) {
-	c.syncs.running = nil
 	isRunning := c.beginStep()
-	if write.hasChanges {
+	if write.frame != nil {
 		c.monitor.FinishSync(c.now)
 	}
 	if !isRunning || write.log != c.log {
 		return
 	}
-	c.fail(write.err)
-	// No reply depends on a seal, so a log that loses one is not stale.
-	if write.isVerified && !write.isSeal && c.err == nil {
-		if err := c.options.SyncCounter.Store(c.saved.historyID, c.log.GetSyncCount()); err != nil {
-			c.fail(fmt.Errorf("store the sync counter: %w", err))
+	if c.fail(write.err); c.err == nil {
+		write.isFinished = true
+		c.syncs.marker.storedNumber = max(c.syncs.marker.storedNumber, write.markerNumber)
+		c.releaseWrites()
+	}
+	c.finishStep()
+}
+
+// releaseWrites sends the replies in the order of the frames, because a crash discards all frames after a torn one.
+func (c *Core) releaseWrites() {
+	s, releasedCount := &c.syncs, 0
+	for i, write := range s.writes {
+		if !write.isFinished {
+			break
+		}
+		// No reply depends on a seal, so a log that loses one is not stale.
+		isAwaited := write.frame != nil && !write.isSeal
+		if isAwaited {
+			s.marker.requestMarker(write.frame.GetNumber(), c.now.Add(endMarkerDelay))
+			s.marker.requestMarker(write.requiredMarker, c.now)
+		}
+		if i == releasedCount && write.requiredMarker <= s.marker.storedNumber {
+			if releasedCount++; isAwaited && write.isVerified {
+				c.storeSyncCount(write.frame.GetNumber())
+			}
+			c.sendHeldMessages(write)
 		}
 	}
+	s.writes = slices.Delete(s.writes, 0, releasedCount)
+}
+
+func (c *Core) storeSyncCount(syncCount uint64) {
+	if err := c.options.SyncCounter.Store(c.saved.historyID, syncCount); err != nil {
+		c.fail(fmt.Errorf("store the sync counter: %w", err))
+	}
+}
+
+func (c *Core) sendHeldMessages(write *Write) {
 	if !write.isSeal {
 		syncDelay := c.monitor.GetSyncDelay(c.options.NodeName)
 		c.syncs.sealDeadline = c.now.Add(c.options.HeartbeatInterval + syncsPerSealDelay*syncDelay)
@@ -146,5 +203,4 @@ func (c *Core) FinishWrite(write *Write) {
 	for _, held := range write.held {
 		c.sendMessage(held.node, held.message)
 	}
-	c.finishStep()
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -124,15 +125,21 @@ func flipBit(t testing.TB, memory *vfs.MemFS, path string, offset int64) {
 	data[offset] ^= 1 << (offset % 8)
 }
 
-func TestBitFlipIsDamageExceptInLastFrame(t *testing.T) {
+// flipBitAndParity damages a frame with one data block beyond repair.
+func flipBitAndParity(t testing.TB, memory *vfs.MemFS, path string, offset int64) {
+	flipBit(t, memory, path, offset)
+	flipBit(t, memory, path, offset+blockBytes)
+}
+
+func TestBitFlipsInTwoBlocksAreDamageExceptInLastFrame(t *testing.T) {
 	memory, log, contents := createRecycledLog(t)
 	for segmentIndex, live := range log.segments {
-		for frameOffset := int64(0); frameOffset < live.usedBytes; frameOffset += blockBytes {
+		for frameOffset := int64(0); frameOffset < live.usedBytes; frameOffset += smallFrameBytes {
 			for offset := frameOffset; offset < frameOffset+frameHeaderBytes+recordHeaderBytes+20; offset += 3 {
 				image := memory.CrashClone(vfs.CrashCloneCfg{})
-				flipBit(t, image, log.getSegmentPath(live.fileNumber), offset)
+				flipBitAndParity(t, image, log.getSegmentPath(live.fileNumber), offset)
 				reopened, err := Open(image, testDirectory, testOptions)
-				if segmentIndex < len(log.segments)-1 || frameOffset+blockBytes < live.usedBytes {
+				if segmentIndex < len(log.segments)-1 || frameOffset+smallFrameBytes < live.usedBytes {
 					require.ErrorIs(t, err, ErrDamaged, "segment %d, offset %d", segmentIndex, offset)
 					continue
 				}
@@ -150,6 +157,8 @@ func TestBitFlipInFreeSegmentIsHarmless(t *testing.T) {
 	for _, offset := range []int64{5, frameHeaderBytes + 5} {
 		image := memory.CrashClone(vfs.CrashCloneCfg{})
 		flipBit(t, image, log.getSegmentPath(log.writer.freeSegments[0].fileNumber), offset)
+		require.Equal(t, contents, recoverContents(t, image))
+		flipBit(t, image, log.getSegmentPath(log.writer.freeSegments[0].fileNumber), offset+blockBytes)
 		require.Equal(t, contents, recoverContents(t, image))
 	}
 }
@@ -177,8 +186,8 @@ func TestReadEntriesDetectsBitFlip(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	memory, log, contents := createRecycledLog(f)
 	f.Add(uint8(0), uint16(0), []byte("NWL"), false)
-	f.Add(uint8(2), uint16(3*blockBytes+32), slices.Repeat([]byte{0xff}, 8), true)
-	f.Add(uint8(2), uint16(3*blockBytes+24), []byte{0}, true)
+	f.Add(uint8(2), uint16(3*smallFrameBytes+32), slices.Repeat([]byte{0xff}, 8), true)
+	f.Add(uint8(2), uint16(3*smallFrameBytes+24), []byte{0}, true)
 	f.Add(uint8(1), uint16(40), slices.Repeat([]byte{0xff}, 8), true)
 	f.Fuzz(func(t *testing.T, segmentIndex uint8, offset uint16, patch []byte, repairChecksum bool) {
 		image := memory.CrashClone(vfs.CrashCloneCfg{})
@@ -189,7 +198,9 @@ func FuzzOpen(f *testing.F) {
 		start := int(offset) % len(data)
 		copy(data[start:], patch)
 		if repairChecksum {
-			putChecksum(data[start&^(blockBytes-1):][:frameHeaderBytes])
+			header := data[start&^(blockBytes-1):]
+			putChecksum(header[:headerPrefixBytes])
+			binary.LittleEndian.PutUint32(header[frameHeaderBytes-checksumBytes:], computeHeaderChecksum(header))
 		}
 		reopened, err := Open(image, testDirectory, testOptions)
 		if err != nil {

@@ -28,7 +28,7 @@ func TestPowerLossNeverLeavesTheEndMarkerAhead(t *testing.T) {
 	for range 100 {
 		contents = applyRandomChange(t, random, log, contents)
 		require.NoError(t, log.Sync())
-		require.NoError(t, log.SyncEndMarker())
+		require.NoError(t, log.SyncEndMarker(allFrames))
 		_, endMarker := readSyncCounts(t, memory.CrashClone(vfs.CrashCloneCfg{}))
 		require.Equal(t, log.GetSyncCount(), endMarker)
 	}
@@ -41,7 +41,7 @@ func TestEndMarkerRevealsTheLossOfTheLastSegment(t *testing.T) {
 		require.NoError(t, log.Append([]Entry{{Index: index + 1}}))
 		require.NoError(t, log.Sync())
 	}
-	require.NoError(t, log.SyncEndMarker())
+	require.NoError(t, log.SyncEndMarker(allFrames))
 	require.NoError(t, log.Close())
 	require.NoError(t, memory.Remove(log.getSegmentPath(2)))
 	syncCount, endMarker := readSyncCounts(t, memory)

@@ -22,14 +22,14 @@ func commitEntries(log *Log, count int) (err error) {
 		if index > 3 {
 			err = log.Trim(Snapshot{Index: index - 3, Term: 1})
 		}
-		err = errors.Join(err, log.Append([]Entry{makeTwoBlockEntry(index)}), log.Sync(), log.SyncEndMarker())
+		err = errors.Join(err, log.Append([]Entry{makeTwoBlockEntry(index)}), log.Sync(), log.SyncEndMarker(allFrames))
 	}
 	return err
 }
 
 // A node acknowledges all entries that Open returns, without another sync.
 func TestLogThatIsOpenedAfterAFailedSyncSurvivesAPowerLoss(t *testing.T) {
-	options := Options{SegmentBytes: 4 * blockBytes}
+	options := Options{SegmentBytes: 6 * blockBytes}
 	for _, laterEntryCount := range []int{0, 1} {
 		for syncIndex := 0; ; syncIndex++ {
 			fs := durabletest.NewFS()

@@ -1,8 +1,8 @@
 // Package wal implements a segmented, checksummed write-ahead log of indexed entries.
 //
 // Append, Truncate, Trim, Reset and SetHardState change only memory, and reads see their effect at
-// once. Sync writes all changes since the previous Sync as one atomic frame: after a crash, Open
-// returns exactly the state at some call of Sync, no older than the last one that succeeded.
+// once. A sync writes all changes since the previous one as one atomic frame: after a crash, Open
+// returns exactly the state at some frame, no older than GetSyncCount. Several frames can be in flight.
 //
 // All methods are safe for concurrent use, and only the syncs and Close wait for a write in progress.
 // The log starts no goroutine and reads no clock. format.go describes the files.
@@ -80,25 +80,33 @@ type Log struct {
 	directory     string
 	options       Options
 	directoryLock io.Closer
-	// endMarkerAtOpen and skippedFiles are immutable after Open.
-	endMarkerAtOpen uint64
-	skippedFiles    []unreadableFile
+	// The next four fields are immutable after Open.
+	logID              uint64
+	repairedBlockCount int
+	endMarkerAtOpen    uint64
+	skippedFiles       []unreadableFile
 
-	// syncMutex serializes Sync and Close, guards writer, and is acquired before mutex.
-	syncMutex sync.Mutex
-	writer    writer
+	// ioMutex is held shared during each write, and exclusively by Close. It is acquired first.
+	ioMutex sync.RWMutex
+	// openMutex keeps two writes from creating the same file.
+	openMutex sync.Mutex
+	endMarker endMarkerWriter
 
 	// mutex guards the fields below and is never held during I/O.
-	mutex     sync.Mutex
-	err       error
-	hardState []byte
-	snapshot  Snapshot
+	mutex  sync.Mutex
+	err    error
+	writer writer
+	// uncertainTail is stored in each end marker below resolvedNumber, or in all while that is zero.
+	uncertainTail  Position
+	resolvedNumber uint64
+	hardState      []byte
+	snapshot       Snapshot
 	// locations[i] describes entry snapshot.Index+1+i.
 	locations []location
 	// cachedEntries is a suffix of the log that includes every entry not yet on disk.
 	cachedEntries []Entry
 	cachedBytes   int64
-	// segments lists the live segments, oldest first. Changing it requires both mutexes.
+	// segments lists the live segments, oldest first.
 	segments  []segment
 	syncCount uint64
 	// firstPendingIndex is the first index that no frame holds in its current version.
@@ -275,8 +283,8 @@ func (l *Log) GetKind(index uint64) (uint8, error) {
 	return l.getLocationLocked(index).kind, nil
 }
 
-// GetSyncCount returns the number of durable frames since the log was created: 0 for an empty
-// directory, and one more after each Sync that had changes to write. It persists across restarts.
+// GetSyncCount returns the number of consecutive durable frames since the log was created: 0 for an
+// empty directory, and one more after each Sync that had changes to write. It persists across restarts.
 func (l *Log) GetSyncCount() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -296,16 +304,21 @@ func (l *Log) GetBytesAfter(index uint64) int64 {
 
 // Close releases the files. It does not write the changes made since the last Sync.
 func (l *Log) Close() error {
-	l.syncMutex.Lock()
-	defer l.syncMutex.Unlock()
+	l.ioMutex.Lock()
+	defer l.ioMutex.Unlock()
 	l.mutex.Lock()
 	wasClosed := errors.Is(l.err, ErrClosed)
 	l.err = ErrClosed
+	outputs := l.writer.idleOutputs
 	l.mutex.Unlock()
 	if wasClosed {
 		return nil
 	}
-	return errors.Join(l.writer.closeFile(), l.writer.endMarker.closeFile(), l.directoryLock.Close())
+	err := l.endMarker.closeFile()
+	for _, output := range outputs {
+		err = errors.Join(err, output.closeFile())
+	}
+	return errors.Join(err, l.directoryLock.Close())
 }
 
 func checkDataSize(name string, data []byte) error {

@@ -14,9 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const testDirectory = "node/wal"
+const (
+	testDirectory = "node/wal"
+	// smallFrameBytes is the size of a frame with one data block.
+	smallFrameBytes = 2 * blockBytes
+	allFrames       = math.MaxUint64
+)
 
-var testOptions = Options{SegmentBytes: 8 * blockBytes, MaxFreeBytes: 32 * blockBytes}
+var testOptions = Options{SegmentBytes: 8 * smallFrameBytes, MaxFreeBytes: 32 * smallFrameBytes}
 
 // logContents is the reference model of a log.
 type logContents struct {
@@ -200,7 +205,7 @@ func TestSegmentsAreRecycledAndBounded(t *testing.T) {
 	require.LessOrEqual(t, log.writer.lastFileNumber, uint64(4))
 
 	appendAndSync(t, log, 160, 100)
-	require.GreaterOrEqual(t, log.GetBytesAfter(0), int64(160*blockBytes))
+	require.GreaterOrEqual(t, log.GetBytesAfter(0), int64(160*smallFrameBytes))
 	require.LessOrEqual(t, log.GetBytesAfter(log.GetLastIndex()), testOptions.SegmentBytes)
 	require.NoError(t, log.Trim(Snapshot{Index: log.GetLastIndex()}))
 	appendAndSync(t, log, 20, 100)

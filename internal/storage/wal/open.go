@@ -19,12 +19,11 @@ import (
 
 const lockFileName = "LOCK"
 
-// Open opens the log in directory, or creates an empty one. It discards a last frame that is
-// incomplete, because its Sync cannot have returned. Any other invalid or missing frame yields an
-// error that wraps ErrDamaged, and the segment files are left unchanged.
+// Open opens the log in directory, or creates an empty one. It repairs each frame whose damage lies within one block.
+// The log ends before the first other invalid frame, unless a later header or the end marker proves that this frame was
+// durable. If such a frame has a successor, the error wraps ErrDamaged, and the segment files are left unchanged.
 //
-// Damage to the very last frame, or loss of the whole last segment, looks like a write that never
-// completed. Callers detect it by comparing GetSyncCount with GetEndMarker.
+// Callers detect the loss of the last frames by comparing GetSyncCount with GetEndMarker, and with GetUncertainTail.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	return new(recovery).openLog(fs, directory, options, nil)
 }
@@ -63,9 +62,13 @@ type recovery struct {
 	supersededSegments []segment
 	// firstIndex is the index of locations[0] during replay.
 	firstIndex uint64
-	// lastFrame is the last complete frame as it was read, and lastFrameOffset its offset in the last segment.
-	lastFrame       frame
-	lastFrameOffset int64
+	// durableNumber is the last frame that the end marker or any header proves durable, and highestNumber the last one
+	// with a valid header.
+	durableNumber, highestNumber uint64
+	// lateHeaders include all headers of frames after durableNumber.
+	lateHeaders []lateHeader
+	// rewrites are the repaired blocks and the frames after durableNumber.
+	rewrites []rewrite
 
 	// isSalvaging skips the invalid frames that precede a valid one, and lists them in gaps.
 	isSalvaging bool
@@ -74,43 +77,49 @@ type recovery struct {
 	isHardStateLost bool
 }
 
+// rewrite is data that Open writes to a segment again.
+type rewrite struct {
+	fileNumber uint64
+	offset     int64
+	data       []byte
+}
+
 func (r *recovery) recoverLog() error {
-	if err := r.listSegments(); err != nil {
+	marker, err := r.readEndMarker()
+	if err != nil {
 		return err
+	}
+	if err := r.listSegments(marker.logID); err != nil {
+		return err
+	}
+	if marker.logID == r.logID {
+		r.endMarkerAtOpen, r.uncertainTail = marker.number, marker.highest
 	}
 	lastHeader, err := r.findLastFrame()
 	if err != nil {
 		return err
 	}
-	r.syncCount = lastHeader.number
+	r.syncCount, r.writer.durableChecksum = lastHeader.number, lastHeader.checksum
 	r.writer.hasOlderVersion = lastHeader.version < formatVersion
-	for _, torn := range r.tornSegments {
-		data, err := r.readFileRange(torn.fileNumber, 0, torn.fileBytes)
-		if err != nil {
-			return err
-		}
-		if err := r.checkNoLaterFrame(torn, data); err != nil {
-			return err
-		}
+	if err := r.classifyTail(); err != nil {
+		return err
 	}
 	if r.syncCount == 0 {
 		var logID [8]byte
 		_, _ = rand.Read(logID[:]) // crypto/rand.Read never returns an error.
-		r.writer.logID = binary.LittleEndian.Uint64(logID[:])
+		r.logID, r.endMarkerAtOpen, r.uncertainTail = binary.LittleEndian.Uint64(logID[:]), 0, Position{}
 	} else if err := r.replaySegments(lastHeader.firstLiveNumber); err != nil {
 		return err
 	}
 	r.firstPendingIndex = r.getLastIndexLocked() + 1
-	if err := r.readEndMarker(); err != nil {
-		return err
-	}
-	if err := r.checkSkippedFiles(); err != nil {
+	if err := r.checkSkippedFiles(marker.firstLiveNumber); err != nil {
 		return err
 	}
 	return r.prepareForWriting()
 }
 
-func (r *recovery) listSegments() error {
+// listSegments is given the logID of the end marker, or zero.
+func (r *recovery) listSegments(markerLogID uint64) error {
 	names, err := r.fs.List(r.directory)
 	if err != nil {
 		return err
@@ -134,6 +143,12 @@ func (r *recovery) listSegments() error {
 			return err
 		}
 		header, isValid := decodeFrameHeader(data)
+		if !isValid {
+			if data, err = r.readFileRange(fileNumber, 0, info.Size()); err != nil {
+				return err
+			}
+			header, isValid = repairFirstHeader(data, markerLogID)
+		}
 		found := segment{fileNumber: fileNumber, start: header.number, fileBytes: info.Size()}
 		if !isValid && r.isSalvaging {
 			if header, isValid, err = r.findFirstValidFrame(found); err != nil {
@@ -147,10 +162,10 @@ func (r *recovery) listSegments() error {
 			r.tornSegments = append(r.tornSegments, found)
 		case header.version > formatVersion:
 			return fmt.Errorf("%s has format version %d, expected at most %d", name, header.version, formatVersion)
-		case len(r.candidates) > 0 && header.logID != r.writer.logID:
+		case len(r.candidates) > 0 && header.logID != r.logID:
 			return fmt.Errorf("%w: %s belongs to another log", ErrDamaged, name)
 		default:
-			r.writer.logID = header.logID
+			r.logID = header.logID
 			r.candidates = append(r.candidates, found)
 		}
 	}
@@ -159,36 +174,18 @@ func (r *recovery) listSegments() error {
 	return nil
 }
 
-// findLastFrame returns the header of the last complete frame, or a zero header if there is none.
-func (r *recovery) findLastFrame() (frameHeader, error) {
-	var lastHeader frameHeader
-	for len(r.candidates) > 0 && lastHeader.number == 0 {
-		last := r.candidates[len(r.candidates)-1]
-		if _, err := r.scanSegment(&last, math.MaxUint64, func(frame frame, _ int64) error {
-			lastHeader = frame.frameHeader
-			return nil
-		}); err != nil {
-			return frameHeader{}, err
-		}
-		if lastHeader.number == 0 {
-			r.candidates = r.candidates[:len(r.candidates)-1]
-			r.tornSegments = append(r.tornSegments, last)
-		}
-	}
-	return lastHeader, nil
-}
-
 // scanSegment visits the consecutive valid frames of scanned with numbers below endNumber. It sets
-// scanned.usedBytes and returns the bytes after those frames.
+// scanned.usedBytes and returns the contents of the file.
 func (r *recovery) scanSegment(
 	scanned *segment,
 	endNumber uint64,
 	visit func(frame frame, offset int64) error,
 ) ([]byte, error) {
-	data, err := r.readFileRange(scanned.fileNumber, 0, scanned.fileBytes)
+	contents, err := r.readFileRange(scanned.fileNumber, 0, scanned.fileBytes)
 	if err != nil {
 		return nil, err
 	}
+	data := contents
 	scanned.usedBytes = 0
 	for number := scanned.start; number < endNumber; number++ {
 		frame, skippedBytes, isFound := r.findNextFrame(data, number)
@@ -204,20 +201,7 @@ func (r *recovery) scanSegment(
 		scanned.usedBytes += frame.getFrameBytes()
 		data = data[min(frame.getFrameBytes(), int64(len(data))):]
 	}
-	return data, nil
-}
-
-// checkNoLaterFrame searches data for proof that the frame after the last complete one was synced.
-// A frame is written only after its predecessor is durable, so any later header is such proof.
-func (r *recovery) checkNoLaterFrame(searched segment, data []byte) error {
-	for ; len(data) > 0; data = data[min(blockBytes, len(data)):] {
-		header, isValid := decodeFrameHeader(data)
-		if isValid && (r.syncCount == 0 || header.logID == r.writer.logID) && header.number > r.syncCount+1 {
-			return fmt.Errorf("%w: frame %d is invalid, but %s holds frame %d",
-				ErrDamaged, r.syncCount+1, r.getSegmentPath(searched.fileNumber), header.number)
-		}
-	}
-	return nil
+	return contents, nil
 }
 
 func (r *recovery) replaySegments(firstLiveNumber uint64) error {
@@ -228,6 +212,7 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 	r.writer.freeSegments = slices.Clone(r.candidates[:firstLive])
 	r.segments = r.candidates[firstLive:]
 	nextNumber := firstLiveNumber
+	var previousChecksum uint32
 	for i := range r.segments {
 		live, isLast := &r.segments[i], i == len(r.segments)-1
 		live.missingFrameCount = live.start - nextNumber
@@ -235,11 +220,14 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 		if !isLast {
 			endNumber = r.segments[i+1].start
 		}
-		tail, err := r.scanSegment(live, endNumber, func(frame frame, offset int64) error {
+		_, err := r.scanSegment(live, endNumber, func(frame frame, offset int64) error {
 			if frame.number != nextNumber {
 				r.recordGap(frame.firstIndex, location{segmentStart: live.start, offset: offset})
+			} else if frame.number > firstLiveNumber && frame.previousChecksum != previousChecksum {
+				return fmt.Errorf("%w: frame %d follows another version of frame %d", ErrDamaged, nextNumber, nextNumber-1)
 			}
-			nextNumber, r.lastFrame, r.lastFrameOffset = frame.number+1, frame, offset
+			nextNumber, previousChecksum = frame.number+1, frame.checksum
+			r.planRewrite(frame, live.fileNumber, offset)
 			return r.replayFrame(frame, live.start, offset)
 		})
 		switch {
@@ -248,10 +236,6 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 		case !r.isSalvaging && (nextNumber != endNumber || live.usedBytes == 0):
 			return fmt.Errorf("%w: frame %d at offset %d of %s is invalid or missing",
 				ErrDamaged, nextNumber, live.usedBytes, r.getSegmentPath(live.fileNumber))
-		case isLast:
-			if err := r.checkNoLaterFrame(*live, tail); err != nil {
-				return err
-			}
 		}
 	}
 	if r.isHardStateLost {
@@ -286,7 +270,7 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 	} else {
 		r.firstIndex, r.locations = frame.firstIndex, r.locations[:0]
 	}
-	offset += frameHeaderBytes
+	offset += frame.getHeaderBytes()
 	for _, record := range frame.records {
 		recordBytes := getRecordBytes(record.Entry)
 		switch {
@@ -310,38 +294,40 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 	return nil
 }
 
-// prepareForWriting removes the torn files, whose frame number will be used again, and makes the log durable.
-func (r *recovery) prepareForWriting() error {
-	for _, torn := range slices.Concat(r.supersededSegments, r.tornSegments) {
-		if r.isSalvaging && torn.start == 0 {
-			continue // It may be a live segment whose first header is damaged.
-		}
-		if err := r.fs.Remove(r.getSegmentPath(torn.fileNumber)); err != nil {
-			return err
-		}
+// planRewrite keeps a repaired block, or a whole frame that is not known to be durable: the caller may now acknowledge
+// it. A sync alone does not suffice: after a failed one, Linux keeps the unwritten pages readable and marks them clean.
+func (r *recovery) planRewrite(frame frame, fileNumber uint64, offset int64) {
+	if frame.repairedBlock != nil {
+		r.repairedBlockCount++
+	} else if frame.number <= r.durableNumber {
+		return
 	}
-	if err := durable.SyncDirectory(r.fs, r.directory); err != nil || len(r.segments) == 0 {
-		return err
+	data := allocateAligned(frame.getFrameBytes())
+	if copy(data, frame.encoded); frame.hasParity() {
+		frame.addRedundancy(data)
 	}
-	if err := r.openForWriting(r.segments[len(r.segments)-1].fileNumber); err != nil {
-		return err
+	if frame.number <= r.durableNumber {
+		start := *frame.repairedBlock * blockBytes
+		offset, data = offset+start, data[start:start+blockBytes]
 	}
-	return r.repeatLastSync()
+	r.rewrites = append(r.rewrites, rewrite{fileNumber, offset, data})
 }
 
-// repeatLastSync writes the last frame and the end marker again, because the caller may now acknowledge that frame.
-// A sync alone does not suffice: after a failed one, Linux keeps the unwritten pages readable and marks them clean.
-// Each earlier frame was durable before its successor was written, and so was the frame of the end marker.
-func (r *recovery) repeatLastSync() error {
-	if r.syncCount < r.endMarkerAtOpen {
-		return nil // The marker is the evidence of the lost frames.
-	}
-	if r.syncCount > r.endMarkerAtOpen {
-		buffer := r.writer.getBuffer(r.lastFrame.getFrameBytes())
-		r.lastFrame.encode(buffer)
-		if err := r.writer.writeDurably(buffer, r.lastFrameOffset); err != nil {
+// prepareForWriting makes the log durable, and then erases the frames after it, whose numbers will be used again.
+func (r *recovery) prepareForWriting() error {
+	for _, planned := range r.rewrites {
+		if err := r.writeToSegment(planned.fileNumber, planned.data, planned.offset); err != nil {
 			return err
 		}
 	}
-	return r.writeEndMarker(r.syncCount)
+	if err := durable.SyncDirectory(r.fs, r.directory); err != nil {
+		return err
+	}
+	// A marker beyond the log stays, as the evidence of the lost frames.
+	if r.syncCount >= max(r.endMarkerAtOpen, 1) {
+		if err := r.writeEndMarker(r.syncCount); err != nil {
+			return err
+		}
+	}
+	return r.eraseTail()
 }

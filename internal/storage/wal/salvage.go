@@ -86,14 +86,12 @@ func (l *Log) dropUnusedReplacementsLocked() {
 // findNextFrame returns the frame with the given number at the start of data. While salvaging, it
 // returns instead the first valid frame with a higher number, and the bytes before it.
 func (r *recovery) findNextFrame(data []byte, number uint64) (found frame, skippedBytes int64, isFound bool) {
-	found, isValid := decodeFrame(data)
-	if isValid && found.logID == r.writer.logID && found.number == number {
-		return found, 0, true
-	}
-	for offset := blockBytes; r.isSalvaging && offset < len(data); offset += blockBytes {
-		found, isValid = decodeFrame(data[offset:])
-		if isValid && found.logID == r.writer.logID && found.number > number {
-			return found, int64(offset), true
+	for header := range findHeaders(data) {
+		if header.logID == r.logID && (header.frameOffset == 0 && header.number == number ||
+			r.isSalvaging && header.frameOffset > 0 && header.number > number) {
+			if found, isValid := header.decodeOrRepairFrame(data[header.frameOffset:]); isValid {
+				return found, header.frameOffset, true
+			}
 		}
 	}
 	return frame{}, 0, false

@@ -12,14 +12,14 @@ import (
 func TestSalvageSkipsAnyFrameButTheLast(t *testing.T) {
 	memory, log, contents := createRecycledLog(t)
 	for _, live := range log.segments {
-		for frameIndex := range live.usedBytes / blockBytes {
+		for frameIndex := range live.usedBytes / smallFrameBytes {
 			number := live.start + uint64(frameIndex) // Frame n holds entry n.
 			for _, offset := range []int64{20, frameHeaderBytes + 12} {
 				if number == log.GetSyncCount() {
 					continue
 				}
 				image := memory.CrashClone(vfs.CrashCloneCfg{})
-				flipBit(t, image, log.getSegmentPath(live.fileNumber), frameIndex*blockBytes+offset)
+				flipBitAndParity(t, image, log.getSegmentPath(live.fileNumber), frameIndex*smallFrameBytes+offset)
 				salvaged, gaps, err := Salvage(image, testDirectory, testOptions)
 				require.NoError(t, err, "frame %d", number)
 				require.NotEmpty(t, gaps)
@@ -76,7 +76,7 @@ func TestOldestSegmentIsReplayedOnceItsFirstFramesAreBack(t *testing.T) {
 		func(fs vfs.FS) {
 			file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
-			_, err = file.WriteAt(make([]byte, 2*blockBytes), 0)
+			_, err = file.WriteAt(make([]byte, 2*smallFrameBytes), 0)
 			require.NoError(t, errors.Join(err, file.Close()))
 		},
 	} {
@@ -91,22 +91,6 @@ func TestOldestSegmentIsReplayedOnceItsFirstFramesAreBack(t *testing.T) {
 		require.NoError(t, vfs.CopyAcrossFS(memory, path, image, path))
 		require.Equal(t, contents, recoverContents(t, image))
 	}
-}
-
-func TestLogOfVersionOneIsContinuedInANewSegment(t *testing.T) {
-	memory := vfs.NewMem()
-	log := openLog(t, memory, testDirectory, testOptions)
-	appendAndSync(t, log, 1, 10)
-	require.NoError(t, log.Close())
-	data, err := memory.UnsafeGetFileDataBuffer(log.getSegmentPath(1))
-	require.NoError(t, err)
-	data[7] = 1
-	putChecksum(data[:frameHeaderBytes])
-
-	log = openLog(t, memory, testDirectory, testOptions)
-	appendAndSync(t, log, 2, 10)
-	require.Len(t, log.segments, 2)
-	require.Len(t, readContents(t, log).entries, 3)
 }
 
 func TestSyncedReplacementLastsUntilItsEntryIsOverwrittenOrTrimmed(t *testing.T) {

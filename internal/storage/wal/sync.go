@@ -3,8 +3,7 @@ package wal
 import (
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"sync"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -14,7 +13,7 @@ const (
 	// A write that extends a file also commits the file system's journal. While frames average at
 	// most maxZeroFillFrameBytes, such a write therefore extends the file by about zeroFillBytes, so that the
 	// next frames overwrite allocated blocks. For larger frames, writing each byte twice would cost more.
-	maxZeroFillFrameBytes = 10 << 10
+	maxZeroFillFrameBytes = 14 << 10
 	zeroFillBytes         = 256 << 10
 	// frameAverageWeight is the number of frames that the average mostly reflects.
 	frameAverageWeight = 16
@@ -23,29 +22,28 @@ const (
 	maxRetainedBufferBytes = 4 << 20
 )
 
-// writer is the state that only Sync uses.
+// writer is the state of the syncs.
 type writer struct {
-	logID uint64
-	// outputFile is the last segment.
-	outputFile
-	endMarker outputFile
 	// hasOlderVersion starts a new segment, because a reader checks only the version of a first frame.
 	hasOlderVersion bool
 	// needsNewFile starts a segment in a file with a new, highest number.
 	needsNewFile bool
+	// isSynchronous is that of the last outputFile.
+	isSynchronous bool
 	// freeSegments are files that the last durable frame does not need.
 	freeSegments   []segment
 	lastFileNumber uint64
-	buffer         []byte
-	frame          frame
 	// meanFrameBytes is a moving average.
 	meanFrameBytes int64
-	// plan locates frame while isPrepared.
-	plan       writePlan
-	isPrepared bool
+	// prepared holds the frames after syncCount. durableChecksum is the checksum of frame syncCount.
+	prepared        []*PreparedSync
+	durableChecksum uint32
+	// Each write in flight has a descriptor of its own, because Linux reports a failed writeback once for each.
+	idleOutputs []outputFile
+	idleBuffers [][]byte
 }
 
-// writePlan says where writer.frame goes.
+// writePlan says where a frame goes.
 type writePlan struct {
 	fileNumber uint64
 	offset     int64
@@ -54,46 +52,91 @@ type writePlan struct {
 	isNewFile bool
 }
 
-// PrepareSync fixes the contents of the next Sync without I/O: later changes wait for the Sync after
-// it. A caller that syncs on another goroutine uses it to keep a group of changes in one frame. It
-// reports whether that Sync has anything to write or an error to return.
-func (l *Log) PrepareSync() bool {
-	l.syncMutex.Lock()
-	defer l.syncMutex.Unlock()
+// PreparedSync is a frame whose contents and file offset are fixed.
+type PreparedSync struct {
+	log          *Log
+	frame        frame
+	plan         writePlan
+	segmentStart uint64
+	// previous is the preceding frame, and zeroFiller one whose zeros cover this frame. Each is nil if it was durable.
+	previous, zeroFiller    *PreparedSync
+	encodeOnce, executeOnce sync.Once
+	buffer                  []byte
+	err                     error
+	// isWritten is guarded by Log.mutex.
+	isWritten bool
+}
+
+// PrepareSync moves all changes so far into a frame, without I/O. It returns nil if there are none. The frames of
+// several calls can be executed concurrently and in any order.
+func (l *Log) PrepareSync() (*PreparedSync, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.prepareFrameLocked()
-	return l.writer.isPrepared || l.err != nil
-}
-
-func (l *Log) prepareFrameLocked() {
-	if l.err == nil && !l.writer.isPrepared && l.hasPendingChanges {
-		l.writer.plan, l.writer.isPrepared = l.planFrameLocked(), true
+	if l.err != nil || !l.hasPendingChanges {
+		return nil, l.err
 	}
+	prepared := &PreparedSync{log: l, frame: l.buildFrameLocked()}
+	prepared.plan = l.planFrameLocked(&prepared.frame)
+	prepared.segmentStart = l.segments[len(l.segments)-1].start
+	for _, earlier := range l.writer.prepared {
+		prepared.previous = earlier
+		if earlier.segmentStart == prepared.segmentStart &&
+			earlier.plan.offset+earlier.plan.byteCount > prepared.plan.offset {
+			prepared.zeroFiller = earlier
+		}
+	}
+	l.writer.prepared = append(l.writer.prepared, prepared)
+	return prepared, nil
 }
 
-// Sync makes all earlier changes durable, atomically. It does no I/O if there are none. After a
-// failure the contents of the disk are unknown, so every later call of the log returns that error.
+// Sync makes all earlier changes durable. It does no I/O if there are none.
 func (l *Log) Sync() error {
-	l.syncMutex.Lock()
-	defer l.syncMutex.Unlock()
-
+	if _, err := l.PrepareSync(); err != nil {
+		return err
+	}
 	l.mutex.Lock()
-	l.prepareFrameLocked()
-	if l.err != nil || !l.writer.isPrepared {
-		defer l.mutex.Unlock()
-		return l.err
-	}
-	l.writer.isPrepared = false
+	frames := slices.Clone(l.writer.prepared)
 	l.mutex.Unlock()
-
-	err := l.writeFrame(l.writer.plan)
-	clear(l.writer.frame.records)
-	if err == nil {
-		l.commitFrame()
-		err = l.removeExcessFreeSegment()
+	for _, prepared := range frames {
+		if err := prepared.Execute(); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// GetNumber returns the sync count from which on the frame's changes are durable.
+func (p *PreparedSync) GetNumber() uint64 { return p.frame.number }
+
+// GetSegmentStart returns the number of the first frame in the same file. The loss of that file is detected only once
+// the end marker has reached this number.
+func (p *PreparedSync) GetSegmentStart() uint64 { return p.segmentStart }
+
+// Execute writes the frame, whose changes are durable once all earlier frames are written too. After a failure the
+// contents of the disk are unknown, so every later call of the log returns that error.
+func (p *PreparedSync) Execute() error {
+	p.executeOnce.Do(func() {
+		if p.zeroFiller != nil {
+			p.err, p.zeroFiller = p.zeroFiller.Execute(), nil
+		}
+		if p.err == nil {
+			p.err = p.log.runWrite(p.writeFrame)
+		}
+	})
+	return p.err
+}
+
+// runWrite calls write unless the log has stopped, and stops the log if write fails.
+func (l *Log) runWrite(write func() error) error {
+	l.ioMutex.RLock()
+	defer l.ioMutex.RUnlock()
+	l.mutex.Lock()
+	err := l.err
+	l.mutex.Unlock()
 	if err != nil {
+		return err
+	}
+	if err := write(); err != nil {
 		return l.recordSyncFailure(err)
 	}
 	return nil
@@ -106,11 +149,9 @@ func (l *Log) recordSyncFailure(cause error) error {
 	return l.err
 }
 
-// planFrameLocked moves the pending changes into writer.frame and assigns their file offsets.
-func (l *Log) planFrameLocked() writePlan {
+// planFrameLocked assigns file offsets to frame, which holds the pending changes.
+func (l *Log) planFrameLocked(frame *frame) writePlan {
 	var plan writePlan
-	frame := &l.writer.frame
-	l.buildFrameLocked()
 	if len(l.segments) == 0 || l.writer.hasOlderVersion || l.writer.needsNewFile ||
 		l.segments[len(l.segments)-1].usedBytes+frame.getFrameBytes() > l.options.SegmentBytes {
 		plan.isNewFile = len(l.writer.freeSegments) == 0 || l.writer.needsNewFile
@@ -139,18 +180,18 @@ func (l *Log) planFrameLocked() writePlan {
 	l.writer.meanFrameBytes = timing.UpdateAverage(l.writer.meanFrameBytes, plan.byteCount, frameAverageWeight)
 	if active.usedBytes > active.fileBytes && l.writer.meanFrameBytes <= maxZeroFillFrameBytes &&
 		l.writer.isSynchronous {
-		plan.byteCount = max(plan.byteCount, min(l.writer.getZeroFillBytes(), l.options.SegmentBytes-plan.offset))
+		plan.byteCount = max(plan.byteCount, min(l.getZeroFillBytes(), l.options.SegmentBytes-plan.offset))
 	}
 	active.fileBytes = max(active.fileBytes, plan.offset+plan.byteCount)
 	return plan
 }
 
-func (l *Log) buildFrameLocked() {
-	frame := &l.writer.frame
-	frame.frameHeader = frameHeader{
-		version: formatVersion, logID: l.writer.logID, number: l.syncCount + 1, firstIndex: l.firstPendingIndex,
-	}
-	frame.records = frame.records[:0]
+func (l *Log) buildFrameLocked() frame {
+	entries := l.cachedEntries[l.firstPendingIndex-l.getFirstCachedIndexLocked():]
+	frame := frame{records: make([]record, 0, 2+len(entries)), frameHeader: frameHeader{
+		version: formatVersion, logID: l.logID, number: l.getNextNumberLocked(), firstIndex: l.firstPendingIndex,
+		durableNumber: l.syncCount, previousChecksum: l.writer.durableChecksum,
+	}}
 	frame.addRecord(snapshotRecord, Entry{Index: l.snapshot.Index, Term: l.snapshot.Term, Data: l.snapshot.Data})
 	frame.addRecord(hardStateRecord, Entry{Data: l.hardState})
 	for _, index := range l.pendingReplacements {
@@ -158,15 +199,21 @@ func (l *Log) buildFrameLocked() {
 			frame.addRecord(entryRecord, replacement)
 		}
 	}
-	for _, entry := range l.cachedEntries[l.firstPendingIndex-l.getFirstCachedIndexLocked():] {
+	for _, entry := range entries {
 		frame.addRecord(entryRecord, entry)
+		if entry.Term >= frame.highest.Term {
+			frame.highest = Position{Term: entry.Term, Index: entry.Index}
+		}
 	}
+	return frame
 }
+
+func (l *Log) getNextNumberLocked() uint64 { return l.syncCount + uint64(len(l.writer.prepared)) + 1 }
 
 // getZeroFillBytes differs between logs. The replicas of a company write frames of the same sizes,
 // and would otherwise all extend their files for the same entry.
-func (w *writer) getZeroFillBytes() int64 {
-	return roundUpToBlock(zeroFillBytes*3/4 + int64(w.logID%(zeroFillBytes/2)))
+func (l *Log) getZeroFillBytes() int64 {
+	return roundUpToBlock(zeroFillBytes*3/4 + int64(l.logID%(zeroFillBytes/2)))
 }
 
 // allocateSegment returns a recycled or new segment whose first frame has the number start.
@@ -180,95 +227,96 @@ func (w *writer) allocateSegment(start uint64, isNewFile bool) segment {
 	return segment{fileNumber: recycled.fileNumber, start: start, fileBytes: recycled.fileBytes}
 }
 
-func (l *Log) writeFrame(plan writePlan) error {
-	writer := &l.writer
-	if plan.offset == 0 {
-		if err := l.openForWriting(plan.fileNumber); err != nil {
-			return err
+// encodeFrame first encodes the preceding frame, whose checksum it needs.
+func (p *PreparedSync) encodeFrame() {
+	p.encodeOnce.Do(func() {
+		if p.previous != nil {
+			p.previous.encodeFrame()
+			p.frame.previousChecksum, p.previous = p.previous.frame.checksum, nil
 		}
-	}
-	buffer := writer.getBuffer(plan.byteCount)
-	writer.frame.encode(buffer)
-	if err := writer.writeDurably(buffer, plan.offset); err != nil {
-		return err
-	}
-	if plan.isNewFile {
-		return durable.SyncDirectory(l.fs, l.directory)
-	}
-	return nil
+		p.buffer = takeLast(&p.log.mutex, &p.log.writer.idleBuffers)
+		if int64(len(p.buffer)) < p.plan.byteCount {
+			p.buffer = allocateAligned(max(p.plan.byteCount, min(2*p.plan.byteCount, maxRetainedBufferBytes)))
+		}
+		p.frame.encode(p.buffer[:p.plan.byteCount])
+	})
 }
 
-func (l *Log) openForWriting(fileNumber uint64) error {
-	return l.writer.openFile(l.fs, l.getSegmentPath(fileNumber))
-}
-
-// outputFile is a file whose writes are durable when they return.
-type outputFile struct {
-	// file is nil unless it is open.
-	file          vfs.File
-	isSynchronous bool
-}
-
-func (f *outputFile) openFile(fileSystem vfs.FS, path string) error {
-	if err := f.closeFile(); err != nil {
-		return err
+// takeLast removes and returns the last element of a list that mutex guards, or the zero value.
+func takeLast[T any](mutex *sync.Mutex, list *[]T) (last T) {
+	mutex.Lock()
+	defer mutex.Unlock()
+	if count := len(*list); count > 0 {
+		last = (*list)[count-1]
+		*list = slices.Delete(*list, count-1, count)
 	}
-	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return last
+}
+
+func (p *PreparedSync) writeFrame() error {
+	l := p.log
+	p.encodeFrame()
+	err := l.writeToSegment(p.plan.fileNumber, p.buffer[:p.plan.byteCount], p.plan.offset)
+	if err == nil && p.plan.isNewFile {
+		err = durable.SyncDirectory(l.fs, l.directory)
+	}
 	if err != nil {
 		return err
 	}
-	f.file, f.isSynchronous = file, enableSynchronousWrites(file)
+	// The removal need not be durable: a file that reappears is free again.
+	if excess := l.commitFrame(p); excess != nil {
+		return l.fs.Remove(l.getSegmentPath(excess.fileNumber))
+	}
 	return nil
 }
 
-func (f *outputFile) writeDurably(buffer []byte, offset int64) error {
-	if _, err := f.file.WriteAt(buffer, offset); err != nil || f.isSynchronous {
-		return err
+func (l *Log) writeToSegment(fileNumber uint64, data []byte, offset int64) (err error) {
+	output := takeLast(&l.mutex, &l.writer.idleOutputs)
+	if output.file == nil || output.fileNumber != fileNumber {
+		l.openMutex.Lock()
+		output.fileNumber, err = fileNumber, output.openFile(l.fs, l.getSegmentPath(fileNumber))
+		l.openMutex.Unlock()
 	}
-	return f.file.SyncData()
-}
-
-func (f *outputFile) closeFile() error {
-	file := f.file
-	if file == nil {
-		return nil
+	if err == nil {
+		err = output.writeDurably(data, offset)
 	}
-	f.file = nil
-	return file.Close()
-}
-
-func (w *writer) getBuffer(byteCount int64) []byte {
-	if byteCount > maxRetainedBufferBytes {
-		return allocateAligned(byteCount)
-	}
-	if byteCount > int64(len(w.buffer)) {
-		w.buffer = allocateAligned(min(2*byteCount, maxRetainedBufferBytes))
-	}
-	return w.buffer[:byteCount]
-}
-
-// commitFrame releases the cached entries and the segments that the durable frame made unnecessary.
-func (l *Log) commitFrame() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.syncCount = l.writer.frame.number
-	for l.cachedBytes > l.options.CacheBytes && len(l.cachedEntries) > 0 &&
-		l.cachedEntries[0].Index < l.firstPendingIndex {
-		l.evictOldestLocked()
-	}
-	firstLive, _ := findSegment(l.segments, l.writer.frame.firstLiveNumber)
-	l.writer.freeSegments = append(l.writer.freeSegments, l.segments[:firstLive]...)
-	l.segments = slices.Delete(l.segments, 0, firstLive)
+	l.writer.idleOutputs, l.writer.isSynchronous = append(l.writer.idleOutputs, output), output.isSynchronous
+	return err
 }
 
-// removeExcessFreeSegment removes at most one file, which bounds the latency that it adds to a Sync.
-// The removal need not be durable: a file that reappears is free again.
-func (l *Log) removeExcessFreeSegment() error {
+// commitFrame advances the sync count, and releases the cached entries and the segments that have become unnecessary.
+// It returns at most one free segment to remove, which bounds the latency of a sync.
+func (l *Log) commitFrame(written *PreparedSync) (excess *segment) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	w := &l.writer
+	if len(written.buffer) <= maxRetainedBufferBytes {
+		w.idleBuffers = append(w.idleBuffers, written.buffer)
+	}
+	written.isWritten, written.buffer, written.frame.records = true, nil, nil
+	for len(w.prepared) > 0 && w.prepared[0].isWritten {
+		header := &w.prepared[0].frame.frameHeader
+		l.syncCount, w.durableChecksum = header.number, header.checksum
+		firstLive, _ := findSegment(l.segments, header.firstLiveNumber)
+		w.freeSegments = append(w.freeSegments, l.segments[:firstLive]...)
+		l.segments = slices.Delete(l.segments, 0, firstLive)
+		w.prepared = slices.Delete(w.prepared, 0, 1)
+	}
+	firstUnwrittenIndex := l.firstPendingIndex
+	for _, prepared := range w.prepared {
+		firstUnwrittenIndex = min(firstUnwrittenIndex, prepared.frame.firstIndex)
+	}
+	for l.cachedBytes > l.options.CacheBytes && len(l.cachedEntries) > 0 &&
+		l.cachedEntries[0].Index < firstUnwrittenIndex {
+		l.evictOldestLocked()
+	}
 	var freeBytes int64
-	for i, free := range l.writer.freeSegments {
+	for i, free := range w.freeSegments {
 		if freeBytes += free.fileBytes; freeBytes > l.options.MaxFreeBytes {
-			l.writer.freeSegments = slices.Delete(l.writer.freeSegments, i, i+1)
-			return l.fs.Remove(l.getSegmentPath(free.fileNumber))
+			w.freeSegments = slices.Delete(w.freeSegments, i, i+1)
+			return new(free)
 		}
 	}
 	return nil

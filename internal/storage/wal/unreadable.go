@@ -58,8 +58,10 @@ func (l *Log) isSkipped(fileNumber uint64) bool {
 
 // checkSkippedFiles requires the end marker's proof. A skipped file can still start with a frame after the marker.
 // The next frame therefore starts a new file, which supersedes that one; see removeSupersededCandidates.
-func (r *recovery) checkSkippedFiles() error {
-	if len(r.skippedFiles) > 0 && (r.endMarkerAtOpen == 0 || r.syncCount < r.endMarkerAtOpen) {
+// While markedFileNumber is skipped, such a superseded frame could pass as the marker's.
+func (r *recovery) checkSkippedFiles(markedFileNumber uint64) error {
+	if len(r.skippedFiles) > 0 &&
+		(r.endMarkerAtOpen == 0 || r.syncCount < r.endMarkerAtOpen || r.isSkipped(markedFileNumber)) {
 		return fmt.Errorf("the last frame may be in an unreadable file: %w", r.GetReadError())
 	}
 	r.writer.needsNewFile = len(r.skippedFiles) > 0

@@ -28,7 +28,7 @@ func failReads(fs vfs.FS, path string, endOffset int64) vfs.FS {
 func createMarkedLog(t *testing.T) (*vfs.MemFS, *Log, logContents) {
 	memory, _, contents := createRecycledLog(t)
 	log := openLog(t, memory, testDirectory, testOptions)
-	require.NoError(t, errors.Join(log.SyncEndMarker(), log.Close()))
+	require.NoError(t, errors.Join(log.SyncEndMarker(allFrames), log.Close()))
 	return memory, log, contents
 }
 
@@ -94,7 +94,7 @@ func TestUnreadableFreeSegmentIsNeitherAGapNorRecycled(t *testing.T) {
 		require.Equal(t, contents, readContents(t, salvaged))
 		appendAndSync(t, salvaged, 40, 20)
 		contents = readContents(t, salvaged)
-		require.NoError(t, errors.Join(salvaged.SyncEndMarker(), salvaged.Close()))
+		require.NoError(t, errors.Join(salvaged.SyncEndMarker(allFrames), salvaged.Close()))
 	}
 	require.Equal(t, contents, recoverContents(t, memory))
 }
@@ -103,7 +103,7 @@ func TestSkippedFrameAfterTheEndMarkerNeverReplacesALaterOne(t *testing.T) {
 	memory := vfs.NewMem()
 	log := openLog(t, memory, testDirectory, testOptions)
 	appendAndSync(t, log, 3, 20)
-	require.NoError(t, log.SyncEndMarker())
+	require.NoError(t, log.SyncEndMarker(allFrames))
 	appendAndSync(t, log, 1, int(testOptions.SegmentBytes)) // starts a file
 	require.NoError(t, log.Close())
 	path := log.getSegmentPath(log.segments[1].fileNumber)
@@ -151,7 +151,7 @@ func TestRandomReadErrorsLoseNoMarkedEntry(t *testing.T) {
 						expected.entries[count:]
 					require.NoError(t, log.Trim(expected.snapshot))
 				}
-				require.NoError(t, errors.Join(log.Sync(), log.SyncEndMarker()))
+				require.NoError(t, errors.Join(log.Sync(), log.SyncEndMarker(allFrames)))
 			}
 			require.NoError(t, errors.Join(log.SetHardState(expected.hardState), log.Sync(), log.Close())) // no marker
 		}

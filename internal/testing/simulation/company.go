@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/platform/durable/tornwrite"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -178,9 +179,19 @@ func (n *node) killProcess() {
 	w.refreshConnections()
 }
 
-// cutPower stops the node silently, and loses the sync counter and all unsynced writes.
+// cutPower stops the node silently, and loses the sync counter and all unsynced writes. The log's writes in flight
+// are torn.
 func (n *node) cutPower() {
 	n.world.logger.Info("fault: power loss", "node", n.name)
+	if p := n.process; p != nil && len(p.writes) > 0 {
+		torn := n.copyDisk()
+		for _, write := range p.writes {
+			write.Execute()
+		}
+		err := tornwrite.ApplyPartially(torn, n.disk, logDirectory+"/current", n.world.forkRandom())
+		n.world.requireSuccess(err, "tear the writes of "+n.name)
+		n.disk = torn
+	}
 	n.crashProcess(vfs.CrashCloneCfg{})
 	n.counter, n.hadSyncCounter = new(companylog.MemorySyncCounter), false
 }

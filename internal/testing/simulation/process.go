@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,8 @@ type process struct {
 	sharedTask *replica.SharedTask
 	agent      *agentRunner
 	tickTimer  timer
+	// writes are the syncs of the log that are in flight.
+	writes []*companylog.Write
 
 	isPaused bool
 	// deferred holds the events that came due during a pause.
@@ -189,9 +192,12 @@ func (p *process) driveLog() {
 	if err := p.log.Err(); err != nil {
 		w.fail("the log of %s stopped: %v", p.name, err)
 	}
-	if write := p.log.TakeWrite(); write != nil {
+	for p.log.HasWrite() {
+		write := p.log.TakeWrite()
+		p.writes = append(p.writes, write)
 		p.schedule(p.diskDelay+w.drawDuration(100*time.Microsecond, 2*time.Millisecond), func() {
 			write.Execute()
+			p.writes = slices.DeleteFunc(p.writes, func(other *companylog.Write) bool { return other == write })
 			p.scheduleSoon(func() { p.log.FinishWrite(write) })
 		})
 	}

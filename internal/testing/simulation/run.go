@@ -266,12 +266,23 @@ func (w *world) vouchForIntactDisks() {
 	}
 }
 
+// hasUncertainEntry reports whether a node has discarded a log tail that no intact node holds.
+func (c *company) hasUncertainEntry() bool {
+	var discardedIndex, lastIndex uint64
+	for _, node := range c.nodes {
+		if status := node.process.log.GetStatus(); node != c.damagedNode {
+			discardedIndex, lastIndex = max(discardedIndex, status.DiscardedIndex), max(lastIndex, status.LastIndex)
+		}
+	}
+	return discardedIndex > lastIndex
+}
+
 // listNodesToVouchFor returns the intact nodes that have stored no sync counter
 // since their first start or last power loss. It returns nil if rule 1, 2 or 3
 // of docs/operate/recovery.md must recover the company. All nodes must be running.
 func (c *company) listNodesToVouchFor() []*node {
 	majority, intactCount := len(c.nodes)/2+1, len(c.nodes)-1
-	if c.damagedNode == nil || c.findLeader() != nil || intactCount > majority {
+	if c.damagedNode == nil || c.findLeader() != nil || intactCount > majority && !c.hasUncertainEntry() {
 		return nil
 	}
 	// Founders have replica ids 1 to len(c.nodes). After a single replacement such

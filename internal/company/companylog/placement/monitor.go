@@ -171,9 +171,9 @@ func (m *Monitor) RecordTimerDelay(delay time.Duration) {
 }
 
 // BeginSync records the start of a sync.
-func (m *Monitor) BeginSync(now time.Time) { m.syncs.startTime = now }
+func (m *Monitor) BeginSync(now time.Time) { m.syncs.startTimes = append(m.syncs.startTimes, now) }
 
-// FinishSync records the end of the sync that BeginSync started.
+// FinishSync records the end of a sync that BeginSync started. Their order does not affect the mean.
 func (m *Monitor) FinishSync(now time.Time) { m.syncs.finishSync(now) }
 
 // AddressedReport is a Report and its receiver.
@@ -296,8 +296,8 @@ func computeOwnJitter(linkJitters []time.Duration) time.Duration {
 
 // syncMeter estimates the duration of a sync, and ignores a single slow one once it has ended.
 type syncMeter struct {
-	// startTime is zero unless a sync is running.
-	startTime time.Time
+	// startTimes are those of the running syncs, oldest first.
+	startTimes []time.Time
 	// total and count cover the syncs of the current interval.
 	total time.Duration
 	count int
@@ -306,18 +306,18 @@ type syncMeter struct {
 }
 
 func (s *syncMeter) finishSync(now time.Time) {
-	s.total += now.Sub(s.startTime)
+	s.total += now.Sub(s.startTimes[0])
 	s.count++
-	s.startTime = time.Time{}
+	s.startTimes = slices.Delete(s.startTimes, 0, 1)
 }
 
 func (s *syncMeter) finishInterval(now time.Time) time.Duration {
 	if s.count > 0 {
-		*s = syncMeter{startTime: s.startTime, lastMean: s.total / time.Duration(s.count), previousMean: s.lastMean}
+		*s = syncMeter{startTimes: s.startTimes, lastMean: s.total / time.Duration(s.count), previousMean: s.lastMean}
 	}
 	delay := min(s.lastMean, s.previousMean)
-	if !s.startTime.IsZero() {
-		delay = max(delay, now.Sub(s.startTime))
+	if len(s.startTimes) > 0 {
+		delay = max(delay, now.Sub(s.startTimes[0]))
 	}
 	return delay
 }

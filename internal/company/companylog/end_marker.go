@@ -1,0 +1,93 @@
+package companylog
+
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
+)
+
+// After a reboot, a damaged frame beyond the log's end marker looks like a torn write. An election compensates for the
+// entries of such a frame (hasSufficientEvidence), so their replies do not wait for the marker. A reply waits for it
+// after a change of markedState, a membership entry or the first frame of a file, and in a company that is too small.
+
+const (
+	// endMarkerDelay limits the time from a durable frame to the write of an end marker that covers it.
+	endMarkerDelay = 100 * time.Millisecond
+	// minSingleSyncVoterCount is the smallest voter set in which replies do not wait for the end marker.
+	minSingleSyncVoterCount = 3
+	// syncsPerVote counts the frame and the end marker.
+	syncsPerVote = 2
+)
+
+// markedState is the part of savedState whose loss an election cannot compensate.
+type markedState struct {
+	local.HardState
+	replicaID            local.ReplicaID
+	configurationVersion uint64
+}
+
+// endMarkerScheduler decides when the end marker is written.
+type endMarkerScheduler struct {
+	// state is that of the last frame. Clearing it makes the next frame wait for the marker.
+	state markedState
+	// targetNumber is the last durable frame that a reply can depend on. A write is running while startedNumber
+	// exceeds storedNumber.
+	targetNumber, startedNumber, storedNumber uint64
+	// deadline is zero unless targetNumber exceeds startedNumber.
+	deadline time.Time
+}
+
+// requestMarker asks for a write by deadline that covers the durable frame number.
+func (m *endMarkerScheduler) requestMarker(number uint64, deadline time.Time) {
+	if m.targetNumber = max(m.targetNumber, number); number > m.startedNumber {
+		m.deadline = getEarliestDeadline(m.deadline, deadline)
+	}
+}
+
+func (m *endMarkerScheduler) getDeadline() time.Time {
+	if m.startedNumber > m.storedNumber {
+		return time.Time{}
+	}
+	return m.deadline
+}
+
+func needsMarkerForEachFrame(membership local.Membership) bool {
+	return len(membership.Voters) < minSingleSyncVoterCount ||
+		membership.IsJoint() && len(membership.OutgoingVoters) < minSingleSyncVoterCount
+}
+
+// takeRequiredMarker returns the end marker for which the replies of frame wait.
+func (c *Core) takeRequiredMarker(frame *wal.PreparedSync) uint64 {
+	previous := c.syncs.marker.state
+	c.syncs.marker.state = markedState{c.saved.HardState, c.saved.replicaID, c.saved.configuration.version}
+	if c.syncs.marker.state != previous || needsMarkerForEachFrame(c.membership) {
+		return frame.GetNumber()
+	}
+	return frame.GetSegmentStart()
+}
+
+// getUncertainTail returns the last entry that log may have acknowledged and then lost, or zero.
+func getUncertainTail(log *wal.Log) position {
+	tail := log.GetUncertainTail()
+	return position{tail.Term, tail.Index}
+}
+
+// recordLogRecovery reports what the opening of the log has repaired and discarded.
+func (c *Core) recordLogRecovery() {
+	if count := c.log.GetRepairedBlockCount(); count > 0 {
+		c.logger.Warn("restored torn or damaged blocks of the company log from parity", "block_count", count)
+	}
+	if c.diskState == diskVerified {
+		c.log.ResolveUncertainTail()
+	}
+	if tail := getUncertainTail(c.log); tail.index != 0 {
+		c.syncs.discardedIndex = tail.index
+		c.logger.Warn("discarded a torn or damaged tail of the company log",
+			"last_index", c.log.GetLastIndex(), "discarded_index", tail.index, "discarded_term", tail.term)
+	}
+}
+
+// lacksEntry reports whether a candidate may lack a committed entry up to the uncertain tail of an elector. A higher
+// term proves nothing: a Paxos log can have it in an earlier slot.
+func (c *Core) lacksEntry(tail position) bool { return tail.index > c.commitIndex && !c.hasEntry(tail) }

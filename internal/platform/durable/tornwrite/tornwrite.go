@@ -1,0 +1,82 @@
+// Package tornwrite models a power loss while several writes are in flight, for tests and the simulator.
+package tornwrite
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+)
+
+const (
+	blockBytes  = 4096
+	sectorBytes = 512
+)
+
+// ApplyPartially copies a random part of the changes in a directory of completed to target, which holds that directory
+// before the writes. Each changed block independently stays old, becomes new, mixes old and new sectors, or becomes
+// random bytes. A new file can be absent. The result depends only on the files and on random.
+func ApplyPartially(target, completed vfs.FS, directory string, random *rand.Rand) error {
+	names, err := completed.List(directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	completedPercent := []int{20, 50, 70, 90}[random.IntN(4)]
+	for _, name := range names {
+		path := completed.PathJoin(directory, name)
+		newData, err := readFile(completed, path)
+		oldData, oldErr := readFile(target, path)
+		isNewFile := errors.Is(oldErr, fs.ErrNotExist)
+		if err != nil || oldErr != nil && !isNewFile {
+			return errors.Join(err, oldErr)
+		}
+		if bytes.Equal(oldData, newData) || isNewFile && random.IntN(4) == 0 {
+			continue
+		}
+		data := make([]byte, len(newData))
+		copy(data, oldData)
+		for start := 0; start < len(data); start += blockBytes {
+			block, newBlock := data[start:min(start+blockBytes, len(data))], newData[start:]
+			if bytes.HasPrefix(newBlock, block) || random.IntN(100) < completedPercent {
+				copy(block, newBlock)
+			} else {
+				tearBlock(block, newBlock, random)
+			}
+		}
+		if err := durable.WriteBytes(target, path, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func tearBlock(block, newBlock []byte, random *rand.Rand) {
+	switch random.IntN(3) {
+	case 0:
+		for start := 0; start < len(block); start += sectorBytes {
+			if random.IntN(2) == 0 {
+				copy(block[start:min(start+sectorBytes, len(block))], newBlock[start:])
+			}
+		}
+	case 1:
+		for i := range block {
+			block[i] = byte(random.Uint32())
+		}
+	}
+}
+
+func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}

@@ -1,0 +1,156 @@
+package wal
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+)
+
+// The tail is what follows the last frame that Open keeps. Its first frame is invalid, and nothing proves that it was
+// durable. It may have been torn, or damaged after the caller relied on it.
+
+// Position identifies an entry.
+type Position struct{ Term, Index uint64 }
+
+// mergePosition returns the higher index of p and other, with term 0 unless their terms are equal.
+func (p Position) mergePosition(other Position) Position {
+	if p.Index == 0 || other.Index == 0 {
+		return cmp.Or(p, other)
+	}
+	if p.Term != other.Term {
+		p.Term = 0
+	}
+	return Position{Term: p.Term, Index: max(p.Index, other.Index)}
+}
+
+// GetUncertainTail describes the entries in the tails that Open has discarded since the last ResolveUncertainTail, as
+// far as a header has survived. Each frame contributes its last entry with the highest term. The result has the highest
+// index of those, and their term, or term 0 if they differ in it. It is zero without such entries.
+func (l *Log) GetUncertainTail() Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.resolvedNumber != 0 {
+		return Position{}
+	}
+	return l.uncertainTail
+}
+
+// ResolveUncertainTail clears GetUncertainTail. That becomes durable with an end marker that covers the next frame.
+func (l *Log) ResolveUncertainTail() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.uncertainTail.Index != 0 && l.resolvedNumber == 0 {
+		l.resolvedNumber, l.hasPendingChanges = l.getNextNumberLocked(), true
+	}
+}
+
+type lateHeader struct {
+	foundHeader
+	fileNumber uint64
+}
+
+// findLastFrame returns the header of the last frame that is valid, and whose predecessors are valid or known to have
+// been durable. It is zero if there is none.
+func (r *recovery) findLastFrame() (last frameHeader, err error) {
+	r.durableNumber = r.endMarkerAtOpen
+	var valid []frameHeader
+	for _, candidate := range slices.Backward(r.candidates) {
+		data, err := r.scanSegment(&candidate, math.MaxUint64, func(frame frame, _ int64) error {
+			valid = append(valid, frame.frameHeader)
+			return nil
+		})
+		if err != nil {
+			return last, err
+		}
+		if r.recordHeaders(candidate, data); candidate.usedBytes > 0 && candidate.start <= r.durableNumber {
+			break
+		}
+	}
+	// The oldest file is recycled next, and keeps its first header if that block was not written.
+	for _, searched := range slices.Concat(r.tornSegments, r.candidates[:min(1, max(len(r.candidates)-1, 0))]) {
+		data, err := r.readFileRange(searched.fileNumber, 0, searched.fileBytes)
+		if err != nil {
+			return last, err
+		}
+		r.recordHeaders(searched, data)
+	}
+	slices.SortStableFunc(valid, func(a, b frameHeader) int { return cmp.Compare(a.number, b.number) })
+	for _, header := range valid {
+		if header.number == last.number+1 && header.previousChecksum == last.checksum ||
+			header.number > last.number+1 && header.number-1 <= r.durableNumber {
+			last = header
+		}
+	}
+	return last, nil
+}
+
+func (r *recovery) recordHeaders(searched segment, data []byte) {
+	for header := range findHeaders(data) {
+		if header.logID == r.logID || len(r.candidates) == 0 {
+			r.durableNumber = max(r.durableNumber, header.durableNumber)
+			r.highestNumber = max(r.highestNumber, header.number)
+			if header.number > r.endMarkerAtOpen {
+				r.lateHeaders = append(r.lateHeaders, lateHeader{header, searched.fileNumber})
+			}
+		}
+	}
+}
+
+// classifyTail separates the tail from the log, and records its entries as uncertain.
+func (r *recovery) classifyTail() error {
+	if r.durableNumber > r.syncCount && r.highestNumber > r.syncCount+1 {
+		return fmt.Errorf("%w: frame %d is invalid, but the frames up to %d were durable",
+			ErrDamaged, r.syncCount+1, r.durableNumber)
+	}
+	count, _ := findSegment(r.candidates, r.syncCount+1)
+	r.candidates, r.tornSegments = r.candidates[:count], append(r.tornSegments, r.candidates[count:]...)
+	r.lateHeaders = slices.DeleteFunc(r.lateHeaders, func(header lateHeader) bool { return header.number <= r.syncCount })
+	for _, header := range r.lateHeaders {
+		r.uncertainTail = r.uncertainTail.mergePosition(header.highest)
+	}
+	return nil
+}
+
+// eraseTail overwrites the tail's headers in the last segment, and removes its other files.
+func (r *recovery) eraseTail() error {
+	var active segment
+	if len(r.segments) > 0 {
+		active = r.segments[len(r.segments)-1]
+	}
+	var removed []uint64
+	for _, torn := range slices.Concat(r.supersededSegments, r.tornSegments) {
+		if !r.isSalvaging || torn.start != 0 { // Otherwise it may be a live segment whose first header is damaged.
+			removed = append(removed, torn.fileNumber)
+		}
+	}
+	endOffset := active.usedBytes
+	for _, header := range r.lateHeaders {
+		if header.fileNumber == active.fileNumber {
+			endOffset = max(endOffset, header.blockOffset+blockBytes)
+		} else if !slices.ContainsFunc(r.segments, func(live segment) bool { return live.fileNumber == header.fileNumber }) {
+			removed = append(removed, header.fileNumber)
+		}
+	}
+	if endOffset > active.usedBytes {
+		err := r.writeToSegment(active.fileNumber, allocateAligned(endOffset-active.usedBytes), active.usedBytes)
+		if err != nil {
+			return err
+		}
+	}
+	if len(removed) == 0 {
+		return nil
+	}
+	r.writer.freeSegments = slices.DeleteFunc(r.writer.freeSegments, func(free segment) bool {
+		return slices.Contains(removed, free.fileNumber)
+	})
+	slices.Sort(removed)
+	for _, fileNumber := range slices.Compact(removed) {
+		if err := r.fs.Remove(r.getSegmentPath(fileNumber)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(r.fs, r.directory)
+}
