@@ -14,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
-	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -43,14 +42,14 @@ func (n *node) startAgent(term uint64) {
 		},
 		Propose:          n.pipeline.AddAgentRecord,
 		HandleCertified:  n.pipeline.AnnounceCertificate,
-		Send:             func(company string, class link.Class, frame []byte) { n.link.Send(company, class, frame) },
+		Send:             n.sendToCompany,
 		SetBatchInterval: n.pipeline.SetMinBatchInterval,
 		SetMembers:       n.setLinkMembers,
 		SubmitEvidence:   func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
 		Chain:            replica.SharedChain{Replica: n.replica},
 	})
 	n.agent.Store(runner)
-	n.link.Activate(term, runner)
+	n.activateConnections(term, runner)
 	stopped := make(chan struct{})
 	n.leadership.stopAgent = func() {
 		cancel()
@@ -67,7 +66,7 @@ func (n *node) startAgent(term uint64) {
 
 func (n *node) stopAgent() {
 	if n.agent.Swap(nil) != nil {
-		n.link.Deactivate()
+		n.deactivateConnections()
 		n.leadership.stopAgent()
 	}
 }

@@ -15,6 +15,7 @@ const (
 	channelPipeline
 	channelDiskFull
 	channelMinimumEpoch
+	channelAttachment
 )
 
 // leadership holds what the node runs while it leads.

@@ -25,7 +25,7 @@ func (n *node) setLinkMembers(members []consortium.Member) {
 	} else if err != nil {
 		n.Logger.Error("the contacts file is ignored", "error", err)
 	}
-	n.link.SetMembers(n.addPlannedContacts(members))
+	n.connectToMembers(n.addPlannedContacts(members))
 }
 
 // addPlannedContacts adds the CAs and addresses of a signed recovery plan to members until its epoch starts, because

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -109,13 +108,12 @@ func (s *settings) newDownloader() (*join.Downloader, error) {
 
 // newHistory returns the source of the shared entries before the snapshot that the company may have started from.
 func (n *node) newHistory() *join.History {
-	getConfig := func() *consortium.Config { return n.service.GetProgress().Keyring.Config }
 	options := join.HistoryOptions{
 		FS:             n.FS,
 		Directory:      filepath.Join(n.Config.DataDirectory, assembly.HistoryDirectoryName),
 		Archive:        n.GetHistoryArchive(),
 		Logger:         n.Logger,
-		Sources:        n.addOwnNodes(n.NewJoinSources(n.link, getConfig)),
+		Sources:        n.addOwnNodes(n.NewJoinSources(n.dialCompanyStream, n.getConsortiumConfig)),
 		CheckDiskSpace: n.checkDiskSpace,
 		ListPeerCopies: func(ctx context.Context, number uint64) []chain.OpenCopyFunc {
 			return n.maintenance.client.ListHistoryCopies(ctx, n.listRepairSources(), number)
@@ -151,7 +149,7 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 		_ = writeFoundedAnswer(stream, answerFounded) // The peer repeats its query after a failure.
 	})
 	server := &join.Server{Replica: source, Files: files}
-	n.link.HandleStream(join.Service,
+	n.handleCompanyStream(join.Service,
 		func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })
 	n.mesh.HandleStream(join.Service,
 		func(name string, stream net.Conn) { server.ServeStream(n.ctx, ownNodePrefix+name, stream) })

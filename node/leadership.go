@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 	"github.com/nerova-freight/ledger/internal/config"
@@ -64,6 +65,9 @@ func (n *node) findDefect() placement.Defect {
 func (n *node) reachesQuorumOfCompanies() bool {
 	members := n.service.GetProgress().Keyring.Config
 	reached := append(n.link.ListReachableCompanies(), n.Config.Company)
+	if agent.IsParticipant(members, n.Config.Company) {
+		reached = n.participation.dialer.ListConnectedVoters()
+	}
 	reached = slices.DeleteFunc(reached, func(name string) bool { return members.GetMember(name) == nil })
 	return len(reached) >= members.GetQuorum()
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/transport"
@@ -35,10 +36,12 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	linkOptions.ListSigningKeys = n.listPublicSigningKeys
 	linkOptions.CongestionControl = n.Config.LinkCongestionControl
 	n.link = transport.NewLink(linkOptions)
+	n.openParticipation(linkOptions)
 	n.loadRevocations()
 }
 
 func (n *node) startNetwork() {
+	n.startParticipation()
 	n.group.Go(func() error { return n.mesh.Run(n.ctx) })
 	n.group.Go(func() error { return n.link.Run(n.ctx) })
 	n.group.Go(n.followEpochs)
@@ -60,11 +63,13 @@ func (n *node) listCompanyVersions() identity.Versions {
 // followEpochs tells a follower's link the current members, which it probes and serves. On a leader, the agent does.
 func (n *node) followEpochs() error {
 	var followed *consortium.Config
+	var wasParticipant bool
 	for {
 		config := n.service.GetProgress().Keyring.Config
-		if n.agent.Load() == nil && (followed == nil || followed.Epoch != config.Epoch) {
+		isParticipant := agent.IsParticipant(config, n.Config.Company)
+		if n.agent.Load() == nil && (followed == nil || followed.Epoch != config.Epoch) || isParticipant != wasParticipant {
 			n.setLinkMembers(config.ListAllMembers())
-			followed = config
+			followed, wasParticipant = config, isParticipant
 		}
 		if !timing.Sleep(n.ctx, epochCheckInterval) {
 			return nil

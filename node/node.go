@@ -86,7 +86,8 @@ type node struct {
 	// lastCheckpoints holds the end of each removed company's last epoch.
 	lastCheckpoints atomic.Pointer[map[string]ledger.Checkpoint]
 
-	leadership leadership
+	leadership    leadership
+	participation participation
 	// agent is nil unless this node leads.
 	agent atomic.Pointer[agent.Runner]
 	// plannedConfig is that of the last recovery plan which the company has signed at this node since its start.

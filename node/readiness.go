@@ -94,7 +94,7 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 		},
 	}
 	n.link.HandleStream(readinessQueryService, n.serveReadinessQuery)
-	n.link.HandleStream(readinessService, n.serveReadiness)
+	n.handleCompanyStream(readinessService, n.serveReadiness)
 	n.link.HandleStream(readinessLeaderService, n.serveLeaderProbe)
 	n.link.HandleStream(readinessObjectionService, n.serveReadinessObjection)
 	n.mesh.HandleStream(canVoteService, n.serveCanVote)
@@ -155,7 +155,7 @@ func (n *node) checkCaughtUp() error {
 }
 
 func (n *node) relayReadiness(ctx context.Context, member consortium.Member, payload []byte) error {
-	stream, err := n.link.DialStream(ctx, member.Name, "", readinessService)
+	stream, err := n.dialCompanyStream(ctx, member.Name, readinessService)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,9 @@ func (s *Settings) NewCatchupClient(mesh *transport.Mesh, directory string, opti
 }
 
 // NewJoinSources returns the other members of the configuration that getConfig returns, as sources.
-func (s *Settings) NewJoinSources(link *transport.Link, getConfig func() *consortium.Config) join.Sources {
+func (s *Settings) NewJoinSources(
+	dialStream func(ctx context.Context, company, service string) (net.Conn, error), getConfig func() *consortium.Config,
+) join.Sources {
 	return join.Sources{
 		ListCompanies: func() (names []string) {
 			for _, member := range getConfig().Members {
@@ -54,7 +56,7 @@ func (s *Settings) NewJoinSources(link *transport.Link, getConfig func() *consor
 			return names
 		},
 		DialCompany: func(ctx context.Context, company string) (net.Conn, error) {
-			return link.DialStream(ctx, company, "", join.Service)
+			return dialStream(ctx, company, join.Service)
 		},
 	}
 }
@@ -67,5 +69,16 @@ func (s *Settings) NewDialOnlySources(config *consortium.Config) (join.Sources, 
 	}
 	link := transport.NewLink(s.GetTransportOptions(credentials))
 	link.SetMembers(config.Members)
-	return s.NewJoinSources(link, func() *consortium.Config { return config }), nil
+	stopped, stop := context.WithCancel(context.Background())
+	stop() // The dialer then keeps no connections.
+	dialer := transport.NewRelayDialer(stopped, s.GetTransportOptions(credentials))
+	dialer.SetVoters(config.Members)
+	dialStream := func(ctx context.Context, company, service string) (net.Conn, error) {
+		// Only the sources know whether the company is a participant.
+		if stream, err := dialer.DialStream(ctx, company, service); err == nil {
+			return stream, nil
+		}
+		return link.DialStream(ctx, company, "", service)
+	}
+	return s.NewJoinSources(dialStream, func() *consortium.Config { return config }), nil
 }

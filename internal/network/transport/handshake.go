@@ -146,6 +146,9 @@ type acceptor struct {
 	admit func(*connection) error
 	// serve owns the connection, and runs on a goroutine of its own.
 	serve func(*connection)
+	// endpoint, unless nil, takes the connection over from that of the listener. endHandshake is set with it.
+	endpoint     *endpoint
+	endHandshake func()
 }
 
 // accept completes the handshake of an incoming connection, and returns its acceptor. It returns nil on failure.
@@ -156,8 +159,12 @@ func (e *endpoint) accept(ctx context.Context, c *connection, getAcceptor func(p
 	selectConfig := func(offer *tls.ClientHelloInfo) (*tls.Config, error) {
 		for _, protocol := range offer.SupportedProtos {
 			chosen = getAcceptor(protocol)
+			if chosen != nil && chosen.endpoint != nil {
+				c.endpoint, c.socket.sentBytes = chosen.endpoint, &chosen.endpoint.sentBytes
+				context.AfterFunc(ctx, chosen.endHandshake)
+			}
 			if chosen != nil {
-				return e.newTLSConfig(c, protocol), nil
+				return c.endpoint.newTLSConfig(c, protocol), nil
 			}
 		}
 		return nil, errors.New("no offered protocol is served") // This costs no public-key operation.
@@ -167,7 +174,7 @@ func (e *endpoint) accept(ctx context.Context, c *connection, getAcceptor func(p
 		if err := c.tls.Handshake(); err != nil {
 			return err
 		}
-		return e.exchangeHellosAsAcceptor(c, chosen)
+		return c.endpoint.exchangeHellosAsAcceptor(c, chosen)
 	})
 	if err != nil {
 		return nil

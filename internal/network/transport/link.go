@@ -42,6 +42,8 @@ type Link struct {
 	members  atomic.Pointer[map[string]linkMember]
 	// formerAnchors holds the CAs of SetFormerMembers.
 	formerAnchors atomic.Pointer[map[string]*pki.TrustAnchors]
+	// participants is nil unless ListenForParticipants was called.
+	participants *ParticipantListener
 	// wasDialed is set by the first TLS handshake that arrives with a protocol of the link.
 	wasDialed atomic.Bool
 
@@ -110,6 +112,8 @@ func (l *Link) getAcceptor(ctx context.Context, protocol string) *acceptor {
 	peers := l.pool.Load()
 	serveStream := func(c *connection) { l.endpoint.serveStream(ctx, c, maxLinkStreamCount) }
 	switch {
+	case protocol == participantProtocol:
+		return l.participants.getAcceptor(ctx)
 	case len(*l.members.Load()) == 0: // No certificate can be verified yet.
 	case protocol == linkStreamProtocol:
 		return &acceptor{serve: serveStream}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -55,9 +53,7 @@ func (l *Link) DialStream(ctx context.Context, company, address, service string)
 func (l *Link) listShuffledAddresses(company string) []string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	addresses := slices.Clone(l.addresses[company])
-	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return addresses
+	return shuffleAddresses(l.addresses[company])
 }
 
 func (e *endpoint) dialStream(ctx context.Context, addresses []string, protocol string, own hello) (net.Conn, error) {

@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/internal/network/pki"
+)
+
+const (
+	maxRelayFrameBytes = 4 << 20
+	// maxRelayRedialDelay is long because a thousand participants dial each voter that is down.
+	maxRelayRedialDelay = 4 * time.Second
+)
+
+// RelayDialer connects a participant's node to the ParticipantListener of any one node of each voter. A follower keeps
+// its connections too, so it knows which voters it reaches and needs no handshake once it leads. All methods are safe
+// for concurrent use.
+type RelayDialer struct {
+	ctx      context.Context
+	endpoint *endpoint
+
+	// mutex orders the calls of HandleConnect and HandleDisconnect, which must not block.
+	mutex   sync.Mutex
+	voters  map[string]*dialedVoter
+	handler LinkHandler
+}
+
+type dialedVoter struct {
+	consortium.Member
+	anchors     *pki.TrustAnchors
+	stopDialing context.CancelFunc
+	// current is nil while there is no connection.
+	current atomic.Pointer[connection]
+}
+
+// NewRelayDialer returns a dialer without voters. It keeps its connections until ctx ends, and dials streams even
+// after.
+func NewRelayDialer(ctx context.Context, options Options) *RelayDialer {
+	d := &RelayDialer{ctx: ctx}
+	d.endpoint = newParticipantEndpoint(options, endpointRole{
+		getTrustAnchors: func(company string) *pki.TrustAnchors { return d.getVoter(company).anchors },
+	})
+	return d
+}
+
+// getVoter returns an empty voter for an unknown company.
+func (d *RelayDialer) getVoter(company string) *dialedVoter {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if voter := d.voters[company]; voter != nil {
+		return voter
+	}
+	return &dialedVoter{}
+}
+
+// SetVoters replaces the companies to connect to. It keeps the connection of each whose CAs and addresses are
+// unchanged.
+func (d *RelayDialer) SetVoters(members []consortium.Member) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous := d.voters
+	d.voters = map[string]*dialedVoter{}
+	for _, member := range members {
+		if known := previous[member.Name]; known != nil && known.CACertificates == member.CACertificates &&
+			slices.Equal(known.Addresses, member.Addresses) {
+			d.voters[member.Name] = known
+			delete(previous, member.Name)
+		} else if anchors, err := pki.ParseTrustAnchors([]byte(member.CACertificates)); err == nil {
+			ctx, stop := context.WithCancel(d.ctx)
+			d.voters[member.Name] = &dialedVoter{Member: member, anchors: anchors, stopDialing: stop}
+			go d.runDialer(ctx, d.voters[member.Name])
+		}
+	}
+	for _, outdated := range previous {
+		outdated.stopDialing()
+		d.setConnectionLocked(outdated, nil)
+	}
+}
+
+// shuffleAddresses returns a copy in random order.
+func shuffleAddresses(addresses []string) []string {
+	addresses = slices.Clone(addresses)
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
+}
+
+func (d *RelayDialer) runDialer(ctx context.Context, voter *dialedVoter) {
+	for delay := time.Duration(0); waitToRedial(ctx, delay); {
+		delay = min(max(2*delay, minRedialDelay), maxRelayRedialDelay)
+		c, err := d.endpoint.dialAny(ctx, shuffleAddresses(voter.Addresses), participantProtocol, hello{target: voter.Name})
+		if err != nil {
+			d.endpoint.Logger.Debug("dial failed", "peer", voter.Name, "error", err)
+			continue
+		}
+		startTime := time.Now()
+		if d.serveConnection(ctx, voter, c); time.Since(startTime) > maxRelayRedialDelay {
+			delay = 0
+		}
+	}
+}
+
+func (d *RelayDialer) serveConnection(ctx context.Context, voter *dialedVoter, c *connection) {
+	c.start(ctx, new(atomic.Uint64))
+	setConnection := func(current *connection) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if ctx.Err() == nil {
+			d.setConnectionLocked(voter, current)
+		}
+	}
+	setConnection(c)
+	defer setConnection(nil)
+	go d.endpoint.watchExpiry(c.ctx, c, c.close)
+	go c.runWriter()
+	c.runReader(maxRelayFrameBytes, nil, func(_ Channel, frame []byte) {
+		d.mutex.Lock()
+		handler := d.handler
+		d.mutex.Unlock()
+		if handler != nil {
+			handler.HandleMessage(voter.Name, link.Control, frame)
+		}
+	})
+}
+
+func (d *RelayDialer) setConnectionLocked(voter *dialedVoter, current *connection) {
+	switch previous := voter.current.Swap(current); {
+	case d.handler == nil:
+	case current != nil:
+		d.handler.HandleConnect(voter.Name)
+	case previous != nil:
+		d.handler.HandleDisconnect(voter.Name)
+	}
+}
+
+// SetHandler reports the existing connections to handler, and then all events. It is nil unless the node leads.
+func (d *RelayDialer) SetHandler(handler LinkHandler) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.handler = handler
+	for _, voter := range d.voters {
+		d.setConnectionLocked(voter, voter.current.Load())
+	}
+}
+
+// Send sends frame without blocking, if company is connected. A full queue closes the connection.
+func (d *RelayDialer) Send(company string, frame []byte) {
+	if c := d.getVoter(company).current.Load(); c != nil {
+		c.sendOrClose(frame)
+	}
+}
+
+// DialStream is Link.DialStream for a service of the ParticipantListener of any node of company.
+func (d *RelayDialer) DialStream(ctx context.Context, company, service string) (net.Conn, error) {
+	return d.endpoint.dialStream(ctx, shuffleAddresses(d.getVoter(company).Addresses), participantProtocol,
+		hello{target: company, service: service})
+}
+
+// ListConnectedVoters returns the companies to which this node has a connection.
+func (d *RelayDialer) ListConnectedVoters() (names []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for name, voter := range d.voters {
+		if voter.current.Load() != nil {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// GetRefusal is Link.GetRefusal.
+func (d *RelayDialer) GetRefusal(company string) error { return d.endpoint.getRefusal(company) }
+
+// GetSentBytes returns the TCP payload of all connections and streams so far.
+func (d *RelayDialer) GetSentBytes() uint64 { return d.endpoint.sentBytes.Load() }
