@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 	"github.com/nerova-freight/ledger/internal/testing/bench/ledgerbench"
@@ -43,7 +46,7 @@ func (f *consortiumFlags) register(command *cobra.Command) {
 	registerSpecFlags(flags, &f.spec)
 	for _, name := range []string{
 		"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval", "cache-size",
-		"round-trips", "sync-delay",
+		"round-trips", "sync-delay", "participants", "participant-quota",
 	} {
 		command.MarkFlagsMutuallyExclusive("dir", name)
 		if name != "profiles" {
@@ -171,6 +174,11 @@ func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 	if f.options.Config.Workload == bench.WorkloadAged && !command.Flags().Changed("cache-size") {
 		f.consortium.spec.CacheSize = agedCacheBytes
 	}
+	if spec := &f.consortium.spec; spec.ParticipantCount > 0 && spec.ParticipantQuota == 0 {
+		// Participants send half of the handoffs, so this is four times the mean rate of each.
+		neededQuota := 2 * f.rate * f.options.Config.HandoffFraction / float64(spec.ParticipantCount)
+		spec.ParticipantQuota = max(consortium.DefaultParticipantQuota, int(neededQuota))
+	}
 	if f.options.Log = command.ErrOrStderr(); f.isQuiet {
 		f.options.Log = io.Discard
 	}
@@ -226,6 +234,10 @@ func (f *benchFlags) runSearch(command *cobra.Command) (err error) {
 // registerSpecFlags adds the flags that describe a new cluster.
 func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 	flags.IntVar(&spec.CompanyCount, "companies", cluster.DefaultCompanyCount, "number of companies")
+	flags.IntVar(&spec.ParticipantCount, "participants", 0,
+		"number of further companies, of one node each, that write without a vote; selects rule version 4")
+	flags.IntVar(&spec.ParticipantQuota, "participant-quota", 0,
+		"handoffs a second that each participant may send; 0 means 100, or what a benchmark needs")
 	flags.IntSliceVar(&spec.NodeCounts, "nodes", []int{cluster.DefaultNodeCount},
 		"number of nodes in each company, or a list that is assigned to the companies in rotation")
 	flags.TextVar(&spec.RoundTrips, "round-trips", cluster.RoundTrips(nil),
@@ -244,8 +256,24 @@ func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 
 func registerByzantineFlag(flags *pflag.FlagSet, arguments *[]string) {
 	flags.StringArrayVar(arguments, "byzantine", nil,
-		"`COMPANY=MODE[,MODE]`: the company (or \"proposer\") misbehaves and sends no load; modes: "+
-			strings.Join(slices.Concat(fault.ByzantineModes, ledgerbench.LoadModes), ", "))
+		"`COMPANY=MODE[,MODE]`: the company (or \"proposer\", or a range such as participant1..9) misbehaves and sends "+
+			"no load; modes: "+strings.Join(slices.Concat(fault.ByzantineModes, ledgerbench.LoadModes), ", "))
+}
+
+var companyRangePattern = regexp.MustCompile(`^(\D+)(\d{1,4})\.\.(\d{1,4})$`)
+
+// expandCompanyRange returns the names in a range such as participant1..9, or else text itself.
+func expandCompanyRange(text string) (names []string) {
+	match := companyRangePattern.FindStringSubmatch(text)
+	if match == nil {
+		return []string{text}
+	}
+	first, _ := strconv.Atoi(match[2])
+	last, _ := strconv.Atoi(match[3])
+	for number := min(first, last); number <= max(first, last); number++ {
+		names = append(names, fmt.Sprint(match[1], number))
+	}
+	return names
 }
 
 // parseByzantineFlag returns the modes of each company in the values of --byzantine.
@@ -256,7 +284,9 @@ func parseByzantineFlag(arguments []string) (map[string][]string, error) {
 		if !found {
 			return nil, fmt.Errorf("--byzantine is %q, expected COMPANY=MODE", argument)
 		}
-		modesByCompany[company] = append(modesByCompany[company], strings.Split(modes, ",")...)
+		for _, name := range expandCompanyRange(company) {
+			modesByCompany[name] = append(modesByCompany[name], strings.Split(modes, ",")...)
+		}
 		nodeModes := slices.DeleteFunc(strings.Split(modes, ","), ledgerbench.IsLoadMode)
 		if err := (fault.Byzantine{Modes: nodeModes}).Validate(); err != nil {
 			return nil, err

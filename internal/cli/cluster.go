@@ -92,6 +92,8 @@ func checkSpecFlags(command *cobra.Command, requested, existing cluster.Spec) er
 		existing any
 	}{
 		{"companies", requested.CompanyCount == existing.CompanyCount, existing.CompanyCount},
+		{"participants", requested.ParticipantCount == existing.ParticipantCount, existing.ParticipantCount},
+		{"participant-quota", requested.ParticipantQuota == existing.ParticipantQuota, existing.ParticipantQuota},
 		{"nodes", requested.FormatNodeCounts() == existing.FormatNodeCounts(), existing.FormatNodeCounts()},
 		{"round-trips", requested.RoundTrips.String() == existing.RoundTrips.String(), existing.RoundTrips},
 		{

@@ -18,7 +18,7 @@ const (
 	MaxContainerCount = ownerCodesPerNamespace * serialCount
 	MaxNamespace      = 30
 	MaxValueBytes     = 1 << 20
-	maxCompanyCount   = 100
+	maxCompanyCount   = 1100
 	maxWindowCount    = 10_000
 )
 
@@ -34,6 +34,8 @@ const (
 type Config struct {
 	// Companies names every company that the Target can send for.
 	Companies []string `json:"companies"`
+	// Participants names those of Companies that do not vote.
+	Participants []string `json:"participants,omitempty"`
 	// FaultyCompanies neither send nor receive. Runner.Load takes their containers away.
 	FaultyCompanies []string `json:"faulty_companies,omitempty"`
 	Seed            uint64   `json:"seed"`
@@ -82,6 +84,8 @@ type Config struct {
 	// PrivateLimit and SharedLimit bound the p99 of each company in each window.
 	PrivateLimit time.Duration `json:"private_limit_ns"`
 	SharedLimit  time.Duration `json:"shared_limit_ns"`
+	// ParticipantLimit replaces SharedLimit for the participants.
+	ParticipantLimit time.Duration `json:"participant_limit_ns"`
 }
 
 // NewConfig returns the standard mix with a random seed.
@@ -94,7 +98,7 @@ func NewConfig() Config {
 		ConditionalFraction: 0.1, StaleFraction: 0.005, RetryFraction: 0.002, RaceFraction: 0.01,
 		BurstInterval: 10 * time.Second,
 		Warmup:        2 * time.Second, Window: 10 * time.Second, PrivateLimit: 50 * time.Millisecond,
-		SharedLimit: 250 * time.Millisecond,
+		SharedLimit: 250 * time.Millisecond, ParticipantLimit: 350 * time.Millisecond,
 	}
 }
 

@@ -45,6 +45,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Window, "window", c.Window, "length of the windows in which each company's p99 is taken")
 	flags.DurationVar(&c.PrivateLimit, "private-limit", c.PrivateLimit, "p99 limit of private writes")
 	flags.DurationVar(&c.SharedLimit, "shared-limit", c.SharedLimit, "p99 limit of handoffs")
+	flags.DurationVar(&c.ParticipantLimit, "participant-limit", c.ParticipantLimit, "p99 limit of participants' handoffs")
 	flags.Float64Var(&c.HandoffFraction, "handoff-fraction", c.HandoffFraction, "fraction of the writes that are handoffs")
 	flags.Float64Var(&c.ReadsPerHandoff, "reads-per-handoff", c.ReadsPerHandoff, "custody reads for each handoff")
 	flags.Float64Var(&c.LargestShare, "largest-share", c.LargestShare, "the first company's fraction of the traffic")

@@ -40,11 +40,11 @@ func (d *dataset) getEventTime(rank int32) int64 {
 // to their shares.
 func (r *Runner) reservePrefixes(ctx context.Context) error {
 	r.ownerByPrefix = map[string]int{}
-	senderIndex, shareSum := 0, r.handoffShares[r.senders[0]]
+	senderIndex, shareSum := 0, r.voterShares[r.senders[0]]
 	for ownerCode := uint64(1); ownerCode < ownerCodesPerNamespace; ownerCode += 2 {
 		for shareSum < float64(ownerCode)/ownerCodesPerNamespace {
 			senderIndex++
-			shareSum += r.handoffShares[r.senders[senderIndex]]
+			shareSum += r.voterShares[r.senders[senderIndex]]
 		}
 		r.ownerByPrefix[string(r.data.appendPrefix(nil, ownerCode))] = r.senders[senderIndex]
 	}

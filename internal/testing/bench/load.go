@@ -133,8 +133,8 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 		return nil
 	}
 	err = r.sendBulk(ctx, r.planPlacement(), checkPlacement)
-	if err == nil && r.config.isAged() && !model.isNewFleet {
-		// The owners of the prefixes still hold the containers that they have just registered.
+	if err == nil && (r.config.isAged() || len(r.config.Participants) > 0) && !model.isNewFleet {
+		// The voters and the owners of the prefixes still hold the containers that they have just registered.
 		err = r.sendBulk(ctx, r.planPlacement(), checkPlacement)
 	}
 	if err != nil {
@@ -163,7 +163,7 @@ func newContainerState(result *Result) containerState {
 		container.holders[index] = NoCompany
 	}
 	if result.Status == StatusOK {
-		container.holders[0] = int8(result.Holder)
+		container.holders[0] = int16(result.Holder)
 	}
 	return container
 }
@@ -260,6 +260,8 @@ func (r *Runner) planPlacement() iter.Seq[*Operation] {
 			if holder == NoCompany {
 				if owner, isReserved := r.findPrefixOwner(rank); isReserved {
 					write.Receiver = owner
+				} else if r.voterShares[receiver] == 0 {
+					write.Receiver = drawWeighted(random, r.voterShares, NoCompany) // A participant may register only a few.
 				}
 				write.Kind, write.Company = KindRegister, write.Receiver
 			}

@@ -152,9 +152,9 @@ type containerState struct {
 	// lastIndex is a shared-chain index at which it had version.
 	lastIndex uint64
 	// holders[n] held it at version - n, or is NoCompany if that is not known.
-	holders [holderHistoryLength]int8
+	holders [holderHistoryLength]int16
 	// receivers are those of the handoff in flight and its rival, or NoCompany.
-	receivers [2]int8
+	receivers [2]int16
 }
 
 // containerModel holds all containers, by rank. A container has at most one
@@ -195,7 +195,7 @@ func getClass(rank int32) int { return bits.Len32(uint32(rank)) }
 
 func (m *containerModel) addIdleLocked(rank int32) {
 	container := &m.containers[rank]
-	container.receivers = [2]int8{NoCompany, NoCompany}
+	container.receivers = [2]int16{NoCompany, NoCompany}
 	idle := &m.idle[container.holders[0]]
 	classes := idle.liveRanks
 	if m.data.getReportDelay(rank) > 0 {
@@ -242,7 +242,7 @@ func (m *containerModel) startHandoff(handoff *Operation, rivalReceiver int, isL
 		rank, _ = takeSimilarRank(other, handoff.rank, random)
 	}
 	container := &m.containers[rank]
-	container.receivers = [2]int8{int8(handoff.Receiver), int8(rivalReceiver)}
+	container.receivers = [2]int16{int16(handoff.Receiver), int16(rivalReceiver)}
 	handoff.rank, handoff.minimumVersion = rank, container.version
 	m.setEventTimeLocked(handoff, rivalReceiver)
 }
@@ -315,7 +315,7 @@ func (m *containerModel) finishHandoffs(handoffs ...*Operation) {
 		m.violations.addViolation("%s: handoff of %s, which it holds, was rejected: %s", sender, winner.Key, result.Reason)
 	case result.Status == StatusOK:
 		copy(container.holders[1:], container.holders[:])
-		container.holders[0], container.version, container.lastIndex = int8(result.Holder), result.Version, result.Index
+		container.holders[0], container.version, container.lastIndex = int16(result.Holder), result.Version, result.Index
 		m.addIdleLocked(winner.rank)
 	default:
 		m.addIdleLocked(winner.rank)
@@ -348,7 +348,7 @@ func (m *containerModel) finishRead(read *Operation) {
 		return
 	}
 	isCorrect := result.Status == StatusOK && result.Version >= read.minimumVersion
-	holder := int8(result.Holder)
+	holder := int16(result.Holder)
 	switch age := custody.CountVersionChanges(result.Version, container.version); {
 	case age < 0:
 		isCorrect = isCorrect && age == -1 && holder != NoCompany &&

@@ -51,6 +51,9 @@ type Report struct {
 	Read    Latency `json:"read"`
 	Burst   Latency `json:"burst,omitzero"`
 
+	// Participants, unless nil, holds their latencies and usage, which the fields above then omit.
+	Participants *ParticipantReport `json:"participants,omitempty"`
+
 	Companies []CompanyReport `json:"companies"`
 	Nodes     []NodeReport    `json:"nodes"`
 	Windows   []WindowReport  `json:"windows"`
@@ -180,11 +183,19 @@ func (r *Report) setUsage(start, end usageSample) {
 	if start.nodes == nil || end.nodes == nil {
 		return
 	}
-	var cpuTime time.Duration
-	for pid, endTime := range end.nodes.CPUTimeByPID {
-		cpuTime += endTime - start.nodes.CPUTimeByPID[pid]
+	r.NodeCPUCores = new(roundFigure(getCPUSeconds(start.nodes, end.nodes) / seconds))
+	r.NodeMemoryMaxBytes = &end.nodes.MaxMemoryBytes
+	if usage := end.nodes.Participants; usage != nil && r.Participants != nil {
+		cores := getCPUSeconds(start.nodes.Participants, usage) / seconds / float64(max(1, len(usage.CPUTimeByPID)))
+		r.Participants.MeanCPUCores, r.Participants.MemoryMaxBytes = new(roundFigure(cores)), &usage.MaxMemoryBytes
 	}
-	r.NodeCPUCores, r.NodeMemoryMaxBytes = new(roundFigure(cpuTime.Seconds()/seconds)), &end.nodes.MaxMemoryBytes
+}
+
+func getCPUSeconds(start, end *Usage) (seconds float64) {
+	for pid, endTime := range end.CPUTimeByPID {
+		seconds += (endTime - start.CPUTimeByPID[pid]).Seconds()
+	}
+	return seconds
 }
 
 // WriteText prints the report for a person. Tabs separate columns.
@@ -201,6 +212,7 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "Nodes\t%.1f cores in all; the largest holds %d MiB\n", *r.NodeCPUCores,
 			*r.NodeMemoryMaxBytes>>20)
 	}
+	r.writeParticipants(output)
 	fmt.Fprintf(output, "Generator\t%.1f cores; lag p99 %.1f ms; seed %d\n", r.GeneratorCPUCores, r.GeneratorLagP99Ms,
 		r.Config.Seed)
 	if r.StolenCPUCores != nil {

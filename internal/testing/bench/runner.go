@@ -30,7 +30,9 @@ type Runner struct {
 	runCount uint64
 	// The shares and receiverWeights are indexed by company, and 0 for a faulty one.
 	shares, handoffShares, receiverWeights []float64
-	keyRanks, containerRanks               *zipf
+	// voterShares is handoffShares as if no participant sent, or handoffShares itself if no voter does.
+	voterShares              []float64
+	keyRanks, containerRanks *zipf
 
 	// ownerByPrefix holds the reserved prefixes of the aged mix.
 	ownerByPrefix map[string]int
@@ -51,6 +53,8 @@ type Usage struct {
 	CPUTimeByPID map[int]time.Duration
 	// MaxMemoryBytes is the resident memory of the largest process.
 	MaxMemoryBytes int64
+	// Participants, unless nil, covers the participants' nodes, which the other fields then omit.
+	Participants *Usage
 }
 
 // Progress describes the last second of a run.
@@ -80,11 +84,12 @@ func NewRunner(config Config, target Target) (*Runner, error) {
 	r.data = newDataset(&r.config)
 	r.containers.companies, r.containers.violations = config.Companies, &r.violations
 	r.containers.data, r.containers.shares = r.data, r.handoffShares
-	shares := computeShares(len(r.senders), config.LargestShare, config.SmallestShare)
-	handoffShares := computeHandoffShares(shares)
+	shares, handoffShares, voterShares := config.computeSenderShares(r.senders)
+	r.voterShares = make([]float64, companyCount)
 	for index, weight := range computeReceiverWeights(handoffShares) {
 		company := r.senders[index]
 		r.shares[company], r.handoffShares[company], r.receiverWeights[company] = shares[index], handoffShares[index], weight
+		r.voterShares[company] = voterShares[index]
 		r.records[company] = newRecordModel(config.Companies[company], &r.violations, config.KeyCount)
 		r.agedKeys[company].nextSerial = rand.Uint64()>>2 | 1<<63
 		r.privateLogs[company] = r.newWriteLog(config.Companies[company])
@@ -109,11 +114,16 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 	r.sharedLog.reset()
 	var generators []*generator
 	var statistics []*companyStatistics
+	participants := newCompanyStatistics("participants", &r.config, duration)
 	for _, company := range r.senders {
 		r.privateLogs[company].reset()
 		g := r.newGenerator(company, duration)
-		generators, statistics = append(generators, g), append(statistics, g.statistics)
-		r.statisticsByCompany[company] = g.statistics
+		if r.config.isParticipant(company) {
+			g.statistics = participants
+		} else {
+			statistics = append(statistics, g.statistics)
+		}
+		generators, r.statisticsByCompany[company] = append(generators, g), g.statistics
 	}
 	if r.SampleNodes != nil {
 		r.SampleNodes(ctx) // This keeps the TLS handshakes out of the windows.
@@ -131,9 +141,9 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 	if r.SampleNodes != nil {
 		running.Go(func() { nodeSamples = r.collectSamples(ctx, startTime.Add(r.config.Warmup), duration) })
 	}
-	r.waitUntil(ctx, startTime, r.config.Warmup, statistics)
+	r.waitUntil(ctx, startTime, r.config.Warmup, append(statistics, participants))
 	startSample := r.sampleUsage()
-	r.waitUntil(ctx, startTime, r.config.Warmup+duration, statistics)
+	r.waitUntil(ctx, startTime, r.config.Warmup+duration, append(statistics, participants))
 	endSample := r.sampleUsage()
 	measuredTime := max(min(duration, time.Since(startTime)-r.config.Warmup), time.Millisecond)
 	running.Wait()
@@ -141,6 +151,7 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 		g.inFlight.Wait()
 	}
 	report := buildReport(&r.config, rate, measuredTime, statistics)
+	report.addParticipants(measuredTime, participants)
 	report.addNodes(nodeSamples)
 	report.setUsage(startSample, endSample)
 	r.violations.moveTo(report)

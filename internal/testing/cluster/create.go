@@ -34,6 +34,10 @@ const (
 // Spec describes a new cluster. A zero field takes its default.
 type Spec struct {
 	CompanyCount int `json:"company_count"`
+	// ParticipantCount companies of one node write without a vote. They make RuleVersion default to 4.
+	ParticipantCount int `json:"participant_count,omitempty"`
+	// ParticipantQuota is the consortium.Member.Quota of each of them.
+	ParticipantQuota int `json:"participant_quota,omitempty"`
 	// NodeCount is the number of nodes in each company. With NodeCounts, Create sets it to the smallest of those.
 	NodeCount int `json:"node_count"`
 	// NodeCounts, if set, replace NodeCount, and are assigned to the companies in rotation.
@@ -63,6 +67,14 @@ func (s *Spec) normalize() error {
 	if s.CompanyCount < 1 || s.CompanyCount > MaxCompanyCount {
 		return fmt.Errorf("company count is %d, expected 1 to %d", s.CompanyCount, MaxCompanyCount)
 	}
+	if s.ParticipantCount < 0 || s.ParticipantCount > MaxParticipantCount {
+		return fmt.Errorf("participant count is %d, expected 0 to %d", s.ParticipantCount, MaxParticipantCount)
+	}
+	if s.ParticipantCount > 0 {
+		if s.RuleVersion = cmp.Or(s.RuleVersion, consortium.RuleVersion4); s.RuleVersion < consortium.RuleVersion4 {
+			return fmt.Errorf("rule version is %d, but participants need rule version 4", s.RuleVersion)
+		}
+	}
 	if len(s.NodeCounts) > s.CompanyCount {
 		return fmt.Errorf("the list has %d node counts for %d companies", len(s.NodeCounts), s.CompanyCount)
 	}
@@ -90,6 +102,9 @@ func (s *Spec) ListNodeCounts() []int {
 func (s *Spec) FormatNodeCounts() string { return formatList(s.ListNodeCounts()) }
 
 func (s *Spec) getNodeCount(companyIndex int) int {
+	if companyIndex >= s.CompanyCount {
+		return 1
+	}
 	counts := s.ListNodeCounts()
 	return counts[companyIndex%len(counts)]
 }
@@ -125,7 +140,7 @@ func (c *Cluster) Create(ctx context.Context, spec Spec) error {
 		return fmt.Errorf("directory %s is not empty and has no %s", c.Directory, manifestFileName)
 	}
 	c.Spec = spec
-	names := generateCompanyNames(spec.CompanyCount)
+	names := append(generateCompanyNames(spec.CompanyCount), spec.ListParticipantNames()...)
 	err := c.foundConsortium(ctx, names)
 	if err != nil {
 		for _, name := range append(names, filepath.Base(c.GetGenesisFile())) {
@@ -160,7 +175,7 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) (err erro
 	if c.Spec.RuleVersion != 0 {
 		arguments = append(arguments, "--rule-version", fmt.Sprint(c.Spec.RuleVersion))
 	}
-	for _, company := range c.Companies {
+	for _, company := range c.ListFounders() {
 		arguments = append(arguments, company.Files.GetPath(founding.MemberFileName))
 	}
 	if _, err := c.RunCommand(ctx, arguments...); err != nil {
@@ -190,6 +205,9 @@ func (c *Cluster) createCompany(name, localEngine string, nodeCount, firstPort i
 	terms := consortium.Member{AcceptsFrom: slices.DeleteFunc(slices.Clone(partners), func(other string) bool {
 		return other == name
 	})}
+	if slices.Contains(c.Spec.ListParticipantNames(), name) {
+		terms.Quota = c.Spec.ParticipantQuota
+	}
 	if strings.HasPrefix(name, "customs") {
 		terms.Roles = []string{consortium.RoleCustoms}
 	}

@@ -104,9 +104,12 @@ const cpusPerThread = 2
 
 // getThreadCount returns GOMAXPROCS for a node. Each Go scheduler spins on its idle processors, so many processes that
 // all assume the whole machine waste CPU. The factor leaves room for the leaders, which are busier than the average.
-func (c *Cluster) getThreadCount() int {
+func (c *Cluster) getThreadCount(node *Node) int {
+	if slices.Contains(c.ListParticipants(), node.Company) {
+		return 1
+	}
 	const oversubscription = 4
-	processorCount, nodeCount := runtime.GOMAXPROCS(0), len(c.ListNodes())
+	processorCount, nodeCount := runtime.GOMAXPROCS(0), len(c.ListNodes())-c.Spec.ParticipantCount
 	return max(2, min(processorCount, (oversubscription*processorCount+nodeCount-1)/nodeCount))
 }
 
@@ -139,7 +142,7 @@ func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 	command := exec.Command(c.Executable, "node", "run", "--config", node.ConfigFile, "--enable-fault-injection")
 	command.Stdout, command.Stderr, command.Dir = logFile, logFile, c.Directory
 	// A later entry takes precedence, so the caller's environment can override GOMAXPROCS.
-	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", c.getThreadCount())}, os.Environ(), c.Environment)
+	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", c.getThreadCount(node))}, os.Environ(), c.Environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.IsAttached {
 		pipe, err := getLifetimePipe()
@@ -149,7 +152,7 @@ func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 		command.Stdin, command.Args = pipe[0], append(command.Args, "--exit-on-stdin-close")
 	}
 	if err := tuning.StartColocated(command, slices.Index(c.ListNodes(), node),
-		cpusPerThread*c.getThreadCount()); err != nil {
+		cpusPerThread*max(2, c.getThreadCount(node))); err != nil {
 		return fmt.Errorf("start node %s: %w", node.Name, err)
 	}
 	exitResult := make(chan error, 1)
@@ -168,8 +171,14 @@ func newExitError(node *Node) error {
 	return fmt.Errorf("node %s %w; its log %s ends with:\n%s", node.Name, errExited, node.LogFile, node.ReadLogTail())
 }
 
-// Up starts or resumes every node that is down or paused, and waits until all serve.
-func (c *Cluster) Up(ctx context.Context) error { return c.StartAndWait(ctx, c.ListNodes()...) }
+// Up starts or resumes every node that is down or paused, and waits until all serve and all participants are
+// admitted.
+func (c *Cluster) Up(ctx context.Context) error {
+	if err := c.StartAndWait(ctx, c.ListNodes()...); err != nil {
+		return err
+	}
+	return c.admitParticipants(ctx)
+}
 
 // StartAndWait starts or resumes the nodes, and waits until they serve. It fails early if one exits.
 func (c *Cluster) StartAndWait(ctx context.Context, nodes ...*Node) error {

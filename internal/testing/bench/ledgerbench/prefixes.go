@@ -1,15 +1,10 @@
 package ledgerbench
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -17,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
 )
 
 // ReservePrefixes implements bench.PrefixReserver with one governance change.
@@ -44,7 +40,13 @@ func (t *target) ReservePrefixes(ctx context.Context, ownerByPrefix map[string]i
 	if change.Update == nil {
 		return nil
 	}
-	if err := t.approveChange(ctx, config.Epoch, &change); err != nil {
+	var voters []*client.Client
+	for company, clients := range t.clients {
+		if config.IsVoter(t.names[company]) {
+			voters = append(voters, clients[0])
+		}
+	}
+	if err := cluster.ApproveChange(ctx, voters, config.Epoch, &change); err != nil {
 		return fmt.Errorf("the change needs the admin profiles of %d companies: %w", config.GetQuorum(), err)
 	}
 	for company, clients := range t.clients {
@@ -53,38 +55,6 @@ func (t *target) ReservePrefixes(ctx context.Context, ownerByPrefix map[string]i
 		}
 	}
 	return nil
-}
-
-// approveChange proposes change from every company, and returns an error unless a quorum has approved it.
-func (t *target) approveChange(ctx context.Context, epoch uint64, change *governance.Change) error {
-	encoded, err := json.Marshal(change)
-	if err != nil {
-		return err
-	}
-	var isApproved atomic.Bool
-	var running sync.WaitGroup
-	errs := make([]error, len(t.clients))
-	for company, clients := range t.clients {
-		running.Go(func() {
-			operation := &nerovav1.Transaction_Propose{Propose: &nerovav1.GovernanceOperation{Epoch: epoch, Change: encoded}}
-			response, err := clients[0].Submit(ctx, &nerovav1.Transaction{Operation: operation})
-			if err != nil {
-				errs[company] = fmt.Errorf("%s: %w", t.names[company], err)
-				return
-			}
-			switch result := response.Results[0]; {
-			case result.Action == nerovav1.ActionEnacted || result.Action == nerovav1.ActionApproved:
-				isApproved.Store(true)
-			case result.Status != nerovav1.Status_COMMITTED:
-				errs[company] = fmt.Errorf("%s: %s", t.names[company], result.Reason)
-			}
-		})
-	}
-	running.Wait()
-	if isApproved.Load() {
-		return nil
-	}
-	return cmp.Or(cmp.Or(errs...), errors.New("too few companies have approved it"))
 }
 
 // fetchConfig returns the consortium's configuration once its epoch is at least minimumEpoch.

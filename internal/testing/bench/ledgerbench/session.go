@@ -80,9 +80,6 @@ func Open(ctx context.Context, options Options) (*Session, error) {
 		options.Log = io.Discard
 	}
 	s := &Session{options: options, profiles: profiles}
-	if s.metrics, err = listMetricsEndpoints(profiles); err != nil {
-		return nil, err
-	}
 	if s.target, err = connect(ctx, profiles, options.ConnectionCount, options.Client); err != nil {
 		return nil, err
 	}
@@ -132,6 +129,9 @@ func (s *Session) prepare(ctx context.Context) error {
 		return err
 	}
 	s.modesByCompany = modesByCompany
+	if err := s.findParticipants(ctx); err != nil {
+		return err
+	}
 	config, byzantineCompanies := s.options.Config, slices.Sorted(maps.Keys(modesByCompany))
 	config.Companies, config.FaultyCompanies = s.target.names, slices.Concat(config.FaultyCompanies, byzantineCompanies)
 	if s.runner, err = bench.NewRunner(config, s.target); err != nil {
@@ -162,6 +162,24 @@ func (s *Session) prepare(ctx context.Context) error {
 		fmt.Fprintf(s.options.Log, "%s misbehaves: %v.\n", name, modesByCompany[name])
 	}
 	return nil
+}
+
+// findParticipants sets Config.Participants. The metrics of the nodes cover only the other companies.
+func (s *Session) findParticipants(ctx context.Context) error {
+	current, err := cluster.FetchConfig(ctx, s.target.clients[0][0], false)
+	if err != nil {
+		return err
+	}
+	var voters []*client.Profile
+	for _, profile := range s.profiles {
+		if current.GetParticipant(profile.Company) == nil {
+			voters = append(voters, profile)
+		} else {
+			s.options.Config.Participants = append(s.options.Config.Participants, profile.Company)
+		}
+	}
+	s.metrics, err = listMetricsEndpoints(voters)
+	return err
 }
 
 // setBehavior does nothing to remote nodes, whose companies only send hostile loads.
@@ -267,14 +285,22 @@ func (s *Session) Close() (err error) {
 	return err
 }
 
+// getNodeUsage omits the participants that misbehave.
 func (s *Session) getNodeUsage() (bench.Usage, error) {
-	var pids []int
+	var pids, participantPIDs []int
 	for _, node := range s.options.Cluster.ListNodes() {
-		if pid := node.GetPID(); pid != 0 {
+		switch pid := node.GetPID(); {
+		case pid == 0:
+		case !slices.Contains(s.options.Config.Participants, node.Company.Name):
 			pids = append(pids, pid)
+		case !slices.Contains(s.byzantineCompanies, node.Company.Name):
+			participantPIDs = append(participantPIDs, pid)
 		}
 	}
-	return ReadUsage(pids)
+	usage, err := ReadUsage(pids)
+	participants, participantErr := ReadUsage(participantPIDs)
+	usage.Participants = &participants
+	return usage, errors.Join(err, participantErr)
 }
 
 // ReadUsage reads the resource use of the processes from /proc, and skips those that have exited.
