@@ -56,18 +56,17 @@ type applyBenchmark struct {
 	applyTime    time.Duration
 }
 
-func newApplyBenchmark(b *testing.B) *applyBenchmark {
+func newApplyBenchmark(b *testing.B, ruleVersion int) *applyBenchmark {
+	b.Setenv("NEROVA_DRAFT_RULES", "1")
 	tuning.PrepareHeap()
 	runtime.LockOSThread()
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
 	require.NoError(b, err)
-	config, secret, directory := consortiumtest.New(
-		"pbft",
-		benchmarkMemberCount+1,
-		2,
-	).Config, ledger.NewSecret(
-		[32]byte{1},
-	), b.TempDir()
+	config := consortiumtest.NewWithVersion(ruleVersion, "pbft", benchmarkMemberCount+1, 2).Config
+	for index := range config.Members {
+		config.Members[index].Prefixes = []string{fmt.Sprintf("Y%cA", 'A'+index), fmt.Sprintf("Y%cB", 'A'+index)}
+	}
+	secret, directory := ledger.NewSecret([32]byte{1}), b.TempDir()
 	options := replica.Options{
 		Company: config.Members[0].Name, Genesis: config, Secret: secret, Contracts: contracts,
 		OpenStorage: func() (*storage.Storage, error) {
@@ -176,6 +175,9 @@ func (a *applyBenchmark) sealTransaction(operation custody.Operation) ledger.Tra
 	return ledger.Transaction{Contract: custody.Name, Payload: payload}
 }
 
+// getSlotTime returns the commit time of the last slot, which is a whole second.
+func (a *applyBenchmark) getSlotTime() int64 { return 1.8e12 + 1000*int64(a.slot) }
+
 // applySlot stores a block with one batch of each member, and weaves it in the next log entry.
 func (a *applyBenchmark) applySlot(batchLength int, makeOperation func(origin int) custody.Operation) {
 	a.slot++
@@ -187,7 +189,7 @@ func (a *applyBenchmark) applySlot(batchLength int, makeOperation func(origin in
 		}
 		batches = append(batches, makeBatch(member.Name, a.slot, transactions...))
 	}
-	block := global.NewBlock(a.slot, ledger.Block{Time: time.Now().UnixMilli(), Batches: batches}.Encode())
+	block := global.NewBlock(a.slot, ledger.Block{Time: a.getSlotTime(), Batches: batches}.Encode())
 	applyRecord := func(record agentlog.Record) {
 		a.record.Sequence++
 		record.Barrier, record.Sequence = a.record.Barrier, a.record.Sequence
@@ -206,7 +208,7 @@ func (a *applyBenchmark) applySlot(batchLength int, makeOperation func(origin in
 
 // BenchmarkPut is meant for -benchtime 20000x, which includes several flushes.
 func BenchmarkPut(b *testing.B) {
-	a := newApplyBenchmark(b)
+	a := newApplyBenchmark(b, consortium.DefaultRuleVersion)
 	requests, transactions := make([][]byte, requestsPerEntry), make([]ledger.Transaction, putsPerRequest)
 	a.measureSteps(requestsPerEntry*putsPerRequest, func() {
 		for requestIndex := range requests {
@@ -234,10 +236,20 @@ func BenchmarkPut(b *testing.B) {
 }
 
 // BenchmarkHandoff is meant for -benchtime 5000x. Its containers are uniform, the worst case for a flush.
-func BenchmarkHandoff(b *testing.B) { runHandoffs(b, false) }
+func BenchmarkHandoff(b *testing.B) {
+	for _, version := range []int{consortium.RuleVersion3, consortium.RuleVersion4} {
+		for _, eventAge := range []time.Duration{0, time.Millisecond, time.Hour + time.Millisecond} {
+			b.Run(fmt.Sprintf("version=%d/age=%s", version, eventAge), func(b *testing.B) {
+				runHandoffs(newApplyBenchmark(b, version), eventAge, false)
+			})
+		}
+	}
+}
 
 // BenchmarkHandoffAfterRestart is meant for -benchtime 1000x. It reports the time to open, too.
-func BenchmarkHandoffAfterRestart(b *testing.B) { runHandoffs(b, true) }
+func BenchmarkHandoffAfterRestart(b *testing.B) {
+	runHandoffs(newApplyBenchmark(b, consortium.DefaultRuleVersion), 0, true)
+}
 
 // restart reopens the replica after a flush, and returns the CPU time of opening it.
 func (a *applyBenchmark) restart() time.Duration {
@@ -251,8 +263,8 @@ func (a *applyBenchmark) restart() time.Duration {
 	return a.getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - start
 }
 
-func runHandoffs(b *testing.B, restartsFirst bool) {
-	a := newApplyBenchmark(b)
+// runHandoffs dates each event eventAge before its commit time.
+func runHandoffs(a *applyBenchmark, eventAge time.Duration, restartsFirst bool) {
 	// containers lists the numbers that each member holds.
 	var containers [benchmarkMemberCount][][custody.NumberLength]byte
 	for serial := 0; serial < benchmarkRowCount; {
@@ -268,7 +280,7 @@ func runHandoffs(b *testing.B, restartsFirst bool) {
 		})
 	}
 	if restartsFirst {
-		defer b.ReportMetric(a.restart().Seconds(), "open-s")
+		defer a.ReportMetric(a.restart().Seconds(), "open-s")
 	}
 	a.measureSteps(benchmarkMemberCount*handoffsPerBatch, func() {
 		a.applySlot(handoffsPerBatch, func(origin int) custody.Operation {
@@ -278,12 +290,13 @@ func runHandoffs(b *testing.B, restartsFirst bool) {
 			held[index], containers[origin] = held[len(held)-1], held[:len(held)-1]
 			containers[receiver] = append(containers[receiver], number)
 			return custody.Operation{
-				Kind:      custody.KindHandoff,
-				Container: string(number[:]),
-				Company:   a.members[receiver].Name,
+				Kind:             custody.KindHandoff,
+				Container:        string(number[:]),
+				Company:          a.members[receiver].Name,
+				OmitsPrefixOwner: true,
 				Event: custody.Event{
-					Type: "GTIN", Time: custody.EventTime{UnixMilli: 1.7e12}, Location: "NLRTM",
-					Load:  custody.LoadLaden,
+					Type: "GTIN", Time: custody.EventTime{UnixMilli: a.getSlotTime() - eventAge.Milliseconds()},
+					Location: "NLRTM", Load: custody.LoadLaden,
 					Seals: []string{strconv.Itoa(a.random.IntN(1e7))},
 				},
 			}
