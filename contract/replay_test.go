@@ -69,6 +69,7 @@ func newReplayer(t *testing.T, genesis *consortium.Config) *replayer {
 	rows := rowMap{}
 	r := &replayer{t: t, rows: rows, id: genesis.ComputeID(), custodyState: registry.NewReader(rows, custody.Name)}
 	r.executor = execution.NewExecutor(registry, rows, func(*consortium.Config) error { return nil })
+	r.executor.SetBatchContract(&custody.BatchContract{}) // Only executeBlock adds payloads to it.
 	r.startEpoch(genesis)
 	return r
 }
@@ -141,9 +142,10 @@ func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
 	paths, err := filepath.Glob("testdata/outcomes-*.gz")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	for _, path := range paths {
+	for position, path := range slices.Repeat(paths, 2) {
 		var r *replayer
-		for index, data := range readFixture(t, path) {
+		entries, usesBlocks := readFixture(t, path), position >= len(paths)
+		for index, data := range entries {
 			stored, err := ledger.DecodeEntry(data)
 			require.NoError(t, err)
 			switch {
@@ -158,6 +160,9 @@ func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
 				r.startSlot(stored.Time, stored.ClockLag)
 			case stored.Kind == ledger.KindWeave:
 				r.appendStateDigest()
+			case index < len(r.entries):
+			case stored.Kind == ledger.KindShared && usesBlocks:
+				r.executeBlock(entries[index:])
 			default:
 				r.execute(stored)
 			}

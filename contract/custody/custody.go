@@ -26,6 +26,11 @@ type execution struct {
 	loader
 	operation Operation
 	output    Output
+	// batch is nil unless a BatchContract has decoded operation.
+	batch *BatchContract
+	// agreedReceiverID is 0 unless batch knows that the receiver of a handoff is an active member, and that loadAgreement
+	// finds their agreement stored.
+	agreedReceiverID consortium.MemberID
 	// ids are those of the container's holders, once it is in the table.
 	ids holderIDs
 	// isVersion2, isVersion3 and isVersion4 report that the rules have at least that version.
@@ -34,23 +39,36 @@ type execution struct {
 	isOutsideHistory bool
 	// isReceiverNameStored saves a handoff the lookup of storeMemberName.
 	isReceiverNameStored bool
+	// liveReportsRow is the current value of that row, or nil if it is absent. It is valid if hasLiveReportsRow is set.
+	liveReportsRow    []byte
+	hasLiveReportsRow bool
 }
 
 // Apply executes an encoded Operation.
 func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	var e execution
+	e.setContext(ctx)
+	numberBuffer := e.reserve(append(e.scratch, make([]byte, NumberLength)...))
+	if err := e.operation.decodeUnderConfig(payload, numberBuffer[:0], ctx.Config); err != nil {
+		return contract.Reject(contract.CodeMalformed, "%v", err)
+	}
+	return e.executeOperation(packNumber(e.operation.Container))
+}
+
+func (e *execution) setContext(ctx *contract.Context) {
 	e.Context = ctx
 	e.state, e.scratch = ctx.State, ctx.Scratch
 	e.isVersion2 = ctx.Config.HasRuleVersion(consortium.RuleVersion2)
 	e.isVersion3 = ctx.Config.HasRuleVersion(consortium.RuleVersion3)
 	e.isVersion4 = ctx.Config.HasRuleVersion(consortium.RuleVersion4)
-	if err := e.decodeOperation(payload); err != nil {
-		return contract.Reject(contract.CodeMalformed, "%v", err)
-	}
+}
+
+// executeOperation executes e.operation. Its arguments are the results of packNumber for the container.
+func (e *execution) executeOperation(packedNumber uint64, isStandard bool) contract.Outcome {
 	if e.operation.Container == "" {
 		return e.setAgreement()
 	}
-	e.loadContainer()
+	e.loadContainer(packedNumber, isStandard)
 	previousVersion, previousHolder := e.container.Version, e.container.Holder
 	if outcome := e.checkConditions(); !outcome.IsCommitted() {
 		return outcome
@@ -70,17 +88,17 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
 }
 
-func (e *execution) decodeOperation(payload []byte) error {
-	if !e.isVersion2 {
-		return e.operation.decodeFormat1(payload, false)
+// decodeUnderConfig is decode under the rule version of config.
+func (o *Operation) decodeUnderConfig(payload, numberBuffer []byte, config *consortium.Config) error {
+	if !config.HasRuleVersion(consortium.RuleVersion2) {
+		return o.decodeFormat1(payload, false)
 	}
-	numberBuffer := e.reserve(append(e.scratch, make([]byte, NumberLength)...))
-	return e.operation.decode(payload, numberBuffer[:0], e.Config.Version)
+	return o.decode(payload, numberBuffer, config.Version)
 }
 
-func (e *execution) loadContainer() {
+func (e *execution) loadContainer(packedNumber uint64, isStandard bool) {
 	container := &e.container
-	ids, err := e.loadRow(e.operation.Container)
+	ids, err := e.loadPackedRow(e.operation.Container, packedNumber, isStandard)
 	contract.FailOnCorruptState(err)
 	if container.isInTable {
 		e.ids = ids
@@ -124,7 +142,7 @@ func (e *execution) checkReaders() contract.Outcome {
 		return contract.Reject(CodeReadersChanged,
 			"%s changed after the sender's node had chosen the readers; send a new request", operation.Container)
 	}
-	if operation.OmitsPrefixOwner && operation.HasThirdPartyOwner(e.Config, e.Origin) {
+	if operation.OmitsPrefixOwner && operation.isThirdParty(e.findPrefixOwner(), e.Origin) {
 		return contract.Reject(CodeReadersChanged,
 			"the prefix of %s was reserved after the sender's node had chosen the readers; send a new request",
 			operation.Container)
@@ -215,7 +233,7 @@ func (e *execution) checkCounterparty(company string) contract.Outcome {
 	if company == e.Origin {
 		return contract.Reject(CodeSameCompany, "%s cannot be its own counterparty", company)
 	}
-	if !e.Config.IsActiveMember(company) {
+	if e.agreedReceiverID == 0 && !e.Config.IsActiveMember(company) {
 		return rejectNonMember(company)
 	}
 	return contract.Outcome{}

@@ -33,9 +33,15 @@ func (l *loader) copyValue(key []byte) []byte {
 // loadRow reads the container with the normalised identifier number. Its LastIndex stays 0 if there is none. For a
 // container in the table, it leaves the holders' names and the values outside the table to the caller.
 func (l *loader) loadRow(number string) (holderIDs, error) {
+	packed, isStandard := packNumber(number)
+	return l.loadPackedRow(number, packed, isStandard)
+}
+
+// loadPackedRow is loadRow with the results of packNumber for number.
+func (l *loader) loadPackedRow(number string, packed uint64, isStandard bool) (holderIDs, error) {
 	container := &l.container
 	container.Number = number
-	if packed, isStandard := packNumber(number); isStandard {
+	if isStandard {
 		if ids, found := l.loadTableRow(packed); found {
 			return ids, nil
 		}

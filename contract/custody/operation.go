@@ -255,8 +255,12 @@ type Operation struct {
 
 // HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
 func (o *Operation) HasThirdPartyOwner(config *consortium.Config, sender string) bool {
-	owner := FindPrefixOwner(config, o.Container)
-	return owner != "" && owner != sender && owner != o.Company
+	return o.isThirdParty(FindPrefixOwner(config, o.Container), sender)
+}
+
+// isThirdParty reports whether company is neither empty, nor sender, nor Company.
+func (o *Operation) isThirdParty(company, sender string) bool {
+	return company != "" && company != sender && company != o.Company
 }
 
 // Encode normalises and validates the operation, and returns its payload.

@@ -76,7 +76,7 @@ func TestEncodeNamesTheInvalidField(t *testing.T) {
 var (
 	agreedRow      = []byte{rowFormat2, agreementAgreed}
 	liveReportsRow = appendLiveReport([]byte{rowFormat2, 1},
-		liveReport{giver: port, receiver: carrier, eventTime: fullEvent.Time.UnixMilli})
+		&liveReport{giver: port, receiver: carrier, eventTime: fullEvent.Time.UnixMilli})
 )
 
 // fixedState holds a container row, an agreement and a live report, and never allocates.
@@ -162,8 +162,9 @@ func FuzzApply(f *testing.F) {
 		}
 		require.NotEqual(t, contract.CodePanic, outcome.Code)
 		Contract{}.GetCost(payload)
-		Contract{}.AppendPredictedKey(nil, payload)
-		Contract{}.DeclareKeys(payload, func([]byte) {})
+		var batch BatchContract
+		batch.StartBatch(s.Config)
+		batch.AddPayload(insurer, payload, func([]byte) {})
 		_, _ = DecodeOutput(payload)
 		_, _ = decodeCorrection(payload)
 		_, _ = decodeAnnulment(payload)

@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -33,9 +32,11 @@ type liveReport struct {
 func hasMilliseconds(eventTime int64) bool { return eventTime%time.Second.Milliseconds() != 0 }
 
 // hasComparableReport reports whether the public fields of the operation suffice to recognize its repetition.
-func (e *execution) hasComparableReport() bool {
-	return !e.operation.Event.Time.IsZero() && (e.isVersion4 || !e.operation.HasDetailsInWholeSecond())
+func (o *Operation) hasComparableReport(isVersion4 bool) bool {
+	return !o.Event.Time.IsZero() && (isVersion4 || !o.HasDetailsInWholeSecond())
 }
+
+func (e *execution) hasComparableReport() bool { return e.operation.hasComparableReport(e.isVersion4) }
 
 // HasDetailsInWholeSecond reports whether o has details and an event time without milliseconds. Rule version 3 does not
 // compare such a report. Plain details count like encrypted ones, because a Forecast runs before the encryption.
@@ -44,29 +45,50 @@ func (o *Operation) HasDetailsInWholeSecond() bool {
 	return eventTime != 0 && !hasMilliseconds(eventTime) && (o.Envelope.IsPresent() || o.Event.HasDetails())
 }
 
-// liveReportBuffer keeps the liveReports of a container, and one more, on the stack.
-type liveReportBuffer [maxLiveReportCount + 1]liveReport
-
-func (e *execution) loadLiveReports(buffer *liveReportBuffer) []liveReport {
-	value := e.copyValue(appendKey(e.scratch, liveReportsPrefix, e.container.Number))
-	if value == nil {
-		return buffer[:0]
-	}
-	reader := codec.NewReader(value)
-	reader.ReadVersion("live reports row", rowFormat2)
-	reports := buffer[:reader.ReadCount(maxLiveReportCount)]
-	for index := range reports {
-		reports[index] = liveReport{
-			reader.ReadUint(), readText(reader), readText(reader), reader.ReadInt(), readText(reader), readText(reader),
-			reader.ReadBool(),
-		}
-	}
-	contract.FailOnCorruptState(reader.Finish())
-	return reports
+// liveReportCursor decodes the stored liveReports of a container, oldest first.
+type liveReportCursor struct {
+	liveReport
+	// encoded is the encoding of the current report.
+	encoded        []byte
+	reader         codec.Reader
+	remainingCount int
 }
 
-func (e *execution) storeLiveReports(reports []liveReport) {
-	storeList(e, appendKey(e.scratch, liveReportsPrefix, e.container.Number), reports, appendLiveReport)
+// openLiveReports sets cursor before the container's first liveReport.
+func (e *execution) openLiveReports(cursor *liveReportCursor) {
+	if !e.hasLiveReportsRow {
+		e.liveReportsRow = e.copyValue(appendKey(e.scratch, liveReportsPrefix, e.container.Number))
+		e.hasLiveReportsRow = true
+	}
+	if e.liveReportsRow != nil {
+		cursor.reader = *codec.NewReader(e.liveReportsRow)
+		cursor.reader.ReadVersion("live reports row", rowFormat2)
+		cursor.remainingCount = cursor.reader.ReadCount(maxLiveReportCount)
+	}
+}
+
+// readNext decodes the next report, and reports whether there was one.
+func (c *liveReportCursor) readNext() bool {
+	reader := &c.reader
+	if c.remainingCount == 0 {
+		contract.FailOnCorruptState(reader.Finish())
+		return false
+	}
+	unread := reader.GetUnread()
+	c.transferIndex, c.giver, c.receiver = reader.ReadUint(), readText(reader), readText(reader)
+	c.eventTime, c.eventType, c.separateType = reader.ReadInt(), readText(reader), readText(reader)
+	c.isOfferOnly = reader.ReadBool()
+	c.encoded = unread[:len(unread)-reader.Len()]
+	c.remainingCount--
+	contract.FailOnCorruptState(reader.Err())
+	return true
+}
+
+// storeLiveReports replaces the container's liveReports with the encoded reports.
+func (e *execution) storeLiveReports(reports [][]byte) {
+	appendReport := func(buffer, report []byte) []byte { return append(buffer, report...) }
+	storeList(e, appendKey(e.scratch, liveReportsPrefix, e.container.Number), reports, appendReport)
+	e.hasLiveReportsRow = false
 }
 
 // checkNotRepeated rejects the operation, which reports a transfer to receiver, if a transfer that stands has a
@@ -77,7 +99,8 @@ func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 	if !e.isVersion3 || !e.hasComparableReport() || e.operation.ExpectedVersion != 0 {
 		return contract.Outcome{}
 	}
-	for _, report := range e.loadLiveReports(new(liveReportBuffer)) {
+	var report liveReportCursor
+	for e.openLiveReports(&report); report.readNext(); {
 		if report.giver == e.container.Holder && report.receiver == receiver && report.eventTime == event.time &&
 			(hasMilliseconds(event.time) || report.eventType == event.eventType) &&
 			e.checkNotWithdrawn(report.transferIndex).IsCommitted() {
@@ -117,8 +140,14 @@ func (e *execution) addLiveReport(report liveReport, event publicEvent) {
 		return
 	}
 	report.eventTime, report.eventType = event.time, event.eventType
-	isOld := func(stored liveReport) bool { return stored.eventTime < e.Time-liveReportSpan.Milliseconds() }
-	reports := append(slices.DeleteFunc(e.loadLiveReports(new(liveReportBuffer)), isOld), report)
+	reports := make([][]byte, 0, maxLiveReportCount+1)
+	var stored liveReportCursor
+	for e.openLiveReports(&stored); stored.readNext(); {
+		if stored.eventTime >= e.Time-liveReportSpan.Milliseconds() {
+			reports = append(reports, stored.encoded)
+		}
+	}
+	reports = append(reports, e.reserve(appendLiveReport(e.scratch, &report)))
 	e.storeLiveReports(reports[max(0, len(reports)-maxLiveReportCount):])
 }
 
@@ -133,20 +162,26 @@ func (e *execution) correctLiveReports(index uint64, event publicEvent) {
 		concernsOffer := report.separateType != "" && report.separateType == event.eventType
 		return report.transferIndex == index && report.isOfferOnly == concernsOffer && report.eventTime != event.time
 	}
-	reports := e.loadLiveReports(new(liveReportBuffer))
-	if !slices.ContainsFunc(reports, isReplaced) {
-		return
-	}
-	for position := range reports {
-		if hasMilliseconds(event.time) && isReplaced(reports[position]) {
-			reports[position].eventTime = event.time
+	var reports [][]byte
+	var stored liveReportCursor
+	isChanged := false
+	for e.openLiveReports(&stored); stored.readNext(); {
+		if !isReplaced(stored.liveReport) {
+			reports = append(reports, stored.encoded)
+			continue
+		}
+		if isChanged = true; hasMilliseconds(event.time) {
+			stored.eventTime = event.time
+			reports = append(reports, appendLiveReport(nil, &stored.liveReport))
 		}
 	}
-	e.storeLiveReports(slices.DeleteFunc(reports, isReplaced))
+	if isChanged {
+		e.storeLiveReports(reports)
+	}
 }
 
 // appendLiveReport appends the fields in order.
-func appendLiveReport(buffer []byte, report liveReport) []byte {
+func appendLiveReport(buffer []byte, report *liveReport) []byte {
 	buffer = codec.AppendString(codec.AppendUint(buffer, report.transferIndex), report.giver)
 	buffer = codec.AppendInt(codec.AppendString(buffer, report.receiver), report.eventTime)
 	buffer = codec.AppendString(codec.AppendString(buffer, report.eventType), report.separateType)

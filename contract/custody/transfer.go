@@ -45,7 +45,7 @@ func (e *execution) handOff() contract.Outcome {
 	if outcome := e.checkTransferable(event); !outcome.IsCommitted() {
 		return outcome
 	}
-	isAgreed := e.loadAgreement(receiver)
+	isAgreed := e.loadCachedAgreement(receiver)
 	if !isAgreed {
 		if index := e.findRequest(receiver); index >= 0 && e.container.Requests[index].IsOpen(e.getClock()) {
 			return e.accept(e.container.Requests[index])
@@ -251,7 +251,9 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 	if container.isInTable && !e.isReceiverNameStored {
 		e.storeMemberName(receiver)
 	}
-	e.ids = holderIDs{holder: e.Config.GetMemberID(receiver), previous: e.ids.holder}
+	if e.ids = (holderIDs{holder: e.agreedReceiverID, previous: e.ids.holder}); e.ids.holder == 0 {
+		e.ids.holder = e.Config.GetMemberID(receiver)
+	}
 	previousTime := convertToMilli(container.latestSecond)
 	container.earliestSecond = convertToSecond(computeEarliestTime(event.time, e.Time, previousTime, isReturn))
 	if event.time != 0 {

@@ -18,7 +18,7 @@ import (
 func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, error) {
 	config := l.position.Config
 	checkpoint := ledger.Checkpoint{Epoch: config.Epoch, Slot: l.position.Checkpoint.Slot + 1}
-	l.writes.slot = checkpoint.Slot
+	defer l.writes.finishSlot(checkpoint.Slot)
 	result, err := l.executeContents(checkpoint.Slot, data, lastAwaitedBatch)
 	if err != nil {
 		return nil, fmt.Errorf("block of slot %d: %w", checkpoint.Slot, err)
@@ -61,6 +61,7 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 		l.writer.RequestDeclaredRows(batches[index].Body)
 	}
 	l.writer.State.InstallRows(l.writer.LoadRequestedRows())
+	l.writer.Executor.StartBlock(batches, l.writer.State)
 
 	header.Batches = result.Batches
 	l.writer.AppendEntry(header)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/lane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -61,6 +62,9 @@ func Open(options Options, target *storage.Lane, position *Position) (*Lane, err
 	writes := &writeTracker{Store: target.State, seed: maphash.MakeSeed()}
 	executor := execution.NewExecutor(options.Contracts, writes, options.CheckEngine)
 	executor.SetObserver(options.Observer)
+	if _, isBuiltIn := options.Contracts[custody.Name].(custody.Contract); isBuiltIn {
+		executor.SetBatchContract(&custody.BatchContract{})
+	}
 	l := &Lane{
 		options: options, id: options.Genesis.ComputeID(), writes: writes,
 		writer: lane.NewWriter(contract.Shared, target, executor), lock: semaphore.NewWeighted(writerWeight),

@@ -13,9 +13,11 @@ const trackedHashCount = 1 << 15
 type writeTracker struct {
 	*state.Store
 	seed maphash.Seed
-	// slot is the one that is executing, and openSlot the last one before the lane was opened.
-	slot, openSlot uint64
-	lastSlots      [trackedHashCount]uint64
+	// openSlot is the last slot before the lane was opened.
+	openSlot uint64
+	// slotHashes holds the hashes of the keys that the executing slot has written.
+	slotHashes []uint64
+	lastSlots  [trackedHashCount]uint64
 	// keyHashes is the next result of TakeWrittenKeyHashes.
 	keyHashes      []uint64
 	listsKeyHashes bool
@@ -26,11 +28,19 @@ type writeTracker struct {
 
 func (t *writeTracker) recordWrite(key []byte) {
 	hash := maphash.Bytes(t.seed, key)
-	t.lastSlots[hash%trackedHashCount] = t.slot
+	t.slotHashes = append(t.slotHashes, hash)
 	if t.listsKeyHashes {
 		t.keyHashes = append(t.keyHashes, hash)
 		t.recordPreviousRow(key)
 	}
+}
+
+// finishSlot updates lastSlots in one loop, whose cache misses overlap.
+func (t *writeTracker) finishSlot(slot uint64) {
+	for _, hash := range t.slotHashes {
+		t.lastSlots[hash%trackedHashCount] = slot
+	}
+	t.slotHashes = t.slotHashes[:0]
 }
 
 func (t *writeTracker) Put(key, value []byte) {

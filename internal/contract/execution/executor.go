@@ -31,6 +31,8 @@ type binding struct {
 	predictor    contract.KeyPredictor
 	declarer     contract.KeyDeclarer
 	sharedReader contract.SharedReader
+	// batch is nil unless SetBatchContract has set it and contract.
+	batch BatchContract
 	// rateLimit is zero unless a shared contract has one.
 	rateLimit contract.RateLimit
 	// activationEpoch is the first epoch in which the contract runs.
@@ -63,6 +65,7 @@ type Executor struct {
 	readPrivateEntry func(index uint64) ([]byte, error)
 	lineages         ledger.Lineages
 	request          requestContext
+	lookahead        lookahead
 	// customContracts names the custom contracts that ran since TakeCustomContracts.
 	customContracts []string
 	// nextParticipants is nil unless this slot has set the table. pendingParticipants is that of the running transaction.
@@ -148,6 +151,9 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 		return
 	}
 	e.scope, e.pendingConfig, e.pendingParticipants = scope, nil, nil
+	if binding.batch != nil && binding.batch.IsConsumed() && e.lookahead.hasNext() {
+		e.prepareBatch(binding)
+	}
 	e.buffer.reset(binding.prefix)
 	// Assigning a whole struct would build it on the stack and stall on the copy.
 	context := &e.context

@@ -16,6 +16,9 @@ type KeyCursor struct {
 
 // NewKeyCursor returns a cursor at the start of a transaction list of scope.
 func (e *Executor) NewKeyCursor(scope contract.Scope, list []byte) KeyCursor {
+	if !e.hasBinding(scope, func(candidate *binding) bool { return candidate.predictor != nil }) {
+		return KeyCursor{}
+	}
 	return KeyCursor{executor: e, scope: scope, list: *codec.NewReader(list)}
 }
 
@@ -38,6 +41,9 @@ func (c *KeyCursor) PredictNextKey() (key []byte) {
 // DeclareKeys calls declare with each store key that a transaction list of scope declares. The key is
 // valid only during the call.
 func (e *Executor) DeclareKeys(scope contract.Scope, list []byte, declare func(key []byte)) {
+	if !e.hasBinding(scope, func(candidate *binding) bool { return candidate.declarer != nil }) {
+		return
+	}
 	var called *binding
 	declareStoreKey := func(key []byte) { declare(append(append(e.scratch, called.prefix...), key...)) }
 	for reader := codec.NewReader(list); reader.Len() > 0; {
@@ -47,4 +53,13 @@ func (e *Executor) DeclareKeys(scope contract.Scope, list []byte, declare func(k
 			e.invokeHint(called, func() { called.declarer.DeclareKeys(payload, declareStoreKey) })
 		}
 	}
+}
+
+func (e *Executor) hasBinding(scope contract.Scope, isMatch func(*binding) bool) bool {
+	for index := range e.bindings {
+		if candidate := &e.bindings[index]; candidate.scope == scope && isMatch(candidate) {
+			return true
+		}
+	}
+	return false
 }

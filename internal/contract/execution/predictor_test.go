@@ -48,7 +48,7 @@ func encodeOperations(t testing.TB) (handoff, put ledger.Transaction) {
 
 func TestPredictKeysNamesTheRowsOfTheScope(t *testing.T) {
 	handoff, put := encodeOperations(t)
-	require.Equal(t, []string{"scustody\x00t\x0b\x1e\x7f\x64\x1e"}, predictKeys(t, contract.Shared, put, handoff))
+	require.Empty(t, predictKeys(t, contract.Shared, put, handoff))
 	require.Equal(t, []string{"precords\x00booking/1", "precords\x00booking/1"},
 		predictKeys(t, contract.Private, put, handoff, put))
 }
@@ -58,7 +58,6 @@ func FuzzPredictKeys(f *testing.F) {
 	f.Add(handoff.Payload)
 	f.Add(put.Payload)
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		require.Len(t, predictKeys(t, contract.Shared, ledger.Transaction{Contract: custody.Name, Payload: payload}), 1)
 		require.Len(t, predictKeys(t, contract.Private, ledger.Transaction{Contract: records.Name, Payload: payload}),
 			1)
 	})

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 	"runtime"
 	"sync"
 )
 
 const (
-	// A slot is 0 if empty. Otherwise its low rowIndexBits hold a row's index plus 1, and the rest part of its hash.
+	// A slot is 0 if empty. Otherwise up to rowIndexBits low bits hold a row's index plus 1, and the rest hash bits.
 	rowIndexBits = 29
 	slotBytes    = 4
 	// shardCount divides the index, so that one insertion never rehashes more than a small part of it.
@@ -26,6 +27,8 @@ type index struct {
 type shard struct {
 	slots    region
 	rowCount int
+	// indexMask selects a slot's bits for the row's index. Each other bit halves the reads of other keys' rows.
+	indexMask uint32
 }
 
 func newIndex() index { return index{seed: maphash.MakeSeed()} }
@@ -41,9 +44,9 @@ func (x *index) release() {
 
 // newShard returns a shard with spare slots beyond rowCount. The spare part depends on shardIndex, so that the
 // shards, which fill at the same rate, do not all grow at the same time.
-func newShard(shardIndex uint64, rowCount int) shard {
+func (t *Table) newShard(shardIndex uint64, rowCount int) shard {
 	slotCount := 16 + rowCount*13/10 + rowCount*int(shardIndex)/(3*shardCount)
-	return shard{slots: allocateRegion(slotCount * slotBytes)}
+	return shard{slots: allocateRegion(slotCount * slotBytes), indexMask: 1<<bits.Len(uint(2*t.rowCount)) - 1}
 }
 
 func (s *shard) isFull() bool { return (s.rowCount+1)*slotBytes*100 > len(s.slots)*maxLoadPercent }
@@ -66,11 +69,13 @@ func (s *shard) insertRow(hash uint64, rowIndex int) {
 	for s.getSlot(offset) != 0 {
 		offset = s.getNextOffset(offset)
 	}
-	binary.LittleEndian.PutUint32(s.slots[offset:], uint32(hash)&^MaxRowCount|uint32(rowIndex+1))
+	binary.LittleEndian.PutUint32(s.slots[offset:], uint32(hash)&^s.indexMask|uint32(rowIndex+1))
 	s.rowCount++
 }
 
-func getSlotRow(slot uint32) int { return int(slot&MaxRowCount) - 1 }
+func (s *shard) getSlotRow(slot uint32) int { return int(slot&s.indexMask) - 1 }
+
+func (s *shard) matchesHash(slot uint32, hash uint64) bool { return slot^uint32(hash) <= s.indexMask }
 
 func (t *Table) findRow(key []byte) (rowIndex int, found bool) {
 	hash := t.index.hashKey(key)
@@ -83,15 +88,15 @@ func (t *Table) findRow(key []byte) (rowIndex int, found bool) {
 		if slot == 0 {
 			return 0, false
 		}
-		if (slot^uint32(hash))>>rowIndexBits == 0 && bytes.Equal(t.getKey(getSlotRow(slot)), key) {
-			return getSlotRow(slot), true
+		if target.matchesHash(slot, hash) && bytes.Equal(t.getKey(target.getSlotRow(slot)), key) {
+			return target.getSlotRow(slot), true
 		}
 	}
 }
 
 func (t *Table) indexRow(hash uint64, rowIndex int) {
 	target := &t.index.shards[hash%shardCount]
-	if target.isFull() {
+	if target.isFull() || uint32(rowIndex) >= target.indexMask {
 		t.growShard(hash % shardCount)
 	}
 	target.insertRow(hash, rowIndex)
@@ -99,13 +104,13 @@ func (t *Table) indexRow(hash uint64, rowIndex int) {
 
 func (t *Table) growShard(shardIndex uint64) {
 	previous := t.index.shards[shardIndex]
-	grown := newShard(shardIndex, previous.rowCount*9/8)
+	grown := t.newShard(shardIndex, previous.rowCount*9/8)
 	// Copying the keys in a loop of their own lets the processor overlap their cache misses.
 	keyBytes := t.layout.KeyBytes
 	rowIndexes, keys := make([]int, 0, previous.rowCount), make([]byte, 0, previous.rowCount*keyBytes)
 	for offset := 0; offset < len(previous.slots); offset += slotBytes {
 		if slot := previous.getSlot(offset); slot != 0 {
-			rowIndexes = append(rowIndexes, getSlotRow(slot))
+			rowIndexes = append(rowIndexes, previous.getSlotRow(slot))
 		}
 	}
 	for _, rowIndex := range rowIndexes {
@@ -122,7 +127,7 @@ func (t *Table) growShard(shardIndex uint64) {
 func (t *Table) buildIndex() {
 	workerCount := uint64(min(runtime.GOMAXPROCS(0), 8, len(t.chunks)))
 	for shardIndex := range uint64(shardCount) {
-		t.index.shards[shardIndex] = newShard(shardIndex, t.rowCount/shardCount)
+		t.index.shards[shardIndex] = t.newShard(shardIndex, t.rowCount/shardCount)
 	}
 	var group sync.WaitGroup
 	for worker := range workerCount {

@@ -1,15 +1,23 @@
 package rowtable
 
-// MaxPrefetchKeyCount is the number of keys whose cache misses Prefetch overlaps.
-const MaxPrefetchKeyCount = 16
+import "slices"
 
-// Prefetch moves the rows of up to MaxPrefetchKeyCount concatenated keys into the processor's cache. A lookup takes two
-// dependent misses. Each has a loop of its own, in which the misses of different keys are independent.
+// prefetchGroupCount is the number of keys whose cache misses Prefetch overlaps.
+const prefetchGroupCount = 32
+
+// Prefetch moves the rows of the concatenated keys into the processor's cache.
 func (t *Table) Prefetch(keys []byte) {
+	for group := range slices.Chunk(keys, prefetchGroupCount*t.layout.KeyBytes) {
+		t.prefetchGroup(group)
+	}
+}
+
+// prefetchGroup has a loop for each of a lookup's two dependent misses, in which those of different keys overlap.
+func (t *Table) prefetchGroup(keys []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var hashes [MaxPrefetchKeyCount]uint64
-	var slots [MaxPrefetchKeyCount]uint32
+	var hashes [prefetchGroupCount]uint64
+	var slots [prefetchGroupCount]uint32
 	keyCount := len(keys) / t.layout.KeyBytes
 	for index := range keyCount {
 		hashes[index] = t.index.hashKey(keys[index*t.layout.KeyBytes:][:t.layout.KeyBytes])
@@ -19,18 +27,21 @@ func (t *Table) Prefetch(keys []byte) {
 			slots[index] = target.getSlot(target.getFirstOffset(hash))
 		}
 	}
+	rowIndexes := make([]int, 0, prefetchGroupCount)
 	for index, hash := range hashes[:keyCount] {
-		target := &t.index.shards[hash%shardCount]
-		offset := target.getFirstOffset(hash)
-		for slots[index] != 0 && (slots[index]^uint32(hash))>>rowIndexBits != 0 {
+		target, slot := &t.index.shards[hash%shardCount], slots[index]
+		for offset := target.getFirstOffset(hash); slot != 0 && !target.matchesHash(slot, hash); {
 			offset = target.getNextOffset(offset)
-			slots[index] = target.getSlot(offset)
+			slot = target.getSlot(offset)
 		}
-	}
-	for _, slot := range slots[:keyCount] {
 		if slot != 0 {
-			row, pageIndex := t.getRows(getSlotRow(slot), 1), getSlotRow(slot)/PageRowCount
-			t.prefetchSum += uint64(row[0]^row[len(row)-1]) + t.pages[pageIndex].savedMask + t.unflushedMasks[pageIndex]
+			rowIndexes = append(rowIndexes, target.getSlotRow(slot))
 		}
 	}
+	var sum uint64
+	for _, rowIndex := range rowIndexes {
+		row, pageIndex := t.getRows(rowIndex, 1), rowIndex/PageRowCount
+		sum += uint64(row[0]^row[len(row)-1]) + t.pages[pageIndex].savedMask + t.unflushedMasks[pageIndex]
+	}
+	t.prefetchSum = sum
 }

@@ -4,7 +4,6 @@
 package rowtable
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,8 +45,6 @@ type Table struct {
 	unflushedMasks    []uint64
 	unflushedRowCount int
 	history           history
-	// peekedIndex is the row that Peek last found, which the next Put usually replaces.
-	peekedIndex int
 	// prefetchSum keeps the compiler from removing the loads of Prefetch.
 	prefetchSum uint64
 }
@@ -78,16 +75,13 @@ func (t *Table) Get(buffer, key []byte) (row []byte, found bool) {
 	return append(buffer, t.getRows(rowIndex, 1)...), true
 }
 
-// Peek returns the row of key without copying it. The row must not be modified, and is valid until the next Put or
-// Close, which the caller must therefore exclude.
+// Peek returns the row of key without a copy or a lock. The row must not be modified, and is valid until the next Put
+// or Close, which the caller must therefore exclude.
 func (t *Table) Peek(key []byte) (row []byte, found bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	rowIndex, found := t.findRow(key)
 	if !found {
 		return nil, false
 	}
-	t.peekedIndex = rowIndex
 	return slices.Clip(t.getRows(rowIndex, 1)), true
 }
 
@@ -99,11 +93,7 @@ func (t *Table) Put(row []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key := row[:t.layout.KeyBytes]
-	rowIndex := t.peekedIndex
-	found := rowIndex < t.rowCount && bytes.Equal(t.getKey(rowIndex), key)
-	if !found {
-		rowIndex, found = t.findRow(key)
-	}
+	rowIndex, found := t.findRow(key)
 	if !found {
 		rowIndex = t.rowCount
 		t.growRows(rowIndex + 1)

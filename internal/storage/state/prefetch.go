@@ -57,14 +57,11 @@ type prefetchQueue struct {
 // empty key only advances the loads of earlier keys. It needs the write lock.
 func (s *Store) Prefetch(key []byte) {
 	queue := &s.cache.prefetches
-	if rowKey := s.resident.findRowKey(key); rowKey != nil {
-		s.resident.prefetchKeys = append(s.resident.prefetchKeys, rowKey...)
-	} else if len(key) > 0 {
+	if len(key) > 0 {
 		queue.filling[queue.count] = maphash.Bytes(s.cache.seed, key)
 	}
 	queue.count++
 	if queue.count == prefetchGroupCount {
-		s.resident.prefetchRows()
 		s.cache.advancePrefetches()
 	}
 }

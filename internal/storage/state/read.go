@@ -47,6 +47,9 @@ func (s *Store) GetCached(key []byte) (value []byte, found, isKnown bool) {
 		value, found = s.resident.Peek(rowKey)
 		return value, found, true
 	}
+	if s.sparse.coversKey(key) && !s.sparse.mayContain(key) {
+		return nil, false, true
+	}
 	value, isDeleted, isCached := s.cache.lookUp(key)
 	if !isCached {
 		return nil, false, !s.tree.GetManifest().MayContain(key)

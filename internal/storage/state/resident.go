@@ -14,8 +14,8 @@ type residentRows struct {
 	*rowtable.Store
 	prefix []byte
 	layout rowtable.Layout
-	// prefetchKeys collects the keys for the next call of rowtable.Table.Prefetch.
-	prefetchKeys []byte
+	// expectedKeys collects the keys for the next call of rowtable.Table.Prefetch.
+	expectedKeys []byte
 }
 
 // KeepResident moves the keys that consist of prefix and layout.KeyBytes bytes to a rowtable.Table, and loads it. It
@@ -59,14 +59,6 @@ func (s *Store) writeResidentRow(rowKey, row []byte) {
 		return
 	}
 	s.resident.Put(row)
-}
-
-// prefetchRows loads the rows of the collected keys. r may be nil.
-func (r *residentRows) prefetchRows() {
-	if r != nil && len(r.prefetchKeys) > 0 {
-		r.Prefetch(r.prefetchKeys)
-		r.prefetchKeys = r.prefetchKeys[:0]
-	}
 }
 
 // beginResidentFlush returns the attachments that hold the resident rows. A store that has not loaded them keeps

@@ -63,6 +63,9 @@ type Store struct {
 	cache     *rowCache
 	// resident is nil unless KeepResident was called.
 	resident *residentRows
+	// sparse is nil unless TrackSparseKeys has succeeded.
+	sparse   *sparseKeys
+	expected expectedReads
 	// expiries holds an lsm.Expiry for each keyspace.
 	expiries [256]atomic.Uint64
 
@@ -154,6 +157,9 @@ func (s *Store) writeRow(key, value []byte, isDeleted bool) {
 		_ = s.tree.SetError(fmt.Errorf("row with a key of %d bytes and a value of %d bytes exceeds the limits %d and %d",
 			len(key), len(value), MaxKeyBytes, MaxValueBytes))
 		return
+	}
+	if !isDeleted && s.sparse.coversKey(key) {
+		s.sparse.addKey(key)
 	}
 	if len(s.pendingFills) > 0 {
 		for _, fill := range s.pendingFills {
