@@ -68,7 +68,8 @@ func Cancel(arguments *Custody) *nerovav1.Transaction {
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Cancel{Cancel: arguments}}
 }
 
-// Agree returns a transaction that lets arguments.Company hand containers to the sender with no offer.
+// Agree returns a transaction that lets arguments.Company hand containers to the sender with no offer. From rule
+// version 4 on, that can be consortium.AllMembers, or consortium.RoleGroupPrefix followed by a role.
 func Agree(arguments *Custody) *nerovav1.Transaction {
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Agree{Agree: arguments}}
 }

@@ -58,7 +58,7 @@ type Member struct {
 	// Quota limits its shared transactions per second; 0 means the default. See Config.GetQuota.
 	Quota int `json:"quota,omitempty"`
 	// AcceptsFrom names the companies with which it starts with a standing
-	// agreement to receive containers, until it revokes that agreement.
+	// agreement to receive containers, until it revokes that agreement. From RuleVersion4 on, it can name groups.
 	AcceptsFrom []string `json:"accepts_from,omitempty"`
 
 	// The remaining fields belong to RuleVersion2. A member file has no ID: the genesis or governance assigns it.
@@ -192,7 +192,7 @@ func (c *Config) Validate() error {
 	}
 	for index := range members {
 		member := &members[index]
-		if err := member.Validate(); err != nil {
+		if err := member.validateFields(c.HasRuleVersion(RuleVersion4)); err != nil {
 			return fmt.Errorf("members[%d]: %w", index, err)
 		}
 		for _, earlier := range members[:index] {
@@ -244,7 +244,9 @@ func checkPrefixes(members []Member) error {
 // Its result becomes the outcome of governance transactions, so it must be the
 // same under every Go release. It therefore does not parse the certificates:
 // what crypto/x509 accepts changes between releases.
-func (m *Member) Validate() error {
+func (m *Member) Validate() error { return m.validateFields(true) }
+
+func (m *Member) validateFields(allowsGroups bool) error {
 	if err := ValidateCompanyName(m.Name); err != nil {
 		return err
 	}
@@ -269,8 +271,8 @@ func (m *Member) Validate() error {
 			return fmt.Errorf("prefixes of %s: %+q does not match %s", m.Name, prefix, prefixPattern)
 		}
 	}
-	for _, name := range slices.Concat(m.Roles, m.AcceptsFrom) {
-		if !namePattern.MatchString(name) {
+	for index, name := range slices.Concat(m.Roles, m.AcceptsFrom) {
+		if isGroup := allowsGroups && index >= len(m.Roles) && IsGroup(name); !isGroup && !namePattern.MatchString(name) {
 			return fmt.Errorf("roles or accepts_from of %s: %+q does not match %s", m.Name, name, namePattern)
 		}
 	}

@@ -43,7 +43,11 @@ func isAgreedAt(state contract.Reader, key []byte) bool {
 func isAgreementRecorded(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
 	member := config.GetActiveMember(receiver)
 	row, _ := state.Get(appendPairKey(nil, agreementPrefix, receiver, giver))
-	return member != nil && resolveAgreement(row, member, giver)
+	if member == nil || resolveAgreement(row, member, giver) {
+		return member != nil
+	}
+	return decodeAgreement(row) == agreementConfigured && config.HasRuleVersion(consortium.RuleVersion4) &&
+		config.IsActiveMember(giver) && loadGroupAgreements(state, nil, member).includesGiver(config.GetActiveMember(giver))
 }
 
 // loadAgreement reports whether the member receiver has a standing agreement
@@ -52,15 +56,18 @@ func isAgreementRecorded(state contract.Reader, config *consortium.Config, recei
 func (e *execution) loadAgreement(receiver string) bool {
 	key := e.reserve(appendPairKey(e.scratch, agreementPrefix, receiver, e.Origin))
 	row, found := e.State.Get(key)
-	if !resolveAgreement(row, e.Config.GetActiveMember(receiver), e.Origin) {
-		return false
-	}
 	format := byte(rowFormat1)
 	if e.isVersion2 {
 		format = rowFormat2
 	}
-	if !found || row[0] != format {
-		e.State.Put(key, append(e.scratch, format, decodeAgreement(row)))
+	member, agreement, isCurrent := e.Config.GetActiveMember(receiver), decodeAgreement(row), found && row[0] == format
+	// The revocation of a pair overrides every group.
+	if !resolveAgreement(row, member, e.Origin) &&
+		(agreement != agreementConfigured || !e.isVersion4 || !e.loadGroupAgreement(member)) {
+		return false
+	}
+	if !isCurrent {
+		e.State.Put(key, append(e.scratch, format, agreement))
 		return true
 	}
 	e.isReceiverNameStored = true
@@ -76,23 +83,38 @@ func resolveAgreement(row []byte, receiver *consortium.Member, giver string) boo
 	return decodeAgreement(row) == agreementAgreed
 }
 
-func (e *execution) setAgreement() contract.Outcome {
+func (e *execution) setAgreement() (outcome contract.Outcome) {
+	if e.isVersion4 && isGroupSyntax(e.operation.Company) {
+		outcome = e.storeGroupAgreement()
+	} else {
+		outcome = e.storePairAgreement()
+	}
+	if !outcome.IsCommitted() {
+		return outcome
+	}
+	e.output.Action = ActionAgreed
+	if e.operation.Kind == KindRevoke {
+		e.output.Action = ActionRevoked
+	}
+	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
+}
+
+func (e *execution) storePairAgreement() contract.Outcome {
 	company, prefix := e.operation.Company, agreementPrefix
 	if e.operation.ReceiverReports {
 		prefix = reportAgreementPrefix
 	}
-	agreement, action := byte(agreementAgreed), ActionAgreed
+	agreement := byte(agreementAgreed)
 	if e.operation.Kind == KindRevoke {
-		agreement, action = agreementRevoked, ActionRevoked
+		agreement = agreementRevoked
 	}
 	// An agreement with a non-member applies once that company is added, so it must be revocable before.
 	outcome := e.checkCounterparty(company)
-	if !outcome.IsCommitted() && (outcome.Code != CodeUnknownCompany || action != ActionRevoked || !e.isAgreed()) {
+	if !outcome.IsCommitted() && (outcome.Code != CodeUnknownCompany || agreement != agreementRevoked || !e.isAgreed()) {
 		return outcome
 	}
 	e.State.Put(appendPairKey(e.scratch, prefix, e.Origin, company), []byte{rowFormat1, agreement})
-	e.output.Action = action
-	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
+	return contract.Outcome{}
 }
 
 // isAgreed reports whether the agreement that the operation names stands.

@@ -1,12 +1,14 @@
 package custody
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract"
 )
 
 const (
@@ -52,4 +54,57 @@ func TestParticipantHasItsPrefixAndASmallRegistrationLimit(t *testing.T) {
 	s.requireRejection(CodeReservedPrefix, carrier, Operation{Kind: KindRegister, Container: "MSKU9070323"})
 	s.commit(forwarder, Operation{Kind: KindRegister, Container: "MSKU9070323"})
 	s.requireRejection(CodeRegistrationLimit, forwarder, Operation{Kind: KindRegister, Container: "BOX1", AsMarked: true})
+}
+
+func TestMoreSpecificAgreementOverridesAGroup(t *testing.T) {
+	s := newParticipantScenario(t)
+	s.editParticipant(trucker, func(row *consortium.Participant) {
+		row.Roles, row.AcceptsFrom = []string{"haulier", "depot"}, []string{consortium.AllMembers}
+	})
+	s.requireHandoffAction(ActionTransferred, carrier, trucker)
+	for _, step := range []struct {
+		kind     Kind
+		company  string
+		expected Action
+	}{
+		{KindAgree, "role:terminal", ActionOffered},
+		{KindAgree, "*", ActionTransferred},
+		{KindRevoke, "role:haulier", ActionOffered},
+		{KindAgree, "role:depot", ActionTransferred},
+		{KindRevoke, "*", ActionTransferred},
+		{KindRevoke, trucker, ActionOffered},
+		{KindAgree, "*", ActionOffered},
+		{KindAgree, trucker, ActionTransferred},
+	} {
+		s.commit(forwarder, Operation{Kind: step.kind, Company: step.company})
+		if s.requireHandoffAction(step.expected, trucker, forwarder); step.expected == ActionOffered {
+			s.commit(trucker, Operation{Kind: KindCancel})
+		} else {
+			s.requireHandoffAction(ActionTransferred, forwarder, trucker)
+		}
+	}
+	groups := ListAgreedGroups(s.GetReader(Name), s.Config, forwarder)
+	require.Equal(t, []string{"*", "role:depot", "role:terminal"}, groups)
+	s.commit(trucker, Operation{Kind: KindRevoke, Company: "*"})
+	require.False(t, HasAgreement(s.GetReader(Name), s.Config, trucker, forwarder))
+}
+
+func TestGroupAgreementCoversOnlyReceiving(t *testing.T) {
+	s := newParticipantScenario(t)
+	s.requireRejection(contract.CodeMalformed, carrier, Operation{Kind: KindAgree, Company: "*", ReceiverReports: true})
+	s.requireRejection(contract.CodeMalformed, carrier, Operation{Kind: KindAgree, Company: "role:"})
+	s.commit(carrier, Operation{Kind: KindAgree, Company: "*"})
+	_, output := s.commit(trucker, Operation{Kind: KindReceive})
+	require.Equal(t, ActionRequested, output.Action)
+
+	for index := 1; index < MaxGroupAgreementCount; index++ {
+		s.commit(carrier, Operation{Kind: KindAgree, Company: fmt.Sprintf("role:r%d", index)})
+	}
+	s.requireRejection(CodeTooManyEntries, carrier, Operation{Kind: KindAgree, Company: "role:depot"})
+	s.commit(carrier, Operation{Kind: KindRevoke, Company: "*"})
+
+	earlier := newScenarioWithVersion(t, consortium.RuleVersion3)
+	earlier.requireRejection(CodeUnknownCompany, carrier, Operation{Kind: KindAgree, Company: "*"})
+	earlier.Config.Members[0].AcceptsFrom = []string{"*"}
+	require.ErrorContains(t, earlier.Config.Validate(), `roles or accepts_from of company0: "*" does not match`)
 }

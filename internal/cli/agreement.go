@@ -29,6 +29,10 @@ func newAgreementChangeCommand(
 	flags *globalFlags, command *cobra.Command, newTransaction func(*client.Custody) *nerovav1.Transaction,
 ) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
+	command.Long = command.Short + `.
+
+From rule version 4 on, COMPANY can also be '*' (in quotes) for all members, or role:NAME for those with a role. The
+revocation of a company overrides both, and that of a role overrides '*'.`
 	receiverReports := command.Flags().Bool("receiver-reports", false,
 		"apply instead to the company's reports that it received containers from this one")
 	return newWriteCommand(flags, command, func(ctx context.Context, call *clientCall, arguments []string) error {
@@ -46,6 +50,9 @@ func listAgreements(ctx context.Context, call *clientCall, _ []string) error {
 	}
 	return call.printMessage(response, func(output io.Writer) {
 		fmt.Fprintln(output, "GIVER\tRECEIVER\tREPORTED BY")
+		for _, group := range response.Groups {
+			fmt.Fprintf(output, "%s\t(this company)\tgiver\n", group)
+		}
 		for _, agreement := range response.Agreements {
 			fmt.Fprintf(output, "%s\t%s\tgiver\n", agreement.Giver, agreement.Receiver)
 		}

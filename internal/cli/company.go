@@ -106,7 +106,7 @@ func newCompanyInitCommand(flags *companyFlags) *cobra.Command {
 	command.Flags().IntVar(&terms.Quota, "quota", 0,
 		"handoffs per second, or other work of equal cost (0 means the consortium's default)")
 	command.Flags().StringSliceVar(&terms.AcceptsFrom, "accept-from", nil,
-		"`COMPANIES` whose handoffs are accepted under a standing agreement")
+		"`COMPANIES` whose handoffs are accepted under a standing agreement; from rule version 4 on also * or role:NAME")
 	addCertificateHostFlag(command, &settings.CertificateHosts)
 	requireFlags(command, "node")
 	return command

@@ -2035,8 +2035,10 @@ type ListAgreementsResponse struct {
 	Agreements []*Agreement `protobuf:"bytes,1,rep,name=agreements,proto3" json:"agreements,omitempty"`
 	// The giver accepts the receiver's reports.
 	ReportAgreements []*Agreement `protobuf:"bytes,2,rep,name=report_agreements,json=reportAgreements,proto3" json:"report_agreements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The groups whose handoffs company accepts: "*" or "role:NAME". agreements lists their present members.
+	Groups        []string `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAgreementsResponse) Reset() {
@@ -2079,6 +2081,13 @@ func (x *ListAgreementsResponse) GetAgreements() []*Agreement {
 func (x *ListAgreementsResponse) GetReportAgreements() []*Agreement {
 	if x != nil {
 		return x.ReportAgreements
+	}
+	return nil
+}
+
+func (x *ListAgreementsResponse) GetGroups() []string {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -2289,12 +2298,13 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x15ListAgreementsRequest\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x91\x01\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xa9\x01\n" +
 	"\x16ListAgreementsResponse\x124\n" +
 	"\n" +
 	"agreements\x18\x01 \x03(\v2\x14.nerova.v1.AgreementR\n" +
 	"agreements\x12A\n" +
-	"\x11report_agreements\x18\x02 \x03(\v2\x14.nerova.v1.AgreementR\x10reportAgreements*t\n" +
+	"\x11report_agreements\x18\x02 \x03(\v2\x14.nerova.v1.AgreementR\x10reportAgreements\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\tR\x06groups*t\n" +
 	"\rDetailsAccess\x12\x1e\n" +
 	"\x1aDETAILS_ACCESS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tDECRYPTED\x10\x01\x12\x10\n" +

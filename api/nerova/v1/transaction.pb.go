@@ -433,11 +433,13 @@ type Transaction_Cancel struct {
 
 type Transaction_Agree struct {
 	// Lets company hand containers to the sender with no offer. Takes company and receiver_reports only.
+	// From rule version 4 on and without receiver_reports, company can be "*" for all members, or "role:NAME".
 	Agree *CustodyOperation `protobuf:"bytes,9,opt,name=agree,proto3,oneof"`
 }
 
 type Transaction_Revoke struct {
 	// Ends the sender's standing agreement with company. Takes company and receiver_reports only.
+	// The revocation of a company overrides every group, and that of a role overrides "*".
 	Revoke *CustodyOperation `protobuf:"bytes,10,opt,name=revoke,proto3,oneof"`
 }
 

@@ -190,11 +190,11 @@ func (a *ledgerAPI) ListAgreements(
 	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.ListAgreementsResponse, error) {
 		progress, state := query.GetProgress(), query.GetState(custody.Name)
 		company, config := cmp.Or(normalizeCompanyName(request.Company), progress.Company), progress.Keyring.Config
-		if config.FindMember(company) < 0 {
+		if !config.IsActiveMember(company) {
 			return nil, newInvalidArgument("company", fmt.Errorf("%.40q is not a member of the consortium", company))
 		}
-		response := &nerovav1.ListAgreementsResponse{}
-		for _, member := range config.Members {
+		response := &nerovav1.ListAgreementsResponse{Groups: custody.ListAgreedGroups(state, config, company)}
+		for member := range config.VisitActiveMembers {
 			for _, agreement := range []*nerovav1.Agreement{
 				{Giver: member.Name, Receiver: company}, {Giver: company, Receiver: member.Name},
 			} {

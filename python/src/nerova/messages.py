@@ -284,8 +284,10 @@ class Transaction:
     # By the holder, to withdraw its offer, or by the sender of a request. Takes expected_version.
     cancel: CustodyOperation | None = None
     # Lets company hand containers to the sender with no offer. Takes company and receiver_reports only.
+    # From rule version 4 on and without receiver_reports, company can be "*" for all members, or "role:NAME".
     agree: CustodyOperation | None = None
     # Ends the sender's standing agreement with company. Takes company and receiver_reports only.
+    # The revocation of a company overrides every group, and that of a role overrides "*".
     revoke: CustodyOperation | None = None
     # By a customs company. Stops the container from leaving; remark is the reason. Takes hold_scope.
     hold: CustodyOperation | None = None
@@ -957,6 +959,8 @@ class ListAgreementsResponse:
     agreements: list[Agreement] = dataclasses.field(default_factory=list)
     # The giver accepts the receiver's reports.
     report_agreements: list[Agreement] = dataclasses.field(default_factory=list)
+    # The groups whose handoffs company accepts: "*" or "role:NAME". agreements lists their present members.
+    groups: list[str] = dataclasses.field(default_factory=list)
 
 
 # Proposal is an open proposal to change the configuration.
