@@ -88,6 +88,15 @@ func (c *Core) recordLogRecovery() {
 	}
 }
 
-// lacksEntry reports whether a candidate may lack a committed entry up to the uncertain tail of an elector. A higher
-// term proves nothing: a Paxos log can have it in an earlier slot.
-func (c *Core) lacksEntry(tail position) bool { return tail.index > c.commitIndex && !c.hasEntry(tail) }
+// lacksEntry reports whether a candidate may lack a committed entry up to the uncertain tail of an elector. With
+// independent slots, a higher term before tail.index proves nothing: its leader may have sent only the earlier slots.
+func (c *Core) lacksEntry(tail position) bool {
+	switch lastIndex := c.log.GetLastIndex(); {
+	case tail.index <= c.commitIndex:
+		return false
+	case tail.index <= lastIndex:
+		return c.getTerm(tail.index) < tail.term
+	default:
+		return c.options.Engine.HasIndependentSlots || c.getTerm(lastIndex) <= tail.term
+	}
+}

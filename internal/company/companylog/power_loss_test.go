@@ -234,3 +234,19 @@ func TestReplayReportsAnUncertainTail(t *testing.T) {
 		require.ErrorContains(t, err, "torn or damaged")
 	})
 }
+
+func TestLaterTermCoversAnUncertainTailOnlyWithinTheLogUnderPaxos(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		c.findLeader().kill()
+		leader := c.waitForLeader()
+		c.commitWithout(leader)
+		term, index := leader.core.saved.Term, leader.core.log.GetLastIndex()
+		for tail, expected := range map[position]bool{
+			{term + 1, index - 1}: false, {term, index}: false, {term - 1, index}: false, {term + 1, index}: true,
+			{term, index + 1}: true, {term - 1, index + 1}: engine.HasIndependentSlots,
+		} {
+			require.Equal(t, expected, leader.core.lacksEntry(tail), "%+v", tail)
+		}
+	})
+}

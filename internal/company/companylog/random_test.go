@@ -286,9 +286,10 @@ func (r *randomRun) injectFault(node *testNode) {
 
 func (r *randomRun) crashNode(node *testNode) {
 	for _, write := range node.writes {
-		if r.random.IntN(2) == 0 {
-			write.Execute() // written, but neither counted nor acknowledged
+		if r.random.IntN(2) != 0 {
+			break
 		}
+		write.Execute() // durable, but neither counted nor acknowledged
 	}
 	if r.profile.allowsReboots && r.random.IntN(2) == 0 {
 		node.cutPower()

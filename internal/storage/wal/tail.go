@@ -15,20 +15,9 @@ import (
 // Position identifies an entry.
 type Position struct{ Term, Index uint64 }
 
-// mergePosition returns the higher index of p and other, with term 0 unless their terms are equal.
-func (p Position) mergePosition(other Position) Position {
-	if p.Index == 0 || other.Index == 0 {
-		return cmp.Or(p, other)
-	}
-	if p.Term != other.Term {
-		p.Term = 0
-	}
-	return Position{Term: p.Term, Index: max(p.Index, other.Index)}
-}
-
 // GetUncertainTail describes the entries in the tails that Open has discarded since the last ResolveUncertainTail, as
 // far as a header has survived. Each frame contributes its last entry with the highest term. The result has the highest
-// index of those, and their term, or term 0 if they differ in it. It is zero without such entries.
+// term and the highest index of those. It is zero without such entries.
 func (l *Log) GetUncertainTail() Position {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -109,7 +98,8 @@ func (r *recovery) classifyTail() error {
 	r.candidates, r.tornSegments = r.candidates[:count], append(r.tornSegments, r.candidates[count:]...)
 	r.lateHeaders = slices.DeleteFunc(r.lateHeaders, func(header lateHeader) bool { return header.number <= r.syncCount })
 	for _, header := range r.lateHeaders {
-		r.uncertainTail = r.uncertainTail.mergePosition(header.highest)
+		r.uncertainTail.Term = max(r.uncertainTail.Term, header.highest.Term)
+		r.uncertainTail.Index = max(r.uncertainTail.Index, header.highest.Index)
 	}
 	return nil
 }

@@ -109,14 +109,14 @@ func TestUncertainTailSurvivesEachCrashUntilItsResolutionIsDurable(t *testing.T)
 	require.Zero(t, openLog(t, memory, testDirectory, testOptions).GetUncertainTail())
 }
 
-func TestUncertainTailsOfSeveralTermsHaveNoTerm(t *testing.T) {
+func TestUncertainTailsOfSeveralTermsAreMerged(t *testing.T) {
 	memory, log, _ := createPipelinedLog(t, 10, 10)
 	for term := uint64(2); term <= 3; term++ {
 		flipBitAndParity(t, memory, log.getSegmentPath(1), smallFrameBytes+frameHeaderBytes)
 		log = openLog(t, memory, testDirectory, testOptions)
 		require.NoError(t, errors.Join(log.Append([]Entry{{Index: 2, Term: term}}), log.Sync(), log.Close()))
 	}
-	require.Equal(t, Position{Index: 3}, log.GetUncertainTail())
+	require.Equal(t, Position{Term: 2, Index: 3}, log.GetUncertainTail())
 }
 
 func TestRewrittenFrameDoesNotReviveItsStaleSuccessor(t *testing.T) {
