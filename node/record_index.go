@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// indexedEntriesPerSecond exceeds the usual rate of the largest company, and takes little of an overloaded node.
-	// The first request for a history has the rest indexed at once.
-	indexedEntriesPerSecond = 16_000
+	// backfillEntriesPerSecond is the rate at which the backlog of entries that apply has not indexed shrinks. The first
+	// request for a history has the rest indexed at once.
+	backfillEntriesPerSecond = 16_000
 	// indexStepsPerSecond divides that work into steps that occupy a processor only briefly.
 	indexStepsPerSecond = 10
 	indexRetryInterval  = time.Minute
@@ -20,7 +20,7 @@ const (
 
 // indexRecordHistories extends the index of record histories until the node stops.
 func (n *node) indexRecordHistories() error {
-	entryCount := uint64(indexedEntriesPerSecond / indexStepsPerSecond)
+	entryCount := uint64(backfillEntriesPerSecond / indexStepsPerSecond)
 	if n.Config.Storage.IndexHistoryOnDemand {
 		entryCount = 0
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/keyindex"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
@@ -12,6 +13,8 @@ import (
 type Lane struct {
 	State *state.Store
 	Chain *chain.Chain
+	// RecordIndex is nil in the shared lane.
+	RecordIndex *keyindex.Index
 }
 
 // GetMetadata returns the metadata of the lane's last committed flush. It is empty if there is none.

@@ -171,6 +171,7 @@ func openDirectory(paths layout, name string, options Options) (*Storage, error)
 		s.lanes[id] = Lane{State: stores[id], Chain: s.GetChain(id)}
 	}
 	s.RecordIndex = keyindex.New(s.tree, s.Private)
+	s.lanes[PrivateChain].RecordIndex = s.RecordIndex
 	return s, nil
 }
 

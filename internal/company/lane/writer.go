@@ -109,7 +109,9 @@ func (w *Writer) AppendEntry(entry *ledger.Entry) {
 		return
 	}
 	w.scratch = ledger.AppendEntry(w.scratch[:0], entry)
-	w.Chain.Append(w.scratch)
+	if index := w.Chain.Append(w.scratch); w.RecordIndex != nil {
+		w.RecordIndex.AddEntry(index, entry)
+	}
 	w.unflushedEntryCount++
 }
 

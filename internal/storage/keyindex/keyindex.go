@@ -1,7 +1,7 @@
 // Package keyindex finds the entries of the private chain that wrote a record, without scanning the chain.
 //
-// The index is derived from the chain, off the write path, so it covers the entries of every release and each node
-// builds it at its own pace. Its rows are stored with the state, and so are copied, backed up and repaired with it:
+// The chain's writer passes each new entry to the index. Those that it has missed, as after a restart, are read from
+// the chain. Its rows are stored with the state, and so are copied, backed up and repaired with it:
 //
 //	Keyspace                                      -> the number of indexed entries
 //	Keyspace, the key's hash, the inverted index  -> the distances to later entries with that hash
@@ -10,21 +10,18 @@
 package keyindex
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"runtime"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerova-freight/ledger/codec"
-	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/table"
@@ -57,6 +54,9 @@ type Index struct {
 	chain *chain.Chain
 	// requestedSize is the largest size that a caller has waited for, and size the number of indexed entries.
 	requestedSize, size atomic.Uint64
+	// lastChainSize is the size of the chain at the last ExtendBy, or at New.
+	lastChainSize atomic.Uint64
+	appended      appendedWrites
 
 	// lock guards the rest. It can be held during a read from the archive.
 	lock     *semaphore.Weighted
@@ -67,9 +67,9 @@ type Index struct {
 
 // New returns the index of source. It does no I/O.
 func New(tree *lsm.Tree, source *chain.Chain) *Index {
-	return &Index{
-		BatchSize: defaultBatchSize, tree: tree, chain: source, lock: semaphore.NewWeighted(1),
-	}
+	index := &Index{BatchSize: defaultBatchSize, tree: tree, chain: source, lock: semaphore.NewWeighted(1)}
+	index.lastChainSize.Store(source.GetSize())
+	return index
 }
 
 func hashKey(key []byte) uint64 { return xxhash.Sum64(key) &^ (1<<(64-8*hashBytes) - 1) }
@@ -96,12 +96,17 @@ func (x *Index) ExtendTo(ctx context.Context, size uint64) error {
 	return nil
 }
 
-// ExtendBy indexes up to entryCount more entries, and all that ExtendTo was asked for.
+// ExtendBy indexes all that ExtendTo was asked for. Unless entryCount is 0, it also indexes up to that many entries
+// more than the chain has gained since the last call, so that the backlog shrinks at any write rate.
 func (x *Index) ExtendBy(ctx context.Context, entryCount uint64) error {
+	chainSize := x.chain.GetSize()
 	if err := x.runStep(ctx, 0); err != nil {
 		return err
 	}
-	return x.ExtendTo(ctx, max(x.requestedSize.Load(), min(x.GetSize()+entryCount, x.chain.GetSize())))
+	if entryCount > 0 {
+		entryCount += chainSize - min(chainSize, x.lastChainSize.Swap(chainSize))
+	}
+	return x.ExtendTo(ctx, max(x.requestedSize.Load(), min(x.GetSize()+entryCount, chainSize)))
 }
 
 func (x *Index) runStep(ctx context.Context, size uint64) error {
@@ -112,14 +117,15 @@ func (x *Index) runStep(ctx context.Context, size uint64) error {
 	if err := x.loadSize(); err != nil {
 		return err
 	}
+	if x.GetSize() < size {
+		x.takeAppendedWrites()
+	}
 	start := x.GetSize()
 	var entry ledger.Entry
 	err := x.chain.Read(ctx, start, max(start, min(size, start+stepEntryCount)),
 		func(index uint64, data []byte) (err error) {
 			if entry, err = ledger.DecodeEntry(data); err == nil {
-				err = records.VisitWrittenKeys(&entry, func(key []byte) {
-					x.recent = append(x.recent, write{hashKey(key), index})
-				})
+				x.recent, err = appendWrites(x.recent, index, &entry)
 			}
 			if err != nil {
 				return fmt.Errorf("private entry %d: %w", index, err)
@@ -146,19 +152,13 @@ func (x *Index) loadSize() error {
 	return err
 }
 
-func (x *Index) countRecentBefore(end uint64) int {
-	return sort.Search(len(x.recent), func(position int) bool { return x.recent[position].index >= end })
-}
-
 func (x *Index) storeFlushedWrites() error {
 	size := min(x.GetSize(), x.chain.GetDurableSize())
-	count := x.countRecentBefore(size)
+	count := countWritesBefore(x.recent, size)
 	if count < x.BatchSize {
 		return nil
 	}
-	writes := slices.Clone(x.recent[:count])
-	slices.SortFunc(writes,
-		func(a, b write) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.index, a.index)) })
+	writes := sortByHash(x.recent[:count])
 	err := x.tree.Commit(&lsm.Batch{LaneIndex: lsm.NoLane, Rows: iterateRows(size, slices.Compact(writes))})
 	if err == nil {
 		x.recent = slices.Clone(x.recent[count:])
@@ -190,7 +190,7 @@ func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCoun
 	if err := x.lock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	recent, version := x.recent[:x.countRecentBefore(end)], x.tree.AcquireVersion()
+	recent, version := x.recent[:countWritesBefore(x.recent, end)], x.tree.AcquireVersion()
 	x.lock.Release(1)
 	defer version.Release()
 

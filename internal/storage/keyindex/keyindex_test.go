@@ -36,6 +36,12 @@ func TestIndexMatchesTheChainAcrossCrashes(t *testing.T) {
 				entry.Outcome.Code, write.Key = records.CodeVersionMismatch, ""
 			}
 			private.Chain.Append(ledger.AppendEntry(nil, &entry))
+			if random.IntN(500) == 0 { // A reader overtakes the call of AddEntry.
+				require.NoError(t, index.ExtendBy(t.Context(), 1))
+			}
+			if round%4 > 0 && random.IntN(1000) > 0 {
+				index.AddEntry(uint64(len(keys)), &entry)
+			}
 			keys = append(keys, write.Key)
 		}
 		if round%3 == 1 {
@@ -76,4 +82,21 @@ func TestIndexIsBuiltPastALostBlock(t *testing.T) {
 	err := fixture.Storage.RecordIndex.ExtendTo(t.Context(), 3000)
 	require.True(t, err == nil || errors.Is(err, storage.ErrDamaged), err)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestBacklogShrinksAtAnyWriteRate(t *testing.T) {
+	opened := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions()).Storage
+	index, entry := opened.RecordIndex, encodePut(t, "key", nil)
+	for range 1000 {
+		opened.Private.Append(ledger.AppendEntry(nil, entry))
+	}
+	require.NoError(t, index.ExtendBy(t.Context(), 1))
+	require.EqualValues(t, 1000, index.GetSize())
+	for range 1000 {
+		index.AddEntry(opened.Private.Append(ledger.AppendEntry(nil, entry)), entry)
+	}
+	require.NoError(t, index.ExtendBy(t.Context(), 0))
+	require.EqualValues(t, 1000, index.GetSize(), "an index on demand stays unchanged")
+	require.NoError(t, index.ExtendTo(t.Context(), 1001))
+	require.EqualValues(t, 2000, index.GetSize(), "the appended entries need no read")
 }
