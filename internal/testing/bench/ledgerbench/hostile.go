@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // A company in one of these modes keeps to the protocol, and sends legal transactions as fast as its quota allows.
@@ -21,16 +22,21 @@ const (
 	modeFleet = "fleet"
 	// modeCostlyWrites sends the transactions that cost the other companies most for their size.
 	modeCostlyWrites = "costly-writes"
+	// modeLargeWrites sends long remarks, in requests of nearly the largest size.
+	modeLargeWrites = "large-writes"
 )
 
 // LoadModes lists the values of Options.ByzantineModes that a client carries out, instead of a node.
-var LoadModes = []string{modeFleet, modeCostlyWrites}
+var LoadModes = []string{modeFleet, modeCostlyWrites, modeLargeWrites}
 
 const (
 	hostileWorkerCount      = 16
 	hostileTransactionCount = 500
 	hostileRetryInterval    = 50 * time.Millisecond
 	heldContainerCount      = 10_000
+	// largeTransactionCount leaves each remark 256 bytes for its other fields and its encryption.
+	largeTransactionCount = ledger.MaxBatchBytes / (custody.MaxRemarkBytes + 256)
+	largeWorkerCount      = 3
 	// numberCount is the number of container numbers with one first letter.
 	numberCount = 26 * 26 * 1_000_000
 )
@@ -48,8 +54,8 @@ type hostileLoad struct {
 	rejectedCount  atomic.Int64
 }
 
-func (h *hostileLoad) sendRequests(ctx context.Context) {
-	transactions := make([]*nerovav1.Transaction, hostileTransactionCount)
+func (h *hostileLoad) sendRequests(ctx context.Context, transactionCount int) {
+	transactions := make([]*nerovav1.Transaction, transactionCount)
 	for ctx.Err() == nil {
 		for index := range transactions {
 			transactions[index] = h.drawTransaction()
@@ -72,6 +78,9 @@ func (h *hostileLoad) sendRequests(ctx context.Context) {
 func (h *hostileLoad) drawTransaction() *nerovav1.Transaction {
 	if h.mode == modeFleet {
 		return client.Register(&client.Custody{Container: formatNumber(rand.IntN(numberCount))})
+	}
+	if h.mode == modeLargeWrites {
+		return client.Remark(&client.Custody{Container: h.drawContainer(), Remark: drawLetters(custody.MaxRemarkBytes)})
 	}
 	heldContainer := formatNumber(rand.IntN(heldContainerCount))
 	switch percentile := rand.IntN(100); {
@@ -111,8 +120,12 @@ func (s *Session) startHostileLoad(ctx context.Context, company, mode string) (s
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for range hostileWorkerCount {
-		workers.Go(func() { load.sendRequests(ctx) })
+	workerCount, transactionCount := hostileWorkerCount, hostileTransactionCount
+	if mode == modeLargeWrites {
+		workerCount, transactionCount = largeWorkerCount, largeTransactionCount
+	}
+	for range workerCount {
+		workers.Go(func() { load.sendRequests(ctx, transactionCount) })
 	}
 	startTime := time.Now()
 	return func() {
