@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +15,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -205,19 +205,24 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	controller, isStarted := http.NewResponseController(writer), false
-	err = s.api.watchEntries(request.Context(), watchRequest, true, func(lines []byte, memory *reservation) error {
+	send := func(lines mem.BufferSlice, memory *reservation) error {
 		defer memory.release()
-		if len(lines) == 0 && isStarted {
-			lines = []byte{'\n'}
+		if lines.Len() == 0 && isStarted {
+			lines = mem.BufferSlice{mem.SliceBuffer("\n")}
 		}
 		if !isStarted {
 			writer.Header().Set("Content-Type", "application/x-ndjson")
 			isStarted = true
 		}
 		_ = controller.SetWriteDeadline(time.Now().Add(httpTransferTimeout)) // The write reports a closed connection.
-		_, err := writer.Write(lines)
-		return errors.Join(err, controller.Flush())
-	})
+		for _, part := range lines {
+			if _, err := writer.Write(part.ReadOnlyData()); err != nil {
+				return err
+			}
+		}
+		return controller.Flush()
+	}
+	err = s.api.watchEntries(request.Context(), watchRequest, true, send)
 	if !isStarted {
 		writeHTTPError(writer, request, err)
 		return

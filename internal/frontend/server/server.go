@@ -130,6 +130,7 @@ type ledgerAPI struct {
 	frameGate                               *frameGate
 	views                                   listViews
 	watchPages                              pageCache
+	watchPacer                              watchPacer
 	pointRequests                           pointRequester
 	latencies                               [contract.Shared + 1]latencyRecorder
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -15,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -22,20 +24,22 @@ const (
 	watchPageSize = 1024
 	// watchPageInterval is the minimum time between the pages of a watch that has caught up.
 	watchPageInterval = 5 * time.Millisecond
+	// maxJoinedPageBytes limits a concatenation of pages.
+	maxJoinedPageBytes = 512 << 10
 	// watchHeartbeatInterval is the time between the empty pages of an idle watch.
 	watchHeartbeatInterval = 15 * time.Second
 	// watchLeaderlessTimeout ends a watch that has caught up on a node that may be cut off from its company.
 	watchLeaderlessTimeout = 3 * time.Second
 )
 
-type sendFunc func(data []byte, memory *reservation) error
+type sendFunc func(parts mem.BufferSlice, memory *reservation) error
 
 // watcher is the state of one watch.
 type watcher struct {
 	api     *ledgerAPI
 	request *nerovav1.WatchRequest
 	isJSON  bool
-	// send takes encodedPage.data, which it must not modify, and releases its memory once it is sent.
+	// send takes the data of pages, which it must not modify, and releases its memory once it is sent.
 	send      sendFunc
 	startTime time.Time
 	cursor    viewCursor
@@ -43,9 +47,10 @@ type watcher struct {
 
 // Watch implements nerovav1.LedgerServer.
 func (a *ledgerAPI) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger_WatchServer) error {
-	return convertError(a.watchEntries(stream.Context(), request, false, func(data []byte, memory *reservation) error {
-		return stream.SendMsg(releaseWhenSent(stream.Context(), mem.BufferSlice{mem.SliceBuffer(data)}, memory))
-	}))
+	send := func(parts mem.BufferSlice, memory *reservation) error {
+		return stream.SendMsg(releaseWhenSent(stream.Context(), parts, memory))
+	}
+	return convertError(a.watchEntries(stream.Context(), request, false, send))
 }
 
 // watchEntries sends encoded pages until an error occurs. The first page is sent even if it is empty,
@@ -115,7 +120,7 @@ func resolveAfterNow(progress *replica.Progress, view nerovav1.View, after strin
 	return formatEndPosition(progress)
 }
 
-// sendNextPage sends one page. At the end of the view, it then waits for an entry or the next heartbeat.
+// sendNextPage sends one page, and waits until the next is due.
 func (w *watcher) sendNextPage(ctx context.Context) error {
 	if err := w.api.checkRead(ctx, w.request); err != nil {
 		return err
@@ -127,34 +132,68 @@ func (w *watcher) sendNextPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	memory, err := getCall(ctx).beginResponse(ctx, len(page.data))
+	parts, last := w.takePages(page)
+	byteCount := parts.Len()
+	memory, err := getCall(ctx).beginResponse(ctx, byteCount)
 	if err != nil {
 		return err
 	}
-	w.cursor = page.next
-	if err := w.send(page.data, memory); err != nil || !page.isAtEnd {
+	if err := w.send(parts, memory); err != nil {
 		return err
 	}
-	time.Sleep(watchPageInterval - time.Since(page.readTime))
-	heartbeatContext, cancel := context.WithTimeout(ctx, watchHeartbeatInterval)
-	defer cancel()
-	if err := w.api.waitWhileConnected(heartbeatContext, w.cursor.hasNext); !errors.Is(err, context.DeadlineExceeded) {
-		return err
+	return w.waitForNextPage(ctx, last, byteCount)
+}
+
+// waitForNextPage waits for the watch's turn and, if sent ended the view, for an entry or the next heartbeat.
+func (w *watcher) waitForNextPage(ctx context.Context, sent *encodedPage, sentBytes int) error {
+	pacer := &w.api.watchPacer
+	if sent.isAtEnd {
+		time.Sleep(watchPageInterval - time.Since(sent.readTime))
+	}
+	if sent.isAtEnd && !w.cursor.hasNext(w.api.service.GetProgress()) {
+		heartbeatContext, cancel := context.WithTimeout(ctx, watchHeartbeatInterval)
+		defer cancel()
+		leave, err := pacer.enterIdleQueue(heartbeatContext, &w.cursor)
+		if err == nil {
+			err = w.api.waitWhileConnected(heartbeatContext, w.cursor.hasNext)
+			runtime.Gosched() // The next watch would inherit this goroutine's time slice.
+			leave()
+		}
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+	if delay := pacer.reservePage(time.Now(), sentBytes); delay > 0 {
+		timing.Sleep(ctx, delay)
 	}
 	return ctx.Err()
+}
+
+// takePages moves the cursor past first, and past the short pages after it that other watches have read. Their
+// concatenation is one page in both encodings.
+func (w *watcher) takePages(first *encodedPage) (parts mem.BufferSlice, last *encodedPage) {
+	for next, byteCount := first, 0; ; {
+		last, w.cursor = next, next.next
+		parts, byteCount = append(parts, mem.SliceBuffer(last.data)), byteCount+len(last.data)
+		next = w.api.watchPages.findPage(w.getPageKey(), w.startTime)
+		if next == nil || !last.isAtEnd || !next.isAtEnd || byteCount+len(next.data) > maxJoinedPageBytes {
+			return parts, last
+		}
+	}
 }
 
 // waitWhileConnected waits for a progress that satisfies isReached. It fails once the node has had no leader for
 // watchLeaderlessTimeout, so that the client resumes on a node that gets the entries.
 func (a *ledgerAPI) waitWhileConnected(ctx context.Context, isReached func(*replica.Progress) bool) error {
 	for {
-		pollContext, cancel := context.WithTimeout(ctx, watchLeaderlessTimeout/3)
-		_, err := a.service.WaitForProgress(pollContext, isReached)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+		err := a.service.GetView().CheckLeader(time.Now(), watchLeaderlessTimeout)
+		if err != nil && !isReached(a.service.GetProgress()) {
 			return err
 		}
-		if err := a.service.GetView().CheckLeader(time.Now(), watchLeaderlessTimeout); err != nil {
+		pollContext, cancel := context.WithTimeout(ctx, watchLeaderlessTimeout/3)
+		_, err = a.service.WaitForProgress(pollContext, isReached)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return err
 		}
 	}
