@@ -1,0 +1,29 @@
+# A thousand watches
+
+## Problem
+
+Watches at one cursor already shared the reading and the encoding of a page. But each log entry woke all of them, and each sent up to 200 pages a
+second. With 1,000 watches on a leader, the next write waited behind 2,000 runnable goroutines and 1,000 system calls.
+
+## Options
+
+These are single runs of `BenchmarkWatches` on 4 x 3 nodes of a busy machine, at 1,100 writes a second. Without watches, the median private write took 2.4 to 3.9 ms.
+*Delivery* is the time until the last watch has a write.
+
+| Version | Median write | Pages of one watch | Delivery |
+|---|---|---|---|
+| Before | 14.9 ms | 771 | |
+| One node-wide pace for pages; one idle watch at a time follows the progress | 3.4 ms | 53 | Only a third of the bytes arrived |
+| The same, and cached short pages are sent as one | 6.1 ms | 48 | 4.7 s |
+| **The same, and an idle watch leaves its queue before it waits for the pace** | 3.7 ms | 33 | 0.42 s |
+
+The first version looked finished by its latency, and only a count of the bytes showed that the watches fell behind. The first guess, short pages in the cache, was
+real but not the cause: each idle watch blocked the next for a whole round of the others.
+
+A limit on concurrent sends was rejected on paper. gRPC writes on the connection's own goroutine, so the limit would end before the work begins.
+
+## Costs
+
+Delivery takes up to two rounds, and a round grows with the watches: 0.12 ms for each on four processors. Up to about 40 watches thus notice nothing.
+Four processors send at most 500 MB/s to all watches. Watches of the `events` view with different filters each decode the entries, on up to three quarters of
+the processors. Charging that to the pace would make 60 such watches fall behind on an idle node.
