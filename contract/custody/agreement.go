@@ -63,7 +63,7 @@ func (e *execution) loadAgreement(receiver string) bool {
 	member, agreement, isCurrent := e.Config.GetActiveMember(receiver), decodeAgreement(row), found && row[0] == format
 	// The revocation of a pair overrides every group.
 	if !resolveAgreement(row, member, e.Origin) &&
-		(agreement != agreementConfigured || !e.isVersion4 || !e.loadGroupAgreement(member)) {
+		(agreement != agreementConfigured || !e.isVersion4 || !e.loadGroupAgreement(member, !isCurrent)) {
 		return false
 	}
 	if !isCurrent {

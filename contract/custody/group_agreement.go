@@ -87,12 +87,12 @@ func ListAgreedGroups(state contract.Reader, config *consortium.Config, receiver
 	return slices.Compact(groups)
 }
 
-// loadGroupAgreement is loadAgreement for the groups of the sender.
-func (e *execution) loadGroupAgreement(receiver *consortium.Member) bool {
+// loadGroupAgreement is loadAgreement for the groups of the sender. It writes only at the first use of a pair.
+func (e *execution) loadGroupAgreement(receiver *consortium.Member, isFirstUse bool) bool {
 	agreements := loadGroupAgreements(e.State, e.scratch, receiver)
 	giver := e.Config.GetActiveMember(e.Origin) // It is nil in the forecast of a removed company.
 	isAgreed := giver != nil && agreements.includesGiver(giver)
-	if isAgreed && agreements.row == nil {
+	if isAgreed && isFirstUse && agreements.row == nil {
 		e.State.Put(appendKey(e.scratch, groupAgreementPrefix, receiver.Name), []byte{rowFormat1})
 	}
 	return isAgreed

@@ -4,7 +4,8 @@
 //
 //   - A restore draws a random ID. An epoch names it, in its member or in the file of its signing key. Such an epoch
 //     has started after the restore, so the lost generation has signed nothing in it, and a node that is in it has all
-//     that the lost generation has acknowledged. The company signs and serves only from there on.
+//     that the lost generation has acknowledged. The company signs and serves only from there on. For a participant,
+//     a version of its row takes the part of the epoch.
 //   - A rollback looks like a reboot. So each start searches the shared chain for a batch that the company's log lacks,
 //     and the agent withholds its signatures until the search has reached the other companies' chains.
 //
@@ -76,7 +77,7 @@ type Input struct {
 // statusKey holds the parts of an Input on which a Status depends.
 type statusKey struct {
 	restore           replica.Restore
-	epoch             uint64
+	config            *consortium.Config
 	unknownBatchCount int
 	isRefused         bool
 }
@@ -112,7 +113,7 @@ func (c *Core) Step(input Input) (record []byte, err error) {
 		return nil, RollbackError{"another company", progress.Company, input.LostBatchNumber}
 	}
 	isRefused := c.isRefused(progress)
-	current := statusKey{progress.Restore, progress.Keyring.Config.Epoch, len(progress.UnknownBatches), isRefused}
+	current := statusKey{progress.Restore, progress.Keyring.Config, len(progress.UnknownBatches), isRefused}
 	if current != c.evaluated || c.GetStatus().State != StateApproved && now.Sub(c.evaluationTime).Abs() >= retryInterval {
 		keys := input.LoadKeys()
 		if err := checkUnknownBatches(progress, keys); err != nil {

@@ -41,6 +41,6 @@ func (r *runner) newRestoreCheck(source reader, readErr *error) func(*custody.Re
 	return func(record *custody.Record) bool {
 		config, err := source.GetConfig(record.Index)
 		*readErr = cmp.Or(*readErr, err)
-		return err == nil && r.followsBackup(record.Index) && source.Query.MayPrecedeRestore(config)
+		return err == nil && r.followsBackup(record.Index) && source.Query.MayPrecedeRestore(config, record.Index)
 	}
 }

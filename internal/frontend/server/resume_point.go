@@ -157,7 +157,7 @@ func checkMarkerGeneration(query *replica.Query, after resumePoint, markerIndex 
 		return newInvalidArgument("after", progress.NewLossError("cursor "+after.String(), after.markerGeneration))
 	}
 	config, err := query.GetEpochConfig(progress.GetEpoch(after.Index))
-	if err != nil || !query.MayPrecedeRestore(config) {
+	if err != nil || !query.MayPrecedeRestore(config, after.Index) {
 		return err
 	}
 	return newInvalidArgument("after", fmt.Errorf("%s is ambiguous in the view LEDGER since the restore of "+

@@ -276,7 +276,7 @@ func (a *ledgerAPI) checkMissingReference(admitted *admittedTransactions) error 
 	if admitted.missingReference == "" || a.options.ListSigningKeys == nil {
 		return nil
 	}
-	member := admitted.progress.Keyring.Config.GetMember(a.options.Company)
+	member := admitted.progress.Keyring.Config.GetActiveMember(a.options.Company)
 	isApproved := func(key ed25519.PublicKey) bool { return key.Equal(member.SigningKey) }
 	if member == nil || slices.ContainsFunc(a.options.ListSigningKeys(), isApproved) {
 		return nil
