@@ -122,7 +122,8 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 		r.node.stalls.describeStall(contract.Shared))
 	config := r.node.service.GetProgress().Keyring.Config
 	status.Release = release.GetVersion()
-	status.NonVoting = config.FindMember(status.Company) < 0 && config.GetAnyMember(status.Company) != nil
+	status.NonVoting = !config.IsActiveMember(status.Company) && config.GetAnyMember(status.Company) != nil
+	status.Participant = config.GetParticipant(status.Company) != nil
 	r.node.describeRestore(status)
 	status.Members, status.Proposer, status.View = report.GetMembers(), report.GetProposer(), report.GetView()
 	for _, company := range status.GetCompanies() {

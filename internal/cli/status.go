@@ -181,6 +181,8 @@ func (s *companyStatus) printText(output io.Writer) {
 	}
 	if best.GetNonVoting() {
 		fmt.Fprintln(output, "It is a non-voting member, which reads the shared chain but cannot write to it.")
+	} else if best.GetParticipant() {
+		fmt.Fprintln(output, "It is a participant, which writes through the voters below.")
 	}
 	fmt.Fprintf(output, "Consortium %.12s, epoch %d, %d certified shared entries.\n", best.GetConsortiumId(),
 		best.GetEpoch(), best.GetCertifiedSize())

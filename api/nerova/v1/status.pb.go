@@ -102,6 +102,8 @@ type NodeStatus struct {
 	Release string `protobuf:"bytes,60,opt,name=release,proto3" json:"release,omitempty"`
 	// Whether the company is a non-voting member, which follows the shared chain but cannot write to it.
 	NonVoting bool `protobuf:"varint,61,opt,name=non_voting,json=nonVoting,proto3" json:"non_voting,omitempty"`
+	// Whether the company is a participant, which writes without a vote. companies lists only the voters.
+	Participant bool `protobuf:"varint,62,opt,name=participant,proto3" json:"participant,omitempty"`
 	// The id of the company's last restore from a backup; empty if it had none.
 	RestoreId string `protobuf:"bytes,80,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// "unapproved" until an epoch names the restore, then "approved", and "superseded" once a later epoch names another.
@@ -307,6 +309,13 @@ func (x *NodeStatus) GetRelease() string {
 func (x *NodeStatus) GetNonVoting() bool {
 	if x != nil {
 		return x.NonVoting
+	}
+	return false
+}
+
+func (x *NodeStatus) GetParticipant() bool {
+	if x != nil {
+		return x.Participant
 	}
 	return false
 }
@@ -613,7 +622,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xc9\a\n" +
+	"\x10GetStatusRequest\"\xeb\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -642,7 +651,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x10storage_problems\x18) \x03(\tR\x0fstorageProblems\x12\x18\n" +
 	"\arelease\x18< \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +
-	"non_voting\x18= \x01(\bR\tnonVoting\x12\x1d\n" +
+	"non_voting\x18= \x01(\bR\tnonVoting\x12 \n" +
+	"\vparticipant\x18> \x01(\bR\vparticipant\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18P \x01(\tR\trestoreId\x12#\n" +
 	"\rrestore_state\x18Q \x01(\tR\frestoreState\x12/\n" +

@@ -1136,6 +1136,8 @@ class NodeStatus:
     release: str = ""
     # Whether the company is a non-voting member, which follows the shared chain but cannot write to it.
     non_voting: bool = False
+    # Whether the company is a participant, which writes without a vote. companies lists only the voters.
+    participant: bool = False
     # The id of the company's last restore from a backup; empty if it had none.
     restore_id: str = ""
     # "unapproved" until an epoch names the restore, then "approved", and "superseded" once a later epoch names another.
