@@ -56,7 +56,9 @@ func (g *generator) drawTransferEntry() ledger.Entry {
 			custody.Operation{Kind: drawFrom(g, custody.KindAccept, custody.KindCancel), Container: number},
 			custody.Operation{Kind: custody.KindReceive, Container: number, Event: operation.Event},
 			custody.Operation{Kind: custody.KindRemark, Container: number, Event: custody.Event{Remark: "dented"}},
-			custody.Operation{Kind: drawFrom(g, custody.KindAgree, custody.KindRevoke), Company: g.drawCompany()})
+			custody.Operation{
+				Kind: drawFrom(g, custody.KindAgree, custody.KindRevoke), Company: drawFrom(g, g.drawCompany(), "*"),
+			})
 	}
 	payload, err := operation.Encode()
 	require.NoError(g.t, err)
@@ -73,6 +75,9 @@ func TestBlocksGiveTheOutcomesAndRowsOfSingleTransactions(t *testing.T) {
 	for version := consortium.RuleVersion1; version <= consortium.RuleVersion4; version++ {
 		members := consortiumtest.NewWithVersion(version, "pbft", 4, 1)
 		members.Config.Members[1].Prefixes = []string{"AAA"}
+		if version >= consortium.RuleVersion4 {
+			members.Config.Members[2].AcceptsFrom = []string{consortium.AllMembers}
+		}
 		batched := newReplayer(t, members.Config)
 		g := &generator{
 			replayer: newReplayer(t, members.Config), Rand: rand.New(rand.NewPCG(1, uint64(version))), members: members,

@@ -126,7 +126,12 @@ func (b *BatchContract) Apply(ctx *contract.Context, payload []byte) contract.Ou
 	if e.operation.Kind == KindHandoff {
 		e.agreedReceiverID = b.selectSender(ctx.Origin)[e.operation.Company]
 	}
-	return e.executeOperation(next.packedNumber, next.isStandard)
+	outcome := e.executeOperation(next.packedNumber, next.isStandard)
+	// A rejection discards the rows that loadAgreement has written, and the next handoff must write them again.
+	if e.isReceiverNameStored && e.agreedReceiverID == 0 && outcome.IsCommitted() {
+		b.cacheAgreement(e.operation.Company)
+	}
+	return outcome
 }
 
 // takeDecoded consumes the next added payload, and returns it if it is payload and is valid under config.
@@ -152,17 +157,10 @@ func (b *BatchContract) selectSender(sender string) map[string]consortium.Member
 	return b.senderReceivers
 }
 
-// loadCachedAgreement is loadAgreement with the cache of e.batch, which takes only an agreement that needed no write.
+// loadCachedAgreement is loadAgreement with the cache of e.batch.
 func (e *execution) loadCachedAgreement(receiver string) bool {
-	if e.agreedReceiverID != 0 {
-		e.isReceiverNameStored = true
-		return true
-	}
-	isAgreed := e.loadAgreement(receiver)
-	if e.isReceiverNameStored && e.batch != nil {
-		e.batch.cacheAgreement(receiver)
-	}
-	return isAgreed
+	e.isReceiverNameStored = e.agreedReceiverID != 0
+	return e.isReceiverNameStored || e.loadAgreement(receiver)
 }
 
 // cacheAgreement sets execution.agreedReceiverID for the later handoffs of the selected sender to receiver.
