@@ -16,7 +16,7 @@ func FuzzSealedDetails(f *testing.F) {
 		require.NoError(t, err)
 		padded := make([]byte, min(len(details)/paddingBytes*paddingBytes+paddingBytes, maxDetailsBytes))
 		copy(padded, details)
-		payload = appendSealedDetails(payload, &GroupKey{}, Sender{}.encodeHeader(payload), padded)
+		payload = appendSealedDetails(payload, &GroupKey{}, Sender{}, payload, padded)
 		decoded, err := DecodeOperation(payload)
 		require.NoError(t, err)
 		if decoded.Open(Sender{}, new(decoded.Envelope.DeriveEntryKey(Sender{}, &GroupKey{}))) == nil {

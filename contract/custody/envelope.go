@@ -3,12 +3,8 @@ package custody
 import (
 	"bytes"
 	"cmp"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -84,12 +80,6 @@ type Sender struct {
 	Company    string
 }
 
-// encodeHeader returns the associated data of a payload whose part before the nonce is publicPart.
-func (s Sender) encodeHeader(publicPart []byte) []byte {
-	header := make([]byte, 0, len(s.Consortium)+1+len(s.Company)+len(publicPart))
-	return append(codec.AppendString(append(header, s.Consortium[:]...), s.Company), publicPart...)
-}
-
 // AppendSealed is like Append, but encrypts the details under key, which reference locates.
 func (o Operation) AppendSealed(buffer []byte, sender Sender, key *GroupKey, reference KeyReference) ([]byte, error) {
 	o.Readers, o.Visibility = nil, VisibilityInvolved
@@ -102,19 +92,22 @@ func (o Operation) AppendSealed(buffer []byte, sender Sender, key *GroupKey, ref
 	if err != nil {
 		return nil, err
 	}
-	details := appendDetails(make([]byte, 0, 2*paddingBytes), &o.Event)
+	details := appendDetails(make([]byte, 0, 8*paddingBytes), &o.Event)
 	details = append(details, make([]byte, -len(details)&(paddingBytes-1))...)
-	return appendSealedDetails(buffer, key, sender.encodeHeader(buffer[start:]), details), nil
+	return appendSealedDetails(buffer, key, sender, buffer[start:], details), nil
 }
 
 // appendSealedDetails appends a random nonce, the tag, and the ciphertext of the padded details.
-func appendSealedDetails(buffer []byte, key *GroupKey, header, details []byte) []byte {
+func appendSealedDetails(buffer []byte, key *GroupKey, sender Sender, publicPart, details []byte) []byte {
+	cipher := sender.acquireCipher(publicPart)
+	defer cipher.release()
 	var nonce [nonceBytes]byte
 	rand.Read(nonce[:])
-	entryKey := EntryKey(computeMAC(key[:], nonce[:], header))
-	tag := entryKey.computeTag(header, details)
-	buffer = append(append(append(buffer, nonce[:]...), tag...), details...)
-	entryKey.applyKeystream(tag, buffer[len(buffer)-len(details):])
+	entryKey := cipher.deriveEntryKey(key, nonce[:])
+	tag := cipher.computeTag(&entryKey, details)
+	buffer = append(append(append(buffer, nonce[:]...), tag[:]...), details...)
+	detailsStart := len(buffer) - len(details)
+	cipher.applyKeystream(&entryKey, buffer[detailsStart-tagBytes:], buffer[detailsStart:])
 	return buffer
 }
 
@@ -130,7 +123,9 @@ func readSealedDetails(reader *codec.Reader) []byte {
 
 // DeriveEntryKey returns the key of an envelope that DecodeOperation read.
 func (e *Envelope) DeriveEntryKey(sender Sender, key *GroupKey) EntryKey {
-	return EntryKey(computeMAC(key[:], e.sealed[:nonceBytes], sender.encodeHeader(e.publicPart)))
+	cipher := sender.acquireCipher(e.publicPart)
+	defer cipher.release()
+	return cipher.deriveEntryKey(key, e.sealed[:nonceBytes])
 }
 
 // Open sets the details of o.Event from the envelope that DecodeOperation read, or returns ErrUndecryptable. It
@@ -141,8 +136,10 @@ func (o *Operation) Open(sender Sender, key *EntryKey) error {
 	}
 	tag := o.Envelope.sealed[nonceBytes:][:tagBytes]
 	details := bytes.Clone(o.Envelope.sealed[nonceBytes+tagBytes:])
-	key.applyKeystream(tag, details)
-	if !hmac.Equal(tag, key.computeTag(sender.encodeHeader(o.Envelope.publicPart), details)) {
+	cipher := sender.acquireCipher(o.Envelope.publicPart)
+	defer cipher.release()
+	cipher.applyKeystream(key, tag, details)
+	if expected := cipher.computeTag(key, details); !hmac.Equal(tag, expected[:]) {
 		return ErrUndecryptable
 	}
 	event := Event{Type: o.Event.Type, Time: o.Event.Time}
@@ -155,26 +152,4 @@ func (o *Operation) Open(sender Sender, key *EntryKey) error {
 	}
 	o.Event = event
 	return nil
-}
-
-func computeMAC(key []byte, parts ...[]byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	for _, part := range parts {
-		mac.Write(part)
-	}
-	return mac.Sum(nil)
-}
-
-// computeTag returns a commitment to the key, the header and the padded details.
-func (k *EntryKey) computeTag(header, details []byte) []byte {
-	return computeMAC(k[:], binary.BigEndian.AppendUint32([]byte{1}, uint32(len(header))), header, details)[:tagBytes]
-}
-
-// applyKeystream encrypts or decrypts data in place, with the tag as a synthetic initialization vector.
-func (k *EntryKey) applyKeystream(tag, data []byte) {
-	block, err := aes.NewCipher(computeMAC(k[:], []byte{2}))
-	if err != nil {
-		panic(err) // 32 bytes is a valid AES key size.
-	}
-	cipher.NewCTR(block, tag[:aes.BlockSize]).XORKeyStream(data, data)
 }

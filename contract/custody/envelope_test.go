@@ -74,7 +74,7 @@ func TestReaderRefusesDetailsThatTheContractCouldNotCheck(t *testing.T) {
 		"hidden outside party": {OutsideParty: "Jansen"},
 	} {
 		details := appendDetails(make([]byte, 0, paddingBytes), &event)[:paddingBytes]
-		payload := appendSealedDetails(publicPart, testGroupKey, testSender.encodeHeader(publicPart), details)
+		payload := appendSealedDetails(publicPart, testGroupKey, testSender, publicPart, details)
 		_, _, err := openPayload(payload, testSender)
 		require.Equal(t, name == "valid", err == nil, name)
 	}
