@@ -153,6 +153,7 @@ func TestListsShowWhatWaitsForTheCompany(t *testing.T) {
 			selector, expected)
 	}
 	waitForList("#offers", containerNumber)
+	tab.waitForText("#offers", "Offered to carrier1, expires 20")
 	waitForList("#requests", numbers[0])
 	waitForList("#own-holds", numbers[1:11]...)
 	waitForList("#all-holds", append([]string{containerNumber}, numbers[1:10]...)...)

@@ -67,6 +67,14 @@ interface Container {
   offer?: { position: string; to: string; expiry: string };
   holds: { position: string; issuer: string; reason?: string; scope?: string; details_access: DetailsAccess }[];
   requests: { position: string; receiver: string; expiry: string }[];
+  owner?: string;
+  state?: string;
+  held_since?: string;
+  location?: string;
+  facility?: string;
+  vessel?: string;
+  voyage?: string;
+  last_event?: { event_type?: string; event_time?: string; details_access: DetailsAccess };
 }
 
 interface Correction {
@@ -129,6 +137,7 @@ interface NodeStatus {
 /** A page of any list. */
 interface ListPage {
   next_page_token?: string;
+  unreadable_count?: number;
   has_excess_remarks?: boolean;
   cursor?: string;
   node_position?: string;

@@ -4,6 +4,7 @@ import { describeError, hasStatusCode, hasToken, removeToken, storeToken } from 
 import { openContainerPage } from "./container-page.js";
 import { getElement, getInput, showText } from "./dom.js";
 import { openHealthPage } from "./health-page.js";
+import { openInventoryPage } from "./inventory-page.js";
 import { openLedgerPage } from "./ledger-page.js";
 import { openListsPage } from "./lists-page.js";
 import { startRefreshLoop } from "./refresh.js";
@@ -11,8 +12,9 @@ import { PAGE_NAMES, getSearchPath, parseRoute } from "./routes.js";
 import { refreshStatus } from "./status.js";
 
 const PAGES = {
-  lists: { title: "Containers", linkId: "lists-link", openPage: openListsPage },
-  container: { title: "Container", linkId: "lists-link", openPage: openContainerPage },
+  lists: { title: "Open items", linkId: "lists-link", openPage: openListsPage },
+  inventory: { title: "Containers", linkId: "inventory-link", openPage: openInventoryPage },
+  container: { title: "Container", linkId: "inventory-link", openPage: openContainerPage },
   ledger: { title: "Ledger", linkId: "ledger-link", openPage: openLedgerPage },
   health: { title: "Health", linkId: "health-link", openPage: openHealthPage },
 };
@@ -32,7 +34,7 @@ function openRoute() {
   pageController = new AbortController();
   const { page, argument } = parseRoute(location.hash);
   const { title, linkId, openPage } = PAGES[page];
-  document.title = `${argument || title} · Nerova`;
+  document.title = `${page === "inventory" || !argument ? title : argument} · Nerova`;
   for (const name of PAGE_NAMES) {
     getElement(`${name}-page`).hidden = name !== page;
   }

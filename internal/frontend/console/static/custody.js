@@ -60,7 +60,8 @@ export function createContainerRow(container) {
   return createElement("li", "", createContainerLink(container.container),
     createElement("span", "muted", describeHolder(container)),
     issuers && createElement("span", "badge bad", `Customs hold by ${issuers}`),
-    ...listPendingTransfers(container).map(({ title }) => createElement("span", "badge warning", title)));
+    ...listPendingTransfers(container).map(({ title, expiry }) =>
+      createElement("span", "badge warning", `${title}, expires ${formatTime(expiry)}`)));
 }
 
 /** @param {Correction} correction */

@@ -98,9 +98,12 @@ function listEdges(lanes) {
 export function drawDag(svg, lanes, selectedPosition) {
   /** @type {Map<string | undefined, DagNode>} */
   const nodes = new Map();
+  // Both lanes end in one column, so that a narrow screen never shows only the empty part of the shorter one.
+  const columnCount = Math.max(lanes.private.entries.length, lanes.shared.entries.length);
   for (const lane of /** @type {const} */ (["private", "shared"])) {
+    const start = MARGIN + (columnCount - lanes[lane].entries.length) * COLUMN_WIDTH;
     for (const [index, entry] of lanes[lane].entries.entries()) {
-      nodes.set(entry.position, { entry, lane, top: LANE_TOPS[lane], left: MARGIN + index * COLUMN_WIDTH });
+      nodes.set(entry.position, { entry, lane, top: LANE_TOPS[lane], left: start + index * COLUMN_WIDTH });
     }
   }
   const paths = listEdges(lanes).flatMap(({ kind, ...edge }) => {
@@ -132,11 +135,12 @@ export function handleArrowKey(event) {
   const sharedNodes = nodes.filter((node) => node.matches(".shared"));
   const lane = focused.matches(".private") ? privateNodes : sharedNodes;
   const column = lane.findIndex((node) => node.isSameNode(focused));
+  const offsetFromEnd = column - lane.length;
   const target = {
     ArrowLeft: lane[column - 1],
     ArrowRight: lane[column + 1],
-    ArrowUp: privateNodes[column] ?? privateNodes.at(-1),
-    ArrowDown: sharedNodes[column] ?? sharedNodes.at(-1),
+    ArrowUp: privateNodes.at(offsetFromEnd) ?? privateNodes[0],
+    ArrowDown: sharedNodes.at(offsetFromEnd) ?? sharedNodes[0],
   }[event.key];
   if (target && !event.altKey && !event.metaKey) {
     event.preventDefault();

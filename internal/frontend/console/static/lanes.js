@@ -5,7 +5,11 @@ import { findLink, parsePosition } from "./entry.js";
 import { getEntryPath } from "./routes.js";
 
 /**
- * @typedef {{entries: Entry[], newerPosition?: string}} Lane newerPosition is the end of the following lane.
+ * @typedef {object} Lane
+ * @property {Entry[]} entries
+ * @property {string} [newerPosition] The end of the following lane.
+ * @property {string} [note] Why there are no entries.
+ *
  * @typedef {{private: Lane, shared: Lane}} Lanes
  */
 
@@ -57,18 +61,19 @@ async function fetchEntriesUpTo(signal, view, lastPosition) {
 }
 
 /**
- * Returns the private position of the weave marker that covers sharedPosition, if the token may read it.
+ * Returns the private position of the weave marker that covers sharedPosition, or else the reason why it is unknown.
  * @param {AbortSignal} signal
  * @param {string} sharedPosition
- * @returns {Promise<string | undefined>}
+ * @returns {Promise<{position?: string, note?: string}>}
  */
 async function findWeavePosition(signal, sharedPosition) {
   try {
     const entries = await fetchEntries(signal, "ledger", sharedPosition, MAX_WEAVE_DISTANCE);
-    return entries.find((entry) => entry.weave)?.position;
+    const note = `Not shown: the weave marker is over ${MAX_WEAVE_DISTANCE} entries later. Select a newer entry.`;
+    return entries.find((entry) => entry.weave) ?? { note };
   } catch (error) {
     if (hasStatusCode(error, 403)) {
-      return undefined;
+      return { note: "Not shown: this token may not read the private chain." };
     }
     // After a restore, the node can require the cursor that its error names.
     const cursor = hasStatusCode(error, 400) && /pass (\S+@\d+)/.exec(describeError(error))?.[1];
@@ -83,26 +88,40 @@ async function findWeavePosition(signal, sharedPosition) {
  * Returns the lane that ends at position, and the other chain's lane at the same point of the company ledger.
  * @param {AbortSignal} signal
  * @param {string} position
- * @param {boolean} isLatest Whether position is the end of the ledger, so that no newer lanes exist.
  * @returns {Promise<Lanes>}
  */
-export async function fetchLanes(signal, position, isLatest) {
+export async function fetchLanes(signal, position) {
   /**
    * @param {keyof Lanes} view
-   * @param {string | undefined} lastPosition
+   * @param {{position?: string, note?: string}} end
    * @returns {Promise<Lane>}
    */
-  async function fetchLane(view, lastPosition) {
-    if (!lastPosition) {
-      return { entries: [] };
-    }
-    const entries = await fetchEntriesUpTo(signal, view, lastPosition);
-    const newerEntries = isLatest ? [] : await fetchEntries(signal, view, lastPosition, LANE_LENGTH);
-    return { entries, newerPosition: newerEntries.at(-1)?.position };
+  async function fetchLane(view, { position, note }) {
+    return position ? { entries: await fetchEntriesUpTo(signal, view, position) } : { entries: [], note };
   }
 
   const { isShared } = parsePosition(position);
-  const privateLane = await fetchLane("private", isShared ? await findWeavePosition(signal, position) : position);
-  const sharedLane = await fetchLane("shared", isShared ? position : findLink(privateLane.entries.at(-1), "shared"));
+  const privateLane = await fetchLane("private", isShared ? await findWeavePosition(signal, position) : { position });
+  const sharedLane = await fetchLane("shared", {
+    position: isShared ? position : findLink(privateLane.entries.at(-1), "shared"),
+    note: "Not shown: no shared entry precedes these private entries.",
+  });
   return { private: privateLane, shared: sharedLane };
+}
+
+/**
+ * Returns lanes with their present newerPosition.
+ * @param {AbortSignal} signal
+ * @param {Lanes} lanes
+ * @returns {Promise<Lanes>}
+ */
+export async function addNewerPositions(signal, lanes) {
+  /** @param {keyof Lanes} view */
+  async function addNewerPosition(view) {
+    const lastPosition = lanes[view].entries.at(-1)?.position;
+    const newerEntries = lastPosition ? await fetchEntries(signal, view, lastPosition, LANE_LENGTH) : [];
+    return { ...lanes[view], newerPosition: newerEntries.at(-1)?.position };
+  }
+
+  return { private: await addNewerPosition("private"), shared: await addNewerPosition("shared") };
 }

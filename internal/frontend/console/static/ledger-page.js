@@ -5,7 +5,7 @@ import { drawDag, handleArrowKey } from "./dag.js";
 import { createElement, getElement, getInput, showText, updateChildren } from "./dom.js";
 import { showEntry } from "./entry-panel.js";
 import { findLink } from "./entry.js";
-import { fetchLanes } from "./lanes.js";
+import { addNewerPositions, fetchLanes } from "./lanes.js";
 import { bindReceiptForm } from "./receipt.js";
 import { startRefreshLoop } from "./refresh.js";
 import { createEntryLink, getEntryPath } from "./routes.js";
@@ -14,8 +14,9 @@ import { getLedgerEnd, getSharedEnd } from "./status.js";
 /** @import { Lanes } from "./lanes.js" */
 
 const LANE_TITLES = { private: "Private chain: only your company has it", shared: "Shared chain: every member has it" };
-const EMPTY_LANES = { private: { entries: [] }, shared: { entries: [] } };
-// An entry is immutable. Reading it again only retries a failure or unavailable details.
+const EMPTY_LANE = { entries: [], note: "No entries are loaded." };
+const EMPTY_LANES = { private: EMPTY_LANE, shared: EMPTY_LANE };
+// An entry is immutable. A refresh retries a failure or unavailable details, and looks for newer entries.
 const ENTRY_REFRESH_INTERVAL_MS = 5000;
 
 /** @type {Lanes} The drawn lanes, which stay when one of their entries is selected. */
@@ -30,12 +31,13 @@ function isDrawn(position) {
  * @param {keyof Lanes} name
  * @param {import("./lanes.js").Lane} lane
  */
-function showLaneLinks(name, { entries, newerPosition }) {
+function showLaneLinks(name, { entries, newerPosition, note }) {
   const toolbar = getElement(`${name}-lane`);
   const focusedLabel = toolbar.querySelector(":focus")?.textContent;
   const links = Object.entries({ "← Older": findLink(entries[0], "previous"), "Newer →": newerPosition })
     .flatMap(([label, position]) => position ? [createEntryLink(position, label)] : []);
-  updateChildren(toolbar, [createElement("span", "muted", LANE_TITLES[name]), ...links]);
+  const notes = note ? [createElement("em", "warning", note)] : [];
+  updateChildren(toolbar, [createElement("span", "muted", LANE_TITLES[name]), ...notes, ...links]);
   links.find((link) => link.textContent === focusedLabel)?.focus({ preventScroll: true });
 }
 
@@ -64,13 +66,13 @@ function scrollToTabStop() {
  */
 async function fetchLatestLanes(signal, position) {
   try {
-    return await fetchLanes(signal, position, true);
+    return await fetchLanes(signal, position);
   } catch (error) {
     const sharedPosition = hasStatusCode(error, 403) && (await getSharedEnd(signal)).position;
     if (!sharedPosition) {
       throw error;
     }
-    return fetchLanes(signal, sharedPosition, true);
+    return fetchLanes(signal, sharedPosition);
   }
 }
 
@@ -102,15 +104,34 @@ function followLedger(pageSignal) {
 function selectEntry(pageSignal, position) {
   let isSelected = false;
   bindReceiptForm(pageSignal, "entry-receipt", "position", position);
-  startRefreshLoop(pageSignal, getElement("entry-problem"), async (signal) => {
+
+  /** @param {AbortSignal} signal */
+  async function refreshEntry(signal) {
     const json = await fetchText(signal, getEntryPath(position));
     const entry = /** @type {Entry} */ (parseJson(json));
     showEntry(entry, json);
     if (!isSelected) {
-      showLanes(isDrawn(entry.position) ? shownLanes : await fetchLanes(signal, entry.position, false), entry.position);
+      const lanes = isDrawn(entry.position) ? shownLanes : await fetchLanes(signal, entry.position);
+      showLanes(await addNewerPositions(signal, lanes), entry.position);
       showText(getElement("dag-title"), `Entries at ${entry.position}`);
       scrollToTabStop();
       isSelected = true;
+      return;
+    }
+    shownLanes = await addNewerPositions(signal, shownLanes);
+    showLaneLinks("private", shownLanes.private);
+    showLaneLinks("shared", shownLanes.shared);
+  }
+
+  startRefreshLoop(pageSignal, getElement("entry-problem"), async (signal) => {
+    try {
+      await refreshEntry(signal);
+    } catch (error) {
+      // The drawing belongs to the previous selection.
+      if (!isSelected && !signal.aborted) {
+        showLanes(EMPTY_LANES, "");
+      }
+      throw error;
     }
   }, ENTRY_REFRESH_INTERVAL_MS);
 }

@@ -1,14 +1,18 @@
-// The console's URLs: #/, #/containers/NUMBER, #/entries, #/entries/POSITION and #/health.
+// The console's URLs: #/, #/containers?FILTERS, #/containers/NUMBER, #/entries, #/entries/POSITION and #/health.
 
 import { createElement } from "./dom.js";
 
-export const PAGE_NAMES = /** @type {const} */ (["lists", "container", "ledger", "health"]);
+export const PAGE_NAMES = /** @type {const} */ (["lists", "inventory", "container", "ledger", "health"]);
 
 /**
  * @param {string} fragment
  * @returns {{page: typeof PAGE_NAMES[number], argument: string}}
  */
 export function parseRoute(fragment) {
+  const inventoryMatch = /^#\/containers\/?(?:\?(.*))?$/.exec(fragment);
+  if (inventoryMatch) {
+    return { page: "inventory", argument: inventoryMatch[1] ?? "" };
+  }
   const [, section, ...segments] = fragment.split("/");
   let argument = segments.join("/");
   try {

@@ -1,0 +1,90 @@
+// The list of containers. Its filters are the query of the page's URL.
+
+import { createContainerRow, describeOutsideParty } from "./custody.js";
+import { createElement, createFieldList, getElement } from "./dom.js";
+import { describeAccess, formatTime } from "./format.js";
+import { showListPanels } from "./list-panel.js";
+
+const FILTER_NAMES = ["holder", "owner", "state", "location", "facility", "vessel", "voyage", "held_longer_than"];
+
+/**
+ * Returns the query parameters of the API's list. The scope puts company into a filter that the user has left empty.
+ * @param {URLSearchParams} query
+ * @param {string} company
+ */
+function getInventoryFilter(query, company) {
+  const filter = Object.fromEntries([...query].filter(([name, value]) => FILTER_NAMES.includes(name) && value));
+  const scope = query.get("scope") ?? "holder";
+  if (scope !== "all") {
+    filter[scope === "owner" ? "owner" : "holder"] ??= company;
+  }
+  if (filter.held_longer_than && /^\d+$/.test(filter.held_longer_than)) {
+    filter.held_longer_than += "d";
+  }
+  return filter;
+}
+
+/**
+ * Shows query in the form of the filters, whose submission changes the URL.
+ * @param {AbortSignal} signal
+ * @param {URLSearchParams} query
+ */
+function bindFilterForm(signal, query) {
+  const form = /** @type {HTMLFormElement} */ (getElement("filters"));
+  const controls = [...form.querySelectorAll("select"), ...form.querySelectorAll("input")];
+  form.reset();
+  for (const control of controls) {
+    control.value = query.get(control.name) ?? control.value;
+  }
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const values = controls.map(({ name, value }) => [name, value.trim()]).filter(([, value]) => value);
+    location.hash = `#/containers?${new URLSearchParams(values).toString()}`;
+  }, { signal });
+}
+
+/** @param {Container} container */
+function createInventoryRow(container) {
+  const row = createContainerRow(container);
+  const event = container.last_event;
+  row.append(createFieldList([
+    ["State", container.state?.replace("-", " ")],
+    ["Held since", container.held_since && formatTime(container.held_since)],
+    ["Location", container.location],
+    ["Facility", container.facility],
+    ["Vessel", container.vessel],
+    ["Voyage", container.voyage],
+    ["Last event", event?.event_type],
+    ["Event time", event?.event_time && formatTime(event.event_time)],
+    ["With outside party", describeOutsideParty(container.outside_party, container.with_outside_party)],
+    ["Owner", container.owner],
+  ]), createElement("p", "muted", event && describeAccess(event.details_access)));
+  return row;
+}
+
+/**
+ * @param {Record<string, string>} filter
+ * @param {number} unreadableCount
+ */
+function describeUnreadableCount(filter, unreadableCount) {
+  const isLeftOut = ["location", "facility", "vessel", "voyage"].some((name) => filter[name]);
+  return isLeftOut && unreadableCount
+    ? `Containers left out, because your company cannot read their details: ${unreadableCount.toLocaleString("en")}`
+    : "";
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} queryText
+ */
+export function openInventoryPage(signal, queryText) {
+  const query = new URLSearchParams(queryText);
+  bindFilterForm(signal, query);
+  showListPanels(signal, getElement("inventory-list"), [{
+    id: "inventory",
+    title: "Containers",
+    getFilter: (company) => getInventoryFilter(query, company),
+    createRows: (page) => page.containers?.map(createInventoryRow),
+    describeUnreadableCount,
+  }]);
+}

@@ -1,0 +1,106 @@
+// A list that refreshes itself, and has the same length, focus and scroll position after Back.
+
+import { fetchList } from "./api.js";
+import { createElement, showText, updateChildren } from "./dom.js";
+import { startRefreshLoop } from "./refresh.js";
+import { getLedgerEnd } from "./status.js";
+
+const INITIAL_ROW_COUNT = 10;
+const LIST_REFRESH_INTERVAL_MS = 5000;
+
+/**
+ * @typedef {object} ListDefinition
+ * @property {string} id
+ * @property {string} title
+ * @property {string} [path] The default is "containers".
+ * @property {(company: string) => Record<string, string>} getFilter
+ * @property {(page: ListPage) => HTMLElement[] | undefined} createRows
+ * @property {(filter: Record<string, string>, unreadableCount: number) => string} [describeUnreadableCount]
+ *
+ * @typedef {object} ListState What the browser's history keeps of a page of lists.
+ * @property {Record<string, number>} [rowCounts] By the ids of the lists.
+ * @property {number} [scrollTop]
+ * @property {string} [focusSelector]
+ */
+
+function getListState() {
+  return /** @type {ListState | null} */ (/** @type {unknown} */ (history.state)) ?? {};
+}
+
+/** @param {ListState} changes */
+function updateListState(changes) {
+  history.replaceState({ ...getListState(), ...changes }, "");
+}
+
+/**
+ * @param {AbortSignal} pageSignal
+ * @param {ListDefinition} definition
+ * @param {() => void} onRefreshed Called after each attempt to read the list.
+ */
+function createListPanel(pageSignal, definition, onRefreshed) {
+  const { id, title, path = "containers", getFilter, createRows, describeUnreadableCount } = definition;
+  const problem = createElement("p", "bad");
+  problem.role = "alert";
+  const list = createElement("ul", "rows");
+  const note = createElement("p", "muted");
+  const moreButton = createElement("button", "", "Show more");
+  moreButton.hidden = true;
+  let rowCount = getListState().rowCounts?.[id] ?? INITIAL_ROW_COUNT;
+
+  /** @param {AbortSignal} signal */
+  async function refreshList(signal) {
+    const filter = getFilter((await getLedgerEnd(signal)).company);
+    let unreadableCount = 0;
+    const { items, lastPage } = await fetchList(signal, path, filter, rowCount, (page) => {
+      unreadableCount += page.unreadable_count ?? 0;
+      return createRows(page);
+    });
+    const emptyText = lastPage.next_page_token ? "The search is incomplete, and has found none yet." : "None.";
+    updateChildren(list, items.length ? items : [createElement("li", "muted", emptyText)]);
+    showText(note, describeUnreadableCount?.(filter, unreadableCount) ?? "");
+    moreButton.hidden = !lastPage.next_page_token;
+  }
+
+  const refreshNow = startRefreshLoop(
+    pageSignal, problem, (signal) => refreshList(signal).finally(onRefreshed), LIST_REFRESH_INTERVAL_MS);
+  moreButton.addEventListener("click", () => {
+    rowCount *= 2;
+    updateListState({ rowCounts: { ...getListState().rowCounts, [id]: rowCount } });
+    refreshNow();
+  });
+
+  const panel = createElement("section", "panel", createElement("h2", "", title), problem, list, note, moreButton);
+  panel.id = id;
+  return panel;
+}
+
+/**
+ * Shows the lists in parent. Once all have their rows, it returns to where the user left them.
+ * @param {AbortSignal} signal
+ * @param {HTMLElement} parent
+ * @param {ListDefinition[]} definitions
+ */
+export function showListPanels(signal, parent, definitions) {
+  const { scrollTop, focusSelector } = getListState();
+  const pageUrl = location.href;
+  const loading = new Set(definitions);
+  parent.replaceChildren(...definitions.map((definition) => createListPanel(signal, definition, () => {
+    if (loading.delete(definition) && !loading.size && !signal.aborted && scrollTop !== undefined) {
+      const link = /** @type {HTMLElement | null} */ (parent.querySelector(focusSelector ?? ":focus"));
+      link?.focus({ preventScroll: true });
+      scrollTo(0, scrollTop);
+    }
+  })));
+  parent.addEventListener("click", ({ target }) => {
+    const link = /** @type {Element} */ (target).closest("a");
+    if (link) {
+      const panelId = link.closest("section")?.id ?? "";
+      updateListState({ scrollTop: scrollY, focusSelector: `#${panelId} a[href="${CSS.escape(link.hash)}"]` });
+    }
+  }, { signal });
+  addEventListener("scrollend", () => {
+    if (!loading.size && location.href === pageUrl) {
+      updateListState({ scrollTop: scrollY });
+    }
+  }, { signal });
+}
