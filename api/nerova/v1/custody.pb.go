@@ -478,14 +478,14 @@ type Container struct {
 	// The reports of receivers that await the holder's answer.
 	Requests []*TransferRequest `protobuf:"bytes,12,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Only ListContainers sets this and the next fields, which ContainerSummary describes.
-	Owner         *string                `protobuf:"bytes,13,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
-	State         *string                `protobuf:"bytes,14,opt,name=state,proto3,oneof" json:"state,omitempty"`
+	Owner         string                 `protobuf:"bytes,13,opt,name=owner,proto3" json:"owner,omitempty"`
+	State         string                 `protobuf:"bytes,14,opt,name=state,proto3" json:"state,omitempty"`
 	HeldSince     *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
-	Location      *string                `protobuf:"bytes,16,opt,name=location,proto3,oneof" json:"location,omitempty"`
-	Facility      *string                `protobuf:"bytes,17,opt,name=facility,proto3,oneof" json:"facility,omitempty"`
-	Vessel        *string                `protobuf:"bytes,18,opt,name=vessel,proto3,oneof" json:"vessel,omitempty"`
-	Voyage        *string                `protobuf:"bytes,19,opt,name=voyage,proto3,oneof" json:"voyage,omitempty"`
-	Load          *string                `protobuf:"bytes,20,opt,name=load,proto3,oneof" json:"load,omitempty"`
+	Location      string                 `protobuf:"bytes,16,opt,name=location,proto3" json:"location,omitempty"`
+	Facility      string                 `protobuf:"bytes,17,opt,name=facility,proto3" json:"facility,omitempty"`
+	Vessel        string                 `protobuf:"bytes,18,opt,name=vessel,proto3" json:"vessel,omitempty"`
+	Voyage        string                 `protobuf:"bytes,19,opt,name=voyage,proto3" json:"voyage,omitempty"`
+	Load          string                 `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	LastEvent     *LastEvent             `protobuf:"bytes,21,opt,name=last_event,json=lastEvent,proto3" json:"last_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -606,15 +606,15 @@ func (x *Container) GetRequests() []*TransferRequest {
 }
 
 func (x *Container) GetOwner() string {
-	if x != nil && x.Owner != nil {
-		return *x.Owner
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
 
 func (x *Container) GetState() string {
-	if x != nil && x.State != nil {
-		return *x.State
+	if x != nil {
+		return x.State
 	}
 	return ""
 }
@@ -627,36 +627,36 @@ func (x *Container) GetHeldSince() *timestamppb.Timestamp {
 }
 
 func (x *Container) GetLocation() string {
-	if x != nil && x.Location != nil {
-		return *x.Location
+	if x != nil {
+		return x.Location
 	}
 	return ""
 }
 
 func (x *Container) GetFacility() string {
-	if x != nil && x.Facility != nil {
-		return *x.Facility
+	if x != nil {
+		return x.Facility
 	}
 	return ""
 }
 
 func (x *Container) GetVessel() string {
-	if x != nil && x.Vessel != nil {
-		return *x.Vessel
+	if x != nil {
+		return x.Vessel
 	}
 	return ""
 }
 
 func (x *Container) GetVoyage() string {
-	if x != nil && x.Voyage != nil {
-		return *x.Voyage
+	if x != nil {
+		return x.Voyage
 	}
 	return ""
 }
 
 func (x *Container) GetLoad() string {
-	if x != nil && x.Load != nil {
-		return *x.Load
+	if x != nil {
+		return x.Load
 	}
 	return ""
 }
@@ -2138,7 +2138,7 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x05event\x18\x04 \x01(\v2\x1b.nerova.v1.CustodyOperationR\x05event\x12\x1c\n" +
 	"\teffective\x18\x05 \x01(\bR\teffective\x12?\n" +
 	"\x0edetails_access\x18\x06 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12,\n" +
-	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\xe0\x06\n" +
+	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\xf0\x05\n" +
 	"\tContainer\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -2152,25 +2152,18 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x12with_outside_party\x18\n" +
 	" \x01(\bR\x10withOutsideParty\x12?\n" +
 	"\x0edetails_access\x18\v \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x126\n" +
-	"\brequests\x18\f \x03(\v2\x1a.nerova.v1.TransferRequestR\brequests\x12\x19\n" +
-	"\x05owner\x18\r \x01(\tH\x00R\x05owner\x88\x01\x01\x12\x19\n" +
-	"\x05state\x18\x0e \x01(\tH\x01R\x05state\x88\x01\x01\x129\n" +
+	"\brequests\x18\f \x03(\v2\x1a.nerova.v1.TransferRequestR\brequests\x12\x14\n" +
+	"\x05owner\x18\r \x01(\tR\x05owner\x12\x14\n" +
+	"\x05state\x18\x0e \x01(\tR\x05state\x129\n" +
 	"\n" +
-	"held_since\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\theldSince\x12\x1f\n" +
-	"\blocation\x18\x10 \x01(\tH\x02R\blocation\x88\x01\x01\x12\x1f\n" +
-	"\bfacility\x18\x11 \x01(\tH\x03R\bfacility\x88\x01\x01\x12\x1b\n" +
-	"\x06vessel\x18\x12 \x01(\tH\x04R\x06vessel\x88\x01\x01\x12\x1b\n" +
-	"\x06voyage\x18\x13 \x01(\tH\x05R\x06voyage\x88\x01\x01\x12\x17\n" +
-	"\x04load\x18\x14 \x01(\tH\x06R\x04load\x88\x01\x01\x123\n" +
+	"held_since\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\theldSince\x12\x1a\n" +
+	"\blocation\x18\x10 \x01(\tR\blocation\x12\x1a\n" +
+	"\bfacility\x18\x11 \x01(\tR\bfacility\x12\x16\n" +
+	"\x06vessel\x18\x12 \x01(\tR\x06vessel\x12\x16\n" +
+	"\x06voyage\x18\x13 \x01(\tR\x06voyage\x12\x12\n" +
+	"\x04load\x18\x14 \x01(\tR\x04load\x123\n" +
 	"\n" +
-	"last_event\x18\x15 \x01(\v2\x14.nerova.v1.LastEventR\tlastEventB\b\n" +
-	"\x06_ownerB\b\n" +
-	"\x06_stateB\v\n" +
-	"\t_locationB\v\n" +
-	"\t_facilityB\t\n" +
-	"\a_vesselB\t\n" +
-	"\a_voyageB\a\n" +
-	"\x05_load\"\x95\x03\n" +
+	"last_event\x18\x15 \x01(\v2\x14.nerova.v1.LastEventR\tlastEvent\"\x95\x03\n" +
 	"\x10ContainerSummary\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
@@ -2389,7 +2382,6 @@ func file_nerova_v1_custody_proto_init() {
 		return
 	}
 	file_nerova_v1_custody_proto_msgTypes[0].OneofWrappers = []any{}
-	file_nerova_v1_custody_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

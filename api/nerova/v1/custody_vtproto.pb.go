@@ -404,46 +404,46 @@ func (m *Container) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
-	if m.Load != nil {
-		i -= len(*m.Load)
-		copy(dAtA[i:], *m.Load)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Load)))
+	if len(m.Load) > 0 {
+		i -= len(m.Load)
+		copy(dAtA[i:], m.Load)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Load)))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.Voyage != nil {
-		i -= len(*m.Voyage)
-		copy(dAtA[i:], *m.Voyage)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Voyage)))
+	if len(m.Voyage) > 0 {
+		i -= len(m.Voyage)
+		copy(dAtA[i:], m.Voyage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Voyage)))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x9a
 	}
-	if m.Vessel != nil {
-		i -= len(*m.Vessel)
-		copy(dAtA[i:], *m.Vessel)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Vessel)))
+	if len(m.Vessel) > 0 {
+		i -= len(m.Vessel)
+		copy(dAtA[i:], m.Vessel)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Vessel)))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Facility != nil {
-		i -= len(*m.Facility)
-		copy(dAtA[i:], *m.Facility)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Facility)))
+	if len(m.Facility) > 0 {
+		i -= len(m.Facility)
+		copy(dAtA[i:], m.Facility)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Facility)))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x8a
 	}
-	if m.Location != nil {
-		i -= len(*m.Location)
-		copy(dAtA[i:], *m.Location)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Location)))
+	if len(m.Location) > 0 {
+		i -= len(m.Location)
+		copy(dAtA[i:], m.Location)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Location)))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -459,17 +459,17 @@ func (m *Container) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.State != nil {
-		i -= len(*m.State)
-		copy(dAtA[i:], *m.State)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.State)))
+	if len(m.State) > 0 {
+		i -= len(m.State)
+		copy(dAtA[i:], m.State)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.State)))
 		i--
 		dAtA[i] = 0x72
 	}
-	if m.Owner != nil {
-		i -= len(*m.Owner)
-		copy(dAtA[i:], *m.Owner)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Owner)))
+	if len(m.Owner) > 0 {
+		i -= len(m.Owner)
+		copy(dAtA[i:], m.Owner)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Owner)))
 		i--
 		dAtA[i] = 0x6a
 	}
@@ -2086,36 +2086,36 @@ func (m *Container) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Owner != nil {
-		l = len(*m.Owner)
+	l = len(m.Owner)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.State != nil {
-		l = len(*m.State)
+	l = len(m.State)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HeldSince != nil {
 		l = (*timestamppb.Timestamp)(m.HeldSince).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Location != nil {
-		l = len(*m.Location)
+	l = len(m.Location)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Facility != nil {
-		l = len(*m.Facility)
+	l = len(m.Facility)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Vessel != nil {
-		l = len(*m.Vessel)
+	l = len(m.Vessel)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Voyage != nil {
-		l = len(*m.Voyage)
+	l = len(m.Voyage)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Load != nil {
-		l = len(*m.Load)
+	l = len(m.Load)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LastEvent != nil {
@@ -4234,8 +4234,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			s := stringValue
-			m.Owner = &s
+			m.Owner = stringValue
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
@@ -4271,8 +4270,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			s := stringValue
-			m.State = &s
+			m.State = stringValue
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
@@ -4344,8 +4342,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			s := stringValue
-			m.Location = &s
+			m.Location = stringValue
 			iNdEx = postIndex
 		case 17:
 			if wireType != 2 {
@@ -4381,8 +4378,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			s := stringValue
-			m.Facility = &s
+			m.Facility = stringValue
 			iNdEx = postIndex
 		case 18:
 			if wireType != 2 {
@@ -4418,8 +4414,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			s := stringValue
-			m.Vessel = &s
+			m.Vessel = stringValue
 			iNdEx = postIndex
 		case 19:
 			if wireType != 2 {
@@ -4455,8 +4450,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			s := stringValue
-			m.Voyage = &s
+			m.Voyage = stringValue
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
@@ -4492,8 +4486,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			s := stringValue
-			m.Load = &s
+			m.Load = stringValue
 			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {

@@ -164,9 +164,9 @@ func describeContainerRow(source *custodyquery.Source, row *containerindex.Row) 
 		return nil, err
 	}
 	summary := describeSummary(source.Clock.Config, described.Holder, row.Owner, &row.Summary)
-	described.Owner, described.State, described.Load = &summary.Owner, &summary.State, &summary.Load
-	described.Location, described.Facility = &summary.Location, &summary.Facility
-	described.Vessel, described.Voyage = &summary.Vessel, &summary.Voyage
+	described.Owner, described.State, described.Load = summary.Owner, summary.State, summary.Load
+	described.Location, described.Facility = summary.Location, summary.Facility
+	described.Vessel, described.Voyage = summary.Vessel, summary.Voyage
 	described.HeldSince, described.LastEvent = summary.HeldSince, summary.LastEvent
 	return described, nil
 }

@@ -607,14 +607,14 @@ class Container:
     # The reports of receivers that await the holder's answer.
     requests: list[TransferRequest] = dataclasses.field(default_factory=list)
     # Only ListContainers sets this and the next fields, which ContainerSummary describes.
-    owner: str | None = None
-    state: str | None = None
+    owner: str = ""
+    state: str = ""
     held_since: datetime | None = None
-    location: str | None = None
-    facility: str | None = None
-    vessel: str | None = None
-    voyage: str | None = None
-    load: str | None = None
+    location: str = ""
+    facility: str = ""
+    vessel: str = ""
+    voyage: str = ""
+    load: str = ""
     last_event: LastEvent | None = None
 
 
