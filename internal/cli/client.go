@@ -279,6 +279,6 @@ func addClientCommands(root *cobra.Command, flags *globalFlags) {
 	root.AddCommand(
 		newRecordCommand(flags), newContainerCommand(flags), newAgreementCommand(flags), newRequestCommand(flags),
 		newEntryCommand(flags), newWatchCommand(flags), newImportCommand(flags), newExportCommand(flags),
-		newReconcileCommand(flags),
+		newReconcileCommand(flags), newSinkCommand(flags),
 	)
 }

@@ -1,0 +1,160 @@
+package sink
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// sqlTable holds the statements that change one table of schema.sql.
+type sqlTable struct{ upsert, deletion string }
+
+// newSQLTable returns statements whose arguments are the keyColumns and, for the upsert, the valueColumns.
+func newSQLTable(schema, name, keyColumns, valueColumns string) sqlTable {
+	keys, values := strings.Fields(keyColumns), strings.Fields(valueColumns)
+	var parameters []string
+	for index := range len(keys) + len(values) {
+		parameters = append(parameters, fmt.Sprint("$", index+1))
+	}
+	table := pgx.Identifier{schema, name}.Sanitize()
+	keyList, valueList := strings.Join(keys, ", "), strings.Join(values, ", ")
+	return sqlTable{
+		upsert: fmt.Sprintf("INSERT INTO %s (%s, %s) VALUES (%s) ON CONFLICT (%[2]s) DO UPDATE SET (%[3]s) = (%[5]s)",
+			table, keyList, valueList, strings.Join(parameters, ", "), strings.Join(parameters[len(keys):], ", ")),
+		deletion: fmt.Sprintf("DELETE FROM %s WHERE (%s) = (%s)", table, keyList, strings.Join(parameters[:len(keys)], ", ")),
+	}
+}
+
+// sqlTables maps the name of each table to its statements.
+type sqlTables map[string]sqlTable
+
+func newSQLTables(schema string) sqlTables {
+	return sqlTables{
+		"containers": newSQLTable(schema, "containers", "container", `holder owner state held_since
+			location facility vessel voyage load with_outside_party outside_party
+			last_event last_event_time last_event_position details_access`),
+		"events": newSQLTable(schema, "events", "position", `entry_index container action origin holder giver receiver
+			commit_time event_type event_time event_time_text location facility vessel voyage load seals remark
+			with_outside_party outside_party details_access corrected_by`),
+		"holds":   newSQLTable(schema, "holds", "position", "container issuer scope reason details_access"),
+		"records": newSQLTable(schema, "records", "key raw_key", "value document version position time"),
+	}
+}
+
+// eventTime is a time in RFC 3339, or empty.
+type eventTime string
+
+// convertArguments returns the API's values as SQL arguments, with NULL for each that the API omits.
+func convertArguments(values ...any) []any {
+	arguments := make([]any, len(values))
+	for index, value := range values {
+		switch value := value.(type) {
+		case string:
+			if value != "" {
+				arguments[index] = value
+			}
+		case eventTime:
+			if parsed, err := time.Parse(time.RFC3339Nano, string(value)); err == nil {
+				arguments[index] = parsed
+			}
+		case *timestamppb.Timestamp:
+			if value != nil {
+				arguments[index] = value.AsTime()
+			}
+		case nerovav1.DetailsAccess:
+			if value != nerovav1.DetailsAccess_DETAILS_ACCESS_UNSPECIFIED {
+				arguments[index] = value.String()
+			}
+		default:
+			arguments[index] = value
+		}
+	}
+	return arguments
+}
+
+// keepLastOfEachKey returns items without those that a later one with the same key replaces.
+func keepLastOfEachKey[Item any](items []Item, getKey func(Item) string) (kept []Item) {
+	isReplaced := make(map[string]bool, len(items))
+	for _, item := range slices.Backward(items) {
+		if key := getKey(item); !isReplaced[key] {
+			kept, isReplaced[key] = append(kept, item), true
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+func (t sqlTables) queueChanges(batch *pgx.Batch, entries []*nerovav1.Entry) {
+	// No two tables have a key in common.
+	for _, entry := range keepLastOfEachKey(entries, func(entry *nerovav1.Entry) string { return entry.Change.Key }) {
+		change := entry.Change
+		table, isKnown := t[change.Table]
+		switch event, hold := change.Event, change.Hold; {
+		case !isKnown: // A later release has added it.
+		case change.Deleted:
+			batch.Queue(table.deletion, change.Key)
+		case event != nil:
+			position, _ := ledger.ParsePosition(change.Key) // The node has formatted it.
+			batch.Queue(table.upsert, convertArguments(change.Key, position.Index, change.Container, event.Action,
+				event.Origin, event.Holder, event.Giver, event.Receiver,
+				event.CommitTime, event.EventType, eventTime(event.EventTime), event.EventTime,
+				event.Location, event.Facility, event.Vessel, event.Voyage, event.Load, event.Seals, event.Remark,
+				event.WithOutsideParty, event.OutsideParty, event.DetailsAccess, event.CorrectedBy)...)
+		case hold != nil:
+			batch.Queue(table.upsert,
+				convertArguments(change.Key, change.Container, hold.Issuer, hold.Scope, hold.Reason, hold.DetailsAccess)...)
+		default:
+			t.queueContainer(batch, change.Key, change.Summary)
+		}
+	}
+}
+
+// containerRow is a nerovav1.ContainerSummary, or a nerovav1.Container of a list.
+type containerRow interface {
+	GetHolder() string
+	GetOwner() string
+	GetState() string
+	GetHeldSince() *timestamppb.Timestamp
+	GetLocation() string
+	GetFacility() string
+	GetVessel() string
+	GetVoyage() string
+	GetLoad() string
+	GetWithOutsideParty() bool
+	GetOutsideParty() string
+	GetLastEvent() *nerovav1.LastEvent
+}
+
+func (t sqlTables) queueContainer(batch *pgx.Batch, number string, row containerRow) {
+	event := row.GetLastEvent()
+	batch.Queue(t["containers"].upsert, convertArguments(number, row.GetHolder(), row.GetOwner(), row.GetState(),
+		row.GetHeldSince(), row.GetLocation(), row.GetFacility(), row.GetVessel(), row.GetVoyage(), row.GetLoad(),
+		row.GetWithOutsideParty(), row.GetOutsideParty(),
+		event.GetEventType(), eventTime(event.GetEventTime()), event.GetPosition(), event.GetDetailsAccess())...)
+}
+
+func (t sqlTables) queueRecords(batch *pgx.Batch, records []*nerovav1.Record) {
+	for _, record := range keepLastOfEachKey(records, (*nerovav1.Record).GetKey) {
+		key, rawKey := strings.ReplaceAll(record.Key, "\x00", "\uFFFD"), []byte{}
+		if key != record.Key {
+			rawKey = []byte(record.Key)
+		}
+		if record.GetDeleted() {
+			batch.Queue(t["records"].deletion, key, rawKey)
+			continue
+		}
+		var document []byte
+		if record.ValueEncoding == "" && isValidJSONB(record.Value) {
+			document = record.Value
+		}
+		batch.Queue(t["records"].upsert, convertArguments(
+			key, rawKey, append([]byte{}, record.Value...), document, record.Version, record.Position, record.Time)...)
+	}
+}
