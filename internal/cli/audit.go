@@ -85,7 +85,8 @@ func (f *globalFlags) findAuditSource(ctx context.Context, nodeName string) (aud
 	if err := errors.Join(tlsErr, tokenErr); err != nil {
 		return nil, "", err
 	}
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}, Timeout: auditRequestTimeout}
+	transport := &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: audit.MaxConnectionCount}
+	httpClient := &http.Client{Transport: transport, Timeout: auditRequestTimeout}
 	failures := []error{errors.New("no node of the profile can be audited")}
 	var busySource audit.Source
 	for _, candidate := range profile.Nodes {

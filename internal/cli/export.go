@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -13,10 +12,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -85,33 +86,62 @@ func (f *exportFlags) exportToFile(ctx context.Context, call *clientCall) error 
 	return atomicfile.Write(f.outputFile, 0o600, func(output io.Writer) error { return f.export(ctx, call, output) })
 }
 
+// exportWorkerCount pages are formatted at once, while the node reads the next.
+const exportWorkerCount = 4
+
 func (f *exportFlags) export(ctx context.Context, call *clientCall, output io.Writer) error {
-	buffered := bufio.NewWriterSize(output, 1<<20)
-	table := csv.NewWriter(buffered)
-	var line bytes.Buffer
-	writeEntry := func(entry *nerovav1.Entry) error {
-		if err := apijson.WriteLine(&line, entry); err != nil {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(exportWorkerCount)
+	// lastWrite is closed once the previous page is written, and is nil before the first page.
+	var lastWrite chan struct{}
+	err := f.visitPages(ctx, call, func(entries []*nerovav1.Entry) {
+		previousWrite, write := lastWrite, make(chan struct{})
+		lastWrite = write
+		workers.Go(func() error {
+			text, err := f.formatPage(entries, previousWrite == nil)
+			if err == nil && previousWrite != nil {
+				select {
+				case <-previousWrite:
+				case <-ctx.Done():
+					err = ctx.Err()
+				}
+			}
+			if err == nil {
+				_, err = output.Write(text)
+			}
+			if err == nil {
+				close(write)
+			}
 			return err
-		}
-		_, err := line.WriteTo(buffered)
-		return err
-	}
-	if f.format == "csv" {
-		writeEntry = func(entry *nerovav1.Entry) error { return table.Write(escapeFormulas(formatExportRow(entry))) }
-		if err := table.Write(exportColumns); err != nil {
-			return err
-		}
-	}
-	if err := f.visitEntries(ctx, call, writeEntry); err != nil {
-		return err
-	}
-	table.Flush()
-	return errors.Join(table.Error(), buffered.Flush())
+		})
+	})
+	return cmp.Or(workers.Wait(), err)
 }
 
-// visitEntries visits the selected entries, up to the view's end at the time of the first page. Following
+func (f *exportFlags) formatPage(entries []*nerovav1.Entry, isFirst bool) ([]byte, error) {
+	text := bytes.NewBuffer(make([]byte, 0, len(entries)<<10))
+	table := csv.NewWriter(text)
+	if f.format == "csv" && isFirst {
+		_ = table.Write(exportColumns) // Error reports a failure.
+	}
+	for _, entry := range entries {
+		switch {
+		case entry.Transaction == nil && !f.selection.includeAll:
+		case f.format == "csv":
+			_ = table.Write(escapeFormulas(formatExportRow(entry))) // Error reports a failure.
+		default:
+			if err := apijson.WriteLine(text, entry); err != nil {
+				return nil, err
+			}
+		}
+	}
+	table.Flush()
+	return text.Bytes(), table.Error()
+}
+
+// visitPages visits the view's entries, up to its end at the time of the first page. Following
 // the end instead would never finish on a busy ledger.
-func (f *exportFlags) visitEntries(ctx context.Context, call *clientCall, visit func(*nerovav1.Entry) error) error {
+func (f *exportFlags) visitPages(ctx context.Context, call *clientCall, visit func([]*nerovav1.Entry)) error {
 	view, err := f.selection.getView()
 	if err != nil {
 		return err
@@ -128,36 +158,18 @@ func (f *exportFlags) visitEntries(ctx context.Context, call *clientCall, visit 
 	if err != nil || request.After == lastPosition {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for {
-		// The node reads the next page while this one is written.
-		var nextPage *nerovav1.EntryPage
-		fetchError := make(chan error, 1)
-		if !page.AtEnd {
-			request.After, request.Linearizable = page.Cursor, false
-			go func() {
-				var err error
-				nextPage, err = call.ListEntries(ctx, request)
-				fetchError <- err
-			}()
+	isLast := func(entry *nerovav1.Entry) bool { return entry.Position == lastPosition }
+	for err == nil {
+		if lastIndex := slices.IndexFunc(page.Entries, isLast); lastIndex >= 0 {
+			page.Entries, page.AtEnd = page.Entries[:lastIndex+1], true
 		}
-		for _, entry := range page.Entries {
-			if entry.Transaction != nil || f.selection.includeAll {
-				err = visit(entry)
-			}
-			if err != nil || entry.Position == lastPosition {
-				return err
-			}
+		if visit(page.Entries); page.AtEnd {
+			break
 		}
-		if page.AtEnd {
-			return nil
-		}
-		if err := <-fetchError; err != nil {
-			return err
-		}
-		page = nextPage
+		request.After, request.Linearizable = page.Cursor, false
+		page, err = call.ListEntries(ctx, request)
 	}
+	return err
 }
 
 // findLastPosition returns the last position of view in the company ledger that ends at nodePosition.

@@ -17,6 +17,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -60,24 +61,34 @@ func FormatTime(timestamp *timestamppb.Timestamp) string {
 }
 
 func appendMessage(buffer []byte, message protoreflect.Message) []byte {
-	if timestamp, isTimestamp := message.Interface().(*timestamppb.Timestamp); isTimestamp {
-		return appendString(buffer, FormatTime(timestamp))
+	generated := message.Interface()
+	if timestamp, isTimestamp := generated.(*timestamppb.Timestamp); isTimestamp {
+		return append(timestamp.AsTime().AppendFormat(append(buffer, '"'), timeLayout), '"')
 	}
 	buffer = append(buffer, '{')
-	fields, start := message.Descriptor().Fields(), len(buffer)
-	for index := range fields.Len() {
-		field := fields.Get(index)
-		if !message.Has(field) && isOmittedIfUnset(field) || field.Name() == storedEncodingField {
+	structValue, start := reflect.ValueOf(generated).Elem(), len(buffer)
+	if !structValue.IsValid() {
+		return appendMessage(buffer[:start-1], message.New())
+	}
+	layout := getLayout(message.Descriptor(), structValue.Type())
+	for _, field := range layout.listed {
+		isZero := structValue.Field(field.structIndex).IsZero()
+		if isZero && field.isOmittedIfUnset {
+			continue
+		}
+		if field.oneof != nil {
+			field = &layout.fields[message.WhichOneof(field.oneof).Index()]
+		} else if field.isOmittedIfEmpty && structValue.Field(field.structIndex).Len() == 0 {
 			continue
 		}
 		if len(buffer) > start {
 			buffer = append(buffer, ',')
 		}
-		buffer = append(appendString(buffer, string(field.Name())), ':')
-		switch value := message.Get(field); {
-		case isDocument(field):
-			buffer = appendDocument(buffer, string(field.Name()), value.Bytes(), getStoredEncoding(message))
-		case field.IsList():
+		buffer = append(buffer, field.key...)
+		switch value := message.Get(field.descriptor); {
+		case field.isDocument:
+			buffer = appendDocument(buffer, string(field.descriptor.Name()), value.Bytes(), getStoredEncoding(message))
+		case field.isList:
 			buffer = appendList(buffer, field, value.List())
 		default:
 			buffer = appendValue(buffer, field, value)
@@ -86,21 +97,7 @@ func appendMessage(buffer []byte, message protoreflect.Message) []byte {
 	return append(buffer, '}')
 }
 
-func isOmittedIfUnset(field protoreflect.FieldDescriptor) bool {
-	// Most fields of these messages do not apply to any one use of them.
-	if name := field.ContainingMessage().Name(); name == "CustodyOperation" || name == "Error" {
-		return true
-	}
-	if field.FullName() == "nerova.v1.Result.numbers" { // Only increments have them.
-		return true
-	}
-	if field.IsList() || field.HasPresence() {
-		return field.HasPresence()
-	}
-	return field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind && !isDocument(field)
-}
-
-func appendList(buffer []byte, field protoreflect.FieldDescriptor, list protoreflect.List) []byte {
+func appendList(buffer []byte, field *fieldLayout, list protoreflect.List) []byte {
 	buffer = append(buffer, '[')
 	for index := range list.Len() {
 		if index > 0 {
@@ -111,29 +108,34 @@ func appendList(buffer []byte, field protoreflect.FieldDescriptor, list protoref
 	return append(buffer, ']')
 }
 
-func appendValue(buffer []byte, field protoreflect.FieldDescriptor, value protoreflect.Value) []byte {
-	switch content := value.Interface().(type) {
-	case bool:
-		return strconv.AppendBool(buffer, content)
-	case int32, int64:
+func appendValue(buffer []byte, field *fieldLayout, value protoreflect.Value) []byte {
+	switch field.kind {
+	case protoreflect.BoolKind:
+		return strconv.AppendBool(buffer, value.Bool())
+	case protoreflect.Int32Kind, protoreflect.Int64Kind, protoreflect.Sint32Kind, protoreflect.Sint64Kind:
 		return strconv.AppendInt(buffer, value.Int(), 10)
-	case uint32, uint64:
+	case protoreflect.Uint32Kind, protoreflect.Uint64Kind, protoreflect.Fixed32Kind, protoreflect.Fixed64Kind:
 		return strconv.AppendUint(buffer, value.Uint(), 10)
-	case float64:
-		return strconv.AppendFloat(buffer, content, 'f', -1, 64)
-	case string:
-		return appendString(buffer, content)
-	case []byte:
-		return appendString(buffer, base64.StdEncoding.EncodeToString(content))
-	case protoreflect.EnumNumber:
-		if known := field.Enum().Values().ByNumber(content); known != nil {
+	case protoreflect.DoubleKind:
+		return strconv.AppendFloat(buffer, value.Float(), 'f', -1, 64)
+	case protoreflect.StringKind:
+		return appendString(buffer, value.String())
+	case protoreflect.BytesKind:
+		return appendBase64(buffer, value.Bytes())
+	case protoreflect.EnumKind:
+		if known := field.descriptor.Enum().Values().ByNumber(value.Enum()); known != nil {
 			return appendString(buffer, string(known.Name()))
 		}
-		return strconv.AppendInt(buffer, int64(content), 10)
-	case protoreflect.Message:
-		return appendMessage(buffer, content)
+		return strconv.AppendInt(buffer, int64(value.Enum()), 10)
+	case protoreflect.MessageKind:
+		return appendMessage(buffer, value.Message())
+	default:
+		panic(fmt.Sprintf("apijson: field %s has an unsupported type", field.descriptor.FullName()))
 	}
-	panic(fmt.Sprintf("apijson: field %s has an unsupported type", field.FullName()))
+}
+
+func appendBase64(buffer, data []byte) []byte {
+	return append(base64.StdEncoding.AppendEncode(append(buffer, '"'), data), '"')
 }
 
 func getStoredEncoding(message protoreflect.Message) string {
@@ -191,7 +193,7 @@ func appendDocument(buffer []byte, name string, document []byte, storedEncoding 
 	case encodingJSON:
 		return append(buffer, document...)
 	case encodingBase64:
-		buffer = appendString(buffer, base64.StdEncoding.EncodeToString(document))
+		buffer = appendBase64(buffer, document)
 	default:
 		buffer = appendString(buffer, string(document))
 	}
@@ -212,10 +214,10 @@ func appendString(buffer []byte, text string) []byte {
 // WriteLine appends the JSON form of message to buffer as one line of JSON Lines. White space between
 // a document's tokens is removed; its numbers and strings keep their spelling.
 func WriteLine(buffer *bytes.Buffer, message proto.Message) error {
-	data := Marshal(message)
-	if !bytes.ContainsAny(data, "\r\n") {
+	data := appendMessage(buffer.AvailableBuffer(), message.ProtoReflect())
+	if bytes.IndexByte(data, '\n') < 0 && bytes.IndexByte(data, '\r') < 0 {
 		buffer.Write(data)
-	} else if err := json.Compact(buffer, data); err != nil {
+	} else if err := json.Compact(buffer, bytes.Clone(data)); err != nil {
 		return err
 	}
 	return buffer.WriteByte('\n')

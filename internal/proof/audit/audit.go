@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -84,6 +85,8 @@ type auditor struct {
 	summary         *Summary
 	report          Report
 	private, shared *cursor
+	pageWorkers     sync.WaitGroup
+	signatures      *signatureChecker
 	state           *state.Store
 	executor        *execution.Executor
 	keyring         *consortium.Keyring
@@ -129,6 +132,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		openedAnchors:      map[uint64][]openedAnchor{},
 		displacedAnchors:   map[ledger.Hash]uint64{},
 		anchoredGeneration: 1,
+		signatures:         newSignatureChecker(),
 	}
 	if a.summary, err = decodeSummary(encoded); err != nil {
 		return report, err
@@ -146,8 +150,11 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		a.readErr = cmp.Or(a.readErr, err)
 		return data, a.readErr
 	})
-	a.private = newCursor(options.Source, storage.PrivateChain, a.summary.PrivateSize)
-	a.shared = newCursor(options.Source, storage.SharedChain, a.summary.SharedSize)
+	ctx, cancel := context.WithCancel(ctx)
+	defer a.pageWorkers.Wait()
+	defer cancel()
+	a.private = a.newCursor(ctx, storage.PrivateChain, a.summary.PrivateSize)
+	a.shared = a.newCursor(ctx, storage.SharedChain, a.summary.SharedSize)
 	a.report = Report{Company: a.summary.Company, PrivateSize: a.summary.PrivateSize, SharedSize: a.summary.SharedSize}
 	a.certificates = a.summary.Certificates
 	a.abandoned = execution.AbandonedStates{Rewinds: a.summary.Rewinds, ReadEntry: func(index uint64) ([]byte, error) {
@@ -166,6 +173,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	if err == nil {
 		err = a.checkEnd()
 	}
+	err = cmp.Or(a.signatures.waitForViolation(), err)
 	if stateErr := cmp.Or(a.state.Err(), a.readErr); stateErr != nil {
 		err = stateErr // A failed local read would explain any violation.
 	}
@@ -202,7 +210,7 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 	if err := a.private.readEntry(ctx); err != nil {
 		return err
 	}
-	entry := &a.private.entry
+	entry := a.private.entry
 	for _, rewind := range a.summary.Rewinds {
 		if rewind.Start == a.private.index && (entry.IsRestore || entry.Kind == ledger.KindOpening) {
 			a.markedSize = min(a.markedSize, rewind.SharedSize)
@@ -298,19 +306,19 @@ func (a *auditor) selectSharedReads(entry *ledger.Entry) {
 }
 
 func (a *auditor) checkWeave(ctx context.Context) error {
-	marker := &a.private.entry
+	marker := a.private.entry
 	if marker.SharedStart != a.markedSize {
 		return a.private.fail("it weaves from shared:%d, expected shared:%d", marker.SharedStart, a.markedSize)
 	}
 	keptSize := a.summary.Rewinds.GetKeptSize(a.private.index, marker.SharedSize)
-	for a.shared.tree.GetSize() < keptSize {
+	for a.shared.readCount < keptSize {
 		if err := a.checkSlot(ctx); err != nil {
 			return err
 		}
 	}
 	if keptSize < marker.SharedSize {
 		a.report.AbandonedWeaveCount++
-	} else if a.shared.tree.GetSize() != marker.SharedSize || a.shared.getRoot() != marker.SharedRoot {
+	} else if a.shared.readCount != marker.SharedSize || a.shared.getRoot() != marker.SharedRoot {
 		return a.private.fail("its size %d and root do not match the end of a slot of the shared chain",
 			marker.SharedSize)
 	}
@@ -320,7 +328,7 @@ func (a *auditor) checkWeave(ctx context.Context) error {
 }
 
 func (a *auditor) checkSlot(ctx context.Context) error {
-	if next := a.certificates; len(next) > 0 && next[0].IsRecovery && next[0].Size == a.shared.tree.GetSize()+1 {
+	if next := a.certificates; len(next) > 0 && next[0].IsRecovery && next[0].Size == a.shared.readCount+1 {
 		return a.checkRecovery(ctx)
 	}
 	if err := a.shared.readKind(ctx, ledger.KindSlotHeader); err != nil {
@@ -339,7 +347,7 @@ func (a *auditor) checkSlot(ctx context.Context) error {
 		return a.shared.fail("it has a clock lag, which needs rule version 3")
 	}
 	a.slot, a.sharedTime = header.Slot, header.Time
-	a.executor.BeginSlot(&header)
+	a.executor.BeginSlot(header)
 	for _, batchHeader := range header.Batches {
 		if err := a.checkBatch(ctx, ledger.Batch{BatchHeader: batchHeader}); err != nil {
 			return err
@@ -354,7 +362,7 @@ func (a *auditor) checkSlot(ctx context.Context) error {
 			return a.shared.fail("it is not the configuration that governance approved")
 		}
 	}
-	if _, err := a.executor.EndSlot(a.shared.tree.GetSize()); err != nil {
+	if _, err := a.executor.EndSlot(a.shared.readCount); err != nil {
 		return err
 	}
 	a.keyring = a.executor.GetKeyring()
@@ -391,7 +399,7 @@ func (a *auditor) checkCertificates() (isCertified bool, err error) {
 		if err := certificate.Verify(a.keyring); err != nil {
 			return false, a.shared.fail("slot %d: %v", a.slot, err)
 		}
-		if certificate.Size != a.shared.tree.GetSize() || certificate.Root != a.shared.getRoot() {
+		if certificate.Size != a.shared.readCount || certificate.Root != a.shared.getRoot() {
 			return false, a.shared.fail("the chain up to here differs from the certificate of slot %d", a.slot)
 		}
 		a.report.CertifiedSize, isCertified = certificate.Size, true
@@ -417,7 +425,7 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 			return a.shared.fail("batch %d of %q has a part of its request list in the wrong entry", batch.Number, batch.Origin)
 		}
 		requestList = append(requestList, expected.RequestListPart...)
-		a.executor.ChargeTransaction(&a.shared.entry)
+		a.executor.ChargeTransaction(a.shared.entry)
 		if err := a.checkTransaction(contract.Shared, a.shared, expected); err != nil {
 			return err
 		}
@@ -426,11 +434,7 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 	if err := batch.CheckRuleVersion(a.keyring.Config); err != nil {
 		return a.shared.fail("%v", err)
 	}
-	if config := a.keyring.Config; !batch.Verify(a.keyring) &&
-		!config.Participants.Verify(a.keyring.ID, batch.Origin, batch.ComputeStatement(config), batch.Signature) {
-		return a.shared.fail("batch %d of %q in slot %d does not match its signature", batch.Number, batch.Origin,
-			a.slot)
-	}
+	a.signatures.addBatch(signedBatch{batch, a.keyring, a.slot, a.shared.index})
 	a.report.BatchSignatureCount++
 	if batch.Origin != a.summary.Company {
 		return nil
@@ -462,7 +466,7 @@ func (a *auditor) checkTransaction(scope contract.Scope, at *cursor, expected *l
 		return at.fail("executing its transaction again gives another entry")
 	}
 	if a.report.TransactionCount++; a.OnProgress != nil && a.report.TransactionCount%progressEntryCount == 0 {
-		a.OnProgress(a.private.tree.GetSize()+a.shared.tree.GetSize(), a.private.size+a.shared.size)
+		a.OnProgress(a.private.readCount+a.shared.readCount, a.private.size+a.shared.size)
 	}
 	return a.flushStateIfDue()
 }

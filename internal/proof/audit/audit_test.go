@@ -35,7 +35,7 @@ type recordedSource struct {
 
 func (s *recordedSource) ReadSummary(context.Context) ([]byte, error) { return s.summary, nil }
 
-func (s *recordedSource) ReadPage(_ context.Context, id storage.ChainID, start uint64) ([]byte, error) {
+func (s *recordedSource) ReadPage(_ context.Context, id storage.ChainID, start, _ uint64) ([]byte, error) {
 	if start > 0 {
 		return nil, nil
 	}
@@ -75,7 +75,7 @@ func recordSource(t *testing.T, live audit.Source) *recordedSource {
 	require.NoError(t, err)
 	recorded := &recordedSource{summary: summary}
 	for _, id := range storage.ChainIDs {
-		recorded.pages[id], err = live.ReadPage(t.Context(), id, 0)
+		recorded.pages[id], err = live.ReadPage(t.Context(), id, 0, 1000)
 		require.NoError(t, err)
 	}
 	return recorded

@@ -3,12 +3,14 @@ package audit
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -16,82 +18,121 @@ import (
 type cursor struct {
 	source Source
 	id     storage.ChainID
-	// size is the chain's size in the summary.
-	size uint64
-	page *codec.Reader
-	tree *chain.Tree
-	// recent holds the entries that were read from the present page, and previous those of the page before it.
-	recent, previous [][]byte
+	// size is the chain's size in the summary, and readCount the number of entries read.
+	size, readCount uint64
+	ranges          <-chan chan *page
+	pages           <-chan *page
+	// page starts at pageStart, and follows previousPage.
+	page, previousPage *page
+	pageStart          uint64
+	// tree lacks the entries since the last getRoot.
+	tree      *chain.Tree
+	executor  *execution.Executor
+	keyCursor execution.KeyCursor
+	state     *state.Store
 
 	// The fields below describe the last entry read.
 	index uint64
 	data  []byte
-	entry ledger.Entry
+	entry *ledger.Entry
 	// anchor is what an anchor entry opens to.
 	anchor ledger.Hash
-	leaf   []byte
 }
 
-func newCursor(source Source, id storage.ChainID, size uint64) *cursor {
-	return &cursor{source: source, id: id, size: size, page: codec.NewReader(nil), tree: chain.NewTree(nil)}
+func (a *auditor) newCursor(ctx context.Context, id storage.ChainID, size uint64) *cursor {
+	return &cursor{
+		source: a.Source, id: id, size: size, ranges: fetchPages(ctx, &a.pageWorkers, a.Source, id, size), page: &page{},
+		tree: chain.NewTree(nil), executor: a.executor, state: a.state,
+	}
 }
 
-func (c *cursor) isAtEnd() bool { return c.tree.GetSize() == c.size }
+func (c *cursor) isAtEnd() bool { return c.readCount == c.size }
 
-func (c *cursor) getRoot() ledger.Hash { return c.tree.GetRoot() }
+func (c *cursor) getRoot() ledger.Hash {
+	c.tree.AppendLeafHashes(c.page.leafHashes[c.tree.GetSize()-c.pageStart : c.readCount-c.pageStart])
+	return c.tree.GetRoot()
+}
+
+func newEntryViolation(id storage.ChainID, index uint64, format string, arguments ...any) error {
+	return &Violation{fmt.Sprintf("entry %d of the %s chain: %s", index, id, fmt.Sprintf(format, arguments...))}
+}
 
 // fail returns a Violation at the last entry read.
 func (c *cursor) fail(format string, arguments ...any) error {
-	return &Violation{fmt.Sprintf("entry %d of the %s chain: %s", c.index, c.id, fmt.Sprintf(format, arguments...))}
+	return newEntryViolation(c.id, c.index, format, arguments...)
 }
 
 func (c *cursor) readEntry(ctx context.Context) error {
-	if c.index = c.tree.GetSize(); c.isAtEnd() {
+	if c.index = c.readCount; c.isAtEnd() {
 		return c.fail("it is referred to, but the chain ends before it")
 	}
-	if c.page.Len() == 0 {
-		page, err := c.source.ReadPage(ctx, c.id, c.index)
-		if err != nil {
+	for c.index == c.pageStart+uint64(len(c.page.entries)) {
+		if err := c.receivePage(ctx); err != nil {
 			return err
 		}
-		c.page, c.recent, c.previous = codec.NewReader(page), nil, c.recent
-		c.page.ReadVersion("audit page", formatVersion)
 	}
-	c.data, c.leaf = c.page.ReadBytes(), c.leaf[:0]
-	var err error
-	c.entry, err = ledger.DecodeEntry(c.data)
-	if c.id == storage.PrivateChain {
-		c.leaf = append(c.leaf, c.page.ReadFixed(ledger.LeafSaltBytes)...)
-		if c.entry.Kind == ledger.KindAnchor {
-			var salt ledger.Hash
-			c.page.ReadInto(salt[:])
-			c.anchor = ledger.ComputeAnchor(salt, c.index, c.getRoot())
+	offset := int(c.index - c.pageStart)
+	switch c.data, c.entry = c.page.encoded[offset], &c.page.entries[offset]; c.entry.Kind {
+	case ledger.KindAnchor:
+		c.anchor = ledger.ComputeAnchor(c.page.anchorSalts[offset], c.index, c.getRoot())
+	case ledger.KindPrivate, ledger.KindShared:
+		c.state.Prefetch(c.keyCursor.PredictNextKey())
+	default:
+	}
+	c.readCount++
+	return nil
+}
+
+func (c *cursor) receivePage(ctx context.Context) (err error) {
+	if c.page.err != nil {
+		return c.page.err
+	}
+	if c.readCount%rangeEntryCount == 0 {
+		if c.pages, err = receiveValue(ctx, c.ranges); err != nil {
+			return err
 		}
 	}
-	if err := errors.Join(c.page.Err(), err); err != nil {
-		return c.fail("%v", err)
+	next, err := receiveValue(ctx, c.pages)
+	if err != nil {
+		return err
 	}
-	c.leaf = append(c.leaf, c.data...)
-	c.tree.Append(c.leaf)
-	c.recent = append(c.recent, c.data)
+	c.getRoot()
+	c.page, c.previousPage, c.pageStart = next, c.page, c.readCount
+	scope := contract.Private
+	if c.id == storage.SharedChain {
+		scope = contract.Shared
+	}
+	c.keyCursor = c.executor.NewKeyCursor(scope, next.transactions)
+	for range state.PrefetchDistance {
+		c.state.Prefetch(c.keyCursor.PredictNextKey())
+	}
 	return nil
+}
+
+func receiveValue[Value any](ctx context.Context, channel <-chan Value) (value Value, err error) {
+	select {
+	case value = <-channel:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
 }
 
 // readEarlierEntry returns an entry that the cursor has passed. It asks the source only for one before the last two
 // pages.
 func (c *cursor) readEarlierEntry(ctx context.Context, index uint64) ([]byte, error) {
-	start := c.tree.GetSize()
-	for _, entries := range [][][]byte{c.recent, c.previous} {
-		if start -= uint64(len(entries)); index >= start {
-			return entries[index-start], nil
-		}
+	if index >= c.pageStart {
+		return c.page.encoded[index-c.pageStart], nil
+	}
+	if previous := c.previousPage.encoded; c.pageStart-index <= uint64(len(previous)) {
+		return previous[uint64(len(previous))-(c.pageStart-index)], nil
 	}
 	return c.fetchEntry(ctx, index)
 }
 
 // fetchEntry returns any entry from the source.
 func (c *cursor) fetchEntry(ctx context.Context, index uint64) ([]byte, error) {
-	page, err := c.source.ReadPage(ctx, c.id, index)
+	page, err := c.source.ReadPage(ctx, c.id, index, index+1)
 	reader := codec.NewReader(page)
 	reader.ReadVersion("audit page", formatVersion)
 	data := reader.ReadBytes()

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,15 +14,20 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 // Path is the prefix of the node's audit endpoints: summary, and private and
-// shared with the parameter start.
+// shared with the parameters start and, optionally, end.
 const Path = "/v1/audit/"
 
+// MaxConnectionCount is the number of concurrent requests of one audit.
+const MaxConnectionCount = len(storage.ChainIDs)*(rangeWorkerCount+1) + 1
+
 const (
-	// maxRequestCount bounds the audit requests that a node serves at once.
-	maxRequestCount  = 2
+	// A node serves the summaries and the pages of maxAuditCount audits at once.
+	maxAuditCount    = 2
+	maxPageCount     = maxAuditCount * MaxConnectionCount
 	maxResponseBytes = 128 << 20
 	maxErrorBytes    = 1 << 10
 	writeTimeout     = 2 * time.Minute
@@ -32,25 +39,29 @@ const (
 
 // NewHandler serves source below Path.
 func NewHandler(source Source) http.Handler {
-	slots := make(chan struct{}, maxRequestCount)
+	summarySlots, pageSlots := make(chan struct{}, maxAuditCount), make(chan struct{}, maxPageCount)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		name, slots := request.URL.Path[len(Path):], pageSlots
+		if name == "summary" {
+			slots = summarySlots
+		}
 		select {
 		case slots <- struct{}{}:
 			defer func() { <-slots }()
 		default:
-			http.Error(writer, fmt.Sprintf("the node is serving %d audit requests already", maxRequestCount),
+			http.Error(writer, fmt.Sprintf("the node is serving %d audit requests already", cap(slots)),
 				http.StatusTooManyRequests)
 			return
 		}
 		var body []byte
-		name := request.URL.Path[len(Path):]
 		position := slices.IndexFunc(storage.ChainIDs[:], func(id storage.ChainID) bool { return id.String() == name })
 		start, err := strconv.ParseUint(request.URL.Query().Get("start"), 10, 64)
+		end, endErr := strconv.ParseUint(cmp.Or(request.URL.Query().Get("end"), fmt.Sprint(uint64(chain.MaxSize))), 10, 64)
 		switch {
 		case name == "summary":
 			body, err = source.ReadSummary(request.Context())
-		case position >= 0 && err == nil:
-			body, err = source.ReadPage(request.Context(), storage.ChainIDs[position], start)
+		case position >= 0 && err == nil && endErr == nil:
+			body, err = source.ReadPage(request.Context(), storage.ChainIDs[position], start, max(start, end))
 		default:
 			http.Error(writer, "expected summary, private?start=INDEX or shared?start=INDEX", http.StatusBadRequest)
 			return
@@ -60,6 +71,7 @@ func NewHandler(source Source) http.Handler {
 			return
 		}
 		writer.Header().Set("Content-Type", "application/octet-stream")
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		// Either call fails only on a closed connection, which the client notices.
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 		_, _ = writer.Write(body)
@@ -80,12 +92,12 @@ func (s *HTTPSource) ReadSummary(ctx context.Context) ([]byte, error) {
 }
 
 // ReadPage implements Source.
-func (s *HTTPSource) ReadPage(ctx context.Context, id storage.ChainID, start uint64) ([]byte, error) {
-	return s.getWithRetry(ctx, formatPageResource(id, start))
+func (s *HTTPSource) ReadPage(ctx context.Context, id storage.ChainID, start, end uint64) ([]byte, error) {
+	return s.getWithRetry(ctx, formatPageResource(id, start, end))
 }
 
-func formatPageResource(id storage.ChainID, start uint64) string {
-	return fmt.Sprintf("%s?start=%d", id, start)
+func formatPageResource(id storage.ChainID, start, end uint64) string {
+	return fmt.Sprintf("%s?start=%d&end=%d", id, start, end)
 }
 
 // RetryableError is a response with status 429 or 503.
@@ -123,7 +135,9 @@ func (s *HTTPSource) getResource(ctx context.Context, resource string) ([]byte, 
 		}
 		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	body := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, maxResponseBytes)+bytes.MinRead))
+	_, err = body.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
+	return body.Bytes(), err
 }
 
 // CheckAvailable returns an error unless the node accepts the token and serves. It does not retry.
@@ -131,6 +145,6 @@ func (s *HTTPSource) CheckAvailable(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	// Every shared chain has entry 0, so a page from index 1 is valid even if empty.
-	_, err := s.getResource(ctx, formatPageResource(storage.SharedChain, 1))
+	_, err := s.getResource(ctx, formatPageResource(storage.SharedChain, 1, 2))
 	return err
 }

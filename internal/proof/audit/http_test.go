@@ -32,7 +32,7 @@ func TestHTTPSourceRetriesOnlyRetryableRefusals(t *testing.T) {
 		readPage := func(statusCode int, outage time.Duration) error {
 			transport := refusingTransport{statusCode, time.Now().Add(outage)}
 			source := audit.HTTPSource{Client: &http.Client{Transport: transport}}
-			_, err := source.ReadPage(t.Context(), storage.PrivateChain, 0)
+			_, err := source.ReadPage(t.Context(), storage.PrivateChain, 0, 1)
 			return err
 		}
 		require.NoError(t, readPage(http.StatusServiceUnavailable, 20*time.Second))

@@ -26,15 +26,16 @@ import (
 const (
 	formatVersion = 1
 	// pageBytes ends a page once its entries have this size.
-	pageBytes = 4 << 20
+	pageBytes         = 4 << 20
+	typicalEntryBytes = 256
 )
 
 // Source provides a node's ledger. Nothing that it returns is trusted.
 type Source interface {
 	// ReadSummary returns an encoded Summary.
 	ReadSummary(ctx context.Context) ([]byte, error)
-	// ReadPage returns an encoded page of at least one entry from index start.
-	ReadPage(ctx context.Context, id storage.ChainID, start uint64) ([]byte, error)
+	// ReadPage returns an encoded page of at least one of the entries from index start to before end.
+	ReadPage(ctx context.Context, id storage.ChainID, start, end uint64) ([]byte, error)
 }
 
 // Summary is what a node claims about its ledger between two log entries. Its
@@ -136,14 +137,14 @@ var errPageFull = errors.New("page is full")
 // ReadPage implements Source. A page is the version byte, then for each entry
 // its length-prefixed bytes. A private entry is followed by its leaf salt, and
 // an anchor entry also by the anchor's salt.
-func (run QueryFunc) ReadPage(ctx context.Context, id storage.ChainID, start uint64) ([]byte, error) {
-	page := []byte{formatVersion}
+func (run QueryFunc) ReadPage(ctx context.Context, id storage.ChainID, start, end uint64) ([]byte, error) {
+	page := append(make([]byte, 0, min(end-start, pageBytes/typicalEntryBytes)*typicalEntryBytes), formatVersion)
 	err := run(ctx, func(query *replica.Query) error {
 		source, size, err := query.GetAuditChain(id == storage.SharedChain)
 		if err != nil {
 			return err
 		}
-		return source.Read(ctx, start, size, func(index uint64, data []byte) error {
+		return source.Read(ctx, start, min(end, size), func(index uint64, data []byte) error {
 			if len(page) >= pageBytes {
 				return errPageFull
 			}

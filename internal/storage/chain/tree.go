@@ -213,6 +213,15 @@ func (t *Tree) Append(entry []byte) {
 	t.frontier.appendSubtree(0, t.hasher.hashLeaf(t.frontier.size, entry))
 }
 
+// HashLeaves returns the leaf hashes of entries. salt gets each entry's offset as its index.
+func HashLeaves(entries [][]byte, salt SaltFunc) []Hash {
+	hasher := treeHasher{salt: salt, hashes: make([]Hash, 0, len(entries))}
+	return hasher.hashLeaves(0, uint64(len(entries)), func(offset uint64) []byte { return entries[offset] })
+}
+
+// AppendLeafHashes adds the leaves with hashes, which it overwrites.
+func (t *Tree) AppendLeafHashes(hashes []Hash) { t.frontier.appendLeaves(hashes, &t.hasher, 0, nil) }
+
 // GetSize returns the number of leaves.
 func (t *Tree) GetSize() uint64 { return t.frontier.size }
 
