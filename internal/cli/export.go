@@ -23,6 +23,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 var exportColumns = []string{
@@ -86,8 +87,11 @@ func (f *exportFlags) exportToFile(ctx context.Context, call *clientCall) error 
 	return atomicfile.Write(f.outputFile, 0o600, func(output io.Writer) error { return f.export(ctx, call, output) })
 }
 
-// exportWorkerCount pages are formatted at once, while the node reads the next.
-const exportWorkerCount = 4
+// exportWorkerCount pages of exportPageSize entries are formatted at once.
+const (
+	exportWorkerCount = 4
+	exportPageSize    = 256
+)
 
 func (f *exportFlags) export(ctx context.Context, call *clientCall, output io.Writer) error {
 	workers, ctx := errgroup.WithContext(ctx)
@@ -158,18 +162,35 @@ func (f *exportFlags) visitPages(ctx context.Context, call *clientCall, visit fu
 	if err != nil || request.After == lastPosition {
 		return err
 	}
-	isLast := func(entry *nerovav1.Entry) bool { return entry.Position == lastPosition }
-	for err == nil {
-		if lastIndex := slices.IndexFunc(page.Entries, isLast); lastIndex >= 0 {
-			page.Entries, page.AtEnd = page.Entries[:lastIndex+1], true
+	last, err := ledger.ParsePosition(lastPosition)
+	isLast := func(entry *nerovav1.Entry) bool {
+		position, _ := ledger.ParsePosition(entry.Position) // The node has formatted it.
+		return position.IsShared() == last.IsShared() && position.Index >= last.Index
+	}
+	if lastIndex := slices.IndexFunc(page.Entries, isLast); lastIndex >= 0 {
+		page.Entries, page.AtEnd = page.Entries[:lastIndex+1], true
+	}
+	if visit(page.Entries); err != nil || page.AtEnd {
+		return err
+	}
+	// Unlike a list, a watch lets the node read a page while the previous one is transferred and decoded.
+	var entries []*nerovav1.Entry
+	for entry, err := range call.Watch(ctx, &nerovav1.WatchRequest{
+		View: view, After: page.Cursor, IncludeRaw: f.includeRaw,
+	}) {
+		if err != nil {
+			return err
 		}
-		if visit(page.Entries); page.AtEnd {
+		if entries = append(entries, entry); isLast(entry) {
 			break
 		}
-		request.After, request.Linearizable = page.Cursor, false
-		page, err = call.ListEntries(ctx, request)
+		if len(entries) == exportPageSize {
+			visit(entries)
+			entries = nil
+		}
 	}
-	return err
+	visit(entries)
+	return nil
 }
 
 // findLastPosition returns the last position of view in the company ledger that ends at nodePosition.

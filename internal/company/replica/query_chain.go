@@ -106,8 +106,7 @@ func (q *Query) ReadEntries(scope contract.Scope, start uint64, maxCount int) ([
 	if err != nil || start >= end {
 		return nil, err
 	}
-	var entries []ledger.Entry
-	byteCount := 0
+	entries, byteCount := make([]ledger.Entry, 0, min(end-start, 512)), 0
 	err = source.Read(q.ctx, start, end, func(index uint64, data []byte) error {
 		entry, err := ledger.DecodeEntry(bytes.Clone(data))
 		if err != nil {

@@ -31,11 +31,14 @@ type chainReader struct {
 	buffered  []ledger.Entry
 }
 
+// maxChunkSize limits the entries that are read in vain when a page reaches its byte limit.
+const maxChunkSize = 512
+
 // peek returns the entry at nextIndex, or nil from endIndex on.
 func (r *chainReader) peek() (*ledger.Entry, error) {
 	if len(r.buffered) == 0 {
 		var err error
-		maxCount := min(r.chunkSize, int(max(r.endIndex, r.nextIndex)-r.nextIndex))
+		maxCount := min(r.chunkSize, maxChunkSize, int(max(r.endIndex, r.nextIndex)-r.nextIndex))
 		if r.buffered, err = r.query.ReadEntries(r.scope, r.nextIndex, maxCount); len(r.buffered) == 0 {
 			return nil, err
 		}

@@ -191,3 +191,29 @@ func FuzzAudit(f *testing.F) {
 		require.Error(t, err)
 	})
 }
+
+// shortPageSource ends each page after 1,000 entries, and changes a value in the page that starts at changedStart.
+type shortPageSource struct {
+	audit.Source
+	changedStart uint64
+}
+
+func (s shortPageSource) ReadPage(ctx context.Context, id storage.ChainID, start, end uint64) ([]byte, error) {
+	page, err := s.Source.ReadPage(ctx, id, start, min(end, start+1000))
+	if start == s.changedStart {
+		page = bytes.Replace(page, []byte("laden"), []byte("empty"), 1)
+	}
+	return page, err
+}
+
+func TestAuditChecksEachPageOfSeveralRanges(t *testing.T) {
+	writer, live := startNode(t)
+	for range 5 {
+		clustertest.Commit(t, writer, slices.Repeat([]*nerovav1.Transaction{client.Put("a", []byte(`"laden"`))}, 10_000)...)
+	}
+	report, err := audit.Run(t.Context(), newOptions(t, shortPageSource{live, 1}, records.Contract{}, custody.Contract{}))
+	require.NoError(t, err)
+	require.EqualValues(t, 50_000, report.TransactionCount)
+	requireViolation(t, newOptions(t, shortPageSource{live, 8192 + 1000}, records.Contract{}, custody.Contract{}),
+		"do not match its stored root")
+}

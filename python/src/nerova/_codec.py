@@ -5,30 +5,60 @@ import dataclasses
 import functools
 import types
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import datetime
 from typing import Any, TypeVar
 
-from nerova.document import Document
+from nerova.document import Document, format_json
+from nerova.messages import Transaction
 
 Message = TypeVar("Message")
 
 _ENCODING_SUFFIX = "_encoding"
 
 
+_Converter = Callable[[Any], object]
+_SCALAR_TYPES = frozenset((str, int, bool, float))
+
+
+class EncodedTransactions(typing.NamedTuple):
+    """The JSON texts of a request's transactions, and a function that returns those for a PendingError."""
+
+    texts: Sequence[bytes]
+    list_messages: Callable[[], Sequence[Transaction]]
+
+
+class _Field(typing.NamedTuple):
+    name: str
+    default: object
+    is_document: bool
+    # It is None if the JSON value is the field's value.
+    decode: _Converter | None
+
+
 @functools.cache
-def _get_field_types(message_type: type) -> dict[str, Any]:
-    """Return the type of each field, without "| None"."""
-    return {
-        name: typing.get_args(hint)[0] if typing.get_origin(hint) in (typing.Union, types.UnionType) else hint
-        for name, hint in typing.get_type_hints(message_type).items()
-    }
+def _get_fields(message_type: type) -> dict[str, _Field]:
+    hints = typing.get_type_hints(message_type)
+    fields = {}
+    for field in dataclasses.fields(message_type):
+        hint = hints[field.name]
+        if typing.get_origin(hint) in (typing.Union, types.UnionType):
+            hint = typing.get_args(hint)[0]
+        fields[field.name] = _Field(field.name, field.default, hint is Document, _create_decoder(hint))
+    return fields
+
+
+def format_message(message: object) -> bytes:
+    """Return the JSON text of message."""
+    return format_json(encode_value(message)).encode()
 
 
 def encode_value(value: object) -> Document:
     """Return the JSON value of a message or of one of its fields."""
+    if type(value) in _SCALAR_TYPES:
+        return value
     if dataclasses.is_dataclass(value):
-        return _encode_fields(value, dataclasses.fields(value))
+        return _encode_fields(value)
     if isinstance(value, list | tuple):
         return [encode_value(element) for element in value]
     if isinstance(value, bytes):
@@ -40,41 +70,48 @@ def encode_value(value: object) -> Document:
     return value
 
 
-def _encode_fields(message: object, fields: tuple[dataclasses.Field[Any], ...]) -> dict[str, Document]:
+def _encode_fields(message: object) -> dict[str, Document]:
     message_type: type = type(message)
-    field_types = _get_field_types(message_type)
     encoded: dict[str, Document] = {}
     encodings = {}
-    for field in fields:
-        value = getattr(message, field.name)
-        if field_types[field.name] is not Document:
-            if value not in (field.default, []):
-                encoded[field.name] = encode_value(value)
+    for name, default, is_document, _ in _get_fields(message_type).values():
+        value = getattr(message, name)
+        if value is default:
+            continue
+        if not is_document:
+            if value not in (default, []):
+                encoded[name] = encode_value(value)
         elif isinstance(value, bytes):
-            encoded[field.name] = encode_value(value)
-            encodings[field.name + _ENCODING_SUFFIX] = "base64"
-        elif value is not field.default:
-            encoded[field.name] = value
+            encoded[name] = encode_value(value)
+            encodings[name + _ENCODING_SUFFIX] = "base64"
+        else:
+            encoded[name] = value
     return encoded | encodings
 
 
 def decode_message(message_type: Callable[..., Message], fields: dict[str, Any]) -> Message:
     """Return the message with fields. It ignores those that a later version of the node added."""
     arguments = {}
-    for name, field_type in _get_field_types(message_type).items():
-        if name in fields:
-            is_binary = fields.get(name + _ENCODING_SUFFIX) == "base64"
-            arguments[name] = _decode_value(bytes if is_binary else field_type, fields[name])
+    known_fields = _get_fields(message_type)
+    for name, value in fields.items():
+        if field := known_fields.get(name):
+            is_binary = field.is_document and fields.get(name + _ENCODING_SUFFIX) == "base64"
+            decode = _decode_base64 if is_binary else field.decode
+            arguments[name] = decode(value) if decode else value
     return message_type(**arguments)
 
 
-def _decode_value(value_type: type, value: Document) -> object:
+def _create_decoder(value_type: type) -> _Converter | None:
     if typing.get_origin(value_type) is list:
-        return [_decode_value(typing.get_args(value_type)[0], element) for element in value]
+        decode_element = _create_decoder(typing.get_args(value_type)[0])
+        return None if decode_element is None else lambda elements: list(map(decode_element, elements))
     if dataclasses.is_dataclass(value_type):
-        return decode_message(value_type, value)
+        return functools.partial(decode_message, value_type)
     if value_type is datetime:
-        return datetime.fromisoformat(value)
-    if value_type is bytes:
-        return base64.b64decode(value)
-    return value
+        return datetime.fromisoformat
+    return _decode_base64 if value_type is bytes else None
+
+
+def _decode_base64(text: str) -> bytes:
+    """Accept what a node accepts: either alphabet, with or without padding."""
+    return base64.b64decode(text + "==", altchars=b"-_")

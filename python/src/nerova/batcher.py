@@ -1,16 +1,15 @@
 """Automatic batching of single transactions."""
 
 import collections
-import copy
 import dataclasses
 import os
 import threading
 from concurrent.futures import Future
 from typing import Self
 
-from nerova._codec import encode_value
+from nerova._codec import EncodedTransactions, decode_message, encode_value
 from nerova.client import Client
-from nerova.document import format_json
+from nerova.document import Document, format_json, parse_formatted_json
 from nerova.errors import StatusCode, StatusError
 from nerova.messages import CustodyOperation, GovernanceOperation, Result, Transaction
 
@@ -24,10 +23,9 @@ _MAX_VALUE_DEPTH = 9900
 _TRANSACTION_ERROR_CODES = {StatusCode.INVALID_ARGUMENT, StatusCode.PERMISSION_DENIED, StatusCode.UNIMPLEMENTED}
 
 
-@dataclasses.dataclass(frozen=True)
+@dataclasses.dataclass(slots=True)
 class _QueuedTransaction:
-    transaction: Transaction
-    byte_count: int
+    text: bytes
     readers: frozenset[str]
     may_be_too_deep: bool
     future: Future[Result] = dataclasses.field(default_factory=Future)
@@ -54,13 +52,15 @@ class Batcher:
 
     def enqueue(self, transaction: Transaction) -> Future[Result]:
         """Queue a copy of transaction, blocking while its queue is full. The future raises as Client.submit does."""
-        encoded = format_json(encode_value(transaction)).encode()
-        may_be_too_deep = encoded.count(b"[") + encoded.count(b"{") > _MAX_VALUE_DEPTH
-        queued = _QueuedTransaction(
-            copy.deepcopy(transaction), len(encoded), _get_readers(transaction), may_be_too_deep
-        )
-        private_queue, shared_queue = self._get_queues()
-        queue = shared_queue if _is_shared(transaction) else private_queue
+        fields = encode_value(transaction)
+        text = format_json(fields).encode()
+        may_be_too_deep = len(text) > _MAX_VALUE_DEPTH and text.count(b"[") + text.count(b"{") > _MAX_VALUE_DEPTH
+        queue, shared_queue = self._get_queues()
+        readers: frozenset[str] = frozenset()
+        if _is_shared(transaction, fields):
+            queue = shared_queue
+            readers = frozenset(str(reader) for operation in fields.values() for reader in operation.get("readers", ()))
+        queued = _QueuedTransaction(text, readers, may_be_too_deep)
         queue.append(queued)
         return queued.future
 
@@ -71,27 +71,23 @@ class Batcher:
             queue.close()
 
     def _get_queues(self) -> tuple["_SubmitQueue", "_SubmitQueue"]:
-        if os.getpid() not in self._queues:
+        process_id = os.getpid()
+        if process_id not in self._queues:
             created = (_SubmitQueue(self._client), _SubmitQueue(self._client))
-            if self._queues.setdefault(os.getpid(), created) is not created or self._is_closed:
+            if self._queues.setdefault(process_id, created) is not created or self._is_closed:
                 for queue in created:
                     queue.close()
-        return self._queues[os.getpid()]
+        return self._queues[process_id]
 
 
-def _is_shared(transaction: Transaction) -> bool:
+def _is_shared(transaction: Transaction, fields: dict[str, Document]) -> bool:
     if transaction.call is not None:
         return transaction.call.shared
-    return any(isinstance(field, CustodyOperation | GovernanceOperation) for field in _list_fields(transaction))
+    return isinstance(getattr(transaction, next(iter(fields), "call")), CustodyOperation | GovernanceOperation)
 
 
-def _list_fields(transaction: Transaction) -> list[object]:
-    return [getattr(transaction, field.name) for field in dataclasses.fields(transaction)]
-
-
-def _get_readers(transaction: Transaction) -> frozenset[str]:
-    operations = (field for field in _list_fields(transaction) if isinstance(field, CustodyOperation))
-    return frozenset(str(reader) for operation in operations for reader in operation.readers or ())
+def _decode_transactions(texts: list[bytes]) -> list[Transaction]:
+    return [decode_message(Transaction, parse_formatted_json(text)) for text in texts]
 
 
 class _SubmitQueue:
@@ -116,7 +112,7 @@ class _SubmitQueue:
             if self._is_closed:
                 raise StatusError(StatusCode.FAILED_PRECONDITION, "the batcher is closed")
             self._queue.append(queued)
-            self._byte_count += queued.byte_count
+            self._byte_count += len(queued.text)
             self._condition.notify_all()
 
     def close(self) -> None:
@@ -135,7 +131,7 @@ class _SubmitQueue:
                 if batch and not self._can_share_batch(batch[0], self._queue[0]):
                     break
                 batch.append(self._queue.popleft())
-                byte_count += batch[-1].byte_count
+                byte_count += len(batch[-1].text)
             self._byte_count -= byte_count
             self._condition.notify_all()
         return batch
@@ -155,10 +151,10 @@ class _SubmitQueue:
                 self._submit_batch(uncancelled)
 
     def _submit_batch(self, batch: list[_QueuedTransaction]) -> None:
+        texts = [queued.text for queued in batch]
         try:
-            response = self._client._submit_new_request(
-                [queued.transaction for queued in batch], is_batch=len(batch) > 1
-            )
+            encoded = EncodedTransactions(texts, lambda: _decode_transactions(texts))
+            response = self._client._submit_new_request(encoded, is_batch=len(batch) > 1)
         except Exception as error:
             if len(batch) > 1 and isinstance(error, StatusError) and error.code in _TRANSACTION_ERROR_CODES:
                 # The request wrote nothing, so its halves can run under new ids until the cause fails alone.

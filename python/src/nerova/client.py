@@ -9,7 +9,7 @@ from typing import Literal, Protocol, Self, TypedDict, TypeGuard, TypeVar, Unpac
 from urllib.parse import quote
 
 from nerova import messages
-from nerova._codec import Message, decode_message, encode_value
+from nerova._codec import EncodedTransactions, Message, decode_message, encode_value, format_message
 from nerova._transport import Attempt, Transport, UnknownOutcomeError, format_target, is_connection_failure
 from nerova.document import format_json, parse_json
 from nerova.errors import NerovaError, PendingError, StatusCode, StatusError
@@ -118,34 +118,35 @@ class Client:
         StatusError that this call wrote nothing. To survive a crash of the caller, store a request_id from
         create_request_id first.
         """
+        encoded = EncodedTransactions(list(map(format_message, transactions)), lambda: transactions)
         if request_id:
-            return self._submit_request(transactions, request_id, is_batch=False)
-        return self._submit_new_request(transactions, is_batch=False)
+            return self._submit_request(encoded, request_id, is_batch=False)
+        return self._submit_new_request(encoded, is_batch=False)
 
     def _submit_new_request(
-        self, transactions: Sequence[messages.Transaction], *, is_batch: bool
+        self, encoded: EncodedTransactions, *, is_batch: bool
     ) -> messages.SubmitResponse:
         """Submit under a new id, which is dated later if the company refuses the date of the local clock."""
         try:
-            return self._submit_request(transactions, create_request_id(self._min_id_time_ms), is_batch=is_batch)
+            return self._submit_request(encoded, create_request_id(self._min_id_time_ms), is_batch=is_batch)
         except StatusError as error:
             if not error.min_request_id_time_ms:
                 raise
             self._min_id_time_ms = error.min_request_id_time_ms
-        return self._submit_request(transactions, create_request_id(self._min_id_time_ms), is_batch=is_batch)
+        return self._submit_request(encoded, create_request_id(self._min_id_time_ms), is_batch=is_batch)
 
     def _submit_request(
-        self, transactions: Sequence[messages.Transaction], request_id: str, *, is_batch: bool, is_final: bool = False
+        self, encoded: EncodedTransactions, request_id: str, *, is_batch: bool, is_final: bool = False
     ) -> messages.SubmitResponse:
-        """Submit transactions. is_batch means that they have several callers and one scope, and can be divided."""
-        request = messages.SubmitRequest(request_id=request_id, transactions=list(transactions), final_refusal=is_final)
-        fields = encode_value(request)
+        """Submit encoded. is_batch means that its transactions have several callers and one scope, and can be divided."""
+        fields = encode_value(messages.SubmitRequest(request_id=request_id, final_refusal=is_final))
         is_admitted = False
 
         def run_attempt(attempt: Attempt) -> messages.SubmitResponse:
             nonlocal is_admitted
             timeout_ms = min(math.ceil(1000 * attempt.timeout_seconds * _NODE_WAIT_FRACTION), _MAX_NODE_WAIT_MS)
-            body = format_json({**fields, "timeout_ms": timeout_ms}).encode()
+            header = format_json({**fields, "timeout_ms": timeout_ms}).encode()
+            body = b'%s,"transactions":[%s]}' % (header[:-1], b",".join(encoded.texts))
             data = self._transport.send_request(attempt, "/v1/submit", body).data
             response = decode_message(messages.SubmitResponse, parse_json(data))
             _check_subject("request_id", response.request_id, request_id)
@@ -164,11 +165,11 @@ class Client:
             if _is_state_refusal(refusal, includes_denial=not is_admitted):
                 if is_final:
                     raise refusal from None
-                return self._submit_request(transactions, request_id, is_batch=is_batch, is_final=True)
-            raise PendingError(request_id, str(error), transactions) from error
+                return self._submit_request(encoded, request_id, is_batch=is_batch, is_final=True)
+            raise PendingError(request_id, str(error), encoded.list_messages()) from error
         except StatusError as error:
             if is_final and not _is_state_refusal(error, includes_denial=not is_admitted):
-                raise PendingError(request_id, str(error), transactions) from error
+                raise PendingError(request_id, str(error), encoded.list_messages()) from error
             raise
 
     def import_file(self, request: messages.ImportRequest) -> messages.ImportResponse:

@@ -5,6 +5,7 @@ import json
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from decimal import Decimal, InvalidOperation
+from json.encoder import encode_basestring
 from typing import Any, TypeAlias
 
 JsonValue: TypeAlias = "bool | int | float | Decimal | str | Sequence[JsonValue] | Mapping[str, JsonValue] | None"
@@ -79,12 +80,24 @@ def format_json(value: JsonValue) -> str:
 
     Keys are sorted, so that equal values give equal bytes when a request is repeated under its id.
     """
-    if isinstance(value, Decimal) and value.is_finite():
+    if isinstance(value, str):
+        return encode_basestring(value)
+    if type(value) is int or (isinstance(value, Decimal) and value.is_finite()):
         return str(value)
-    if isinstance(value, Mapping):
-        if not all(isinstance(key, str) for key in value):
-            raise TypeError("a JSON object has a key that is not a str")
-        return "{" + ",".join(f"{format_json(key)}:{format_json(value[key])}" for key in sorted(value)) + "}"
+    if type(value) is dict or isinstance(value, Mapping):
+        for key in value:
+            if not isinstance(key, str):
+                raise TypeError("a JSON object has a key that is not a str")
+        return "{" + ",".join([f"{encode_basestring(key)}:{format_json(value[key])}" for key in sorted(value)]) + "}"
     if isinstance(value, list | tuple):
         return "[" + ",".join(map(format_json, value)) + "]"
     return _SCALAR_ENCODER.encode(value)
+
+
+def parse_formatted_json(text: bytes) -> Document:
+    """Return a value for which format_json returns text again."""
+    return json.loads(
+        text,
+        parse_float=lambda number: float(number) if repr(float(number)) == number else Decimal(number),
+        parse_int=lambda number: Decimal(number) if number == "-0" else _parse_integer(number),
+    )
