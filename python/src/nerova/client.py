@@ -123,9 +123,7 @@ class Client:
             return self._submit_request(encoded, request_id, is_batch=False)
         return self._submit_new_request(encoded, is_batch=False)
 
-    def _submit_new_request(
-        self, encoded: EncodedTransactions, *, is_batch: bool
-    ) -> messages.SubmitResponse:
+    def _submit_new_request(self, encoded: EncodedTransactions, *, is_batch: bool) -> messages.SubmitResponse:
         """Submit under a new id, which is dated later if the company refuses the date of the local clock."""
         try:
             return self._submit_request(encoded, create_request_id(self._min_id_time_ms), is_batch=is_batch)
@@ -138,7 +136,7 @@ class Client:
     def _submit_request(
         self, encoded: EncodedTransactions, request_id: str, *, is_batch: bool, is_final: bool = False
     ) -> messages.SubmitResponse:
-        """Submit encoded. is_batch means that its transactions have several callers and one scope, and can be divided."""
+        """Submit transactions. is_batch means that they have several callers and one scope, and can be divided."""
         fields = encode_value(messages.SubmitRequest(request_id=request_id, final_refusal=is_final))
         is_admitted = False
 
