@@ -39,6 +39,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [One rule for choosing the leader, and timeouts that grow](leader-choice.md)
 - [Detecting a failed or unfit leader](failover.md)
 - [Voting with a disk that may be old](stale-disks.md)
+- [Power losses with one sync a commit](power-loss.md)
 - [Slow links and disks inside a company](slow-links.md)
 - [A thousand watches](watches.md)
 - [Detecting stalled writes](stall-detection.md)
