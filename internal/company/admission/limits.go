@@ -1,5 +1,5 @@
 // Package admission decides which calls and writes a node takes. Every refusal is the OverloadError of one Limit in
-// this file. It performs no I/O and never waits.
+// this file. A Policy holds the usage of all calls, memory and processors. The package performs no I/O.
 //
 // Work that can wait for other companies has a lower limit on the same counter, or a counter of its own, so it never
 // takes what private writes need.
@@ -8,6 +8,7 @@ package admission
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,8 @@ var (
 	SharedDelay    = Limit{1000, "ms that shared writes have waited"}
 	// QuotaDebt is short because a company's batches are ordered in sequence, so its governance waits behind the debt.
 	QuotaDebt = Limit{3000, "ms for which the company has used its quota"}
+	// The leader holds the requests that several nodes have admitted beyond QuotaDebt, and drops them past HeldQuotaDebt.
+	HeldQuotaDebt = Limit{5000, "ms of quota debt beyond its limit"}
 )
 
 // The parts of the memory budget. HTTPBodyMemory is within ReceiveMemory, and SharedPageMemory within PageMemory.
@@ -74,6 +77,28 @@ var (
 	ImportMemory        = Limit{192 << 20, "bytes for imports"}
 	WaitingImportMemory = Limit{24 << 20, "bytes for waiting imports"}
 )
+
+// The shares of the processors.
+var (
+	SmallWriteShare  = ProcessorShare{0.5, 0}
+	PointReadShare   = ProcessorShare{0.75, 2 * time.Millisecond}
+	PageReadShare    = ProcessorShare{0.75, 100 * time.Millisecond}
+	PreparationShare = ProcessorShare{0.25, 5 * time.Millisecond}
+	WatchSendShare   = ProcessorShare{0.125, 0}
+)
+
+// ProcessorShare bounds the processors that one kind of work occupies.
+type ProcessorShare struct {
+	Fraction float64
+	// Lease, unless 0, is the longest time that one job counts. A longer one probably waits, as for the archive, and must
+	// not block the others.
+	Lease time.Duration
+}
+
+// GetProcessorCount returns the share as a number of processors.
+func (s ProcessorShare) GetProcessorCount() float64 {
+	return s.Fraction * float64(runtime.GOMAXPROCS(0))
+}
 
 // Limit bounds the use of a resource.
 type Limit struct {

@@ -13,14 +13,20 @@ const (
 	CancelledWriteWeight = 4
 )
 
-// Policy counts what the clients of one node hold. The zero value is ready, and it is safe for concurrent use.
+// Policy counts what the clients of one node hold. It is safe for concurrent use.
 type Policy struct {
+	Memory     MemoryBudget
+	Processors Processors
+
 	Calls, AbandonedWrites, Watches Counter
 
 	reads, scans, headerBytes, idleCalls, reservedCalls Counter
 	// credentialIdleCalls holds a *Counter for the name of each credential that has made a call.
 	credentialIdleCalls sync.Map
 }
+
+// NewPolicy returns a Policy without usage.
+func NewPolicy() *Policy { return &Policy{Memory: newMemoryBudget(), Processors: newProcessors()} }
 
 // Ticket is the admission of one authenticated call. The caller sets the exported fields.
 type Ticket struct {

@@ -3,14 +3,12 @@ package intake
 import (
 	"slices"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
-const (
-	// debtPollInterval is how often held requests are considered again.
-	debtPollInterval = 50 * time.Millisecond
-	// Requests that would be held for over maxHoldTime are dropped. A node sends them again while their clients wait.
-	maxHoldTime = 5 * time.Second
-)
+// debtPollInterval is how often held requests are considered again.
+const debtPollInterval = 50 * time.Millisecond
 
 // debtGate keeps ordinary shared requests out of the log while their batch would wait long for a quota. A company's
 // batches are ordered in sequence, so its governance would wait behind that batch. Each node refuses such requests
@@ -33,8 +31,8 @@ func (c *Core) SetExcessDebt(now time.Time, excess time.Duration) {
 	if excess > 0 {
 		c.gate.heldUntil = now.Add(debtPollInterval)
 	}
-	if excess > maxHoldTime {
-		c.shared = queue{}
+	if excess > admission.HeldQuotaDebt.GetDuration() {
+		c.shared = queue{} // A node sends them again while their clients wait.
 	}
 }
 

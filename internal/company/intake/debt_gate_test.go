@@ -12,9 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+var maxHoldTime = admission.HeldQuotaDebt.GetDuration()
 
 func TestControlRequestPassesOrdinaryOnesThatWouldWaitForTheQuota(t *testing.T) {
 	for _, excess := range []time.Duration{maxHoldTime, maxHoldTime + 1} {

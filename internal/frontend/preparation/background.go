@@ -180,7 +180,7 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 			return err
 		}
 	}
-	held := p.concurrency.acquireSlot()
+	held := p.acquireSlot()
 	defer held.Unlock()
 	ctx, cancel := context.WithTimeout(p.Lifetime, r.getReadTimeout())
 	defer cancel()

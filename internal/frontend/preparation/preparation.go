@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
@@ -28,6 +29,7 @@ type Preparer struct {
 	Lifetime context.Context
 	Service  *service.Service
 	Opener   *groupkey.Opener
+	Queue    admission.ProcessorQueue
 	// HasVersion1History means that the ledger began under rule version 1.
 	HasVersion1History bool
 	// HasHistoryBeforeVersion3 means that the ledger began under rule version 1 or 2.
@@ -37,7 +39,6 @@ type Preparer struct {
 	deferred      deferredRequests
 	confirmations epochConfirmations
 	adoption      adoption
-	concurrency   concurrencyLimit
 	recentReports recentReports
 
 	disclosureBacklog atomic.Pointer[DisclosureBacklog]

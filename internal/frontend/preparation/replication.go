@@ -183,7 +183,7 @@ func (p *Preparer) waitForLeadership(r *backgroundRequest) error {
 	if err := p.ConfirmState(p.Lifetime, r.arrivalTime); err != nil {
 		return err
 	}
-	waiter, held := adoptionWaiter{r, make(chan error, 1)}, p.concurrency.acquireSlot()
+	waiter, held := adoptionWaiter{r, make(chan error, 1)}, p.acquireSlot()
 	if !p.wakeIfDecided(waiter) {
 		p.adoption.addWaiters(waiter)
 	}

@@ -43,7 +43,7 @@ func (c *call) admitCall(grant *token.Grant) error {
 	if c.connection.addCalls(1) == 1 {
 		connectionRefusal = c.connection.table.checkBusyCount(admission.AdminConnectionDivisor)
 	}
-	err := c.budget.policy.AdmitCall(&c.ticket, connectionRefusal)
+	err := c.policy.AdmitCall(&c.ticket, connectionRefusal)
 	if err != nil {
 		c.connection.addCalls(-1)
 	}
@@ -72,12 +72,12 @@ func (c *call) checkSharedWait() error {
 	if c.connection == nil || c.ticket.IsReserved() { // A page that another node has forwarded takes no slot.
 		return nil
 	}
-	return admission.SharedWaitCalls.CheckUsage(c.budget.policy.Calls.GetUsage())
+	return admission.SharedWaitCalls.CheckUsage(c.policy.Calls.GetUsage())
 }
 
 // checkSharedWriteSlot returns an overload error if the node has no room for an ordinary shared write or an import.
 func (c *call) checkSharedWriteSlot() error {
-	policy, socket := &c.budget.policy, c.connection
+	policy, socket := c.policy, c.connection
 	err := admission.SharedWriteCalls.CheckUsage(policy.Calls.GetUsage())
 	if abandoned := policy.AbandonedWrites.GetUsage(); abandoned > 0 {
 		// A cancelled write of HTTP/1 keeps its connection slot, although the client has closed the connection.
@@ -150,7 +150,7 @@ type refusedRequest struct {
 func (s *Server) admitRequest(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		socket := request.Context().Value(connectionKey{}).(*connection)
-		started := &call{budget: s.budget, connection: socket, isJSON: true}
+		started := &call{policy: s.policy, connection: socket, isJSON: true}
 		started.credential = s.newCredential(request.Header.Get("Authorization"), request.TLS, socket)
 		headerBytes := countHeaderBytes(request.Header) + len(request.Method) + len(request.Host) + len(request.RequestURI)
 		if request.ProtoMajor == 1 && request.ContentLength != 0 && headerBytes > exemptAnonymousHeaderBytes {
@@ -196,12 +196,12 @@ func (s *Server) serveAnonymous(
 	socket := request.Context().Value(connectionKey{}).(*connection)
 	defer socket.anonymousCount.Add(-1)
 	if socket.anonymousCount.Add(1) > 1 || headerBytes > exemptAnonymousHeaderBytes {
-		reserved, err := s.budget.anonymous.tryReserve(anonymousRequestBytes + headerBytes)
+		reserved, err := s.policy.Memory.Anonymous.TryReserve(anonymousRequestBytes + headerBytes)
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
-		defer reserved.release()
-		reserved.beginSending(socket)
+		defer reserved.Release()
+		reserved.BeginSending(socket)
 	}
 	handler.ServeHTTP(writer, request)
 	if request.ProtoMajor == 2 {

@@ -27,7 +27,7 @@ const largeHeaderBytes = 60_000
 func TestLargeHeadersAreChargedUntilTheirCallEnds(t *testing.T) {
 	server := startTestServer(t, func(server *Server) {
 		filler := &admission.Ticket{HeaderBytes: admission.HeaderMemory.Max - 3*largeHeaderBytes/2}
-		require.NoError(t, server.budget.policy.AdmitCall(filler, nil))
+		require.NoError(t, server.policy.AdmitCall(filler, nil))
 		server.Handle("/empty", token.LevelRead, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	})
 	stub, padding := nerovav1.NewLedgerClient(server.openConnection(t)), strings.Repeat("a", largeHeaderBytes)
@@ -58,7 +58,7 @@ func TestLargeHeadersAreChargedUntilTheirCallEnds(t *testing.T) {
 
 func TestLargeHeadersWithoutACredentialAreCharged(t *testing.T) {
 	server := startTestServer(t, func(server *Server) {
-		_, err := server.budget.anonymous.tryReserve(server.budget.anonymous.limit.Max)
+		_, err := server.policy.Memory.Anonymous.TryReserve(server.policy.Memory.Anonymous.GetLimit())
 		require.NoError(t, err)
 	})
 	sendRequest := func(fieldCount int) error {
@@ -95,7 +95,7 @@ func TestLargeHeadersAreNotKeptForAnUnreadBody(t *testing.T) {
 func TestUnreadResponsesWithoutACredentialAreBounded(t *testing.T) {
 	for _, path := range []string{"/openapi.json", "/v1/status", "/unknown"} {
 		server := startTestServer(t, func(server *Server) {
-			server.budget.anonymous = newMemoryPool(admission.Limit{Max: 3 * anonymousRequestBytes / 2})
+			server.policy.Memory.Anonymous = admission.NewMemoryPool(admission.Limit{Max: 3 * anonymousRequestBytes / 2})
 		})
 		config := server.tlsConfig.Clone()
 		config.NextProtos = []string{http2.NextProtoTLS}

@@ -122,7 +122,7 @@ func (c *call) waitForGrant(ctx context.Context, headerBytes int) (*token.Grant,
 		if !isKeyUnknown || fetchCount == 2 {
 			return grant, err
 		}
-		reserved, reserveErr := c.budget.anonymous.tryReserve(anonymousRequestBytes + headerBytes)
+		reserved, reserveErr := c.policy.Memory.Anonymous.TryReserve(anonymousRequestBytes + headerBytes)
 		if reserveErr != nil {
 			return grant, err
 		}
@@ -130,7 +130,7 @@ func (c *call) waitForGrant(ctx context.Context, headerBytes int) (*token.Grant,
 		case <-unknown.FetchDone:
 		case <-ctx.Done():
 		}
-		reserved.release()
+		reserved.Release()
 	}
 }
 
@@ -152,7 +152,7 @@ func (c *credential) checkOperation(level token.Level, operation string) error {
 func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	remote, _ := peer.FromContext(ctx)
 	socket, state := remote.Addr.(connectionAddress).connection, remote.AuthInfo.(credentials.TLSInfo).State
-	started := &call{budget: s.budget, connection: socket}
+	started := &call{policy: s.policy, connection: socket}
 	started.credential = s.newCredential(getMetadata(ctx, "authorization"), &state, socket)
 	serviceName, methodName, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
 	level := s.serviceLevels[serviceName]
@@ -177,7 +177,7 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 		return ctx, convertError(err)
 	}
 	if info.FullMethodName == nerovav1.Ledger_Submit_FullMethodName {
-		started.gate, started.isAbandonable = s.unaryGate, true
+		started.gate, started.isAbandonable = s.policy.Processors.UnaryWrites, true
 	}
 	started.streamID = socket.openStream()
 	started.streamReferences.Store(1)
@@ -228,7 +228,7 @@ func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 			return
 		}
 		if request.URL.Path == "/v1/submit" {
-			started.gate, started.isAbandonable = s.unaryGate, request.ProtoMajor == 2
+			started.gate, started.isAbandonable = s.policy.Processors.UnaryWrites, request.ProtoMajor == 2
 		}
 		defer started.releaseRequest()
 		defer started.releaseResponse()

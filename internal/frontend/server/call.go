@@ -7,9 +7,13 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/admission"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 const (
+	// maxGatedFrameBytes exempts the frames of clients that batch. They are few, and would hold a slot for long.
+	maxGatedFrameBytes = 16 << 10
 	// callOverheadBytes is charged for a unary call besides its messages.
 	callOverheadBytes = 4 << 10
 	// smallResponseBytes of a response are sent even if their pool is full.
@@ -37,18 +41,18 @@ type call struct {
 	idleTime     atomic.Int64
 	checkedBytes int
 
-	budget     *memoryBudget
+	policy     *admission.Policy
 	connection *connection
 	// streamID is set for gRPC, and bodyBytes, the charge to the receive budget, for HTTP.
 	streamID  uint32
 	bodyBytes int
-	decoding  *reservation
+	decoding  *admission.Reservation
 	// streamReferences counts the open gRPC call and its unsent messages.
 	streamReferences atomic.Int32
 	// response is nil until the handler has reserved memory.
-	response *reservation
+	response *admission.Reservation
 	// gate is set for a unary write. heldGate is the one of which the call has a slot, and belongs to a stream's receiver.
-	gate, heldGate *frameGate
+	gate, heldGate *admission.WriteQueue
 	// isAbandonable is set for a unary write over gRPC or HTTP/2, whose cancellation means that nobody reads the answer.
 	isAbandonable bool
 	// isJSON reports that the response will be encoded as JSON.
@@ -72,8 +76,8 @@ func (c *call) releaseStream() {
 // reserveDecoding waits for the memory to decode a request, and holds it until releaseRequest.
 func (c *call) reserveDecoding(ctx context.Context, byteCount, elementCount int) (err error) {
 	if estimate := decodingFactor*byteCount + decodedElementBytes*elementCount; estimate > exemptDecodingBytes {
-		c.decoding.release()
-		c.decoding, err = c.budget.decoding.reserve(ctx, estimate)
+		c.decoding.Release()
+		c.decoding, err = c.policy.Memory.Decoding.Reserve(ctx, estimate)
 	}
 	return err
 }
@@ -91,15 +95,26 @@ func (c *call) passGate(ctx context.Context, byteCount int) error {
 	return refusal
 }
 
-func (c *call) acquireGateSlot(gate *frameGate) (pause time.Duration, refusal error) {
+// delayRefusal applies a pause to a unary call, within its deadline. Clients that retry at once would otherwise keep
+// the queue long, and all be refused.
+func delayRefusal(ctx context.Context, pause time.Duration) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		pause = min(pause, time.Until(deadline)/2-replyMargin)
+	}
+	if pause > 0 {
+		timing.Sleep(ctx, min(pause, admission.PauseFactor*admission.ProcessorDelay.GetDuration()))
+	}
+}
+
+func (c *call) acquireGateSlot(gate *admission.WriteQueue) (pause time.Duration, refusal error) {
 	c.heldGate = gate
-	return gate.acquireSlot()
+	return gate.AcquireSlot()
 }
 
 // releaseGateSlot does nothing unless the call has a slot.
 func (c *call) releaseGateSlot() {
 	if c.heldGate != nil {
-		c.heldGate.releaseSlot()
+		c.heldGate.ReleaseSlot()
 		c.heldGate = nil
 	}
 }
@@ -107,18 +122,18 @@ func (c *call) releaseGateSlot() {
 // releaseRequest reports that the handler no longer refers to the request.
 func (c *call) releaseRequest() {
 	c.releaseGateSlot()
-	c.decoding.release()
+	c.decoding.Release()
 	c.decoding = nil
 	if c.bodyBytes > 0 {
-		_ = c.budget.received.addBodyBytes(-c.bodyBytes) // A release never fails.
+		_ = c.connection.table.received.addBodyBytes(-c.bodyBytes) // A release never fails.
 		c.bodyBytes = 0
 	}
 }
 
 // reserveResponse waits for the memory to build a response.
-func (c *call) reserveResponse(ctx context.Context, pool *memoryPool, byteCount int) (err error) {
+func (c *call) reserveResponse(ctx context.Context, pool *admission.MemoryPool, byteCount int) (err error) {
 	c.releaseResponse()
-	c.response, err = pool.reserve(ctx, byteCount)
+	c.response, err = pool.Reserve(ctx, byteCount)
 	return err
 }
 
@@ -143,46 +158,54 @@ func (c *call) reserveJSON(ctx context.Context, response any) error {
 			textBytes += len(`\u0000`) - 1
 		}
 	}
-	return c.resizeResponse(ctx, max(c.getResponseMemory().byteCount, 2*textBytes))
+	return c.resizeResponse(ctx, max(c.getResponseMemory().GetBytes(), 2*textBytes))
 }
 
 // resizeResponse changes the reservation of the response. A page that its pool has no room for waits for the pool of
 // receipts, because pages that waited for more of their own pool would wait for each other.
 func (c *call) resizeResponse(ctx context.Context, byteCount int) error {
 	reserved := c.getResponseMemory()
-	if err := reserved.resize(byteCount); err == nil || reserved.pool != c.budget.pages {
+	if err := reserved.Resize(byteCount); err == nil || reserved.GetPool() != c.policy.Memory.Pages {
 		return err
 	}
-	enlarged, err := c.budget.receipts.reserve(ctx, byteCount)
+	enlarged, err := c.policy.Memory.Receipts.Reserve(ctx, byteCount)
 	if err == nil {
-		reserved.release()
+		reserved.Release()
 		c.response = enlarged
 	}
 	return err
 }
 
 // getResponseMemory returns the reservation of the response, which is in the pool of point reads by default.
-func (c *call) getResponseMemory() *reservation {
+func (c *call) getResponseMemory() *admission.Reservation {
 	if c.response == nil {
-		c.response = &reservation{pool: c.budget.points}
+		c.response = c.policy.Memory.Points.NewReservation()
 	}
 	return c.response
 }
 
 func (c *call) releaseResponse() {
-	c.response.release()
+	c.response.Release()
 	c.response = nil
 }
 
 // beginResponse fits the reserved memory to a response that is about to be sent, and passes it to the caller.
-func (c *call) beginResponse(ctx context.Context, byteCount int) (*reservation, error) {
+func (c *call) beginResponse(ctx context.Context, byteCount int) (*admission.Reservation, error) {
 	err := c.resizeResponse(ctx, byteCount+callOverheadBytes)
 	reserved := c.response
 	c.response = nil
 	if err != nil && !c.isWritten && byteCount > smallResponseBytes {
-		reserved.release()
+		reserved.Release()
 		return nil, err
 	}
-	reserved.beginSending(c.connection)
+	reserved.BeginSending(c.connection)
 	return reserved, nil
+}
+
+// meterEntries returns a context under which a point read of a large entry first grows memory, or is refused.
+func meterEntries(ctx context.Context, memory *admission.Reservation) context.Context {
+	const copyCount = 3 // the block, the entry and the response
+	return chain.WithMemoryMeter(ctx, func(byteCount int) error {
+		return memory.Resize(max(memory.GetBytes(), copyCount*byteCount))
+	})
 }

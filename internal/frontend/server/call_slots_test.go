@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -23,13 +22,13 @@ import (
 func TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots(t *testing.T) {
 	// The service has no replica and no contracts, so an admitted call fails with another code than ResourceExhausted.
 	api := &ledgerAPI{
-		service:      service.New(service.Options{}),
-		pointWorkers: newWorkerLimit(time.Hour), scanWorkers: newWorkerLimit(time.Hour),
+		service:    service.New(service.Options{}),
+		processors: admission.Processors{PointReads: newQueueWithoutLease(), Scans: newQueueWithoutLease()},
 	}
 	keyring := &consortium.Keyring{Config: new(consortium.Config)}
 	api.service.HandleApplied(replica.Output{Progress: replica.Progress{Keyring: keyring}})
-	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
-	current.connection = newConnectionTable(1, current.budget.received).admit(nil, nil)
+	current := &call{credential: newTestCredential(t), policy: admission.NewPolicy()}
+	current.connection = newConnectionTable(1, newReceiveBudget()).admit(nil, nil)
 	ctx := context.WithValue(t.Context(), callKey{}, current)
 	getError := func(_ any, err error) error { return err }
 	submitCall := func(name string, isShared bool) error {
@@ -74,7 +73,7 @@ func TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots(t *testing.T) {
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			policy := &current.budget.policy
+			policy := current.policy
 			policy.Calls.AddUsage(test.limit - policy.Calls.GetUsage())
 			require.NotEqual(t, codes.ResourceExhausted, status.Code(test.sendCall()))
 			if policy.AdmitCall(new(admission.Ticket), nil) == nil {

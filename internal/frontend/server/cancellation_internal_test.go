@@ -55,7 +55,7 @@ func TestResponseIsReleasedIfItsCallIsCancelledWhileItIsQueued(t *testing.T) {
 	close(reset)
 	require.NoError(t, err)
 	require.NoError(t, <-sendErrors)
-	waitForUnsentCount(t, server.budget.points, 0)
+	waitForUnsentCount(t, server.policy.Memory.Points, 0)
 }
 
 // gRPC keeps such a stream, and buffers its data, until the client has read the response.
@@ -76,9 +76,9 @@ func TestEndedStreamIsChargedWhileItsResponseIsUnsent(t *testing.T) {
 	waitForCharge := func(isCharged bool) {
 		t.Helper()
 		require.Eventually(t, func() bool {
-			server.budget.received.mutex.Lock()
-			defer server.budget.received.mutex.Unlock()
-			return server.budget.received.totalBytes > 0 == isCharged
+			server.connections.received.mutex.Lock()
+			defer server.connections.received.mutex.Unlock()
+			return server.connections.received.totalBytes > 0 == isCharged
 		}, time.Minute/2, time.Millisecond)
 	}
 	for _, ending := range []string{"read", "cancel", "disconnect"} {

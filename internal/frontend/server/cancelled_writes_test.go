@@ -21,8 +21,8 @@ func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				api := &ledgerAPI{service: service.New(service.Options{})}
-				current := &call{credential: presented, budget: newMemoryBudget(), isAbandonable: isAbandonable}
-				current.connection = newConnectionTable(admission.Connections.Max, current.budget.received).admit(nil, nil)
+				current := &call{credential: presented, policy: admission.NewPolicy(), isAbandonable: isAbandonable}
+				current.connection = newConnectionTable(admission.Connections.Max, newReceiveBudget()).admit(nil, nil)
 				ctx := context.WithValue(t.Context(), callKey{}, current)
 				checkTransaction := func(transaction *nerovav1.Transaction) error {
 					synctest.Wait()
@@ -52,8 +52,8 @@ func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
 
 func TestConnectionWithAnImportKeepsHandlersForPrivateWrites(t *testing.T) {
 	api := &ledgerAPI{service: service.New(service.Options{})}
-	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
-	current.connection = newConnectionTable(admission.Connections.Max, current.budget.received).admit(nil, nil)
+	current := &call{credential: newTestCredential(t), policy: admission.NewPolicy()}
+	current.connection = newConnectionTable(admission.Connections.Max, newReceiveBudget()).admit(nil, nil)
 	current.connection.addCalls(3584)
 	_, err := api.Import(context.WithValue(t.Context(), callKey{}, current), &nerovav1.ImportRequest{Waiting: true})
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
@@ -73,15 +73,15 @@ func TestConnectionWithAnImportKeepsHandlersForPrivateWrites(t *testing.T) {
 }
 
 func TestCancelledWritesLeaveConnectionsForPrivateWrites(t *testing.T) {
-	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
-	table := newConnectionTable(64, current.budget.received)
+	current := &call{credential: newTestCredential(t), policy: admission.NewPolicy()}
+	table := newConnectionTable(64, newReceiveBudget())
 	for range 57 {
 		current.connection = table.admit(nil, nil)
 		current.connection.addCalls(1)
 	}
 	registration := decodedTransactions{{Operation: &nerovav1.Transaction_Register{}}}
 	require.NoError(t, current.checkSubmissionSlot(registration))
-	current.budget.policy.AbandonedWrites.AddUsage(admission.CancelledWriteWeight)
+	current.policy.AbandonedWrites.AddUsage(admission.CancelledWriteWeight)
 	require.ErrorIs(t, current.checkSubmissionSlot(registration), service.ErrOverloaded)
 	require.NoError(t, current.checkSubmissionSlot(decodedTransactions{{Operation: &nerovav1.Transaction_Put{}}}))
 	current.connection.addCalls(-1)

@@ -13,6 +13,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/tuning"
 )
 
+// slotPollInterval separates the searches for a free or idle connection slot.
+const slotPollInterval = 100 * time.Millisecond
+
 // minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
 const minIdleDuration = time.Second
 
@@ -55,7 +58,7 @@ func (t *connectionTable) admit(socket net.Conn, stopped <-chan struct{}) *conne
 			defer t.mutex.Unlock()
 			admitted.markIdleLocked()
 			return admitted
-		case <-time.After(evictionInterval):
+		case <-time.After(slotPollInterval):
 		case <-stopped:
 			return nil
 		}
@@ -116,7 +119,7 @@ type connection struct {
 	idleElement *list.Element
 
 	unsentMutex sync.Mutex
-	unsent      map[*reservation]struct{}
+	unsent      map[*admission.Reservation]struct{}
 }
 
 // connectionAddress lets a gRPC call find its connection through peer.FromContext.
@@ -144,7 +147,7 @@ func (c *connection) Close() error {
 	c.unsent = nil
 	c.unsentMutex.Unlock()
 	for reserved := range unsent {
-		reserved.release()
+		reserved.Release()
 	}
 	return err
 }
@@ -175,18 +178,18 @@ func (t *connectionTable) checkBusyCount(divisor int) error {
 	return limit.CheckUsage(len(t.slots) - t.idle.Len())
 }
 
-// addUnsent returns false if the connection is closed.
-func (c *connection) addUnsent(reserved *reservation) bool {
+// AddUnsent returns false if the connection is closed.
+func (c *connection) AddUnsent(reserved *admission.Reservation) bool {
 	c.unsentMutex.Lock()
 	defer c.unsentMutex.Unlock()
 	if c.unsent == nil {
-		c.unsent = map[*reservation]struct{}{}
+		c.unsent = map[*admission.Reservation]struct{}{}
 	}
 	c.unsent[reserved] = struct{}{}
 	return !c.isClosed.Load()
 }
 
-func (c *connection) removeUnsent(reserved *reservation) {
+func (c *connection) RemoveUnsent(reserved *admission.Reservation) {
 	c.unsentMutex.Lock()
 	defer c.unsentMutex.Unlock()
 	delete(c.unsent, reserved)

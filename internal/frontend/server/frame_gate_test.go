@@ -17,32 +17,10 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
-func TestGatePausesClientsAndThenRefusesOnlyUnderALastingOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := &frameGate{slots: make(chan struct{}, 1), startTime: time.Now()}
-		_, err := gate.acquireSlot()
-		require.NoError(t, err)
-		requireWait := func(delay, expectedPause time.Duration, expectedRefusal error) {
-			t.Helper()
-			time.AfterFunc(delay, gate.releaseSlot)
-			pause, refusal := gate.acquireSlot()
-			require.Equal(t, expectedPause, pause)
-			require.Equal(t, expectedRefusal, refusal)
-		}
-		requireWait(time.Second, 0, nil) // One stall is no overload.
-		requireWait(0, 0, nil)
-		requireWait(2*gateOverloadTime, 0, nil)
-		requireWait(2*targetGateDelay, pauseFactor*targetGateDelay, nil)
-		requireWait(time.Second+targetGateDelay, pauseFactor*time.Second,
-			admission.OverloadError{Limit: admission.ProcessorDelay, Usage: 1025})
-		requireWait(0, 0, nil)
-	})
-}
-
 func TestUnaryAndRESTWritesPassTheGate(t *testing.T) {
 	t.Parallel()
-	gate := &frameGate{slots: make(chan struct{}, 1), startTime: time.Now()}
-	server := startTestServer(t, func(server *Server) { server.unaryGate = gate })
+	gate := admission.NewWriteQueue(admission.ProcessorShare{})
+	server := startTestServer(t, func(server *Server) { server.policy.Processors.UnaryWrites = gate })
 	postMalformedBody := func() int {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
 			"https://"+server.httpAddress+"/v1/submit", strings.NewReader("{"))
@@ -60,20 +38,19 @@ func TestUnaryAndRESTWritesPassTheGate(t *testing.T) {
 		return runtime.HTTPStatusFromCode(status.Code(err))
 	}
 	for _, sendRequest := range []func() int{postMalformedBody, submitEmptyRequest} {
-		gate.overloadEnd.Store(0)
 		require.Equal(t, http.StatusBadRequest, sendRequest())
-		require.Empty(t, gate.slots)
-		// A request that arrives late does not wait long enough, so it is sent again with a longer block.
-		gate.overloadEnd.Store(int64(time.Hour))
+		// Only a lasting overload causes a refusal, so the request is sent again with a longer block.
 		statusCode := 0
 		maxDelay := admission.ProcessorDelay.GetDuration()
-		for block := 2 * maxDelay; statusCode != http.StatusTooManyRequests && block < time.Minute; block *= 2 {
-			gate.slots <- struct{}{}
-			time.AfterFunc(block, gate.releaseSlot)
+		for block := 3 * maxDelay; statusCode != http.StatusTooManyRequests && block < time.Minute; block *= 2 {
+			_, _ = gate.AcquireSlot() // It blocks if a request has kept the only slot.
+			time.Sleep(block)
+			time.AfterFunc(block, gate.ReleaseSlot)
 			statusCode = sendRequest()
 		}
 		require.Equal(t, http.StatusTooManyRequests, statusCode)
-		require.Empty(t, gate.slots)
+		_, _ = gate.AcquireSlot()
+		gate.ReleaseSlot()
 	}
 }
 

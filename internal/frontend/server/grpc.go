@@ -15,6 +15,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apiwire"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
 // The server decodes and encodes messages itself. gRPC would report any error of its codec as INTERNAL, and
@@ -172,7 +173,7 @@ var emptyBuffer = make([]byte, 0, 64<<10)
 // releasingPool is the mem.BufferPool of emptyBuffer.
 type releasingPool struct {
 	mem.NopBufferPool
-	reservations []*reservation
+	reservations []*admission.Reservation
 	call         *call
 	isReleased   atomic.Bool
 }
@@ -183,7 +184,7 @@ func (p *releasingPool) Put(*[]byte) {
 	}
 	p.call.releaseStream()
 	for _, reserved := range p.reservations {
-		reserved.release()
+		reserved.Release()
 	}
 }
 
@@ -205,7 +206,9 @@ func (b *releasingBuffer) Free() {
 
 // releaseWhenSent appends an empty buffer to a message of the stream with ctx. gRPC frees it once it has written the
 // message or reset the stream, which releases the reservations.
-func releaseWhenSent(ctx context.Context, encoded mem.BufferSlice, reservations ...*reservation) mem.BufferSlice {
+func releaseWhenSent(
+	ctx context.Context, encoded mem.BufferSlice, reservations ...*admission.Reservation,
+) mem.BufferSlice {
 	last := &releasingBuffer{ctx: ctx, pool: releasingPool{reservations: reservations, call: getCall(ctx)}}
 	last.pool.call.streamReferences.Add(1)
 	last.Buffer = mem.NewBuffer(&emptyBuffer, &last.pool)

@@ -10,6 +10,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/receipt"
 )
 
@@ -51,7 +52,7 @@ func TestOnlyRequestsWithAListOrADocumentMayExceedTheReadLimit(t *testing.T) {
 }
 
 func decodeTestRequest(t *testing.T, data []byte, request any) error {
-	return (&call{budget: newMemoryBudget()}).decodeRequest(
+	return (&call{policy: admission.NewPolicy()}).decodeRequest(
 		t.Context(),
 		mem.BufferSlice{mem.SliceBuffer(data)},
 		request,
@@ -60,8 +61,8 @@ func decodeTestRequest(t *testing.T, data []byte, request any) error {
 
 func TestFrameIsChargedForItsTransactions(t *testing.T) {
 	data := encodeSubmitFrame(t, slices.Repeat([]*nerovav1.Transaction{{}}, nerovav1.MaxTransactionCount)...)
-	current := &call{budget: newMemoryBudget()}
+	current := &call{policy: admission.NewPolicy()}
 	require.NoError(t, current.decodeRequest(t.Context(), mem.BufferSlice{mem.SliceBuffer(data)}, &requestFrame{}))
 	require.NotNil(t, current.decoding)
-	require.Greater(t, current.decoding.byteCount, nerovav1.MaxTransactionCount*decodedElementBytes)
+	require.Greater(t, current.decoding.GetBytes(), nerovav1.MaxTransactionCount*decodedElementBytes)
 }

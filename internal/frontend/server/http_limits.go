@@ -64,7 +64,7 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 		return 0, status.Errorf(codes.InvalidArgument, "the body has more than %d bytes", nerovav1.MaxRequestBytes)
 	}
 	if growth := b.byteCount - exemptReceiveBytes - b.call.bodyBytes; growth > 0 {
-		if err := b.call.budget.received.addBodyBytes(growth); err != nil {
+		if err := b.call.connection.table.received.addBodyBytes(growth); err != nil {
 			return 0, err
 		}
 		b.call.bodyBytes += growth
@@ -106,7 +106,7 @@ func (w *meteredWriter) Write(data []byte) (int, error) {
 		writeHTTPError(w.ResponseWriter, w.request, err)
 		return 0, err
 	}
-	defer reserved.release()
+	defer reserved.Release()
 	return w.ResponseWriter.Write(data)
 }
 

@@ -37,7 +37,7 @@ func TestIdleCallsEndButAWatchDoesNot(t *testing.T) {
 	_, err = stream.Recv()
 	require.Equal(t, codes.Unavailable, status.Code(err))
 	require.Error(t, unary.RecvMsg(&nerovav1.SubmitResponse{}))
-	require.Eventually(t, func() bool { return server.budget.policy.Calls.GetUsage() == 1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return server.policy.Calls.GetUsage() == 1 }, time.Minute, time.Millisecond)
 	for range 2000 { // These pages exceed the flow control window.
 		_, err = watch.Recv()
 		require.NoError(t, err)
@@ -46,8 +46,8 @@ func TestIdleCallsEndButAWatchDoesNot(t *testing.T) {
 
 func TestSlowUploadIsNotIdle(t *testing.T) {
 	const timeout = 3 * credentialCheckInterval
-	current := &call{budget: newMemoryBudget()}
-	current.connection = newConnectionTable(1, current.budget.received).admit(nil, nil)
+	current := &call{policy: admission.NewPolicy()}
+	current.connection = newConnectionTable(1, newReceiveBudget()).admit(nil, nil)
 	require.NoError(t, current.admitCall(&token.Grant{}))
 	current.streamID = current.connection.openStream()
 	for range 10 {
@@ -60,12 +60,12 @@ func TestSlowUploadIsNotIdle(t *testing.T) {
 }
 
 func TestAdministratorsKeepConnections(t *testing.T) {
-	budget := newMemoryBudget()
+	policy := admission.NewPolicy()
 	var descriptors syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors))
-	table := newConnectionTable(getConnectionLimit(), budget.received)
+	table := newConnectionTable(getConnectionLimit(), newReceiveBudget())
 	admitCall := func(level token.Level) error {
-		return (&call{budget: budget, connection: table.admit(nil, nil)}).admitCall(&token.Grant{Level: level})
+		return (&call{policy: policy, connection: table.admit(nil, nil)}).admitCall(&token.Grant{Level: level})
 	}
 	for range min(16_384, descriptors.Cur/2) {
 		require.NoError(t, admitCall(token.LevelWrite))

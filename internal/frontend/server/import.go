@@ -52,7 +52,7 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	current.connection.importCount.Add(1)
 	defer current.connection.importCount.Add(-1)
 	grant, err := authorizeImport(&current.credential, request)
-	refusal := admission.SharedWriteCalls.CheckUsage(current.budget.policy.Calls.GetUsage())
+	refusal := admission.SharedWriteCalls.CheckUsage(current.policy.Calls.GetUsage())
 	if !request.DryRun {
 		refusal = current.checkSharedWriteSlot()
 	}
@@ -200,7 +200,7 @@ func readImportRows(
 	current := getCall(ctx)
 	reserveMemory := func(byteCount int) error {
 		// The rest of the pool is for records and waiting reports, whose size is not known yet.
-		if limitBytes := current.budget.imports.limit.Max * 3 / 4; byteCount > limitBytes {
+		if limitBytes := current.policy.Memory.Imports.GetLimit() * 3 / 4; byteCount > limitBytes {
 			return status.Errorf(codes.InvalidArgument, "the import needs about %d MiB of memory, limit %d; "+
 				"split the file, or use \"nerova import\", which does so", byteCount>>20, limitBytes>>20)
 		}
@@ -230,7 +230,7 @@ func readImportRows(
 // write needs while it waits.
 func (c *call) reserveImport(ctx context.Context, byteCount int, request *nerovav1.ImportRequest) (err error) {
 	c.releaseResponse()
-	c.response, err = c.budget.imports.tryReserve(byteCount)
+	c.response, err = c.policy.Memory.Imports.TryReserve(byteCount)
 	if err == nil {
 		c.releaseRequest()
 		return nil
@@ -239,16 +239,16 @@ func (c *call) reserveImport(ctx context.Context, byteCount int, request *nerova
 	if len(request.File) > 0 {
 		heldBytes = 2 * len(request.File) // the file and its decoded text
 	}
-	if heldBytes > c.budget.waitingImports.limit.Max {
+	if heldBytes > c.policy.Memory.WaitingImports.GetLimit() {
 		return err
 	}
-	waiting, err := c.budget.waitingImports.tryReserve(heldBytes)
+	waiting, err := c.policy.Memory.WaitingImports.TryReserve(heldBytes)
 	if err != nil {
 		return err
 	}
-	defer waiting.release()
+	defer waiting.Release()
 	c.releaseRequest()
-	return c.reserveResponse(ctx, c.budget.imports, byteCount)
+	return c.reserveResponse(ctx, c.policy.Memory.Imports, byteCount)
 }
 
 // importNode implements importer.Node for one call.
@@ -263,7 +263,7 @@ type importNode struct {
 }
 
 func (n *importNode) Query(ctx context.Context, read func(*custodyquery.Source) error) error {
-	release, err := n.api.scanWorkers.acquireSlot(ctx)
+	release, err := n.api.processors.Scans.AcquireSlot(ctx)
 	if err != nil {
 		return err
 	}
@@ -308,7 +308,7 @@ func (n *importNode) submitOnce(
 		return nil, convertError(err)
 	}
 	finished := n.api.waitForSubmission(ctx, done) // An import is not abandonable.
-	defer finished.memory.release()
+	defer finished.memory.Release()
 	if finished.err == nil {
 		n.mayHaveWritten.Store(true)
 	}
@@ -330,9 +330,9 @@ func (n *importNode) ReserveMemory(byteCount int) error {
 	defer n.mutex.Unlock()
 	reserved := n.call.response
 	// resize would grant any size above the limit.
-	if limitBytes := reserved.pool.limit.Max; reserved.byteCount+byteCount > limitBytes {
+	if limitBytes := reserved.GetPool().GetLimit(); reserved.GetBytes()+byteCount > limitBytes {
 		return status.Errorf(codes.InvalidArgument,
 			"the import's rows and their records need over %d MiB of memory; split the file", limitBytes>>20)
 	}
-	return reserved.resize(reserved.byteCount + byteCount)
+	return reserved.Resize(reserved.GetBytes() + byteCount)
 }

@@ -12,6 +12,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
@@ -55,7 +56,7 @@ func hasIncrement(transaction ledger.Transaction) bool {
 // attachBases makes the increments of request carry the values of earlier puts, so that apply waits for neither the
 // archive nor a repair. It adds their size to memory.
 func (a *ledgerAPI) attachBases(
-	ctx context.Context, request *service.Request, timeout time.Duration, memory *reservation,
+	ctx context.Context, request *service.Request, timeout time.Duration, memory *admission.Reservation,
 ) error {
 	if !slices.ContainsFunc(request.Transactions, hasIncrement) {
 		return nil
@@ -63,7 +64,7 @@ func (a *ledgerAPI) attachBases(
 	getCall(ctx).releaseGateSlot() // Other clients must not wait for the archive.
 	ctx, cancel := context.WithTimeout(ctx, max(timeout, baseReadTimeout))
 	defer cancel()
-	requestBytes := memory.byteCount
+	requestBytes := memory.GetBytes()
 	var archived invalidTransactionsError
 	err := a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
 		request.HasBases = true
@@ -72,7 +73,7 @@ func (a *ledgerAPI) attachBases(
 			ReadEntry: func(index uint64) (ledger.Entry, error) {
 				return query.ReadPrivateEntryWithin(baseReadTimeout, index)
 			},
-			ReserveBytes: func(byteCount int) error { return memory.resize(requestBytes + baseCopyCount*byteCount) },
+			ReserveBytes: func(byteCount int) error { return memory.Resize(requestBytes + baseCopyCount*byteCount) },
 		})
 		if err != nil {
 			archived = listArchivedIncrements(query, request.Transactions)

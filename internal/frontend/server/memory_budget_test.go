@@ -20,19 +20,15 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
-func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
+func waitForUnsentCount(t *testing.T, pool *admission.MemoryPool, expected int) {
 	t.Helper()
-	require.Eventually(t, func() bool {
-		pool.mutex.Lock()
-		defer pool.mutex.Unlock()
-		return pool.unsent.Len() == expected
-	}, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return pool.CountUnsent() == expected }, time.Minute, time.Millisecond)
 }
 
 func TestOrdinaryJSONPageNeedsNoMoreThanItHasWaitedFor(t *testing.T) {
-	current := &call{budget: newMemoryBudget(), isJSON: true}
+	current := &call{policy: admission.NewPolicy(), isJSON: true}
 	require.NoError(t, current.reservePage(t.Context()))
-	_, err := current.budget.pages.tryReserve(current.budget.pages.limit.Max - current.response.byteCount)
+	_, err := current.policy.Memory.Pages.TryReserve(current.policy.Memory.Pages.GetLimit() - current.response.GetBytes())
 	require.NoError(t, err)
 	record := &nerovav1.Record{Key: "booking/1", Value: bytes.Repeat([]byte("a"), 200), Version: 1}
 	page := &nerovav1.ListRecordsResponse{Records: slices.Repeat([]*nerovav1.Record{record}, 10_000)}
@@ -40,21 +36,21 @@ func TestOrdinaryJSONPageNeedsNoMoreThanItHasWaitedFor(t *testing.T) {
 }
 
 func TestPageForAnotherNodeDoesNotWaitForThePagesOfClients(t *testing.T) {
-	forwarded := &call{budget: newMemoryBudget()}
+	forwarded := &call{policy: admission.NewPolicy()}
 	forwarded.credential.peerGrant = &token.Grant{Name: "node2", Level: token.LevelRead}
-	_, err := forwarded.budget.pages.tryReserve(forwarded.budget.pages.limit.Max)
+	_, err := forwarded.policy.Memory.Pages.TryReserve(forwarded.policy.Memory.Pages.GetLimit())
 	require.NoError(t, err)
 	require.NoError(t, forwarded.reservePage(t.Context()))
-	require.Equal(t, pageWorkingBytes, forwarded.response.byteCount)
+	require.Equal(t, pageWorkingBytes, forwarded.response.GetBytes())
 }
 
 func TestJSONTextIsChargedBeforeItIsBuilt(t *testing.T) {
-	budget := newMemoryBudget()
+	policy := admission.NewPolicy()
 	reserveRecord := func(character string) error {
 		record := &nerovav1.Record{Value: bytes.Repeat([]byte(character), 1<<20)}
-		return (&call{budget: budget, isJSON: true}).reserveJSON(t.Context(), record)
+		return (&call{policy: policy, isJSON: true}).reserveJSON(t.Context(), record)
 	}
-	for range budget.points.limit.Max / (2 * 6 << 20) {
+	for range policy.Memory.Points.GetLimit() / (2 * 6 << 20) {
 		require.NoError(t, reserveRecord("<"))
 	}
 	require.ErrorIs(t, reserveRecord("<"), service.ErrOverloaded)
@@ -62,8 +58,8 @@ func TestJSONTextIsChargedBeforeItIsBuilt(t *testing.T) {
 }
 
 func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
-	pool := newMemoryPool(admission.Limit{Max: pageWorkingBytes})
-	server := startTestServer(t, func(server *Server) { server.budget.pages = pool })
+	pool := admission.NewMemoryPool(admission.Limit{Max: pageWorkingBytes})
+	server := startTestServer(t, func(server *Server) { server.policy.Memory.Pages = pool })
 	for _, ending := range []string{"read", "cancel", "disconnect", "evict"} {
 		connection := server.openConnection(t)
 		ctx, cancel := context.WithCancel(server.ctx)
@@ -91,22 +87,22 @@ func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
 		}
 		waitForUnsentCount(t, pool, 0)
 	}
-	_, err := pool.reserve(t.Context(), pool.limit.Max)
+	_, err := pool.Reserve(t.Context(), pool.GetLimit())
 	require.NoError(t, err)
 }
 
 func TestIdleCallsAreChargedToTheMemoryBudget(t *testing.T) {
 	const idleCallBytes, budgetBytes = 16 << 10, 1472 << 20 // An idle stream was measured at that size.
-	budget := newMemoryBudget()
-	socket := newConnectionTable(1, budget.received).admit(nil, nil)
+	policy := admission.NewPolicy()
+	socket := newConnectionTable(1, newReceiveBudget()).admit(nil, nil)
 	usedBytes := 0
-	for (&call{budget: budget, connection: socket}).admitCall(&token.Grant{Name: strconv.Itoa(usedBytes)}) == nil {
+	for (&call{policy: policy, connection: socket}).admitCall(&token.Grant{Name: strconv.Itoa(usedBytes)}) == nil {
 		usedBytes += idleCallBytes
 	}
 	require.Greater(t, usedBytes, 10_000*idleCallBytes)
-	for _, pool := range []*memoryPool{budget.pages, budget.receipts, budget.imports} {
-		if _, err := pool.tryReserve(pool.limit.Max); err == nil {
-			usedBytes += pool.limit.Max
+	for _, pool := range []*admission.MemoryPool{policy.Memory.Pages, policy.Memory.Receipts, policy.Memory.Imports} {
+		if _, err := pool.TryReserve(pool.GetLimit()); err == nil {
+			usedBytes += pool.GetLimit()
 		}
 	}
 	require.LessOrEqual(t, usedBytes, budgetBytes)
@@ -115,7 +111,7 @@ func TestIdleCallsAreChargedToTheMemoryBudget(t *testing.T) {
 func TestIdleConnectionsGiveWayToNewOnes(t *testing.T) {
 	const limit = 4
 	server := startTestServer(t, func(server *Server) {
-		server.connections = newConnectionTable(limit, server.budget.received)
+		server.connections = newConnectionTable(limit, newReceiveBudget())
 	})
 	watch, err := nerovav1.NewLedgerClient(server.openConnection(t)).Watch(server.ctx, &nerovav1.WatchRequest{})
 	require.NoError(t, err)
@@ -158,14 +154,14 @@ func TestRequestWithoutCredentialOrBodyIsClosed(t *testing.T) {
 }
 
 func TestPageWhoseTextOutgrowsAFullPoolIsNotRefused(t *testing.T) {
-	current := &call{budget: newMemoryBudget(), isJSON: true}
-	pages := current.budget.pages
+	current := &call{policy: admission.NewPolicy(), isJSON: true}
+	pages := current.policy.Memory.Pages
 	require.NoError(t, current.reservePage(t.Context()))
-	_, err := pages.tryReserve(pages.limit.Max - jsonPageWorkingBytes)
+	_, err := pages.TryReserve(pages.GetLimit() - jsonPageWorkingBytes)
 	require.NoError(t, err)
 	page := &nerovav1.ListRecordsResponse{Records: []*nerovav1.Record{{Value: make([]byte, maxPageBytes)}}}
 	require.NoError(t, current.reserveJSON(t.Context(), page))
-	require.Greater(t, current.response.byteCount, jsonPageWorkingBytes)
-	_, err = pages.tryReserve(jsonPageWorkingBytes)
+	require.Greater(t, current.response.GetBytes(), jsonPageWorkingBytes)
+	_, err = pages.TryReserve(jsonPageWorkingBytes)
 	require.NoError(t, err, "the page must have returned its first reservation")
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
@@ -35,7 +36,7 @@ type queuedReply struct {
 	// encoded is otherwise a MultiplexResponse with only replies, which merges with the rest of its frame.
 	encoded   mem.BufferSlice
 	byteCount int
-	memory    *reservation
+	memory    *admission.Reservation
 }
 
 // multiplexer serves one Multiplex stream. Its receiver goroutine starts calls, and the handler's
@@ -83,7 +84,7 @@ func (a *ledgerAPI) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	m.reference = new(atomic.Pointer[multiplexer])
 	m.reference.Store(m)
 	defer m.reference.Store(nil)
-	m.writeCounter = &streamWriteCounter{abandoned: &m.call.budget.policy.AbandonedWrites}
+	m.writeCounter = &streamWriteCounter{abandoned: &m.call.policy.AbandonedWrites}
 	defer m.writeCounter.markEnded()
 	defer m.discardReplies()
 	go func() {
@@ -134,7 +135,7 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 	var overload error
 	if len(*frame.buffer) <= maxGatedFrameBytes {
 		var pause time.Duration
-		pause, overload = m.call.acquireGateSlot(m.api.frameGate)
+		pause, overload = m.call.acquireGateSlot(m.api.processors.StreamWrites)
 		m.pauseMilliseconds.Store(uint32(pause.Milliseconds()))
 	}
 	var reads []*nerovav1.Call
@@ -180,7 +181,7 @@ func (m *multiplexer) startSubmit(call frameCall) error {
 		counter.addWrites(-1)
 		recipient := reference.Load()
 		if recipient == nil {
-			finished.memory.release()
+			finished.memory.Release()
 			return
 		}
 		recipient.queueReply(
@@ -213,7 +214,7 @@ func (m *multiplexer) queueReplies(replies []*nerovav1.Reply, progress *replica.
 	if err != nil {
 		return err
 	}
-	memory, err := m.call.budget.points.tryReserve(encoded.Len())
+	memory, err := m.call.policy.Memory.Points.TryReserve(encoded.Len())
 	if err != nil && (progress != nil || encoded.Len() > smallResponseBytes) {
 		return err
 	}
@@ -237,10 +238,10 @@ func (m *multiplexer) queueRefusals(refusals ...*nerovav1.Reply) {
 
 // queueReply never blocks, so the apply goroutine may call it.
 func (m *multiplexer) queueReply(reply queuedReply, callCount int, progress *replica.Progress) {
-	reply.memory.beginSending(m.call.connection)
+	reply.memory.BeginSending(m.call.connection)
 	m.update(func() {
 		if m.isEnded {
-			reply.memory.release()
+			reply.memory.Release()
 			return
 		}
 		m.replies = append(m.replies, reply)
@@ -255,7 +256,7 @@ func (m *multiplexer) queueReply(reply queuedReply, callCount int, progress *rep
 func (m *multiplexer) discardReplies() {
 	m.update(func() {
 		for _, reply := range m.replies {
-			reply.memory.release()
+			reply.memory.Release()
 		}
 		m.replies, m.isEnded = nil, true
 	})
@@ -350,7 +351,7 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 		frame.SlowNodes = options.ListSlowNodes()
 	}
 	var encodedReplies mem.BufferSlice
-	reservations := make([]*reservation, len(replies))
+	reservations := make([]*admission.Reservation, len(replies))
 	for index, queued := range replies {
 		reservations[index] = queued.memory
 		encodedReplies = append(encodedReplies, queued.encoded...)

@@ -18,7 +18,7 @@ const (
 	maxStreamQueryCount = 8
 	// maxGroupedReadCount bounds the container reads that apply waits for at a time.
 	maxGroupedReadCount = 256
-	// maxGroupedRecordCount record reads, each of which may decode a block of the chain, fit in a pointLease.
+	// maxGroupedRecordCount record reads, each of which may decode a block of the chain, fit in the lease of a point read.
 	maxGroupedRecordCount = 32
 )
 
@@ -73,7 +73,7 @@ func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string)
 // deferReads runs calls on a new goroutine, once the node satisfies consistency. Later writes would wait
 // while the receiver read.
 func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Consistency) {
-	release, err := m.call.budget.policy.AdmitReads(len(calls), m.api.isPrivateRead(getReadRequest(calls[0]), consistency))
+	release, err := m.call.policy.AdmitReads(len(calls), m.api.isPrivateRead(getReadRequest(calls[0]), consistency))
 	if err != nil {
 		m.failCalls(calls, err)
 		return
@@ -102,9 +102,9 @@ func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Con
 func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 	for len(calls) > 0 && m.waitForCapacity() == nil {
 		readNextGroup := func() ([]*nerovav1.Reply, replica.Progress, error) {
-			memory := &reservation{pool: m.call.budget.points}
-			defer memory.release()
-			return m.runReadGroup(memory.meterEntries(m.ctx), calls[:min(len(calls), maxGroupedReadCount)])
+			memory := m.call.policy.Memory.Points.NewReservation()
+			defer memory.Release()
+			return m.runReadGroup(meterEntries(m.ctx, memory), calls[:min(len(calls), maxGroupedReadCount)])
 		}
 		replies, progress, err := readNextGroup()
 		// See readWithFinalExpiry.
@@ -132,7 +132,7 @@ func (m *multiplexer) runReadGroup(
 ) (replies []*nerovav1.Reply, progress replica.Progress, err error) {
 	isRecord := isRecordRead(calls[0])
 	if isRecord {
-		release, err := m.api.pointWorkers.acquireSlot(ctx)
+		release, err := m.api.processors.PointReads.AcquireSlot(ctx)
 		if err != nil {
 			return nil, progress, err
 		}

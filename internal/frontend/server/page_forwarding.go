@@ -77,7 +77,7 @@ func (s *Server) ServePage(peer string, stream net.Conn) {
 	if err != nil {
 		return
 	}
-	forwarded := &call{budget: s.budget}
+	forwarded := &call{policy: s.policy}
 	forwarded.credential.peerGrant = &token.Grant{Name: peer, Level: token.LevelRead}
 	defer forwarded.releaseResponse()
 	trailer := &nerovav1.MultiplexResponse{}

@@ -13,6 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
@@ -200,7 +201,7 @@ func runRead[Response any](
 		}
 	}
 	isPrivate := a.isPrivateRead(request, consistency)
-	releaseRead, err := getCall(ctx).budget.policy.AdmitReads(1, isPrivate)
+	releaseRead, err := getCall(ctx).policy.AdmitReads(1, isPrivate)
 	if err != nil {
 		return response, convertError(err)
 	}
@@ -208,22 +209,22 @@ func runRead[Response any](
 	if err := a.waitForReadConsistency(ctx, request, consistency); err != nil {
 		return response, convertError(err)
 	}
-	workers := a.pointWorkers
+	workers := a.processors.PointReads
 	if isScan {
 		releaseScan, err := a.admitScan(ctx, request, isPrivate)
 		if err != nil {
 			return response, convertError(err)
 		}
 		defer releaseScan()
-		workers = a.scanWorkers
+		workers = a.processors.Scans
 	} else {
-		ctx = getCall(ctx).getResponseMemory().meterEntries(ctx)
+		ctx = meterEntries(ctx, getCall(ctx).getResponseMemory())
 	}
 	list := findSnapshotList(request)
 	if list != nil && list.owner != "" && list.owner != a.options.NodeName {
 		return forwardPage[Response](ctx, a, list)
 	}
-	release, err := workers.acquireSlot(ctx)
+	release, err := workers.AcquireSlot(ctx)
 	if err != nil {
 		return response, convertError(err)
 	}
@@ -307,20 +308,20 @@ func (a *ledgerAPI) checkRead(ctx context.Context, request any) error {
 
 // admitScan takes a scan slot until release, and waits for the memory of the response.
 func (a *ledgerAPI) admitScan(ctx context.Context, request readRequest, isPrivate bool) (release func(), err error) {
-	releaseSlot, err := getCall(ctx).budget.policy.AdmitScan(isPrivate)
+	releaseSlot, err := getCall(ctx).policy.AdmitScan(isPrivate)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admission.ReservationTimeout)
 	defer cancel()
 	// The holders of the quota may be waiting for the memory of this call's previous scan.
 	getCall(ctx).releaseResponse()
-	var quota *reservation
+	var quota *admission.Reservation
 	if current := getCall(ctx); !isPrivate && !isHistoryReceipt(request) && current.credential.peerGrant == nil {
-		quota, err = current.budget.sharedPageQuota.reserve(ctx, current.getPageWorkingBytes())
+		quota, err = current.policy.Memory.SharedPageQuota.Reserve(ctx, current.getPageWorkingBytes())
 	}
 	release = func() {
-		quota.release()
+		quota.Release()
 		releaseSlot()
 	}
 	if err == nil {
@@ -341,7 +342,7 @@ func isHistoryReceipt(request readRequest) bool {
 func reserveScan(ctx context.Context, request readRequest) error {
 	current := getCall(ctx)
 	if isHistoryReceipt(request) {
-		return current.reserveResponse(ctx, current.budget.receipts, receiptWorkingBytes)
+		return current.reserveResponse(ctx, current.policy.Memory.Receipts, receiptWorkingBytes)
 	}
 	return current.reservePage(ctx)
 }
@@ -349,9 +350,9 @@ func reserveScan(ctx context.Context, request readRequest) error {
 // reservePage waits for the memory to build a page.
 func (c *call) reservePage(ctx context.Context) error {
 	if c.credential.peerGrant != nil {
-		return c.reserveResponse(ctx, c.budget.forwardedPages, pageWorkingBytes)
+		return c.reserveResponse(ctx, c.policy.Memory.ForwardedPages, pageWorkingBytes)
 	}
-	return c.reserveResponse(ctx, c.budget.pages, c.getPageWorkingBytes())
+	return c.reserveResponse(ctx, c.policy.Memory.Pages, c.getPageWorkingBytes())
 }
 
 func (c *call) getPageWorkingBytes() int {

@@ -19,9 +19,9 @@ import (
 
 func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		api, budget := &ledgerAPI{}, newMemoryBudget()
+		api, policy := &ledgerAPI{}, admission.NewPolicy()
 		admitScan := func(request readRequest) (release func(), err error) {
-			current := &call{budget: budget, isJSON: true}
+			current := &call{policy: policy, isJSON: true}
 			ctx := context.WithValue(t.Context(), callKey{}, current)
 			releaseScan, err := api.admitScan(ctx, request, api.isPrivateRead(request, service.Consistency{}))
 			return func() { releaseScan(); current.releaseResponse() }, err
@@ -53,7 +53,7 @@ func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
 
 func TestSecondScansOfCallsDoNotDeadlockWithNewScans(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		api, budget := &ledgerAPI{}, newMemoryBudget()
+		api, policy := &ledgerAPI{}, admission.NewPolicy()
 		runScanOf := func(current *call) {
 			ctx := context.WithValue(t.Context(), callKey{}, current)
 			release, err := api.admitScan(ctx, &nerovav1.GetHistoryRequest{}, false)
@@ -63,13 +63,13 @@ func TestSecondScansOfCallsDoNotDeadlockWithNewScans(t *testing.T) {
 		}
 		var group sync.WaitGroup
 		startLastScan := func(current *call) { group.Go(func() { runScanOf(current); current.releaseResponse() }) }
-		holders, startTime := make([]*call, budget.pages.limit.Max/jsonPageWorkingBytes), time.Now()
+		holders, startTime := make([]*call, policy.Memory.Pages.GetLimit()/jsonPageWorkingBytes), time.Now()
 		for index := range holders {
-			holders[index] = &call{budget: budget, isJSON: true}
+			holders[index] = &call{policy: policy, isJSON: true}
 			runScanOf(holders[index])
 		}
 		for range holders {
-			startLastScan(&call{budget: budget, isJSON: true})
+			startLastScan(&call{policy: policy, isJSON: true})
 		}
 		synctest.Wait()
 		for _, holder := range holders {
@@ -83,11 +83,11 @@ func TestSecondScansOfCallsDoNotDeadlockWithNewScans(t *testing.T) {
 // A receipt waits for its anchor or certificate after such a scan.
 func TestFailedScanKeepsNoPageMemory(t *testing.T) {
 	api := &ledgerAPI{
-		service: service.New(service.Options{}), scanWorkers: newWorkerLimit(time.Hour),
+		service: service.New(service.Options{}), processors: admission.Processors{Scans: newQueueWithoutLease()},
 	}
-	current := &call{credential: newTestCredential(t), budget: newMemoryBudget()}
+	current := &call{credential: newTestCredential(t), policy: admission.NewPolicy()}
 	_, err := api.readReceipt(context.WithValue(t.Context(), callKey{}, current), &nerovav1.GetReceiptRequest{}, nil)
 	require.Equal(t, codes.Unavailable, status.Code(err))
-	_, err = current.budget.pages.tryReserve(current.budget.pages.limit.Max)
+	_, err = current.policy.Memory.Pages.TryReserve(current.policy.Memory.Pages.GetLimit())
 	require.NoError(t, err)
 }

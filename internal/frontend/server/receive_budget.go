@@ -35,6 +35,10 @@ type receiveBudget struct {
 	chargedBytes map[*connection]int
 }
 
+func newReceiveBudget() *receiveBudget {
+	return &receiveBudget{limitBytes: admission.ReceiveMemory.Max, chargedBytes: map[*connection]int{}}
+}
+
 // addBodyBytes charges or releases bytes of HTTP bodies.
 func (b *receiveBudget) addBodyBytes(byteCount int) error {
 	b.mutex.Lock()

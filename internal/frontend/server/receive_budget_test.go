@@ -134,7 +134,7 @@ func (s *testServer) openConnection(t *testing.T) testConnection {
 }
 
 func TestFlowControlFramesAreNotCharged(t *testing.T) {
-	server := startTestServer(t, func(server *Server) { server.budget.received.limitBytes = 1 })
+	server := startTestServer(t, func(server *Server) { server.connections.received.limitBytes = 1 })
 	stream, err := nerovav1.NewLedgerClient(server.openConnection(t)).Watch(server.ctx, &nerovav1.WatchRequest{})
 	require.NoError(t, err)
 	for range 5000 {
@@ -144,8 +144,8 @@ func TestFlowControlFramesAreNotCharged(t *testing.T) {
 }
 
 func TestReceiveBudgetClosesOnlyTheLargestConnection(t *testing.T) {
-	server := startTestServer(t, func(server *Server) { server.budget.received.limitBytes = 4 * mebibyte })
-	budget := server.budget.received
+	server := startTestServer(t, func(server *Server) { server.connections.received.limitBytes = 4 * mebibyte })
+	budget := server.connections.received
 	openStream := func() (nerovav1.LedgerClient, nerovav1.Ledger_MultiplexClient) {
 		stub := nerovav1.NewLedgerClient(server.openConnection(t))
 		stream, err := stub.Multiplex(server.ctx)

@@ -145,7 +145,7 @@ func (a *ledgerAPI) waitForPrivateEntry(ctx context.Context, index uint64, timeo
 		return newInvalidArgument("wait_ms",
 			fmt.Errorf("%d exceeds the limit %d", timeout.Milliseconds(), maxChangeWait.Milliseconds()))
 	}
-	release, err := getCall(ctx).budget.policy.Watches.AcquireUsage(1, admission.Watches)
+	release, err := getCall(ctx).policy.Watches.AcquireUsage(1, admission.Watches)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/frontend/console"
 	"github.com/nerova-freight/ledger/internal/frontend/dcsa"
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
@@ -205,8 +206,8 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	controller, isStarted := http.NewResponseController(writer), false
-	send := func(lines mem.BufferSlice, memory *reservation) error {
-		defer memory.release()
+	send := func(lines mem.BufferSlice, memory *admission.Reservation) error {
+		defer memory.Release()
 		if lines.Len() == 0 && isStarted {
 			lines = mem.BufferSlice{mem.SliceBuffer("\n")}
 		}

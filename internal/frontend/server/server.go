@@ -22,6 +22,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/containerindex"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -104,14 +105,12 @@ type Server struct {
 	options    Options
 	grpcServer *grpc.Server
 	// serviceLevels holds the access level that each gRPC service requires.
-	serviceLevels map[string]token.Level
-	httpRoutes    *http.ServeMux
-	gateway       http.Handler
-	api           *ledgerAPI
-	budget        *memoryBudget
-	connections   *connectionTable
-	// unaryGate is apart from the gate of the streams, whose clients obey a pause and would otherwise lose their share.
-	unaryGate         *frameGate
+	serviceLevels     map[string]token.Level
+	httpRoutes        *http.ServeMux
+	gateway           http.Handler
+	api               *ledgerAPI
+	policy            *admission.Policy
+	connections       *connectionTable
 	streamIdleTimeout time.Duration
 	stop              context.CancelFunc
 }
@@ -125,20 +124,19 @@ type ledgerAPI struct {
 	containers *containerindex.Index
 	summaries  custodyquery.SummaryCache
 	// lifetime ends when the server starts to shut down.
-	lifetime                                context.Context
-	scanWorkers, watchWorkers, pointWorkers workerLimit
-	frameGate                               *frameGate
-	views                                   listViews
-	watchPages                              pageCache
-	watchPacer                              watchPacer
-	pointRequests                           pointRequester
-	latencies                               [contract.Shared + 1]latencyRecorder
+	lifetime      context.Context
+	processors    admission.Processors
+	views         listViews
+	watchPages    pageCache
+	watchPacer    watchPacer
+	pointRequests pointRequester
+	latencies     [contract.Shared + 1]latencyRecorder
 }
 
-func newPreparer(lifetime context.Context, options Options) *preparation.Preparer {
+func newPreparer(lifetime context.Context, options Options, queue admission.ProcessorQueue) *preparation.Preparer {
 	return &preparation.Preparer{
-		Lifetime: lifetime,
-		Service:  options.Service, HasVersion1History: !options.Genesis.HasRuleVersion(consortium.RuleVersion2),
+		Lifetime: lifetime, Queue: queue,
+		Service: options.Service, HasVersion1History: !options.Genesis.HasRuleVersion(consortium.RuleVersion2),
 		HasHistoryBeforeVersion3: !options.Genesis.HasRuleVersion(consortium.RuleVersion3),
 		Opener: &groupkey.Opener{
 			Consortium: options.Genesis.ComputeID(), Company: options.Company, LoadKeys: options.LoadEncryptionKeys,
@@ -149,24 +147,20 @@ func newPreparer(lifetime context.Context, options Options) *preparation.Prepare
 // New returns a Server. More services and handlers can be added until Serve is called.
 func New(options Options) (*Server, error) {
 	lifetime, stop := context.WithCancel(context.Background())
-	budget := newMemoryBudget()
+	policy := admission.NewPolicy()
 	server := &Server{
 		options:       options,
 		serviceLevels: map[string]token.Level{},
 		httpRoutes:    http.NewServeMux(),
-		budget:        budget,
-		connections:   newConnectionTable(getConnectionLimit(), budget.received),
-		unaryGate:     newFrameGate(),
+		policy:        policy,
+		connections:   newConnectionTable(getConnectionLimit(), newReceiveBudget()),
 		stop:          stop, streamIdleTimeout: idleTimeout,
 		api: &ledgerAPI{
-			options:      options,
-			service:      options.Service,
-			lifetime:     lifetime,
-			preparer:     newPreparer(lifetime, options),
-			frameGate:    newFrameGate(),
-			scanWorkers:  newWorkerLimit(pageLease),
-			watchWorkers: newWorkerLimit(pageLease),
-			pointWorkers: newWorkerLimit(pointLease),
+			options:    options,
+			service:    options.Service,
+			lifetime:   lifetime,
+			preparer:   newPreparer(lifetime, options, policy.Processors.Preparations),
+			processors: policy.Processors,
 		},
 	}
 	server.api.containers = server.api.newContainerIndex()

@@ -21,6 +21,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/api/apiwire"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
@@ -67,7 +68,7 @@ type submission struct {
 	response      service.Response
 	err           error
 	// memory covers the request, and later its response. The receiver of the submission releases it.
-	memory *reservation
+	memory *admission.Reservation
 }
 
 // startSubmission returns a refusal, or calls done exactly once, possibly on the apply goroutine. It
@@ -133,7 +134,7 @@ func (a *ledgerAPI) startSubmission(
 		started.contractNames[index] = transactions[index].Contract
 	}
 	byteCount := submissionOverheadBytes + len(payloads) + len(transactions)*estimatedResultBytes
-	started.memory, err = current.budget.writes[started.scope].tryReserve(byteCount)
+	started.memory, err = current.policy.Memory.Writes[started.scope].TryReserve(byteCount)
 	if err != nil {
 		return err
 	}
@@ -167,7 +168,7 @@ func (a *ledgerAPI) startSubmission(
 	}
 	// A lookup of the id would add to an overload, after which the client repeats the request anyway.
 	if errors.Is(err, service.ErrOverloaded) {
-		started.memory.release()
+		started.memory.Release()
 		return err
 	}
 	if err != nil {
@@ -451,13 +452,13 @@ func (a *ledgerAPI) waitForSubmission(ctx context.Context, done <-chan *submissi
 		return finished
 	case <-ctx.Done():
 	}
-	policy := &getCall(ctx).budget.policy
+	policy := getCall(ctx).policy
 	if !getCall(ctx).isAbandonable || !errors.Is(context.Cause(ctx), context.Canceled) {
 		return waitForCancelledWrite(policy, done)
 	}
 	go func() {
 		finished := waitForCancelledWrite(policy, done)
-		defer finished.memory.release()
+		defer finished.memory.Release()
 		_, _ = a.finishSubmission(finished, new(resultStorage)) // It records the metrics.
 	}()
 	return nil

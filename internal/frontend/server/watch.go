@@ -32,7 +32,7 @@ const (
 	watchLeaderlessTimeout = 3 * time.Second
 )
 
-type sendFunc func(parts mem.BufferSlice, memory *reservation) error
+type sendFunc func(parts mem.BufferSlice, memory *admission.Reservation) error
 
 // watcher is the state of one watch.
 type watcher struct {
@@ -47,7 +47,7 @@ type watcher struct {
 
 // Watch implements nerovav1.LedgerServer.
 func (a *ledgerAPI) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger_WatchServer) error {
-	send := func(parts mem.BufferSlice, memory *reservation) error {
+	send := func(parts mem.BufferSlice, memory *admission.Reservation) error {
 		return stream.SendMsg(releaseWhenSent(stream.Context(), parts, memory))
 	}
 	return convertError(a.watchEntries(stream.Context(), request, false, send))
@@ -58,7 +58,7 @@ func (a *ledgerAPI) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger
 func (a *ledgerAPI) watchEntries(
 	ctx context.Context, request *nerovav1.WatchRequest, isJSON bool, send sendFunc,
 ) (err error) {
-	release, err := getCall(ctx).budget.policy.Watches.AcquireUsage(1, admission.Watches)
+	release, err := getCall(ctx).policy.Watches.AcquireUsage(1, admission.Watches)
 	if err != nil {
 		return err
 	}
@@ -222,9 +222,9 @@ func (w *watcher) getNextPage(ctx context.Context) (*encodedPage, error) {
 	current := getCall(ctx)
 	cache, key := &w.api.watchPages, w.getPageKey()
 	if page := cache.findPage(key, w.startTime); page != nil {
-		return page, current.reserveResponse(ctx, current.budget.pages, len(page.data)+callOverheadBytes)
+		return page, current.reserveResponse(ctx, current.policy.Memory.Pages, len(page.data)+callOverheadBytes)
 	}
-	release, err := w.api.watchWorkers.acquireSlot(ctx)
+	release, err := w.api.processors.WatchPages.AcquireSlot(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -2,14 +2,13 @@ package server
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
 const (
-	// watchProcessorDivisor limits the sending of pages to an eighth of the processors (journal/watches.md).
-	watchProcessorDivisor = 8
 	// A page is charged watchPageCost of processor time, and watchByteCost for each byte.
 	watchPageCost = 60 * time.Microsecond
 	watchByteCost = time.Nanosecond
@@ -39,7 +38,7 @@ func (p *watchPacer) reservePage(now time.Time, byteCount int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delay := max(p.nextTime.Sub(now), -maxWatchBurst)
-	p.nextTime = now.Add(delay + cost*watchProcessorDivisor/time.Duration(runtime.GOMAXPROCS(0)))
+	p.nextTime = now.Add(delay + time.Duration(float64(cost)/admission.WatchSendShare.GetProcessorCount()))
 	return delay
 }
 

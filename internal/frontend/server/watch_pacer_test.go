@@ -1,7 +1,6 @@
 package server
 
 import (
-	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
 func TestWatchPacerDelaysOnlyPagesBeyondItsShareOfTheProcessors(t *testing.T) {
@@ -20,7 +20,7 @@ func TestWatchPacerDelaysOnlyPagesBeyondItsShareOfTheProcessors(t *testing.T) {
 	for range 999 {
 		pacer.reservePage(now, 0)
 	}
-	expected := 1000*watchPageCost*watchProcessorDivisor/time.Duration(runtime.GOMAXPROCS(0)) - maxWatchBurst
+	expected := time.Duration(float64(1000*watchPageCost)/admission.WatchSendShare.GetProcessorCount()) - maxWatchBurst
 	require.InDelta(t, expected, pacer.reservePage(now, 0), float64(time.Microsecond))
 	require.Negative(t, pacer.reservePage(now.Add(time.Second), 0))
 }

@@ -8,31 +8,33 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
 func TestConcurrencyLimitBoundsPreparationsAndExpiresBlockedOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var limit concurrencyLimit
+		preparer := &Preparer{Queue: admission.NewPolicy().Processors.Preparations}
+		slotCount := max(1, int(admission.PreparationShare.GetProcessorCount()))
 		var startedCount atomic.Int64
 		var group sync.WaitGroup
 		unblocked := make(chan struct{})
 		for range 1000 {
 			group.Go(func() {
-				defer limit.acquireSlot().Unlock()
+				defer preparer.acquireSlot().Unlock()
 				startedCount.Add(1)
 				<-unblocked
 			})
 		}
 		synctest.Wait()
-		require.EqualValues(t, getSlotCount(), startedCount.Load())
-		time.Sleep(maxSlotDuration)
+		require.EqualValues(t, slotCount, startedCount.Load())
+		time.Sleep(admission.PreparationShare.Lease)
 		synctest.Wait()
-		require.EqualValues(t, 2*getSlotCount(), startedCount.Load())
+		require.EqualValues(t, 2*slotCount, startedCount.Load())
 
 		startTime := time.Now()
 		close(unblocked)
 		group.Wait()
 		require.Zero(t, time.Since(startTime), "a released slot is free at once")
-		require.Empty(t, limit.slots)
 	})
 }
