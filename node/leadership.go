@@ -32,7 +32,9 @@ func (n *node) reportCondition() error {
 	var unlisted unlistedLeaderDetector
 	for count := 0; timing.Sleep(n.ctx, conditionInterval); count++ {
 		if count%conditionsPerLoadSample == 0 {
-			condition.ProcessorDelay = time.Duration(meter.MeasureContention() * float64(delayPerContention))
+			contention, utilization := meter.MeasureLoad()
+			n.pipeline.RecordUtilization(utilization)
+			condition.ProcessorDelay = time.Duration(contention * float64(delayPerContention))
 			newCount := n.service.GetSubmittedCount() - submittedCount
 			submittedCount += newCount
 			sample := float64(newCount) / (conditionsPerLoadSample * conditionInterval).Seconds()

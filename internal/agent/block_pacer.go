@@ -7,8 +7,8 @@ const (
 	// getInterval and journal/block-pacing.md.
 	minBlockInterval = 5 * time.Millisecond
 	maxBlockInterval = 25 * time.Millisecond
-	// commitIntervalsPerBlock scales Options.MinCommitInterval.
-	commitIntervalsPerBlock = 5
+	// entryIntervalsPerBlock scales Options.GetEntryInterval.
+	entryIntervalsPerBlock = 5
 	// Slots overlap if a decision takes longer than overlapCommitCount local
 	// commits. They then start every commitsPerBlock commits.
 	overlapCommitCount = 8
@@ -35,8 +35,8 @@ type timedSlot struct {
 // blockPacer decides when the company proposes, and how much.
 type blockPacer struct {
 	*clock
-	minInterval time.Duration
-	proposedAt  time.Duration
+	getEntryInterval func() time.Duration
+	proposedAt       time.Duration
 	// open holds the company's proposals that are not settled, of which decidedCount are decided.
 	open         []timedSlot
 	decidedCount int
@@ -90,6 +90,14 @@ func (p *blockPacer) pollInterval(commitLatency time.Duration, latency latencyEs
 	return p.pollDeadline(p.proposedAt + max(p.getInterval(commitLatency), linkInterval, latency.pacing))
 }
 
+// getMinInterval returns the least time between two blocks.
+func (p *blockPacer) getMinInterval() time.Duration {
+	if p.getEntryInterval == nil {
+		return minBlockInterval
+	}
+	return min(max(entryIntervalsPerBlock*p.getEntryInterval(), minBlockInterval), maxBlockInterval)
+}
+
 // getInterval returns how long the next block waits after the last one.
 //
 // Between nearby companies it waits for the last one's decision. Each company
@@ -98,11 +106,11 @@ func (p *blockPacer) pollInterval(commitLatency time.Duration, latency latencyEs
 // companies that would add the network's delays to each batch, so slots overlap.
 func (p *blockPacer) getInterval(commitLatency time.Duration) time.Duration {
 	if p.decidedCount == len(p.open) {
-		return p.minInterval
+		return p.getMinInterval()
 	}
 	decisionLatency := max(p.decisionLatency.value, p.now-p.open[p.decidedCount].proposedAt)
 	if p.decisionLatency.value == 0 || decisionLatency > overlapCommitCount*commitLatency {
-		return min(max(commitsPerBlock*commitLatency, p.minInterval), maxBlockInterval)
+		return min(max(commitsPerBlock*commitLatency, p.getMinInterval()), maxBlockInterval)
 	}
 	return maxBlockInterval
 }

@@ -78,9 +78,9 @@ type Options struct {
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it.
 	GetWallTime func() time.Time
-	// MinCommitInterval lengthens the least interval between this company's blocks to
-	// commitIntervalsPerBlock times its value.
-	MinCommitInterval time.Duration
+	// GetEntryInterval, unless nil, returns the pacing interval of the company's log entries. Its blocks are
+	// entryIntervalsPerBlock times as far apart.
+	GetEntryInterval func() time.Duration
 	// Interceptor is nil except on a node with fault injection.
 	Interceptor Interceptor
 	// Logger may be nil.

@@ -106,7 +106,7 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 		allowances: make([]originAllowance, memberCount),
 	}
 	e.pacer = blockPacer{
-		clock: &e.clock, minInterval: max(minBlockInterval, commitIntervalsPerBlock*e.options.MinCommitInterval),
+		clock: &e.clock, getEntryInterval: e.options.GetEntryInterval,
 	}
 	e.monitor = newProposerMonitor(e.group, pool, e.sequence)
 	e.host = &engineHost{

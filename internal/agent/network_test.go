@@ -319,8 +319,8 @@ func (c *company) startAgent() {
 		Interceptor: byzantine.New(
 			func() fault.Byzantine { return c.behavior },
 		),
-		MinCommitInterval: c.minCommitInterval,
-		GetLinkStatus:     func(to string) link.Status { return c.getLink(c.findCompany(to)).GetStatus() },
+		GetEntryInterval: func() time.Duration { return c.minCommitInterval },
+		GetLinkStatus:    func(to string) link.Status { return c.getLink(c.findCompany(to)).GetStatus() },
 	}
 	if os.Getenv("NEROVA_TEST_LOG") != "" {
 		replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {

@@ -35,7 +35,7 @@ func (e *epoch) proposeBlock() {
 	}
 	e.group.broadcastWithNextFrame(wire.KindOutline, block.encodeOutline(e.config))
 	e.pacer.recordProposal(slot, openWeight)
-	e.scheduleStep(e.now + e.pacer.minInterval)
+	e.scheduleStep(e.now + e.pacer.getMinInterval())
 }
 
 // checkProposer tells the other members whether the company suspects the proposer, and complains while f + 1 do. A

@@ -2,7 +2,7 @@
 // entries.
 //
 // A commit costs a sync and two messages on every node, whatever its size, so
-// the intake gathers records while earlier entries are in flight. An idle
+// the intake gathers records for longer as the processors get busier. An idle
 // leader proposes at once.
 //
 // Core is passive. Intake drives it with a mutex and a timer.
@@ -22,7 +22,9 @@ const (
 	maxClassBytes = 2 << 20
 	// maxPrivateBytes is lower, because a vote waits for all private bytes in flight.
 	maxPrivateBytes = 1 << 20
-	// baseInFlightCount entries may be proposed and not yet applied, and one more for each pipelineStepBytes that
+	// maxSmallInFlightCount entries may be proposed and not yet applied while they hold less than pipelineStepBytes.
+	maxSmallInFlightCount = 8
+	// Otherwise the limit is baseInFlightCount, and one more for each pipelineStepBytes that
 	// wait, up to maxInFlightCount. A large entry gains nothing by gathering more.
 	baseInFlightCount = 2
 	maxInFlightCount  = 4
@@ -102,6 +104,8 @@ type Core struct {
 	inFlight []proposedEntry
 	// commitLatency is the moving average of the time from proposal to apply.
 	commitLatency time.Duration
+	// loadInterval is the moving average of the interval that the utilization calls for.
+	loadInterval time.Duration
 	// stampTime is the time up to which Stamp.Elapsed has been counted.
 	stampTime  time.Time
 	entryPacer pacer
@@ -116,7 +120,8 @@ type Core struct {
 }
 
 type proposedEntry struct {
-	time time.Time
+	time      time.Time
+	byteCount int
 	// hasFragment and followsFragment report a fragment in this entry, and in flight before it.
 	hasFragment, followsFragment bool
 	hasOrdinaryBatch             bool
@@ -140,7 +145,7 @@ func (c *Core) SetLeader(now time.Time, isLeader bool) {
 	*c = Core{
 		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval, FixedFragmentBytes: c.FixedFragmentBytes,
 		DrawNonce: c.DrawNonce, isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
-		agent: agentQueue{baseLatency: c.agent.baseLatency, fixedLimit: c.FixedFragmentBytes},
+		agent: agentQueue{baseLatency: c.agent.baseLatency, fixedLimit: c.FixedFragmentBytes}, loadInterval: c.loadInterval,
 	}
 	if isLeader && c.DrawNonce != nil {
 		c.nonce = c.DrawNonce()
@@ -190,7 +195,8 @@ func (c *Core) getBatchTime() time.Time {
 	return dueTime
 }
 
-// AddLaneRecords queues replica.Output.LaneRecords. They keep their order, and are paced like private requests.
+// AddLaneRecords queues replica.Output.LaneRecords. They keep their order, and are not paced: responses wait
+// for them, and the blocks bound their number.
 func (c *Core) AddLaneRecords(records [][]byte) {
 	for _, record := range records {
 		if c.isLeader && c.lane.byteCount <= admission.QueuedBytes.Max {
@@ -211,6 +217,10 @@ func (c *Core) HandleApplied(now time.Time) {
 		c.agent.observeBaseLatency(now.Sub(oldest.time))
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, 1)
+	// No request has arrived during this commit, so the clients may all be waiting for it, and a delay gathers nothing.
+	if len(c.inFlight) == 0 && !c.hasRequests() && c.MinInterval == 0 {
+		c.entryPacer.restartInterval(now, 0)
+	}
 }
 
 func (c *Core) isFragmentInFlight() bool {
@@ -221,10 +231,19 @@ func (c *Core) isAgentReady() bool {
 	return !c.agent.isEmpty() && (!c.agent.startsWithFragment() || !c.isFragmentInFlight())
 }
 
+func (c *Core) hasUnpacedRecord() bool { return c.isAgentReady() || len(c.lane.records) > 0 }
+
 // HandleRefusal reports that the company log refused the last proposal, whose records are lost.
 func (c *Core) HandleRefusal() { c.inFlight = c.inFlight[:max(0, len(c.inFlight)-1)] }
 
 func (c *Core) getInFlightLimit() int {
+	byteCount := 0
+	for _, entry := range c.inFlight {
+		byteCount += entry.byteCount
+	}
+	if byteCount < pipelineStepBytes {
+		return maxSmallInFlightCount
+	}
 	if c.isAgentReady() && len(c.inFlight) > baseInFlightCount {
 		return maxInFlightCount // A deep pipeline must not delay votes.
 	}
@@ -249,7 +268,7 @@ func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 		return time.Time{}, false
 	case c.isBlocked():
 		return c.inFlight[len(c.inFlight)-1].time.Add(lossTimeout), true
-	case c.isAgentReady():
+	case c.hasUnpacedRecord():
 		return c.stampTime, true
 	case len(c.lane.records)+len(c.private.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
 		return c.entryPacer.dueTime, true
@@ -274,19 +293,21 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 
 func (c *Core) takeRecords(now time.Time) [][]byte {
 	c.forgetProposedMessages()
-	interval := max(getEntryInterval(c.commitLatency), c.MinInterval)
+	interval := max(c.GetPacingInterval(), c.commitLatency/entriesPerCommit)
 	if len(c.private.records) > 0 {
 		c.privateTime = now
 	}
 	c.agent.isPrivateIdle = now.Sub(c.privateTime) > privateIdleTime
 	entry := proposedEntry{time: now, followsFragment: c.isFragmentInFlight()}
 	var records [][]byte
-	if c.isAgentReady() {
-		entry.hasFragment = c.agent.startsWithFragment()
-		records = c.agent.takeRecords()
+	if c.hasUnpacedRecord() {
 		c.entryPacer.restartInterval(now, interval)
 	} else {
 		c.entryPacer.recordEvent(now, interval)
+	}
+	if c.isAgentReady() {
+		entry.hasFragment = c.agent.startsWithFragment()
+		records = c.agent.takeRecords()
 	}
 	hasBatch := (len(c.control.records) > 0 || c.isOrdinaryReady()) && !c.getBatchTime().After(now)
 	if hasBatch {
@@ -297,12 +318,16 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 		}
 		records, c.batchTime = source.take(records, maxClassBytes), now
 	}
-	c.inFlight = append(c.inFlight, entry)
 	if c.hasVote {
 		c.hasVote = false
-		c.batchPacer.restartInterval(now, entriesPerBatch*interval)
+		c.batchPacer.restartInterval(now, intervalsPerBatch*interval)
 	} else if hasBatch {
-		c.batchPacer.recordEvent(now, entriesPerBatch*interval)
+		c.batchPacer.recordEvent(now, intervalsPerBatch*interval)
 	}
-	return c.private.take(c.lane.take(records, maxClassBytes), maxPrivateBytes)
+	records = c.private.take(c.lane.take(records, maxClassBytes), maxPrivateBytes)
+	for _, record := range records {
+		entry.byteCount += replica.GetUncompressedBytes(record)
+	}
+	c.inFlight = append(c.inFlight, entry)
+	return records
 }

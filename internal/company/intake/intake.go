@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -33,6 +34,9 @@ type Options struct {
 type Intake struct {
 	options Options
 
+	// pacingInterval is the last result of Core.GetPacingInterval.
+	pacingInterval atomic.Int64
+
 	mutex sync.Mutex
 	core  Core
 	timer timing.Timer
@@ -48,6 +52,7 @@ func New(options Options) *Intake {
 	}
 	intake.timer = options.Scheduler.NewTimer(intake.handleDeadline)
 	intake.core.FixedFragmentBytes, intake.core.DrawNonce = options.FixedFragmentBytes, options.DrawNonce
+	intake.RecordUtilization(0)
 	return intake
 }
 
@@ -57,6 +62,17 @@ func (i *Intake) SetLeader(isLeader bool) {
 	defer i.mutex.Unlock()
 	i.core.SetLeader(i.options.Scheduler.GetTime(), isLeader)
 }
+
+// RecordUtilization takes a sample of the busy fraction of the node's processors.
+func (i *Intake) RecordUtilization(utilization float64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.core.RecordUtilization(utilization)
+	i.pacingInterval.Store(int64(i.core.GetPacingInterval()))
+}
+
+// GetPacingInterval is Core.GetPacingInterval. It takes no lock.
+func (i *Intake) GetPacingInterval() time.Duration { return time.Duration(i.pacingInterval.Load()) }
 
 // AddRequest queues request records.
 func (i *Intake) AddRequest(messageID uint64, records []byte) bool {

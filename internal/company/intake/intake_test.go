@@ -45,7 +45,7 @@ func advanceTime(duration time.Duration) {
 func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
-		for range baseInFlightCount {
+		for range maxSmallInFlightCount {
 			intake.AddRequest(1, makeRequest(contract.Private, "early", 0))
 			require.Len(t, entries, 1)
 			<-entries
@@ -66,6 +66,7 @@ func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
+		intake.RecordUtilization(1)
 		addAgentRecord := func(hasVote bool) []byte {
 			intake.AddAgentRecord([]byte("record"), hasVote)
 			require.Len(t, entries, 1)
@@ -81,7 +82,7 @@ func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
 		require.Contains(t, string(addAgentRecord(true)), "handoff")
 
 		intake.AddRequest(1, makeRequest(contract.Shared, "handoff", 0))
-		advanceTime(entriesPerBatch * maxEntryInterval)
+		advanceTime(intervalsPerBatch * maxEntryInterval)
 		require.Len(t, entries, 1, "with no further vote, the batch has an entry of its own")
 	})
 }
@@ -89,11 +90,11 @@ func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
 func TestLostEntriesDoNotBlockLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
-		for range baseInFlightCount + 1 {
+		for range maxSmallInFlightCount + 1 {
 			intake.AddRequest(1, makeRequest(contract.Private, "id", 0))
 		}
 		advanceTime(lossTimeout)
-		require.Len(t, entries, baseInFlightCount+1)
+		require.Len(t, entries, maxSmallInFlightCount+1)
 	})
 }
 
@@ -118,14 +119,14 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 func TestMinIntervalDelaysAnEntryAfterABurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
-		intake.core.MinInterval = 5 * minEntryInterval
+		intake.core.MinInterval = 5 * time.Millisecond
 		for range burstCount + 1 {
 			intake.AddRequest(1, makeRequest(contract.Private, "id", 0))
 			intake.HandleApplied()
 		}
-		advanceTime(4 * minEntryInterval)
+		advanceTime(4 * time.Millisecond)
 		require.Len(t, entries, burstCount)
-		advanceTime(minEntryInterval)
+		advanceTime(time.Millisecond)
 		require.Len(t, entries, burstCount+1)
 	})
 }

@@ -47,6 +47,7 @@ func measurePrivateLatency(t *testing.T, blockBytes int) (maxLatency time.Durati
 }
 
 func TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth(t *testing.T) {
-	idleLatency, loadedLatency := measurePrivateLatency(t, 0), measurePrivateLatency(t, 30_000)
+	idleLatency, loadedLatency := measurePrivateLatency(t, 0), measurePrivateLatency(t, 300_000)
+	require.LessOrEqual(t, measurePrivateLatency(t, 30_000), idleLatency*6/5)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, loadedLatency, idleLatency*6/5) })
 }

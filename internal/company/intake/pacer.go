@@ -6,24 +6,34 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
-// journal/performance.md has the measurements behind these values.
+// A log entry, a batch and a block each cost processor time whatever they hold. All three are therefore spaced by
+// multiples of one pacing interval, which grows with the utilization of the leader's processors, and not with the
+// latency of its disks. journal/utilization-pacing.md has the measurements behind these values.
 const (
-	// The interval between log entries follows the commit latency within these
-	// bounds, so leaders back off together when a disk or the CPUs are busy.
-	minEntryInterval = time.Millisecond
-	maxEntryInterval = 6 * time.Millisecond
-	// entriesPerBatch paces batches. Each costs every company a signature check,
+	// intervalAtFullUtilization scales the utilization to the pacing interval, up to maxEntryInterval.
+	intervalAtFullUtilization = 10 * time.Millisecond
+	maxEntryInterval          = 6 * time.Millisecond
+	// intervalsPerBatch paces batches. Each costs every company a signature check,
 	// and adds about 110 bytes to the shared chain.
-	entriesPerBatch = 3
+	intervalsPerBatch = 3
+	// entriesPerCommit spreads the entries over a commit, so that a burst does not occupy all syncs at once.
+	entriesPerCommit = 4
 	// burstCount events may follow each other without a wait.
 	burstCount = 2
 	// averageWeight is the number of samples that the commit latency is averaged over.
 	averageWeight = 16
+	// utilizationWeight damps the feedback from the interval to the utilization.
+	utilizationWeight = 2
 )
 
-func getEntryInterval(commitLatency time.Duration) time.Duration {
-	return min(max(commitLatency*3/2, minEntryInterval), maxEntryInterval)
+// RecordUtilization takes a sample of the busy fraction of the node's processors.
+func (c *Core) RecordUtilization(utilization float64) {
+	sample := min(time.Duration(utilization*float64(intervalAtFullUtilization)), maxEntryInterval)
+	c.loadInterval = timing.UpdateAverage(c.loadInterval, sample, utilizationWeight)
 }
+
+// GetPacingInterval returns the least mean time between entries while requests keep arriving.
+func (c *Core) GetPacingInterval() time.Duration { return max(c.loadInterval, c.MinInterval) }
 
 // updateAverage caps the sample, so that one stall does not slow later entries.
 func updateAverage(average, sample time.Duration) time.Duration {

@@ -162,6 +162,12 @@ func (p *Pipeline) AddAgentRecord(record []byte, hasVote bool) {
 	p.intake.AddAgentRecord(record, hasVote)
 }
 
+// RecordUtilization takes a sample of the busy fraction of the node's processors.
+func (p *Pipeline) RecordUtilization(utilization float64) { p.intake.RecordUtilization(utilization) }
+
+// GetPacingInterval implements agent.Options.GetEntryInterval.
+func (p *Pipeline) GetPacingInterval() time.Duration { return p.intake.GetPacingInterval() }
+
 // SetMinBatchInterval implements agent.RunnerOptions.SetBatchInterval.
 func (p *Pipeline) SetMinBatchInterval(interval time.Duration) {
 	p.intake.SetMinBatchInterval(interval)
