@@ -17,8 +17,12 @@ const (
 	idleSlotRetryDelay   = 200 * time.Millisecond
 )
 
-// waitForProposedBlocks implements server.Options.WaitForProposedBlocks.
+// waitForProposedBlocks implements server.Options.WaitForProposedBlocks. A voter writes nothing for that. A
+// participant sees no proposals, so it needs a slot of its own.
 func (n *node) waitForProposedBlocks(ctx context.Context) error {
+	if !n.getConsortiumConfig().IsVoter(n.Config.Company) {
+		return n.service.SendEmptyBatch(ctx)
+	}
 	for {
 		if slot, isKnown := n.fetchIdleSlot(ctx); isKnown {
 			_, err := n.service.WaitForProgress(ctx,

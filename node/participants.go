@@ -31,7 +31,11 @@ func (n *node) openParticipation(options transport.Options) {
 	n.participation.dialer = transport.NewRelayDialer(n.ctx, options)
 	n.participation.listener = n.link.ListenForParticipants(n.getConsortiumConfig,
 		func(company string, connection *transport.ParticipantConnection) transport.ParticipantSession {
-			return n.participation.server.OpenSession(company, connection)
+			session := n.participation.server.OpenSession(company, connection)
+			if n.faults != nil {
+				return n.faults.WrapSession(company, session)
+			}
+			return session
 		})
 	n.mesh.Handle(channelAttachment, func(_ string, attachment []byte) { n.passAttachmentToAgent(attachment) })
 }

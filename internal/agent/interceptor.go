@@ -24,7 +24,8 @@ type Interceptor interface {
 type Environment struct {
 	Now     time.Duration
 	Keyring *consortium.Keyring
-	// Signer is nil if the company does not vote.
+	Company string
+	// Signer is nil if the company cannot sign. Self is -1 if it does not vote.
 	Signer *consortium.Signer
 	Self   int
 	View   global.Status
@@ -36,8 +37,12 @@ type Environment struct {
 }
 
 func (e *epoch) getEnvironment() Environment {
+	signer := e.signer
+	if e.participant != nil {
+		signer = e.participant.sender.signer
+	}
 	return Environment{
-		Now: e.now, Keyring: e.keyring, Signer: e.signer, Self: e.group.self, View: e.view,
+		Now: e.now, Keyring: e.keyring, Company: e.options.Company, Signer: signer, Self: e.group.self, View: e.view,
 		AppliedSize: e.weaver.applied.Size, Timeout: e.monitor.getTimeout(), epoch: e,
 	}
 }

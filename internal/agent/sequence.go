@@ -123,6 +123,9 @@ func (s *blockSequence) appendFetchedBlock(block *ledger.Block, config *consorti
 	cursors := slices.Clone(s.getCursors())
 	for index := range block.Batches {
 		origin := config.FindMember(block.Batches[index].Origin)
+		if origin < 0 { // A rebuilt block lists the attachments as batches.
+			continue
+		}
 		if pooled := s.pool.findFirstHeld(origin, cursors[origin].number+1); pooled != nil {
 			cursors[origin].advance(s.pool.now, pooled)
 		} else {

@@ -56,7 +56,7 @@ func NewQuota(contracts execution.Registry, getAgentQuota AgentQuotaFunc) *Quota
 // getAccrualTime returns the time in which the company's quota covers cost, or 0 if it has no cost quota.
 func getAccrualTime(progress *replica.Progress, cost contract.Cost) time.Duration {
 	config := progress.Keyring.Config
-	member := config.GetMember(progress.Company)
+	member := config.GetActiveMember(progress.Company)
 	if member == nil || !config.HasRuleVersion(consortium.RuleVersion2) {
 		return 0
 	}
@@ -107,7 +107,7 @@ func (q *Quota) RestoreDebt(epoch uint64, paidTime time.Time) {
 // leader's agent show.
 func (q *Quota) GetDebt(now time.Time, progress *replica.Progress) (debt time.Duration) {
 	config := progress.Keyring.Config
-	member := config.GetMember(progress.Company)
+	member := config.GetActiveMember(progress.Company)
 	if q.getAgentQuota != nil && member != nil && config.HasRuleVersion(consortium.RuleVersion2) {
 		var isByteQuotaBinding bool
 		if debt, isByteQuotaBinding = q.getAgentQuota(config.Epoch); isByteQuotaBinding {

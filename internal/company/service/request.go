@@ -195,6 +195,10 @@ func validateRequest(
 	if scope == contract.Private && request.SentBytes > 0 && request.SentBytes <= requestLimit {
 		requestLimit = maxExpandedRequestBytes
 	}
+	if limit := replica.MaxParticipantRequestBytes; scope == contract.Shared && byteCount > limit &&
+		replica.NeedsRelay(progress.Keyring.Config, progress.Company) {
+		return 0, fmt.Errorf("request has %d bytes, limit %d for a shared request of a participant", byteCount, limit)
+	}
 	if scope == contract.Shared && byteCount > requestLimit && ledger.CountPayloadBytes(sent) <= requestLimit {
 		requestLimit += ledger.GetEncryptionAllowance(progress.Keyring.Config)
 	}

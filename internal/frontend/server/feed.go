@@ -24,7 +24,7 @@ func (s *Server) HandleFeed(waitForProposedBlocks func(context.Context) error) {
 	s.httpRoutes.Handle(dcsa.PathPrefix, s.authenticateRequest(limitMemory(checkParameters(handler))))
 }
 
-// waitForSharedTime implements dcsa.WaitFunc, and writes nothing. A company that cannot write does not wait.
+// waitForSharedTime implements dcsa.WaitFunc. A company that cannot write does not wait.
 func (a *ledgerAPI) waitForSharedTime(
 	ctx context.Context, unixMilli int64, waitForProposedBlocks func(context.Context) error,
 ) error {

@@ -205,6 +205,9 @@ func (c *Cluster) createCompany(name, localEngine string, nodeCount, firstPort i
 	terms := consortium.Member{AcceptsFrom: slices.DeleteFunc(slices.Clone(partners), func(other string) bool {
 		return other == name
 	})}
+	if c.Spec.ParticipantCount > 0 {
+		terms.AcceptsFrom = []string{"*"}
+	}
 	if slices.Contains(c.Spec.ListParticipantNames(), name) {
 		terms.Quota = c.Spec.ParticipantQuota
 	}

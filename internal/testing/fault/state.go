@@ -66,7 +66,7 @@ type Byzantine struct {
 // ByzantineModes lists the values of Byzantine.Modes.
 var ByzantineModes = []string{
 	"equivocate", "replay", "slow", "censor", "silent", "withhold", "hide-batches", "flood", "costly-messages",
-	"false-history",
+	"false-history", "censor-relay",
 }
 
 // Validate returns an error for an unknown mode.

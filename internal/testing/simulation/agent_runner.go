@@ -28,16 +28,21 @@ type agentRunner struct {
 	// peers holds the agents that this one is connected to.
 	peers []*agentRunner
 	agentLoad
+	// relays replaces peers while usesRelays is set.
+	relays      []*relayConnection
+	usesRelays  bool
+	redialTimer timer
 }
 
 func (p *process) startAgent() {
 	w := p.world
 	options := agent.Options{
 		ID: w.genesis.ID, Company: p.company.name,
-		GetKeys:       p.listUsableKeys,
-		Engines:       []global.Factory{w.GlobalEngine},
-		GetLinkStatus: func(company string) link.Status { return p.agent.getLink(company).GetStatus() },
-		Nonce:         w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),
+		FindLastCheckpoint: p.findDemotionCheckpoint,
+		GetKeys:            p.listUsableKeys,
+		Engines:            []global.Factory{w.GlobalEngine},
+		GetLinkStatus:      func(company string) link.Status { return p.agent.getLink(company).GetStatus() },
+		Nonce:              w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),
 	}
 	if w.FiltersClockSteps {
 		var filter timing.StepFilter
@@ -52,6 +57,7 @@ func (p *process) startAgent() {
 	}
 	p.agent = &agentRunner{process: p, core: agent.NewCore(options), startedAt: w.now}
 	p.agent.addInput(func(time.Duration) {})
+	p.agent.followConfig(p.progress.Keyring.Config)
 	w.statistics.AgentStartCount++
 }
 
@@ -70,6 +76,9 @@ func (a *agentRunner) GetStatus() agent.Status { return a.core.GetStatus() }
 func (a *agentRunner) HandleEvents(events ...agentlog.Event) {
 	for _, event := range events {
 		a.checkAnchor(event)
+		if barrier, isBarrier := event.(agentlog.BarrierApplied); isBarrier {
+			a.company.history.rows = barrier.Participants
+		}
 		a.addInput(func(now time.Duration) { a.core.HandleEvent(now, event) })
 	}
 }
@@ -98,6 +107,9 @@ func (a *agentRunner) runStep() {
 	a.pipeline.SetMinBatchInterval(output.BatchInterval)
 	for _, frame := range output.Frames {
 		a.sendFrame(frame)
+	}
+	if output.Config != nil {
+		a.followConfig(output.Config)
 	}
 	if output.CertifiedSize > 0 {
 		a.pipeline.AnnounceCertificate(output.CertifiedSize)

@@ -31,6 +31,8 @@ type checker struct {
 	configs     []*consortium.Config
 	entryEpochs []int
 	custody     custodyModel
+	// participants holds the rows after the last slot.
+	participants *consortium.Participants
 	// holderHistory holds the holders after each shared entry.
 	holderHistory []holderList
 	statistics    Statistics
@@ -73,6 +75,8 @@ type companyHistory struct {
 	digests map[signedStatement]consortium.Hash
 	// acknowledgedSize is the end of the last shared request that a node has acknowledged.
 	acknowledgedSize uint64
+	// rows holds the participant rows from which the company's last agent has started.
+	rows *consortium.Participants
 }
 
 // signedStatement names the restore of its signing key, because a new key may sign a lost batch's number again.
@@ -166,7 +170,7 @@ func (w *world) addSharedEntry(entry ledger.Entry) {
 		w.configs = append(w.configs, config)
 	}
 	if entry.Transaction.Contract == custody.Name {
-		w.requireSuccess(w.custody.applyEntry(w.configs[len(w.configs)-1], entry), "P10")
+		w.requireSuccess(w.custody.applyEntry(w.genesis.Config, entry), "P10")
 	}
 	w.recordHolders()
 }
@@ -211,13 +215,12 @@ func (w *world) checkAcknowledgement(p *process, sent *request, response service
 	}
 	p.company.history.acknowledgedSize = max(p.company.history.acknowledgedSize, firstIndex+uint64(count))
 	// A faulty company counts, since it may have signed.
-	holders := map[string]bool{}
+	holders, config := map[string]bool{}, w.configs[w.entryEpochs[firstIndex]]
 	for _, company := range w.companies {
-		if company.isFaulty || company.history.getSharedSize() >= firstIndex+uint64(count) {
+		if config.IsVoter(company.name) && (company.isFaulty || company.history.getSharedSize() >= firstIndex+uint64(count)) {
 			holders[company.name] = true
 		}
 	}
-	config := w.configs[w.entryEpochs[firstIndex]]
 	if quorum := len(config.Members) - config.FaultCount; len(holders) < quorum {
 		w.fail("P2: %s acknowledges shared index %d, which %d companies hold, expected %d", p.name, firstIndex,
 			len(holders), quorum)
@@ -270,7 +273,7 @@ func (w *world) checkFrame(sender *company, frame []byte, messages []wire.Messag
 			batch, err := wire.DecodeBatch(message.Body)
 			w.requireSuccess(err, "decode a batch")
 			if batch.Origin == sender.name {
-				w.checkStatement(sender, message.Epoch, batch.ComputeStatement(w.genesis.Config), nil)
+				w.checkStatement(sender, message.Epoch, batch.ComputeStatement(w.getEpochConfig(message.Epoch)), nil)
 			}
 		case wire.KindShare:
 			share, err := wire.DecodeShare(message.Body)
@@ -307,7 +310,8 @@ func (w *world) checkEngineMessage(sender *company, message wire.Message) {
 // checkStatement checks a signed statement against the sender's earlier ones.
 // An accepted record must hold storedSignature, which may be nil.
 func (w *world) checkStatement(sender *company, epoch uint64, statement consortium.Statement, storedSignature []byte) {
-	key := signedStatement{statement, sender.findKeyRestore(w.getEpochConfig(epoch))}
+	config := w.getEpochConfig(epoch).WithParticipants(sender.history.rows)
+	key := signedStatement{statement, sender.findKeyRestore(config)}
 	key.Digest = consortium.Hash{}
 	digest, isRepeated := sender.history.digests[key]
 	switch {
@@ -325,8 +329,15 @@ func (w *world) checkStatement(sender *company, epoch uint64, statement consorti
 
 // checkSuspensions requires that no honest company's message counts as invalid.
 func (w *world) checkSuspensions(runner *agentRunner) {
+	var names []string
 	for _, peer := range runner.peers {
-		if name := peer.company.name; !runner.company.isFaulty && runner.core.GetSuspension(name) > 0 && w.isHonest(name) {
+		names = append(names, peer.company.name)
+	}
+	for _, connection := range runner.relays {
+		names = append(names, connection.server.company.name)
+	}
+	for _, name := range names {
+		if !runner.company.isFaulty && runner.core.GetSuspension(name) > 0 && w.isHonest(name) {
 			w.fail("%s suspends honest %s", runner.name, name)
 		}
 	}

@@ -47,6 +47,8 @@ type company struct {
 	keys   []config.SigningKeyFile
 	secret *ledger.Secret
 	nodes  []*node
+	// joinsAsParticipant makes the company use the relays before it knows its row.
+	joinsAsParticipant bool
 	// isFaulty exempts the company from the promises.
 	isFaulty bool
 	behavior fault.Byzantine

@@ -18,7 +18,7 @@ type custodyModel struct {
 
 func newCustodyModel() custodyModel { return custodyModel{Model: custodymodel.New()} }
 
-func (m *custodyModel) applyEntry(config *consortium.Config, entry ledger.Entry) error {
+func (m *custodyModel) applyEntry(genesis *consortium.Config, entry ledger.Entry) error {
 	if !entry.Outcome.IsCommitted() {
 		return nil
 	}
@@ -27,10 +27,11 @@ func (m *custodyModel) applyEntry(config *consortium.Config, entry ledger.Entry)
 		return err
 	}
 	operation, output := &decoded.Operation, &decoded.Output
-	// The configuration decides until the receiver has sent an agree or a revoke.
+	// The genesis decides until the receiver has sent an agree or a revoke.
 	agreement := custodymodel.Agreement{Grantor: operation.Company, Grantee: entry.Origin}
 	if _, isKnown := m.Agreements[agreement]; !isKnown && operation.Kind == custody.KindHandoff {
-		m.Agreements[agreement] = slices.Contains(config.GetMember(operation.Company).AcceptsFrom, entry.Origin)
+		founder := genesis.GetMember(operation.Company)
+		m.Agreements[agreement] = founder != nil && slices.Contains(founder.AcceptsFrom, entry.Origin)
 		defer delete(m.Agreements, agreement)
 	}
 	before := m.Containers[operation.Container]

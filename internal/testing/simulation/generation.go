@@ -45,7 +45,7 @@ func (p *process) stepGeneration() {
 // findKeyRestore returns the restore that the company's signing key of config names, or 0.
 func (c *company) findKeyRestore(config *consortium.Config) consortium.RestoreID {
 	for _, file := range c.keys {
-		if member := config.GetMember(c.name); member != nil && member.SigningKey.Equal(file.Key.Public()) {
+		if member := config.GetActiveMember(c.name); member != nil && member.SigningKey.Equal(file.Key.Public()) {
 			return file.RestoreID
 		}
 	}

@@ -36,6 +36,8 @@ func (w *world) checkExecution(p *process, output replica.Output) {
 		if slot, isSlot := event.(agentlog.SlotApplied); isSlot {
 			if expected, isKnown := w.checkpoints[slot.Checkpoint.Slot]; isKnown && expected != slot.Checkpoint {
 				w.fail("P4: %s executes %+v, expected %+v", p.name, slot.Checkpoint, expected)
+			} else if !isKnown && slot.Participants != nil && !bytes.Equal(slot.Participants.Encode(), w.participants.Encode()) {
+				w.participants = slot.Participants
 			}
 			w.checkpoints[slot.Checkpoint.Slot] = slot.Checkpoint
 		}

@@ -69,6 +69,9 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 		messages = slices.DeleteFunc(messages, w.shouldDropMessage)
 		frame.Data = wire.EncodeFrame(messages)
 	}
+	if a.sendToRelay(frame, messages) {
+		return
+	}
 	var receivers []*agentRunner
 	for _, peer := range a.peers {
 		isDropped := func(shouldDeliver frameFilter) bool { return !shouldDeliver(a.node, peer.node, messages) }
@@ -94,7 +97,7 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 func (w *world) refreshConnections() {
 	var agents []*agentRunner
 	for _, node := range w.listNodes() {
-		if node.process != nil && node.process.agent != nil {
+		if node.process != nil && node.process.agent != nil && !node.process.agent.usesRelays {
 			agents = append(agents, node.process.agent)
 		}
 	}

@@ -60,6 +60,7 @@ func (p *process) sendPipelineMessage(to string, header, body []byte) {
 
 func (p *process) checkOutput(entry companylog.Entry, output replica.Output) {
 	p.progress = output.Progress
+	p.updateRelayView()
 	p.anchors.recordBatches(output)
 	if entry.Index != 0 {
 		p.world.checkApply(p, entry, output)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent/relay"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/generation"
 	"github.com/nerova-freight/ledger/internal/company/pipeline"
@@ -44,6 +45,9 @@ type process struct {
 	tickTimer  timer
 	// writes are the syncs of the log that are in flight.
 	writes []*companylog.Write
+
+	relayServer *relay.Server
+	relayView   relay.View
 
 	isPaused bool
 	// deferred holds the events that came due during a pause.

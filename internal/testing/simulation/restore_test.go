@@ -19,19 +19,26 @@ import (
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
-func TestRestoreSeeds(t *testing.T) {
+func TestRestoreSeeds(t *testing.T) { runRestoreSeeds(t, false) }
+
+func TestParticipantRestoreSeeds(t *testing.T) { runRestoreSeeds(t, true) }
+
+func runRestoreSeeds(t *testing.T, isParticipant bool) {
 	slowtest.SkipIfShort(t)
 	var failureCount atomic.Uint64
 	for offset := range max(*seedCount/4, 1) {
 		options := getOptions(t, *firstSeed+offset)
 		// Before rule version 3, a restore repeats shared requests. Seed%8 selects the engines and the rules of apply.
 		options.RuleVersion = consortium.RuleVersion3 + int(options.Seed/8%2)
+		if isParticipant {
+			options.RuleVersion = consortium.RuleVersion4
+		}
 		t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {
 			t.Parallel()
 			if failureCount.Load() >= maxFailureCount {
 				t.Skip("too many seeds have failed")
 			}
-			if err := runRestores(options); err != nil {
+			if err := runRestores(options, isParticipant); err != nil {
 				failureCount.Add(1)
 				t.Errorf("seed %d (%s) %v", options.Seed, describeEngines(options), err)
 			}
@@ -41,12 +48,15 @@ func TestRestoreSeeds(t *testing.T) {
 
 // runRestores is Run for honest companies, one of which loses all its disks once or twice. It is restored from a
 // backup, or its disks are rolled back first. Its nodes keep every key file.
-func runRestores(options Options) error {
+func runRestores(options Options, isParticipant bool) error {
 	faultCount, nodeCounts := drawShape(rand.New(rand.NewPCG(options.Seed, 0)))
 	return runWorld(options, faultCount, nodeCounts, func(w *world) {
 		w.linkLatency = drawItem(w, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 40 * time.Millisecond})
 		w.submitReadiness(map[readinessKey]bool{})
 		run := restoreRun{world: w, target: w.companies[w.random.IntN(4)]}
+		if isParticipant {
+			run.target = w.admitParticipants(1 + 2*w.random.IntN(2))[0]
+		}
 		run.target.damagedNode = &node{} // damageDisk could return a disk from before a restore.
 		run.target.losesDisks = true
 		run.settleRequests()
@@ -97,19 +107,15 @@ func (r *restoreRun) submitTargetRequests() {
 func (r *restoreRun) rotateKey() {
 	r.healFaults()
 	epoch := len(r.configs) - 1
-	member, key := consortiumtest.NewMember(fmt.Sprint("key-", epoch))
+	member, key := consortiumtest.NewMember(fmt.Sprint("key-", len(r.target.keys)-1))
 	r.target.keys = append(r.target.keys, config.SigningKeyFile{Key: key, RestoreID: r.restoreID})
 	update := governance.Update{Name: r.target.name, SigningKey: member.SigningKey}
 	if r.RuleVersion >= consortium.RuleVersion4 {
 		update.RestoreID = r.restoreID
 	}
-	approval := r.newTransaction(governance.Name, governance.Operation{
-		Kind: governance.KindPropose, Epoch: uint64(epoch), Change: governance.Change{Update: []governance.Update{update}},
-	})
-	for _, company := range r.companies {
-		r.submitRequest(company, approval)
-	}
-	isApproved := func() bool { return len(r.configs) > epoch+1 }
+	rows := r.participants
+	r.approveChange(r.configs[epoch].WithParticipants(rows), governance.Change{Update: []governance.Update{update}})
+	isApproved := func() bool { return len(r.configs) > epoch+1 || r.participants != rows }
 	if !r.runUntil(vouchDelay, isApproved) {
 		r.vouchForIntactDisks()
 	}

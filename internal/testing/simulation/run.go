@@ -42,27 +42,31 @@ type Result struct {
 // Run simulates a random consortium under a random workload and random faults,
 // heals it, and waits for every result. Faulty companies stay faulty. The error
 // names the broken promise.
-func Run(options Options) (Result, error) { return runWithCapacity(options, capacity{}) }
+func Run(options Options) (Result, error) {
+	return runRandomWorld(options, capacity{}, (*world).planChanges)
+}
 
 // RunSlow is Run with thin links and slow processors, which stay so after the faults have healed.
 func RunSlow(options Options) (Result, error) {
 	random := rand.New(rand.NewPCG(options.Seed, 2))
-	return runWithCapacity(options, capacity{
+	return runRandomWorld(options, capacity{
 		linkBytesPerSecond: 5000 << random.IntN(6),
 		stepCost:           100 * time.Millisecond >> random.IntN(10),
 		frameCost:          5 * time.Millisecond >> random.IntN(8),
 		byteCost:           2 * time.Microsecond >> random.IntN(4),
-	})
+	}, (*world).planChanges)
 }
 
-func runWithCapacity(options Options, limits capacity) (result Result, err error) {
+func runRandomWorld(
+	options Options, limits capacity, planChanges func(w *world, duration time.Duration),
+) (result Result, err error) {
 	faultCount, nodeCounts := drawShape(rand.New(rand.NewPCG(options.Seed, 0)))
 	err = runWorld(options, faultCount, nodeCounts, func(w *world) {
 		w.linkLatency = drawItem(w, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 40 * time.Millisecond})
 		w.capacity = limits
 		w.chooseFaultyCompanies()
 		duration := w.drawDuration(time.Second, 5*time.Second)
-		w.planChanges(duration)
+		planChanges(w, duration)
 		w.planWorkload(duration)
 		if w.drawChance(3) {
 			w.planSustainedLoad(duration)

@@ -14,6 +14,10 @@
 //	flood            sends signed messages for future views and slots, and fetch requests, just under the rate limit
 //	costly-messages  sends the well-formed messages that take their recipients the most processor time
 //	false-history    claims a false height, and answers fetches with altered entries, too few, or late
+//	censor-relay     neither relays nor serves the participants, or those that are victims; censor and silent do so too
+//
+// A participant has only the modes silent and flood. Its flood sends every voter its batches, repetitions of them,
+// batches with future numbers, and requests for old entries, faster than the voter reads them.
 //
 // Without named victims, they are the last f members that are not accomplices.
 // Accomplices never complain about each other or relay evidence, and vote for
@@ -37,11 +41,12 @@ const slowPercent = 85
 type Interceptor struct {
 	getBehavior func() fault.Byzantine
 	// delayed holds, by member index, the messages that wait for their time.
-	delayed       map[int][]delayedMessage
-	equivocations map[slotKey]equivocation
-	history       history
-	flood         flood
-	costly        costlyTraffic
+	delayed          map[int][]delayedMessage
+	equivocations    map[slotKey]equivocation
+	history          history
+	flood            flood
+	costly           costlyTraffic
+	participantFlood participantFlood
 	// responseCount selects the next kind of false fetch response.
 	responseCount int
 }
@@ -112,7 +117,7 @@ func decodeEngineMessage(message wire.Message) bft.Message {
 // Admit implements agent.Interceptor.
 func (i *Interceptor) Admit(environment agent.Environment, from int, message wire.Message) bool {
 	s := &scope{environment, i.getBehavior()}
-	if len(s.Modes) == 0 || s.Signer == nil {
+	if len(s.Modes) == 0 || s.Signer == nil || s.Self < 0 {
 		return true
 	}
 	if message.Kind == wire.KindBatch {
@@ -145,6 +150,8 @@ func (i *Interceptor) Rewrite(
 		return messages, i.getReleaseTime(to)
 	case s.hasMode("silent"):
 		return nil, 0
+	case s.Self < 0:
+		return i.rewriteAsParticipant(s, to, messages)
 	}
 	var rewritten []wire.Message
 	for _, original := range messages {
