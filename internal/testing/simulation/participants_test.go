@@ -144,11 +144,11 @@ func TestParticipantStaysWithinItsQuotasAndTheAttachmentLimit(t *testing.T) {
 func TestDemotedVoterCommitsABatchAboveTheAttachmentLimit(t *testing.T) {
 	runParticipantScenario(t, 5, func(t *testing.T, w *world, _ *company) {
 		demoted := w.companies[4]
+		w.leavingName = demoted.name // Its later requests wait for the quota.
 		demoted.isMuted = true
 		submitted := w.submitRequest(demoted, w.newRegistrations(4000)...)
 		w.runFor(100 * time.Millisecond)
 		require.Greater(t, demoted.nodes[0].process.progress.OutboxBytes, ledger.MaxParticipantBatchBytes)
-		w.leavingName = demoted.name // Its later requests wait for the quota.
 		w.approveChange(w.genesis.Config.WithParticipants(w.participants), governance.Change{Demote: []string{demoted.name}})
 		w.submitReadiness(map[readinessKey]bool{})
 		w.waitUntil(settleTimeout, "the next epoch starts", func() bool { return len(w.configs) > 1 })
