@@ -19,8 +19,10 @@ func IsForecastIndex(index uint64) bool { return index >= firstForecastIndex }
 type Forecast struct {
 	// HistoryReader also reads the operations that Apply has committed.
 	HistoryReader
-	state   bufferedState
-	entries map[uint64]ledger.Entry
+	// EventTimes, unless nil, spares FindStaleBound the search for a report that is later than all recorded ones.
+	EventTimes *EventTimeCache
+	state      bufferedState
+	entries    map[uint64]ledger.Entry
 	// nextIndex is the forecast index of the next operation.
 	nextIndex uint64
 	cache     historyCache

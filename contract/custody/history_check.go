@@ -29,24 +29,35 @@ func (c *Container) mayHaveTransferAt(config *consortium.Config, eventTime int64
 func (f *Forecast) FindStaleBound(container *Container, origin string, operation *Operation) (int64, error) {
 	eventTime := operation.Event.Time.UnixMilli
 	mayBeOutOfOrder := container.mayAdmitStaleEvent(eventTime)
-	if mayBeOutOfOrder {
+	// A sender that states the version knows of the earlier transfer.
+	mayBeRepeated := operation.Kind != KindMovement && operation.ExpectedVersion == 0 &&
+		(mayBeOutOfOrder || container.mayHaveTransferAt(f.Clock.Config, eventTime))
+	var isLatest, isDated bool
+	var err error
+	if mayBeOutOfOrder || mayBeRepeated {
+		isLatest, err = f.isLatestEventTime(container, eventTime)
+	}
+	if isLatest && mayBeOutOfOrder {
+		isDated, err = f.hasDatedCustody(container)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if mayBeOutOfOrder && !isDated {
 		earliestTime, err := f.FindEarliestTime(container, false)
 		if bound := convertToMilli(convertToSecond(earliestTime)); err != nil || eventTime < bound {
 			return bound, err
 		}
 	}
 	var projection *Projection
-	var err error
 	switch {
-	case operation.Kind == KindMovement || operation.ExpectedVersion != 0:
-		return 0, nil // A sender that states the version knows of the earlier transfer.
+	case isLatest || !mayBeRepeated:
+		return 0, nil
 	case mayBeOutOfOrder:
 		// A return is recognised by the two custodies before it.
 		projection, err = f.projectTenures(container, 2, eventTime)
-	case container.mayHaveTransferAt(f.Clock.Config, eventTime):
-		projection, err = f.project(container.Number, container.LastIndex, math.MaxInt64, newRoundSearch(eventTime))
 	default:
-		return 0, nil
+		projection, err = f.project(container.Number, container.LastIndex, math.MaxInt64, newRoundSearch(eventTime))
 	}
 	if err != nil || len(projection.tenures) == 0 {
 		return 0, err

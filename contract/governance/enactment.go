@@ -112,8 +112,7 @@ func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, e
 	if err != nil {
 		return false, err
 	}
-	// The voters delay their statements until no lease on a participant's old encryption key remains.
-	awaitsLeases := ctx.Config.HasRuleVersion(consortium.RuleVersion4) && change.ReplacesEncryptionKey(ctx.Config)
+	awaitsLeases := ctx.Config.HasRuleVersion(consortium.RuleVersion4) && change.AwaitsLeases(ctx.Config)
 	if (awaitsLeases || needsReadiness(ctx.Config, next)) && !proposal.isReady(ctx.Config, next) {
 		return false, nil
 	}

@@ -68,7 +68,7 @@ func (r *Readiness) GetObstacle() string {
 // Run signs statements until ctx ends. The company's leader calls it.
 func (r *Readiness) Run(ctx context.Context) {
 	defer r.obstacle.Store(nil)
-	// approvalTimes holds when this leader first saw each replacement of an encryption key approved.
+	// approvalTimes holds when this leader first saw each change that AwaitsLeases approved.
 	approvalTimes := map[governance.ProposalID]time.Time{}
 	for delay := pollInterval; timing.Sleep(ctx, delay); {
 		delay = pollInterval
@@ -83,7 +83,7 @@ func (r *Readiness) Run(ctx context.Context) {
 				proposal.Change.CheckRowVersions(keyring.Config) != nil {
 				continue
 			}
-			if proposal.Change.ReplacesEncryptionKey(keyring.Config) {
+			if proposal.Change.AwaitsLeases(keyring.Config) {
 				approvalTimes[proposal.ID] = cmp.Or(approvalTimes[proposal.ID], time.Now())
 				if time.Since(approvalTimes[proposal.ID]) < keyReplacementDelay {
 					continue

@@ -40,6 +40,9 @@ type Preparer struct {
 	confirmations epochConfirmations
 	adoption      adoption
 	recentReports recentReports
+	submitted     submittedContainers
+	eventTimes    custody.EventTimeCache
+	ownProposals  atomic.Pointer[custody.OwnProposals]
 
 	disclosureBacklog atomic.Pointer[DisclosureBacklog]
 }
@@ -184,9 +187,9 @@ func (p *Preparer) sealAndSubmit(
 		request.Prepared[next.offset].Payload = buffer[start:]
 	}
 	if !sealing.CarriesGrants() {
-		return p.Service.Submit(request, timeout, done)
+		return p.submitAndTrack(request, items, timeout, done)
 	}
-	return p.Service.Submit(request, timeout, func(response service.Response, err error) {
+	return p.submitAndTrack(request, items, timeout, func(response service.Response, err error) {
 		if err == nil && !response.IsPending {
 			go p.confirmGrants(sealing, response.First.Index)
 		}

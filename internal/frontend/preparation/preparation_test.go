@@ -71,8 +71,17 @@ func (s *scenario) submit(sender string, transactions ...*nerovav1.Transaction) 
 	return response.Results
 }
 
-// submitPipelined sends each transaction as a request of its own, without waiting for the one before.
+// submitPipelined is sendPipelined for transactions that must commit.
 func (s *scenario) submitPipelined(sender string, transactions ...*nerovav1.Transaction) []*nerovav1.Result {
+	results := s.sendPipelined(sender, transactions...)
+	for _, result := range results {
+		require.Equal(s.t, nerovav1.Status_COMMITTED, result.Status, result)
+	}
+	return results
+}
+
+// sendPipelined sends each transaction as a request of its own, without waiting for the one before.
+func (s *scenario) sendPipelined(sender string, transactions ...*nerovav1.Transaction) []*nerovav1.Result {
 	frame := &nerovav1.MultiplexRequest{}
 	for index, transaction := range transactions {
 		_, arguments := transaction.GetCustody()
@@ -92,7 +101,7 @@ func (s *scenario) submitPipelined(sender string, transactions ...*nerovav1.Tran
 		response, err := stream.Recv()
 		require.NoError(s.t, err)
 		for _, reply := range response.Replies {
-			require.Equal(s.t, nerovav1.Status_COMMITTED, reply.GetSubmit().GetStatus(), reply)
+			require.Len(s.t, reply.GetSubmit().GetResults(), 1, reply)
 			results[reply.Id] = reply.GetSubmit().Results[0]
 		}
 	}

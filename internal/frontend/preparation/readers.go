@@ -45,7 +45,7 @@ func namesInactiveCompany(operation *custody.Operation, config *consortium.Confi
 }
 
 // addsPrefixOwner reports whether the owner of the container's prefix reads operation, which sender sends, for that
-// reason alone. Governance can end that ownership at once, so no lease covers it.
+// reason alone. Before rule version 4, governance can end that ownership at once, so no lease covers it.
 func addsPrefixOwner(operation *custody.Operation, sender string, config *consortium.Config) bool {
 	return operation.Visibility == custody.VisibilityInvolved && operation.HasThirdPartyOwner(config, sender) &&
 		!isDisclosedAfterCommit(operation, config) &&

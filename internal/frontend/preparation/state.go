@@ -35,6 +35,8 @@ type requirements struct {
 	needsPresentKeys, needsPresentState bool
 	// needsKnownState asks only for a read of the state that the node has.
 	needsKnownState bool
+	// hasPastHandoffs counts as needsPresentState unless prepareWithoutConfirmation succeeds.
+	hasPastHandoffs bool
 }
 
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
@@ -45,13 +47,16 @@ func (p *Preparer) findRequirements(requestID string, items []item, now time.Tim
 	}
 	for index := range items {
 		operation := &items[index].operation
+		isPast := mayBeStale(&items[index], now)
+		isPastHandoff := isPast && operation.Kind == custody.KindHandoff && config.HasRuleVersion(consortium.RuleVersion3)
+		found.hasPastHandoffs = found.hasPastHandoffs || isPastHandoff
 		found.needsPresentState = found.needsPresentState || dependsOnCustody(operation, config) ||
-			mayBeStale(&items[index], now) || p.mayConfirmAcrossUpgrade(operation)
+			(isPast && !isPastHandoff) || p.mayConfirmAcrossUpgrade(operation)
 		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation, config)
 		if needsSealing(operation) {
 			hasDetails = true
 			found.needsPresentKeys = found.needsPresentKeys || namesInactiveCompany(operation, config) ||
-				addsPrefixOwner(operation, p.Opener.Company, config)
+				(!config.HasRuleVersion(consortium.RuleVersion4) && addsPrefixOwner(operation, p.Opener.Company, config))
 		}
 	}
 	found.needsPresentKeys = found.needsPresentKeys || (hasDetails && !found.needsPresentState && !p.useLease(now))
@@ -108,6 +113,9 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *sl
 			query.ReleaseDuringWaits(held)
 			source := custodyquery.NewSource(query, p.Opener)
 			forecast := source.NewForecast()
+			if !p.HasVersion1History {
+				forecast.EventTimes = &p.eventTimes
+			}
 			if r.needsPresentState {
 				// The confirmation has just shown the shared time, which the node's own clock may miss.
 				forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()

@@ -1,0 +1,16 @@
+package replica
+
+import "github.com/nerova-freight/ledger/contract"
+
+// ListOutboxBodies returns the transaction lists of the company's batches whose slots are not marked yet, unless they
+// exceed maxBytes. The caller must not modify them.
+func (q *Query) ListOutboxBodies(maxBytes int) (bodies [][]byte, isListed bool) {
+	defer q.unlockLane()
+	if !q.lockLane(contract.Private) || q.replica.outbox.byteCount > maxBytes {
+		return nil, false
+	}
+	for index := range q.replica.outbox.batches {
+		bodies = append(bodies, q.replica.outbox.batches[index].Body)
+	}
+	return bodies, true
+}

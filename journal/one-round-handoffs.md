@@ -1,0 +1,43 @@
+# Handoffs in one round
+
+## Problem
+
+A node sent an empty batch, and waited for its certificate, before a handoff whose event is over 3 s old or whose details a third
+company reads as the prefix's owner. That is over half of the aged mix, and doubles the latency.
+
+## Reports of past events
+
+The readers of such a handoff do not depend on the state. The confirmation served the search of the history for a repetition, and for
+a bound on the event time that the row lacks.
+
+| Option | Result |
+|---|---|
+| Leave a report with milliseconds that is under 10 minutes old to the contract's live reports | They lack a transfer that got its time by a correction, and give no bound |
+| Pin the version that the node has read | A pipelined movement makes the handoff fail, and a version turns the contract's own comparison off |
+| Let the contract compare the checked version, and reject after a change | Needs a rule version, and has the same false rejections |
+| **Skip the confirmation under exclusive custody** | Chosen. It needs no new rule |
+
+A transfer or its correction needs the holder's consent. So if the holder has given none in advance, the entries that its node has not
+seen cannot matter. The node needs a valid lease, and checks after a read index that the company holds the container and has no offer, proposed
+correction or pending operation for it, and no agreement to receivers' reports. Otherwise, and before any rejection, it confirms as before.
+A random test runs other companies' operations after the check, and requires that the handoff stays admissible.
+
+n - f companies can annul a container without its holder. The node confirms once it sees one approval. What remains is an annulment,
+a new registration, a transfer back and a correction that drops the row's bound, all unseen within one lease of 2 s. The handoff then
+counts as checked before them, as it would if they had committed after a confirmation.
+
+`receive`, `accept` and dated movements still take two rounds: their sender is not the holder, or their readers depend on the history.
+
+### The cost of the search
+
+The search took 15% of the largest company's node in the aged mix, or about 180 µs for each late handoff. It read and decrypted 17 transfers,
+or all of the last 10 minutes if the previous one had the same second, so a popular container's cost grew throughout a run.
+
+A report that is later than every event time in the history repeats nothing. The node now remembers that maximum for busy containers, and
+reads only the newer entries, without decrypting them.
+
+## Prefix owners
+
+A rejected entry is readable too, so a check in the contract cannot keep the details from a former owner. A disclosure after the commit
+would add an entry to each such handoff. Under rule version 4 the release of a prefix instead waits for readiness statements, which the voters delay
+until every lease has ended, as for an encryption key. Rule version 3 enacts it with the last approval, so it keeps the second round.
