@@ -77,6 +77,10 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 	if err := s.checkNeverRemoved(snapshot.RemovedCompanies); err != nil {
 		return err
 	}
+	// The rollback check stops a participant whose first batch follows the snapshot.
+	if snapshot.State.Position.LastBatchNumbers[s.Config.Company] > 0 {
+		return fmt.Errorf("%s has written to the shared chain, so it is not new; %s", s.Config.Company, restoreAdvice)
+	}
 	if err := s.checkPeersAreAMajority(snapshot.State.Position.Config); err != nil {
 		return err
 	}

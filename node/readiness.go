@@ -38,6 +38,13 @@ const (
 
 func (n *node) openReadiness(credentials *pki.Credentials) {
 	dialMember := func(ctx context.Context, member consortium.Member, service string) (net.Conn, error) {
+		if agent.IsParticipant(n.getConsortiumConfig(), n.Config.Company) {
+			ended, cancel := context.WithCancel(ctx)
+			cancel() // The dialer then opens only streams.
+			dialer := transport.NewRelayDialer(ended, n.GetTransportOptions(credentials))
+			dialer.SetVoters([]consortium.Member{member})
+			return dialer.DialStream(ctx, member.Name, service)
+		}
 		dialer := transport.NewLink(n.GetTransportOptions(credentials))
 		dialer.SetMembers([]consortium.Member{member})
 		return dialer.DialStream(ctx, member.Name, "", service)
@@ -57,7 +64,7 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 	}
 	n.readiness = &attest.Readiness{
 		Service: n.service, Contracts: n.Extensions.ListContracts(), GetKeys: n.loadSigningKeys,
-		CheckCaughtUp: n.checkCaughtUp, Relay: n.relayReadiness, Logger: n.Logger,
+		CheckCaughtUp: n.checkCaughtUp, Relay: n.relayReadiness, AcceptProbes: n.link.SetMembers, Logger: n.Logger,
 		CheckOwnCertificate: func(own *consortium.Member) error {
 			return cmp.Or(checkCertificate(credentials, own), n.checkNewKeys(*own))
 		},
@@ -93,10 +100,10 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 			return err
 		},
 	}
-	n.link.HandleStream(readinessQueryService, n.serveReadinessQuery)
+	n.handleCompanyStream(readinessQueryService, n.serveReadinessQuery)
 	n.handleCompanyStream(readinessService, n.serveReadiness)
-	n.link.HandleStream(readinessLeaderService, n.serveLeaderProbe)
-	n.link.HandleStream(readinessObjectionService, n.serveReadinessObjection)
+	n.handleCompanyStream(readinessLeaderService, n.serveLeaderProbe)
+	n.handleCompanyStream(readinessObjectionService, n.serveReadinessObjection)
 	n.mesh.HandleStream(canVoteService, n.serveCanVote)
 }
 

@@ -100,10 +100,14 @@ func (c *Change) CheckRuleVersion(current *consortium.Config) error {
 // BuildConfig returns the configuration that follows current under the change.
 // It does not validate the result, and leaves SharedTime and the versions of changed rows to the enactment.
 func (c *Change) BuildConfig(current *consortium.Config) (*consortium.Config, error) {
-	return c.buildConfigAt(current, 0)
+	next, err := c.buildConfigAt(current, 0)
+	if err != nil {
+		return nil, err
+	}
+	return next, convertNonVotingMembers(current, next, 0)
 }
 
-// buildConfigAt is BuildConfig for the enactment by the shared entry at index.
+// buildConfigAt is BuildConfig for the enactment by the shared entry at index, without convertNonVotingMembers.
 func (c *Change) buildConfigAt(current *consortium.Config, index uint64) (*consortium.Config, error) {
 	if len(c.ListCompanies()) == 0 && c.FaultCount == nil && !c.hasVersion2Fields() {
 		return nil, errors.New("change is empty")

@@ -126,10 +126,8 @@ func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, e
 		ctx.State.Put(carried.getKey(), encodeProposal(&carried))
 		addProposalCount(ctx.State, &carried, 1)
 	}
-	if next.HasRuleVersion(consortium.RuleVersion4) && !ctx.Config.HasRuleVersion(consortium.RuleVersion4) {
-		if err := convertNonVotingMembers(next, ctx.Index); err != nil {
-			return false, err
-		}
+	if err := convertNonVotingMembers(ctx.Config, next, ctx.Index); err != nil {
+		return false, err
 	}
 	RetireKeys(ctx.State, ctx.Config, next)
 	ctx.Host.(participantHost).SetNextParticipants(next.Participants)

@@ -210,8 +210,12 @@ func (e *rowEditor) storeRows(version uint64) error {
 	return nil
 }
 
-// convertNonVotingMembers makes a participant of each non-voting member of next, which starts rule version 4.
-func convertNonVotingMembers(next *consortium.Config, version uint64) error {
+// convertNonVotingMembers makes a participant of each non-voting member of next, if that starts rule version 4. It
+// follows the checks of the upgrade, whose outcomes belong to version 3.
+func convertNonVotingMembers(current, next *consortium.Config, version uint64) error {
+	if current.HasRuleVersion(consortium.RuleVersion4) || !next.HasRuleVersion(consortium.RuleVersion4) {
+		return nil
+	}
 	var conversion Change
 	for _, member := range next.NonVotingMembers {
 		conversion.Demote = append(conversion.Demote, member.Name)

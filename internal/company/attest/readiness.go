@@ -46,6 +46,8 @@ type Readiness struct {
 	ProbeReady func(ctx context.Context, member consortium.Member, id governance.ProposalID) error
 	// Query is Probe for a node that must have a leader with a majority, and whose CanVoteAfter must be true.
 	Query func(ctx context.Context, member consortium.Member, id governance.ProposalID) error
+	// AcceptProbes lets voters connect to the node of a participant, which otherwise only dials.
+	AcceptProbes func(voters []consortium.Member)
 	// Relay passes payload to SubmitRelayed on a node of member.
 	Relay  func(ctx context.Context, member consortium.Member, payload []byte) error
 	Logger *slog.Logger
@@ -79,6 +81,10 @@ func (r *Readiness) Run(ctx context.Context) {
 		var obstacles []string
 		for index := range proposals {
 			proposal := &proposals[index]
+			if company := r.getCompany(); proposal.ApprovalIndex != 0 && keyring.Config.GetParticipant(company) != nil &&
+				slices.Contains(proposal.Change.Promote, company) {
+				r.AcceptProbes(keyring.Config.Members)
+			}
 			if proposal.ApprovalIndex == 0 || slices.Contains(proposal.ReadyMembers, r.getCompany()) ||
 				proposal.Change.CheckRowVersions(keyring.Config) != nil {
 				continue
