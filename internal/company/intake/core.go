@@ -22,10 +22,13 @@ const (
 	maxClassBytes = 2 << 20
 	// maxPrivateBytes is lower, because a vote waits for all private bytes in flight.
 	maxPrivateBytes = 1 << 20
-	// maxSmallInFlightCount entries may be proposed and not yet applied while they hold less than pipelineStepBytes.
+	// Private requests and the other records each have their own limit of entries that are proposed and not yet applied,
+	// so neither waits for a commit of the other. Both may have maxSmallInFlightCount.
 	maxSmallInFlightCount = 8
-	// Otherwise the limit is baseInFlightCount, and one more for each pipelineStepBytes that
-	// wait, up to maxInFlightCount. A large entry gains nothing by gathering more.
+	// Only baseInFlightCount entries may have largeSharedBytes of other records, since private writes follow them.
+	largeSharedBytes = 48 << 10
+	// From pipelineStepBytes of private requests on, their limit is baseInFlightCount, and one more for each
+	// pipelineStepBytes that wait, up to maxInFlightCount. A large entry gains nothing by gathering more.
 	baseInFlightCount = 2
 	maxInFlightCount  = 4
 	pipelineStepBytes = 128 << 10
@@ -120,8 +123,9 @@ type Core struct {
 }
 
 type proposedEntry struct {
-	time      time.Time
-	byteCount int
+	time time.Time
+	// sharedBytes counts all records but the private requests.
+	privateBytes, sharedBytes int
 	// hasFragment and followsFragment report a fragment in this entry, and in flight before it.
 	hasFragment, followsFragment bool
 	hasOrdinaryBatch             bool
@@ -236,28 +240,38 @@ func (c *Core) hasUnpacedRecord() bool { return c.isAgentReady() || len(c.lane.r
 // HandleRefusal reports that the company log refused the last proposal, whose records are lost.
 func (c *Core) HandleRefusal() { c.inFlight = c.inFlight[:max(0, len(c.inFlight)-1)] }
 
-func (c *Core) getInFlightLimit() int {
-	byteCount := 0
+// isPrivateReady reports whether private requests are queued, and within their limit of entries.
+func (c *Core) isPrivateReady() bool {
+	entryCount, byteCount, limit := 0, 0, maxSmallInFlightCount
 	for _, entry := range c.inFlight {
-		byteCount += entry.byteCount
+		entryCount, byteCount = entryCount+min(1, entry.privateBytes), byteCount+entry.privateBytes
 	}
-	if byteCount < pipelineStepBytes {
-		return maxSmallInFlightCount
+	if byteCount >= pipelineStepBytes {
+		limit = min(baseInFlightCount+c.private.byteCount/pipelineStepBytes, maxInFlightCount)
 	}
-	if c.isAgentReady() && len(c.inFlight) > baseInFlightCount {
-		return maxInFlightCount // A deep pipeline must not delay votes.
-	}
-	return min(baseInFlightCount+c.private.byteCount/pipelineStepBytes, maxInFlightCount)
+	return len(c.private.records) > 0 && entryCount < limit
 }
+
+// isSharedReady is isPrivateReady for the other records.
+func (c *Core) isSharedReady() bool {
+	entryCount, largeCount := 0, 0
+	for _, entry := range c.inFlight {
+		entryCount, largeCount = entryCount+min(1, entry.sharedBytes), largeCount+min(1, entry.sharedBytes/largeSharedBytes)
+	}
+	return (c.hasUnpacedRecord() || c.hasBatchRequests()) &&
+		entryCount < maxSmallInFlightCount && largeCount < baseInFlightCount
+}
+
+func (c *Core) hasBatchRequests() bool { return len(c.control.records) > 0 || c.isOrdinaryReady() }
 
 // hasRequests reports whether a request is queued that waits for no entry in flight.
 func (c *Core) hasRequests() bool {
-	return len(c.lane.records)+len(c.private.records)+len(c.control.records) > 0 || c.isOrdinaryReady()
+	return len(c.lane.records)+len(c.private.records) > 0 || c.hasBatchRequests()
 }
 
 // isBlocked reports whether the queued records, of which there must be one, wait for an entry in flight.
 func (c *Core) isBlocked() bool {
-	return len(c.inFlight) >= c.getInFlightLimit() || !c.hasRequests() && !c.isAgentReady()
+	return !c.isPrivateReady() && !c.isSharedReady()
 }
 
 // GetDeadline returns when the next proposal is due, which may be in the past. hasDeadline is false while
@@ -268,9 +282,9 @@ func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 		return time.Time{}, false
 	case c.isBlocked():
 		return c.inFlight[len(c.inFlight)-1].time.Add(lossTimeout), true
-	case c.hasUnpacedRecord():
+	case c.hasUnpacedRecord() && c.isSharedReady():
 		return c.stampTime, true
-	case len(c.lane.records)+len(c.private.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
+	case c.isPrivateReady() || c.entryPacer.dueTime.After(c.getBatchTime()):
 		return c.entryPacer.dueTime, true
 	}
 	return c.getBatchTime(), true
@@ -299,17 +313,31 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	}
 	c.agent.isPrivateIdle = now.Sub(c.privateTime) > privateIdleTime
 	entry := proposedEntry{time: now, followsFragment: c.isFragmentInFlight()}
-	var records [][]byte
-	if c.hasUnpacedRecord() {
+	isPrivateReady, isSharedReady := c.isPrivateReady(), c.isSharedReady()
+	if isSharedReady && c.hasUnpacedRecord() {
 		c.entryPacer.restartInterval(now, interval)
 	} else {
 		c.entryPacer.recordEvent(now, interval)
 	}
+	var records [][]byte
+	if isSharedReady {
+		records = c.takeSharedRecords(now, interval, &entry)
+	}
+	if queuedBytes := c.private.byteCount; isPrivateReady {
+		records = c.private.take(records, maxPrivateBytes)
+		entry.privateBytes = queuedBytes - c.private.byteCount
+	}
+	c.inFlight = append(c.inFlight, entry)
+	return records
+}
+
+// takeSharedRecords returns the records of entry that precede its private requests.
+func (c *Core) takeSharedRecords(now time.Time, interval time.Duration, entry *proposedEntry) (records [][]byte) {
 	if c.isAgentReady() {
 		entry.hasFragment = c.agent.startsWithFragment()
 		records = c.agent.takeRecords()
 	}
-	hasBatch := (len(c.control.records) > 0 || c.isOrdinaryReady()) && !c.getBatchTime().After(now)
+	hasBatch := c.hasBatchRequests() && !c.getBatchTime().After(now)
 	if hasBatch {
 		// Control requests form a batch of their own, which has no ordinary cost to wait for.
 		source := &c.control
@@ -324,10 +352,9 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	} else if hasBatch {
 		c.batchPacer.recordEvent(now, intervalsPerBatch*interval)
 	}
-	records = c.private.take(c.lane.take(records, maxClassBytes), maxPrivateBytes)
+	records = c.lane.take(records, maxClassBytes)
 	for _, record := range records {
-		entry.byteCount += replica.GetUncompressedBytes(record)
+		entry.sharedBytes += len(record)
 	}
-	c.inFlight = append(c.inFlight, entry)
 	return records
 }

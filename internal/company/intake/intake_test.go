@@ -50,6 +50,11 @@ func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 			require.Len(t, entries, 1)
 			<-entries
 		}
+		for range maxSmallInFlightCount {
+			intake.AddAgentRecord([]byte("early"), false)
+			require.Len(t, entries, 1)
+			<-entries
+		}
 		private, shared := makeRequest(contract.Private, "private", 0), makeRequest(contract.Shared, "shared", 0)
 		intake.AddRequest(1, private)
 		intake.AddRequest(1, shared)
@@ -57,6 +62,16 @@ func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 		advanceTime(lossTimeout / 2)
 		require.Empty(t, entries)
 
+		intake.HandleApplied()
+		advanceTime(0)
+		require.True(t, bytes.HasSuffix(<-entries, private))
+
+		for range maxSmallInFlightCount - 1 {
+			intake.HandleApplied()
+		}
+		intake.mutex.Lock()
+		intake.core.AddRequest(1, private)
+		intake.mutex.Unlock()
 		intake.HandleApplied()
 		advanceTime(0)
 		require.True(t, bytes.HasSuffix(<-entries, bytes.Join([][]byte{[]byte("vote"), shared, private}, nil)))

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // measurePrivateLatency returns the highest latency of spaced private writes, in simulated time, while the agent
@@ -22,6 +21,7 @@ func measurePrivateLatency(t *testing.T, blockBytes int) (maxLatency time.Durati
 	core.SetLeader(now, true)
 	var commits []commit
 	var submitTime time.Time
+	block := make([]byte, blockBytes)
 	for step := range 2000 {
 		now = now.Add(time.Millisecond)
 		for ; len(commits) > 0 && !commits[0].time.After(now); commits = commits[1:] {
@@ -31,7 +31,7 @@ func measurePrivateLatency(t *testing.T, blockBytes int) (maxLatency time.Durati
 			}
 		}
 		if blockBytes > 0 && step%4 == 0 {
-			core.AddAgentRecord(make([]byte, blockBytes), true)
+			core.AddAgentRecord(block, true)
 		}
 		if step%101 == 0 {
 			submitTime = now
@@ -47,7 +47,21 @@ func measurePrivateLatency(t *testing.T, blockBytes int) (maxLatency time.Durati
 }
 
 func TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth(t *testing.T) {
-	idleLatency, loadedLatency := measurePrivateLatency(t, 0), measurePrivateLatency(t, 300_000)
-	require.LessOrEqual(t, measurePrivateLatency(t, 30_000), idleLatency*6/5)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, loadedLatency, idleLatency*6/5) })
+	for _, blockBytes := range []int{30_000, 300_000, 1_000_000} {
+		require.LessOrEqual(t, measurePrivateLatency(t, blockBytes), measurePrivateLatency(t, 0)*6/5, blockBytes)
+	}
+}
+
+func TestVoteDoesNotWaitForACommitOfPrivateRequests(t *testing.T) {
+	now, core := time.Unix(1_800_000_000, 0), &Core{RequestWindow: time.Hour}
+	core.SetLeader(now, true)
+	for range 2 * maxInFlightCount {
+		core.AddRequest(1, makeRequest(contract.Private, "id", maxPrivateBytes))
+		core.TakeProposal(now)
+	}
+	require.Len(t, core.inFlight, maxInFlightCount)
+	core.AddAgentRecord([]byte("vote"), true)
+	proposal, isDue := core.TakeProposal(now)
+	require.True(t, isDue)
+	require.Len(t, proposal.records, 1)
 }
