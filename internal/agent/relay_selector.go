@@ -28,8 +28,9 @@ type relayRating struct {
 type relaySelector struct {
 	peers *peerGroup
 	order []relayRating
-	// primaryIndex is an index in order.
+	// primaryIndex is an index in order, which last changed at replacedAt.
 	primaryIndex   int
+	replacedAt     time.Duration
 	averageLatency movingAverage
 	slowBatchCount int
 }
@@ -68,7 +69,7 @@ func (s *relaySelector) replacePrimary(reason string) {
 	if alternates := s.listAlternates(); len(alternates) > 0 {
 		s.peers.logger.Debug("changing the relay", "from", s.getPrimary().name, "to", s.order[alternates[0]].name,
 			"reason", reason)
-		s.primaryIndex, s.slowBatchCount = alternates[0], 0
+		s.primaryIndex, s.replacedAt, s.slowBatchCount = alternates[0], s.peers.now, 0
 	}
 }
 

@@ -18,14 +18,17 @@ const (
 	pollVoterInterval = 500 * time.Millisecond
 	// subscriptionTimeout repeats a subscription that may have been lost.
 	subscriptionTimeout = 3 * DeliveryInterval
+	// maxClaimMissCount primaries are tried before the entries are fetched, which flooding participants can slow down.
+	maxClaimMissCount = 3
 )
 
-// certificateClaim is a certificate that a voter has sent, and that is not verified yet.
+// certificateClaim is a certificate that a voter has sent.
 type certificateClaim struct {
-	encoded []byte
-	slot    uint64
-	// dueAt is when the primary should have delivered slot.
+	ledger.Certificate
+	// dueAt is when the primary should have delivered its slot.
 	dueAt time.Duration
+	// missCount is the number of primaries that have not delivered its slot in time. The first miss verifies the claim.
+	missCount int
 }
 
 // subscriber gets a participant the certified entries from its primary, and polls the other voters to find out whether
@@ -126,15 +129,24 @@ func (s *subscriber) pollVoters() {
 
 // checkClaim verifies the claim of voter only if the primary has not delivered its slot in time.
 func (s *subscriber) checkClaim(voter *peer) {
-	claim := s.claims[voter.index]
-	if claim.slot <= s.certifier.getHighest().Slot || !s.pollDeadline(claim.dueAt) {
+	claim := &s.claims[voter.index]
+	if claim.Slot <= s.certifier.getHighest().Slot ||
+		!s.pollDeadline(max(claim.dueAt, s.relays.replacedAt+s.relays.getTimeout()/2)) {
 		return
 	}
-	s.claims[voter.index] = certificateClaim{}
-	if err := s.certifier.receiveCertificate(claim.encoded); err != nil {
-		s.group.suspend(voter, err)
-	} else if s.fetcher.target.Slot == 0 {
+	if claim.missCount++; claim.missCount == 1 {
+		if err := claim.Verify(s.keyring); err != nil {
+			*claim = certificateClaim{}
+			s.group.suspend(voter, err)
+			return
+		}
+	}
+	if s.isCaughtUp() {
 		s.relays.reportTimeout("it has not delivered a certified slot")
+	}
+	if claim.missCount == maxClaimMissCount || !s.isCaughtUp() {
+		s.certifier.addCertificate(claim.Certificate)
+		*claim = certificateClaim{}
 	}
 }
 
@@ -156,9 +168,9 @@ func (s *subscriber) receiveCertificate(sender *peer, body []byte) error {
 		return err
 	case certificate.IsRecovery || sender.report.epoch > s.config.Epoch || s.rollbackCheck != nil:
 		return s.certifier.receiveCertificate(body)
-	case claim.slot <= s.certifier.getHighest().Slot:
+	case claim.Slot <= s.certifier.getHighest().Slot:
 		dueAt := s.now + DeliveryInterval + baseRelayTimeout + s.relays.getExpectedLatency()
-		*claim = certificateClaim{encoded: body, slot: certificate.Slot, dueAt: dueAt}
+		*claim = certificateClaim{Certificate: certificate, dueAt: dueAt}
 	}
 	return nil
 }

@@ -22,7 +22,9 @@ const (
 	maxFetchedBytesPerSecond = 16 << 20
 	// fetchOverheadBytes is charged for the proof of each response.
 	fetchOverheadBytes = 32 << 10
-	fetchBurst         = 100 * time.Millisecond
+	// repeatedFetchWeight multiplies the usage of a response with entries before some that the company has been sent.
+	repeatedFetchWeight = 16
+	fetchBurst          = 100 * time.Millisecond
 )
 
 var errSlotEnded = errors.New("the slot has ended")
@@ -37,16 +39,18 @@ type queuedFetch struct {
 type fetchState struct {
 	fetches   []queuedFetch
 	isReading bool
-	// servedTime is when its last read began.
-	servedTime time.Time
+	// usage is the weighted size of its responses, but at least the Server's servedUsage when a request last arrived.
+	usage int64
 }
 
-// fetchQueue is the part of a Server that reads older entries. It serves first the company that it has served least
-// recently, so an occasional request passes those of any number of flooding companies.
+// fetchQueue is the part of a Server that reads older entries. It is a weighted fair queue, so an occasional request
+// passes those of any number of flooding companies.
 type fetchQueue struct {
 	fetching   []*company
 	fetchTimer timing.Timer
 	readCount  int
+	// servedUsage is the highest usage at which a company has been served.
+	servedUsage int64
 	// paidTime is when the rate of all fetches has covered the responses so far.
 	paidTime time.Time
 	// removalEnds caches findRemovalEnd by the version of the row.
@@ -84,7 +88,7 @@ func (s *Server) enqueueFetch(fetch queuedFetch) (isQueued bool) {
 		return false
 	}
 	if requester.fetches = append(requester.fetches, fetch); len(requester.fetches) == 1 {
-		s.fetching = append(s.fetching, requester)
+		s.fetching, requester.usage = append(s.fetching, requester), max(requester.usage, s.servedUsage)
 	}
 	s.scheduleFetch()
 	return true
@@ -104,7 +108,7 @@ func (s *Server) takeFetch(now time.Time) (fetch queuedFetch, found bool) {
 	s.fetchTimer.Disarm()
 	var next *company
 	for _, requester := range s.fetching {
-		if !requester.isReading && (next == nil || requester.servedTime.Before(next.servedTime)) {
+		if !requester.isReading && (next == nil || requester.usage < next.usage) {
 			next = requester
 		}
 	}
@@ -116,7 +120,8 @@ func (s *Server) takeFetch(now time.Time) (fetch queuedFetch, found bool) {
 		return queuedFetch{}, false
 	}
 	fetch = next.fetches[0]
-	next.fetches, next.isReading, next.servedTime = slices.Delete(next.fetches, 0, 1), true, now
+	next.fetches, next.isReading = slices.Delete(next.fetches, 0, 1), true
+	s.servedUsage = max(s.servedUsage, next.usage)
 	s.fetching = slices.DeleteFunc(s.fetching, func(requester *company) bool { return len(requester.fetches) == 0 })
 	s.readCount++
 	return fetch, true
@@ -137,7 +142,13 @@ func (s *Server) serveFetch() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.paidTime = now.Add(max(s.paidTime.Sub(now), 0) + time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
-	s.readCount, fetch.session.company.isReading = s.readCount-1, false
+	requester := fetch.session.company
+	if fetch.Start < requester.deliveredSize {
+		byteCount *= repeatedFetchWeight
+	}
+	requester.usage += int64(byteCount)
+	requester.deliveredSize = max(requester.deliveredSize, fetch.Start+uint64(len(response.Entries)))
+	s.readCount, requester.isReading = s.readCount-1, false
 	s.scheduleFetch()
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
 var participantCount = flag.Int("participants", 100, "number of participants in TestManyParticipants")
@@ -176,6 +177,8 @@ func TestRemovedParticipantGetsNoLaterEntry(t *testing.T) {
 
 // A third of the participants flood, and two voters censor. The others write once in each round.
 func TestManyParticipants(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 	options := getOptions(t, *firstSeed)
 	options.RuleVersion = consortium.RuleVersion4
 	runScenario(t, options, 9, 1, func(w *world) {
