@@ -37,12 +37,12 @@ func (c *checker) checkDurability(result *CheckResult) {
 	}
 }
 
-// checkReplication requires that at most f companies deny having committed a
+// checkReplication requires that at most f voters deny having committed a
 // shared entry, in linearizable reads that start after its acknowledgement.
 func (c *checker) checkReplication(result *CheckResult) {
 	readsByPosition := map[string][]*Operation{}
 	for _, read := range c.Operations {
-		if read.Kind == KindGetEntry && read.IsLinearizable {
+		if read.Kind == KindGetEntry && read.IsLinearizable && !slices.Contains(c.Header.Participants, read.Company) {
 			readsByPosition[read.Key] = append(readsByPosition[read.Key], read)
 		}
 	}

@@ -138,7 +138,8 @@ func (i *injection) selectCompanies(companies ...*cluster.Company) []*cluster.No
 }
 
 func (i *injection) killProposer(ctx context.Context) error {
-	name, err := ledgerbench.FindProposer(ctx, i.clients[i.victim.Name])
+	voter := subtract(append([]string{i.victim.Name}, i.companies...), i.participants)[0]
+	name, err := ledgerbench.FindProposer(ctx, i.clients[voter])
 	if err != nil {
 		return err
 	}
@@ -149,20 +150,26 @@ func (i *injection) killProposer(ctx context.Context) error {
 	return i.Kill(ctx, i.selectCompanies(proposer)...)
 }
 
-// isolateCompanies cuts off f + 1 companies, so that no side has a quorum.
+// isolateCompanies cuts off f + 1 voters, so that no side has a quorum.
 func (i *injection) isolateCompanies(ctx context.Context) error {
-	for _, index := range i.random.Perm(len(i.Companies))[:i.faultCount+1] {
-		i.nodes, i.isolatedCompanies = append(i.nodes, i.Companies[index].Nodes...),
-			append(i.isolatedCompanies, i.Companies[index].Name)
+	voters := slices.DeleteFunc(slices.Clone(i.Companies), func(company *cluster.Company) bool {
+		return slices.Contains(i.participants, company.Name)
+	})
+	for _, index := range i.random.Perm(len(voters))[:i.faultCount+1] {
+		i.nodes, i.isolatedCompanies = append(i.nodes, voters[index].Nodes...),
+			append(i.isolatedCompanies, voters[index].Name)
 	}
 	return i.Partition(ctx, i.nodes, i.ListOtherNodes(i.nodes))
 }
 
-// misbehave makes companies lie, but never more than f over the whole recording.
+// misbehave makes companies lie, but never more than f voters and half of the participants over the whole
+// recording.
 func (i *injection) misbehave(ctx context.Context) error {
+	flooders := i.participants[:len(i.participants)/2]
+	i.end.DishonestCompanies = append(i.end.DishonestCompanies, subtract(flooders, i.end.DishonestCompanies)...)
 	for _, index := range i.random.Perm(len(i.companies)) {
-		if name := i.companies[index]; len(i.end.DishonestCompanies) < i.faultCount &&
-			!slices.Contains(i.end.DishonestCompanies, name) {
+		if name := i.companies[index]; len(subtract(i.end.DishonestCompanies, i.participants)) < i.faultCount &&
+			!slices.Contains(i.end.DishonestCompanies, name) && !slices.Contains(i.participants, name) {
 			i.end.DishonestCompanies = append(i.end.DishonestCompanies, name)
 		}
 	}
@@ -172,6 +179,9 @@ func (i *injection) misbehave(ctx context.Context) error {
 			behavior := fault.Byzantine{
 				Modes:       []string{drawItem(i.random, fault.ByzantineModes)},
 				Accomplices: subtract(i.end.DishonestCompanies, []string{company.Name}),
+			}
+			if slices.Contains(flooders, company.Name) {
+				behavior.Modes = []string{"flood"}
 			}
 			i.logf("%s misbehaves: %v.", company.Name, behavior.Modes)
 			if err := i.SetByzantine(ctx, company.Name, behavior); err != nil {
@@ -296,7 +306,8 @@ func (r *recorder) runFault(ctx context.Context, kind faultKind, random *rand.Ra
 		}
 		r.logf("Fault %s: %s", kind.name, describeNodes(record.Nodes))
 		record.PrivateCompanies = subtract(r.companies, i.downCompanies)
-		if shared := subtract(record.PrivateCompanies, i.isolatedCompanies); len(shared) >= len(i.Companies)-r.faultCount {
+		shared := subtract(record.PrivateCompanies, i.isolatedCompanies)
+		if len(subtract(shared, r.participants)) >= len(i.Companies)-len(r.participants)-r.faultCount {
 			record.SharedCompanies = shared
 		}
 		r.holdFault(ctx, record, minFaultTime+time.Duration(random.Int64N(int64(maxFaultTime-minFaultTime))))

@@ -53,6 +53,8 @@ type Header struct {
 	FaultCount int `json:"fault_count"`
 	// Companies are those whose clients were recorded.
 	Companies []string `json:"companies"`
+	// Participants are the members without a vote. They count toward neither n nor f.
+	Participants []string `json:"participants,omitempty"`
 	// Agreements maps a receiver to the givers that it has a standing agreement with.
 	Agreements map[string][]string `json:"agreements"`
 	// ReportAgreements maps a giver to the receivers whose reports it accepts.

@@ -80,6 +80,8 @@ type recorder struct {
 	hasRuleVersion2 bool
 	// members read every operation. The node then adds no condition to protect its details, which the model lacks.
 	members []string
+	// participants are those of members that do not vote.
+	participants []string
 	// openHolds has a key [2]string{issuer, container} for each hold. A release can name none only while there is one.
 	openHolds sync.Map
 	// permanentlyByzantine misbehave throughout, and end.DishonestCompanies at any time.
@@ -194,13 +196,19 @@ func (r *recorder) writeHeader(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config, err := consortium.ParseConfig(configuration.Config)
+	config, err := client.ParseConfiguration(configuration)
 	if err != nil {
 		return err
 	}
 	r.faultCount = config.FaultCount
 	r.hasRuleVersion2 = config.HasRuleVersion(consortium.RuleVersion2)
-	for _, member := range config.Members {
+	members := slices.Clone(config.Members)
+	for _, row := range config.Participants.ListRows() {
+		if row.IsActive() {
+			members, r.participants = append(members, row.Member), append(r.participants, row.Name)
+		}
+	}
+	for _, member := range members {
 		r.members = append(r.members, member.Name)
 		if member.HasRole(consortium.RoleCustoms) {
 			r.customs = append(r.customs, member.Name)
@@ -209,6 +217,7 @@ func (r *recorder) writeHeader(ctx context.Context) error {
 	header := &Header{
 		Version: formatVersion, Seed: r.options.Seed, FaultCount: r.faultCount, Companies: r.companies,
 		Agreements: map[string][]string{}, ReportAgreements: map[string][]string{}, Customs: r.customs,
+		Participants: r.participants,
 	}
 	for _, company := range r.companies {
 		response, err := r.clients[company].ListAgreements(ctx, &nerovav1.ListAgreementsRequest{Linearizable: true})
