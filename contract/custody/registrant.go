@@ -41,12 +41,44 @@ func CountContainers(state contract.Reader) uint64 {
 	return codec.NewReader(value[min(1, len(value)):]).ReadUint()
 }
 
-// VisitNumbers calls visit with the number of each container that was ever registered, in ascending order.
-func VisitNumbers(scan contract.ScanFunc, visit func(number string)) error {
-	return scan.ScanPrefix(containerPrefix, "", func(number, _ []byte) bool {
-		visit(string(number))
-		return true
-	})
+// VisitNumbers calls visit with each number that was ever registered, starts with prefix and follows after, in
+// ascending order, until visit returns false.
+func VisitNumbers(scan contract.ScanFunc, prefix, after string, visit func(number string) bool) error {
+	return scan([]byte(containerPrefix+max(prefix, after+"\x00")), []byte(containerPrefix+prefix+"\xff"),
+		func(key, _ []byte) bool { return visit(string(key[len(containerPrefix):])) })
+}
+
+// FindLastIndexBefore returns the last entry of the history of container before endIndex, or 0. After
+// MaxScannedEntryCount reads, it returns a later entry.
+func (r *HistoryReader) FindLastIndexBefore(container *Container, endIndex uint64) (lastIndex uint64, err error) {
+	lastIndex, readCount := container.LastIndex, 0
+	skipEntry := func(entry HistoryEntry) bool {
+		if readCount++; entry.Index >= endIndex {
+			lastIndex = entry.Output.PreviousIndex
+		}
+		return entry.Index >= endIndex && lastIndex >= endIndex && readCount < MaxScannedEntryCount
+	}
+	if container.HolderIndex >= endIndex {
+		err = HistoryHolderChanges.Walk(r.ReadEntry, container.Number, container.HolderIndex, skipEntry)
+	}
+	if err == nil && lastIndex >= endIndex {
+		err = HistoryAll.Walk(r.ReadEntry, container.Number, lastIndex, skipEntry)
+	}
+	return lastIndex, err
+}
+
+// ListChangedPrefixes returns the previous owner, or "", of each prefix that differs between previous and next,
+// which are results of ListPrefixOwners.
+func ListChangedPrefixes(previous, next map[string]string) map[string]string {
+	changed := map[string]string{}
+	for _, owners := range []map[string]string{previous, next} {
+		for prefix := range owners {
+			if previous[prefix] != next[prefix] {
+				changed[prefix] = previous[prefix]
+			}
+		}
+	}
+	return changed
 }
 
 // ListPrefixOwners returns the result of FindPrefixOwner for each reserved prefix.

@@ -105,16 +105,16 @@ func splitAdmission(current *consortium.Config, change Change) (admission, promo
 	return admission, promotion, true
 }
 
-// enactProposal applies an approved proposal, unless that must await readiness.
-func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, err error) {
+// enactProposal applies an approved proposal and returns the next configuration, or nil if that must await readiness.
+func enactProposal(ctx *contract.Context, proposal *Proposal) (*consortium.Config, error) {
 	change, promotion, isSplit := splitAdmission(ctx.Config, proposal.Change)
 	next, err := buildNextConfig(ctx, &change)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	awaitsLeases := ctx.Config.HasRuleVersion(consortium.RuleVersion4) && change.AwaitsLeases(ctx.Config)
 	if (awaitsLeases || needsReadiness(ctx.Config, next)) && !proposal.isReady(ctx.Config, next) {
-		return false, nil
+		return nil, nil
 	}
 	if isSplit {
 		promotion.RowVersions = promotion.GetRowVersions(next) // The admission changes the row of a former participant.
@@ -127,14 +127,14 @@ func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, e
 		addProposalCount(ctx.State, &carried, 1)
 	}
 	if err := convertNonVotingMembers(ctx.Config, next, ctx.Index); err != nil {
-		return false, err
+		return nil, err
 	}
 	RetireKeys(ctx.State, ctx.Config, next)
 	ctx.Host.(participantHost).SetNextParticipants(next.Participants)
 	if next.Epoch == ctx.Config.Epoch {
-		return true, nil
+		return next, nil
 	}
-	return true, ctx.Host.Reconfigure(next)
+	return next, ctx.Host.Reconfigure(next)
 }
 
 // RetireKeys records in the contract's state the keys that next replaces, so that no later change reinstates them.

@@ -135,12 +135,16 @@ func advanceProposal(ctx *contract.Context, proposal *Proposal, kind Kind) contr
 	if output.ApprovalCount < output.RequiredCount {
 		proposal.ApprovalIndex, proposal.ReadyMembers = 0, nil
 	} else {
-		isEnacted, err := enactProposal(ctx, proposal)
+		next, err := enactProposal(ctx, proposal)
+		isEnacted := next != nil
 		// A change of a participant can invalidate an approved proposal, whose approvers must still be able to close it.
 		if err != nil && (kind != KindWithdraw || !ctx.Config.HasRuleVersion(consortium.RuleVersion4)) {
 			return rejectChange(err)
 		}
 		output.KeepsEpoch = isEnacted && proposal.Change.KeepsEpoch(ctx.Config)
+		if isEnacted && ctx.Config.HasRuleVersion(consortium.RuleVersion4) {
+			output.PreviousPrefixOwners = listPreviousPrefixOwners(ctx.Config.Participants, next.Participants)
+		}
 		proposal.ApprovalIndex = cmp.Or(proposal.ApprovalIndex, ctx.Index)
 		output.IsAwaitingReadiness = !isEnacted
 	}

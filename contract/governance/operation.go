@@ -142,13 +142,16 @@ type Output struct {
 	IsAwaitingReadiness bool
 	// KeepsEpoch is set if the transaction enacted a change that concerns only participants.
 	KeepsEpoch bool
+	// PreviousPrefixOwners maps each prefix that the transaction has given to a participant, or taken from one, to the
+	// participant that had it, or to "". If there are too many, its only key is "".
+	PreviousPrefixOwners map[string]string
 }
 
 // IsEnacted reports whether the transaction enacted the change. That ends the epoch, unless KeepsEpoch is set.
 func (o Output) IsEnacted() bool { return o.ApprovalCount >= o.RequiredCount && !o.IsAwaitingReadiness }
 
-// encode returns the format, ID and the two counts. extendedFormat stands for IsAwaitingReadiness, and
-// participantFormat for KeepsEpoch.
+// encode returns the format, ID, the two counts and any PreviousPrefixOwners. extendedFormat stands for
+// IsAwaitingReadiness, and participantFormat for KeepsEpoch.
 func (o Output) encode() []byte {
 	format := byte(baseFormat)
 	if o.IsAwaitingReadiness {
@@ -156,7 +159,11 @@ func (o Output) encode() []byte {
 	} else if o.KeepsEpoch {
 		format = participantFormat
 	}
-	return codec.AppendUint(codec.AppendUint(append([]byte{format}, o.ID[:]...), o.ApprovalCount), o.RequiredCount)
+	data := codec.AppendUint(codec.AppendUint(append([]byte{format}, o.ID[:]...), o.ApprovalCount), o.RequiredCount)
+	if len(o.PreviousPrefixOwners) > 0 {
+		data = codec.AppendMap(data, o.PreviousPrefixOwners, codec.AppendString)
+	}
+	return data
 }
 
 // DecodeOutput reads the Outcome.Output of a committed governance transaction.
@@ -166,5 +173,8 @@ func DecodeOutput(data []byte) (Output, error) {
 	output := Output{IsAwaitingReadiness: format == extendedFormat, KeepsEpoch: format == participantFormat}
 	reader.ReadInto(output.ID[:])
 	output.ApprovalCount, output.RequiredCount = reader.ReadUint(), reader.ReadUint()
+	if reader.Len() > 0 {
+		output.PreviousPrefixOwners = codec.ReadMap(reader, (*codec.Reader).ReadString)
+	}
 	return output, reader.Finish()
 }

@@ -47,12 +47,8 @@ func (b *build) setConfig(config *consortium.Config) {
 		return
 	}
 	owners := custody.ListPrefixOwners(config)
-	for _, prefixes := range []map[string]string{owners, b.prefixOwners} {
-		for prefix := range prefixes {
-			if owners[prefix] != b.prefixOwners[prefix] {
-				b.invalidatePrefix(prefix)
-			}
-		}
+	for prefix := range custody.ListChangedPrefixes(b.prefixOwners, owners) {
+		b.invalidatePrefix(prefix)
 	}
 	b.config, b.prefixOwners = config, owners
 }
@@ -121,8 +117,9 @@ func (b *build) addEntry(source *custodyquery.Source, entry *custody.HistoryEntr
 func (b *build) addStateRows(source *custodyquery.Source) error {
 	size := source.Query.GetProgress().Applied.Size
 	b.size.Store(size)
-	return custody.VisitNumbers(source.Query.GetScan(custody.Name), func(number string) {
+	return custody.VisitNumbers(source.Query.GetScan(custody.Name), "", "", func(number string) bool {
 		b.addVersion(b.findRow(encodeKey(number)), size-1, &rowValues{flags: flagUnresolved}, false)
+		return true
 	})
 }
 

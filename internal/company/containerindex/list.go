@@ -12,7 +12,7 @@ import (
 
 const (
 	// scanBatchSize is the number of candidates that a list takes from the index under one lock.
-	scanBatchSize = 256
+	scanBatchSize = 128
 	// maxPageTime ends a page that has read the histories of at least minHistoryCount containers.
 	maxPageTime     = 2 * time.Second
 	minHistoryCount = 16

@@ -20,10 +20,9 @@ const (
 )
 
 // ChangeActions lists the actions of the entries that can make a Change.
-var ChangeActions = []custody.Action{
-	custody.ActionRegistered, custody.ActionTransferred, custody.ActionReceived, custody.ActionAccepted,
-	custody.ActionMoved, custody.ActionRemarked, custody.ActionHeld, custody.ActionReleased, custody.ActionCorrected,
-	custody.ActionRetracted, custody.ActionReversed, custody.ActionAnnulled, custody.ActionDisclosed,
+var ChangeActions = []string{
+	"registered", "transferred", "received", "accepted", "moved", "remarked", "held", "released", "corrected",
+	"retracted", "reversed", "annulled", "disclosed", ActionConfigured,
 }
 
 // Change is one upsert or deletion that an entry makes. It is a deletion if Record and Summary are nil.
@@ -34,9 +33,9 @@ type Change struct {
 	// Index is the entry of an event or a hold.
 	Index  uint64
 	Record *custody.Record
-	// Summary and Owner are for TableContainers.
-	Summary *custody.Summary
-	Owner   string
+	// Summary, Holder and Owner are for TableContainers.
+	Summary       *custody.Summary
+	Holder, Owner string
 
 	// hasParty means that ChangeFilter.Party selects the change.
 	hasParty bool
@@ -45,9 +44,13 @@ type Change struct {
 // ChangeFilter selects changes. The zero value selects all.
 type ChangeFilter struct {
 	// Actions are those of the entry that makes the change.
-	Actions []custody.Action
+	Actions []string
 	// Party is the sender, the holder or the other party of that entry, or of the changed event or hold.
 	Container, Party, Owner string
+}
+
+func (f *ChangeFilter) matchesAction(name string) bool {
+	return len(f.Actions) == 0 || slices.Contains(f.Actions, name)
 }
 
 func (f *ChangeFilter) matchesParty(entry *custody.HistoryEntry) bool {
@@ -58,8 +61,7 @@ func (f *ChangeFilter) matchesParty(entry *custody.HistoryEntry) bool {
 // and the access to details are those of the present.
 func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, cache *SummaryCache) ([]Change, error) {
 	action, number, company := entry.Output.Action, entry.Operation.Container, s.opener.Company
-	if (filter.Container != "" && filter.Container != number) ||
-		(len(filter.Actions) > 0 && !slices.Contains(filter.Actions, action)) ||
+	if (filter.Container != "" && filter.Container != number) || !filter.matchesAction(action.String()) ||
 		(entry.IsSelfContained() && !filter.matchesParty(entry)) {
 		return nil, nil
 	}
@@ -83,7 +85,9 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	}
 	changes, err := s.listRecordChanges(entry, container.HolderIndex, filter)
 	if err == nil && entry.MayChangeSummary(company) {
-		change := Change{Table: TableContainers, Owner: owner, hasParty: filter.matchesParty(entry)}
+		change := Change{
+			Table: TableContainers, Holder: entry.Output.Holder, Owner: owner, hasParty: filter.matchesParty(entry),
+		}
 		if change.hasParty && entry.Output.Holder != "" {
 			change.Summary, err = cache.getSummary(s, entry)
 		}

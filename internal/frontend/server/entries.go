@@ -63,8 +63,8 @@ func (r *chainReader) advance() { r.buffered, r.nextIndex = r.buffered[1:], r.ne
 type viewCursor struct {
 	view                      nerovav1.View
 	privateIndex, sharedIndex uint64
-	// changeCount is the number of changes of the entry at sharedIndex that precede the cursor.
-	changeCount int
+	// offset, unless zero, is how far the cursor is in the changes of the entry at sharedIndex.
+	offset changeOffset
 	// position is the resumePoint of the last entry before the cursor; empty at the start.
 	position string
 }

@@ -49,14 +49,13 @@ func parseChangeFilter(source *custodyquery.Source, request changeRequest) (*cus
 	filter := &custodyquery.ChangeFilter{
 		Party: normalizeCompanyName(request.GetParty()), Owner: normalizeCompanyName(request.GetOwner()),
 	}
-	for name := range strings.FieldsSeq(strings.ReplaceAll(texts[0], ",", " ")) {
-		hasName := func(action custody.Action) bool { return strings.EqualFold(action.String(), name) }
-		index := slices.IndexFunc(custodyquery.ChangeActions, hasName)
-		if index < 0 {
-			return nil, newInvalidArgument("action", fmt.Errorf("%.40q is not one of %v", name, custodyquery.ChangeActions))
+	for name := range strings.FieldsSeq(strings.ToLower(strings.ReplaceAll(texts[0], ",", " "))) {
+		if !slices.Contains(custodyquery.ChangeActions, name) {
+			return nil, newInvalidArgument("action",
+				fmt.Errorf("%.40q is not one of %s", name, strings.Join(custodyquery.ChangeActions, ", ")))
 		}
-		if action := custodyquery.ChangeActions[index]; !slices.Contains(filter.Actions, action) {
-			filter.Actions = append(filter.Actions, action)
+		if !slices.Contains(filter.Actions, name) {
+			filter.Actions = append(filter.Actions, name)
 		}
 	}
 	if text := request.GetContainer(); text != "" {
@@ -88,25 +87,25 @@ func (a *ledgerAPI) readViewPage(
 	progress := &describer.progress
 	source.BeginScan()
 	source.Clock.Time = progress.GetPresentSharedTime()
+	// The page can end with a configuration that has no certificate yet.
+	if applied := progress.AppliedConfig; applied != nil && applied.Epoch > source.Clock.Config.Epoch {
+		source.Clock.Config = applied
+	}
 	shared := chainReader{
 		query: source.Query, scope: contract.Shared, nextIndex: cursor.sharedIndex, chunkSize: watchPageSize,
 		endIndex: min(progress.Applied.Size, cursor.sharedIndex+maxExaminedEntryCount),
 	}
-	page := &eventPage{cursor: cursor, config: source.Clock.Config, pageSize: pageSize}
-	for ; !page.isFull() && !source.HasReachedScanLimit() && shared.nextIndex < shared.endIndex; shared.advance() {
+	page := &eventPage{cursor: cursor, source: source, filter: filter, summaries: &a.summaries, pageSize: pageSize}
+	// The cursor stays behind the reader if the page ends within an entry.
+	for page.hasRoom() && shared.nextIndex < shared.endIndex && shared.nextIndex == cursor.sharedIndex {
 		stored, err := shared.peekExisting()
-		var entry custody.HistoryEntry
-		var changes []custodyquery.Change
-		if err == nil && stored.Transaction.Contract == custody.Name && stored.Outcome.IsCommitted() {
-			if entry, err = custody.DecodeEntry(shared.nextIndex, stored); err == nil {
-				changes, err = source.ListChanges(&entry, filter, &a.summaries)
-			}
+		if err == nil {
+			err = page.addEntry(progress.GetPosition(contract.Shared, shared.nextIndex), stored)
 		}
 		if err != nil {
 			return nil, err
 		}
-		page.byteCount += min(1, len(changes)) * len(stored.Transaction.Payload) // The changes can alias it.
-		page.addChanges(progress.GetPosition(contract.Shared, shared.nextIndex), &entry, changes)
+		shared.advance()
 	}
 	if page.last != nil {
 		cursor.position = page.last.String()
@@ -120,51 +119,94 @@ func (a *ledgerAPI) readViewPage(
 // eventPage collects one page of the view EVENTS, and moves its cursor.
 type eventPage struct {
 	cursor              *viewCursor
-	config              *consortium.Config
+	source              *custodyquery.Source
+	filter              *custodyquery.ChangeFilter
+	summaries           *custodyquery.SummaryCache
 	pageSize, byteCount int
 	entries             []*nerovav1.Entry
 	// last is nil until an entry has been examined.
 	last *resumePoint
 }
 
-func (p *eventPage) isFull() bool {
-	return len(p.entries) >= p.pageSize || p.byteCount >= maxPageBytes
+func (p *eventPage) isFull() bool { return len(p.entries) >= p.pageSize || p.byteCount >= maxPageBytes }
+
+func (p *eventPage) hasRoom() bool { return !p.isFull() && !p.source.HasReachedScanLimit() }
+
+// moveCursor moves the cursor to offset in the entry at position, or past that entry if offset is zero.
+func (p *eventPage) moveCursor(position ledger.Position, offset changeOffset) {
+	if p.last, p.cursor.offset = (&resumePoint{Position: position, offset: offset}), offset; offset == (changeOffset{}) {
+		p.cursor.sharedIndex = position.Index + 1
+	}
 }
 
-// addChanges adds those changes of the entry at position that follow the cursor and fit.
-func (p *eventPage) addChanges(position ledger.Position, entry *custody.HistoryEntry, changes []custodyquery.Change) {
+// addEntry adds those changes of the entry at position that follow the cursor and fit.
+func (p *eventPage) addEntry(position ledger.Position, stored *ledger.Entry) error {
+	isComplete := true
+	reconfiguration, err := p.source.FindReconfiguration(position.Index, stored, p.filter)
+	switch {
+	case err != nil:
+	case reconfiguration != nil:
+		isComplete, err = p.source.VisitReconfiguredContainers(reconfiguration, p.filter, p.cursor.offset.container,
+			func(number string, change *custodyquery.Change) bool {
+				if p.moveCursor(position, changeOffset{container: number}); change != nil {
+					p.addChange(stored, number, custodyquery.ActionConfigured, change)
+				}
+				return !p.isFull()
+			})
+	case stored.Transaction.Contract == custody.Name && stored.Outcome.IsCommitted():
+		isComplete, err = p.addCustodyEntry(position, stored)
+	}
+	if isComplete {
+		p.moveCursor(position, changeOffset{})
+	}
+	return err
+}
+
+func (p *eventPage) addCustodyEntry(position ledger.Position, stored *ledger.Entry) (isComplete bool, err error) {
+	entry, err := custody.DecodeEntry(position.Index, stored)
+	if err != nil {
+		return false, err
+	}
+	changes, err := p.source.ListChanges(&entry, p.filter, p.summaries)
 	for index := range changes {
 		change := &changes[index]
-		if change.Sequence != 0 && change.Sequence <= p.cursor.changeCount {
+		if change.Sequence != 0 && change.Sequence <= p.cursor.offset.count {
 			continue
 		}
 		if p.isFull() {
-			return
+			return false, err
 		}
-		p.last, p.cursor.changeCount = &resumePoint{Position: position, changeCount: change.Sequence}, change.Sequence
-		described := &nerovav1.Entry{
-			Position: position.String(), Cursor: new(p.last.String()), Kind: nerovav1.EntryKind_CHANGE,
-			Origin: entry.Origin, Time: newTimestamp(entry.Time), Change: describeRowChange(p.config, entry, change),
-		}
+		p.moveCursor(position, changeOffset{count: change.Sequence})
+		described := p.addChange(stored, entry.Operation.Container, entry.Output.Action.String(), change)
 		described.Giver, described.Receiver = entry.GetParties()
-		p.entries, p.byteCount = append(p.entries, described), p.byteCount+described.SizeVT()
+		p.byteCount += len(stored.Transaction.Payload) / len(changes) // The changes alias it.
 	}
-	p.last, p.cursor.sharedIndex, p.cursor.changeCount = &resumePoint{Position: position}, position.Index+1, 0
+	return true, err
+}
+
+// addChange adds a change that stored makes to the container number. The cursor must be at that change.
+func (p *eventPage) addChange(
+	stored *ledger.Entry, number, action string, change *custodyquery.Change,
+) *nerovav1.Entry {
+	described := &nerovav1.Entry{
+		Position: p.last.Position.String(), Cursor: new(p.last.String()), Kind: nerovav1.EntryKind_CHANGE,
+		Origin: stored.Origin, Time: newTimestamp(stored.Time),
+		Change: describeRowChange(p.source.Clock.Config, number, action, change),
+	}
+	p.entries, p.byteCount = append(p.entries, described), p.byteCount+described.SizeVT()
+	return described
 }
 
 func describeRowChange(
-	config *consortium.Config, entry *custody.HistoryEntry, change *custodyquery.Change,
+	config *consortium.Config, number, action string, change *custodyquery.Change,
 ) *nerovav1.RowChange {
-	number := strings.Clone(entry.Operation.Container) // It could keep the whole payload of its entry.
-	described := &nerovav1.RowChange{
-		Table: string(change.Table), Key: number, Container: number, Action: entry.Output.Action.String(),
-	}
+	described := &nerovav1.RowChange{Table: string(change.Table), Key: number, Container: number, Action: action}
 	if change.Table != custodyquery.TableContainers {
 		described.Key = formatSharedPosition(config, change.Index)
 	}
 	switch {
 	case change.Summary != nil:
-		described.Summary = describeSummary(config, entry.Output.Holder, change.Owner, change.Summary)
+		described.Summary = describeSummary(config, change.Holder, change.Owner, change.Summary)
 	case change.Record == nil:
 		described.Deleted = true
 	case change.Table == custodyquery.TableHolds:

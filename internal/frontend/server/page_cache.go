@@ -18,7 +18,7 @@ type pageKey struct {
 	view                                   nerovav1.View
 	privateIndex, sharedIndex              uint64
 	isTransactionsOnly, includeRaw, isJSON bool
-	changeCount                            int
+	offset                                 changeOffset
 	changeFilter                           [len(changeFilterFields)]string
 }
 

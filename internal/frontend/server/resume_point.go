@@ -8,6 +8,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -15,8 +16,30 @@ import (
 // generationSeparator joins a position and resumePoint.markerGeneration, as in "shared:42@2".
 const generationSeparator = "@"
 
-// changeSeparator joins a position and resumePoint.changeCount, as in "shared:42/1".
-const changeSeparator = "/"
+const (
+	// changeSeparator joins a position and a changeOffset, as in "shared:42/1" or "shared:42/container-CSQU3054383".
+	changeSeparator       = "/"
+	containerOffsetPrefix = "container-"
+)
+
+// changeOffset is a point in one entry's changes in the view EVENTS: after the first count, or after those of container
+// and the lower numbers.
+type changeOffset struct {
+	count     int
+	container string
+}
+
+// parseChangeOffset returns the zero value if text is invalid.
+func parseChangeOffset(text string) changeOffset {
+	if number, isNumber := strings.CutPrefix(text, containerOffsetPrefix); isNumber {
+		number, _ = custody.NormalizeMarking(number)
+		return changeOffset{container: number}
+	}
+	if count, err := strconv.ParseUint(text, 10, 31); err == nil {
+		return changeOffset{count: int(count)}
+	}
+	return changeOffset{}
+}
 
 // resumePoint is the value of the parameter after.
 type resumePoint struct {
@@ -25,13 +48,16 @@ type resumePoint struct {
 	// restore or a rollback, a company weaves shared entries again, at other indexes than before. For a private
 	// entry that followed abandoned shared entries, it is the generation of the restore that removed them.
 	markerGeneration uint64
-	// changeCount, unless 0, is the number of the entry's changes that the client has. Otherwise it has all.
-	changeCount int
+	// offset is zero unless the client has only some of the entry's changes.
+	offset changeOffset
 }
 
 func (p resumePoint) String() string {
-	if p.changeCount != 0 {
-		return p.Position.String() + changeSeparator + strconv.Itoa(p.changeCount)
+	if p.offset.container != "" {
+		return p.Position.String() + changeSeparator + containerOffsetPrefix + p.offset.container
+	}
+	if p.offset.count != 0 {
+		return p.Position.String() + changeSeparator + strconv.Itoa(p.offset.count)
 	}
 	if p.markerGeneration == 0 {
 		return p.Position.String()
@@ -49,11 +75,11 @@ func (a *ledgerAPI) parseAfter(ctx context.Context, view nerovav1.View, after st
 		return nil, nil
 	}
 	positionText, generationText, hasGeneration := strings.Cut(after, generationSeparator)
-	changeCount := 0
-	if prefix, countText, hasCount := strings.Cut(after, changeSeparator); hasCount && view == nerovav1.View_EVENTS {
-		// Any other suffix fails with the position.
-		if count, err := strconv.ParseUint(countText, 10, 31); err == nil && count > 0 {
-			positionText, changeCount = prefix, int(count)
+	var offset changeOffset
+	if prefix, offsetText, _ := strings.Cut(after, changeSeparator); view == nerovav1.View_EVENTS {
+		// An invalid offset fails with the position.
+		if offset = parseChangeOffset(offsetText); offset != (changeOffset{}) {
+			positionText = prefix
 		}
 	}
 	position, err := a.parsePosition("after", positionText)
@@ -68,7 +94,7 @@ func (a *ledgerAPI) parseAfter(ctx context.Context, view nerovav1.View, after st
 		return nil, newInvalidArgument("after",
 			fmt.Errorf("cursor %.80q is not of the form <position>@<generation>", after))
 	}
-	parsed := &resumePoint{position, generation, changeCount}
+	parsed := &resumePoint{position, generation, offset}
 	if !hasGeneration || isSharedView(view) {
 		return parsed, a.waitForLineage(ctx, position)
 	}
@@ -96,8 +122,8 @@ func findCursor(query *replica.Query, view nerovav1.View, after *resumePoint) (c
 	if !after.IsShared() {
 		return findPrivateCursor(query, view, *after)
 	}
-	if after.changeCount != 0 {
-		cursor.sharedIndex, cursor.changeCount = after.Index, after.changeCount
+	if after.offset != (changeOffset{}) {
+		cursor.sharedIndex, cursor.offset = after.Index, after.offset
 		return cursor, nil
 	}
 	if cursor.sharedIndex = after.Index + 1; isSharedView(view) {

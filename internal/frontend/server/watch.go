@@ -205,7 +205,7 @@ func (w *watcher) getPageKey() pageKey {
 		isTransactionsOnly: w.request.TransactionsOnly,
 		includeRaw:         w.request.IncludeRaw,
 		isJSON:             w.isJSON,
-		changeCount:        w.cursor.changeCount,
+		offset:             w.cursor.offset,
 		changeFilter:       getChangeFilterTexts(w.request),
 	}
 	if !isSharedView(key.view) {

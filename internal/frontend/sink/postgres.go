@@ -68,8 +68,8 @@ func (p *Postgres) Run(ctx context.Context) (err error) {
 // postgresSession is one connection, with its stream's row of the table cursors.
 type postgresSession struct {
 	*Postgres
-	connection                          *pgx.Conn
-	stream, cursor, configurationDigest string
+	connection     *pgx.Conn
+	stream, cursor string
 }
 
 // permanentSQLClasses lists the classes of SQLSTATE for bad data, constraints, and missing tables or permissions.
@@ -131,8 +131,8 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 	}
 	var source string
 	var version int
-	query := "SELECT cursor, configuration_digest, source, schema_version FROM " + cursors + " WHERE stream = $1"
-	err = s.connection.QueryRow(ctx, query, s.stream).Scan(&s.cursor, &s.configurationDigest, &source, &version)
+	query := "SELECT cursor, source, schema_version FROM " + cursors + " WHERE stream = $1"
+	err = s.connection.QueryRow(ctx, query, s.stream).Scan(&s.cursor, &source, &version)
 	if err == nil && (source != s.source || version != schemaVersion) {
 		return permanentError{fmt.Errorf("schema %q has version %d and the data of %s, expected version %d and %s",
 			s.Schema, version, source, schemaVersion, s.source)}
@@ -140,13 +140,12 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 	return err
 }
 
-// commitChanges runs write in a transaction, and stores the cursor and configurationDigest that it leaves in s.
+// commitChanges runs write in a transaction, and stores the cursor that it leaves in s.
 func (s *postgresSession) commitChanges(ctx context.Context, write func() error) error {
 	cursors := s.quoteTable("cursors")
 	return pgx.BeginFunc(ctx, s.connection, func(pgx.Tx) error {
 		locked, err := s.connection.Exec(ctx,
-			"SELECT FROM "+cursors+" WHERE (stream, cursor, configuration_digest) = ($1, $2, $3) FOR UPDATE",
-			s.stream, s.cursor, s.configurationDigest)
+			"SELECT FROM "+cursors+" WHERE (stream, cursor) = ($1, $2) FOR UPDATE", s.stream, s.cursor)
 		if err == nil && locked.RowsAffected() == 0 {
 			err = fmt.Errorf("the stored cursor is no longer %q; another sink may use schema %q", s.cursor, s.Schema)
 		}
@@ -155,8 +154,7 @@ func (s *postgresSession) commitChanges(ctx context.Context, write func() error)
 		}
 		if err == nil {
 			_, err = s.connection.Exec(ctx,
-				"UPDATE "+cursors+" SET (cursor, configuration_digest, updated_at) = ($2, $3, now()) WHERE stream = $1",
-				s.stream, s.cursor, s.configurationDigest)
+				"UPDATE "+cursors+" SET (cursor, updated_at) = ($2, now()) WHERE stream = $1", s.stream, s.cursor)
 		}
 		return err
 	})

@@ -111,33 +111,12 @@ func (t sqlTables) queueChanges(batch *pgx.Batch, entries []*nerovav1.Entry) {
 			batch.Queue(table.upsert,
 				convertArguments(change.Key, change.Container, hold.Issuer, hold.Scope, hold.Reason, hold.DetailsAccess)...)
 		default:
-			t.queueContainer(batch, change.Key, change.Summary)
+			row, last := change.Summary, change.Summary.LastEvent
+			batch.Queue(table.upsert, convertArguments(change.Key, row.Holder, row.Owner, row.State, row.HeldSince,
+				row.Location, row.Facility, row.Vessel, row.Voyage, row.Load, row.WithOutsideParty, row.OutsideParty,
+				last.EventType, eventTime(last.EventTime), last.Position, last.DetailsAccess)...)
 		}
 	}
-}
-
-// containerRow is a nerovav1.ContainerSummary, or a nerovav1.Container of a list.
-type containerRow interface {
-	GetHolder() string
-	GetOwner() string
-	GetState() string
-	GetHeldSince() *timestamppb.Timestamp
-	GetLocation() string
-	GetFacility() string
-	GetVessel() string
-	GetVoyage() string
-	GetLoad() string
-	GetWithOutsideParty() bool
-	GetOutsideParty() string
-	GetLastEvent() *nerovav1.LastEvent
-}
-
-func (t sqlTables) queueContainer(batch *pgx.Batch, number string, row containerRow) {
-	event := row.GetLastEvent()
-	batch.Queue(t["containers"].upsert, convertArguments(number, row.GetHolder(), row.GetOwner(), row.GetState(),
-		row.GetHeldSince(), row.GetLocation(), row.GetFacility(), row.GetVessel(), row.GetVoyage(), row.GetLoad(),
-		row.GetWithOutsideParty(), row.GetOutsideParty(),
-		event.GetEventType(), eventTime(event.GetEventTime()), event.GetPosition(), event.GetDetailsAccess())...)
 }
 
 func (t sqlTables) queueRecords(batch *pgx.Batch, records []*nerovav1.Record) {

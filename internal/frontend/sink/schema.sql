@@ -4,8 +4,7 @@ CREATE TABLE cursors (
     cursor text NOT NULL DEFAULT '',
     updated_at timestamptz NOT NULL DEFAULT now(),
     source text NOT NULL,
-    schema_version integer NOT NULL,
-    configuration_digest text NOT NULL DEFAULT ''
+    schema_version integer NOT NULL
 );
 
 CREATE TABLE containers (

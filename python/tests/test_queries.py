@@ -1,0 +1,27 @@
+from datetime import UTC, datetime, timedelta
+from itertools import islice
+
+import pytest
+
+from nerova import Client, CustodyOperation, StatusError, Transaction
+
+CONTAINER = "CSQU3054383"
+
+
+def test_list_and_event_feed_take_filters(carrier: Client) -> None:
+    load_time = datetime.now(UTC).replace(microsecond=0) - timedelta(days=6)
+    load = CustodyOperation(
+        container=CONTAINER, to="port1", event_type="LOAD", event_time=load_time.isoformat(), voyage="042W"
+    )
+    carrier.submit(Transaction(register=CustodyOperation(container=CONTAINER)), Transaction(handoff=load))
+
+    (row,) = carrier.list_containers(owner="carrier1", voyage="042w", held_longer_than=timedelta(days=5))
+    assert (row.holder, row.state, row.held_since) == ("port1", "on-vessel", load_time)
+    (page,) = carrier.list_container_pages(held_longer_than="7d")
+    assert (page.containers, page.unreadable_count) == ([], 0)
+
+    with carrier.watch_entries(view="events", action=["transferred", "held"], party="port1") as feed:
+        tables = [entry.change and entry.change.table for entry in islice(feed, 2)]
+    assert tables == ["events", "containers"]
+    with pytest.raises(StatusError, match="action"):
+        carrier.watch_entries(view="events", action="hold", after="now")
