@@ -31,6 +31,8 @@ type Log struct {
 	core      *Core
 	isStopped bool
 	timer     *time.Timer
+	// isWriteSignaled keeps one Write from waking several goroutines.
+	isWriteSignaled bool
 	// timerDeadline is when timer fires, or zero while it is not armed.
 	timerDeadline time.Time
 	statusKey     statusKey
@@ -66,7 +68,7 @@ func Open(options Options) (*Log, error) {
 func (l *Log) Run(ctx context.Context) error {
 	workerContext, cancelWorkers := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for range maxFramesInFlight + 1 {
+	for range maxWritesInFlight {
 		workers.Go(func() { l.serveSignal(workerContext, l.writeSignal, l.executeWrites) })
 	}
 	workers.Go(func() { l.serveSignal(workerContext, l.applySignal, func() { l.executeApplies(workerContext) }) })
@@ -306,7 +308,8 @@ func (l *Log) unlockAfterStep() {
 		}
 		return
 	}
-	if l.core.HasWrite() {
+	if !l.isWriteSignaled && l.core.HasWrite() {
+		l.isWriteSignaled = true
 		raiseSignal(l.writeSignal)
 	}
 	if l.core.HasApply() {
@@ -371,6 +374,7 @@ func (l *Log) handleTimer() {
 func (l *Log) executeWrites() {
 	l.mutex.Lock()
 	defer l.unlockAfterStep()
+	l.isWriteSignaled = false
 	for write := l.core.TakeWrite(); write != nil; write = l.core.TakeWrite() {
 		l.unlockAfterStep()
 		write.Execute()

@@ -14,8 +14,11 @@ const deferredSyncsPerHeartbeat = 4
 // syncsPerSealDelay postpones the seal on a slow disk, where the next write would have to wait for it.
 const syncsPerSealDelay = 10
 
-// maxFramesInFlight limits the Writes whose replies have not left. One for the end marker can run beside them.
+// maxFramesInFlight limits the Writes whose replies have not left.
 const maxFramesInFlight = 4
+
+// maxWritesInFlight adds those of the end marker and of a preallocation.
+const maxWritesInFlight = maxFramesInFlight + 2
 
 type heldMessage struct {
 	node    string
@@ -37,6 +40,8 @@ type syncScheduler struct {
 	writes      []*Write
 	syncedIndex uint64
 	marker      endMarkerScheduler
+	// preallocation, unless nil, waits for TakeWrite.
+	preallocation *wal.Preallocation
 	// discardedIndex is Status.DiscardedIndex.
 	discardedIndex uint64
 }
@@ -64,7 +69,7 @@ func (s *syncScheduler) getFrameDeadline() time.Time {
 }
 
 func (s *syncScheduler) isSyncDue(now time.Time) bool {
-	return s.isNeeded && len(s.writes) < maxFramesInFlight || hasExpired(s.getDeadline(), now)
+	return s.isNeeded && len(s.writes) < maxFramesInFlight || s.preallocation != nil || hasExpired(s.getDeadline(), now)
 }
 
 // recordTruncation is called when the entries after lastIndex are replaced.
@@ -75,12 +80,13 @@ func (s *syncScheduler) recordTruncation(lastIndex uint64) {
 	}
 }
 
-// Write is one sync of the log with the replies that depend on it, or a sync of the end marker.
+// Write is one sync of the log with the replies that depend on it, a sync of the end marker, or a preallocation.
 type Write struct {
 	log *wal.Log
 	// frame is nil if the log has no changes. markerNumber is zero unless this is a sync of the end marker.
-	frame        *wal.PreparedSync
-	markerNumber uint64
+	frame         *wal.PreparedSync
+	markerNumber  uint64
+	preallocation *wal.Preallocation
 	// requiredMarker is the end marker for which held waits.
 	requiredMarker                 uint64
 	isSeal, isVerified, isFinished bool
@@ -91,10 +97,13 @@ type Write struct {
 
 // Execute syncs the log. It can run concurrently with calls of the Core and with other Writes.
 func (w *Write) Execute() {
-	if w.frame != nil {
+	switch {
+	case w.frame != nil:
 		w.err = w.frame.Execute()
-	} else if w.markerNumber != 0 {
+	case w.markerNumber != 0:
 		w.err = w.log.SyncEndMarker(w.markerNumber)
+	case w.preallocation != nil:
+		w.err = w.preallocation.Execute()
 	}
 }
 
@@ -130,6 +139,10 @@ func (c *Core) TakeWrite() *Write {
 		s.marker.startedNumber, s.marker.deadline = s.marker.targetNumber, time.Time{}
 		return &Write{log: c.log, markerNumber: s.marker.targetNumber}
 	}
+	if step := s.preallocation; step != nil {
+		s.preallocation = nil
+		return &Write{log: c.log, preallocation: step}
+	}
 	isSeal := !s.isNeeded && s.deferredDeadline.IsZero()
 	if c.diskState != diskEmpty && (isSeal || c.saved.commit.index < c.commitIndex) {
 		c.saveState()
@@ -139,6 +152,7 @@ func (c *Core) TakeWrite() *Write {
 	}
 	if write.frame, write.err = c.log.PrepareSync(); write.frame != nil {
 		c.monitor.BeginSync(c.now)
+		s.preallocation = c.log.PreparePreallocation()
 		if !isSeal {
 			write.requiredMarker = c.takeRequiredMarker(write.frame)
 		}

@@ -61,6 +61,8 @@ type Options struct {
 	// CacheBytes is the size of the most recent synced entries that ReadEntries serves from memory.
 	// The default is 0. Unsynced entries are always served from memory.
 	CacheBytes int64
+	// testPreallocationBytes, unless 0, replaces preallocationBytes, and applies without direct I/O too.
+	testPreallocationBytes int64
 }
 
 // location is the in-memory index of one entry. It is pointer-free.

@@ -10,11 +10,6 @@ import (
 )
 
 const (
-	// A write that extends a file also commits the file system's journal. While frames average at
-	// most maxZeroFillFrameBytes, such a write therefore extends the file by about zeroFillBytes, so that the
-	// next frames overwrite allocated blocks. For larger frames, writing each byte twice would cost more.
-	maxZeroFillFrameBytes = 14 << 10
-	zeroFillBytes         = 256 << 10
 	// frameAverageWeight is the number of frames that the average mostly reflects.
 	frameAverageWeight = 16
 
@@ -33,6 +28,8 @@ type writer struct {
 	// freeSegments are files that the last durable frame does not need.
 	freeSegments   []segment
 	lastFileNumber uint64
+	// isPreallocating reports a Preallocation, whose file is not in freeSegments meanwhile.
+	isPreallocating bool
 	// meanFrameBytes is a moving average.
 	meanFrameBytes int64
 	// prepared holds the frames after syncCount. durableChecksum is the checksum of frame syncCount.
@@ -47,9 +44,8 @@ type writer struct {
 type writePlan struct {
 	fileNumber uint64
 	offset     int64
-	// byteCount includes any zero fill after the frame.
-	byteCount int64
-	isNewFile bool
+	byteCount  int64
+	isNewFile  bool
 }
 
 // PreparedSync is a frame whose contents and file offset are fixed.
@@ -58,8 +54,8 @@ type PreparedSync struct {
 	frame        frame
 	plan         writePlan
 	segmentStart uint64
-	// previous is the preceding frame, and zeroFiller one whose zeros cover this frame. Each is nil if it was durable.
-	previous, zeroFiller    *PreparedSync
+	// previous is the preceding frame, or nil if that was durable.
+	previous                *PreparedSync
 	encodeOnce, executeOnce sync.Once
 	buffer                  []byte
 	err                     error
@@ -78,12 +74,8 @@ func (l *Log) PrepareSync() (*PreparedSync, error) {
 	prepared := &PreparedSync{log: l, frame: l.buildFrameLocked()}
 	prepared.plan = l.planFrameLocked(&prepared.frame)
 	prepared.segmentStart = l.segments[len(l.segments)-1].start
-	for _, earlier := range l.writer.prepared {
-		prepared.previous = earlier
-		if earlier.segmentStart == prepared.segmentStart &&
-			earlier.plan.offset+earlier.plan.byteCount > prepared.plan.offset {
-			prepared.zeroFiller = earlier
-		}
+	if count := len(l.writer.prepared); count > 0 {
+		prepared.previous = l.writer.prepared[count-1]
 	}
 	l.writer.prepared = append(l.writer.prepared, prepared)
 	return prepared, nil
@@ -115,14 +107,7 @@ func (p *PreparedSync) GetSegmentStart() uint64 { return p.segmentStart }
 // Execute writes the frame, whose changes are durable once all earlier frames are written too. After a failure the
 // contents of the disk are unknown, so every later call of the log returns that error.
 func (p *PreparedSync) Execute() error {
-	p.executeOnce.Do(func() {
-		if p.zeroFiller != nil {
-			p.err, p.zeroFiller = p.zeroFiller.Execute(), nil
-		}
-		if p.err == nil {
-			p.err = p.log.runWrite(p.writeFrame)
-		}
-	})
+	p.executeOnce.Do(func() { p.err = p.log.runWrite(p.writeFrame) })
 	return p.err
 }
 
@@ -153,7 +138,7 @@ func (l *Log) recordSyncFailure(cause error) error {
 func (l *Log) planFrameLocked(frame *frame) writePlan {
 	var plan writePlan
 	if len(l.segments) == 0 || l.writer.hasOlderVersion || l.writer.needsNewFile ||
-		l.segments[len(l.segments)-1].usedBytes+frame.getFrameBytes() > l.options.SegmentBytes {
+		l.isSegmentFullLocked(frame.getFrameBytes()) {
 		plan.isNewFile = len(l.writer.freeSegments) == 0 || l.writer.needsNewFile
 		l.segments = append(l.segments, l.writer.allocateSegment(frame.number, plan.isNewFile))
 		l.writer.hasOlderVersion, l.writer.needsNewFile = false, false
@@ -178,11 +163,7 @@ func (l *Log) planFrameLocked(frame *frame) writePlan {
 	plan.byteCount = frame.getFrameBytes()
 	active.usedBytes += plan.byteCount
 	l.writer.meanFrameBytes = timing.UpdateAverage(l.writer.meanFrameBytes, plan.byteCount, frameAverageWeight)
-	if active.usedBytes > active.fileBytes && l.writer.meanFrameBytes <= maxZeroFillFrameBytes &&
-		l.writer.isSynchronous {
-		plan.byteCount = max(plan.byteCount, min(l.getZeroFillBytes(), l.options.SegmentBytes-plan.offset))
-	}
-	active.fileBytes = max(active.fileBytes, plan.offset+plan.byteCount)
+	active.fileBytes = max(active.fileBytes, active.usedBytes)
 	return plan
 }
 
@@ -209,12 +190,6 @@ func (l *Log) buildFrameLocked() frame {
 }
 
 func (l *Log) getNextNumberLocked() uint64 { return l.syncCount + uint64(len(l.writer.prepared)) + 1 }
-
-// getZeroFillBytes differs between logs. The replicas of a company write frames of the same sizes,
-// and would otherwise all extend their files for the same entry.
-func (l *Log) getZeroFillBytes() int64 {
-	return roundUpToBlock(zeroFillBytes*3/4 + int64(l.logID%(zeroFillBytes/2)))
-}
 
 // allocateSegment returns a recycled or new segment whose first frame has the number start.
 func (w *writer) allocateSegment(start uint64, isNewFile bool) segment {

@@ -132,9 +132,11 @@ func TestRewrittenFrameDoesNotReviveItsStaleSuccessor(t *testing.T) {
 
 // Each round continues from the last crash image, so that tails accumulate in recycled files.
 func TestPowerLossWithSeveralFramesInFlight(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		random, memory := rand.New(rand.NewPCG(seed, 3)), vfs.NewCrashableMem()
-		log := openLog(t, memory, testDirectory, testOptions)
+		options := testOptions
+		options.testPreallocationBytes = int64(seed/10) * 4 * blockBytes
+		log := openLog(t, memory, testDirectory, options)
 		for round := range 150 {
 			states, syncCount := []logContents{readContents(t, log)}, log.GetSyncCount()
 			var frames []*PreparedSync
@@ -154,9 +156,12 @@ func TestPowerLossWithSeveralFramesInFlight(t *testing.T) {
 				require.NoError(t, log.SyncEndMarker(allFrames))
 			}
 			require.NoError(t, log.Sync())
+			if step := log.PreparePreallocation(); step != nil {
+				require.NoError(t, step.Execute())
+			}
 			if random.IntN(2) == 0 {
 				require.NoError(t, tornwrite.ApplyPartially(torn, memory, testDirectory, random))
-				memory, log = torn, openLog(t, torn, testDirectory, testOptions)
+				memory, log = torn, openLog(t, torn, testDirectory, options)
 				require.GreaterOrEqual(t, log.GetSyncCount(), durableCount, "seed %d, round %d", seed, round)
 				require.True(t, states[log.GetSyncCount()-syncCount].isEqual(readContents(t, log)),
 					"seed %d, round %d", seed, round)
@@ -173,6 +178,9 @@ func TestConcurrentFramesOnARealDisk(t *testing.T) {
 		for range 4 {
 			prepared := prepareEntry(t, log, 100)
 			group.Go(func() { assert.NoError(t, prepared.Execute()) })
+		}
+		if step := log.PreparePreallocation(); step != nil {
+			group.Go(func() { assert.NoError(t, step.Execute()) })
 		}
 		require.NoError(t, log.SyncEndMarker(allFrames))
 		group.Wait()
