@@ -29,9 +29,8 @@ func (i *Injector) waitForDisk() {
 
 // waitForSync blocks the thread in a system call, as a disk does. Concurrent calls overlap.
 func (i *Injector) waitForSync() {
-	delay := i.current.Load().SyncDelay
-	for deadline := time.Now().Add(delay); delay > 0; delay = time.Until(deadline) {
-		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(delay)))) // The loop handles EINTR.
+	if delay := i.current.Load().SyncDelay; delay > 0 {
+		blockThread(delay)
 	}
 }
 
