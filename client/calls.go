@@ -23,7 +23,7 @@ const (
 	itemOverheadBytes = 256
 	// The batch interval grows to 1/framesPerCommit of the private commit latency, up to
 	// maxIntervalFactor times Options.BatchInterval, so that a loaded node gets fewer and larger frames.
-	framesPerCommit   = 2
+	framesPerCommit   = 8
 	maxIntervalFactor = 4
 	// latencySmoothing is the weight of the past against one sample of the commit latency.
 	latencySmoothing = 8

@@ -10,7 +10,7 @@ import (
 )
 
 func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
-	current := &connection{wakeup: make(chan struct{}, 1), commitLatency: 6 * time.Hour}
+	current := &connection{wakeup: make(chan struct{}, 1), commitLatency: 3 * framesPerCommit * time.Hour}
 	c := &Client{options: Options{BatchInterval: time.Hour}, calls: map[uint64]*call{}}
 	c.connection = current
 	sendCall := func(kind laneKind) uint64 {

@@ -37,9 +37,9 @@ type Node struct {
 	// RequestIDWindow is how long the outcome of a request is remembered.
 	RequestIDWindow Duration `toml:"request_id_window"`
 	// MinCommitInterval is the least mean time between log entries while this node leads, and
-	// five times that between its blocks. At 5 ms it saves about 15% of the CPU at moderate load
-	// and nearly doubles a handoff's latency, so it is off by default. Set it where nodes
-	// share machines (journal/commit-cost.md).
+	// five times that between its blocks. It saves CPU and adds latency while the processors are
+	// mostly idle; busy ones lengthen the interval anyway, so it is off by default. Set it where
+	// processor time is billed (journal/utilization-pacing.md).
 	MinCommitInterval Duration `toml:"min_commit_interval,omitempty"`
 	// PreferredLeaders names the nodes that should lead while they are healthy. A node looks only for its own name.
 	PreferredLeaders []string `toml:"preferred_leaders,omitempty"`

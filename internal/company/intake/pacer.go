@@ -10,12 +10,11 @@ import (
 // multiples of one pacing interval, which grows with the utilization of the leader's processors, and not with the
 // latency of its disks. journal/utilization-pacing.md has the measurements behind these values.
 const (
-	// intervalAtFullUtilization scales the utilization to the pacing interval, up to maxEntryInterval.
-	intervalAtFullUtilization = 10 * time.Millisecond
-	maxEntryInterval          = 6 * time.Millisecond
+	// maxEntryInterval is the pacing interval at full utilization.
+	maxEntryInterval = 8 * time.Millisecond
 	// intervalsPerBatch paces batches. Each costs every company a signature check,
 	// and adds about 110 bytes to the shared chain.
-	intervalsPerBatch = 3
+	intervalsPerBatch = 2
 	// entriesPerCommit spreads the entries over a commit, so that a burst does not occupy all syncs at once.
 	entriesPerCommit = 4
 	// burstCount events may follow each other without a wait.
@@ -28,7 +27,7 @@ const (
 
 // RecordUtilization takes a sample of the busy fraction of the node's processors.
 func (c *Core) RecordUtilization(utilization float64) {
-	sample := min(time.Duration(utilization*float64(intervalAtFullUtilization)), maxEntryInterval)
+	sample := time.Duration(utilization * float64(maxEntryInterval))
 	c.loadInterval = timing.UpdateAverage(c.loadInterval, sample, utilizationWeight)
 }
 

@@ -34,7 +34,7 @@ func addPrivateRequest(core *Core) { core.AddRequest(1, makeRequest(contract.Pri
 func TestEntriesAreSpacedByTheUtilizationAndNotByTheDisks(t *testing.T) {
 	const utilization = 0.5
 	for _, commitLatency := range []time.Duration{time.Millisecond, 8 * time.Millisecond} {
-		require.InDelta(t, 1/(utilization*intervalAtFullUtilization.Seconds()),
+		require.InDelta(t, 1/(utilization*maxEntryInterval.Seconds()),
 			countEntries(utilization, commitLatency, addPrivateRequest), 5)
 	}
 	require.InDelta(t, 1/maxEntryInterval.Seconds(), countEntries(1, time.Millisecond, addPrivateRequest), 5)

@@ -12,8 +12,8 @@ import (
 const (
 	// A message costs the leader far more than a request in it does. A follower therefore waits between its
 	// dispatches: intervalPerCall for each call in flight, up to maxDispatchInterval. A client that batches by itself
-	// has few calls in flight, and hardly waits.
-	intervalPerCall     = 50 * time.Microsecond
+	// has few calls in flight, and does not wait: two dispatches, one for each scope, may follow each other.
+	intervalPerCall     = 5 * time.Microsecond
 	maxDispatchInterval = time.Millisecond
 	// maxMessageBytes ends a message. A single record may be larger.
 	maxMessageBytes = 1 << 20
@@ -98,7 +98,7 @@ type dispatcher struct {
 	blockedCount int
 	// inFlightCount is the number of calls that have a delivery.
 	inFlightCount int
-	lastSendTime  time.Time
+	dueTime       time.Time
 }
 
 func (d *dispatcher) queueCall(call *Call) {
@@ -124,11 +124,8 @@ func (d *dispatcher) setDelivery(call *Call, next *delivery) {
 }
 
 func (c *Core) getDispatchTime() (dueTime time.Time, hasDispatch bool) {
-	dueTime = c.dispatcher.lastSendTime
-	if c.Leader != c.nodeName {
-		dueTime = dueTime.Add(min(time.Duration(c.dispatcher.inFlightCount)*intervalPerCall, maxDispatchInterval))
-	}
-	return dueTime, c.Leader != "" && len(c.dispatcher.queue)+len(c.dispatcher.inquiry) > c.dispatcher.blockedCount
+	d := &c.dispatcher
+	return d.dueTime, c.Leader != "" && len(d.queue)+len(d.inquiry) > d.blockedCount
 }
 
 // TakeDispatch returns the queued records if they are due. The driver sends dispatches in the order that it
@@ -154,7 +151,11 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 		return !call.isQueued
 	})
 	dispatch.Inquiry, d.inquiry = d.inquiry, nil
-	d.blockedCount, d.lastSendTime = len(d.queue), now
+	var delay time.Duration
+	if dispatch.isRemote {
+		delay = min(time.Duration(d.inFlightCount)*intervalPerCall, maxDispatchInterval) - now.Sub(d.dueTime)
+	}
+	d.blockedCount, d.dueTime = len(d.queue), now.Add(max(delay, 0))
 	return dispatch, true
 }
 

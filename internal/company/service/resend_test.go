@@ -178,12 +178,12 @@ func TestBusyFollowerSendsOneMessageForEachInterval(t *testing.T) {
 			answers = append(answers, h.submit(strconv.Itoa(index), h.makePut(nil), time.Minute))
 		}
 		first := h.takeSent()
-		require.Len(t, first, 1, "an idle follower sends at once")
+		require.Len(t, first, 2, "an idle follower sends a client's private and shared call at once")
 		time.Sleep(time.Millisecond)
 		synctest.Wait()
 		rest := h.takeSent()
 		require.Len(t, rest, 1)
-		h.commit(first[0], rest[0])
+		h.commit(first[0], first[1], rest[0])
 		for _, received := range answers {
 			require.Len(t, (<-received).Outcomes, 1)
 		}
