@@ -92,6 +92,13 @@ type Host interface {
 	CheckCertificate(proof []byte) (slot uint64, err error)
 }
 
+// ProposerFilter is an optional interface of a Host.
+type ProposerFilter interface {
+	// ShouldSkipProposer reports whether the host would complain about the member
+	// at index member too. During Complain, an engine may ask to omit its turn.
+	ShouldSkipProposer(member int) bool
+}
+
 // Timeliness is the result of Host.CompareTime.
 type Timeliness int
 

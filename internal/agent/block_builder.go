@@ -28,6 +28,8 @@ type originAllowance struct {
 	// isLate is set from when the first of batches is overdue until all have their quorum.
 	isLate     bool
 	lateBudget rateBudget
+	// refund is what the current late period has taken from lateBudget.
+	refund time.Duration
 }
 
 func (a *originAllowance) hasRoom(now time.Duration, batch *pooledBatch) bool {
@@ -73,8 +75,10 @@ func (b *blockBuilder) isQuorumOverdue(batch *pooledBatch) bool {
 	return b.now > batch.arrivedAt+b.peers.latency.roundTrip+b.peers.latency.pacing/2+acknowledgementTimeout
 }
 
-// releaseAllowances removes the early batches that have their quorum by now.
+// releaseAllowances removes the early batches that have their quorum by now. If more than f members are late or
+// silent, an honest origin is late, so the cause is a voter that every quorum needs, and no origin is charged.
 func (b *blockBuilder) releaseAllowances() {
+	lateCount := 0
 	for origin := range b.allowances {
 		allowance := &b.allowances[origin]
 		for len(allowance.batches) > 0 {
@@ -84,10 +88,32 @@ func (b *blockBuilder) releaseAllowances() {
 			allowance.removeOldest()
 		}
 		if len(allowance.batches) > 0 && !allowance.isLate && b.isQuorumOverdue(allowance.batches[0]) {
-			allowance.isLate = true
+			allowance.isLate, allowance.refund = true, lateQuorumCost
 			allowance.lateBudget.charge(b.now, lateQuorumCost)
 		}
+		if allowance.isLate {
+			lateCount++
+		}
 	}
+	if lateCount == 0 || lateCount+b.countSilentMembers() <= b.peers.config.FaultCount {
+		return
+	}
+	for origin := range b.allowances {
+		if allowance := &b.allowances[origin]; allowance.isLate {
+			allowance.lateBudget, allowance.refund = allowance.lateBudget-rateBudget(allowance.refund), 0
+		}
+	}
+}
+
+// countSilentMembers returns the number of members that send nothing, and are not late.
+func (b *blockBuilder) countSilentMembers() (count int) {
+	for _, other := range b.peers.others {
+		isSilent := !other.isConnected || b.now > other.lastFrameAt+b.peers.getHeartbeatInterval()+baseTimeout
+		if isSilent && !b.allowances[other.index].isLate {
+			count++
+		}
+	}
+	return count
 }
 
 // selectBatches gives each origin its guaranteed share, and then spare capacity to the origins in turn. It also

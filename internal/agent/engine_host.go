@@ -59,6 +59,9 @@ func (h *engineHost) AdmitBlock(id global.BlockID) bool {
 	return h.admission.admitBlock(h.blocks.findBlock(id))
 }
 
+// ShouldSkipProposer implements global.ProposerFilter.
+func (h *engineHost) ShouldSkipProposer(member int) bool { return h.monitor.shouldSkipProposer(member) }
+
 func (h *engineHost) CheckCertificate(proof []byte) (uint64, error) {
 	if slot, found := h.verifiedProofs[string(proof)]; found {
 		return slot, nil

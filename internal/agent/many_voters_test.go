@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/test/slowtest"
@@ -127,6 +128,13 @@ func (n *network) setMode(mode string, indexes ...int) {
 	n.setByzantine(fault.Byzantine{Modes: []string{mode}}, indexes...)
 }
 
+// stallPeriodically stops the company's agent for duration in every two seconds.
+func (c *company) stallPeriodically(duration time.Duration) {
+	c.stepAt, c.steppedAt = -1, c.now+duration
+	c.scheduleStep(c.now)
+	c.schedule(2*time.Second, func() { c.stallPeriodically(duration) })
+}
+
 // BenchmarkThirtyOneVoters reports figures in virtual time, which are equal in each run. Use -benchtime 1x.
 func BenchmarkThirtyOneVoters(b *testing.B) {
 	stopSix := func(mode string) func(*network, []int) {
@@ -150,6 +158,16 @@ func BenchmarkThirtyOneVoters(b *testing.B) {
 			{"six down and four equivocate", stopSix("equivocate")},
 			{"six down and four hide batches", stopSix("hide-batches")},
 			{"six down and four slow", stopSix("slow")},
+			{"six down and four send no proposal", func(n *network, faulty []int) {
+				stopSix("")(n, faulty)
+				n.filter = func(from, _ int, message wire.Message) bool {
+					return !n.companies[from].isFaulty || message.Kind != wire.KindEngine
+				}
+			}},
+			{"ten down and one stalls", func(n *network, faulty []int) {
+				n.stopAgents(faulty...)
+				n.listHonest()[10].stallPeriodically(250 * time.Millisecond)
+			}},
 		} {
 			b.Run(sites.name+"/"+scenario.name, func(b *testing.B) {
 				n := newVoterNetwork(b, 31, sites.roundTrips)
@@ -180,4 +198,36 @@ func TestThirtyOneVotersOnThreeContinentsSendUnderThreeMegabytesASecond(t *testi
 	require.Less(t, result.packetRate, 5000.0)
 	require.Less(t, result.p99, 450*time.Millisecond)
 	n.requireView(0)
+}
+
+func TestFourFaultyProposersInARowPauseDistantVotersForUnderTwoSeconds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for _, mode := range []string{"down", "silent", "slow", "hide-batches"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			n := newVoterNetwork(t, 13, threeContinents)
+			load := n.newUnevenLoad(100)
+			load.run(500 * time.Millisecond)
+			if mode == "down" {
+				n.stopAgents(n.listFaultyVoters(4)...)
+			} else {
+				n.setMode(mode, n.listFaultyVoters(4)...)
+			}
+			require.Less(t, load.run(2500*time.Millisecond).longestPause, 2*time.Second)
+			require.Less(t, load.run(500*time.Millisecond).p99, 650*time.Millisecond)
+			n.checkChains()
+		})
+	}
+}
+
+func TestStallsOfANeededVoterPenalizeNoOrigin(t *testing.T) {
+	t.Parallel()
+	n := newVoterNetwork(t, 4, threeContinents)
+	n.stopAgents(3)
+	load := n.newUnevenLoad(100)
+	expected := load.run(time.Second).median
+	n.companies[2].stallPeriodically(250 * time.Millisecond)
+	load.run(9 * time.Second)
+	require.InDelta(t, expected, load.run(900*time.Millisecond).median, float64(10*time.Millisecond))
 }

@@ -7,7 +7,6 @@ import "time"
 const (
 	maxUnpacedVoterCount  = 10
 	pacingIntervalPerPair = 50 * time.Microsecond
-	maxPacingInterval     = 250 * time.Millisecond
 	// Control frames to one member are apart by the lesser of these parts of the pacing interval and the round trip.
 	framesPerPacingInterval = 3
 	framesPerRoundTrip      = 8
@@ -18,7 +17,7 @@ func computePacingInterval(voterCount int) time.Duration {
 	if voterCount <= maxUnpacedVoterCount {
 		return 0
 	}
-	return min(time.Duration(voterCount*voterCount)*pacingIntervalPerPair, maxPacingInterval)
+	return time.Duration(voterCount*voterCount) * pacingIntervalPerPair
 }
 
 // getFrameInterval returns the least time between two control frames to recipient that hold no heartbeat or echo.

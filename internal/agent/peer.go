@@ -36,8 +36,8 @@ type peer struct {
 	index       int
 	isObserver  bool
 	isConnected bool
-	// lastFrameAt is when a frame last came or isConnected was last set.
-	lastFrameAt time.Duration
+	// lastFrameAt is when a frame last came or isConnected was last set, and connectedAt only the latter.
+	lastFrameAt, connectedAt time.Duration
 
 	suspendedUntil time.Duration
 	violationCount uint64
@@ -68,7 +68,7 @@ func (p *peer) isLinkSaturated() bool {
 }
 
 func (p *peer) setConnected(now time.Duration, isConnected bool) {
-	p.isConnected, p.lastFrameAt = isConnected, now
+	p.isConnected, p.lastFrameAt, p.connectedAt = isConnected, now, now
 	clear(p.queues[:])
 	p.acknowledgements, p.flushAt = nil, never
 	p.report, p.roundTrip = peerReport{}, roundTripMeter{}

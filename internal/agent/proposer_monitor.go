@@ -94,7 +94,7 @@ func (m *proposerMonitor) getTimeout() time.Duration {
 	return m.allowForCongestion(m.getSilenceTimeout())
 }
 
-// getSilenceTimeout returns how long the proposer may send nothing at all.
+// getSilenceTimeout returns the timeout on links that are not congested.
 func (m *proposerMonitor) getSilenceTimeout() time.Duration {
 	return m.getBaseTimeout() << m.getDoublingCount()
 }
@@ -198,7 +198,7 @@ func (m *proposerMonitor) findSuspicion(state orderingState) string {
 	case state.isProposerFaulty:
 		return "proven to equivocate"
 	case m.isolated.isTrue:
-	case hasWork && m.isDown(m.peers.members[state.Proposer]):
+	case hasWork && m.isDown(m.peers.members[state.Proposer], m.getDownTimeout()):
 		return "down"
 	case !state.IsActive:
 		if m.pollDeadline(max(m.startedAt, m.isolated.endedAt) + timeout) {
@@ -250,30 +250,6 @@ func (m *proposerMonitor) getSlotStartTime(slot uint64) time.Duration {
 		}
 	}
 	return min(heldAt, openedAt+transferTimeoutCount*m.getSilenceTimeout())
-}
-
-// isDown reports whether other, which is nil for the company itself, cannot propose.
-func (m *proposerMonitor) isDown(other *peer) bool {
-	switch {
-	case other == nil:
-		return false
-	case !other.isConnected:
-		return m.pollDeadline(max(other.lastFrameAt, m.isolated.endedAt) + m.getSilenceTimeout())
-	case other.report.isKnown && other.report.epoch == m.peers.config.Epoch && !other.report.IsAbleToPropose:
-		return true
-	}
-	return m.pollDeadline(other.lastFrameAt + m.peers.getHeartbeatInterval() + m.getSilenceTimeout())
-}
-
-// isQuorumResponsive reports whether n - f members are connected, and have sent a frame within the silence timeout.
-func (m *proposerMonitor) isQuorumResponsive() bool {
-	count, oldestFrameAt := 1, m.now-m.peers.getHeartbeatInterval()-m.getSilenceTimeout()
-	for _, other := range m.peers.others {
-		if other.report.isKnown && other.lastFrameAt >= oldestFrameAt {
-			count++
-		}
-	}
-	return count >= m.peers.config.GetQuorum()
 }
 
 // countSuspectingPeers returns the number of other members whose current heartbeats suspect the proposer.

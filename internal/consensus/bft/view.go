@@ -14,9 +14,15 @@ import (
 // next view once n - f have. At least f + 1 of those are honest, so all honest
 // members follow. Only each member's highest complaint is kept.
 
-// Complain implements global.Engine.
+// Complain implements global.Engine. It asks to omit up to f turns that the host's global.ProposerFilter rejects.
 func (e *Engine) Complain() {
-	e.raiseComplaint(e.schedule.GetNextView(e.view))
+	nextView := e.schedule.GetNextView(e.view)
+	if filter, hasFilter := e.host.(global.ProposerFilter); hasFilter {
+		for count := 0; count < e.keyring.Config.FaultCount && filter.ShouldSkipProposer(e.GetProposer(nextView)); count++ {
+			nextView = e.schedule.GetNextView(nextView)
+		}
+	}
+	e.raiseComplaint(nextView)
 	e.synchronizeView()
 }
 
