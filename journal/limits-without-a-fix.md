@@ -60,7 +60,7 @@ is delayed. The bytes are equal, and waiting would hold the first sender's chang
 later shows the mistake. We built the wait for every change with another document number. It keeps the two gate-outs apart, but ends the documented
 shift of up to 24 hours, which the first sender needs.
 
-**The signer of a cancelled plan waits for the other participants** (`TestSignerOfACancelledPlanCatchesUpWhileAnotherParticipantIsDown`).
+**The signer of a cancelled plan waits for the other participants** (`TestSignerOfACancelledPlanCatchesUpWhileAnotherRecoveringVoterIsDown`).
 Among four companies, S has signed a plan with the participants A and C. C is down, and A and B show S a certified ordinary end of the epoch.
 In one run the operators cancelled the plan. In another, C lost that end with its data, signed and applied the plan, and A signed too and
 lies. S receives the same bytes in both, and following A and B in the second forks the chain. That shared writes always resume conflicts

@@ -121,19 +121,19 @@ func (n *node) acceptRecoveryPlan(ctx context.Context, plan *recovery.Plan) erro
 		}
 		return err
 	}
-	var nonParticipants []string
+	var excludedVoters []string
 	if next != nil { // Any member can sign a plan that only certifies the last slot.
-		participants := recovery.ListParticipants(own.Config, next)
-		if !slices.Contains(participants, own.Company) {
+		voters := recovery.ListRecoveringVoters(own.Config, next)
+		if !slices.Contains(voters, own.Company) {
 			return fmt.Errorf("the plan does not give %s a new signing key", own.Company)
 		}
 		for _, member := range own.Config.Members {
-			if !slices.Contains(participants, member.Name) {
-				nonParticipants = append(nonParticipants, member.Name)
+			if !slices.Contains(voters, member.Name) {
+				excludedVoters = append(excludedVoters, member.Name)
 			}
 		}
 	}
-	if err := n.setEpochFrozen(ctx, epoch, true, nonParticipants); err != nil {
+	if err := n.setEpochFrozen(ctx, epoch, true, excludedVoters); err != nil {
 		return err
 	}
 	// Entries may have arrived since the first check.
@@ -149,18 +149,18 @@ func (n *node) acceptRecoveryPlan(ctx context.Context, plan *recovery.Plan) erro
 }
 
 // setEpochFrozen returns once agent.Core.SetFrozen has taken effect, or epoch has ended.
-func (n *node) setEpochFrozen(ctx context.Context, epoch uint64, isFrozen bool, nonParticipants []string) error {
-	isParticipant := func(name string) bool { return !slices.Contains(nonParticipants, name) }
+func (n *node) setEpochFrozen(ctx context.Context, epoch uint64, isFrozen bool, excludedVoters []string) error {
+	isRecovering := func(name string) bool { return !slices.Contains(excludedVoters, name) }
 	for {
 		runner := n.agent.Load()
 		if runner == nil {
 			return errNotLeading
 		}
 		if current := runner.GetStatus(); current.IsReady && (current.Epoch != epoch ||
-			current.IsFrozen == isFrozen && !slices.ContainsFunc(current.NonParticipants, isParticipant)) {
+			current.IsFrozen == isFrozen && !slices.ContainsFunc(current.ExcludedVoters, isRecovering)) {
 			return nil
 		}
-		runner.SetFrozen(epoch, isFrozen, nonParticipants...) // An agent that restarts drops the call.
+		runner.SetFrozen(epoch, isFrozen, excludedVoters...) // An agent that restarts drops the call.
 		if !timing.Sleep(ctx, freezePollInterval) {
 			return ctx.Err()
 		}

@@ -50,9 +50,9 @@ type epoch struct {
 	suspicion string
 	// isFreezeCommitted is Status.IsFrozen.
 	isFreezeCommitted bool
-	// nonParticipants holds the members that each call of SetFrozen has named since the freeze began. Its committed value
-	// is Status.NonParticipants. Neither slice is modified.
-	nonParticipants, committedNonParticipants []string
+	// excludedVoters holds the members that each call of SetFrozen has named since the freeze began. Its committed value
+	// is Status.ExcludedVoters. Neither slice is modified.
+	excludedVoters, committedExcludedVoters []string
 	// abandonedIndex, unless 0, is the first of the company's entries that an offline recovery has replaced.
 	abandonedIndex uint64
 }
@@ -119,8 +119,8 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 	}
 	e.isFreezeCommitted = agentlog.IsFrozen(snapshot.Writes)
 	e.certifier.setFrozen(e.isFreezeCommitted)
-	e.nonParticipants = agentlog.GetNonParticipants(snapshot.Writes)
-	e.committedNonParticipants = e.nonParticipants
+	e.excludedVoters = agentlog.GetExcludedVoters(snapshot.Writes)
+	e.committedExcludedVoters = e.excludedVoters
 	e.abandonedIndex = agentlog.GetAbandonedIndex(snapshot.Writes)
 	e.fetcher = chainFetcher{clock: &e.clock, peers: e.group, weaver: e.weaver, certifier: e.certifier}
 }

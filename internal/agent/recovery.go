@@ -14,36 +14,36 @@ import (
 // SetFrozen sets whether the company refuses each further slot and certificate of epoch that no recovery certificate
 // covers. The signer of a plan needs that, because a company that took no part may hold certified entries which the
 // plan abandons. It does nothing in another epoch. The freeze ends by itself once the plan cannot be applied.
-// nonParticipants names the members that cannot sign the plan.
-func (c *Core) SetFrozen(epoch uint64, isFrozen bool, nonParticipants ...string) {
+// excludedVoters names the members that cannot sign the plan.
+func (c *Core) SetFrozen(epoch uint64, isFrozen bool, excludedVoters ...string) {
 	e := c.epoch
 	if e == nil || e.config.Epoch != epoch {
 		return
 	}
 	if e.certifier.isFrozen { // An earlier plan can still be applied.
-		nonParticipants = slices.DeleteFunc(slices.Clone(e.nonParticipants), func(name string) bool {
-			return !slices.Contains(nonParticipants, name)
+		excludedVoters = slices.DeleteFunc(slices.Clone(e.excludedVoters), func(name string) bool {
+			return !slices.Contains(excludedVoters, name)
 		})
 	}
-	isFrozen = isFrozen && !e.isRecoveryImpossible(nonParticipants)
+	isFrozen = isFrozen && !e.isRecoveryImpossible(excludedVoters)
 	if !isFrozen {
-		nonParticipants = nil
+		excludedVoters = nil
 	}
-	if e.certifier.isFrozen != isFrozen || !slices.Equal(e.nonParticipants, nonParticipants) {
+	if e.certifier.isFrozen != isFrozen || !slices.Equal(e.excludedVoters, excludedVoters) {
 		e.certifier.setFrozen(isFrozen)
-		e.nonParticipants = nonParticipants
-		e.log.store([]global.Write{agentlog.NewFreezeWrite(isFrozen), agentlog.NewNonParticipantsWrite(nonParticipants)}, nil)
+		e.excludedVoters = excludedVoters
+		e.log.store([]global.Write{agentlog.NewFreezeWrite(isFrozen), agentlog.NewExcludedVotersWrite(excludedVoters)}, nil)
 	}
 }
 
 // SetFrozen passes its arguments to Core.SetFrozen.
-func (r *Runner) SetFrozen(epoch uint64, isFrozen bool, nonParticipants ...string) {
-	r.enqueueCall(func(time.Duration) { r.core.SetFrozen(epoch, isFrozen, nonParticipants...) })
+func (r *Runner) SetFrozen(epoch uint64, isFrozen bool, excludedVoters ...string) {
+	r.enqueueCall(func(time.Duration) { r.core.SetFrozen(epoch, isFrozen, excludedVoters...) })
 }
 
 func (e *epoch) advanceRecovery() {
 	w := e.weaver
-	if e.certifier.isFrozen && e.isRecoveryImpossible(e.nonParticipants) {
+	if e.certifier.isFrozen && e.isRecoveryImpossible(e.excludedVoters) {
 		e.SetFrozen(e.config.Epoch, false)
 	}
 	if index, found := e.findAbandonedIndex(); found && e.abandonedIndex == 0 {
@@ -55,7 +55,7 @@ func (e *epoch) advanceRecovery() {
 		clear(w.early) // They may be for slots that the recovery abandons.
 	}
 	if e.log.acceptedSequence >= e.log.engineSequence && (w.isEnding || w.applied.Slot == w.decidedSlot) {
-		e.isFreezeCommitted, e.committedNonParticipants = e.certifier.isFrozen, e.nonParticipants
+		e.isFreezeCommitted, e.committedExcludedVoters = e.certifier.isFrozen, e.excludedVoters
 	}
 }
 
@@ -70,14 +70,14 @@ func (e *epoch) recordOrdinaryEnd(sender *peer, encodedCertificate []byte) {
 	}
 }
 
-// isRecoveryImpossible reports whether 2f + 1 members are among nonParticipants, or are connected and have ended
+// isRecoveryImpossible reports whether 2f + 1 members are among excludedVoters, or are connected and have ended
 // the epoch without an offline recovery. The n - f signers of the plan would include a correct one of them, but a
-// correct signer is a participant and is frozen.
-func (e *epoch) isRecoveryImpossible(nonParticipants []string) bool {
+// correct signer is a recovering voter and is frozen.
+func (e *epoch) isRecoveryImpossible(excludedVoters []string) bool {
 	memberCount := 0
 	for _, member := range e.group.members {
 		if member != nil &&
-			(member.report.ordinaryEpoch == e.config.Epoch+1 || slices.Contains(nonParticipants, member.name)) {
+			(member.report.ordinaryEpoch == e.config.Epoch+1 || slices.Contains(excludedVoters, member.name)) {
 			memberCount++
 		}
 	}

@@ -94,11 +94,11 @@ func TestCompanyNeverPassesOnEntriesThatItKnowsToBeAbandoned(t *testing.T) {
 		requireEpoch(n, 1)
 
 		recoveries := []consortium.Recovery{{Epoch: 1, Slot: expected.Slot + 1, Index: expected.Size}}
-		for _, participant := range n.companies[:2] {
-			participant.stopAgent()
+		for _, voter := range n.companies[:2] {
+			voter.stopAgent()
 			holder.callCore(func(core *agent.Core) {
 				message := wire.Message{Kind: wire.KindRecoveries, Epoch: 1, Body: wire.EncodeRecoveries(recoveries)}
-				core.Receive(n.now, participant.name, wire.EncodeFrame([]wire.Message{message}))
+				core.Receive(n.now, voter.name, wire.EncodeFrame([]wire.Message{message}))
 			})
 		}
 		n.runFor(time.Second)
@@ -112,12 +112,12 @@ func TestCompanyNeverPassesOnEntriesThatItKnowsToBeAbandoned(t *testing.T) {
 	})
 }
 
-// cancelSignedPlans lets the last company sign one plan for each list of non-participants, and then cuts it off while
+// cancelSignedPlans lets the last company sign one plan for each list of excluded voters, and then cuts it off while
 // the others end the epoch by governance. It returns that company, restarted and still cut off.
-func cancelSignedPlans(n *network, nonParticipantLists ...[]int) *company {
+func cancelSignedPlans(n *network, nonRecoveringVoterLists ...[]int) *company {
 	frozen := n.companies[len(n.companies)-1]
 	n.runFor(time.Second)
-	for _, indexes := range nonParticipantLists {
+	for _, indexes := range nonRecoveringVoterLists {
 		var names []string
 		for _, index := range indexes {
 			names = append(names, n.companies[index].name)
@@ -137,19 +137,19 @@ func cancelSignedPlans(n *network, nonParticipantLists ...[]int) *company {
 
 func TestFreezeEndsOnlyIfTooFewCompaniesCanHaveSignedThePlan(t *testing.T) {
 	for name, test := range map[string]struct {
-		companyCount        int
-		nonParticipantLists [][]int
-		downIndexes         []int
-		expectedEpoch       uint64
+		companyCount            int
+		nonRecoveringVoterLists [][]int
+		downIndexes             []int
+		expectedEpoch           uint64
 	}{
-		"4, the non-participant is down":       {4, [][]int{{0}}, []int{0}, 1},
-		"4, two are down":                      {4, [][]int{{0}}, []int{0, 1}, 0},
-		"4, a second plan includes that one":   {4, [][]int{{0}, {1}}, []int{0}, 0},
-		"4, the first plan included that one":  {4, [][]int{{1}, {0}}, []int{0}, 0},
-		"7, both non-participants are down":    {7, [][]int{{0, 1}}, []int{0, 1}, 1},
-		"7, those and a participant are down":  {7, [][]int{{0, 1}}, []int{0, 1, 2}, 1},
-		"7, two participants are down":         {7, [][]int{{0, 1}}, []int{2, 3}, 0},
-		"7, only f participants are reachable": {7, [][]int{{0, 1}}, []int{0, 1, 2, 3}, 0},
+		"4, the non-recovering voter is down":       {4, [][]int{{0}}, []int{0}, 1},
+		"4, two are down":                           {4, [][]int{{0}}, []int{0, 1}, 0},
+		"4, a second plan includes that one":        {4, [][]int{{0}, {1}}, []int{0}, 0},
+		"4, the first plan included that one":       {4, [][]int{{1}, {0}}, []int{0}, 0},
+		"7, both excluded voters are down":          {7, [][]int{{0, 1}}, []int{0, 1}, 1},
+		"7, those and a recovering voter are down":  {7, [][]int{{0, 1}}, []int{0, 1, 2}, 1},
+		"7, two recovering voters are down":         {7, [][]int{{0, 1}}, []int{2, 3}, 0},
+		"7, only f recovering voters are reachable": {7, [][]int{{0, 1}}, []int{0, 1, 2, 3}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			configure := func(config *consortium.Config) {
@@ -159,7 +159,7 @@ func TestFreezeEndsOnlyIfTooFewCompaniesCanHaveSignedThePlan(t *testing.T) {
 				}
 			}
 			runWithConfig(t, test.companyCount, configure, func(t *testing.T, n *network) {
-				frozen := cancelSignedPlans(n, test.nonParticipantLists...)
+				frozen := cancelSignedPlans(n, test.nonRecoveringVoterLists...)
 				for _, index := range test.downIndexes {
 					n.companies[index].stopAgent()
 				}
@@ -182,7 +182,7 @@ func TestSignerOfACancelledPlanCatchesUpWhileOneCompanyIsDown(t *testing.T) {
 	})
 }
 
-func TestSignerOfACancelledPlanCatchesUpWhileAnotherParticipantIsDown(t *testing.T) {
+func TestSignerOfACancelledPlanCatchesUpWhileAnotherRecoveringVoterIsDown(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		frozen := cancelSignedPlans(n, []int{0})
 		n.companies[1].stopAgent()

@@ -172,7 +172,7 @@ func (t *shareTable) addCertificate(certificate ledger.Certificate) {
 	switch highest := t.getHighest(); {
 	case t.hasRecovery():
 	case certificate.IsRecovery && certificate.Epoch == t.keyring.Config.Epoch:
-		// The slots that it replaces may have signatures, but no participant has their entries.
+		// The slots that it replaces may have signatures, but no recovering voter has their entries.
 		t.pending, t.own = []ledger.Certificate{certificate}, nil
 		clear(t.tallies)
 	case certificate.Slot > highest.Slot && !t.isFrozen:

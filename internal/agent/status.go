@@ -17,8 +17,8 @@ type Status struct {
 	IsVoting bool
 	// IsFrozen is the argument of Core.SetFrozen, once that is committed and no decided slot waits to be applied.
 	IsFrozen bool
-	// NonParticipants holds the members that the committed freeze assumes not to sign a plan.
-	NonParticipants []string
+	// ExcludedVoters holds the members that the committed freeze assumes not to sign a plan.
+	ExcludedVoters  []string
 	Epoch           uint64
 	View            uint64
 	Proposer        string
@@ -79,7 +79,7 @@ func (c *Core) GetStatus() Status {
 	highest, applied := e.certifier.getHighest(), e.weaver.applied
 	status := Status{
 		IsReady: true, IsVoting: e.signer != nil, IsFrozen: e.isFreezeCommitted, Epoch: e.config.Epoch,
-		NonParticipants: e.committedNonParticipants, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
+		ExcludedVoters: e.committedExcludedVoters, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
 		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot, IdleAt: e.getIdleTime(),
 		HasRefusedFutureBlock: e.host.futureBlockSlot > applied.Slot,

@@ -30,9 +30,9 @@ const (
 )
 
 const recoveryAssumptions = `The recovery assumes that:
-  - the participants sign only one plan, and no copy of their old signing keys is used again;
+  - the recovering voters sign only one plan, and no copy of their old signing keys is used again;
   - the nodes of every other company stay stopped until it is applied;
-  - shared entries that no participant holds are lost, even acknowledged ones.`
+  - shared entries that no recovering voter holds are lost, even acknowledged ones.`
 
 func newRecoveryCommand(flags *globalFlags) *cobra.Command {
 	command := newGroupCommand("recovery", "Start a new epoch offline when too few companies can vote",
@@ -45,7 +45,7 @@ func newRecoveryCommand(flags *globalFlags) *cobra.Command {
 func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	var epoch uint64
-	command := flags.newSigningKeyCommand("prepare", "Step 1, at each participant: replace the signing keys",
+	command := flags.newSigningKeyCommand("prepare", "Step 1, at each recovering voter: replace the signing keys",
 		func(company *founding.Company) (string, error) {
 			if err := prepareRecovery(company, epoch); err != nil {
 				return "", err
@@ -54,7 +54,7 @@ func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 				"Then publish " + company.GetPath(recoveryRequestFileName) + ".", nil
 		})
 	flags.register(command)
-	command.Flags().Uint64Var(&epoch, "epoch", 0, `the highest epoch that "nerova status" shows at a participant`)
+	command.Flags().Uint64Var(&epoch, "epoch", 0, `the highest epoch that "nerova status" shows at a recovering voter`)
 	requireFlags(command, "epoch")
 	return command
 }
@@ -120,7 +120,7 @@ func prepareRecovery(company *founding.Company, epoch uint64) error {
 
 func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 	var outputFile string
-	const summary = "Step 2, at the participant with the longest shared chain: write the plan"
+	const summary = "Step 2, at the recovering voter with the longest shared chain: write the plan"
 	command := flags.newAdminCommand("plan REQUEST_FILE...", summary, cobra.MinimumNArgs(1),
 		func(ctx context.Context, company *companyStatus, requestFiles []string) (string, error) {
 			base, err := company.fetchStoppedLedger(ctx)
@@ -142,7 +142,7 @@ func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 			return describePlan(
 				&plan,
 				next,
-			) + "\nSend " + outputFile + " to the participants.", writeJSONFile(outputFile, plan)
+			) + "\nSend " + outputFile + " to the recovering voters.", writeJSONFile(outputFile, plan)
 		})
 	command.Flags().StringVar(&outputFile, "output", "recovery-plan.json", "`FILE` to write")
 	return command
@@ -223,7 +223,7 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	var outputFile string
 	var trustsAuthor bool
-	const summary = "Step 3, at each participant: check the plan against the company's ledger, and sign it"
+	const summary = "Step 3, at each recovering voter: check the plan against the company's ledger, and sign it"
 	command := flags.newAdminCommand("sign PLAN_FILE [SIGNATURE_FILE...]", summary, cobra.MinimumNArgs(1),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
 			plan, witnesses, err := readSignedPlan(arguments)

@@ -9,4 +9,4 @@
 **Fix:** A leader that accepts a plan adds its CAs and addresses to those of the epoch. They decide only who is asked, and each company's recovery key has signed
 them. They are kept in memory, which needs no new format, so a company whose leader changes before step 4 repeats step 3.
 
-**Test:** `TestParticipantsFollowARecoveryThatReplacesEveryAuthority`.
+**Test:** `TestRecoveringVotersFollowARecoveryThatReplacesEveryAuthority`.

@@ -329,7 +329,7 @@ type ApplyRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The contents of the plan's file.
 	Plan []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	// The encoded certificate that the participants' signatures form.
+	// The encoded certificate that the recovering voters' signatures form.
 	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -49,21 +49,21 @@ func IsFrozen(writes []global.Write) bool {
 	})
 }
 
-// nonParticipantsKey distinguishes the write that NewNonParticipantsWrite returns from a window write.
-const nonParticipantsKey = 3
+// excludedVotersKey distinguishes the write that NewExcludedVotersWrite returns from a window write.
+const excludedVotersKey = 3
 
-// NewNonParticipantsWrite returns the write that records the members that no plan includes which the company has
+// NewExcludedVotersWrite returns the write that records the members that no plan includes which the company has
 // signed in its epoch.
-func NewNonParticipantsWrite(names []string) global.Write {
+func NewExcludedVotersWrite(names []string) global.Write {
 	write := NewWindowWrite(global.Certificate{Proof: codec.AppendList(nil, names, codec.AppendString)})
-	write.Key = nonParticipantsKey
+	write.Key = excludedVotersKey
 	return write
 }
 
-// GetNonParticipants returns the names of the NewNonParticipantsWrite in writes, those of one epoch, or nil.
-func GetNonParticipants(writes []global.Write) []string {
+// GetExcludedVoters returns the names of the NewExcludedVotersWrite in writes, those of one epoch, or nil.
+func GetExcludedVoters(writes []global.Write) []string {
 	for _, write := range writes {
-		if window, isWindow := ParseWindowWrite(write); isWindow && write.Key == nonParticipantsKey {
+		if window, isWindow := ParseWindowWrite(write); isWindow && write.Key == excludedVotersKey {
 			return codec.ReadList(codec.NewReader(window.Proof), math.MaxInt, (*codec.Reader).ReadString)
 		}
 	}

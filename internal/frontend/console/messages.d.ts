@@ -124,6 +124,7 @@ interface NodeStatus {
   proposer?: string;
   stall_reason?: string;
   non_voting: boolean;
+  participant: boolean;
   companies: CompanyStatus[];
   time: string;
   private_latency: Latency;

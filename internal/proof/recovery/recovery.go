@@ -1,8 +1,9 @@
 // Package recovery builds and checks the plan of an offline recovery, by which the operators of n - f companies start
 // a new epoch when too few companies can vote. See docs/operate/governance.md.
 //
-// A recovery appends one entry, the next configuration, to the longest shared chain that a participant holds. The
-// participants sign the resulting checkpoint with their recovery keys, which makes it the epoch's last certificate.
+// A recovery appends one entry, the next configuration, to the longest shared chain that a recovering voter holds. The
+// recovering voters sign the resulting checkpoint with their recovery keys, which makes it the epoch's last
+// certificate.
 package recovery
 
 import (
@@ -52,7 +53,7 @@ func (l *Ledger) getCheckpoint() ledger.Checkpoint {
 	return ledger.Checkpoint{Epoch: l.Config.Epoch, Slot: l.Slot, Size: l.Size, Root: l.Root}
 }
 
-// Plan is what the participants sign.
+// Plan is what the recovering voters sign.
 type Plan struct {
 	Base Ledger `json:"base"`
 	// Requests have no effect if Base ends its epoch.
@@ -114,7 +115,7 @@ func (p *Plan) buildNextConfig() (*consortium.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if count := len(ListParticipants(current, next)); count < current.GetQuorum() {
+	if count := len(ListRecoveringVoters(current, next)); count < current.GetQuorum() {
 		return nil, fmt.Errorf("%d companies have a new signing key, expected at least %d", count, current.GetQuorum())
 	}
 	recovery := consortium.Recovery{Epoch: next.Epoch, Slot: p.Base.Slot + 1, Index: p.Base.Size, ID: p.ID}
@@ -122,8 +123,8 @@ func (p *Plan) buildNextConfig() (*consortium.Config, error) {
 	return next, next.Validate()
 }
 
-// ListParticipants returns the voting members whose signing key a recovery from current to next replaces.
-func ListParticipants(current, next *consortium.Config) (names []string) {
+// ListRecoveringVoters returns the voting members whose signing key a recovery from current to next replaces.
+func ListRecoveringVoters(current, next *consortium.Config) (names []string) {
 	for index, member := range current.Members {
 		if !member.SigningKey.Equal(next.Members[index].SigningKey) {
 			names = append(names, member.Name)
@@ -173,8 +174,8 @@ func (p *Plan) FollowsOrdinaryEnd(epoch uint64) bool {
 }
 
 // CheckMissingEntries returns an error if the plan has entries that own lacks, and that its author may have invented.
-// Either their certificate vouches for them, or the signatures of the plan by more than f participants. CheckLedger
-// must return nil.
+// Either their certificate vouches for them, or the signatures of the plan by more than f recovering voters.
+// CheckLedger must return nil.
 func (p *Plan) CheckMissingEntries(own *Ledger, signatures []Signature) error {
 	base := &p.Base
 	witnesses, keyring, err := p.collectSignatures(signatures)
@@ -187,7 +188,7 @@ func (p *Plan) CheckMissingEntries(own *Ledger, signatures []Signature) error {
 		return nil
 	}
 	return fmt.Errorf("%s lacks the last %d entries of the plan, which have neither a certificate nor the signatures "+
-		"of %d participants", own.Company, base.Size-own.Size, base.Config.FaultCount+1)
+		"of %d recovering voters", own.Company, base.Size-own.Size, base.Config.FaultCount+1)
 }
 
 // SignCheckpoint returns company's signature under its recovery key.

@@ -12,8 +12,8 @@ import (
 // requestDomain starts with a control character, which no checkpoint text has.
 const requestDomain = "\x00nerova recovery request v1\x00"
 
-// Request holds one participant's new credentials. Without its signature, the author of a plan could give itself the
-// vote of a company that takes no part.
+// Request holds one recovering voter's new credentials. Without its signature, the author of a plan could give itself
+// the vote of a company that takes no part.
 type Request struct {
 	Company        string            `json:"company"`
 	SigningKey     ed25519.PublicKey `json:"signing_key"`

@@ -42,8 +42,8 @@ func TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp(t *testing.T) {
 	for _, restored := range o.Companies[:3] {
 		o.restoreBackup(restored)
 	}
-	participants := []*cluster.Company{company, o.Companies[1], intact}
-	planArguments := o.prepareRecovery(participants)
+	voters := []*cluster.Company{company, o.Companies[1], intact}
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(intact.Nodes)...))
 	o.runAs(company, "record", "put", "booking", `"invoiced"`)
 	o.waitForStatusText(company, "lacks its signing key")
@@ -51,8 +51,8 @@ func TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, o.submitLinkedHandoff(container))
 
 	require.NoError(t, o.StartAndWait(ctx, intact.Nodes...))
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
+	applyArguments := o.planAndSign(voters, planArguments)
+	o.runAs(voters[0], applyArguments...)
 	o.commitLinkedHandoff(container)
 	o.requireOutput(company, "invoiced", "record", "get", "booking")
 	o.waitForLinearizableRead(container)

@@ -112,7 +112,7 @@ func TestLedgerViewResumesExactlyOrFailsAfterARestore(t *testing.T) {
 
 func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	ctx, participants, absent := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[3]
+	ctx, voters, absent := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[3]
 	recovered, container := o.Companies[0], generateContainerNumber("TSTU")
 	lostPosition := o.commitMovements(absent, container, 200)
 	waitForPosition(t, absent, lostPosition)
@@ -129,10 +129,10 @@ func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
 	lostHistoryTarget := getNextHistoryTarget(absent)
 
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
-	for _, company := range participants {
+	for _, company := range voters {
 		o.restoreBackup(company)
 	}
-	planArguments := o.prepareRecovery(participants)
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(absent.Nodes)...))
 	var watch errgroup.Group
 	reader := clustertest.NewClient(t, recovered)
@@ -140,8 +140,8 @@ func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
 		_, err := watchFirstEntry(ctx, reader, &nerovav1.WatchRequest{View: nerovav1.View_SHARED, After: lostPosition})
 		return err
 	})
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
+	applyArguments := o.planAndSign(voters, planArguments)
+	o.runAs(voters[0], applyArguments...)
 	position := o.commitMovements(recovered, container, 50)
 	dcsaTarget := o.getDCSAResumeTarget(recovered)
 	movement := client.Movement(&client.Custody{Container: container})
@@ -175,13 +175,13 @@ func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
 	}
 }
 
-// retractLostMovement has a participant retract a movement that it lacks and that the offline recovery then loses. It
-// returns whether another movement was retracted. The request follows step 1 unless isSentEarly.
+// retractLostMovement has a recovering voter retract a movement that it lacks and that the offline recovery then loses.
+// It returns whether another movement was retracted. The request follows step 1 unless isSentEarly.
 func retractLostMovement(t *testing.T, ruleVersion int, isSenderRestored, isSentEarly bool) bool {
 	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
-	ctx, participants, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
+	ctx, voters, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
 	container, position := o.registerContainer(sender)
-	for _, company := range participants {
+	for _, company := range voters {
 		waitForPosition(t, company, position)
 		o.runAs(company, "backup", "create", o.getPath(company.Name), "--config", company.Nodes[0].ConfigFile)
 	}
@@ -204,18 +204,18 @@ func retractLostMovement(t *testing.T, ruleVersion int, isSenderRestored, isSent
 		sendRequests()
 		require.NoError(t, o.Stop(ctx, sender.Nodes...))
 	}
-	for _, company := range participants {
+	for _, company := range voters {
 		if company != sender || isSenderRestored {
 			o.restoreBackup(company)
 		}
 	}
-	planArguments := o.prepareRecovery(participants)
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(ctx, o.ListNodes()[:3]...))
 	if !isSentEarly {
 		sendRequests()
 	}
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
+	applyArguments := o.planAndSign(voters, planArguments)
+	o.runAs(voters[0], applyArguments...)
 	for _, id := range requestIDs {
 		waitUntil(t, "the request "+id+" is final or unknown", func() bool {
 			response := o.getHTTP(sender, "/v1/requests/"+id)
@@ -248,7 +248,7 @@ func TestPendingReferenceNamesNoOtherEntryUnderRuleVersion3(t *testing.T) {
 // Every company can read a rejected payload, so the contract's rejection alone would not protect the other entry.
 func TestPendingDisclosureOfALostEntryHoldsNoKeyOfAnother(t *testing.T) {
 	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion4})
-	ctx, participants, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
+	ctx, voters, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
 	container, _ := o.registerContainer(sender)
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	require.NoError(t, o.StartAndWait(ctx, sender.Nodes...))
@@ -256,7 +256,7 @@ func TestPendingDisclosureOfALostEntryHoldsNoKeyOfAnother(t *testing.T) {
 	o.submitPending(sender, "remarks", strings.Repeat(remark+",", 59)+remark)
 	o.submitPending(sender, "disclosure", fmt.Sprintf(`{"disclose":{"container":%q,"reference":"shared:50","to":%q}}`,
 		container, o.Companies[1].Name))
-	o.recoverWithoutRestores(participants)
+	o.recoverWithoutRestores(voters)
 	waitUntil(t, "the disclosure is rejected", func() bool {
 		return strings.Contains(o.getHTTP(sender, "/v1/requests/disclosure").Body, custody.CodeLostReference)
 	})

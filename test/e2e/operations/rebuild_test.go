@@ -93,15 +93,15 @@ func TestHistoryIsRepairedAndCopiedAfterTheFounderHasLeft(t *testing.T) {
 
 func TestStateIsRebuiltAfterARestoreAndAnOfflineRecovery(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	participants, restored := o.Companies[:3], o.Companies[0]
+	voters, restored := o.Companies[:3], o.Companies[0]
 	require.NoError(t, o.Kill(newTestContext(t), o.ListNodes()...))
-	for _, company := range participants {
+	for _, company := range voters {
 		o.restoreBackup(company)
 	}
-	planArguments := o.prepareRecovery(participants)
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(newTestContext(t), o.ListOtherNodes(o.Companies[3].Nodes)...))
 	o.runAs(restored, planArguments...)
-	o.signAndApplyPlan(restored, participants)
+	o.signAndApplyPlan(restored, voters)
 	container, _ := o.registerContainer(restored)
 	o.requireStateIsRebuilt(restored, container)
 }

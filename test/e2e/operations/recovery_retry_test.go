@@ -15,8 +15,8 @@ import (
 
 func TestRegistrationThatIsRetriedAcrossARecoveryRunsOnce(t *testing.T) {
 	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
-	ctx, participants := newTestContext(t), o.Companies[:3]
-	restored, intact := participants[0], participants[2]
+	ctx, voters := newTestContext(t), o.Companies[:3]
+	restored, intact := voters[0], voters[2]
 	// Each container's number is the id of its request.
 	register := func(container string) *nerovav1.Result {
 		response, err := clustertest.NewClient(t, restored).
@@ -29,18 +29,18 @@ func TestRegistrationThatIsRetriedAcrossARecoveryRunsOnce(t *testing.T) {
 	waitForPosition(t, intact, positions[late])
 
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
-	o.restoreBackup(participants[0])
-	o.restoreBackup(participants[1])
-	planArguments := o.prepareRecovery(participants)
+	o.restoreBackup(voters[0])
+	o.restoreBackup(voters[1])
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(ctx, restored.Nodes...))
 	waitUntil(t, "the early retry is queued", func() bool {
 		tryAs(t, o.Cluster, restored, "container", "register", early, "--request-id", early, "--timeout", "500ms")
 		output := tryAs(t, o.Cluster, restored, "request", "get", early, "--local", "--timeout", "1s")
 		return strings.Contains(output, "PENDING")
 	})
-	require.NoError(t, o.StartAndWait(ctx, participants[1].Nodes[0], intact.Nodes[0]))
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
+	require.NoError(t, o.StartAndWait(ctx, voters[1].Nodes[0], intact.Nodes[0]))
+	applyArguments := o.planAndSign(voters, planArguments)
+	o.runAs(voters[0], applyArguments...)
 
 	for container, position := range positions {
 		repeated := register(container)

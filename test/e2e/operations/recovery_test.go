@@ -73,9 +73,9 @@ func (o *outage) restoreBackup(company *cluster.Company) {
 }
 
 // prepareRecovery performs step 1 on stopped companies, and returns the arguments of step 2.
-func (o *outage) prepareRecovery(participants []*cluster.Company) []string {
+func (o *outage) prepareRecovery(voters []*cluster.Company) []string {
 	arguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
-	for _, company := range participants {
+	for _, company := range voters {
 		o.runAs(company, "recovery", "prepare", "--epoch", "0", "--dir", company.Files.Directory)
 		arguments = append(arguments, company.Files.GetPath("recovery-request.json"))
 	}
@@ -90,10 +90,10 @@ func (o *outage) listSignArguments(company *cluster.Company) []string {
 }
 
 // planAndSign performs steps 2 and 3, and returns the arguments of step 4. It moves the author of the plan, which is
-// the participant with the longest shared chain, to the start of participants.
-func (o *outage) planAndSign(participants []*cluster.Company, planArguments []string) []string {
+// the recovering voter with the longest shared chain, to the start of recovering voters.
+func (o *outage) planAndSign(voters []*cluster.Company, planArguments []string) []string {
 	sizes := map[*cluster.Company]uint64{}
-	for _, company := range participants {
+	for _, company := range voters {
 		waitUntil(o.t, company.Name+" writes a plan", func() bool {
 			return strings.Contains(tryAs(o.t, o.Cluster, company, planArguments...), "The plan ends epoch")
 		})
@@ -103,10 +103,10 @@ func (o *outage) planAndSign(participants []*cluster.Company, planArguments []st
 		require.NoError(o.t, json.Unmarshal(document, &plan))
 		sizes[company] = plan.Base.Size
 	}
-	slices.SortStableFunc(participants, func(a, b *cluster.Company) int { return cmp.Compare(sizes[b], sizes[a]) })
-	o.runAs(participants[0], planArguments...)
+	slices.SortStableFunc(voters, func(a, b *cluster.Company) int { return cmp.Compare(sizes[b], sizes[a]) })
+	o.runAs(voters[0], planArguments...)
 	arguments := []string{"recovery", "apply", o.getPath("plan.json")}
-	for _, company := range participants {
+	for _, company := range voters {
 		// A state commitment may have been in progress when the nodes stopped.
 		waitUntil(o.t, company.Name+" signs", func() bool {
 			signArguments := append(o.listSignArguments(company), "--trust-author")
@@ -125,12 +125,12 @@ func (o *outage) waitForStatusText(company *cluster.Company, expected string) {
 }
 
 // signAndApplyPlan performs steps 3 and 4.
-func (o *outage) signAndApplyPlan(planner *cluster.Company, participants []*cluster.Company) {
+func (o *outage) signAndApplyPlan(planner *cluster.Company, voters []*cluster.Company) {
 	arguments := []string{"recovery", "apply", o.getPath("plan.json")}
-	for index, company := range participants {
+	for index, company := range voters {
 		o.requireOutput(company, "The recovery assumes", o.listSignArguments(company)...)
 		arguments = append(arguments, o.getPath(company.Name+".json"))
-		if index == len(participants)-2 {
+		if index == len(voters)-2 {
 			repeated := append(slices.Clone(arguments), arguments[len(arguments)-1])
 			o.requireOutput(planner, "2 signatures, expected at least 3", repeated...)
 		}
@@ -141,22 +141,22 @@ func (o *outage) signAndApplyPlan(planner *cluster.Company, participants []*clus
 
 func TestRecoveryAfterTwoRestoresKeepsEveryEntry(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	ctx, participants := newTestContext(t), o.Companies[:3]
-	restored, intact, absent := participants[0], participants[2], o.Companies[3]
+	ctx, voters := newTestContext(t), o.Companies[:3]
+	restored, intact, absent := voters[0], voters[2], o.Companies[3]
 	container, position := o.registerContainer(restored)
 	waitForPosition(t, intact, position)
 	o.requireOutput(intact, "can still sign", "recovery", "plan", intact.Files.GetPath(founding.MemberFileName))
 
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
-	o.restoreBackup(participants[0])
-	o.restoreBackup(participants[1])
-	planArguments := o.prepareRecovery(participants)
+	o.restoreBackup(voters[0])
+	o.restoreBackup(voters[1])
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(ctx, restored.Nodes...))
 	o.runAs(restored, planArguments...)
-	require.NoError(t, o.StartAndWait(ctx, participants[1].Nodes[0], intact.Nodes[0]))
+	require.NoError(t, o.StartAndWait(ctx, voters[1].Nodes[0], intact.Nodes[0]))
 	o.requireOutput(intact, "make a new plan at "+intact.Name, o.listSignArguments(intact)...)
 	o.runAs(intact, planArguments...)
-	o.signAndApplyPlan(intact, participants)
+	o.signAndApplyPlan(intact, voters)
 
 	o.requireOutput(restored, "COMMITTED  shared.2:", "container", "handoff", container, "--to", intact.Name)
 	// The company that took no part follows, and every quorum then needs it.
@@ -170,19 +170,19 @@ func TestRecoveryAfterTwoRestoresKeepsEveryEntry(t *testing.T) {
 
 func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 	o := startWithBackups(t, "fastbft")
-	ctx, participants, absent := newTestContext(t), o.Companies[:3], o.Companies[3]
-	planner := participants[0]
+	ctx, voters, absent := newTestContext(t), o.Companies[:3], o.Companies[3]
+	planner := voters[0]
 	lostContainer, lostPosition := o.registerContainer(absent)
 	o.runAs(absent, "receipt", "get", lostPosition, "--output", o.getPath("lost-receipt.json"))
 
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
-	for _, company := range participants {
+	for _, company := range voters {
 		o.restoreBackup(company)
 	}
-	planArguments := o.prepareRecovery(participants)
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(absent.Nodes)...))
 	o.runAs(planner, planArguments...)
-	o.signAndApplyPlan(planner, participants)
+	o.signAndApplyPlan(planner, voters)
 
 	container, position := o.registerContainer(planner)
 	require.True(t, strings.HasPrefix(position, "shared.2:"), position)
@@ -205,28 +205,28 @@ func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 	o.restoreBackup(absent)
 	o.runAs(absent, "company", "rotate-key", "--dir", absent.Files.Directory)
 	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
-	enactChange(t, o.Cluster, participants, "update-company", absent.Files.GetPath(founding.MemberFileName))
+	enactChange(t, o.Cluster, voters, "update-company", absent.Files.GetPath(founding.MemberFileName))
 	startLoad(t, absent.ProfileFile, planner.Name).verify(o.ListNodes()...)
 }
 
 func TestSignerOfAPlanRefusesAnAbandonedEpoch(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	ctx, participants, absent := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[3]
-	enactChange(t, o.Cluster, participants, "set", absent.Name, "--quota", "5000")
+	ctx, voters, absent := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[3]
+	enactChange(t, o.Cluster, voters, "set", absent.Name, "--quota", "5000")
 	o.registerContainer(absent)
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
-	for _, company := range participants {
+	for _, company := range voters {
 		o.restoreBackup(company)
 	}
-	planArguments := o.prepareRecovery(participants)
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(absent.Nodes)...))
-	applyArguments := o.planAndSign(participants, planArguments)
-	planner, lagging := participants[0], participants[2]
+	applyArguments := o.planAndSign(voters, planArguments)
+	planner, lagging := voters[0], voters[2]
 	require.NoError(t, o.Kill(ctx, lagging.Nodes...))
 	o.runAs(planner, applyArguments...)
 
-	// After its restart, the lagging participant reaches only the company with the abandoned entries.
-	recovered := slices.Concat(planner.Nodes, participants[1].Nodes)
+	// After its restart, the lagging recovering voter reaches only the company with the abandoned entries.
+	recovered := slices.Concat(planner.Nodes, voters[1].Nodes)
 	require.NoError(t, o.Partition(ctx, lagging.Nodes, recovered))
 	require.NoError(t, o.StartAndWait(ctx, lagging.Nodes[0], absent.Nodes[0]))
 	o.waitForStatusText(absent, "an offline recovery has abandoned")
@@ -240,17 +240,17 @@ func TestSignerOfAPlanRefusesAnAbandonedEpoch(t *testing.T) {
 func TestSevenOfNineCompaniesRecover(t *testing.T) {
 	t.Parallel()
 	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 9, NodeCount: 1}), t, t.TempDir()}
-	ctx, participants := newTestContext(t), slices.Clone(o.Companies[:7])
+	ctx, voters := newTestContext(t), slices.Clone(o.Companies[:7])
 	container, position := o.registerContainer(o.Companies[0])
 	for _, company := range o.Companies {
 		waitForPosition(t, company, position)
 	}
 	require.NoError(t, o.Down(ctx))
-	planArguments := o.prepareRecovery(participants)
+	planArguments := o.prepareRecovery(voters)
 	absentNodes := slices.Concat(o.Companies[7].Nodes, o.Companies[8].Nodes)
 	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(absentNodes)...))
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
+	applyArguments := o.planAndSign(voters, planArguments)
+	o.runAs(voters[0], applyArguments...)
 	require.NoError(t, o.StartAndWait(ctx, absentNodes...))
 	o.requireOutput(o.Companies[0], "COMMITTED  shared.2:", "container", "handoff", container, "--to",
 		o.Companies[1].Name, "--timeout", "1m")
@@ -262,7 +262,7 @@ func TestSevenOfNineCompaniesRecover(t *testing.T) {
 
 func TestRecoveryChecksEachKeyBeforeItDependsOnIt(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	participants, restored, absent := o.Companies[:3], o.Companies[0], o.Companies[3]
+	voters, restored, absent := o.Companies[:3], o.Companies[0], o.Companies[3]
 	require.NoError(t, o.Kill(newTestContext(t), o.ListNodes()...))
 
 	// The company holds a recovery key, but not that of the epoch.
@@ -272,7 +272,7 @@ func TestRecoveryChecksEachKeyBeforeItDependsOnIt(t *testing.T) {
 	o.requireOutput(absent, "so it keeps its signing keys", "recovery", "prepare", "--epoch", "0", "--dir",
 		absent.Files.Directory)
 
-	planArguments := o.prepareRecovery(participants)
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, os.RemoveAll(restored.Nodes[0].DataDirectory))
 	o.runAs(restored, "backup", "restore", "--config", restored.Nodes[0].ConfigFile, "--generation", "3", "--from",
 		o.getPath(restored.Name))
@@ -287,18 +287,18 @@ func (o *outage) replaceAuthority(company *cluster.Company) {
 	}
 }
 
-func TestParticipantsFollowARecoveryThatReplacesEveryAuthority(t *testing.T) {
+func TestRecoveringVotersFollowARecoveryThatReplacesEveryAuthority(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	require.NoError(t, o.Kill(newTestContext(t), o.ListNodes()...))
-	participants := slices.Clone(o.Companies[:3])
-	for _, company := range participants {
+	voters := slices.Clone(o.Companies[:3])
+	for _, company := range voters {
 		o.replaceAuthority(company)
 	}
-	planArguments := o.prepareRecovery(participants)
+	planArguments := o.prepareRecovery(voters)
 	require.NoError(t, o.StartAndWait(newTestContext(t), o.ListNodes()[:3]...))
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
-	o.registerContainer(participants[1])
+	applyArguments := o.planAndSign(voters, planArguments)
+	o.runAs(voters[0], applyArguments...)
+	o.registerContainer(voters[1])
 }
 
 func TestRecoveryRefusesAReplacedAuthority(t *testing.T) {
@@ -348,15 +348,15 @@ func TestCompanyWithoutTheEarlierEpochsPlansARecoveryWithANewAuthority(t *testin
 	})
 }
 
-// recoverFromBackups stops all nodes, and then restores and recovers the first participantCount companies.
-func (o *outage) recoverFromBackups(participantCount int) {
-	ctx, participants := newTestContext(o.t), slices.Clone(o.Companies[:participantCount])
+// recoverFromBackups stops all nodes, and then restores and recovers the first recovering voterCount companies.
+func (o *outage) recoverFromBackups(voterCount int) {
+	ctx, voters := newTestContext(o.t), slices.Clone(o.Companies[:voterCount])
 	require.NoError(o.t, o.Kill(ctx, o.ListNodes()...))
-	for _, company := range participants {
+	for _, company := range voters {
 		o.restoreBackup(company)
 	}
-	o.recoverWithoutRestores(participants)
-	o.registerContainer(participants[0])
+	o.recoverWithoutRestores(voters)
+	o.registerContainer(voters[0])
 }
 
 func TestCompaniesThatMissedARecoveryExchangeNoAbandonedEntries(t *testing.T) {
@@ -413,26 +413,26 @@ func TestSecondRecoveryReusesNoPositionUnderRuleVersion3(t *testing.T) {
 // recoverTwiceFromOneBackup returns the position of the first registration after each recovery.
 func recoverTwiceFromOneBackup(t *testing.T, ruleVersion int) (o *outage, lostPosition, position ledger.Position) {
 	o = startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
-	ctx, participants := newTestContext(t), slices.Clone(o.Companies[:3])
+	ctx, voters := newTestContext(t), slices.Clone(o.Companies[:3])
 	recoverAndRegister := func(epoch string) ledger.Position {
 		planArguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
-		for _, company := range participants {
+		for _, company := range voters {
 			o.runAs(company, "recovery", "prepare", "--epoch", epoch, "--dir", company.Files.Directory)
 			planArguments = append(planArguments, company.Files.GetPath("recovery-request.json"))
 		}
 		require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 		require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(o.Companies[3].Nodes)...))
-		applyArguments := o.planAndSign(participants, planArguments)
-		o.runAs(participants[0], applyArguments...)
-		_, position := o.registerContainer(participants[0])
+		applyArguments := o.planAndSign(voters, planArguments)
+		o.runAs(voters[0], applyArguments...)
+		_, position := o.registerContainer(voters[0])
 		parsed, err := ledger.ParsePosition(position)
 		require.NoError(t, err)
 		return parsed
 	}
-	enactChange(t, o.Cluster, participants, "set", participants[0].Name, "--quota", "100000")
+	enactChange(t, o.Cluster, voters, "set", voters[0].Name, "--quota", "100000")
 	lostPosition = recoverAndRegister("1")
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
-	for _, company := range participants {
+	for _, company := range voters {
 		require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
 	}
 	return o, lostPosition, recoverAndRegister("0")
@@ -449,13 +449,13 @@ func (o *outage) submitPending(company *cluster.Company, id, transactions string
 	o.runAs(company, "record", "put", "after-the-request", "1")
 }
 
-// recoverWithoutRestores stops all nodes, and then recovers participants, which are the first companies.
-func (o *outage) recoverWithoutRestores(participants []*cluster.Company) {
+// recoverWithoutRestores stops all nodes, and then recovers recovering voters, which are the first companies.
+func (o *outage) recoverWithoutRestores(voters []*cluster.Company) {
 	require.NoError(o.t, o.Kill(newTestContext(o.t), o.ListNodes()...))
-	planArguments := o.prepareRecovery(participants)
-	require.NoError(o.t, o.StartAndWait(newTestContext(o.t), o.ListNodes()[:len(participants)]...))
-	applyArguments := o.planAndSign(participants, planArguments)
-	o.runAs(participants[0], applyArguments...)
+	planArguments := o.prepareRecovery(voters)
+	require.NoError(o.t, o.StartAndWait(newTestContext(o.t), o.ListNodes()[:len(voters)]...))
+	applyArguments := o.planAndSign(voters, planArguments)
+	o.runAs(voters[0], applyArguments...)
 }
 
 // A registration waits in the outbox, and a remark as a deferred request. No client repeats either.

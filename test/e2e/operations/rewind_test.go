@@ -28,10 +28,10 @@ func (o *outage) registerUnderLostID(company *cluster.Company, container string,
 
 func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	ctx, participants, holder := newTestContext(t), o.Companies[:3], o.Companies[3]
+	ctx, voters, holder := newTestContext(t), o.Companies[:3], o.Companies[3]
 	lostContainer := generateContainerNumber("TSTU")
 	require.Contains(t, o.registerUnderLostID(holder, lostContainer, time.Minute), "COMMITTED")
-	enactChange(t, o.Cluster, participants, "set", holder.Name, "--quota", "5000")
+	enactChange(t, o.Cluster, voters, "set", holder.Name, "--quota", "5000")
 	_, lostPosition := o.registerContainer(holder)
 	booking := clustertest.Commit(t, clustertest.NewClient(t, holder), &nerovav1.Transaction{
 		Operation: &nerovav1.Transaction_Update{Update: &nerovav1.Update{
@@ -51,7 +51,7 @@ func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, o.getHTTP(holder, "/v1/requests/lost").StatusCode)
 
 	// Every quorum now needs the company.
-	require.NoError(t, o.Kill(ctx, participants[2].Nodes...))
+	require.NoError(t, o.Kill(ctx, voters[2].Nodes...))
 	require.Contains(t, o.registerUnderLostID(holder, lostContainer, time.Minute), "COMMITTED")
 	verifyReceipt(t, o.Cluster, holder, booking.Position)
 	verifyReceipt(t, o.Cluster, holder, "--container="+lostContainer)
@@ -132,15 +132,15 @@ func TestRejoinFromTheStoppedLedgerKeepsTheLastPrivateWrite(t *testing.T) {
 
 func TestCompanyThatJoinedFromAnAbandonedSnapshotKeepsItsRecords(t *testing.T) {
 	o := startWithBackups(t, "pbft")
-	participants := slices.Clone(o.Companies[:3])
-	lostContainer, _ := o.registerContainer(participants[0])
-	added := admitCompany(t, o.Cluster, participants, "port2")
+	voters := slices.Clone(o.Companies[:3])
+	lostContainer, _ := o.registerContainer(voters[0])
+	added := admitCompany(t, o.Cluster, voters, "port2")
 	joinFromSnapshot(t, o.Cluster, added)
 	node := added.Nodes[0]
 	booking := clustertest.Commit(t, clustertest.NewClient(t, added), &nerovav1.Transaction{
 		Operation: &nerovav1.Transaction_Update{Update: &nerovav1.Update{
 			Puts:             []*nerovav1.Put{{Key: "booking", Value: []byte("12345")}},
-			HolderConditions: []*nerovav1.HolderCondition{{Container: lostContainer, Holder: participants[0].Name}},
+			HolderConditions: []*nerovav1.HolderCondition{{Container: lostContainer, Holder: voters[0].Name}},
 		}},
 	})
 	incrementCounter := func() {
@@ -153,8 +153,8 @@ func TestCompanyThatJoinedFromAnAbandonedSnapshotKeepsItsRecords(t *testing.T) {
 	backupArguments := []string{"backup", "create", o.getPath(added.Name), "--config", node.ConfigFile}
 	o.runAs(added, backupArguments...)
 	o.recoverFromBackups(3)
-	position := enactChange(t, o.Cluster, participants, "add-company", added.Files.GetPath(founding.MemberFileName))
-	for _, company := range participants {
+	position := enactChange(t, o.Cluster, voters, "add-company", added.Files.GetPath(founding.MemberFileName))
+	for _, company := range voters {
 		waitForPosition(t, company, position)
 	}
 
@@ -162,7 +162,7 @@ func TestCompanyThatJoinedFromAnAbandonedSnapshotKeepsItsRecords(t *testing.T) {
 	o.requireOutput(added, "12345", "record", "get", "booking")
 	require.Contains(t, o.getHTTP(added, "/v1/records/booking").Body, fmt.Sprint(booking.Version))
 	incrementCounter()
-	waitForPosition(t, added, enactChange(t, o.Cluster, participants, "promote", added.Name))
+	waitForPosition(t, added, enactChange(t, o.Cluster, voters, "promote", added.Name))
 	o.requireOutput(added, "not registered", "container", "show", lostContainer)
 	require.Contains(t, o.registerUnderLostID(added, lostContainer, time.Minute), "COMMITTED")
 	verifyReceipt(t, o.Cluster, added, booking.Position)

@@ -82,7 +82,7 @@ function describeStall(status) {
 
 /** @param {NodeStatus} status */
 function showStatus(status) {
-  const membership = status.non_voting ? " (non-voting)" : "";
+  const membership = (status.participant ? " (participant)" : "") + (status.non_voting ? " (non-voting)" : "");
   showText(getElement("identity"), `${status.company}${membership} · ${status.node} · epoch ${status.epoch}`);
   const problemCount = listWarnings(status).length
     + status.members.filter((member) => member.role === "down").length
