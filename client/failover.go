@@ -75,6 +75,8 @@ type search struct {
 	nodeIndexes   []int
 	isOrdered     bool
 	needsNearNode bool
+	// minStagger replaces a shorter dialStagger.
+	minStagger time.Duration
 	// isAcceptable is set if the present connection works and the search only seeks a better one.
 	// Such a search dials each node once. Any other accepts any node and dials until cancelled.
 	isAcceptable func(firstReply *nerovav1.MultiplexResponse) bool
@@ -122,7 +124,8 @@ func (c *Client) moveToNextNodeLocked() {
 	nodeIndexes := c.listNodeIndexes(c.connection.nodeIndex + 1)
 	c.failedAddress = c.connection.address
 	c.replaceConnectionLocked(nil)
-	c.startSearchLocked(&search{nodeIndexes: nodeIndexes, isOrdered: true})
+	// The present node responds, so it would win against a slow handshake, and its refusal would count twice.
+	c.startSearchLocked(&search{nodeIndexes: nodeIndexes, isOrdered: true, minStagger: c.options.SilenceTimeout})
 }
 
 // leaveOutdatedNode moves on from a node that does not know a request. It returns false if there is no node
@@ -312,7 +315,7 @@ func (c *Client) runSearch(ctx context.Context, running *search, failedAddress s
 		go c.dialUntilAccepted(ctx, running, nodeIndex, isDistant, sync.OnceFunc(func() { close(failed) }))
 		select {
 		case <-failed:
-		case <-time.After(dialStagger):
+		case <-time.After(max(dialStagger, running.minStagger)):
 			for range handshakeRoundTripCount {
 				waitForRunQueue()
 			}
