@@ -108,7 +108,7 @@ func (a *applyBenchmark) applyRecords(records ...[]byte) {
 	}
 	a.index++
 	start := a.getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
-	_, err := a.replica.Apply(a.index, data)
+	_, err := a.replica.ApplyPrepared(a.index, a.replica.PrepareEntry(data))
 	for task := a.replica.TakeSharedTask(); task != nil; task = a.replica.TakeSharedTask() {
 		task.Execute()
 		output, _ := a.replica.FinishSharedTask(task) // The next Apply repeats an error.
@@ -208,26 +208,33 @@ func (a *applyBenchmark) applySlot(batchLength int, makeOperation func(origin in
 
 // BenchmarkPut is meant for -benchtime 20000x, which includes several flushes.
 func BenchmarkPut(b *testing.B) {
+	runPuts(b, func(a *applyBenchmark, value []byte) records.Operation {
+		write := records.Write{Key: "bench0/booking/" + strconv.Itoa(a.drawRow(0.99)), Value: value}
+		return records.Operation{Writes: []records.Write{write}}
+	})
+}
+
+// BenchmarkCreate is BenchmarkPut for new keys, each with the condition that it is absent.
+func BenchmarkCreate(b *testing.B) {
+	runPuts(b, func(a *applyBenchmark, value []byte) records.Operation {
+		key := fmt.Sprintf("bench0/booking/%016x", a.random.Uint64())
+		return records.Operation{
+			Writes: []records.Write{{Key: key, Value: value}}, VersionConditions: []records.VersionCondition{{Key: key}},
+		}
+	})
+}
+
+func runPuts(b *testing.B, makeOperation func(a *applyBenchmark, value []byte) records.Operation) {
+	const valueFormat = `{"booking":"NRV-%08d","shipper":"S%05d","from":"NLRTM","to":"SGSIN","type":"45G1",` +
+		`"kg":%d,"etd":"2027-01-02","v":1,"notes":"%0*x"}`
 	a := newApplyBenchmark(b, consortium.DefaultRuleVersion)
 	requests, transactions := make([][]byte, requestsPerEntry), make([]ledger.Transaction, putsPerRequest)
 	a.measureSteps(requestsPerEntry*putsPerRequest, func() {
 		for requestIndex := range requests {
 			for index := range transactions {
-				value := fmt.Appendf(
-					nil,
-					`{"booking":"NRV-%08d","shipper":"S%05d","from":"NLRTM","to":"SGSIN","type":"45G1",`+
-						`"kg":%d,"etd":"2027-01-02","v":1,"notes":"%0*x"}`,
-					a.random.IntN(
-						1e8,
-					),
-					a.random.IntN(1e5),
-					a.random.IntN(1e5),
-					int(60*a.random.ExpFloat64()),
-					a.random.Uint64(),
-				)
-				write := records.Write{Key: "bench0/booking/" + strconv.Itoa(a.drawRow(0.99)), Value: value}
-				transactions[index] = a.encodeTransaction(records.Name,
-					records.Operation{Writes: []records.Write{write}})
+				value := fmt.Appendf(nil, valueFormat, a.random.IntN(1e8), a.random.IntN(1e5), a.random.IntN(1e5),
+					int(60*a.random.ExpFloat64()), a.random.Uint64())
+				transactions[index] = a.encodeTransaction(records.Name, makeOperation(a, value))
 			}
 			requests[requestIndex] = encodeRequest(contract.Private, uuid.Must(uuid.NewV7()).String(), transactions...)
 		}
