@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -21,6 +20,8 @@ type PreparedEntry struct {
 	// store is where rows were read, or nil if the lane must load the rows itself.
 	store *state.Store
 	rows  state.LoadedRows
+	// keys holds the memory of the keys of rows.
+	keys state.KeyList
 }
 
 var preparedEntryPool = sync.Pool{New: func() any { return new(PreparedEntry) }}
@@ -49,12 +50,8 @@ func (e *logEntry) decodeAndParse(data []byte) error {
 
 // loadRows leaves an entry with a custom contract to the lane, because its code need not be safe for concurrent use.
 func (r *Replica) loadRows(prepared *PreparedEntry, store *state.Store) {
-	var keys [][]byte
-	addKey := func(key []byte) {
-		if store.MayHaveStored(key) {
-			keys = append(keys, bytes.Clone(key))
-		}
-	}
+	prepared.keys.Reset()
+	addKey := prepared.keys.AddKey
 	var requestKey []byte
 	prefix := slices.Grow(r.options.Contracts.GetKeyPrefix(records.Name), records.MaxKeyBytes)
 	addRecordKey := func(key []byte) { addKey(append(prefix, key...)) }
@@ -72,12 +69,10 @@ func (r *Replica) loadRows(prepared *PreparedEntry, store *state.Store) {
 			records.Contract{}.DeclareKeys(payload, addRecordKey)
 		}
 	}
+	keys := store.RemoveAbsentKeys(prepared.keys.Keys)
 	if len(keys) > 0 {
 		r.stateMutex.RLock()
-		keys = slices.DeleteFunc(keys, func(key []byte) bool {
-			_, _, isKnown := store.GetCached(key)
-			return isKnown
-		})
+		keys = store.RemoveCachedKeys(keys)
 		r.stateMutex.RUnlock()
 	}
 	prepared.store, prepared.rows = store, store.LoadRows(keys)
@@ -86,7 +81,7 @@ func (r *Replica) loadRows(prepared *PreparedEntry, store *state.Store) {
 // ApplyPrepared is Apply for a result of PrepareEntry, which it consumes.
 func (r *Replica) ApplyPrepared(index uint64, prepared *PreparedEntry) (Output, error) {
 	output, err := r.applyStep(index, prepared.data, prepared)
-	*prepared = PreparedEntry{logEntry: prepared.logEntry}
+	*prepared = PreparedEntry{logEntry: prepared.logEntry, keys: prepared.keys}
 	preparedEntryPool.Put(prepared)
 	return output, err
 }

@@ -4,9 +4,7 @@ import "unsafe"
 
 // expectedReads holds the arguments of ExpectRead that are not resident. Its slices are reused.
 type expectedReads struct {
-	// keys alias data, or its earlier allocations.
-	keys [][]byte
-	data []byte
+	KeyList
 	// filterWords holds the addresses of their words in Store.sparse.
 	filterWords []unsafe.Pointer
 }
@@ -27,8 +25,7 @@ func (s *Store) ExpectRead(key []byte) {
 		word, _ := s.sparse.locateBits(key)
 		expected.filterWords = append(expected.filterWords, unsafe.Pointer(word))
 	}
-	expected.data = append(expected.data, key...)
-	expected.keys = append(expected.keys, expected.data[len(expected.data)-len(key):])
+	expected.AddKey(key)
 }
 
 // LoadExpectedRows moves the rows of the expected keys into the processor's cache, with overlapping cache misses, and
@@ -42,14 +39,9 @@ func (s *Store) LoadExpectedRows() {
 		s.resident.expectedKeys = s.resident.expectedKeys[:0]
 	}
 	s.cache.advancePrefetches()
-	missingKeys := expected.keys[:0]
-	for _, key := range expected.keys {
-		if _, _, isKnown := s.GetCached(key); !isKnown {
-			missingKeys = append(missingKeys, key)
-		}
+	if keys := s.RemoveCachedKeys(expected.Keys); len(keys) > 0 {
+		s.InstallRows(s.LoadRows(s.RemoveAbsentKeys(keys)))
 	}
-	if len(missingKeys) > 0 {
-		s.InstallRows(s.LoadRows(missingKeys))
-	}
-	*expected = expectedReads{expected.keys[:0], expected.data[:0], expected.filterWords[:0]}
+	expected.Reset()
+	expected.filterWords = expected.filterWords[:0]
 }

@@ -58,8 +58,22 @@ func (s *Store) GetCached(key []byte) (value []byte, found, isKnown bool) {
 	return value, found, true
 }
 
-// MayHaveStored reports whether LoadRows would read the disk for key. It needs no lock.
-func (s *Store) MayHaveStored(key []byte) bool { return s.tree.GetManifest().MayContain(key) }
+// RemoveAbsentKeys deletes from keys those for which LoadRows would not read the disk. It needs no lock.
+func (s *Store) RemoveAbsentKeys(keys [][]byte) [][]byte {
+	return s.tree.GetManifest().RemoveAbsentKeys(keys)
+}
+
+// RemoveCachedKeys deletes from keys those whose rows are cached, or excluded by the filter of TrackSparseKeys. It
+// needs either lock.
+func (s *Store) RemoveCachedKeys(keys [][]byte) [][]byte {
+	return slices.DeleteFunc(keys, func(key []byte) bool {
+		if s.sparse.coversKey(key) && !s.sparse.mayContain(key) {
+			return true
+		}
+		_, _, isCached := s.cache.lookUp(key)
+		return isCached
+	})
+}
 
 // ReadStored returns a copy of the value of key in the last committed Flush. After GetCached has
 // not known key, that is the value at the time of that call or a later one.
