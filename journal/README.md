@@ -84,6 +84,8 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [The client API and the SDK's batching](client-api.md)
 - [Which node a client uses](client-placement.md)
 - [The Python client](python-client.md)
+- [Lists of containers, and their index](container-lists.md)
+- [The feed of effective events, and the sinks](event-feed.md)
 - [The console's states and refreshes](console.md)
 
 ## Measurements

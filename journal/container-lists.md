@@ -1,0 +1,60 @@
+# Lists of containers, and their index
+
+## The problem
+
+A trial with 200,000 containers needed 25,000 history calls for demurrage, and 22 s for a voyage. The state has no location, voyage or
+start of custody: they follow from the history after corrections, and from details that only some companies decrypt. The target was a first
+page in 5 ms and 100,000 rows in 1 s among 5 million containers, for at most 10% of the capacity.
+
+## Options
+
+Only the last was built. The other figures are estimates.
+
+| Option | Why not |
+|---|---|
+| Rows in the shared state | They differ between companies, and would slow execution. |
+| Secondary indexes in the state's tree | A handoff rewrites up to seven keys, at many times the 1 µs that its execution should cost. Backups, copies and repairs would carry them. Combined filters and the count of unreadable rows still need a scan. |
+| A table in memory on every node | It adds 80 bytes to the 53 of each container, and decrypts every readable move, on nodes that nobody queries. |
+| The same with copy-on-write snapshots for paging | At 4,000 scattered moves a second, each open list would pin a whole copy within seconds. |
+| A table in memory from a node's first list on, with an undo log | Chosen. |
+
+## The design
+
+`custody.Summary` is defined by the projection. `ApplyEntry` advances it for plain moves without a read, and declines all else. A test compares
+both with a projection of the whole history; 3,000 random histories agreed under each of rule versions 2 to 4.
+
+The index is only a cache. Whenever it lacks a row's version, the list reads that container's history in its own view. This one rule covers a build
+in progress, a correction, a disclosure, an overwritten undo log, a changed prefix and the memory limit, so none needs an error of its own.
+The build is discarded when the replica opens another chain, the encryption keys change, or governance corrects the time. A checkpoint counts
+only if the chain has its root hash, so restores and recoveries need no code.
+
+Rows are sorted by number, in chunks of up to 1,024. A chunk counts its rows by holder, owner, state and access, and has a Bloom filter of its
+labels. A scan thus skips most chunks and still counts unreadable rows exactly. The exception is a label combined with `held_longer_than`,
+which must read the rows of chunks with unreadable ones.
+
+A build replays the chain up to 32 entries for each container. Beyond that, or if an entry is unavailable, it reads the end of each history,
+so its time does not grow with the ledger. The factor 32 is an estimate.
+
+## Figures
+
+Four companies of one node, 5 million containers and 6 million entries, through the Go SDK, on 11 cores of a machine with a load average of 50 to 100.
+They are single runs of `go test ./test/readbench -run none -bench ContainerList -containers 5000000`. The second figure is at 44,000 writes a second.
+
+| List | First 100 rows, ms | All rows, ms | Rows |
+|---|---|---|---|
+| Holder | 1.7, 2.0 | 446, 569 | 100,000 |
+| Yard | 1.8, 2.4 | 350, 403 | 75,000 |
+| Days held | 1.4, 3.0 | 410, 547 | 100,000 |
+| Voyage | 3.6, 6.1 | 64, 125 | 5,000 |
+| No match | 3.6, 3.0 | | 0 |
+
+These runs took 256 candidates for a page of 100. It is now 128, which was not timed again.
+
+The first build took 37 s, and loading the checkpoint of 86 MB 3.7 s. The indexed node had 1.2 GB resident, and the others 0.6 to 0.7 GB.
+At 44,000 writes a second, the index took 4.3% of its node's profile, or 8 µs a handoff, of which decryption was 42%.
+
+## Wrong guesses
+
+- A registration seemed to need no earlier entries. But a late movement pulls a transfer of an annulled claim into a partial projection, which then
+  delayed `held_since`. The comparison with `custodymodel` found that. The first random test had no dated second registration.
+- The new fields were `optional`, to keep them out of `GetContainer`'s JSON. That JSON omits empty strings anyway.
