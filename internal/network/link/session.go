@@ -13,6 +13,8 @@ const (
 	longRoundTrip = 20 * time.Millisecond
 	// maxReportDelay is how long an acknowledgement waits for a control message to carry it.
 	maxReportDelay = 40 * time.Millisecond
+	// maxShortReportDelay replaces it on a short link, where no overdue chunk is copied.
+	maxShortReportDelay = 200 * time.Millisecond
 	// delaySampleCount is the number of control packets whose least delay is reported. It hides retransmissions.
 	delaySampleCount = 3
 	rateInterval     = time.Second
@@ -95,11 +97,19 @@ func (s *Session) Receive(now time.Duration, class Class, data []byte) error {
 	if !received.hasFlag(flagChunk) {
 		return nil
 	}
-	s.reportDeadline = min(s.reportDeadline, now+maxReportDelay)
+	s.reportDeadline = min(s.reportDeadline, now+s.getReportDelay(class))
 	if received.hasFlag(flagReportRequest) {
 		s.reportDeadline = min(s.reportDeadline, s.lastControlTime+s.roundTrip.minimum/16)
 	}
 	return s.receivers[class].addChunk(received.sequence, receivedChunk{received.data, received.hasFlag(flagLastChunk)})
+}
+
+// getReportDelay keeps the reports of Bulk frequent, since that class can fill its receive buffer.
+func (s *Session) getReportDelay(class Class) time.Duration {
+	if s.IsLong() || class == Bulk {
+		return maxReportDelay
+	}
+	return maxShortReportDelay
 }
 
 func (s *Session) handleControlHeader(now time.Duration, received *packet) error {
@@ -150,7 +160,7 @@ func (s *Session) TakeMessage(now time.Duration, class Class) (message []byte, i
 	consumedCount := receiver.counts.consumedCount
 	message, isComplete, err = receiver.takeMessage(class.GetMaxMessageBytes())
 	if receiver.counts.consumedCount != consumedCount {
-		s.reportDeadline = min(s.reportDeadline, now+maxReportDelay)
+		s.reportDeadline = min(s.reportDeadline, now+s.getReportDelay(class))
 	}
 	return message, isComplete, err
 }

@@ -213,7 +213,9 @@ func (l *Link) Activate(term uint64, handler LinkHandler) {
 	l.pool.Store(peers)
 	peers.setAddresses(l.addresses)
 	for company := range l.addresses {
-		go l.prober.promoteStandby(company, peers)
+		if standby := l.prober.swapStandby(company, nil); standby != nil {
+			go l.prober.promoteStandby(company, standby, peers)
+		}
 	}
 }
 

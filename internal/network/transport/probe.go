@@ -223,12 +223,8 @@ func (s *probeStream) writeRequest(request byte) error {
 	return err
 }
 
-// promoteStandby offers the standby connection to company, if there is one, to the pool of a new activation.
-func (p *prober) promoteStandby(company string, peers *pool) {
-	probe := p.swapStandby(company, nil)
-	if probe == nil {
-		return
-	}
+// promoteStandby offers probe, the standby connection to company, to the pool of a new activation.
+func (p *prober) promoteStandby(company string, probe *probeStream, peers *pool) {
 	c, own := newPromotedConnection(probe.connection), peers.hello
 	own.target = company
 	err := c.runHandshake(peers.ctx, func() error {
