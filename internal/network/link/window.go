@@ -19,6 +19,9 @@ const (
 	thinLinkBytes = 24 << 10
 	// maxDecreaseCount gradual decreases may fail to end an excess. The link is then unloaded to measure the base.
 	maxDecreaseCount = 2
+	// A delay of up to maxForeignDelay can come from a busy machine at either end. It is ignored while the bytes in the
+	// network are too few to cause it at the recent delivery rate. See journal/weak-members.md.
+	maxForeignDelay = 500 * time.Millisecond
 
 	// A router with a queue for each flow delays only payload. Payload that stays later than maxPayloadDelay for
 	// SaturationDelay therefore ends the copies too, and below lowBandwidthBytesPerSecond also those of control.
@@ -35,6 +38,7 @@ const (
 type window struct {
 	limitBytes int
 	baseDelay  time.Duration
+	capacity   capacityMeter
 	// excessStart is when the delay rose above its target, or never while it is below.
 	excessStart time.Duration
 	// decreaseCount counts the decreases since excessStart.
@@ -81,7 +85,7 @@ type windowSample struct {
 
 func (w *window) addSample(now time.Duration, sample windowSample) {
 	w.updateBaseDelay(now, sample)
-	queueDelay := sample.delay - w.baseDelay
+	queueDelay := w.estimateQueueDelay(now, sample)
 	if queueDelay > targetQueueDelay {
 		w.handleExcessDelay(now, sample, queueDelay)
 		return
@@ -97,6 +101,19 @@ func (w *window) addSample(now time.Duration, sample windowSample) {
 		}
 		w.limitBytes = min(w.limitBytes+increase, receiveBufferBytes)
 	}
+}
+
+// estimateQueueDelay returns the delay above the base, or 0 if the sender cannot have caused it.
+func (w *window) estimateQueueDelay(now time.Duration, sample windowSample) time.Duration {
+	w.capacity.addSample(now, sample)
+	queueDelay := sample.delay - w.baseDelay
+	if queueDelay > maxForeignDelay {
+		w.capacity.discardRates()
+	}
+	if w.capacity.isBelowCapacity(sample.networkBytes, sample.minRoundTrip) {
+		return 0
+	}
+	return queueDelay
 }
 
 // addPayloadDelay takes the time beyond a round trip for which the oldest payload has been in flight.

@@ -188,6 +188,18 @@ func TestLinkRecoversItsRateAfterThePathChanges(t *testing.T) {
 	})
 }
 
+func TestDelayOfABusyMachineIsNotTakenForCongestion(t *testing.T) {
+	const maxExtraDelay = 100 * time.Millisecond
+	path := memoryPath{delay: oneWayDelay}
+	runOnPath(t, path, func(t *testing.T, network *memoryNetwork, carrier *testNode, meter *delayMeter) {
+		for step := range time.Duration(100) {
+			network.setPath(memoryPath{delay: oneWayDelay + step*step%11*maxExtraDelay/10})
+			delays := meter.sendMessages(t, carrier, 300*time.Millisecond, [...]int{400, 3000, 0})[link.Payload]
+			require.Less(t, slices.Max(append(delays, 0)), time.Second)
+		}
+	})
+}
+
 func TestBlockedClassDelaysNoOther(t *testing.T) {
 	for _, blockedClass := range []link.Class{link.Payload, link.Bulk} {
 		received := make(chan link.Class, link.ClassCount)
