@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"sync"
@@ -29,6 +30,8 @@ var (
 	writeRate    = flag.Int("rate", 44_000, "writes a second of the standard mix")
 	loadDuration = flag.Duration("duration", 10*time.Second, "time under load")
 	watchCount   = flag.Int("watches", 1000, "watches on the leader of the first company")
+	// A generator that shares the nodes' processors slows down with them, and never overloads them.
+	nodeCPUs = flag.String("node-cpus", "", "processors of the nodes for taskset, such as 0-7")
 )
 
 var (
@@ -42,12 +45,18 @@ type sandbox struct {
 }
 
 func startSandbox(b *testing.B) sandbox {
-	return sandbox{clustertest.Start(b, cluster.Spec{CompanyCount: *companyCount, NodeCount: *nodeCount}), b}
+	s := sandbox{clustertest.Start(b, cluster.Spec{CompanyCount: *companyCount, NodeCount: *nodeCount}), b}
+	for _, node := range s.ListNodes() {
+		if *nodeCPUs != "" {
+			require.NoError(b, exec.CommandContext(b.Context(), "taskset", "-apc", *nodeCPUs, strconv.Itoa(node.GetPID())).Run())
+		}
+	}
+	return s
 }
 
 func (s sandbox) runGenerator(ctx context.Context, duration time.Duration, flags ...string) ([]byte, error) {
 	return s.RunCommand(ctx, append([]string{
-		"bench", "--dir", s.Directory, "--rate", strconv.Itoa(*writeRate), "--containers", "500000",
+		"bench", "--dir", s.Directory, "--rate", strconv.Itoa(*writeRate), "--containers", "200000",
 		"--duration", duration.String(), "--verify=false", "--json", "--quiet",
 	}, flags...)...)
 }
@@ -156,14 +165,16 @@ func BenchmarkOverload(b *testing.B) {
 	s.logWarnings()
 }
 
+var warningPattern = regexp.MustCompile(`"(?:WARN|ERROR)","msg":"([^"(]*)(?:.*"reason":"([^"]*))?`)
+
 // logWarnings prints how often each warning occurs in the nodes' logs.
 func (s sandbox) logWarnings() {
 	counts := map[string]int{}
 	for _, node := range s.ListNodes() {
 		log, err := os.ReadFile(node.LogFile)
 		require.NoError(s.b, err)
-		for _, match := range regexp.MustCompile(`"(?:WARN|ERROR)","msg":"([^"(]*)`).FindAllSubmatch(log, -1) {
-			counts[string(match[1])]++
+		for _, match := range warningPattern.FindAllSubmatch(log, -1) {
+			counts[string(match[1])+" "+string(match[2])]++
 		}
 	}
 	s.b.Log(counts)
