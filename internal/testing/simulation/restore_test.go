@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -182,9 +184,27 @@ func (r *restoreRun) restoreBackup(backup *vfs.MemFS) {
 	start := companylog.GetGenerationStart(r.restoreID.GetGeneration())
 	seed := replica.LineageSeed{Nonce: r.random.Uint64(), Time: r.getTime()}
 	r.requireSuccess(errors.Join(restored.DrainSharedLane(), restored.BeginRestore(r.restoreID),
-		restored.StartGeneration(start.Index, seed), restored.Close()), "restore a backup")
+		restored.StartGeneration(start.Index, seed), r.reopenLostRefusals(restored), restored.Close()), "restore a backup")
 	for _, node := range target.nodes {
 		r.requireSuccess(companylog.BootstrapAt(node.disk, logDirectory, node.name, target.listMembers(), start), "bootstrap")
 		node.startProcess()
 	}
+}
+
+// reopenLostRefusals requires a new result for each request whose final refusal followed the backup. That refusal is
+// lost like a private write, so a deferred copy, which a real leader would prepare, can remain or still arrive.
+func (r *restoreRun) reopenLostRefusals(restored *replica.Replica) error {
+	return restored.Query(context.Background(), func(query *replica.Query) error {
+		r.refusedRequests = slices.DeleteFunc(r.refusedRequests, func(refused *request) bool {
+			kept := query.FindRefusal(replica.NewRequestKey(refused.ID))
+			isLost := refused.company == r.target && (kept == nil || !kept.IsFinal)
+			if isLost && refused.isAnswered {
+				refused.isAnswered = false
+				r.unansweredCount++
+				r.retryRequest(refused)
+			}
+			return isLost
+		})
+		return nil
+	})
 }
