@@ -293,7 +293,11 @@ func (r *recorder) runFault(ctx context.Context, kind faultKind, random *rand.Ra
 	i := &injection{recorder: r, Cluster: r.options.Load.Cluster, random: random}
 	injectCtx, cancel := context.WithTimeout(ctx, r.options.RecoveryTimeout)
 	defer cancel()
-	if i.victim, err = i.FindCompany(drawItem(random, r.companies)); err != nil {
+	victims := r.companies
+	if kind.needsMajority {
+		victims = subtract(victims, i.Spec.ListParticipantNames()) // Each has one node.
+	}
+	if i.victim, err = i.FindCompany(drawItem(random, victims)); err != nil {
 		return false, err
 	}
 	if i.leader, err = i.victim.WaitForRole(injectCtx, cluster.RoleLeader); err != nil {
