@@ -53,6 +53,7 @@ func (n *node) startParticipation() {
 		},
 	})
 	n.group.Go(n.followParticipants)
+	n.group.Go(n.limitParticipantMemory)
 }
 
 // followParticipants reports each new certificate to the relay.Server, and each change of the rows to the listener.

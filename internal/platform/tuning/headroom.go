@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,11 +28,22 @@ const (
 	maxGoroutineHeadroomBytes = 1 << 30
 )
 
+// smallHeadroomBytes replaces minHeadroomBytes after SetSmallHeap.
+const smallHeadroomBytes = 16 << 20
+
+var isHeapSmall atomic.Bool
+
+// SetSmallHeap sets whether the process collects garbage as often as every headroomInterval, to save memory.
+func SetSmallHeap(isSmall bool) { isHeapSmall.Store(isSmall) }
+
 // computeGCPercent returns the GOGC value for a heap of liveBytes in a process that has
 // goroutineCount goroutines and allocated allocatedBytes in the last headroomInterval.
 func computeGCPercent(liveBytes, allocatedBytes uint64, goroutineCount int) int {
 	const minGCPercent = 10
 	headroomBytes := max(minHeadroomBytes, allocatedBytes)
+	if isHeapSmall.Load() {
+		headroomBytes = max(smallHeadroomBytes, allocatedBytes)
+	}
 	goroutineHeadroomBytes := min(uint64(goroutineCount/goroutinesPerStep)*stepHeadroomBytes, maxGoroutineHeadroomBytes)
 	percent := min(defaultGCPercent, max(minGCPercent, 100*headroomBytes/max(1, liveBytes)))
 	return int(max(percent, 100*goroutineHeadroomBytes/max(1, liveBytes)))

@@ -5,13 +5,14 @@ package tuning
 
 import "os"
 
+const ballastBytes = 64 << 20
+
 // heapBallast is never touched. It spaces out the collections of a small heap,
 // each of which stops and wakes every thread.
 var heapBallast []byte //nolint:unused // Only its size matters.
 
 // PrepareHeap is called once, at the start of a node's process.
 func PrepareHeap() {
-	const ballastBytes = 64 << 20
 	heapBallast = make([]byte, ballastBytes)
 	UseHugePages()
 	if os.Getenv("GOGC") == "" {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"sync/atomic"
 
@@ -30,6 +31,9 @@ const (
 // it was appended, and is evicted otherwise.
 type rowCache struct {
 	limitBytes int64
+	// reducedLimitBytes, unless 0, replaces limitBytes for eviction.
+	reducedLimitBytes atomic.Int64
+
 	chunkBytes int
 	seed       maphash.Seed
 	shards     [shardCount]indexShard
@@ -99,6 +103,14 @@ func newRowCache(limitBytes int64) *rowCache {
 	}
 	cache.freezeRows()
 	return cache
+}
+
+// ReduceCaches replaces Options.CacheBytes from the next writes on, or restores it if cacheBytes is 0. It is safe for
+// concurrent use.
+func (s *Store) ReduceCaches(cacheBytes int64) {
+	for _, lane := range s.lanes {
+		lane.cache.reducedLimitBytes.Store(cacheBytes / int64(len(s.lanes)))
+	}
 }
 
 // getPosition orders rows by the time of their write. Rows of clean chunks precede all others.
@@ -254,10 +266,11 @@ func (c *rowCache) retireFlushedChunks() {
 // or most of its clean rows are obsolete.
 func (c *rowCache) reclaimRows(budgetBytes int) {
 	fixedBytes := c.indexBytes + c.dirty.allocatedBytes
-	c.hasRoom = 4*(fixedBytes+c.clean.liveBytes) <= 3*c.limitBytes
+	limitBytes := cmp.Or(c.reducedLimitBytes.Load(), c.limitBytes)
+	c.hasRoom = 4*(fixedBytes+c.clean.liveBytes) <= 3*limitBytes
 	for budgetBytes > 0 && len(c.clean.chunks) > 0 {
 		isMostlyLive := c.clean.allocatedBytes <= 2*c.clean.liveBytes+int64(4*c.chunkBytes)
-		if c.clean.allocatedBytes <= max(c.limitBytes-fixedBytes, c.limitBytes/minCleanDivisor) && isMostlyLive {
+		if c.clean.allocatedBytes <= max(limitBytes-fixedBytes, limitBytes/minCleanDivisor) && isMostlyLive {
 			return
 		}
 		oldest, offset := c.clean.chunks[0], c.reclaimOffset

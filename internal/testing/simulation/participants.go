@@ -11,6 +11,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/config"
 )
 
+// admissionTimeout is the time in which a new participant must be able to write.
+const admissionTimeout = 10 * time.Minute
+
 // RunWithParticipants is Run under rule version 4 with several participants, of which any but the first may misbehave.
 // Governance sometimes rotates a participant's key, removes or promotes one, or demotes a voter.
 func RunWithParticipants(options Options) (Result, error) {
@@ -20,6 +23,7 @@ func RunWithParticipants(options Options) (Result, error) {
 
 // admitParticipants starts one participant for each of nodeCounts, and waits until each knows its row.
 func (w *world) admitParticipants(nodeCounts ...int) (participants []*company) {
+	voters := slices.DeleteFunc(slices.Clone(w.companies), func(voter *company) bool { return voter.isFaulty })
 	var members []consortium.Member
 	for _, nodeCount := range nodeCounts {
 		member, key := consortiumtest.NewMember(fmt.Sprint("participant", len(members)+1))
@@ -27,10 +31,17 @@ func (w *world) admitParticipants(nodeCounts ...int) (participants []*company) {
 		participants[len(participants)-1].joinsAsParticipant = true
 	}
 	for _, change := range governance.NewAdmissions(w.genesis.Config, members) {
-		w.approveChange(w.genesis.Config, change)
+		// Every participant downloads each approval, so only the first one contains the rows.
+		proposal := w.submitRequest(voters[0],
+			w.newTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: change}))
+		w.waitUntil(progressTimeout, "an admission is proposed", func() bool { return proposal.isAnswered })
+		for _, voter := range voters[1:] {
+			w.submitRequest(voter, w.newTransaction(governance.Name,
+				governance.Operation{Kind: governance.KindApprove, ID: governance.ComputeProposalID(0, &change)}))
+		}
 	}
 	for _, admitted := range participants {
-		w.waitUntil(progressTimeout, admitted.name+" is admitted", func() bool {
+		w.waitUntil(admissionTimeout, admitted.name+" is admitted", func() bool {
 			return !slices.ContainsFunc(admitted.nodes, func(node *node) bool {
 				return node.process.progress.Keyring.Config.GetParticipant(admitted.name) == nil
 			})

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/platform/tuning"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+// No other company waits for a participant, so its node gives up speed for memory, unless cache_size is set
+// (journal/relaying-for-participants.md).
+const (
+	participantCacheBytes = 16 << 20
+	// participantFlushDemand starts a flush at an eighth of a voter's unflushed rows, which no cache limit covers.
+	participantFlushDemand = 0.125
+)
+
+// limitParticipantMemory follows the company's role until the node stops.
+func (n *node) limitParticipantMemory() error {
+	for wasLimited := false; n.Config.CacheSize == 0 && timing.Sleep(n.ctx, time.Second); {
+		isLimited, cacheBytes := agent.IsParticipant(n.getConsortiumConfig(), n.Config.Company), int64(0)
+		if !isLimited && !wasLimited {
+			continue
+		}
+		if wasLimited = isLimited; isLimited {
+			cacheBytes = participantCacheBytes
+		}
+		tuning.SetSmallHeap(isLimited)
+		// A transfer of state replaces the storage. The next iteration repeats a call that fails meanwhile.
+		_ = n.replica.UseStorage(func(opened *storage.Storage) error {
+			opened.State.ReduceCaches(cacheBytes)
+			return nil
+		})
+		if n.pipeline.GetFlushDemand() >= participantFlushDemand {
+			n.pipeline.RequestFlush(false)
+		}
+	}
+	return nil
+}
