@@ -1,0 +1,53 @@
+# Relaying for participants
+
+A participant signs batches but has no vote. Its batches must reach the order, and the certified entries must reach it,
+while the work of ordering grows only with the voters.
+
+## Batches
+
+A voter attaches participants' batches to its own, through its company log. Votes, acknowledgements and block references
+therefore never name a participant. The relay's header signs the attachments' digest, so the slot header can omit those that execution skips.
+
+- **The attachments travel in the agent's record,** not in a record of their own. That record is fenced and numbered, so the agent knows when one is lost.
+  It joins a record that holds a vote where it can, because that log entry forms a batch anyway.
+- **A relay attaches only an origin's next number.** Dropping a batch that is ahead would punish a participant whose relay lags by one slot, so it waits in the queue.
+- **Fairness is by decayed usage, not by rounds.** With finish tags, 100 flooders that send 128 KiB at once all precede a small batch that arrives next.
+  The relay instead takes the batch whose origin would have the lowest recent usage after it. A skipped attachment counts four times, which prices sending one batch to every relay.
+- **A strict limit of 128 KiB unapplied starves large batches** on a relay that always has a small one in flight. One batch of any size may follow 32 KiB.
+- **Execution does not limit an attachment's size.** A demoted voter can have a 4 MiB batch in its outbox, and would never write again.
+  Relays take such a batch only from a former voter, and only while every voter acknowledges.
+- **A participant signs under another statement view.** A demoted relay's pending batch loses its attachments, and the two signatures would be evidence against it.
+
+## Entries
+
+The first idea was to treat a participant as today's non-voting member. That costs each voter's agent five heartbeats a second for each participant,
+and every chunk needs a certificate message, a request and a read. Instead any node of a voter serves participants without its agent:
+it reads each certified range once, and answers one open subscription of each participant with a certificate, entries and proof.
+It answers at once if the range holds the batch that the participant awaits, and otherwise once a second, with a burst of four for a quiet ledger.
+
+The participant asks one voter for its certificate every 500 ms, and verifies it only if its primary has not delivered that slot in time.
+
+## The port
+
+A separate port would need a fifth port on every node, a new member field, and a governance change by every voter of an upgraded consortium before any participant could connect.
+Participants therefore dial the consortium port under another ALPN name, which hands the connection to a listener with its own CAs and limits.
+Their handshakes may take a quarter of the port's. A TCP connection that never sends a ClientHello still takes one of the port's 1,024 handshakes, at most 128 for each host.
+
+## What the simulator found
+
+- A voter's agent panicked when it fetched a slot with an attachment, because a rebuilt block lists it as a batch without a member index.
+- A participant that had verified a withheld certificate went straight to fetching, where it waited behind 33 flooders for over 5 s.
+  It now tries three primaries first, and a repeated fetch weighs 16 times one that advances.
+  A flooder that reads a long chain once from its start still gets an equal share of the fetch rate.
+- Admission by nine full proposals made each of 1,000 participants download 8 MB. An approval by id avoids that.
+
+## Memory
+
+One participant beside 9 x 1 voters, at 4,000 handoffs a second and 200,000 containers, on a saturated machine:
+
+| | Anonymous MiB | Resident MiB |
+|---|---|---|
+| A voter's defaults | 155 | 203 |
+| 16 MiB row cache, flush at an eighth, 16 MiB of garbage | 75 | 122 |
+
+The three changes were measured only together. 48 MiB are pages of the executable, which the nodes of one machine share.
