@@ -273,6 +273,9 @@ func (c *Committer) SubmitClaims(ctx context.Context, target *service.Service) {
 	settled := map[commitment.Kind]commitment.Claim{}
 	for delay := pollInterval; timing.Sleep(ctx, delay); {
 		delay = pollInterval
+		if progress := target.GetProgress(); !progress.Keyring.Config.IsVoter(progress.Company) {
+			continue
+		}
 		for _, own := range slices.Concat(c.listResults(commitment.KindSnapshot), c.listResults(commitment.KindTable)) {
 			if own.claim.Size <= settled[own.claim.Kind].Size {
 				continue

@@ -27,7 +27,8 @@ const approvalSizeFlag = 1 << 63
 
 // IsApprovedIn reports whether the restore is known to be approved, once the company's log has reached epoch.
 func (r Restore) IsApprovedIn(epoch uint64) bool {
-	return r.ID == consortium.FoundingRestoreID || (r.ApprovalEpoch != 0 || r.ApprovalSize != 0) && epoch >= r.ApprovalEpoch
+	return r.ID == consortium.FoundingRestoreID ||
+		(r.ApprovalEpoch != 0 || r.ApprovalSize != 0) && epoch >= r.ApprovalEpoch
 }
 
 // HasRetiredKeys reports whether the restore precedes ruleVersion5. It has then listed the signing keys from before it,

@@ -108,6 +108,9 @@ func TestNewParticipantsStartFromASnapshotAndUseEveryFeature(t *testing.T) {
 	o.requireOutput(trucker, "not_voter", "governance", "remove-company", forwarder.Name)
 	o.auditCompany(trucker)
 	o.auditCompany(rival)
+	entries := o.getHTTP(trucker, "/v1/entries?view=shared&page_size=10000").Body
+	require.Contains(t, entries, "only voters may call the contract governance")
+	require.NotContains(t, entries, "only voters may call the contract commitment")
 
 	// A participant that has written must restore a backup, or it would forget its request ids.
 	require.NoError(t, o.Wipe(ctx, forwarder.Nodes...))
