@@ -22,6 +22,8 @@ const (
 	// A delay of up to maxForeignDelay can come from a busy machine at either end. It is ignored while the bytes in the
 	// network are too few to cause it at the recent delivery rate. See journal/weak-members.md.
 	maxForeignDelay = 500 * time.Millisecond
+	// An excess that is constant for constantDelayInterval is a queue or a longer route, and is not ignored.
+	constantDelayInterval = time.Second
 
 	// A router with a queue for each flow delays only payload. Payload that stays later than maxPayloadDelay for
 	// SaturationDelay therefore ends the copies too, and below lowBandwidthBytesPerSecond also those of control.
@@ -39,6 +41,8 @@ type window struct {
 	limitBytes int
 	baseDelay  time.Duration
 	capacity   capacityMeter
+	// variationDelay is the last delay that was below its target or differed from the one before, at variationTime.
+	variationDelay, variationTime time.Duration
 	// excessStart is when the delay rose above its target, or never while it is below.
 	excessStart time.Duration
 	// decreaseCount counts the decreases since excessStart.
@@ -107,13 +111,21 @@ func (w *window) addSample(now time.Duration, sample windowSample) {
 func (w *window) estimateQueueDelay(now time.Duration, sample windowSample) time.Duration {
 	w.capacity.addSample(now, sample)
 	queueDelay := sample.delay - w.baseDelay
+	if queueDelay <= targetQueueDelay || w.isDelayVarying(now, sample.delay) {
+		w.variationTime, w.variationDelay = now, sample.delay
+	}
 	if queueDelay > maxForeignDelay {
 		w.capacity.discardRates()
 	}
-	if w.capacity.isBelowCapacity(sample.networkBytes, sample.minRoundTrip) {
+	if now-w.variationTime < constantDelayInterval && w.capacity.isBelowCapacity(sample.networkBytes, sample.minRoundTrip) {
 		return 0
 	}
 	return queueDelay
+}
+
+// isDelayVarying is false from when an excess has been constant for constantDelayInterval until it ends.
+func (w *window) isDelayVarying(now, delay time.Duration) bool {
+	return now-w.variationTime < constantDelayInterval && (delay-w.variationDelay).Abs() > targetQueueDelay/2
 }
 
 // addPayloadDelay takes the time beyond a round trip for which the oldest payload has been in flight.

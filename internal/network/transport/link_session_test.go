@@ -200,6 +200,17 @@ func TestDelayOfABusyMachineIsNotTakenForCongestion(t *testing.T) {
 	})
 }
 
+func TestLoadedShortLinkRecoversAfterItsRouteBecomesLong(t *testing.T) {
+	path := memoryPath{delay: 100 * time.Microsecond}
+	runOnPath(t, path, func(t *testing.T, network *memoryNetwork, carrier *testNode, meter *delayMeter) {
+		sizes := [...]int{1000, 6000, 0}
+		meter.sendMessages(t, carrier, 5*time.Second, sizes)
+		network.setPath(memoryPath{delay: oneWayDelay})
+		meter.sendMessages(t, carrier, 7*time.Second, sizes)
+		require.Equal(t, oneWayDelay, getPercentile(meter.sendMessages(t, carrier, time.Second, sizes)[link.Payload], 50))
+	})
+}
+
 func TestBlockedClassDelaysNoOther(t *testing.T) {
 	for _, blockedClass := range []link.Class{link.Payload, link.Bulk} {
 		received := make(chan link.Class, link.ClassCount)
