@@ -83,3 +83,13 @@ A new leader needed three round trips for each link (TCP, TLS and the hellos), w
 
 With the third, the successor sends its first message after one round trip (`TestSuccessorIsLinkedAfterOneRoundTrip`). Both ends still dial, since the standby connection may be dead.
 A promoted connection wins against those, or the tie-break by name would restart half of the sessions two round trips later.
+
+## Connections by traffic
+
+With 31 members, 32 connections on each long link made 750 for each leader. Above ten members a long link now starts with five, and each class gets one connection for every two segments that it carries in a round trip, up to the
+old counts. The dialer sees both directions, so the other end need not ask. By that rule the paced traffic of 31 voters on three continents needs about 270, which is an estimate.
+
+Four segments for each connection would suffice for CUBIC's window. But both copies of a message wait if both connections are recovering a loss, and that chance grows with the square of their load; with f voters down, every such wait
+delays a slot. Up to ten members all 32 stay open, because opening 14 more takes about 2 s between continents, and a burst would wait for them.
+
+A connection that has been surplus for 15 to 30 s is retired: the dialer sends a last frame, the other end answers with its own, and only then is it closed, so the session loses nothing.

@@ -10,5 +10,31 @@ It has no packet loss and no limit on processor time. Its runs repeat exactly.
 
 ## Choice
 
-Batches of one origin, and slots, are at least n² / 20 ms apart, up to 250 ms. That keeps a voter's acknowledgements, which grow with n² for each round of batches, at a constant rate. Up to ten voters nothing is paced.
+Batches of one origin, and slots, are at least n² / 20 ms apart. That keeps a voter's acknowledgements, which grow with n² for each round of batches, at a constant rate. Up to ten voters nothing is paced.
 An idle origin or proposer still does not wait. The interval is added to the proposer's limits.
+
+Control frames to one member are apart by a third of that interval or an eighth of the round trip, whichever is less. Acknowledgements wait for the next vote, except those to the proposer. Heartbeats and echoes leave at once,
+or the waits would enter the measured round trip and, sixfold, the timeout. These three changes were measured only together.
+
+| 31 voters, virtual time | Sent, MB/s | Packets a second | Worst company's p99, ms |
+|---|---|---|---|
+| Three continents, 4,000 handoffs a second | 10.4, then **2.65** | 23,800, then 4,330 | 283, then 386 |
+| The same with ten down | 4.4, then 1.81 | 8,900, then 3,040 | 445, then 556 |
+| 20 ms round trips, 8,000 a second, ten down | 11.9, then 3.05 | 23,100, then 4,510 | 88, then 159 |
+
+The bytes are a mean: an origin sends each of its batches 50 times, with the copies. The price is two intervals in the p99.
+
+A short link's report now waits 200 ms for a message to carry it, not 40: with sparse frames, each caused a packet in return. That gain was not measured alone.
+
+## Not built
+
+- **Acknowledging only batches that no accepted block holds** would remove most acknowledgements. But the voters' byte quota and the slot timer both start from them, and the target is met without it.
+- **Small batches in control frames on long links** would save a quarter of the packets, and let a vote wait for a batch.
+
+## Exactly f voters down
+
+Every quorum then needs each remaining voter. When one stalled, every origin's early batches missed their quorum, and each origin lost its early proposals for 10 s. The charge is now refunded if the late origins and the silent
+members together exceed f. Counting only late origins would not cover a load from few companies. With four voters, one down and one stalling for 250 ms in every 2 s, the median between stalls fell from 567 ms to the 430 ms of a run
+without stalls. With 31 paced voters the same stalls made no difference (535 and 532 ms).
+
+The byte quota still applies to every batch while a member is down.

@@ -103,3 +103,22 @@ At 900,000 writes a second offered for 20 s, 528,000 to 565,000 committed, with 
 The timeout and the threshold for `persistently slow` both double each time that f + 1 different proposers have failed, so a view change ends on any network, and f companies cannot raise the limits.
 After f + 1 views without a certificate, the timeout also grows fourfold in each of the next two views. While more than f companies have saturated
 links, the limits are four times as long, and no timer runs while no quorum is connected. They halve after every four timeouts in which certificates arrive. When a company returns after an outage, they go back to their values from before it.
+
+## Many faulty proposers between continents
+
+With ten of 31 voters faulty and the first four proposers among them, the first took a whole timeout of six round trips to be found silent, and each further one a view. Longest pause in virtual time, in ms
+([the benchmark](many-voters.md)); the later columns include the pacing, which by itself added 35 ms to the first row:
+
+| The four proposers | Before | Shorter limit for `down`, also by acknowledgements | And omitted turns |
+|---|---|---|---|
+| are killed | 2,342 | | 1,125 |
+| are silent | 2,396 | | 1,325 |
+| hide their batches and votes | 6,401 | | 1,496 |
+| are slow | 2,257, with a median of 4.1 s after 8 s | 1,967 | 1,496, and then a median of 509 |
+| send everything but engine messages | | | 6,731 |
+
+- **Silence needs no six round trips,** since frames arrive continuously. Its limit has two.
+- **A slow or hiding member answers heartbeats, but acknowledges late.** A company judges that only by its own batches, which nobody else can withhold, and not on a saturated link.
+- **A complaint omits the turns** of members that are down by half of that limit. One honest member and the liars could thus keep honest proposers from their turns, so nothing is omitted after a proposer that has failed before.
+
+The last row remains: a liar that shows nothing before its turn costs a timeout, 1.5 s. Only the [shuffled order](proposer-order.md) makes four of them in a row unlikely.
