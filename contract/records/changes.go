@@ -8,13 +8,14 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-func isRecordsWrite(entry *ledger.Entry) bool {
+// IsWrite reports whether entry is a committed transaction of this contract.
+func IsWrite(entry *ledger.Entry) bool {
 	return entry.Kind == ledger.KindPrivate && entry.Transaction.Contract == Name && entry.Outcome.IsCommitted()
 }
 
 // walkWrites visits what entry has written, in order. The value of an increment is the record's new one.
 func walkWrites(entry *ledger.Entry, visit func(clause)) error {
-	if !isRecordsWrite(entry) {
+	if !IsWrite(entry) {
 		return nil
 	}
 	var increments *codec.Reader

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -33,6 +34,7 @@ type Writer struct {
 	scope               contract.Scope
 	keyCursor           execution.KeyCursor
 	scratch             []byte
+	recordKeys          [][]byte
 	missingKeys         [][]byte
 	unflushedEntryCount int
 }
@@ -103,14 +105,17 @@ func (w *Writer) ExecuteTransactions(
 }
 
 // AppendEntry appends entry to the chain. After a failure it does nothing, because the entry may be false, and would
-// make the ledger look diverged.
+// make the ledger look diverged. The entry of a transaction must directly follow its execution.
 func (w *Writer) AppendEntry(entry *ledger.Entry) {
 	if w.State.Err() != nil || w.Executor.Err() != nil {
 		return
 	}
 	w.scratch = ledger.AppendEntry(w.scratch[:0], entry)
 	if index := w.Chain.Append(w.scratch); w.RecordIndex != nil {
-		w.RecordIndex.AddEntry(index, entry)
+		if w.recordKeys = w.recordKeys[:0]; records.IsWrite(entry) {
+			w.recordKeys = w.Executor.AppendWrittenKeys(w.recordKeys)
+		}
+		w.RecordIndex.AddEntry(index, w.recordKeys)
 	}
 	w.unflushedEntryCount++
 }

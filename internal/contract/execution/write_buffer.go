@@ -98,3 +98,12 @@ func (b *writeBuffer) commit() {
 		}
 	}
 }
+
+// AppendWrittenKeys appends the contract's keys that the last transaction, which has committed, wrote or deleted. They
+// are valid until the next use of e.
+func (e *Executor) AppendWrittenKeys(keys [][]byte) [][]byte {
+	for index := range e.buffer.writes {
+		keys = append(keys, e.buffer.getKey(index)[len(e.buffer.prefix):])
+	}
+	return keys
+}

@@ -3,9 +3,6 @@ package keyindex
 import (
 	"sort"
 	"sync"
-
-	"github.com/nerova-freight/ledger/contract/records"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // maxAppendedCount limits appendedWrites. Past it they are dropped, and their entries are read from the chain.
@@ -19,29 +16,23 @@ type appendedWrites struct {
 	writes     []write
 }
 
-// appendWrites appends the writes of entry, which has the given index.
-func appendWrites(writes []write, index uint64, entry *ledger.Entry) ([]write, error) {
-	err := records.VisitWrittenKeys(entry, func(key []byte) { writes = append(writes, write{hashKey(key), index}) })
-	return writes, err
-}
-
 // countWritesBefore returns the number of writes, which are in the order of the chain, whose index is below end.
 func countWritesBefore(writes []write, end uint64) int {
 	return sort.Search(len(writes), func(position int) bool { return writes[position].index >= end })
 }
 
-// AddEntry spares the index the read of entry, which has just been appended to the chain at index.
-func (x *Index) AddEntry(index uint64, entry *ledger.Entry) {
+// AddEntry spares the index the read of the entry at index, which has just been appended and has written keys.
+func (x *Index) AddEntry(index uint64, keys [][]byte) {
 	appended := &x.appended
 	appended.mutex.Lock()
 	defer appended.mutex.Unlock()
 	if index != appended.end || len(appended.writes) >= maxAppendedCount {
 		appended.start, appended.end, appended.writes = index, index, appended.writes[:0]
 	}
-	// The read from the chain reports a malformed entry.
-	if writes, err := appendWrites(appended.writes, index, entry); err == nil {
-		appended.writes, appended.end = writes, index+1
+	for _, key := range keys {
+		appended.writes = append(appended.writes, write{hashKey(key), index})
 	}
+	appended.end = index + 1
 }
 
 // takeAppendedWrites indexes the entries of AddEntry, unless earlier ones are missing.

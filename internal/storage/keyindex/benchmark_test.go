@@ -32,19 +32,20 @@ func BenchmarkIndex(b *testing.B) {
 			require.NoError(b, err)
 			defer opened.Close()
 			var indexTime time.Duration
-			entries := make([]*ledger.Entry, stepEntryCount)
+			keys := make([][]byte, stepEntryCount)
 			for step := 1; b.Loop(); step++ {
 				firstIndex := opened.Private.GetSize()
-				for offset := range entries {
-					entries[offset] = encodePut(b, fmt.Sprint("booking/", rand.Int()), fmt.Appendf(nil, "%0200d", rand.Int()))
-					opened.Private.Append(ledger.AppendEntry(nil, entries[offset]))
+				for offset := range keys {
+					keys[offset] = fmt.Append(nil, "booking/", rand.Int())
+					entry := encodePut(b, string(keys[offset]), fmt.Appendf(nil, "%0200d", rand.Int()))
+					opened.Private.Append(ledger.AppendEntry(nil, entry))
 				}
 				if step%stepsPerFlush == 0 {
 					require.NoError(b, opened.GetLane(storage.PrivateChain).BeginFlush([]byte{1}).Commit())
 				}
 				start := time.Now()
-				for offset := 0; offset < len(entries) && !isBackfill; offset++ {
-					opened.RecordIndex.AddEntry(firstIndex+uint64(offset), entries[offset])
+				for offset := 0; offset < len(keys) && !isBackfill; offset++ {
+					opened.RecordIndex.AddEntry(firstIndex+uint64(offset), keys[offset:offset+1])
 				}
 				require.NoError(b, opened.RecordIndex.ExtendBy(b.Context(), stepEntryCount))
 				indexTime += time.Since(start)

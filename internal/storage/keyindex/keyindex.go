@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/table"
@@ -125,7 +126,9 @@ func (x *Index) runStep(ctx context.Context, size uint64) error {
 	err := x.chain.Read(ctx, start, max(start, min(size, start+stepEntryCount)),
 		func(index uint64, data []byte) (err error) {
 			if entry, err = ledger.DecodeEntry(data); err == nil {
-				x.recent, err = appendWrites(x.recent, index, &entry)
+				err = records.VisitWrittenKeys(&entry, func(key []byte) {
+					x.recent = append(x.recent, write{hashKey(key), index})
+				})
 			}
 			if err != nil {
 				return fmt.Errorf("private entry %d: %w", index, err)

@@ -1,6 +1,7 @@
 package keyindex_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -40,7 +41,7 @@ func TestIndexMatchesTheChainAcrossCrashes(t *testing.T) {
 				require.NoError(t, index.ExtendBy(t.Context(), 1))
 			}
 			if round%4 > 0 && random.IntN(1000) > 0 {
-				index.AddEntry(uint64(len(keys)), &entry)
+				index.AddEntry(uint64(len(keys)), bytes.Fields([]byte(write.Key)))
 			}
 			keys = append(keys, write.Key)
 		}
@@ -93,7 +94,7 @@ func TestBacklogShrinksAtAnyWriteRate(t *testing.T) {
 	require.NoError(t, index.ExtendBy(t.Context(), 1))
 	require.EqualValues(t, 1000, index.GetSize())
 	for range 1000 {
-		index.AddEntry(opened.Private.Append(ledger.AppendEntry(nil, entry)), entry)
+		index.AddEntry(opened.Private.Append(ledger.AppendEntry(nil, entry)), [][]byte{[]byte("key")})
 	}
 	require.NoError(t, index.ExtendBy(t.Context(), 0))
 	require.EqualValues(t, 1000, index.GetSize(), "an index on demand stays unchanged")
