@@ -41,3 +41,16 @@ reads only the newer entries, without decrypting them.
 A rejected entry is readable too, so a check in the contract cannot keep the details from a former owner. A disclosure after the commit
 would add an entry to each such handoff. Under rule version 4 the release of a prefix instead waits for readiness statements, which the voters delay
 until every lease has ended, as for an encryption key. Rule version 3 enacts it with the last approval, so it keeps the second round.
+
+## Measurements
+
+Four companies, 60 ms apart, ran the aged mix with 20,000 containers at 3,000 writes a second, three times in turn on a busy machine.
+
+| Handoffs, ms | Median | p99 |
+|---|---|---|
+| Before | 170, 164, 168 | 498, 483, 496 |
+| Rule version 3 | 174, 175, 178 | 510, 498, 537 |
+| Rule version 4 | 168, 152, 162 | 195, 186, 229 |
+
+Under version 3 this mix gains nothing, because the prefix owners set its p99. It was even about 4% slower, and we did not separate that from the executable's
+other changes. A test shows that a past handoff without such an owner takes one batch.
