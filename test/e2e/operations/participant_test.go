@@ -214,3 +214,27 @@ func TestUpgradeLetsANonVotingMemberWrite(t *testing.T) {
 	o.registerContainer(added)
 	o.auditCompany(added)
 }
+
+func TestParticipantWithALostEntryRejoinsAfterARecovery(t *testing.T) {
+	o := startSpecWithBackups(t, participantSpec)
+	ctx, voters, participant := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[4]
+	lostContainer, position := o.registerContainer(participant)
+	waitForPosition(t, participant, position)
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	for _, voter := range voters {
+		o.restoreBackup(voter)
+	}
+	planArguments := o.prepareRecovery(voters)
+	require.NoError(t, o.StartAndWait(ctx, voters[0].Nodes[0], voters[1].Nodes[0], voters[2].Nodes[0]))
+	applyArguments := o.planAndSign(voters, planArguments)
+	o.runAs(voters[0], applyArguments...)
+
+	require.NoError(t, o.StartAndWait(ctx, participant.Nodes...))
+	o.waitForStatusText(participant, "offline recovery")
+	require.NoError(t, o.Stop(ctx, participant.Nodes...))
+	o.restoreBackup(participant)
+	o.runAs(participant, "company", "rotate-key", "--dir", participant.Files.Directory)
+	require.NoError(t, o.StartAndWait(ctx, participant.Nodes...))
+	waitForPosition(t, participant, o.enactRowChange("update-company", getMemberFile(participant)))
+	o.runAs(participant, "container", "register", lostContainer, "--timeout", "1m")
+}
