@@ -1,0 +1,43 @@
+# Participants as rows of the shared state
+
+## Problem
+
+Every company that wrote had to vote, and each change of members started an epoch, whose configuration goes into every later receipt. A thousand members need
+an identity that changes without an epoch, shares ids, names, keys and prefixes with the voters, and costs nothing per slot.
+
+## Where the rows live
+
+| Option | Result |
+|---|---|
+| In the configuration | Rejected on paper: 0.9 MB for 1,000 members in each epoch's entry, and so in each receipt. |
+| Keys of the governance contract | Rejected on paper. A handoff needs names, ids and prefixes, so it would gain several state reads. About 100 call sites that take a `*Config`, many on other goroutines, would need a state reader too. |
+| **An immutable table that hangs off the `Config`** | Built. `Config.Encode` omits it. The lane's position stores it, so flushes, snapshots and their commitments have it; a marker holds only the changed rows. |
+
+A lookup is one map or slice access. A change rebuilds the indexes, in time linear in the table. The price is a copy of the table in each flush's metadata, and
+that two `Config`s of one epoch can differ. Three places had assumed otherwise: group keys, the approval of a restore, and the configuration in an abandoned state.
+A fourth asked an epoch's configuration whether an annulled holder had been removed, which is now a flag in the output.
+
+`BenchmarkSlotWithAttachments`, 8 attachments in a slot, three runs on a saturated machine:
+
+| Participants | µs for each slot | Allocations |
+|---|---|---|
+| 8 | 424, 409, 430 | 104 |
+| 1,000 | 428, 409, 413 | 103 |
+
+A transaction holds about 80 member files, so the command sends several proposals in one request. 1,000 files took 13 proposals and 0.4 to 0.6 s at each voter.
+
+## Other decisions
+
+- **A row's version is the index of the entry that changed it.** It never repeats, and tells a relay up to where to serve a removed participant. Rows are never deleted.
+- **A quota's debt is kept in cost, not in time.** A replay sees transactions, not batches, and a debt in time would round differently for the parts than for their sum.
+  Only active contracts that have opted in price a batch, because nodes may differ in the others.
+- **A new encryption key waits for the voters' readiness statements**, as a voter's does. Leases then cover participants. Otherwise each confidential handoff to
+  one would first need a round of consensus.
+- **A new voter still passes through the non-voting stage.** Only the permanent form is gone: the upgrade turns those members into participants.
+- **An admission within ten minutes of a snapshot opens none.** A deferred one would never come on an idle chain. Voters keep the last one, and the participant follows from there.
+- **All group agreements of a receiver share one row**, so a handoff reads one further row, whatever the giver's roles. The most specific statement wins.
+
+## What the tests missed
+
+The in-memory tests passed while, on real processes, a promotion never became ready: its probes used the voters' listener. Following the manual by hand then
+showed an idle participant sending a rejected commitment claim every second.
