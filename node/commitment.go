@@ -34,7 +34,7 @@ func (n *node) compareSharedState() error {
 		if divergence.IsNodeAlone {
 			return fmt.Errorf("%w: %w", errWrongState, divergence)
 		}
-		if err := n.pipeline.ReportDivergence(divergence); err != nil || !timing.Sleep(n.ctx, supervisionInterval) {
+		if err := n.pipeline.ReportDivergence(divergence); err != nil || !timing.WaitForTick(n.ctx, supervisionInterval) {
 			return err
 		}
 	}

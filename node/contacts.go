@@ -49,7 +49,7 @@ func (n *node) addPlannedContacts(members []consortium.Member) []consortium.Memb
 // followContacts applies a new contacts file, which a company that reaches nobody gets without a new epoch or leader.
 func (n *node) followContacts() error {
 	var followedContacts, followedEpoch uint64
-	for timing.Sleep(n.ctx, contactsCheckInterval) {
+	for timing.WaitForTick(n.ctx, contactsCheckInterval) {
 		config := n.service.GetProgress().Keyring.Config
 		contacts, _ := n.ReadContacts() // setLinkMembers logs the error at the start.
 		// A call that raced with a new epoch is repeated.

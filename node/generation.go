@@ -20,7 +20,7 @@ const leadershipCheckTimeout = 5 * time.Second
 // runGeneration drives the generation.Core. It stops the node after a rollback.
 func (m *stateMachine) runGeneration() error {
 	loadKeys := func() []config.SigningKeyFile { return m.waitForKeyFiles(m.ctx) }
-	for interval := time.Duration(0); timing.Sleep(m.ctx, interval); interval = generation.StepInterval {
+	for interval := time.Duration(0); timing.WaitForTick(m.ctx, interval); interval = generation.StepInterval {
 		m.storeRestoreID()
 		input := generation.Input{LostBatchNumber: m.getLostBatchNumber(), LoadKeys: loadKeys}
 		input.Time, input.Progress = time.Now(), m.service.GetProgress()

@@ -161,7 +161,7 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 
 // backfillHistory runs until the node stops. A node with an empty disk learns of the snapshot from its peers' state.
 func (n *node) backfillHistory() error {
-	for timing.Sleep(n.ctx, epochCheckInterval) {
+	for timing.WaitForTick(n.ctx, epochCheckInterval) {
 		size, root := assembly.GetSkippedTree(n.replica)
 		if size == 0 { // A rebuild of the state needs the stored entries while the replica is still empty.
 			size, root = n.history.GetRequestedTree()

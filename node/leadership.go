@@ -30,7 +30,7 @@ func (n *node) reportCondition() error {
 	var submittedCount uint64
 	var writeRate float64
 	var unlisted unlistedLeaderDetector
-	for count := 0; timing.Sleep(n.ctx, conditionInterval); count++ {
+	for count := 0; timing.WaitForTick(n.ctx, conditionInterval); count++ {
 		if count%conditionsPerLoadSample == 0 {
 			contention, utilization := meter.MeasureLoad()
 			n.pipeline.RecordUtilization(utilization)

@@ -71,7 +71,7 @@ func (n *node) followEpochs() error {
 			n.setLinkMembers(config.ListAllMembers())
 			followed, wasParticipant = config, isParticipant
 		}
-		if !timing.Sleep(n.ctx, epochCheckInterval) {
+		if !timing.WaitForTick(n.ctx, epochCheckInterval) {
 			return nil
 		}
 	}

@@ -36,7 +36,7 @@ func (n *node) getRevocations(status companylog.Status) revocation.List {
 func (n *node) maintainRevocations() error {
 	startTime := time.Now()
 	stored, isMerged := n.revocations.Load().Encode(), map[string]bool{n.Config.Name: true}
-	for interval := time.Duration(0); timing.Sleep(n.ctx, interval); interval = supervisionInterval {
+	for interval := time.Duration(0); timing.WaitForTick(n.ctx, interval); interval = supervisionInterval {
 		status := n.log.Status()
 		list := n.getRevocations(status)
 		var names []string

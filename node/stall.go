@@ -21,7 +21,7 @@ func (m *stallMonitor) describeStall(scope contract.Scope) string {
 }
 
 func (n *node) monitorStalls() error {
-	for timing.Sleep(n.ctx, service.StallSampleInterval) {
+	for timing.WaitForTick(n.ctx, service.StallSampleInterval) {
 		sample := n.service.SampleWrites(n.log.Status())
 		n.stalls.mutex.Lock()
 		n.stalls.detector.AddSample(sample)

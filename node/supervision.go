@@ -16,7 +16,7 @@ const supervisionInterval = pipeline.TickInterval
 func (m *stateMachine) superviseReplica() error {
 	previous := &replica.Progress{}
 	var quotaDebt storedQuotaDebt
-	for interval := time.Duration(0); timing.Sleep(m.ctx, interval); interval = supervisionInterval {
+	for interval := time.Duration(0); timing.WaitForTick(m.ctx, interval); interval = supervisionInterval {
 		progress := m.service.GetProgress()
 		m.logChanges(previous, progress)
 		previous = progress

@@ -213,7 +213,7 @@ func readClaimStatus(ctx context.Context, source *service.Service, claim commitm
 // WaitForDivergence compares the node's claims with the certified ones. It returns nil when ctx ends.
 func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Service) *Divergence {
 	cleanup := rate.Sometimes{Interval: cleanupInterval}
-	for timing.Sleep(ctx, pollInterval) {
+	for timing.WaitForTick(ctx, pollInterval) {
 		for _, kind := range kinds {
 			status, err := readClaimStatus(ctx, source, commitment.Claim{Point: commitment.Point{Kind: kind}})
 			if err != nil {
@@ -265,7 +265,7 @@ func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedS
 func (c *Committer) SubmitClaims(ctx context.Context, target *service.Service) {
 	// A claim of the previous leader may still be queued, and the state would not show it.
 	for target.WaitForQueuedBatches(ctx) != nil {
-		if !timing.Sleep(ctx, pollInterval) {
+		if !timing.WaitForTick(ctx, pollInterval) {
 			return
 		}
 	}

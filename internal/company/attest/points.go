@@ -46,7 +46,7 @@ func (c *Committer) recordTablePoint(size uint64) {
 // non-voting member, which cannot request one. A company's leader calls it, and it returns when ctx ends.
 func (c *Committer) RequestIdlePoints(ctx context.Context, target *service.Service) {
 	var scannedSize uint64
-	for timing.Sleep(ctx, pollInterval) {
+	for timing.WaitForTick(ctx, pollInterval) {
 		progress := target.GetProgress()
 		config := progress.Keyring.Config
 		memberIndex := config.FindMember(progress.Company)

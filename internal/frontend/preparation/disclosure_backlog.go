@@ -44,7 +44,7 @@ func (p *Preparer) GetDisclosureBacklog() DisclosureBacklog {
 
 // MonitorDisclosures samples the backlog until Lifetime ends, so that no scrape waits for the shared lane.
 func (p *Preparer) MonitorDisclosures() {
-	for timing.Sleep(p.Lifetime, backlogSampleInterval) {
+	for timing.WaitForTick(p.Lifetime, backlogSampleInterval) {
 		if !p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion4) {
 			continue
 		}

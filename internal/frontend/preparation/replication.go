@@ -75,7 +75,7 @@ func (a *adoption) takeWaiters() (waiters []adoptionWaiter) {
 // RunReplication defers the requests that wait, and adopts those in the company log, until Lifetime ends.
 func (p *Preparer) RunReplication() {
 	var scanTime time.Time
-	for timing.Sleep(p.Lifetime, pollInterval) {
+	for timing.WaitForTick(p.Lifetime, pollInterval) {
 		if p.Service.CheckAvailable() != nil {
 			continue
 		}

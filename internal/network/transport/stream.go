@@ -104,7 +104,7 @@ func (e *endpoint) addStreamCount(key streamKey, change int) int {
 // retired, a node removed and the generation learned while a connection is open.
 func (e *endpoint) watchTrust(ctx context.Context, c *connection, disconnect func(error)) {
 	var checkedAnchors *pki.TrustAnchors
-	for timing.Sleep(ctx, configfile.ReloadInterval) {
+	for timing.WaitForTick(ctx, configfile.ReloadInterval) {
 		err := cmp.Or(e.checkPeer(c), e.checkMembership(c))
 		anchors := e.getTrustAnchors(c.peer.Company)
 		if err == nil && (anchors == nil || checkedAnchors == nil || !anchors.IsEqual(checkedAnchors)) {

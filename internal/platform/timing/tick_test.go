@@ -1,0 +1,23 @@
+package timing
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTasksWithDifferentStartTimesShareTheirTicks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.True(t, WaitForTick(t.Context(), time.Second))
+		start := time.Now()
+		for _, step := range []struct{ work, interval, expectedEnd time.Duration }{
+			{0, 0, 0}, {0, 100, 100}, {30, 100, 200}, {1, 250, 250}, {260, 250, 750},
+		} {
+			time.Sleep(step.work * time.Millisecond)
+			require.True(t, WaitForTick(t.Context(), step.interval*time.Millisecond))
+			require.Equal(t, step.expectedEnd*time.Millisecond, time.Since(start))
+		}
+	})
+}
