@@ -51,3 +51,27 @@ One participant beside 9 x 1 voters, at 4,000 handoffs a second and 200,000 cont
 | 16 MiB row cache, flush at an eighth, 16 MiB of garbage | 75 | 122 |
 
 The three changes were measured only together. 48 MiB are pages of the executable, which the nodes of one machine share.
+
+## 300 participants on one machine
+
+The target is missed. `nerova bench --nodes 3 --participants N --containers 50000 --warmup 5s --duration 8s --verify=false` on 32 idle cores, one run each.
+With faults, a third of the participants flood and two voters censor. No run had a wrong or missing answer.
+
+| N | Writes/s | Faults | Voters' p99, private / handoff ms | Participants' p99 | Cores each | Largest MiB |
+|---|---|---|---|---|---|---|
+| 100 | 44,000 | no | 91 / 399 | 115 / 639 | 0.121 | 212 |
+| 100 | 44,000 | yes | 49 / 181 | 45 / 332 | 0.124 | 194 |
+| 300 | 44,000 | no | The setup exceeded 60 s | | | |
+| 300 | 44,000 | yes | 1,368 / 14,680 | 893 / 20,054 | 0.064 | 190 |
+| 300 | 11,000 | no | 453 / 3,817 | 403 / 5,833 | 0.059 | 190 |
+| 300 | 11,000 | yes | 471 / 3,523 | 303 / 5,407 | 0.059 | 194 |
+
+With 300 the machine is saturated, so 0.06 cores is what a participant got, not what it needs. A quarter of the load saturates it too,
+which suggests a large fixed cost for each process; that was not profiled. Why memory exceeds the 122 MiB above is also open.
+
+A profile of one participant at 4,000 handoffs a second, of which it sent 7, shows 0.07 cores: 28% executes the blocks, 18% writes the log, 8% verifies deliveries
+and 7% rebuilds blocks. Execution alone is thus 0.02 cores. A delivery costs up to three log writes: the weave, the marker and the end marker.
+Untried: one commit for the weave and the marker, fewer copies of each entry, and events in place of the node's two dozen polling loops.
+
+`TestManyParticipants` passes with 100. With `-participants 1000`, admission took about 150 simulated seconds on 100 Mbit/s links,
+and a round of writes among 333 flooders then missed its 5 s timeout. That run took 10 minutes and 92 GiB, and its cause is open.

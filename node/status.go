@@ -162,7 +162,8 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 		for _, company := range agentStatus.Companies {
 			problem := describeProblem(company, agentStatus.CertifiedSlot)
 			if !company.IsReachable {
-				problem = appendRefusal(problem, n.link.GetRefusal(company.Name))
+				problem = appendRefusal(problem,
+					cmp.Or(n.link.GetRefusal(company.Name), n.participation.dialer.GetRefusal(company.Name)))
 			}
 			report.Companies = append(report.Companies, &nerovav1.CompanyStatus{
 				Name: company.Name, Connected: new(company.IsReachable), Problem: problem,

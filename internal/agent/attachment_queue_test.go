@@ -1,0 +1,96 @@
+package agent
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const testParticipantCount = 200
+
+func newTestAttachmentQueue() *attachmentQueue {
+	config := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1).Config
+	return newAttachmentQueue(&epoch{Core: &Core{}, config: config, group: &peerGroup{}},
+		agentlog.Snapshot{Participants: consortiumtest.NewParticipants(config, testParticipantCount)})
+}
+
+func newTestAttachment(participant int, number uint64, payloadBytes int) wire.Attachment {
+	return wire.Attachment{RowVersion: 1, Batch: ledger.Batch{
+		BatchHeader: ledger.BatchHeader{Origin: fmt.Sprint("participant", participant), Number: number, TransactionCount: 1},
+		Body:        ledger.AppendTransaction(nil, ledger.Transaction{Payload: make([]byte, payloadBytes)}),
+	}}
+}
+
+// applyAttachments applies a slot that takes a carrier of attachments, and all of them.
+func (q *attachmentQueue) applyAttachments(attachments []ledger.Batch) {
+	carrier := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: q.config.Members[0].Name}}
+	carrier.SetAttachments(attachments)
+	q.addCarrier(carrier)
+	headers := []ledger.BatchHeader{carrier.BatchHeader}
+	for _, attachment := range attachments {
+		headers = append(headers, attachment.BatchHeader)
+	}
+	q.markApplied(agentlog.SlotApplied{Batches: headers, Participants: q.config.Participants})
+}
+
+func TestRelayAttachesEachBatchOnceAndInOrder(t *testing.T) {
+	q := newTestAttachmentQueue()
+	first, second := newTestAttachment(1, 1, 10), newTestAttachment(1, 2, 10)
+	q.addAttachment(second)
+	q.addAttachment(wire.Attachment{RowVersion: 2, Batch: first.Batch})
+	require.Empty(t, q.takeAttachments(false))
+	q.addAttachment(first)
+	require.Equal(t, []ledger.Batch{first.Batch, second.Batch}, q.takeAttachments(false))
+	q.addAttachment(second)
+	require.Empty(t, q.takeAttachments(false))
+}
+
+func TestFloodersGetHalfOfTheRelaysQuotasAndDelayNoSmallBatch(t *testing.T) {
+	const duration, payloadBytes = 10 * time.Second, 2000
+	for _, isByteQuotaBinding := range []bool{false, true} {
+		q := newTestAttachmentQueue()
+		var used batchCost
+		for ; q.now < duration; q.now += 50 * time.Millisecond {
+			for flooder := 2; flooder <= testParticipantCount; flooder++ {
+				number := q.appliedNumbers[fmt.Sprint("participant", flooder)] + 1
+				q.addAttachment(newTestAttachment(flooder, number, payloadBytes))
+			}
+			if q.now == duration/2 {
+				q.addAttachment(newTestAttachment(1, 1, 10))
+			}
+			taken := q.takeAttachments(isByteQuotaBinding)
+			require.LessOrEqual(t, q.unappliedBytes, maxUnappliedAttachmentBytes)
+			require.Equal(t, q.now == duration/2, taken[0].Origin == "participant1")
+			for index := range taken {
+				cost := computeAttachmentCost(q.config, q.costModel, 0, &taken[index])
+				used.ordinaryTime, used.byteTime = used.ordinaryTime+cost.ordinaryTime, used.byteTime+cost.byteTime
+			}
+			q.applyAttachments(taken)
+		}
+		binding := used.ordinaryTime
+		if isByteQuotaBinding {
+			binding = used.byteTime
+		}
+		require.InDelta(t, duration/2, binding, float64(relayQuotaBurst))
+	}
+}
+
+func TestVotersChargeAttachmentsToTheRelayAndRefuseAStrippedCarrier(t *testing.T) {
+	config := newTestAttachmentQueue().config
+	var carrier ledger.Batch
+	carrier.SetAttachments(make([]ledger.Batch, 100))
+	require.GreaterOrEqual(t, computeBatchCost(config, contract.CostModel{}, 0, &carrier).ordinaryTime,
+		100*attachmentQuotaTime)
+	carrier.Attachments = nil
+	_, err := wire.DecodeBatch(ledger.AppendBatch(nil, carrier))
+	require.ErrorContains(t, err, "no attachments")
+}

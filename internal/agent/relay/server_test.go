@@ -1,0 +1,48 @@
+package relay
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func TestServerForwardsOnlyOwnSignedBatchesAtALimitedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
+		config := members.Config.WithParticipants(consortiumtest.NewParticipants(members.Config, 2))
+		keyring, err := consortium.NewKeyring(members.ID, config)
+		require.NoError(t, err)
+		forwardedCount := 0
+		server := NewServer(Options{
+			GetView: func() View { return View{Keyring: keyring} }, Forward: func([]byte) { forwardedCount++ },
+			Scheduler: timing.SystemScheduler, Logger: slog.New(slog.DiscardHandler),
+		})
+		// sendBatch opens a new connection for each frame, and so evades each delay.
+		sendBatch := func(sender, origin, signer string) time.Duration {
+			_, key := consortiumtest.NewMember(signer)
+			batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: origin, Number: 1}}
+			batch.Signature = consortium.NewSigner(members.ID, key).Sign(batch.ComputeStatement(config))
+			frame := wire.EncodeFrame([]wire.Message{{Kind: wire.KindBatch, Body: ledger.AppendBatch(nil, batch)}})
+			return server.OpenSession(sender, nil).Receive(frame)
+		}
+
+		require.Zero(t, sendBatch("participant1", "participant1", "participant2"))
+		require.Equal(t, suspensionDuration, sendBatch("participant1", "participant2", "participant2"))
+		sendBatch("participant1", "participant1", "participant1")
+		require.Zero(t, forwardedCount)
+
+		for range 4 * companyUnitBurst {
+			sendBatch("participant2", "participant2", "participant2")
+		}
+		require.InDelta(t, 2*companyUnitBurst, forwardedCount, 1)
+	})
+}
