@@ -47,6 +47,7 @@ const (
 type lane struct {
 	pendingBytes int
 	throttle
+	window       window
 	released     chan struct{} // Non-nil if a caller waits for room.
 	openBatch    *batch
 	spareBatches []*batch
@@ -65,6 +66,9 @@ type call struct {
 	lane         laneKind
 	chargedBytes int
 	deadline     time.Time
+	// precedingBytes were pending in the lane at queueTime, with the call's own.
+	queueTime      time.Time
+	precedingBytes int
 	// batchLength is the number of transactions in an automatic batch, and 0 in any other call.
 	batchLength int
 	// complete is called exactly once, without the mutex. Either reply or err is nil.
@@ -142,6 +146,7 @@ func (c *Client) reserveLocked(ctx context.Context, kind laneKind, byteCount int
 }
 
 func (l *lane) hasRoom(byteCount, limitBytes int) bool {
+	limitBytes = cmp.Or(l.window.limitBytes, limitBytes)
 	return l.pendingBytes == 0 || len(l.refusedCalls) == 0 && l.pendingBytes+byteCount <= limitBytes
 }
 
@@ -184,7 +189,7 @@ func (c *Client) runCall(ctx context.Context, started *call) (*nerovav1.Reply, e
 
 func (c *Client) addCallLocked(added *call) {
 	c.lastCallID++
-	added.id = c.lastCallID
+	added.id, added.queueTime, added.precedingBytes = c.lastCallID, time.Now(), c.lanes[added.lane].pendingBytes
 	c.calls[c.lastCallID] = added
 	c.readyCalls = append(c.readyCalls, added)
 }
@@ -380,7 +385,9 @@ func (c *Client) handleReplyLocked(
 	}
 	refusal := reply.GetError()
 	if refusal == nil {
-		c.lanes[answered.lane].hasSucceeded = true
+		succeeded := &c.lanes[answered.lane]
+		succeeded.hasSucceeded = true
+		succeeded.window.recordResponse(time.Now(), answered, succeeded.pendingBytes, c.options.MaxPendingBytes)
 		c.removeCallLocked(answered)
 		return completion{call: answered, reply: reply}, true
 	}
