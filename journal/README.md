@@ -29,6 +29,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 
 - [One write pipeline, and forwarding without a resend timer](write-pipeline.md)
 - [Admission under overload](admission.md)
+- [Where the backlog of an overload forms](overload.md)
 - [Refusals that pass through the log](final-refusals.md)
 - [The memory of requests and responses](request-memory.md)
 - [Expiring credentials and the access log](access-control.md)

@@ -71,6 +71,9 @@ cancelled writes at half of the connections. Cancelled calls and ended streams s
 The guess was that the code would shrink. It grew by about 185 lines, which include the limits and timeouts of idle calls. The memory pools, the
 processor gate, the leader's debt gate and the debt file each fix a reproduced bug, and stayed. The company log keeps its own bound of 128 MiB, which refuses no client.
 
+The policy later took over the memory pools, and one queue type replaced the three limiters of processor use. That again saved no lines. The leader's debt gate
+stays in the intake, because it orders a queue that only the leader has; its limits are in the table.
+
 ## Idle calls
 
 Charging every call [had failed](bugs/bug-idle-streams-exhaust-memory.md), because pending handoffs then filled a lower limit. Only a call that waits

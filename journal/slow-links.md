@@ -22,7 +22,7 @@ quorum has busy links to the leader, and receives the probe four times as fast.
 The first four votes are therefore not extended if a spare elector has answered. Probes cost a slow company a second of each link, after 8 s at first and then once a minute.
 Links from 8 MiB/s on are never probed, so that an overload of the processors causes no election.
 
-In simulated time, an entry that takes 2 minutes on every link now commits in one transfer. The old timeout needed five failed terms before that.
+In simulated time, an entry that takes 2 minutes on every link now commits in one transfer. The old timeout would have had to double five times before that.
 
 ## Offers
 

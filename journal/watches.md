@@ -22,6 +22,15 @@ real but not the cause: each idle watch blocked the next for a whole round of th
 
 A limit on concurrent sends was rejected on paper. gRPC writes on the connection's own goroutine, so the limit would end before the work begins.
 
+On an idle 32-core machine with four processors for each node, the versions ran alternately three times. Other changes lowered the baseline between them.
+
+| Private median and p99, ms | No watch | 1,000 watches | Delivery |
+|---|---|---|---|
+| Before | 2.8-3.3, 6.0-6.9 | 7.3-9.5, 30-31 | 0.05-0.17 s |
+| After | 1.9-2.0, 4.6-4.7 | 2.3-2.8, 6.5-7.6 | 0.25-0.36 s |
+
+The p99 still rises by 41 to 61%, against a target of 20%. The watches still take half a core, and their pages leave in a burst each millisecond.
+
 ## Costs
 
 Delivery takes up to two rounds, and a round grows with the watches: 0.12 ms for each on four processors. Up to about 40 watches thus notice nothing.

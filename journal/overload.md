@@ -1,0 +1,45 @@
+# Where the backlog of an overload forms
+
+## Problem
+
+At over twice the capacity, handoffs paused for 10 s although [admission](admission.md) refuses writes by their delay.
+
+`BenchmarkOverload` first showed nothing. On 9 x 5 nodes and 32 cores, 1.1 million offered writes a second gave 572,000 and 589,000, ten to one, with no election and
+recovery in 0.25 s. But that generator shared the nodes' processors and slowed down with them. The pause needs a generator on its own processors.
+
+## Options
+
+These are single runs of 9 x 3 nodes on three cores of a busy machine, at about three times their peak rate, so only the large differences count.
+
+| Version | Result |
+|---|---|
+| Before | A separate client's longest shared write took 7.3 s in 20 s of load, and 12.3 s in 50 s |
+| No allowance for other companies' blocks in the private backlog | 6.2 s |
+| At most 256 KiB of private writes in flight before a vote | 5.7 s, at a lower rate |
+| Before, as the generator sees it | Pauses of 15 s in both scopes, and 640,000 operations timed out |
+| **A window for each lane of the SDK** | Pauses of 1.4 s and 3.5 s, and none timed out |
+
+Both first guesses were on the node, whose shared backlog was only 100 kB. The nodes read their streams too slowly, so up to 64 MiB of private writes waited in each client,
+before its handoffs and out of the node's sight.
+
+The window starts only while late responses coincide with a growing backlog. Lateness alone would refuse writes after each failover or outage. It then holds what the lane completes
+in 300 ms, or 1.5 s for shared writes and reads. Other clients of `Multiplex` need such a limit too.
+
+## What remains
+
+On the three cores, 4,800 handoffs a second committed beside 83,000 to 96,000 private writes, which is about half of their share. That was measured before the window.
+The node that serves the clients also applies over a second later than its peers, stops serving, and passes its clients to the next. Leaders moved up to three times in a run.
+
+## Other stalls with a queue in the wrong place
+
+**The end of an outage.** One confirmation made 6,600 deferred requests runnable, and each adopted one polled on its own timer. The longest put took 403 and 541 ms.
+With preparations on a quarter of the processors and one poller, it took 82 and 147 ms, against 51 ms for handoffs that are not deferred. A preparation releases its slot while it
+waits for the shared lane, since a slot would otherwise pass only 200 requests a second behind a busy lane.
+
+**Other companies' blocks.** Private requests and agent records shared one limit of entries in flight, so each waited for a commit of the other. With separate limits, blocks of
+up to 1 MB delay a private write by under a fifth in a model without processors. Real processes still miss that: on 4 x 3 nodes of a busy machine, one company with `large-writes` raised
+the typical private p99 from 15 to 32 ms before the change, and to 30 ms after it. The profile is flat, with a quarter in system calls and 7% in hashing, and every byte of a block still
+passes through the company log. Storing batches outside it was not built. Nor does the shared lane yield: an earlier trial gained 4 ms, and it would lower the handoffs' share under overload.
+
+**A reboot.** The guess was the replay of the log. A profile of the first 8 s showed 38% of the time in the search for truncated blocks, which read as many zeros beyond the end of the active
+segment as that had flushed bytes, and tried each offset. The replay of both lanes took about a quarter.
