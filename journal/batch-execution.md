@@ -84,4 +84,20 @@ the CPU milliseconds of the largest one in 10 s, for about 100,000 handoffs and 
 
 In the standard mix at 220,000 writes a second, a handoff took 2.2 to 2.7 µs and a put 2.0 to 2.6. So a put's gains have only paid for its indexing. Both
 cost more than in the benchmarks, because blocks are smaller and other processes evict the caches. The next bottlenecks are Zstandard on the node that
-receives the puts, and the rows of live reports. Capacity on an idle machine was not measured.
+receives the puts, and the rows of live reports.
+
+## The whole consortium
+
+9 x 5 nodes ran for 8 s on 32 otherwise idle cores, alternately. The standard mix had 200,000 containers. The aged one had 500,000, with 2.5 million records
+and caches of 38 MiB. The commits differ in many other changes too.
+
+| Run | Commit | Committed, thousand a second | Private p50 / p99, ms | Handoff p50 / p99, ms | Node cores | Stolen cores |
+|---|---|---|---|---|---|---|
+| Standard, 400,000 | `b501f7bb` | 364, 400, 401 | 252 / 2,212; 45 / 132; 59 / 283 | 541 / 2,523; 183 / 410; 220 / 631 | 24.5, 23.2, 24.0 | 2.3, 1.8, 1.4 |
+| | `306d3849` | 401, 400, 388 | 42 / 108; 40 / 108; 107 / 1,081 | 173 / 367; 159 / 404; 404 / 1,532 | 22.6, 22.6, 23.2 | 1.7, 1.5, 3.2 |
+| Aged, 250,000 | `b501f7bb` | 235, 248, 244 | 142 / 1,450; 82 / 303; 85 / 354 | 1,475 / 6,390; 1,221 / 5,440; 1,262 / 7,471 | 26.5, 26.8, 26.9 | 0.7, 0.5, 0.8 |
+| | `306d3849` | 225, 236, 238 | 189 / 733; 160 / 449; 139 / 473 | 4,260 / 9,175; 3,211 / 7,111; 2,163 / 5,112 | 21.0, 20.8, 23.3 | 4.7, 3.2, 1.1 |
+
+No run met the limits. The index's backlog ended at 7,000 to 32,000 entries instead of 660,000 to 870,000, on fewer cores. But the overloaded aged mix committed
+less, with higher medians. More time was stolen in those runs, and we did not find the cause. One suspect is the read index for which a past handoff now waits before
+it can fall back to a confirmation; another is the parallel loading of rows, whose goroutines need processors.
