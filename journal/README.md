@@ -77,6 +77,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Custody's second rule version](custody-rules.md)
 - [Confidential details](confidential-details.md)
 - [Disclosures](disclosures.md)
+- [Handoffs in one round](one-round-handoffs.md)
 - [Bookings: increments, history and a feed](bookings.md)
 - [Lists and reads of records](record-reads.md)
 - [Reads that made the ledger grow](reads-that-write.md)
@@ -96,6 +97,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [The baseline](baseline.md)
 - [Capacity and latency on one machine](performance.md)
 - [The CPU cost of one apply](apply-cost.md)
+- [Executing a block at a time](batch-execution.md)
 - [The cost of a commit, and what limits 45 machines](commit-cost.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [Why one machine needs more cores than under 0.1.0](regression.md)
