@@ -9,6 +9,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Two global engines on one core](global-engines.md)
 - [Weaving without reserved positions](weaving.md)
 - [Pacing blocks](block-pacing.md)
+- [Pacing by the processors' utilization](utilization-pacing.md)
 - [The path of a handoff](handoff-path.md)
 - [Replacing a dead, slow or censoring proposer](proposer-replacement.md)
 - [The order of proposers](proposer-order.md)
@@ -52,6 +53,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 ## Storage and repair
 
 - [The write-ahead log](write-ahead-log.md)
+- [One sync for each commit](one-sync.md)
 - [Failed syncs](failed-syncs.md)
 - [The chain's segment format](chain-format.md)
 - [Compressing a private value once](precompressed-blocks.md)

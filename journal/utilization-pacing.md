@@ -13,3 +13,48 @@ One pacing interval grows in proportion to the utilization of the leader's proce
   look idle, so the node's own share of `GOMAXPROCS` counts if it is higher.
 - A sequential client gains nothing from a wait. If no request arrives during a commit, the next one is proposed at once.
 - Eight entries may be in flight while they hold under 128 KiB. Larger ones keep the limit of two to four, because a vote waits for all bytes before it.
+
+The interval is 8 ms times the utilization. Batches are two intervals apart, and blocks five, within 5 to 25 ms.
+
+## Measurements
+
+9 x 5 nodes on one 32-core machine, single runs of 6 s with 100,000 containers and no read-back. Pairs are the private and the handoff
+p99 of the worst company in ms. The host's stolen time varied so much that only rows with similar values compare. These runs had 10 ms
+times the utilization, at most 6 ms, and three intervals for each batch. The sandbox's timer slack still added up to 1 ms to `--sync-delay`.
+
+| Load | Variant | p99 | Cores | Stolen |
+|---|---|---|---|---|
+| 44,000/s, 3 ms syncs | Two syncs, one in flight | 80 / 397 | 11.8 | 9.4 |
+| | One sync, one in flight | 39 / 193 | 12.2 | 8.7 |
+| | Four in flight; the medians fell from 22.5 / 143 to 17.9 / 108 | 44 / 188 | 12.8 | 8.4 |
+| | Pacing by utilization | 20.6 / 92 | 12.7 | 1.0 |
+| | The same with half the interval | 24.2 / 109 | 14.1 | 1.2 |
+| | Slots always overlap, three intervals for each block | 23.4 / 106 | 13.7 | 1.5 |
+| 44,000/s | Pacing by latency | 18.2 / 72 | 14.6 | 2.4 |
+| | Pacing by utilization | 14.7 / 63 | 13.3 | 1.0 |
+| | The same with half the interval | 15.8 / 57 | 15.8 | 0.8 |
+| | 14 ms, two intervals for each batch and three for each block | 14.7 / 55 | 13.1 | 0.4 |
+| 300,000/s | Pacing by latency | 92 / 438 | 20.9 | 3.4 |
+| | Pacing by utilization, at most 6 ms | 40 / 125 | 19.8 | 0.2 |
+| | At most 10 ms | 32 / 113 | 19.4 | 0.1 |
+
+We expected shorter intervals to lower the p99 while half of the cores were idle. They cost 1.4 to 2.5 cores, and raised the private p99.
+
+Two more waits preceded the leader. The SDK stretched its interval to half the commit latency, so a slow disk made it wait 4 ms. A follower
+sent the private call of a frame at once, and held the shared one for a timer: 175 timers for 232 frames a second in one trace.
+
+## The commits of a handoff
+
+Six are serial: the batch, the proposal, the prepare, the commit vote, the weave and the marker. P8 needs the first four before their
+messages leave, P2 the weave before the checkpoint is signed, and P6 the marker before the entry is shown. None was removed. The marker
+commits while the certificate forms, so merging it into the weave would save less than one commit.
+
+## What is left
+
+9.4 cores at 44,000 writes a second are out of reach for pacing. A profile of all nodes at 22,000 is flat: the agent 16%, the log's writes 15%,
+the mesh's readers 14%, apply 11%, the Go scheduler 9% and the shared lane 8%.
+
+45 nodes with no load take 1.3 cores on a quiet machine, and a follower has 580 context switches a second. Aligning the periodic tasks to
+common ticks took 1.72, 1.62 and 1.75 cores to 1.62, 1.47 and 1.61, side by side on a busy machine, and 3.56 to 3.29 at 100 writes a second.
+The target is 1.5. A follower still receives 40 heartbeats and placement reports and sends 16 probes a second, and reading `/proc` takes
+13% of the idle time. Those would have to slow down on an idle node, which delays the detection of a slow leader.
