@@ -87,7 +87,7 @@ A promoted connection wins against those, or the tie-break by name would restart
 ## Connections by traffic
 
 With 31 members, 32 connections on each long link made 750 for each leader. Above ten members a long link now starts with five, and each class gets one connection for every two segments that it carries in a round trip, up to the
-old counts. The dialer sees both directions, so the other end need not ask. By that rule the paced traffic of 31 voters on three continents needs about 270, which is an estimate.
+old counts. The dialer sees both directions, so the other end need not ask. By that rule the paced traffic of 31 voters on three continents seemed to need about 270. On separate machines a node had 375 to 535 sockets, with its probes and clients.
 
 Four segments for each connection would suffice for CUBIC's window. But both copies of a message wait if both connections are recovering a loss, and that chance grows with the square of their load; with f voters down, every such wait
 delays a slot. Up to ten members all 32 stay open, because opening 14 more takes about 2 s between continents, and a burst would wait for them.

@@ -26,6 +26,21 @@ The bytes are a mean: an origin sends each of its batches 50 times, with the cop
 
 A short link's report now waits 200 ms for a message to carry it, not 40: with sparse frames, each caused a packet in return. That gain was not measured alone.
 
+## On one machine
+
+An idle 32-core machine, 44,000 writes a second for 10 s, at `942c51fa` and `e5969abf`. Those commits still had two syncs for each commit, reports after 40 ms, and an interval of at most 250 ms. Nothing alternated with the unpaced code.
+
+| Nodes | Private / handoff p99, ms | Cores | Target |
+|---|---|---|---|
+| 31 x 3, 2 ms syncs | 77 / 336; with 2 cores stolen, 126 / 494 and 130 / 532 | 22 | Missed: 50 / 250 on 16 cores |
+| 64 x 1, 200,000 containers | 272 / 606, 249 / 659 | 24 | Met: 1 s |
+| 100 x 1 | A million registrations were unfinished after 100 s | 30 | 3 s |
+
+The upper bound was a wrong guess: a machine that runs all voters does n² work for each slot. Without it, 100 voters have a p99 of 1.0 s in virtual time, also with 33 down. They were not run again on real processes.
+
+The likely limit of 31 x 3 is the company logs. A private write took 33 ms at the median, and a handoff needs five such commits besides the pacing. In one short profile of a company on a saturated machine, at a quarter of the rate,
+the agent took 35% of the processor time, of which signatures were 15 points, and reading the links another 7%.
+
 ## Not built
 
 - **Acknowledging only batches that no accepted block holds** would remove most acknowledgements. But the voters' byte quota and the slot timer both start from them, and the target is met without it.

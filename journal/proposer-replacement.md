@@ -122,3 +122,5 @@ With ten of 31 voters faulty and the first four proposers among them, the first 
 - **A complaint omits the turns** of members that are down by half of that limit. One honest member and the liars could thus keep honest proposers from their turns, so nothing is omitted after a proposer that has failed before.
 
 The last row remains: a liar that shows nothing before its turn costs a timeout, 1.5 s. Only the [shuffled order](proposer-order.md) makes four of them in a row unlikely.
+
+On real processes, with 13 voters, those round trips and 1,000 handoffs a second, killing four companies with the proposer paused the others for 0.9 s, in one run. A planned move of one company's leader raised the worst p99 of its 3 s from about 470 to 643 ms.
