@@ -43,6 +43,28 @@ We expected shorter intervals to lower the p99 while half of the cores were idle
 Two more waits preceded the leader. The SDK stretched its interval to half the commit latency, so a slow disk made it wait 4 ms. A follower
 sent the private call of a frame at once, and held the shared one for a timer: 175 timers for 232 frames a second in one trace.
 
+With those two fixed, the final constants, the preallocated segments and an exact delay, each variant changes one thing. One binary, runs as above:
+
+| Load | Variant | Median | p99 | Cores | Stolen |
+|---|---|---|---|---|---|
+| 44,000/s, 3 ms syncs | `paxos` | 9.0 / 53, 8.8 / 52 | 15.6 / 75, 15.8 / 73 | 13.9, 13.3 | 0.2, 0.1 |
+| | `raft` | 8.9 / 53, 9.5 / 56, 12.2 / 73 | 18.9 / 90, 17.3 / 78, 27.1 / 114 | 13.5, 13.9, 14.5 | 0.1, 0.7, 4.1 |
+| | One sync in flight | 13.1 / 82 | 21.2 / 104 | 12.8 | 1.4 |
+| | One in flight, and two syncs for each commit | 20.6 / 128 | 30.1 / 163 | 10.9 | 0.0 |
+| | No preallocation | 10.4 / 66 | 52.7 / 176 | 14.1 | 1.1 |
+| | The SDK's earlier interval | 10.3 / 57 | 18.6 / 83 | 13.4 | 0.7 |
+| | 4 ms times the utilization, the same blocks | 9.1 / 60 | 20.4 / 91 | 15.5 | 0.6 |
+| | 12 ms, and four intervals for each block | 9.7 / 53 | 16.6 / 72 | 12.3 | 0.1 |
+| | 6 threads instead of 3 | 9.0 / 54, 12.0 / 72 | 15.9 / 79, 29.7 / 132 | 13.9, 14.2 | 0.4, 4.3 |
+| | Timer slack of 0.2 ms | 9.1 / 53, 11.1 / 65 | 16.2 / 73, 24.3 / 126 | 15.3, 16.0 | 0.0, 2.5 |
+| 44,000/s | `raft` | 5.5 / 33 | 10.9 / 52 | 14.1 | 0.1 |
+| 300,000/s | `raft` | 14.5 / 74 | 58 / 138 | 21.3 | 0.0 |
+
+The target of 16 / 85 held in both runs of `paxos` and in none of the three of `raft`. Their medians are equal on a quiet host, and the cause of
+the different tails is not known. A sync occupies one of a node's three threads until the runtime notices it, but more threads left the median unchanged.
+The follower's dispatch was not measured alone. The run at 300,000/s is worse than the earlier 40 / 125 on 19.8 cores; the SDK's more frequent
+frames are a likely cause, but other changes lie between the two.
+
 ## The commits of a handoff
 
 Six are serial: the batch, the proposal, the prepare, the commit vote, the weave and the marker. P8 needs the first four before their
