@@ -37,6 +37,19 @@ A transaction holds about 80 member files, so the command sends several proposal
 - **An admission within ten minutes of a snapshot opens none.** A deferred one would never come on an idle chain. Voters keep the last one, and the participant follows from there.
 - **All group agreements of a receiver share one row**, so a handoff reads one further row, whatever the giver's roles. The most specific statement wins.
 
+## Repair without a claim
+
+A node whose shared state differs from the certified one may discard it only if an intact copy exists. The evidence was the company's own claim on the chain.
+A participant submits none, so its node paused and stayed paused. So did a voter's leader, whose own wrong claim was the company's. Real processes showed both.
+
+| Option | Result |
+|---|---|
+| Participants submit claims that do not count | Rejected on paper: 1,000 entries for each point, and a corrupt leader still stays paused. |
+| The leader writes its claim to the company log | Rejected on paper: a new stored record, again for the leader's state alone. |
+| **The paused node queries its peers every second** | Built for voters too, in place of the claim. A peer confirms if it matched that point or a later one. One intact node of three suffices. |
+
+The node now pauses at once, where it waited up to 3 s for the claim. A peer that has restarted since the point may have no digest, and then confirms at the next point.
+
 ## What the tests missed
 
 The in-memory tests passed while, on real processes, a promotion never became ready: its probes used the voters' listener. Following the manual by hand then

@@ -1,11 +1,25 @@
 package node
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
+	"net"
 	"path/filepath"
+	"slices"
+	"time"
 
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+const (
+	// intactStateService takes the big-endian fields of a commitment.Point on the mesh, and responds with the result of
+	// attest.Committer.HasIntactState.
+	intactStateService  = "intact-state"
+	intactStateTimeout  = 5 * time.Second
+	intactStateInterval = time.Second
 )
 
 func (s *settings) newSnapshotFiles() *attest.SnapshotFiles {
@@ -24,18 +38,45 @@ func (n *node) startCommitter() {
 }
 
 // compareSharedState stops the node from answering with a shared state that differs from the certified one. It
-// repairs the node only if the leader is known to have the right state, so that a company never discards all copies.
+// repairs the node only once a peer has an intact state, so that a company never discards all copies.
 func (n *node) compareSharedState() error {
 	for {
 		divergence := n.committer.WaitForDivergence(n.ctx, n.service)
 		if divergence == nil {
 			return nil
 		}
-		if divergence.IsNodeAlone {
-			return fmt.Errorf("%w: %w", errWrongState, divergence)
-		}
-		if err := n.pipeline.ReportDivergence(divergence); err != nil || !timing.WaitForTick(n.ctx, supervisionInterval) {
+		if err := n.pipeline.ReportDivergence(divergence); err != nil {
 			return err
 		}
+		// The pause ends if the node installs a copy of the ledger for another reason.
+		for n.service.GetProgress().SharedPause != nil {
+			isIntact := func(peer string) bool { return n.queryIntactState(peer, divergence.Certified.Point) }
+			if slices.ContainsFunc(n.listRepairSources(), isIntact) {
+				return fmt.Errorf("%w: %w", errWrongState, divergence)
+			}
+			if !timing.WaitForTick(n.ctx, intactStateInterval) {
+				return nil
+			}
+		}
+	}
+}
+
+// queryIntactState calls the intactStateService of peer. It returns false if peer does not respond.
+func (n *node) queryIntactState(peer string, point commitment.Point) bool {
+	ctx, cancel := context.WithTimeout(n.ctx, intactStateTimeout)
+	defer cancel()
+	request, _ := binary.Append(nil, binary.BigEndian, point) // A Point has a fixed size.
+	isIntact, err := n.queryPeer(ctx, peer, intactStateService, request)
+	return err == nil && isIntact
+}
+
+func (n *node) serveIntactState(_ string, stream net.Conn) {
+	ctx, cancel := context.WithTimeout(n.ctx, intactStateTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	var point commitment.Point
+	if binary.Read(stream, binary.BigEndian, &point) == nil {
+		// The caller repeats a query that gets no response.
+		_ = binary.Write(stream, binary.BigEndian, n.committer.HasIntactState(ctx, n.service, point))
 	}
 }

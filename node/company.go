@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -59,6 +60,19 @@ func (n *node) openCompanyLog() (err error) {
 		n.pipeline.HandleConnected(peer)
 	})
 	return nil
+}
+
+// queryPeer sends request to a mesh service whose response is one byte, 1 for true or 0 for false.
+func (n *node) queryPeer(ctx context.Context, peer, service string, request []byte) (response bool, err error) {
+	stream, err := n.mesh.DialStream(ctx, peer, service)
+	if err != nil {
+		return false, err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	_, _ = stream.Write(request) // The read reports a closed stream.
+	err = binary.Read(stream, binary.BigEndian, &response)
+	return response, err
 }
 
 func (n *node) getLeader() string { return n.service.GetView().Leader }

@@ -194,14 +194,8 @@ func (n *node) canLeaderVoteAfter(id governance.ProposalID) bool {
 	if leader := n.log.Status().Leader; leader != "" && leader != n.Config.Name {
 		ctx, cancel := context.WithTimeout(n.ctx, leaderProbeTimeout)
 		defer cancel()
-		if stream, err := n.mesh.DialStream(ctx, leader, canVoteService); err == nil {
-			defer stream.Close()
-			defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-			_, _ = stream.Write(id[:]) // The read reports a closed stream.
-			answer := make([]byte, 1)
-			if _, err := io.ReadFull(stream, answer); err == nil {
-				return answer[0] == 1
-			}
+		if canVote, err := n.queryPeer(ctx, leader, canVoteService, id[:]); err == nil {
+			return canVote
 		}
 	}
 	return n.readiness.CanVoteAfter(n.ctx, id)

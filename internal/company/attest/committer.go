@@ -27,10 +27,7 @@ const (
 	// while a node replays.
 	maxQueuedCaptureCount = 2
 	maxResultCount        = 6
-	// ownClaimTimeout is how long a node with a different state waits for its company's claim, which tells whether
-	// the leader shares the difference.
-	ownClaimTimeout = 3 * time.Second
-	cleanupInterval = 2 * time.Second
+	cleanupInterval       = 2 * time.Second
 )
 
 var kinds = []commitment.Kind{commitment.KindTable, commitment.KindSnapshot}
@@ -40,8 +37,6 @@ var errTableChanged = errors.New("the container table has changed since the cert
 // Divergence is a difference between a node's shared state and the certified one.
 type Divergence struct {
 	Own, Certified commitment.Claim
-	// IsNodeAlone reports that the company submitted the certified claim, so that its leader has the right state.
-	IsNodeAlone bool
 }
 
 func (d Divergence) Error() string {
@@ -226,26 +221,12 @@ func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Servi
 			} else {
 				recaptureTable(ctx, source, certified)
 			}
-			results := c.listResults(kind)
-			if len(results) == 0 || results[0].claim.Size != certified.Size || results[0].claim == certified {
-				continue
+			if own, found := c.findClaim(kind, certified.Size); found && own != certified {
+				return &Divergence{own, certified}
 			}
-			return &Divergence{results[0].claim, certified, waitForOwnClaim(ctx, source, certified)}
 		}
 	}
 	return nil
-}
-
-// waitForOwnClaim reports whether the company submits claim within ownClaimTimeout.
-func waitForOwnClaim(ctx context.Context, source *service.Service, claim commitment.Claim) bool {
-	ctx, cancel := context.WithTimeout(ctx, ownClaimTimeout)
-	defer cancel()
-	for {
-		status, err := readClaimStatus(ctx, source, claim)
-		if err != nil || status.standing != commitment.StandingMissing || !timing.Sleep(ctx, pollInterval) {
-			return status.standing == commitment.StandingEqual
-		}
-	}
 }
 
 // removeUnusedSnapshots removes the files that no joining company needs.

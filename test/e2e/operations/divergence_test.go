@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -68,10 +69,98 @@ func TestNodeWithADifferentSharedStateRepairsItself(t *testing.T) {
 	runAs(t, testCluster, company, "container", "show", container, "--node", follower.Name)
 	corruptFirstContainer(t, testCluster, follower)
 	requestStateCommitment(t, testCluster, company)
-	waitUntil(t, "the node is repaired", func() bool {
-		log, _ := os.ReadFile(follower.LogFile)
-		output := tryAs(t, testCluster, company, "audit", "--node", follower.Name, "--genesis",
+	waitForRepair(t, testCluster, follower)
+}
+
+func waitForRepair(t *testing.T, testCluster *cluster.Cluster, node *cluster.Node) {
+	t.Helper()
+	waitUntil(t, node.Name+" is repaired", func() bool {
+		log, _ := os.ReadFile(node.LogFile)
+		output := tryAs(t, testCluster, node.Company, "audit", "--node", node.Name, "--genesis",
 			testCluster.GetGenesisFile())
 		return strings.Contains(string(log), "n - f companies certified") && strings.HasSuffix(output, "<nil>")
 	})
+}
+
+// startThreeNodeParticipant returns a cluster with one voter of one node, and its participant.
+func startThreeNodeParticipant(t *testing.T) (*cluster.Cluster, *cluster.Company) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1, RuleVersion: consortium.RuleVersion4})
+	testCluster.Spec.NodeCount = 3
+	participant, err := testCluster.CreateCompany(newTestContext(t), "forwarder1")
+	require.NoError(t, err)
+	admission := runJSON[governanceOutput](t, testCluster, "governance", "add-company", "--participant",
+		getMemberFile(participant), "--wait", "1m", "--profile", testCluster.Companies[0].ProfileFile)
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), participant.Nodes...))
+	waitForPosition(t, participant, admission.Position)
+	return testCluster, participant
+}
+
+// corruptNodes registers a container, and corrupts its row on each of nodes.
+func corruptNodes(t *testing.T, testCluster *cluster.Cluster, nodes ...*cluster.Node) (container string) {
+	company := nodes[0].Company
+	container = registerFleet(t, company, 1)
+	for _, node := range nodes {
+		runAs(t, testCluster, company, "container", "show", container, "--node", node.Name)
+		corruptFirstContainer(t, testCluster, node)
+	}
+	return container
+}
+
+func transferLeadershipTo(t *testing.T, testCluster *cluster.Cluster, node *cluster.Node) {
+	waitUntil(t, node.Name+" leads", func() bool {
+		tryAs(t, testCluster, node.Company, "node", "transfer-leadership", node.Name)
+		leader, err := node.Company.WaitForRole(newTestContext(t), "leader")
+		return err == nil && leader.Name == node.Name
+	})
+}
+
+func TestLeaderWithADifferentSharedStateRepairsItself(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCounts: []int{1, 1, 1, 3}})
+	leader := testCluster.Companies[3].Nodes[0]
+	corruptNodes(t, testCluster, leader)
+	transferLeadershipTo(t, testCluster, leader)
+	requestStateCommitment(t, testCluster, testCluster.Companies[0])
+	waitForRepair(t, testCluster, leader)
+}
+
+func TestParticipantWithADifferentSharedStateRepairsItself(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ corruptCount, leaderIndex int }{
+		"follower":            {corruptCount: 1, leaderIndex: 2},
+		"leader and follower": {corruptCount: 2, leaderIndex: 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testCluster, participant := startThreeNodeParticipant(t)
+			corrupt := participant.Nodes[:testCase.corruptCount]
+			corruptNodes(t, testCluster, corrupt...)
+			transferLeadershipTo(t, testCluster, participant.Nodes[testCase.leaderIndex])
+			requestStateCommitment(t, testCluster, testCluster.Companies[0])
+			for _, node := range corrupt {
+				waitForRepair(t, testCluster, node)
+			}
+			registerFleet(t, participant, 1)
+		})
+	}
+}
+
+func TestParticipantWithoutAnIntactSharedStateDiscardsNoLedger(t *testing.T) {
+	t.Parallel()
+	testCluster, participant := startThreeNodeParticipant(t)
+	container := corruptNodes(t, testCluster, participant.Nodes...)
+	requestStateCommitment(t, testCluster, testCluster.Companies[0])
+	for _, node := range participant.Nodes {
+		waitUntil(t, node.Name+" refuses the read", func() bool {
+			output := tryAs(t, testCluster, participant, "container", "show", container, "--node", node.Name,
+				"--timeout", "500ms")
+			return strings.Contains(output, "n - f companies certified")
+		})
+	}
+	runAs(t, testCluster, participant, "record", "put", "booking", "1")
+	for _, node := range participant.Nodes {
+		log, err := os.ReadFile(node.LogFile)
+		require.NoError(t, err)
+		require.NotContains(t, string(log), "the storage is damaged")
+	}
 }
