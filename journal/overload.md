@@ -27,8 +27,9 @@ in 300 ms, or 1.5 s for shared writes and reads. Other clients of `Multiplex` ne
 
 ## What remains
 
-On the three cores, 4,800 handoffs a second committed beside 83,000 to 96,000 private writes, which is about half of their share. That was measured before the window.
-The node that serves the clients also applies over a second later than its peers, stops serving, and passes its clients to the next. Leaders moved up to three times in a run.
+On the three cores, 4,800 handoffs a second committed beside 83,000 to 96,000 private writes before the window. One run with it, on a busier machine, had 5,900 beside 53,000,
+no election, and a longest shared write of 4.2 s. The peak rate of those cores was not measured, so 90% of it is not shown. The latency limits did not return within 3 s there.
+Before the window, the node with the clients also applied over a second later than its peers and stopped serving, and leaders moved up to three times in a run.
 
 ## Other stalls with a queue in the wrong place
 
@@ -43,3 +44,5 @@ passes through the company log. Storing batches outside it was not built. Nor do
 
 **A reboot.** The guess was the replay of the log. A profile of the first 8 s showed 38% of the time in the search for truncated blocks, which read as many zeros beyond the end of the active
 segment as that had flushed bytes, and tried each offset. The replay of both lanes took about a quarter.
+On a busy machine, the first shared write of 9 x 3 overloaded nodes on four cores then came after 6.6, 7.8 and 8.1 s, against 8.5 and 12.5 s. With 9 x 5 nodes on eleven cores at 44,000 writes
+a second, `BenchmarkReboot` took 4.6 to 5.7 s for a private write in each company in turn, and 6.9 to 9.2 s with a shared one after those. An idle machine was not measured.

@@ -37,4 +37,4 @@ With syncs of 1.3 s on one of two surviving nodes, `raft` committed nothing in 6
 successor, whose interval is capped at 1.2 s.
 
 Replies now count for later attempts, and a disk that every quorum needs causes no transfer. That alone made both pre-votes end at the same sync and split the vote, so the slow
-node also yields for its own sync time. A write then committed after 13 s with `paxos` and 18 s with `raft`, which is five and seven commits of two syncs each.
+node also yields for its own sync time. A write then committed after 13 s with `paxos` and 18 s with `raft`, which is five and seven commits of two syncs each. With one sync a commit, both took 6.7 s.
