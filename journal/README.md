@@ -14,6 +14,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Replacing a dead, slow or censoring proposer](proposer-replacement.md)
 - [The order of proposers](proposer-order.md)
 - [Pacing many voters](many-voters.md)
+- [Participants as rows of the shared state](participant-rows.md)
 - [Relaying for participants](relaying-for-participants.md)
 - [A member with a weak machine](weak-members.md)
 - [Links between companies over real networks](links.md)

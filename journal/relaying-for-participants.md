@@ -66,6 +66,7 @@ With faults, a third of the participants flood and two voters censor. No run had
 | 300 | 11,000 | no | 453 / 3,817 | 403 / 5,833 | 0.059 | 190 |
 | 300 | 11,000 | yes | 471 / 3,523 | 303 / 5,407 | 0.059 | 194 |
 
+In these runs each participant also submitted a rejected state claim every second, and its periodic tasks did not yet share their wake-ups.
 With 300 the machine is saturated, so 0.06 cores is what a participant got, not what it needs. A quarter of the load saturates it too,
 which suggests a large fixed cost for each process; that was not profiled. Why memory exceeds the 122 MiB above is also open.
 

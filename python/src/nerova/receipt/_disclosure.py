@@ -60,7 +60,10 @@ def open_disclosure(disclosure: Disclosure, slot_header: VerifiedEntry) -> Priva
 
 def _read_batch_header(reader: Reader) -> tuple[str, int, bytes]:
     """Return the company, the batch number and the anchor."""
-    require_valid(reader.read_byte() == 1, "a batch header's version is unknown to this verifier")
+    version = reader.read_byte()
+    require_valid(version in (1, 3), "a batch header's version is unknown to this verifier")
+    if version != 1:
+        reader.read_fixed(HASH_BYTES)  # The digest of a relay's attachments.
     batch = (reader.read_string(), reader.read_uint(), reader.read_fixed(HASH_BYTES))
     reader.read_uint()  # The transaction count.
     reader.read_fixed(_SIGNATURE_BYTES)
