@@ -217,7 +217,7 @@ func (i *injection) injectOverlappingFaults(ctx context.Context) error {
 			err = i.CutPower(ctx, shuffled[:1+i.random.IntN(len(shuffled))]...)
 		case choice < 5 && node.GetPID() != 0:
 			paused, err = append(paused, node), i.Pause(node)
-		case choice < 6:
+		case choice < 6 && len(shuffled) > 1:
 			err = i.Partition(stepCtx, shuffled[:len(shuffled)/2], shuffled[len(shuffled)/2+i.random.IntN(2):])
 		case choice < 7 && other != company:
 			err = i.PartitionOneWay(stepCtx, company.Nodes, other.Nodes)
