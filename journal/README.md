@@ -101,6 +101,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [The baseline](baseline.md)
 - [Capacity and latency on one machine](performance.md)
 - [The CPU cost of one apply](apply-cost.md)
+- [Stalls during merges](tail-latency.md)
 - [Executing a block at a time](batch-execution.md)
 - [The cost of a commit, and what limits 45 machines](commit-cost.md)
 - [What the correctness fixes cost](cost-of-fixes.md)

@@ -23,7 +23,7 @@ type Writer struct {
 	// plainBlockCount is the number of blocks to store before compression is tried again.
 	plainBlockCount int
 	blocks          []indexEntry
-	hashes          []KeyHash
+	hashes          hashList
 }
 
 // NewWriter returns a writer of the table with the given number.
@@ -37,7 +37,7 @@ func (w *Writer) AddRow(row Row) error {
 	w.lastKey = append(w.lastKey[:sharedBytes], row.Key[sharedBytes:]...)
 	if len(w.rows) == 0 {
 		block := indexEntry{offset: w.offset}
-		if len(w.hashes) == 0 {
+		if w.hashes.count == 0 {
 			w.firstKey = bytes.Clone(row.Key)
 		} else {
 			block.key = bytes.Clone(row.Key[:sharedBytes+1])
@@ -45,7 +45,7 @@ func (w *Writer) AddRow(row Row) error {
 		w.blocks, sharedBytes = append(w.blocks, block), 0
 	}
 	w.rows = appendRow(w.rows, row, sharedBytes)
-	w.hashes = append(w.hashes, HashKey(row.Key))
+	w.hashes.addHash(HashKey(row.Key))
 	if len(w.rows) >= targetBlockBytes {
 		w.writeRowBlock()
 	}
@@ -56,7 +56,7 @@ func (w *Writer) AddRow(row Row) error {
 func (w *Writer) GetWrittenBytes() int64 { return w.offset }
 
 // GetRowCount returns the number of added rows.
-func (w *Writer) GetRowCount() int { return len(w.hashes) }
+func (w *Writer) GetRowCount() int { return w.hashes.count }
 
 func (w *Writer) writeRowBlock() {
 	if !w.compressRows() {
@@ -94,7 +94,7 @@ func (w *Writer) Finish() (Layout, error) {
 	if len(w.rows) > 0 {
 		w.writeRowBlock()
 	}
-	layout := Layout{FirstKey: w.firstKey, LastKey: w.lastKey, RowCount: len(w.hashes), IndexOffset: w.offset}
+	layout := Layout{FirstKey: w.firstKey, LastKey: w.lastKey, RowCount: w.hashes.count, IndexOffset: w.offset}
 	prefixBytes := MeasureCommonPrefix(w.firstKey, w.lastKey, 0)
 	for index := 1; index < len(w.blocks); index++ {
 		w.blocks[index].key = w.blocks[index].key[prefixBytes:]
@@ -113,11 +113,7 @@ func (w *Writer) Finish() (Layout, error) {
 	w.frame = appendIndexBlock(w.frame[:0], root, w.offset)
 	w.writeFrame()
 	layout.FilterOffset = w.offset
-	filter := NewFilter(len(w.hashes))
-	for _, hash := range w.hashes {
-		filter.AddHash(hash)
-	}
-	for page := range slices.Chunk(filter, filterPageBytes) {
+	for page := range slices.Chunk(w.hashes.takeFilter(), filterPageBytes) {
 		w.frame = append(w.frame[:0], page...)
 		w.writeFrame()
 	}

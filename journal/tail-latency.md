@@ -1,0 +1,30 @@
+# Stalls during merges
+
+## Problem
+
+Execution traces on 45 machines (this file in commit `27ec434`) attributed the seconds with the highest latency to several causes. Most of its fixes were
+measured only together. Each one here was ported alone, with a benchmark in `internal/storage/lsm/stall_benchmark_test.go` that merges four runs of a million rows.
+The machine had twice as many runnable threads as processors, so a stall is measured in the CPU time that the process consumes meanwhile.
+
+## The table writer's hashes
+
+The writer appended each key's hash to one slice of up to 32 MB. Go copies a growing slice without preemption, into pages that fault, and a collection
+that starts meanwhile stops every other goroutine until the copy ends. The hashes are now in pooled chunks of 32 KiB.
+
+`BenchmarkStopTheWorldDuringMerge`, in alternating runs:
+
+| Hashes | Longest stop, ms | CPU ns for each row | Bytes allocated for each row |
+|---|---|---|---|
+| One slice | 304, 41, 150, 326, 285 | 370, 370, 411, 511, 498 | 44.7 |
+| **Chunks** | 11, 13, 10, 11, 9 | 365, 320, 374, 328, 382 | 10.5 |
+
+The benchmark's peak resident memory fell from 120, 143 and 127 MiB to 74, 73 and 73.
+
+## Not ported
+
+- Flushes and merges that sleep to take a quarter of a core.
+- The ballast of 2 GiB that makes the runtime keep 200 MB of free memory, which a participant's 150 MiB cannot afford, and huge pages under 2 GiB of the heap.
+- Prefetching while a filter is built.
+
+The batched filter checks of new keys are in `table/filter_batch.go`. This work did not examine the causes outside the storage: the leader's network, the lane's
+prefetch, client placement, stolen time in the choice of nodes, the floor of an origin's open weight, and the caching of rows that only queries read.
