@@ -75,6 +75,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Restore ids](restore-ids.md)
 - [Recovery ids](recovery-ids.md)
 - [Rejoining with abandoned entries](rewinds.md)
+- [Skipping to a snapshot](skipping-to-a-snapshot.md)
 
 ## Custody, import and clients
 

@@ -38,7 +38,7 @@ func (n *node) startAgent(term uint64) {
 			GetEntryInterval: n.pipeline.GetPacingInterval,
 			CostModel:        contract.NewCostModel(n.Extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
 			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findLastCheckpoint,
-			GetCheckedSlot: n.generation.GetSlotReader(),
+			GetCheckedSlot: n.generation.GetSlotReader(), IsReplayPaused: n.skipper.isReplayPaused,
 		},
 		Propose:          n.pipeline.AddAgentRecord,
 		HandleCertified:  n.pipeline.AnnounceCertificate,

@@ -119,6 +119,7 @@ func (n *node) newHistory() *join.History {
 		Logger:         n.Logger,
 		Sources:        n.addOwnNodes(n.NewJoinSources(n.dialCompanyStream, n.getConsortiumConfig)),
 		CheckDiskSpace: n.checkDiskSpace,
+		GetFirstIndex:  func() (uint64, bool) { return assembly.GetFirstSkippedIndex(n.replica) },
 		ListPeerCopies: func(ctx context.Context, number uint64) []chain.OpenCopyFunc {
 			return n.maintenance.client.ListHistoryCopies(ctx, n.listRepairSources(), number)
 		},
@@ -155,8 +156,9 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 	server := &join.Server{Replica: source, Files: files}
 	n.handleCompanyStream(join.Service,
 		func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })
+	ownServer := &join.Server{Replica: source, Files: files, Downloads: n.skipper.files}
 	n.mesh.HandleStream(join.Service,
-		func(name string, stream net.Conn) { server.ServeStream(n.ctx, ownNodePrefix+name, stream) })
+		func(name string, stream net.Conn) { ownServer.ServeStream(n.ctx, ownNodePrefix+name, stream) })
 }
 
 // backfillHistory runs until the node stops. A node with an empty disk learns of the snapshot from its peers' state.
@@ -167,7 +169,12 @@ func (n *node) backfillHistory() error {
 			size, root = n.history.GetRequestedTree()
 		}
 		if size > 0 {
-			n.history.Backfill(n.ctx, size, root)
+			ctx, cancel := n.newConditionalContext(func() bool {
+				currentSize, _ := assembly.GetSkippedTree(n.replica)
+				return currentSize <= size
+			})
+			n.history.Backfill(ctx, size, root)
+			cancel()
 		}
 	}
 	return nil

@@ -74,6 +74,7 @@ type node struct {
 	readiness  *attest.Readiness
 	committer  *attest.Committer
 	history    *join.History
+	skipper    *skipper
 	blockClock blockClock
 
 	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
@@ -149,6 +150,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.startMaintenance()
 	n.startCommitter()
 	n.group.Go(n.backfillHistory)
+	n.group.Go(n.skipper.runSkips)
 	n.group.Go(n.monitorStalls)
 	n.group.Go(n.server.RunReplication)
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })

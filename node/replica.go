@@ -26,7 +26,7 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	}
 	private, shared := n.stateMachine.monitors[contract.Private], n.stateMachine.monitors[contract.Shared]
 	shared.guard = guard
-	n.history = n.newHistory()
+	n.history, n.skipper = n.newHistory(), n.newSkipper()
 	storageOptions.SharedPrefix = n.history
 	options := n.GetReplicaOptions(n.GetStorageDirectory(), storageOptions)
 	options.IsAwaited = n.service.IsAwaited

@@ -74,6 +74,9 @@ type Options struct {
 	GetLinkStatus func(company string) link.Status
 	// FindLastCheckpoint returns the end of a removed company's last epoch. If it is nil, no such company is served.
 	FindLastCheckpoint func(company string) (last ledger.Checkpoint, found bool)
+	// IsReplayPaused, unless nil, reports that a voter fetches no entries, because the node is getting a snapshot instead.
+	// It is given Status.MissingEntryCount, and the number of the company's last applied batch.
+	IsReplayPaused func(missingEntryCount, appliedBatchNumber uint64) bool
 	// Nonce is random for each Core, and never leaves the company.
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it.
@@ -201,6 +204,8 @@ func (c *Core) HandleEvent(now time.Duration, event agentlog.Event) {
 		c.epoch.handleBatchCreated(event.Batch)
 	case agentlog.SlotApplied:
 		c.epoch.handleSlotApplied(event)
+	case agentlog.SlotsSkipped:
+		c.restart("the company has skipped to a snapshot")
 	case agentlog.EpochStarted:
 		c.startEpoch(event.Snapshot)
 	}

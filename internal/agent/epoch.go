@@ -169,7 +169,9 @@ func (e *epoch) step() {
 	e.drainEngine()
 	e.advanceRecovery()
 	e.batches.signBatches()
-	e.reportFailure(e.fetcher.fetchMissingSlots(e.view.CertifiedSlot, e.isNextBlockKnown()))
+	if !e.isReplayPaused() {
+		e.reportFailure(e.fetcher.fetchMissingSlots(e.view.CertifiedSlot, e.isNextBlockKnown()))
+	}
 	e.weaver.weaveDecisions(&e.log, e.view.CertifiedSlot)
 	e.certifier.commitCertificate(&e.log, e.engine, e.weaver.wovenSlot)
 	e.output.CertifiedSize = e.certifier.takeCertifiedSize(e.weaver.isEnding)

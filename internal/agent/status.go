@@ -83,7 +83,7 @@ func (c *Core) GetStatus() Status {
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
 		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot, IdleAt: e.getIdleTime(),
 		HasRefusedFutureBlock: e.host.futureBlockSlot > applied.Slot,
-		MissingEntryCount:     highest.Size - min(highest.Size, applied.Size),
+		MissingEntryCount:     e.countMissingEntries(),
 		PendingBatchCount:     len(e.batches.outbox) + len(e.batches.sender.own),
 	}
 	for index := range e.config.Members {

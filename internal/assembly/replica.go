@@ -24,6 +24,16 @@ func (s *Settings) OpenReplicaIn(
 	return replica.Open(options)
 }
 
+// GetFirstSkippedIndex returns the first shared index that the files of source lack, unless it has all or is closed.
+func GetFirstSkippedIndex(source *replica.Replica) (index uint64, found bool) {
+	_ = source.UseStorage(func(opened *storage.Storage) error {
+		size, _ := opened.Shared.GetSkipped()
+		index, found = opened.Shared.GetFirstSkippedIndex(), size > 0
+		return nil
+	})
+	return index, found
+}
+
 // GetSkippedTree returns the size and root of the snapshot that source started from. The size is 0 if there was
 // none, or source is closed.
 func GetSkippedTree(source *replica.Replica) (size uint64, root chain.Hash) {

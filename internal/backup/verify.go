@@ -80,6 +80,9 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 		err = history.connectSources(s, restored)
 	}
 	if options.ShouldAudit && err == nil {
+		err = restored.ReplaySkippedSlots(ctx)
+	}
+	if options.ShouldAudit && err == nil {
 		err = restored.DrainSharedLane() // The audit waits for the woven blocks, which nothing else executes here.
 	}
 	if options.ShouldAudit && err == nil {
@@ -245,7 +248,7 @@ type backupHistory struct{ *join.History }
 // connectSources reads from the members that restored knows, if it started from a snapshot.
 func (h *backupHistory) connectSources(s *settings, restored *replica.Replica) error {
 	progress, err := restored.GetProgress()
-	if size, _ := assembly.GetSkippedTree(restored); size == 0 || err != nil {
+	if size, _ := assembly.GetSkippedTree(restored); size == 0 && progress.Skip == nil || err != nil {
 		return err
 	}
 	sources, err := s.newMemberSources(progress.Keyring.Config)

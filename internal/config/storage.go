@@ -42,6 +42,16 @@ type Storage struct {
 	ContainerIndexMemory ByteSize `toml:"container_index_memory,omitempty"`
 	// DiskReserve is the free space below which the node refuses new writes.
 	DiskReserve ByteSize `toml:"disk_reserve,omitempty"`
+	// MinSkippedEntries is the least number of shared entries that the company skips by loading a certified snapshot.
+	MinSkippedEntries uint64 `toml:"min_skipped_entries,omitempty"`
+}
+
+// defaultMinSkippedEntries have about the bytes of a snapshot of 50 million containers.
+const defaultMinSkippedEntries = 40_000_000
+
+// GetMinSkippedEntries returns MinSkippedEntries or its default.
+func (s Storage) GetMinSkippedEntries() uint64 {
+	return cmp.Or(s.MinSkippedEntries, defaultMinSkippedEntries)
 }
 
 // GetDiskReserve returns DiskReserve or its default.

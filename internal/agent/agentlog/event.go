@@ -75,6 +75,10 @@ type SlotApplied struct {
 // committed. The engine's writes and blocks are deleted; the barrier stays.
 type EpochStarted struct{ Snapshot }
 
+// SlotsSkipped reports that the company has moved to a certified snapshot. The agent starts again from a new barrier.
+type SlotsSkipped struct{}
+
+func (SlotsSkipped) isEvent()   {}
 func (BarrierApplied) isEvent() {}
 func (RecordApplied) isEvent()  {}
 func (BatchCreated) isEvent()   {}

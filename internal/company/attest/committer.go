@@ -233,8 +233,7 @@ func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Servi
 func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedSize uint64) {
 	minSize, idleTimeout := certifiedSize, downloadIdleTimeout
 	config := progress.Keyring.Config
-	if ended := progress.EpochCertificates; len(ended) > 0 && len(config.NonVotingMembers) == 0 &&
-		config.Participants == nil {
+	if ended := progress.EpochCertificates; len(ended) > 0 && !sharedlane.KeepsSnapshots(config) {
 		minSize, idleTimeout = ended[len(ended)-1].Size, 0
 	}
 	if err := c.files.removeSnapshots(minSize, idleTimeout); err != nil {

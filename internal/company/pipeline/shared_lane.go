@@ -13,13 +13,20 @@ type sharedLane struct {
 }
 
 // TakeSharedTask returns the next task, or nil. The driver executes it, and then calls FinishSharedTask.
-func (p *Pipeline) TakeSharedTask() *replica.SharedTask {
+func (p *Pipeline) TakeSharedTask() *replica.SharedTask { return p.takeTask(p.replica.TakeSharedTask) }
+
+// TakeLoadTask is TakeSharedTask for load; see replica.Replica.TakeLoadTask.
+func (p *Pipeline) TakeLoadTask(load *replica.SkipLoad) *replica.SharedTask {
+	return p.takeTask(func() *replica.SharedTask { return p.replica.TakeLoadTask(load) })
+}
+
+func (p *Pipeline) takeTask(take func() *replica.SharedTask) *replica.SharedTask {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.sharedLane.isSuspended {
 		return nil
 	}
-	task := p.replica.TakeSharedTask()
+	task := take()
 	if task != nil {
 		p.sharedLane.isExecuting, p.sharedLane.taskStartTime = true, p.options.Scheduler.GetTime()
 	}

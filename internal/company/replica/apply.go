@@ -159,6 +159,8 @@ func (r *Replica) applyRecord(next *record) error {
 		return r.applyActivationRecord(next.data)
 	case recordDeferred:
 		return r.applyDeferredRecord(next.data)
+	case recordSkip:
+		return r.applySkipRecord(next.data)
 	case recordRefusal:
 		return r.applyRefusalRecord(next.data)
 	case recordDiscard:

@@ -88,7 +88,9 @@ func (r *Replica) ExpireFlushBarrier() {
 }
 
 // CanFlush reports whether BeginFlush can flush at least the log lane now.
-func (r *Replica) CanFlush() bool { return r.shared.retainsBlocks || r.CanFlushSharedLane() }
+func (r *Replica) CanFlush() bool {
+	return r.shared.retainsBlocks || r.CanFlushSharedLane() || r.isAwaitingSnapshot() && r.shared.flushedSlot > 0
+}
 
 // BeginFlush captures what is applied so far; CanFlush must be true. The returned function makes it durable.
 // It may run on another goroutine while both lanes go on, and must return before the next BeginFlush,
@@ -109,7 +111,7 @@ func (r *Replica) BeginFlush() (commit func() error) {
 	}
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	r.blocks.spoolBlocks(r.writer.State, r.shared.flushedSlot)
+	r.blocks.spoolBlocks(r.writer.State, max(r.shared.flushedSlot, r.getSkippedSlot()))
 	flushes = append(flushes, r.writer.BeginFlush(r.encodeMetadata()))
 	r.unflushed = unflushedLog{}
 	index := r.appliedIndex

@@ -17,12 +17,14 @@ import (
 // version 1, and adds tables. Version 3 appends the requestCounts. It is used from ruleVersion3 on, which shows that
 // every node can open a copy with it. Version 4 likewise appends the deferredRequests and the withheldSenders from
 // ruleVersion4 on, and version 5 the lineageState, the Restore and the restoredWrites from ruleVersion5 on.
+// Version 6 appends the Skip, and is used only after one.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
 	metadataVersion3 = 3
 	metadataVersion4 = 4
 	metadataVersion5 = 5
+	metadataVersion6 = 6
 )
 
 // First bytes of the log lane's store keys. Package execution owns 'p' there, and 'l' and 's' in the shared lane.
@@ -63,6 +65,8 @@ type metadata struct {
 	marked    sharedlane.Position
 	wovenSize uint64
 	rewinds   ledger.Rewinds
+	// skip is the last one, or nil.
+	skip *Skip
 	// uncertified holds the marked checkpoints after certificate.
 	uncertified       []ledger.Checkpoint
 	certificate       ledger.Certificate
@@ -124,12 +128,16 @@ func (r *Replica) encodeMetadata() []byte {
 		buffer = appendRestoredWrites(appendRestore(buffer, r.restore), &r.restoredWrites)
 		buffer = appendRefusalTable(buffer, &r.refusals)
 	}
+	if r.skip != nil {
+		buffer[0] = metadataVersion6
+		buffer = appendSkip(buffer, r.skip)
+	}
 	return buffer
 }
 
 func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	reader, stored := codec.NewReader(data), &storedMetadata{}
-	version := min(max(data[0], metadataVersion1), metadataVersion5)
+	version := min(max(data[0], metadataVersion1), metadataVersion6)
 	reader.ReadVersion("replica metadata", version)
 	var id consortium.ID
 	reader.ReadInto(id[:])
@@ -152,6 +160,9 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 		stored.lineageState, stored.rewinds = readLineageState(reader), ledger.ReadRewinds(reader)
 		stored.restore, stored.restoredWrites = readRestore(reader), readRestoredWrites(reader)
 		stored.refusals = readRefusalTable(reader)
+	}
+	if version >= metadataVersion6 {
+		stored.skip = readSkip(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

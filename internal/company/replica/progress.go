@@ -58,6 +58,10 @@ type Progress struct {
 	ForgottenIDTime int64
 	UnknownBatches  []UnknownBatch
 	Restore         Restore
+	// MarkedBatchNumber is the company's last batch up to Applied.
+	MarkedBatchNumber uint64
+	// Skip is the company's last one, or nil.
+	Skip *Skip
 }
 
 // GetSize returns the number of entries in the chain of scope.

@@ -73,6 +73,9 @@ func (r *chainReplay) advanceSharedState(ctx context.Context, size uint64) error
 			return fmt.Errorf("shared chain: %w", err)
 		}
 	}
+	if err := r.replayUnflushedSkip(ctx, size); err != nil {
+		return err
+	}
 	for r.Shared.GetSize() < size {
 		block, err := readSpooledBlock(r.State, r.shared.GetPosition().Checkpoint.Slot+1)
 		if err == nil {
@@ -83,6 +86,20 @@ func (r *chainReplay) advanceSharedState(ctx context.Context, size uint64) error
 		}
 	}
 	return nil
+}
+
+// replayUnflushedSkip executes the entries up to size of a skip that the shared lane's flush precedes.
+func (r *chainReplay) replayUnflushedSkip(ctx context.Context, size uint64) error {
+	if r.flushed.skip == nil || size <= r.flushedSharedSize {
+		return nil
+	}
+	target := &r.flushed.skip.Target
+	if r.Shared.GetSize() < target.Checkpoint.Size {
+		if err := r.shared.ExtendBySkip(ctx, target); err != nil {
+			return err
+		}
+	}
+	return r.shared.ReplayTo(ctx, min(size, target.Checkpoint.Size), ctx.Err)
 }
 
 func (r *chainReplay) replayPrivateChain(ctx context.Context) error {

@@ -33,7 +33,7 @@ func (m *metadata) fetchMarkedBlocks(
 		return nil
 	}
 	err := fetch(ctx, sharedSize, marked.Size, marked.Root, agent.NewBlockVisitor(func(slot uint64, block []byte) error {
-		if slot < m.blocks.spoolEnd {
+		if m.getSkippedSlot() < slot && slot < m.blocks.spoolEnd {
 			store.Put(makeSpoolKey(slot), block)
 		}
 		return nil
@@ -76,7 +76,7 @@ func (b *rebuilder) salvageSpooledBlocks(ctx context.Context) (failures error) {
 		return slot >= end
 	}
 	putBlock := func(rebuiltSlot uint64, block []byte) error {
-		if rebuiltSlot >= end {
+		if rebuiltSlot >= end || rebuiltSlot <= b.flushed.getSkippedSlot() {
 			return nil
 		}
 		return b.putRow(makeSpoolKey(rebuiltSlot), block)

@@ -25,6 +25,7 @@ import (
 //	recordDiscard:               the length and the encoding of the key and the digest of a DeferredRequest
 //	recordApproval:              the length and the encoding of Restore.ApprovalEpoch
 //	recordRefusal:               the length and the encoding of a Refusal
+//	recordSkip:                  the length and the encoding of a Skip and of a list of epoch certificates
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -41,6 +42,7 @@ const (
 	recordDiscard
 	recordApproval
 	recordRefusal
+	recordSkip
 )
 
 // credentialFlag is added to the transaction count of a request that has a credential.
@@ -74,7 +76,8 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 		parsed.request = readRequest(reader, reader, contract.Shared)
 	case recordLinked:
 		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
-	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard, recordApproval, recordRefusal:
+	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard, recordApproval, recordRefusal,
+		recordSkip:
 		parsed.data = reader.ReadBytes()
 	default:
 		reader.Fail("record has unknown kind %d", parsed.kind)

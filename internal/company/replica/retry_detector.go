@@ -133,7 +133,7 @@ func (d *RetryDetector) FindPossibleRetries(ctx context.Context) (map[uint64]uin
 }
 
 func (d *RetryDetector) scanChain(ctx context.Context, source *chain.Chain) error {
-	start, _ := source.GetSkipped()
+	start := source.GetFirstStoredIndex()
 	return source.Read(ctx, start, source.GetSize(), func(_ uint64, data []byte) error {
 		entry, err := ledger.DecodeEntry(data)
 		if err != nil || entry.Kind == ledger.KindShared && entry.Origin != d.replica.options.Company {

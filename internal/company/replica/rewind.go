@@ -84,6 +84,9 @@ func (j *rewinder) replayChains(ctx context.Context, opened *storage.Storage) (e
 	if j.size == markedSize && j.size >= flushedSize {
 		return nil
 	}
+	if skip := b.flushed.skip; skip != nil && flushedSize < j.size && j.size < skip.Target.Checkpoint.Size {
+		return fmt.Errorf("the backup was taken during a skip over index %d; restore an earlier or a later one", j.size)
+	}
 	if first, err := opened.Shared.Get(ctx, j.size); err == nil && ledger.EntryKind(first[0]) == ledger.KindShared {
 		return fmt.Errorf("no slot starts at index %d, so the shared chain differs before the recovery", j.size)
 	}
@@ -161,6 +164,9 @@ func (r *Replica) rewindLogLane(position *sharedlane.Position) error {
 	r.shared.unmarked, r.unmarkedCertificates = nil, nil
 	if end.Size < r.marked.Checkpoint.Size {
 		r.marked, r.wovenSize = position.Clone(), end.Size
+		if end.Slot < r.getSkippedSlot() {
+			r.skip = nil
+		}
 		r.rewindCertificates()
 		if err := errors.Join(r.startEpoch(), r.dropSharedRequests()); err != nil {
 			return err

@@ -30,6 +30,8 @@ type SharedTask struct {
 	undoLogs []sharedlane.UndoLog
 	// weaveSearch is nil unless the results are to be compared with a weave entry.
 	weaveSearch *weaveSearch
+	// load, unless nil, is the only work of the task.
+	load *SkipLoad
 
 	// slot is the last executed slot.
 	slot        uint64
@@ -38,6 +40,8 @@ type SharedTask struct {
 	flushDemand float64
 	// pause stops the shared lane, and err the replica.
 	pause, err error
+	// isBlockMissing reports that err is that of a read from spool.
+	isBlockMissing bool
 }
 
 type taskBlock struct {
@@ -66,7 +70,7 @@ func (r *Replica) TakeSharedTask() *SharedTask {
 // HasSharedWork reports whether the shared lane is idle, and blocks or requests wait for it.
 func (r *Replica) HasSharedWork() bool {
 	s := &r.shared
-	return r.err == nil && r.rules.Version >= ruleVersion2 && s.task == nil && s.pause == nil &&
+	return r.err == nil && r.rules.Version >= ruleVersion2 && s.task == nil && s.pause == nil && !r.isAwaitingSnapshot() &&
 		(s.position.Checkpoint.Slot < r.getExecutableSlot() || !r.unresolved.isEmpty())
 }
 
@@ -100,6 +104,9 @@ func (r *Replica) getTaskBlock(slot uint64) taskBlock {
 // Queries of shared state wait from its start until FinishSharedTask.
 func (t *SharedTask) Execute() {
 	t.lane.Lock()
+	if t.load != nil {
+		t.err = t.load.Run(t.lane)
+	}
 	for _, block := range t.blocks {
 		if !t.executeBlock(block) {
 			break
@@ -122,6 +129,7 @@ func (t *SharedTask) executeBlock(block taskBlock) (canContinue bool) {
 	t.pause = cmp.Or(t.lane.CheckSupport(), t.beginSlot(t.slot+1))
 	if block.isOnDisk {
 		block.data, t.err = readSpooledBlock(t.spool, t.slot+1)
+		t.isBlockMissing = t.err != nil
 	}
 	if t.pause != nil || t.err != nil {
 		return false
@@ -168,6 +176,12 @@ func (r *Replica) acceptTask(task *SharedTask) error {
 	s := &r.shared
 	s.task, s.hang = nil, nil
 	s.flushDemand = task.flushDemand
+	if task.load != nil && task.err == nil {
+		r.acceptLoad(task.load.Skip)
+	}
+	if task.isBlockMissing && r.isAwaitingSnapshot() {
+		task.err = nil // The skip has deleted the spooled blocks.
+	}
 	for _, result := range task.results {
 		r.acceptResult(result)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
@@ -31,13 +32,17 @@ type Capture struct {
 	isClosed atomic.Bool
 }
 
+// KeepsSnapshots reports whether the voters of config keep the last certified snapshot for other companies.
+func KeepsSnapshots(config *consortium.Config) bool {
+	return len(config.NonVotingMembers) > 0 || config.Participants != nil || consortium.IsDraftEnabled()
+}
+
 func (l *Lane) captureState(point commitment.Point) *Capture {
 	capture := &Capture{Point: point, Rows: l.writer.State.GetResidentTable().TakeSnapshot()}
 	if point.Kind == commitment.KindSnapshot {
 		capture.Position, capture.View = l.GetPosition(), l.NewView()
 		config := l.position.Config
-		capture.IsServed = (len(config.NonVotingMembers) > 0 || config.Participants != nil) &&
-			config.GetParticipant(l.options.Company) == nil
+		capture.IsServed = KeepsSnapshots(config) && config.GetParticipant(l.options.Company) == nil
 	} else {
 		l.capturedTableSize.Store(point.Size)
 	}

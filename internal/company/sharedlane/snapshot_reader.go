@@ -20,6 +20,8 @@ const maxSnapshotItemBytes = 1 << 30
 type SnapshotReader struct {
 	Position Position
 	source   *bufio.Reader
+	// key and value are the result of readRow.
+	key, value []byte
 }
 
 // NewSnapshotReader reads the snapshot up to its position.
@@ -49,6 +51,16 @@ func (s *SnapshotReader) readItem(buffer []byte) ([]byte, error) {
 	return buffer, err
 }
 
+func (l *Lane) loadTable(snapshot *SnapshotReader) error {
+	page, err := snapshot.readItem(nil)
+	for ; err == nil && len(page) > 0; page, err = snapshot.readItem(page) {
+		for row := range slices.Chunk(page, custody.TableRowBytes) {
+			l.writer.State.GetResidentTable().Put(row)
+		}
+	}
+	return err
+}
+
 // LoadSnapshot replaces a lane that has executed no block by the snapshot. frontier is the argument of
 // chain.Chain.SkipTo. It calls flush whenever the loaded rows fill the memory for unflushed ones.
 func (l *Lane) LoadSnapshot(snapshot *SnapshotReader, frontier []chain.Hash, flush func() error) error {
@@ -57,12 +69,7 @@ func (l *Lane) LoadSnapshot(snapshot *SnapshotReader, frontier []chain.Hash, flu
 	if err := l.writer.Chain.SkipTo(checkpoint.Size, checkpoint.Root, frontier); err != nil {
 		return err
 	}
-	page, err := snapshot.readItem(nil)
-	for ; err == nil && len(page) > 0; page, err = snapshot.readItem(page) {
-		for row := range slices.Chunk(page, custody.TableRowBytes) {
-			store.GetResidentTable().Put(row)
-		}
-	}
+	err := l.loadTable(snapshot)
 	var key, value []byte
 	for err == nil {
 		if key, err = snapshot.readItem(key); errors.Is(err, io.EOF) {

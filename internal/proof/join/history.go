@@ -46,6 +46,8 @@ type HistoryOptions struct {
 	Archive *archive.Archive
 	// ListPeerCopies returns the copies of a segment that the company's other nodes have; see History.GetCopy.
 	ListPeerCopies func(ctx context.Context, number uint64) []chain.OpenCopyFunc
+	// GetFirstIndex, unless nil, returns the first entry that the ledger lacks. Without one, a copy starts at index 0.
+	GetFirstIndex func() (index uint64, found bool)
 	// CheckDiskSpace pauses the backfill while it returns an error.
 	CheckDiskSpace func() error
 	Logger         *slog.Logger
@@ -126,6 +128,9 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 		return err
 	}
 	defer local.Close()
+	if err := h.skipStoredEntries(ctx, local, size, root); err != nil {
+		return err
+	}
 	defer h.local.Store(nil)
 	var repairer sync.WaitGroup
 	defer repairer.Wait()
@@ -168,6 +173,27 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 		timing.Sleep(ctx, maintenanceInterval)
 	}
 	return nil
+}
+
+// skipStoredEntries starts an empty copy after the entries that the ledger has from before its first skip.
+func (h *History) skipStoredEntries(ctx context.Context, local *chain.Chain, size uint64, root chain.Hash) error {
+	if h.options.GetFirstIndex == nil {
+		return nil
+	}
+	start, found := h.options.GetFirstIndex()
+	if found && local.GetFirstStoredIndex() > start {
+		return fmt.Errorf("%w: the stored entries start after index %d", errUnusableMark, start)
+	}
+	if start == 0 || local.GetSize() > 0 {
+		return nil
+	}
+	source := session{sources: h.options.Sources}
+	defer source.closeStream()
+	edge, err := source.fetchRange(ctx, start, start, size, root)
+	if err != nil {
+		return err
+	}
+	return local.SkipTo(start, edge.ComputeStartRoot(), edge.Proof[:bits.OnesCount64(start)])
 }
 
 func (h *History) openChain() (*chain.Chain, error) {

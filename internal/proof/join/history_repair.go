@@ -153,7 +153,7 @@ func (h *History) repairSegment(ctx context.Context, local *chain.Chain, number,
 func (h *History) fetchSegmentCopy(
 	ctx context.Context, local *chain.Chain, number, size uint64, root chain.Hash,
 ) (_ chain.OpenCopyFunc, err error) {
-	var previous chain.Segment
+	previous := chain.Segment{End: local.GetFirstStoredIndex()}
 	if number > 0 {
 		if previous, err = local.GetSegment(number - 1); err != nil {
 			return nil, err
@@ -175,7 +175,7 @@ func (h *History) fetchSegmentCopy(
 	for start := previous.End; start < end; start = copied.GetSize() {
 		fetched, err := source.fetchRange(ctx, start, min(start+maxRangeEntryCount, end), size, root)
 		if err == nil && copied.GetSize() < start {
-			err = copied.SkipTo(start, previous.Root, fetched.Proof[:bits.OnesCount64(start)])
+			err = copied.SkipTo(start, fetched.ComputeStartRoot(), fetched.Proof[:bits.OnesCount64(start)])
 		}
 		if err != nil {
 			return nil, err

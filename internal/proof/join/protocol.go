@@ -38,6 +38,8 @@ const (
 	requestRange
 	// requestRecoveries asks for the offline recoveries, as wire.EncodeRecoveries writes them.
 	requestRecoveries
+	// requestDigests asks for the digests of the chunks of the snapshot at size.
+	requestDigests
 )
 
 // The first byte of a response. The requested data or the text of an error follows.

@@ -31,6 +31,8 @@ const (
 type Server struct {
 	Replica *replica.Replica
 	Files   *attest.SnapshotFiles
+	// Downloads, unless nil, holds the snapshots that the node has downloaded for a skip.
+	Downloads *attest.SnapshotFiles
 
 	// budgets holds a *budget for each company.
 	budgets sync.Map
@@ -91,7 +93,10 @@ func (s *Server) readRequested(ctx context.Context, company string, message []by
 		if err != nil {
 			return nil, err
 		}
-		return s.Files.ReadChunk(asked.size, uint32(asked.start), progress.Keyring.Config.FindMember(company) < 0)
+		isJoining := progress.Keyring.Config.FindMember(company) < 0
+		return s.selectFiles(asked.size).ReadChunk(asked.size, uint32(asked.start), isJoining)
+	case asked.kind == requestDigests:
+		return s.selectFiles(asked.size).ReadDigests(asked.size)
 	case asked.kind == requestRecoveries:
 		progress, err := s.Replica.GetProgress()
 		if err != nil {
@@ -104,6 +109,14 @@ func (s *Server) readRequested(ctx context.Context, company string, message []by
 	default:
 		return nil, fmt.Errorf("request of kind %d is invalid", asked.kind)
 	}
+}
+
+// selectFiles returns the directory that can hold the snapshot at size.
+func (s *Server) selectFiles(size uint64) *attest.SnapshotFiles {
+	if s.Downloads != nil && s.Downloads.HasSnapshot(size) {
+		return s.Downloads
+	}
+	return s.Files
 }
 
 var errRangeFull = errors.New("range is full")

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,7 +90,7 @@ type Options struct {
 	WritesInBackground bool
 	// Archive is consulted for a sealed segment that is not on the local disk.
 	Archive Archive
-	// Prefix, unless nil, supplies the entries before the size that was passed to SkipTo.
+	// Prefix, unless nil, supplies the entries that SkipTo and AppendAndSkip have skipped.
 	Prefix Prefix
 	// OnDamage is called with the number of a segment whose file or catalog record is damaged. It must
 	// not block. RepairCatalog and RepairSegment repair the damage.
@@ -116,8 +117,8 @@ type Chain struct {
 	fs        vfs.FS
 	directory string
 	options   Options
-	// skipped is the tree of the entries before the first segment. Only SkipTo changes it.
-	skipped frontier
+	// gaps changes only in SkipTo and AppendAndSkip.
+	gaps atomic.Pointer[gapList]
 
 	cache        cache
 	entries      entryCache

@@ -30,12 +30,12 @@ func BeginCopy(fs vfs.FS, directory string, mark *Mark, segments []Segment, salt
 	if err := mark.CheckSalt(salt); err != nil {
 		return nil, err
 	}
-	end := mark.skipped.size
+	end := mark.gaps.extendSegment(Segment{}).End
 	for number, segment := range segments {
 		if segment.Number != uint64(number) || segment.Start != end || segment.End <= end {
 			return nil, fmt.Errorf("%w: segment %d does not follow index %d", ErrDamaged, number, end)
 		}
-		end = segment.End
+		end = mark.gaps.extendSegment(segment).End
 	}
 	if uint64(len(segments)) != mark.sealedCount || end != mark.activeStart {
 		return nil, fmt.Errorf("%w: %d segments end at index %d, expected %d that end at %d",
@@ -169,11 +169,11 @@ func (c *Copy) GetFetchedCopy(
 // them. Earlier segments are in the archive.
 func (c *Copy) Finish(ctx context.Context, firstLocal uint64) error {
 	for number := firstLocal; number <= c.mark.sealedCount; number++ {
-		previous := Segment{End: c.mark.skipped.size, Root: c.mark.skipped.computeRoot()}
+		previous := Segment{Root: new(frontier).computeRoot()}
 		if number > 0 {
 			previous = c.segments[number-1]
 		}
-		if err := c.checkStart(ctx, number, previous); err != nil {
+		if err := c.checkStart(ctx, number, c.mark.gaps.extendSegment(previous)); err != nil {
 			return fmt.Errorf("segment %d: %w", number, err)
 		}
 	}

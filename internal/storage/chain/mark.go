@@ -26,14 +26,16 @@ type Mark struct {
 	activeWeight    int64
 	tree            frontier
 	tail            block
-	skipped         frontier
+	gaps            gapList
 }
 
 const (
 	markVersion = 1
 	// skippedMarkVersion adds the frontier of the skipped entries, before the other frontier.
 	skippedMarkVersion = 2
-	markFixedBytes     = 1 + 4 + 8 + hashBytes + 4*8
+	// gapsMarkVersion has a gapList there instead.
+	gapsMarkVersion = 3
+	markFixedBytes  = 1 + 4 + 8 + hashBytes + 4*8
 )
 
 // computeSaltFingerprint identifies a salt function without revealing the salt
@@ -74,9 +76,12 @@ func (m *Mark) Encode() []byte {
 	for _, value := range []uint64{m.sealedCount, m.activeStart, uint64(m.activeBytes), uint64(m.activeWeight)} {
 		data = byteOrder.AppendUint64(data, value)
 	}
-	if m.skipped.size > 0 {
+	if len(m.gaps) == 1 && m.gaps[0].start.size == 0 {
 		data[0] = skippedMarkVersion
-		data = m.skipped.appendTo(data)
+		data = m.gaps[0].end.appendTo(data)
+	} else if len(m.gaps) > 0 {
+		data[0] = gapsMarkVersion
+		data = m.gaps.appendTo(data)
 	}
 	return new(blockEncoder).appendBlock(m.tree.appendTo(data), &m.tail, storedSource{}, codecNone)
 }
@@ -87,7 +92,7 @@ func DecodeMark(data []byte) (*Mark, error) {
 	if len(data) < markFixedBytes {
 		return nil, malformed
 	}
-	if data[0] != markVersion && data[0] != skippedMarkVersion {
+	if data[0] < markVersion || data[0] > gapsMarkVersion {
 		return nil, fmt.Errorf("chain mark has format version %d, expected %d", data[0], markVersion)
 	}
 	counters := data[13+hashBytes:]
@@ -101,13 +106,17 @@ func DecodeMark(data []byte) (*Mark, error) {
 		activeWeight:    int64(byteOrder.Uint64(counters[24:])),
 	}
 	rest, ok := data[markFixedBytes:], true
-	if data[0] == skippedMarkVersion {
-		mark.skipped, rest, ok = decodeFrontier(rest)
+	switch data[0] {
+	case skippedMarkVersion:
+		mark.gaps = gapList{{}}
+		mark.gaps[0].end, rest, ok = decodeFrontier(rest)
+	case gapsMarkVersion:
+		mark.gaps, rest, ok = decodeGaps(rest)
 	}
 	if ok {
 		mark.tree, data, ok = decodeFrontier(rest)
 	}
-	if !ok || mark.skipped.size > mark.activeStart {
+	if !ok || mark.gaps.getEnd().size > mark.activeStart {
 		return nil, malformed
 	}
 	if err := mark.tail.decode(data); err != nil {

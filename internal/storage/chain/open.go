@@ -79,7 +79,8 @@ func (c *Chain) recover(mark *Mark) (err error) {
 	}
 	c.options.BlockBytes, c.options.SegmentBytes = mark.blockBytes, mark.segmentBytes
 	c.tree, c.activeWeight, c.durableCount = mark.tree, mark.activeWeight, mark.sealedCount
-	c.tail, c.skipped = mark.tail.clone(), mark.skipped
+	c.tail = mark.tail.clone()
+	c.gaps.Store(new(mark.gaps))
 	c.flushedSize, c.durableSize = mark.tail.start, mark.GetSize()
 
 	if err := durable.CreateDirectory(c.fs, c.directory); err != nil { // It may have been lost with all its files.

@@ -16,7 +16,7 @@ func WithoutRemotePrefix(ctx context.Context) context.Context {
 	return context.WithValue(ctx, localReadKey{}, true)
 }
 
-// Prefix supplies the entries that SkipTo has skipped.
+// Prefix supplies the entries that SkipTo and AppendAndSkip have skipped.
 type Prefix interface {
 	// GetChain returns a chain with the first of those entries, or nil.
 	GetChain() *Chain
@@ -45,25 +45,13 @@ func (c *Chain) SkipTo(size uint64, root Hash, frontier []Hash) error {
 	if c.tail.start > 0 {
 		return fmt.Errorf("chain %s has written blocks up to index %d", c.directory, c.tail.start)
 	}
-	active, err := c.createSegment(0, &tree.frontier)
-	if err != nil {
-		return err
-	}
-	c.active.handle.release()
-	c.active, c.hasNewFiles = active, true
-	c.tree, c.skipped = tree.frontier, tree.frontier
-	c.tail = block{start: size}
-	return nil
+	return c.startAfterGapLocked(&gap{end: tree.frontier})
 }
 
-// GetSkipped returns the size and root at which SkipTo continued the chain. The size is 0 if it was not called.
-func (c *Chain) GetSkipped() (size uint64, root Hash) { return c.skipped.size, c.skipped.computeRoot() }
-
-// findSkippedHash returns the hash of a subtree on the right edge of the skipped entries. Proofs of later entries
-// need no other.
-func (c *Chain) findSkippedHash(node subtree) (hash Hash, found bool) {
-	size := c.skipped.size >> node.level
-	return c.skipped.hashes[node.level], size&1 == 1 && node.getEnd() == size<<node.level
+// GetSkipped returns the size and root at which the chain continues after its last gap. The size is 0 without a gap.
+func (c *Chain) GetSkipped() (size uint64, root Hash) {
+	end := c.listGaps().getEnd()
+	return end.size, end.computeRoot()
 }
 
 // getSkippedBlock returns a block that holds the skipped entry at index.
@@ -79,7 +67,8 @@ func (c *Chain) getSkippedBlock(ctx context.Context, index uint64) (*block, erro
 	if ctx.Value(localReadKey{}) != nil {
 		return nil, ErrPrefixUnavailable
 	}
-	fetched, err := c.options.Prefix.FetchRange(ctx, index, c.skipped.size, c.skipped.computeRoot())
+	size, root := c.GetSkipped()
+	fetched, err := c.options.Prefix.FetchRange(ctx, index, size, root)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrPrefixUnavailable, err)
 	}

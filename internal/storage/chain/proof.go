@@ -19,7 +19,7 @@ func (c *Chain) readHashes(ctx context.Context, subtrees []subtree) ([]Hash, err
 	hasher := treeHasher{salt: c.options.Salt}
 	hashes := make([]Hash, len(subtrees))
 	for position, node := range subtrees {
-		if hash, isSkipped := c.findSkippedHash(node); isSkipped {
+		if hash, isSkipped := c.listGaps().findHash(node); isSkipped {
 			hashes[position] = hash
 			continue
 		}

@@ -78,7 +78,7 @@ func (c *Chain) findOutsideSegments(ctx context.Context, index uint64) (*block, 
 	if tail, err := c.findUnwritten(index); tail != nil || err != nil {
 		return tail, err
 	}
-	if cached := c.cache.findBlock(index); cached != nil || index >= c.skipped.size {
+	if cached := c.cache.findBlock(index); cached != nil || c.listGaps().findGap(index) == nil {
 		return cached, nil
 	}
 	return c.getSkippedBlock(ctx, index)

@@ -17,8 +17,8 @@ func (c *Chain) Rewind(ctx context.Context, size uint64) (_ *Chain, err error) {
 	if size == c.GetSize() {
 		return c, nil
 	}
-	if size < max(c.skipped.size, 1) || size > c.GetSize() {
-		return nil, fmt.Errorf("size is %d, but the chain stores the entries [%d, %d)", size, c.skipped.size, c.GetSize())
+	if start, _ := c.GetSkipped(); size < max(start, 1) || size > c.GetSize() {
+		return nil, fmt.Errorf("size is %d, but the chain stores the entries [%d, %d)", size, start, c.GetSize())
 	}
 	// The segment of the first removed entry is written again from its start.
 	segment := Segment{Number: c.active.number, Start: c.active.getStart()}
@@ -39,7 +39,7 @@ func (c *Chain) Rewind(ctx context.Context, size uint64) (_ *Chain, err error) {
 	if err != nil {
 		return nil, err
 	}
-	rewound, err := c.reopenAtSegment(segment.Number, c.skipped, tree)
+	rewound, err := c.reopenAtSegment(segment.Number, c.listGaps(), tree)
 	for index := 0; index < len(entries) && err == nil; index++ {
 		rewound.Append(entries[index])
 	}
@@ -52,13 +52,13 @@ func (c *Chain) ResetTo(size uint64, edge []Hash) (*Chain, error) {
 		return nil, fmt.Errorf("frontier of size %d has %d hashes, expected %d", size, len(edge), bits.OnesCount64(size))
 	}
 	tree := newFrontier(size, edge)
-	return c.reopenAtSegment(0, tree, tree)
+	return c.reopenAtSegment(0, gapList{{end: tree}}, tree)
 }
 
 // reopenAtSegment closes c, and returns a chain whose empty active segment has the given number and continues tree.
-func (c *Chain) reopenAtSegment(number uint64, skipped, tree frontier) (*Chain, error) {
+func (c *Chain) reopenAtSegment(number uint64, gaps gapList, tree frontier) (*Chain, error) {
 	mark := &Mark{
-		blockBytes: c.options.BlockBytes, segmentBytes: c.options.SegmentBytes, skipped: skipped, tree: tree,
+		blockBytes: c.options.BlockBytes, segmentBytes: c.options.SegmentBytes, gaps: gaps, tree: tree,
 		saltFingerprint: computeSaltFingerprint(c.options.Salt),
 		sealedCount:     number, activeStart: tree.size, tail: block{start: tree.size},
 	}
@@ -70,8 +70,8 @@ func (c *Chain) reopenAtSegment(number uint64, skipped, tree frontier) (*Chain, 
 
 // readFrontier returns the tree of the first size entries, which must not be all of them.
 func (c *Chain) readFrontier(ctx context.Context, size uint64) (frontier, error) {
-	if size == c.skipped.size {
-		return c.skipped, nil
+	if end := c.listGaps().getEnd(); size == end.size {
+		return *end, nil
 	}
 	root, rootErr := c.GetRootAt(ctx, size)
 	proof, err := c.ProveRange(ctx, size, size+1, size+1)

@@ -108,7 +108,7 @@ func (c *Chain) BeginFlush() *Flush {
 		activeWeight:    c.activeWeight,
 		tree:            c.tree,
 		tail:            c.tail,
-		skipped:         c.skipped,
+		gaps:            c.listGaps(),
 	}}
 	if c.active.handle != nil && (c.hasNewFiles || c.tail.start != c.flushedSize) {
 		flush.handles = append(flush.handles, c.active.handle.retain())

@@ -1,0 +1,12 @@
+package agent
+
+// countMissingEntries returns Status.MissingEntryCount.
+func (e *epoch) countMissingEntries() uint64 {
+	certifiedSize := e.certifier.getHighest().Size
+	return certifiedSize - min(certifiedSize, e.weaver.applied.Size)
+}
+
+func (e *epoch) isReplayPaused() bool {
+	return e.options.IsReplayPaused != nil && e.group.self >= 0 &&
+		e.options.IsReplayPaused(e.countMissingEntries(), e.batches.pool.origins[e.group.self].appliedNumber)
+}
