@@ -35,6 +35,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Where the backlog of an overload forms](overload.md)
 - [Refusals that pass through the log](final-refusals.md)
 - [The memory of requests and responses](request-memory.md)
+- [The audit, the export and the Python batcher](other-interfaces.md)
 - [Expiring credentials and the access log](access-control.md)
 - [Request id expiry](request-id-expiry.md)
 - [Two lanes](two-lanes.md)

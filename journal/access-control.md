@@ -32,3 +32,6 @@ formats them with `slog`. That costs 1.1 µs an entry with its write (`Benchmark
 no faster encoder was tried.
 
 The node's own log promises to hold no record key. Refusals therefore appear there without their resource.
+
+With the full log on all 45 nodes at 44,000 writes a second, one run of `551192a` took 13.7 cores, with a p99 of 9.9 / 47 ms. Three runs without it took 13.6 to 14.2.
+A line had 246 bytes on average.

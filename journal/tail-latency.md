@@ -28,3 +28,9 @@ The benchmark's peak resident memory fell from 120, 143 and 127 MiB to 74, 73 an
 
 The batched filter checks of new keys are in `table/filter_batch.go`. This work did not examine the causes outside the storage: the leader's network, the lane's
 prefetch, client placement, stolen time in the choice of nodes, the floor of an origin's open weight, and the caching of rows that only queries read.
+
+## Memory and descriptors over time
+
+A one-node company took 70% of 8,000 writes a second for 25 minutes, with a cache and an index of 16 MiB each, segments of 4 MiB and a request id window of 60 s.
+Its resident size was 223 to 241 MiB in minutes 2 to 9, and 239 to 274 in the last eight, so a slow growth is not excluded. Its descriptors rose from 59 to 135, and had not
+levelled off. Most were chain segments, of which a chain keeps at most 256 open. The run did not reach that limit.
