@@ -43,6 +43,7 @@ func (n *node) openMaintenance() storage.Options {
 	server.GetHistoryCopy = func(number uint64, isDiscarded bool) chain.OpenCopyFunc {
 		return n.history.GetCopy(number, isDiscarded)
 	}
+	server.LogAccess = n.logLedgerCopy
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
 	n.mesh.HandleStream(intactStateService, n.serveIntactState)
 	n.maintenance.archiver = &archive.Archiver{

@@ -34,6 +34,8 @@ type Server struct {
 	// GetHistoryCopy can be set before the first use. It returns the node's copy of a segment of the entries before
 	// the company's snapshot.
 	GetHistoryCopy func(number uint64, isDiscarded bool) chain.OpenCopyFunc
+	// LogAccess can be set before the first use. It is called for each request for data, before any is sent.
+	LogAccess func(Access)
 
 	source  Source
 	limiter *rate.Limiter
@@ -51,6 +53,7 @@ func NewServer(source Source, bytesPerSecond int64, logger *slog.Logger) *Server
 // Serve answers requests on connection until it fails or ctx ends, and closes it.
 func (s *Server) Serve(ctx context.Context, peer string, connection net.Conn) {
 	session := &session{source: s.source, getHistoryCopy: s.GetHistoryCopy, stream: newStream(ctx, connection, s.limiter)}
+	session.logAccess, session.access = s.LogAccess, Access{Peer: peer, RemoteAddress: connection.RemoteAddr()}
 	defer session.stream.close()
 	select {
 	case s.slots <- struct{}{}:
@@ -74,6 +77,10 @@ type session struct {
 	snapshot *storage.Snapshot
 	refusal  error
 
+	// access describes the current request.
+	access    Access
+	logAccess func(Access)
+
 	getHistoryCopy func(number uint64, isDiscarded bool) chain.OpenCopyFunc
 }
 
@@ -84,6 +91,9 @@ func (s *session) serve(ctx context.Context) error {
 			return err
 		}
 		decoded, err := decodeRequest(data)
+		if s.access.Operation = ""; err == nil {
+			s.access.Operation, s.access.Resource = decoded.describeAccess()
+		}
 		if err = errors.Join(err, s.refusal); err != nil {
 			return s.sendError(err)
 		}
@@ -94,11 +104,13 @@ func (s *session) serve(ctx context.Context) error {
 }
 
 func (s *session) sendError(err error) error {
+	s.reportAccess(false)
 	return errors.Join(err, s.stream.writeMessage(codec.AppendString(nil, err.Error())))
 }
 
 // sendAnswer sends an empty error string and body.
 func (s *session) sendAnswer(body []byte) error {
+	s.reportAccess(true)
 	return s.stream.writeMessage(append(codec.AppendString(nil, ""), body...))
 }
 

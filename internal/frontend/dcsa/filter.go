@@ -65,6 +65,21 @@ func parseFilter(query url.Values) (*filter, error) {
 	return parsed, nil
 }
 
+// ListFilters returns the value of each valid filter in query. It omits unknown parameters and those of pagination.
+func ListFilters(query url.Values) map[string]string {
+	filters, parsed := map[string]string{}, &filter{callValues: map[string]string{}}
+	for name, values := range query {
+		switch value := strings.Join(values, ","); {
+		case name == "limit" || name == "cursor" || name == "sort" || parsed.parseParameter(name, value) != nil:
+		case name == "equipmentReference":
+			filters[name] = parsed.container
+		default:
+			filters[name] = value
+		}
+	}
+	return filters
+}
+
 func (f *filter) parseParameter(name, value string) (err error) {
 	switch baseName, operator, _ := strings.Cut(name, ":"); {
 	case strings.TrimSpace(value) == "":

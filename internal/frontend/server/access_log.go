@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"google.golang.org/genproto/googleapis/rpc/code"
@@ -15,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
+	"github.com/nerova-freight/ledger/internal/frontend/dcsa"
 )
 
 // maxLoggedTextBytes is at least the size of any valid key.
@@ -22,7 +24,13 @@ const maxLoggedTextBytes = 1024
 
 // resourceFields are the fields that can name the resource of a request, in order of preference.
 var resourceFields = []protoreflect.Name{
-	"contract", "key", "container", "prefix", "position", "request_id", "file_name", "name", "view",
+	"contract", "key", "container", "prefix", "position", "request_id", "file_name", "name", "view", "company",
+}
+
+// containerFilterFields are the fields of a ListContainersRequest that select containers.
+var containerFilterFields = []protoreflect.Name{
+	"holder", "offered_to", "requested", "on_hold", "owner", "state", "location", "facility", "vessel", "voyage",
+	"held_longer_than",
 }
 
 // callAccess is what the access log records of a call.
@@ -53,6 +61,10 @@ func (a *callAccess) describeRequest(request any) bool {
 	if !a.log.HasFile() && !a.IsAdministrative {
 		return true
 	}
+	if _, isContainerList := request.(*nerovav1.ListContainersRequest); isContainerList {
+		a.Resource = formatContainerFilters(message)
+		return true
+	}
 	for _, name := range resourceFields {
 		switch field := message.Descriptor().Fields().ByName(name); {
 		case field == nil || a.Resource != "":
@@ -63,6 +75,37 @@ func (a *callAccess) describeRequest(request any) bool {
 		}
 	}
 	return true
+}
+
+func formatContainerFilters(request protoreflect.Message) string {
+	filters := map[string]string{}
+	for _, name := range containerFilterFields {
+		if field := request.Descriptor().Fields().ByName(name); request.Has(field) {
+			filters[string(name)] = request.Get(field).String()
+		}
+	}
+	return formatFilters(filters)
+}
+
+// formatFilters bounds each value separately, so that a long one cannot displace another filter.
+func formatFilters(filters map[string]string) string {
+	values := url.Values{}
+	for name, value := range filters {
+		values.Set(name, copyText(value))
+	}
+	return values.Encode()
+}
+
+// describeFeedQuery appends the filters of a DCSA query to the call's resource, and runs handler.
+func describeFeedQuery(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if access := &getCall(request.Context()).access; access.log.HasFile() {
+			if filters := dcsa.ListFilters(request.URL.Query()); len(filters) > 0 {
+				access.Resource += "?" + formatFilters(filters)
+			}
+		}
+		handler.ServeHTTP(writer, request)
+	})
 }
 
 // logStart records a call that can outlast the node's process.
@@ -167,6 +210,13 @@ func (w *writeAccess) logOutcomes(response service.Response, err error) {
 type outcomeWriter struct {
 	http.ResponseWriter
 	outcome codes.Code
+}
+
+// recordOutcome makes err the outcome of the call, if writer belongs to one.
+func recordOutcome(writer http.ResponseWriter, err error) {
+	if recorder, isRecorder := writer.(*outcomeWriter); isRecorder {
+		recorder.outcome = getErrorCode(err)
+	}
 }
 
 // httpOutcomes is for the handlers that do not use writeHTTPError.

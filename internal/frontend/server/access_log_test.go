@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -33,15 +34,22 @@ func readAccessLines(t *testing.T, path string) (text string, calls []string) {
 	return string(data), calls
 }
 
+// stopAndEnableAccessLog returns the path of the access log that node writes after its next start.
+func stopAndEnableAccessLog(t *testing.T, testCluster *cluster.Cluster, node *cluster.Node) string {
+	require.NoError(t, testCluster.Stop(t.Context(), node))
+	settings, err := os.ReadFile(node.ConfigFile)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(node.ConfigFile, append(settings, "[access_log]\nfile = 'access.jsonl'\n"...), 0o600))
+	return filepath.Join(filepath.Dir(node.ConfigFile), "access.jsonl")
+}
+
 func TestAccessLogHasEachCallOfEachInterface(t *testing.T) {
 	t.Parallel()
 	ctx, testCluster := t.Context(), clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
 	company, container := testCluster.Companies[0], clustertest.FormatContainerNumber(1)
 	node, adminToken := company.Nodes[0], company.Profile.Token
-	require.NoError(t, testCluster.Stop(ctx, node))
-	settings, err := os.ReadFile(node.ConfigFile)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(node.ConfigFile, append(settings, "[access_log]\nfile = 'access.jsonl'\n"...), 0o600))
+	accessFile := stopAndEnableAccessLog(t, testCluster, node)
+	var err error
 	gateProfile := *company.Profile
 	gateProfile.Token, err = token.Issue(company.Files.GetPath(founding.TokensFileName),
 		token.Grant{Name: "gate", Level: token.LevelWrite, Scope: token.Scope{Prefixes: []string{"gate/"}}})
@@ -81,7 +89,7 @@ func TestAccessLogHasEachCallOfEachInterface(t *testing.T) {
 		clustertest.RequestHTTP(t, node, "nrv_INVALID", "/v1/records/booking/2?token=nrv_INVALID", "").StatusCode)
 	require.NoError(t, testCluster.Stop(ctx, node))
 
-	text, calls := readAccessLines(t, filepath.Join(filepath.Dir(node.ConfigFile), "access.jsonl"))
+	text, calls := readAccessLines(t, accessFile)
 	require.Subset(t, calls, []string{
 		`admin|put|booking/"1"|COMMITTED`, "admin|put|booking/2|COMMITTED", `admin|delete|booking/"1"|COMMITTED`,
 		"admin|GetRecord|booking/2|OK", "gate|GetRecord|booking/2|PERMISSION_DENIED", "gate|put|booking/3|PERMISSION_DENIED",
@@ -97,4 +105,72 @@ func TestAccessLogHasEachCallOfEachInterface(t *testing.T) {
 		"admin|RemoveNode|" + node.Name + "|FAILED_PRECONDITION",
 	}, calls)
 	require.NotRegexp(t, "passport|nrv_|booking", text)
+}
+
+func TestAccessLogHasBackupsByDefault(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	node := testCluster.Companies[0].Nodes[0]
+	value := []byte(`"` + strings.Repeat("x", 40<<10) + `"`) // Only a full block is written to a segment.
+	clustertest.Commit(t, clustertest.NewClient(t, testCluster.Companies[0]),
+		client.Put("booking/1", value), client.Put("booking/2", value), client.Put("booking/3", value))
+	clustertest.RunCommand(t, testCluster, "backup", "create", "--config", node.ConfigFile, t.TempDir())
+	require.NoError(t, testCluster.Stop(t.Context(), node))
+
+	_, calls := readAccessLines(t, node.LogFile)
+	require.Subset(t, calls, []string{node.Name + "|CopyLedger||OK", node.Name + "|CopySegment|private/0|OK"})
+}
+
+func TestAccessLogHasOnlyKnownFilters(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	company, node := testCluster.Companies[0], testCluster.Companies[0].Nodes[0]
+	accessFile := stopAndEnableAccessLog(t, testCluster, node)
+	require.NoError(t, testCluster.StartAndWait(t.Context(), node))
+	for _, path := range []string{
+		"/v2/events", "/v2/events?equipmentReference=csqu+305438+3&UNLocationCode=NLRTM&limit=5",
+		"/v2/events?vesselIMONumber=9321483&token=nrv_INVALID&cursor=nrv_INVALID&eventType=nrv_INVALID",
+		"/v1/containers?holder=carrier1&on_hold=true&page_size=5", "/v1/containers?location=NLRTM&page_token=nrv_INVALID",
+		"/v1/corrections?company=carrier1",
+	} {
+		clustertest.RequestHTTP(t, node, company.Profile.Token, path, "")
+	}
+	require.NoError(t, testCluster.Stop(t.Context(), node))
+
+	text, calls := readAccessLines(t, accessFile)
+	require.Subset(t, calls, []string{
+		"admin|GET|/v2/events|OK", "admin|GET|/v2/events?UNLocationCode=NLRTM&equipmentReference=CSQU3054383|OK",
+		"admin|GET|/v2/events?vesselIMONumber=9321483|INVALID_ARGUMENT",
+		"admin|ListContainers|holder=carrier1&on_hold=true|OK", "admin|GET|/v1/containers|INVALID_ARGUMENT",
+		"admin|ListCorrections|carrier1|OK",
+	})
+	require.NotContains(t, text, "nrv_")
+}
+
+func TestAccessLogHasTheErrorThatEndsARESTWatch(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	company, node := testCluster.Companies[0], testCluster.Companies[0].Nodes[0]
+	accessFile := stopAndEnableAccessLog(t, testCluster, node)
+	bearerToken, err := token.Issue(company.Files.GetPath(founding.TokensFileName),
+		token.Grant{Name: "visitor", Level: token.LevelRead})
+	require.NoError(t, err)
+	require.NoError(t, testCluster.StartAndWait(t.Context(), node))
+	httpClient, err := company.NewHTTPClient()
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+"/v1/watch?view=private", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+bearerToken)
+	response, err := httpClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	clustertest.RunCommand(t, testCluster, "token", "revoke", "visitor", "--dir", company.Files.Directory)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(body), `{"error":`)
+	require.NoError(t, testCluster.Stop(t.Context(), node))
+
+	_, calls := readAccessLines(t, accessFile)
+	require.Subset(t, calls, []string{"visitor|Watch|private|STARTED", "visitor|Watch|private|UNAUTHENTICATED"})
 }

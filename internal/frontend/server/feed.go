@@ -21,7 +21,7 @@ func (s *Server) HandleFeed(waitForProposedBlocks func(context.Context) error) {
 	handler := dcsa.NewHandler(s.api.queryCustody, func(ctx context.Context, unixMilli int64) error {
 		return s.api.waitForSharedTime(ctx, unixMilli, waitForProposedBlocks)
 	})
-	s.httpRoutes.Handle(dcsa.PathPrefix, s.authenticateRequest(limitMemory(checkParameters(handler))))
+	s.httpRoutes.Handle(dcsa.PathPrefix, s.authenticateRequest(describeFeedQuery(limitMemory(checkParameters(handler)))))
 }
 
 // waitForSharedTime implements dcsa.WaitFunc. A company that cannot write does not wait.

@@ -171,9 +171,7 @@ func setPendingStatusCode(_ context.Context, writer http.ResponseWriter, message
 
 func writeHTTPError(writer http.ResponseWriter, request *http.Request, err error) {
 	described := describeError(err)
-	if recorder, isRecorder := writer.(*outcomeWriter); isRecorder {
-		recorder.outcome = codes.Code(described.Code)
-	}
+	recordOutcome(writer, err)
 	statusCode := runtime.HTTPStatusFromCode(codes.Code(described.Code))
 	switch codes.Code(described.Code) {
 	case codes.Unauthenticated:
@@ -228,6 +226,7 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
 		writeHTTPError(writer, request, err)
 		return
 	}
+	recordOutcome(writer, err)
 	_, _ = fmt.Fprintf(writer, "{\"error\":%s}\n", apijson.Marshal(describeError(err)))
 }
 
