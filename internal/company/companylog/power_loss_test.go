@@ -49,22 +49,52 @@ func (r *randomRun) injectPowerLoss(node *testNode) {
 	}
 }
 
-// vouchForUncertainTails is the operator's step if a voter's log is lost, and no node holds an uncertain entry.
+// vouchForUncertainTails vouches for the intact logs if isWaitingForLostVoter holds before and after waitTimeout.
 func (r *randomRun) vouchForUncertainTails() {
-	isUnresolved := func(node *testNode) bool {
-		return node.core.diskState == diskUnverified && !slices.ContainsFunc(r.nodes, func(other *testNode) bool {
-			return other.core.membership.IsVoter(other.core.saved.replicaID) &&
-				!other.core.lacksEntry(getUncertainTail(node.core.log))
-		})
+	if !r.isWaitingForLostVoter() {
+		return
 	}
-	hasRetiredLog := func(node *testNode) bool { return node.core.hasRetiredLog }
-	if r.findLeader() == nil && slices.ContainsFunc(r.nodes, isUnresolved) && slices.ContainsFunc(r.nodes, hasRetiredLog) {
-		for _, node := range r.nodes {
-			if node.core.diskState == diskUnverified && !slices.Contains(r.lostDisks, node) {
-				require.NoError(r.t, node.core.Vouch())
-			}
+	if r.runFor(waitTimeout); !r.isWaitingForLostVoter() {
+		require.NotNil(r.t, r.findLeader(), "no leader after waitTimeout, although no uncertain tail prevents an election")
+		return
+	}
+	r.t.Logf("vouching for the intact logs, profile %+v", r.profile)
+	for _, node := range r.nodes {
+		if node.core.diskState == diskUnverified && !slices.Contains(r.lostDisks, node) {
+			require.NoError(r.t, node.core.Vouch())
 		}
 	}
+}
+
+// isWaitingForLostVoter reports the wait after a torn entry in docs/operate/recovery.md: a voter's log is lost,
+// and the others would be a majority plus one without the uncertain tails that no node holds.
+// All nodes must be running.
+func (c *cluster) isWaitingForLostVoter() bool {
+	newest := c.nodes[0].core
+	for _, node := range c.nodes {
+		if newest.getLogPosition().isBefore(node.core.getLogPosition()) {
+			newest = node.core
+		}
+	}
+	isBlocked := func(voters []local.ReplicaID) bool {
+		var logCount, verifiedCount, uncertainCount int
+		for _, node := range c.nodes {
+			if node.core.diskState == diskEmpty || !slices.Contains(voters, node.core.saved.replicaID) {
+				continue
+			}
+			logCount++
+			tail := getUncertainTail(node.core.log)
+			if node.core.diskState == diskVerified {
+				verifiedCount++
+			} else if !slices.ContainsFunc(c.nodes, func(other *testNode) bool { return !other.core.lacksEntry(tail) }) {
+				uncertainCount++
+			}
+		}
+		majority := len(voters)/2 + 1
+		return logCount < len(voters) && verifiedCount < majority &&
+			logCount > majority && logCount-uncertainCount <= majority
+	}
+	return c.findLeader() == nil && (isBlocked(newest.membership.Voters) || isBlocked(newest.membership.OutgoingVoters))
 }
 
 // commitBeforeTheEndMarker is commitWithout for a record that starts no segment and that no end marker covers.

@@ -17,7 +17,7 @@ var (
 	seedCount = flag.Uint64("seed-count", 100, "number of seeds of TestRandomFaults")
 )
 
-// faultProfile bounds the faults to those from which a company recovers unaided.
+// faultProfile bounds the faults to those from which a company recovers unaided, or by vouchForUncertainTails.
 type faultProfile struct {
 	nodeCount int
 	// maxLostDisks limits the wiped or restored disks that are not yet repaired.
@@ -116,9 +116,7 @@ func runRandomFaults(t *testing.T, engine local.Factory, profiles []faultProfile
 	r.clearFaults()
 	r.packets = append(r.packets, r.delayed...)
 	r.runFor(3 * time.Second)
-	if profile.allowsPowerLosses {
-		r.vouchForUncertainTails()
-	}
+	r.vouchForUncertainTails()
 	r.waitUntilHealthy()
 	r.commitRecords(1)
 	r.waitUntilHealthy()
@@ -286,10 +284,9 @@ func (r *randomRun) injectFault(node *testNode) {
 
 func (r *randomRun) crashNode(node *testNode) {
 	for _, write := range node.writes {
-		if r.random.IntN(2) != 0 {
-			break
+		if r.random.IntN(2) == 0 {
+			write.Execute() // durable, but neither counted nor acknowledged
 		}
-		write.Execute() // durable, but neither counted nor acknowledged
 	}
 	if r.profile.allowsReboots && r.random.IntN(2) == 0 {
 		node.cutPower()
