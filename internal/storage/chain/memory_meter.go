@@ -29,5 +29,14 @@ func (v *segmentView) getBlockBytes(index uint64) int {
 	return int(v.boundaries[min(number+1, len(v.boundaries)-1)].offset - v.boundaries[number].offset)
 }
 
-// getBodyBytes returns the decoded size of a frame that has passed checkFrame.
-func getBodyBytes(frame []byte) int { return int(byteOrder.Uint32(frame[20:])) }
+// getDecodedBytes returns the size of the largest buffer that decoding needs, for a frame that has passed checkFrame.
+func getDecodedBytes(frame []byte) int {
+	header, _ := decodeBlockHeader(frame)
+	payload := frame[blockHeaderBytes+header.nodeCount*hashBytes:]
+	if !header.hasSource || len(payload) < sourceHeaderBytes { // decodeWithSource reports a truncated header.
+		return header.bodyBytes
+	}
+	// The body of a block with a source holds only references.
+	entryBytes, dataBytes, _ := decodeSourceHeader(payload)
+	return max(entryBytes, dataBytes+header.bodyBytes)
+}

@@ -51,14 +51,16 @@ func (c *Chain) Get(ctx context.Context, index uint64) ([]byte, error) {
 	if !reader.decoded.contains(index) {
 		reader.frame, _, err = c.readFrames(ctx, reader.frame, index, index+1, 0)
 		if err == nil {
-			err = meterAllocation(ctx, getBodyBytes(reader.frame))
+			err = meterAllocation(ctx, getDecodedBytes(reader.frame))
 		}
 		if err == nil {
 			err = reader.decoded.decodeAround(reader.frame, index)
 		}
-		if err != nil {
-			return nil, err
-		}
+	} else {
+		err = meterAllocation(ctx, len(reader.decoded.getEntry(index)))
+	}
+	if err != nil {
+		return nil, err
 	}
 	entry := slices.Clone(reader.decoded.getEntry(index))
 	c.entries.addEntry(index, entry)

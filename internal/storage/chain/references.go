@@ -64,14 +64,18 @@ func (e *referenceEncoder) addLiterals(tail *block, entryCount int) {
 
 var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
 
+// decodeSourceHeader reads the first sourceHeaderBytes of payload.
+func decodeSourceHeader(payload []byte) (entryBytes, dataBytes, compressedBytes int) {
+	return int(byteOrder.Uint32(payload)), int(byteOrder.Uint32(payload[4:])), int(byteOrder.Uint32(payload[8:]))
+}
+
 // decodeWithSource sets data and ends from the part of an encoded block that
 // follows its spanning nodes.
 func (b *block) decodeWithSource(header blockHeader, payload []byte) (err error) {
 	if len(payload) < sourceHeaderBytes {
 		return errors.New("source header is truncated")
 	}
-	entryBytes, dataBytes, compressedBytes := int(byteOrder.Uint32(payload)), int(byteOrder.Uint32(payload[4:])),
-		int(byteOrder.Uint32(payload[8:]))
+	entryBytes, dataBytes, compressedBytes := decodeSourceHeader(payload)
 	if payload = payload[sourceHeaderBytes:]; max(entryBytes, dataBytes) > maxBodyBytes || compressedBytes > len(payload) {
 		return errors.New("source header exceeds the format's limits")
 	}
