@@ -42,6 +42,19 @@ A rejected entry is readable too, so a check in the contract cannot keep the det
 would add an entry to each such handoff. Under rule version 4 the release of a prefix instead waits for readiness statements, which the voters delay
 until every lease has ended, as for an encryption key. Rule version 3 enacts it with the last approval, so it keeps the second round.
 
+We wrongly took that delay to be sufficient. A lease bounds when a node encrypts, not when its batch commits. A node that was partitioned
+during its lease encrypted a handoff for the owner, the prefix moved, and the handoff then committed unreadable for the new owner.
+
+| Option | Result |
+|---|---|
+| Restore the confirmation | Doubles the latency, and the race remains between the confirmation and the ordering |
+| Disclose to the new owner after the commit | The former owner reads a committed entry that is later than its release |
+| **Name the owner in the payload, and reject a mismatch as `readers_changed`** | Chosen. It adds the name and up to 4 bytes to such a payload, and covers the race after a confirmation too |
+
+The former owner can decrypt the rejected entry, whose request arrived while it owned the prefix. Under version 4, operations without a
+`company`, such as movements, also state that they omit an owner, so a new reservation rejects them. Both races remain for a payload that
+was encrypted under version 3.
+
 ## Measurements
 
 Four companies, 60 ms apart, ran the aged mix with 20,000 containers at 3,000 writes a second, three times in turn on a busy machine.

@@ -127,6 +127,12 @@ var vectorCases = map[string]func(b *vectorBuilder){
 		})
 		b.commit(vectorIssuer, custody.Operation{Kind: custody.KindRelease, Event: custody.Event{Remark: "confidential"}})
 	},
+	"movement encrypted for a prefix owner": func(b *vectorBuilder) {
+		b.Config.GetMember(vectorIssuer).Prefixes = []string{vectorContainer[:4]}
+		b.commit(vectorCarrier, custody.Operation{
+			Kind: custody.KindMovement, Event: custody.Event{Remark: "dent"}, PrefixOwner: vectorIssuer,
+		})
+	},
 	"disclosure of a corrected movement after a recovery": func(b *vectorBuilder) {
 		const recoveryID = 1 << 52
 		b.Config.Recoveries = []consortium.Recovery{{Index: 1, ID: recoveryID}}

@@ -142,6 +142,11 @@ func (e *execution) checkReaders() contract.Outcome {
 		return contract.Reject(CodeReadersChanged,
 			"%s changed after the sender's node had chosen the readers; send a new request", operation.Container)
 	}
+	if operation.PrefixOwner != "" && operation.PrefixOwner != e.findPrefixOwner() {
+		return contract.Reject(CodeReadersChanged,
+			"the prefix of %s was released after the sender's node had chosen the readers; send a new request",
+			operation.Container)
+	}
 	if operation.OmitsPrefixOwner && operation.isThirdParty(e.findPrefixOwner(), e.Origin) {
 		return contract.Reject(CodeReadersChanged,
 			"the prefix of %s was reserved after the sender's node had chosen the readers; send a new request",

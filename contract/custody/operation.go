@@ -104,8 +104,10 @@ const (
 	hasDisclosedKeys
 	hasReaderRole
 	hasDepartureChecked
+	hasPrefixOwner
 
-	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked
+	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
+		hasPrefixOwner
 	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer |
 		hasRestorableDeparture
 )
@@ -116,7 +118,7 @@ var fieldNames = []string{
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
-	"departure checked",
+	"departure checked", "prefix owner",
 }
 
 const (
@@ -246,6 +248,9 @@ type Operation struct {
 	DisclosesToInvolved bool
 	// IsDepartureChecked means that the node has computed MayRestoreDeparture for this confirmation.
 	IsDepartureChecked bool
+	// PrefixOwner is the third party for which the node encrypted the details as the owner of the prefix. The contract
+	// rejects the operation if that company no longer owns the prefix.
+	PrefixOwner string
 	// ReaderRole, unless 0, selects the PendingDisclosure of Reference that the disclosure completes.
 	ReaderRole ReaderRole
 	// RecoveryID is the ID of the last offline recovery before the entry at Reference, or 0 if that has none.
@@ -356,7 +361,8 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.TransferDistance != 0, hasTransferDistance) | selectBit(o.AnswersOffer, hasAnswersOffer) |
 		selectBit(o.MayRestoreDeparture, hasRestorableDeparture) | selectBit(o.RecoveryID != 0, hasRecoveryID) |
 		selectBit(o.DisclosesToInvolved, hasDisclosesToInvolved) | selectBit(o.ReaderRole != 0, hasReaderRole) |
-		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked)
+		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked) |
+		selectBit(o.PrefixOwner != "", hasPrefixOwner)
 }
 
 // getAllowedBits returns the fields that the kind takes under ruleVersion.
@@ -395,6 +401,9 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 	}
 	if allowed&hasReference != 0 {
 		allowed |= hasRecoveryID
+	}
+	if allowed&hasEvent != 0 {
+		allowed |= hasPrefixOwner
 	}
 	switch {
 	case k.IsDisclosedAfterCommit():

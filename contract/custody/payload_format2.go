@@ -121,6 +121,9 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasReaderRole != 0 {
 		buffer = append(buffer, byte(o.ReaderRole))
 	}
+	if bits&hasPrefixOwner != 0 {
+		buffer = codec.AppendString(buffer, o.PrefixOwner)
+	}
 	return buffer
 }
 
@@ -217,6 +220,9 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	}
 	if bits&hasReaderRole != 0 {
 		o.ReaderRole = ReaderRole(reader.ReadUint8())
+	}
+	if bits&hasPrefixOwner != 0 {
+		o.PrefixOwner = readText(reader)
 	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0

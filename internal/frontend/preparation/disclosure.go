@@ -75,9 +75,13 @@ func mayAddReaders(operation *custody.Operation) bool {
 // cannot read target. Its sender would believe that it has added a reader.
 func (p *pass) checkCorrectionReaders(next *item, container *custody.Container, target *custody.HistoryEntry) error {
 	operation := &next.operation
+	versionHint := ""
+	if !p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion4) {
+		versionHint = ", which needs rule version 4"
+	}
 	refusal := fmt.Errorf("%w: transaction %d: readers and visibility apply only to a correction's own details; "+
-		"add a reader of the corrected entry with disclose, which needs rule version 4, or send it a receipt",
-		service.ErrInvalid, next.offset)
+		"add a reader of the corrected entry with disclose%s, or send it a receipt",
+		service.ErrInvalid, next.offset, versionHint)
 	if operation.Event.Type == "" && operation.Event.Time.IsZero() && !operation.Event.HasDetails() &&
 		operation.ClearedFields == 0 && !operation.Reverse {
 		return refusal

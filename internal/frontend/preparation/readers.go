@@ -58,11 +58,18 @@ func (p *Preparer) addContractChecks(operation *custody.Operation, config *conso
 	if !config.HasRuleVersion(consortium.RuleVersion3) {
 		return
 	}
-	operation.OmitsPrefixOwner = operation.Visibility == custody.VisibilityInvolved && operation.Company != "" &&
-		(readerCount < len(config.Members) || config.Participants != nil) &&
-		!operation.HasThirdPartyOwner(config, p.Opener.Company)
-	operation.DisclosesToInvolved = operation.Visibility == custody.VisibilityInvolved &&
-		isDisclosedAfterCommit(operation, config)
+	isVersion4 := config.HasRuleVersion(consortium.RuleVersion4)
+	operation.OmitsPrefixOwner, operation.DisclosesToInvolved, operation.PrefixOwner = false, false, ""
+	switch {
+	case operation.Visibility != custody.VisibilityInvolved:
+	case isDisclosedAfterCommit(operation, config):
+		operation.DisclosesToInvolved = true
+	case !operation.HasThirdPartyOwner(config, p.Opener.Company):
+		operation.OmitsPrefixOwner = (operation.Company != "" || (isVersion4 && operation.Kind != custody.KindRegister)) &&
+			(readerCount < len(config.Members) || config.Participants != nil)
+	case isVersion4:
+		operation.PrefixOwner = custody.FindPrefixOwner(config, operation.Container)
+	}
 }
 
 // listReaders appends the members that can read the details of next, which sender sends, to the empty list readers.

@@ -111,6 +111,8 @@ def _read_format_2(reader: Reader, bits: int, payload: CustodyPayload) -> None:
         payload.disclosed_indexes = tuple(reader.read_list(_read_disclosed_index))
     if has_bit(bits, 24):
         reader.read_byte()  # The reader role of an automatic disclosure.
+    if has_bit(bits, 26):
+        reader.read_string()  # The prefix owner for which the details were encrypted.
     if has_bit(event_bits, 3):
         payload.details = read_details(reader)
     elif is_encrypted:

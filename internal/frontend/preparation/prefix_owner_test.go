@@ -1,0 +1,75 @@
+package preparation_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// setPrefix reserves the container's prefix for company, or releases it, and waits until all companies apply that.
+func (s *scenario) setPrefix(company string, isReserved bool) {
+	prefixes := ""
+	if isReserved {
+		prefixes = s.number[:4]
+	}
+	for _, voter := range s.Companies[:3] {
+		clustertest.RunCommand(s.t, s.Cluster,
+			"governance", "set", company, "--prefixes", prefixes, "--profile", voter.ProfileFile)
+	}
+	for _, member := range s.Companies {
+		require.Eventually(s.t, func() bool {
+			output := clustertest.RunCommand(s.t, s.Cluster, "governance", "show", "--profile", member.ProfileFile)
+			return strings.Contains(output, s.number[:4]) == isReserved
+		}, clustertest.Timeout, 100*time.Millisecond)
+	}
+}
+
+// resubmitPayload submits the encrypted payload of result. A node does not prepare it again, so this equals a request
+// that all entries since result have overtaken.
+func (s *scenario) resubmitPayload(sender string, result *nerovav1.Result) (code string) {
+	call := &nerovav1.ContractCall{Contract: custody.Name, Shared: true, Payload: s.readPayload(result)}
+	response, err := s.clients[sender].Submit(s.t.Context(),
+		&nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}})
+	require.NoError(s.t, err)
+	return response.Results[0].Code
+}
+
+func TestOperationOvertakenByAPrefixTransferIsRejected(t *testing.T) {
+	runUnderRuleVersions3And4(t, func(s *scenario) {
+		newSealedMovement := func() *nerovav1.Transaction { return client.Movement(&client.Custody{Remark: "dent"}) }
+		newSealedHandoff := func() *nerovav1.Transaction { return client.Handoff(&client.Custody{To: port, Remark: "dent"}) }
+		unreservedMovement := s.commit(carrier, client.Register(&client.Custody{}), newSealedMovement())
+		s.setPrefix(rival, true)
+		movement, handoff := s.commit(carrier, newSealedMovement()), s.commit(carrier, newSealedHandoff())
+		s.requireReaders(handoff, carrier, port, rival)
+		s.commit(port, newHandoff(carrier, 0))
+		s.setPrefix(rival, false)
+		s.setPrefix(customs, true)
+		s.requireReaders(s.commit(carrier, newSealedHandoff()), carrier, port, customs)
+		s.commit(port, newHandoff(carrier, 0))
+		for _, original := range []*nerovav1.Result{unreservedMovement, movement, handoff} {
+			code := s.resubmitPayload(carrier, original)
+			require.Contains(s.t, []string{"", custody.CodeReadersChanged}, code)
+			s.requireFromRuleVersion4(func(t require.TestingT) { require.Equal(t, custody.CodeReadersChanged, code) })
+		}
+	})
+}
+
+func TestRefusedCorrectionNamesRuleVersion4OnlyBeforeIt(t *testing.T) {
+	runUnderRuleVersions3And4(t, func(s *scenario) {
+		expectedText := "with disclose, or send it a receipt"
+		if s.ruleVersion < consortium.RuleVersion4 {
+			expectedText = "with disclose, which needs rule version 4, or send it a receipt"
+		}
+		s.startAtPort()
+		s.requireRefusal(expectedText, carrier, client.Correct(&client.Custody{Readers: []string{customs}}))
+	})
+}
