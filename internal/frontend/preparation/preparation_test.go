@@ -745,3 +745,24 @@ func (s *scenario) readPayload(result *nerovav1.Result) []byte {
 	require.NoError(s.t, err)
 	return entry.Transaction.Payload
 }
+
+func TestOperationOvertakenByAPrefixTransferIsRejected(t *testing.T) {
+	runUnderRuleVersions3And4(t, func(s *scenario) {
+		newSealedMovement := func() *nerovav1.Transaction { return client.Movement(&client.Custody{Remark: "dent"}) }
+		newSealedHandoff := func() *nerovav1.Transaction { return client.Handoff(&client.Custody{To: port, Remark: "dent"}) }
+		unreservedMovement := s.commit(carrier, client.Register(&client.Custody{}), newSealedMovement())
+		s.setPrefix(rival, true)
+		movement, handoff := s.commit(carrier, newSealedMovement()), s.commit(carrier, newSealedHandoff())
+		s.requireReaders(handoff, carrier, port, rival)
+		s.commit(port, newHandoff(carrier, 0))
+		s.setPrefix(rival, false)
+		s.setPrefix(customs, true)
+		s.requireReaders(s.commit(carrier, newSealedHandoff()), carrier, port, customs)
+		s.commit(port, newHandoff(carrier, 0))
+		for _, original := range []*nerovav1.Result{unreservedMovement, movement, handoff} {
+			code := s.resubmitPayload(carrier, original)
+			require.Contains(s.t, []string{"", custody.CodeReadersChanged}, code)
+			s.requireFromRuleVersion4(func(t require.TestingT) { require.Equal(t, custody.CodeReadersChanged, code) })
+		}
+	})
+}
