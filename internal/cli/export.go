@@ -9,12 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -87,10 +89,10 @@ func (f *exportFlags) exportToFile(ctx context.Context, call *clientCall) error 
 	return atomicfile.Write(f.outputFile, 0o600, func(output io.Writer) error { return f.export(ctx, call, output) })
 }
 
-// exportWorkerCount pages of exportPageSize entries are formatted at once.
+// exportWorkerCount pages of exportPageBytes are formatted at once.
 const (
 	exportWorkerCount = 4
-	exportPageSize    = 256
+	exportPageBytes   = 128 << 10
 )
 
 func (f *exportFlags) export(ctx context.Context, call *clientCall, output io.Writer) error {
@@ -174,19 +176,38 @@ func (f *exportFlags) visitPages(ctx context.Context, call *clientCall, visit fu
 		return err
 	}
 	// Unlike a list, a watch lets the node read a page while the previous one is transferred and decoded.
+	watchRequest := &nerovav1.WatchRequest{View: view, After: page.Cursor, IncludeRaw: f.includeRaw}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err = visitWatchedPages(call.Watch(ctx, watchRequest), call.timeout, cancel, isLast, visit)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// visitWatchedPages visits the entries of watch up to the last one. A watch reconnects without a limit, so it is
+// cancelled once a page has taken timeout.
+func visitWatchedPages(
+	watch iter.Seq2[*nerovav1.Entry, error], timeout time.Duration, cancel context.CancelCauseFunc,
+	isLast func(*nerovav1.Entry) bool, visit func([]*nerovav1.Entry),
+) error {
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	var entries []*nerovav1.Entry
-	for entry, err := range call.Watch(ctx, &nerovav1.WatchRequest{
-		View: view, After: page.Cursor, IncludeRaw: f.includeRaw,
-	}) {
+	byteCount := 0
+	for entry, err := range watch {
 		if err != nil {
 			return err
 		}
 		if entries = append(entries, entry); isLast(entry) {
 			break
 		}
-		if len(entries) == exportPageSize {
+		if byteCount += entry.SizeVT(); byteCount >= exportPageBytes {
+			timer.Stop()
 			visit(entries)
-			entries = nil
+			entries, byteCount = nil, 0
+			timer.Reset(timeout)
 		}
 	}
 	visit(entries)

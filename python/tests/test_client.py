@@ -169,7 +169,8 @@ def test_batcher_keeps_the_order_and_fails_an_invalid_transaction_alone(carrier:
         for key in keys:
             reused_value[:] = [key]
             futures.append(batcher.enqueue(Transaction(put=Put(key=key, value=reused_value))))
-        registration = batcher.enqueue(Transaction(register=CustodyOperation(container=CONTAINER)))
+        operation = CustodyOperation(container=CONTAINER, readers=None)  # type: ignore[arg-type]
+        registration = batcher.enqueue(Transaction(register=operation))
     assert registration.result(0).action == "registered"
     assert isinstance(futures.pop(1200).exception(0), StatusError)
     versions = [future.result(0).version for future in futures]

@@ -59,7 +59,7 @@ class Batcher:
         readers: frozenset[str] = frozenset()
         if _is_shared(transaction, fields):
             queue = shared_queue
-            readers = frozenset(str(reader) for operation in fields.values() for reader in operation.get("readers", ()))
+            readers = frozenset(str(reader) for values in fields.values() for reader in values.get("readers") or ())
         queued = _QueuedTransaction(text, readers, may_be_too_deep)
         queue.append(queued)
         return queued.future
