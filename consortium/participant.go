@@ -126,6 +126,15 @@ func (p *Participants) FindPrefixOwner(containerNumber string) string {
 // ListRows returns all rows in the order of their IDs.
 func (p *Participants) ListRows() []Participant { return p.ListChangedRows(nil) }
 
+// VisitRemovedNames yields the name of each removed participant.
+func (p *Participants) VisitRemovedNames(yield func(string) bool) {
+	for row := range p.visitRows {
+		if row.Status == ParticipantRemoved && !yield(row.Name) {
+			return
+		}
+	}
+}
+
 // ListChangedRows returns the rows that calls of Update have set since the table previous, in the order of their IDs.
 func (p *Participants) ListChangedRows(previous *Participants) (changed []Participant) {
 	if p == previous {

@@ -49,6 +49,11 @@ func HasAnyReportAgreement(state contract.Reader, config *consortium.Config, giv
 			return true
 		}
 	}
+	for name := range config.Participants.VisitRemovedNames {
+		if HasReportAgreement(state, giver, name) {
+			return true
+		}
+	}
 	return slices.ContainsFunc(config.FormerMembers,
 		func(former consortium.FormerMember) bool { return HasReportAgreement(state, giver, former.Name) })
 }

@@ -108,3 +108,12 @@ func TestGroupAgreementCoversOnlyReceiving(t *testing.T) {
 	earlier.Config.Members[0].AcceptsFrom = []string{"*"}
 	require.ErrorContains(t, earlier.Config.Validate(), `roles or accepts_from of company0: "*" does not match`)
 }
+
+// A readmission that the holder's node has not seen would restore the agreement.
+func TestReportAgreementWithARemovedParticipantCounts(t *testing.T) {
+	s := newParticipantScenario(t)
+	s.commit(carrier, Operation{Kind: KindAgree, Company: forwarder, ReceiverReports: true})
+	s.editParticipant(forwarder, func(row *consortium.Participant) { row.Status = consortium.ParticipantRemoved })
+	require.True(t, HasAnyReportAgreement(s.GetReader(Name), s.Config, carrier))
+	require.False(t, HasAnyReportAgreement(s.GetReader(Name), s.Config, port))
+}
