@@ -117,7 +117,8 @@ func (w *window) estimateQueueDelay(now time.Duration, sample windowSample) time
 	if queueDelay > maxForeignDelay {
 		w.capacity.discardRates()
 	}
-	if now-w.variationTime < constantDelayInterval && w.capacity.isBelowCapacity(sample.networkBytes, sample.minRoundTrip) {
+	if now-w.variationTime < constantDelayInterval &&
+		w.capacity.isBelowCapacity(sample.networkBytes, sample.minRoundTrip) {
 		return 0
 	}
 	return queueDelay
