@@ -26,9 +26,32 @@ func (c *Client) newRequestID() string {
 // Submit sends transactions, all private or all shared, as one request under a new id. See
 // SubmitWithID.
 func (c *Client) Submit(ctx context.Context, transactions ...*nerovav1.Transaction) (*nerovav1.SubmitResponse, error) {
-	response, err := c.SubmitWithID(ctx, c.newRequestID(), transactions...)
+	return c.submitWithNewID(ctx, &nerovav1.SubmitRequest{Transactions: transactions})
+}
+
+// SubmitAtomic is Submit for custody operations that commit together or not at all. After a rejection, the response's
+// ListObstacles names each transaction that cannot commit. It needs rule version 4.
+func (c *Client) SubmitAtomic(
+	ctx context.Context, transactions ...*nerovav1.Transaction,
+) (*nerovav1.SubmitResponse, error) {
+	return c.submitWithNewID(ctx, &nerovav1.SubmitRequest{Transactions: transactions, Atomic: true})
+}
+
+// SubmitAtomicWithID is SubmitAtomic under requestID, as for SubmitWithID.
+func (c *Client) SubmitAtomicWithID(
+	ctx context.Context, requestID string, transactions ...*nerovav1.Transaction,
+) (*nerovav1.SubmitResponse, error) {
+	return c.submitRequest(ctx, &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions, Atomic: true})
+}
+
+func (c *Client) submitWithNewID(
+	ctx context.Context, request *nerovav1.SubmitRequest,
+) (*nerovav1.SubmitResponse, error) {
+	request.RequestId = c.newRequestID()
+	response, err := c.submitRequest(ctx, request)
 	if isUnusedIDExpired(err) {
-		return c.SubmitWithID(ctx, c.newRequestID(), transactions...)
+		request.RequestId = c.newRequestID()
+		return c.submitRequest(ctx, request)
 	}
 	return response, err
 }
@@ -45,7 +68,11 @@ func (c *Client) SubmitWithID(
 	requestID string,
 	transactions ...*nerovav1.Transaction,
 ) (*nerovav1.SubmitResponse, error) {
-	submitCall, err := newExplicitCall(requestID, transactions)
+	return c.submitRequest(ctx, &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions})
+}
+
+func (c *Client) submitRequest(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
+	submitCall, err := newExplicitCall(request)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +80,7 @@ func (c *Client) SubmitWithID(
 	if err != nil {
 		return nil, err
 	}
-	return getSubmitResponse(requestID, len(transactions), reply)
+	return getSubmitResponse(request.RequestId, len(request.Transactions), reply)
 }
 
 // SubmitAsync is like SubmitWithID, but never blocks. If it returns nil, callback is called exactly
@@ -63,7 +90,7 @@ func (c *Client) SubmitAsync(
 	transactions []*nerovav1.Transaction,
 	callback func(*nerovav1.SubmitResponse, error),
 ) error {
-	submitCall, err := newExplicitCall(requestID, transactions)
+	submitCall, err := newExplicitCall(&nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions})
 	if err != nil {
 		return err
 	}
@@ -78,8 +105,7 @@ func (c *Client) SubmitAsync(
 }
 
 // newExplicitCall checks what would make a node close the stream instead of refusing one request.
-func newExplicitCall(requestID string, transactions []*nerovav1.Transaction) (*call, error) {
-	request := &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions}
+func newExplicitCall(request *nerovav1.SubmitRequest) (*call, error) {
 	if request.RequestId == "" {
 		return nil, newInvalidArgument("request id is empty")
 	}
@@ -98,10 +124,13 @@ func newExplicitCall(requestID string, transactions []*nerovav1.Transaction) (*c
 		return nil, err
 	}
 	encoded := make([]byte, 0, encodedBytes)
-	for _, transaction := range transactions {
+	for _, transaction := range request.Transactions {
 		encoded = appendTransaction(encoded, transaction, transaction.SizeVT())
 	}
-	return newSubmitCall(requestID, getLane(transactions[0]), encoded, len(transactions)), nil
+	if request.Atomic {
+		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, apiwire.AtomicField, protowire.VarintType), 1)
+	}
+	return newSubmitCall(request.RequestId, getLane(request.Transactions[0]), encoded, len(request.Transactions)), nil
 }
 
 // getFieldBytes returns the most that appendTransaction appends for a transaction of encodedBytes.

@@ -52,7 +52,7 @@ type decodedPayload struct {
 func (b *BatchContract) StartBatch(config *consortium.Config) {
 	if b.config != config {
 		b.config, b.prefixOwners = config, map[[maxPrefixLength]byte]string{}
-		b.invalidateAgreements()
+		b.InvalidateCachedRows()
 	}
 	if b.decoded == nil {
 		b.decoded = make([]decodedPayload, 0, maxBatchLength)
@@ -117,7 +117,7 @@ func (b *BatchContract) declareKeys(next *decodedPayload, origin string, declare
 func (b *BatchContract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	next := b.takeDecoded(ctx.Config, payload)
 	if next == nil || next.operation.Container == "" { // It may set an agreement.
-		b.invalidateAgreements()
+		b.InvalidateCachedRows()
 		return b.Contract.Apply(ctx, payload)
 	}
 	var e execution
@@ -147,7 +147,8 @@ func (b *BatchContract) takeDecoded(config *consortium.Config, payload []byte) *
 	return next
 }
 
-func (b *BatchContract) invalidateAgreements() { b.agreedReceivers, b.senderReceivers = nil, nil }
+// InvalidateCachedRows must be called when the host discards the writes of a transaction that Apply has committed.
+func (b *BatchContract) InvalidateCachedRows() { b.agreedReceivers, b.senderReceivers = nil, nil }
 
 // selectSender returns the element of agreedReceivers for sender, which may be nil.
 func (b *BatchContract) selectSender(sender string) map[string]consortium.MemberID {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -105,9 +106,10 @@ const (
 	hasReaderRole
 	hasDepartureChecked
 	hasPrefixOwner
+	hasAtomicPosition
 
 	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
-		hasPrefixOwner
+		hasPrefixOwner | hasAtomicPosition
 	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer |
 		hasRestorableDeparture
 )
@@ -118,7 +120,7 @@ var fieldNames = []string{
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
-	"departure checked", "prefix owner",
+	"departure checked", "prefix owner", "atomic position",
 }
 
 const (
@@ -256,6 +258,8 @@ type Operation struct {
 	// RecoveryID is the ID of the last offline recovery before the entry at Reference, or 0 if that has none.
 	RecoveryID    uint64
 	DisclosedKeys []DisclosedKey
+	// Atomic is zero unless the operation is part of an atomic request. The host enforces it.
+	Atomic contract.AtomicPosition
 }
 
 // HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
@@ -362,7 +366,7 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.MayRestoreDeparture, hasRestorableDeparture) | selectBit(o.RecoveryID != 0, hasRecoveryID) |
 		selectBit(o.DisclosesToInvolved, hasDisclosesToInvolved) | selectBit(o.ReaderRole != 0, hasReaderRole) |
 		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked) |
-		selectBit(o.PrefixOwner != "", hasPrefixOwner)
+		selectBit(o.PrefixOwner != "", hasPrefixOwner) | selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
 // getAllowedBits returns the fields that the kind takes under ruleVersion.
@@ -399,6 +403,7 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 	if ruleVersion < consortium.RuleVersion4 {
 		return allowed
 	}
+	allowed |= hasAtomicPosition
 	if allowed&hasReference != 0 {
 		allowed |= hasRecoveryID
 	}
@@ -437,6 +442,9 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 		return fmt.Errorf("recovery ID %d exceeds 63 bits, or is set without a reference", o.RecoveryID)
 	case o.TransferDistance >= ledger.MaxBatchTransactionCount || (o.TransferDistance != 0 && o.Reference != 0):
 		return fmt.Errorf("transfer distance %d exceeds a request, or is set with a reference", o.TransferDistance)
+	case bits&hasAtomicPosition != 0 && !o.Atomic.IsValid():
+		return fmt.Errorf("atomic index %d is not below the count %d, or that exceeds a request", o.Atomic.Index,
+			o.Atomic.Count)
 	case o.HoldScope > HoldAll || o.Visibility > VisibilityPublic:
 		return fmt.Errorf("hold scope %d or visibility %d is unknown", o.HoldScope, o.Visibility)
 	case len(o.Readers) > consortium.MaxMemberCount:

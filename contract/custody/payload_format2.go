@@ -52,6 +52,9 @@ func (o *Operation) getEventBits() (bits byte) {
 func (o *Operation) appendFormat2(buffer []byte, bits uint64) []byte {
 	eventBits := o.getEventBits()
 	buffer = codec.AppendUint(append(buffer, payloadFormat2, byte(o.Kind)), bits)
+	if bits&hasAtomicPosition != 0 {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, o.Atomic.Index), o.Atomic.Count)
+	}
 	if bits&hasEvent != 0 {
 		buffer = append(buffer, eventBits)
 	}
@@ -131,7 +134,6 @@ func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int)
 	reader := codec.NewReader(payload[1:])
 	o.Kind = Kind(reader.ReadUint8())
 	bits := reader.ReadUint()
-	eventBits := o.readLeadingFields(reader, bits)
 	knownBits := bits
 	if ruleVersion < consortium.RuleVersion3 {
 		knownBits &^= version3Bits
@@ -139,6 +141,7 @@ func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int)
 	if ruleVersion < consortium.RuleVersion4 {
 		knownBits &^= version4Bits
 	}
+	eventBits := o.readLeadingFields(reader, knownBits)
 	o.readArguments(reader, knownBits, numberBuffer)
 	if o.Envelope.IsPresent() {
 		o.Envelope.HasOutsideParty = eventBits&namesOutsideParty != 0
@@ -155,6 +158,9 @@ func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int)
 
 // readLeadingFields reads the fields before the container.
 func (o *Operation) readLeadingFields(reader *codec.Reader, bits uint64) (eventBits byte) {
+	if bits&hasAtomicPosition != 0 {
+		o.Atomic = readAtomicPosition(reader)
+	}
 	if bits&hasEvent != 0 {
 		eventBits = reader.ReadUint8()
 	}

@@ -30,8 +30,9 @@ type clientCall struct {
 
 	timeout  time.Duration
 	nodeName string
-	// requestID is set for a write command.
+	// requestID and isAtomic are set for a write command.
 	requestID string
+	isAtomic  bool
 	// minimumPosition and isLocal are set for a read command.
 	minimumPosition string
 	isLocal         bool
@@ -117,10 +118,14 @@ func (c *clientCall) submit(ctx context.Context, transactions ...*nerovav1.Trans
 func (c *clientCall) sendRequest(
 	ctx context.Context, transactions ...*nerovav1.Transaction,
 ) (response *nerovav1.SubmitResponse, err error) {
+	submit, submitWithID := c.Submit, c.SubmitWithID
+	if c.isAtomic {
+		submit, submitWithID = c.SubmitAtomic, c.SubmitAtomicWithID
+	}
 	if c.requestID == "" {
-		response, err = c.Submit(ctx, transactions...)
+		response, err = submit(ctx, transactions...)
 	} else {
-		response, err = c.SubmitWithID(ctx, c.requestID, transactions...)
+		response, err = submitWithID(ctx, c.requestID, transactions...)
 	}
 	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
 		response = &nerovav1.SubmitResponse{
@@ -164,6 +169,9 @@ func (c *clientCall) printResponse(response *nerovav1.SubmitResponse, transactio
 	}
 	err = c.flags.printResult(c.command, fields, func(output io.Writer) {
 		for index, result := range response.Results {
+			if result.Code == nerovav1.CodeAtomicAborted { // Thousands of these would hide the obstacles.
+				continue
+			}
 			label := ""
 			if transactions != nil {
 				label = summarizeTransaction(transactions[index]) + "\t"

@@ -102,6 +102,7 @@ func newContainerCommand(flags *globalFlags) *cobra.Command {
 		for name := range strings.FieldsSeq(spec.optional + " " + spec.required) {
 			command.Flags().AddFlag(available.Lookup(name))
 		}
+		addAtomicFlag(command, &values.isAtomic)
 		requireFlags(command, strings.Fields(spec.required)...)
 		group.AddCommand(command)
 	}
@@ -113,6 +114,7 @@ type custodyFlags struct {
 	arguments                        client.Custody
 	puts, putVersions                []string
 	expectedVersion                  uint64
+	isAtomic                         bool
 	eventTime, deadline, offerExpiry string
 	newTransaction                   func(*client.Custody) *nerovav1.Transaction
 }
@@ -155,6 +157,7 @@ func (f *custodyFlags) newFlagSet() *pflag.FlagSet {
 }
 
 func (f *custodyFlags) runCommand(ctx context.Context, call *clientCall, containers []string) error {
+	call.isAtomic = f.isAtomic
 	if call.command.Flags().Changed("expected-version") {
 		f.arguments.ExpectedVersion = &f.expectedVersion
 	}

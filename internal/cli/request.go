@@ -13,6 +13,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
+func addAtomicFlag(command *cobra.Command, isAtomic *bool) {
+	command.Flags().BoolVar(isAtomic, "atomic", false,
+		"commit all custody operations or none, and list the obstacles; needs rule version 4")
+}
+
 func newRequestCommand(flags *globalFlags) *cobra.Command {
 	get := newReadCommand(flags, &cobra.Command{
 		Use: "get ID", Short: "Show a request's outcome; the exit code is 0 only if all of it committed",
@@ -26,6 +31,7 @@ func newRequestCommand(flags *globalFlags) *cobra.Command {
 		}
 		return call.printResponse(response, nil)
 	})
+	var isAtomic bool
 	submit := newWriteCommand(flags, &cobra.Command{
 		Use:     "submit FILE",
 		Short:   "Send a request from a JSON file, or from standard input if FILE is -",
@@ -41,8 +47,10 @@ func newRequestCommand(flags *globalFlags) *cobra.Command {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
 		call.requestID = cmp.Or(call.requestID, request.RequestId)
+		call.isAtomic = isAtomic || request.Atomic
 		return call.submit(ctx, request.Transactions...)
 	})
+	addAtomicFlag(submit, &isAtomic)
 	newID := &cobra.Command{
 		Use: "new-id", Short: "Print a new dated id for --request-id, under which a write never runs twice",
 		Args: cobra.NoArgs,

@@ -212,7 +212,9 @@ type Entry struct {
 	// The company that signed conflicting messages. Set only for committed evidence, whose origin is its reporter.
 	EquivocatingCompany string `protobuf:"bytes,60,opt,name=equivocating_company,json=equivocatingCompany,proto3" json:"equivocating_company,omitempty"`
 	// Set if kind is CHANGE.
-	Change        *RowChange `protobuf:"bytes,70,opt,name=change,proto3" json:"change,omitempty"`
+	Change *RowChange `protobuf:"bytes,70,opt,name=change,proto3" json:"change,omitempty"`
+	// Set for a custody entry of an atomic request. The entries of a request are consecutive.
+	Atomic        *AtomicPosition `protobuf:"bytes,71,opt,name=atomic,proto3" json:"atomic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,66 @@ func (x *Entry) GetChange() *RowChange {
 	return nil
 }
 
+func (x *Entry) GetAtomic() *AtomicPosition {
+	if x != nil {
+		return x.Atomic
+	}
+	return nil
+}
+
+// AtomicPosition is the index of a transaction among the count transactions of its atomic request.
+type AtomicPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AtomicPosition) Reset() {
+	*x = AtomicPosition{}
+	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AtomicPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AtomicPosition) ProtoMessage() {}
+
+func (x *AtomicPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AtomicPosition.ProtoReflect.Descriptor instead.
+func (*AtomicPosition) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AtomicPosition) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AtomicPosition) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type DisclosedEntries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -431,7 +493,7 @@ type DisclosedEntries struct {
 
 func (x *DisclosedEntries) Reset() {
 	*x = DisclosedEntries{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	mi := &file_nerova_v1_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +505,7 @@ func (x *DisclosedEntries) String() string {
 func (*DisclosedEntries) ProtoMessage() {}
 
 func (x *DisclosedEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	mi := &file_nerova_v1_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +518,7 @@ func (x *DisclosedEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisclosedEntries.ProtoReflect.Descriptor instead.
 func (*DisclosedEntries) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{1}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DisclosedEntries) GetEntries() []*Entry {
@@ -477,7 +539,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	mi := &file_nerova_v1_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +551,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	mi := &file_nerova_v1_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +564,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Activation) GetContract() string {
@@ -528,7 +590,7 @@ type Senders struct {
 
 func (x *Senders) Reset() {
 	*x = Senders{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[3]
+	mi := &file_nerova_v1_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +602,7 @@ func (x *Senders) String() string {
 func (*Senders) ProtoMessage() {}
 
 func (x *Senders) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[3]
+	mi := &file_nerova_v1_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +615,7 @@ func (x *Senders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Senders.ProtoReflect.Descriptor instead.
 func (*Senders) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Senders) GetSenders() []*Sender {
@@ -575,7 +637,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[4]
+	mi := &file_nerova_v1_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +649,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[4]
+	mi := &file_nerova_v1_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +662,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sender) GetCredential() string {
@@ -632,7 +694,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[5]
+	mi := &file_nerova_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +706,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[5]
+	mi := &file_nerova_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +719,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Link) GetRelation() string {
@@ -685,7 +747,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[6]
+	mi := &file_nerova_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +759,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[6]
+	mi := &file_nerova_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +772,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Slot) GetEpoch() uint64 {
@@ -748,7 +810,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[7]
+	mi := &file_nerova_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +822,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[7]
+	mi := &file_nerova_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +835,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetOrigin() string {
@@ -817,7 +879,7 @@ type Weave struct {
 
 func (x *Weave) Reset() {
 	*x = Weave{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[8]
+	mi := &file_nerova_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +891,7 @@ func (x *Weave) String() string {
 func (*Weave) ProtoMessage() {}
 
 func (x *Weave) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[8]
+	mi := &file_nerova_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +904,7 @@ func (x *Weave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weave.ProtoReflect.Descriptor instead.
 func (*Weave) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Weave) GetSharedStart() uint64 {
@@ -878,7 +940,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[9]
+	mi := &file_nerova_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +952,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[9]
+	mi := &file_nerova_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +965,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetEntryRequest) GetPosition() string {
@@ -959,7 +1021,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[10]
+	mi := &file_nerova_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1033,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[10]
+	mi := &file_nerova_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1046,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListEntriesRequest) GetView() View {
@@ -1085,7 +1147,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[11]
+	mi := &file_nerova_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1159,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[11]
+	mi := &file_nerova_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1172,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchRequest) GetView() View {
@@ -1186,7 +1248,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[12]
+	mi := &file_nerova_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1260,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[12]
+	mi := &file_nerova_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1273,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EntryPage) GetEntries() []*Entry {
@@ -1258,7 +1320,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[13]
+	mi := &file_nerova_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1332,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[13]
+	mi := &file_nerova_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1345,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHistoryRequest) GetContainer() string {
@@ -1342,7 +1404,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[14]
+	mi := &file_nerova_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1416,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[14]
+	mi := &file_nerova_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1429,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHistoryResponse) GetEntries() []*Entry {
@@ -1406,7 +1468,7 @@ type GetHolderRequest struct {
 
 func (x *GetHolderRequest) Reset() {
 	*x = GetHolderRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[15]
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1480,7 @@ func (x *GetHolderRequest) String() string {
 func (*GetHolderRequest) ProtoMessage() {}
 
 func (x *GetHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[15]
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1493,7 @@ func (x *GetHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHolderRequest.ProtoReflect.Descriptor instead.
 func (*GetHolderRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHolderRequest) GetContainer() string {
@@ -1495,7 +1557,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	mi := &file_nerova_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1569,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	mi := &file_nerova_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1582,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holder) GetContainer() string {
@@ -1617,7 +1679,7 @@ type AppliedCorrection struct {
 
 func (x *AppliedCorrection) Reset() {
 	*x = AppliedCorrection{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[17]
+	mi := &file_nerova_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1691,7 @@ func (x *AppliedCorrection) String() string {
 func (*AppliedCorrection) ProtoMessage() {}
 
 func (x *AppliedCorrection) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[17]
+	mi := &file_nerova_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1704,7 @@ func (x *AppliedCorrection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedCorrection.ProtoReflect.Descriptor instead.
 func (*AppliedCorrection) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AppliedCorrection) GetPosition() string {
@@ -1724,7 +1786,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[18]
+	mi := &file_nerova_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1798,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[18]
+	mi := &file_nerova_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1811,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetReceiptRequest) GetPosition() string {
@@ -1797,7 +1859,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[19]
+	mi := &file_nerova_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1871,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[19]
+	mi := &file_nerova_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1884,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipt) GetDocument() []byte {
@@ -1836,7 +1898,7 @@ var File_nerova_v1_entry_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xe6\b\n" +
+	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\x99\t\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.nerova.v1.EntryKindR\x04kind\x12\x16\n" +
@@ -1867,11 +1929,15 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"activation\x12\x1b\n" +
 	"\x06cursor\x18) \x01(\tH\x03R\x06cursor\x88\x01\x01\x121\n" +
 	"\x14equivocating_company\x18< \x01(\tR\x13equivocatingCompany\x12,\n" +
-	"\x06change\x18F \x01(\v2\x14.nerova.v1.RowChangeR\x06changeB\t\n" +
+	"\x06change\x18F \x01(\v2\x14.nerova.v1.RowChangeR\x06change\x121\n" +
+	"\x06atomic\x18G \x01(\v2\x19.nerova.v1.AtomicPositionR\x06atomicB\t\n" +
 	"\a_configB\x16\n" +
 	"\x14_anchor_batch_numberB\x0f\n" +
 	"\r_disclosed_byB\t\n" +
-	"\a_cursor\">\n" +
+	"\a_cursor\"<\n" +
+	"\x0eAtomicPosition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\">\n" +
 	"\x10DisclosedEntries\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.nerova.v1.EntryR\aentries\"B\n" +
 	"\n" +
@@ -2025,71 +2091,73 @@ func file_nerova_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_nerova_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_nerova_v1_entry_proto_goTypes = []any{
 	(EntryKind)(0),                // 0: nerova.v1.EntryKind
 	(View)(0),                     // 1: nerova.v1.View
 	(*Entry)(nil),                 // 2: nerova.v1.Entry
-	(*DisclosedEntries)(nil),      // 3: nerova.v1.DisclosedEntries
-	(*Activation)(nil),            // 4: nerova.v1.Activation
-	(*Senders)(nil),               // 5: nerova.v1.Senders
-	(*Sender)(nil),                // 6: nerova.v1.Sender
-	(*Link)(nil),                  // 7: nerova.v1.Link
-	(*Slot)(nil),                  // 8: nerova.v1.Slot
-	(*Batch)(nil),                 // 9: nerova.v1.Batch
-	(*Weave)(nil),                 // 10: nerova.v1.Weave
-	(*GetEntryRequest)(nil),       // 11: nerova.v1.GetEntryRequest
-	(*ListEntriesRequest)(nil),    // 12: nerova.v1.ListEntriesRequest
-	(*WatchRequest)(nil),          // 13: nerova.v1.WatchRequest
-	(*EntryPage)(nil),             // 14: nerova.v1.EntryPage
-	(*GetHistoryRequest)(nil),     // 15: nerova.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),    // 16: nerova.v1.GetHistoryResponse
-	(*GetHolderRequest)(nil),      // 17: nerova.v1.GetHolderRequest
-	(*Holder)(nil),                // 18: nerova.v1.Holder
-	(*AppliedCorrection)(nil),     // 19: nerova.v1.AppliedCorrection
-	(*GetReceiptRequest)(nil),     // 20: nerova.v1.GetReceiptRequest
-	(*Receipt)(nil),               // 21: nerova.v1.Receipt
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*Transaction)(nil),           // 23: nerova.v1.Transaction
-	(*Result)(nil),                // 24: nerova.v1.Result
-	(DetailsAccess)(0),            // 25: nerova.v1.DetailsAccess
-	(*CustodyStatus)(nil),         // 26: nerova.v1.CustodyStatus
-	(*RowChange)(nil),             // 27: nerova.v1.RowChange
-	(*CustodyOperation)(nil),      // 28: nerova.v1.CustodyOperation
+	(*AtomicPosition)(nil),        // 3: nerova.v1.AtomicPosition
+	(*DisclosedEntries)(nil),      // 4: nerova.v1.DisclosedEntries
+	(*Activation)(nil),            // 5: nerova.v1.Activation
+	(*Senders)(nil),               // 6: nerova.v1.Senders
+	(*Sender)(nil),                // 7: nerova.v1.Sender
+	(*Link)(nil),                  // 8: nerova.v1.Link
+	(*Slot)(nil),                  // 9: nerova.v1.Slot
+	(*Batch)(nil),                 // 10: nerova.v1.Batch
+	(*Weave)(nil),                 // 11: nerova.v1.Weave
+	(*GetEntryRequest)(nil),       // 12: nerova.v1.GetEntryRequest
+	(*ListEntriesRequest)(nil),    // 13: nerova.v1.ListEntriesRequest
+	(*WatchRequest)(nil),          // 14: nerova.v1.WatchRequest
+	(*EntryPage)(nil),             // 15: nerova.v1.EntryPage
+	(*GetHistoryRequest)(nil),     // 16: nerova.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 17: nerova.v1.GetHistoryResponse
+	(*GetHolderRequest)(nil),      // 18: nerova.v1.GetHolderRequest
+	(*Holder)(nil),                // 19: nerova.v1.Holder
+	(*AppliedCorrection)(nil),     // 20: nerova.v1.AppliedCorrection
+	(*GetReceiptRequest)(nil),     // 21: nerova.v1.GetReceiptRequest
+	(*Receipt)(nil),               // 22: nerova.v1.Receipt
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*Transaction)(nil),           // 24: nerova.v1.Transaction
+	(*Result)(nil),                // 25: nerova.v1.Result
+	(DetailsAccess)(0),            // 26: nerova.v1.DetailsAccess
+	(*CustodyStatus)(nil),         // 27: nerova.v1.CustodyStatus
+	(*RowChange)(nil),             // 28: nerova.v1.RowChange
+	(*CustodyOperation)(nil),      // 29: nerova.v1.CustodyOperation
 }
 var file_nerova_v1_entry_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.Entry.kind:type_name -> nerova.v1.EntryKind
-	22, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	23, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
-	24, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
-	8,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
-	10, // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
-	5,  // 6: nerova.v1.Entry.anchor_senders:type_name -> nerova.v1.Senders
-	25, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
-	26, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
-	3,  // 9: nerova.v1.Entry.disclosed:type_name -> nerova.v1.DisclosedEntries
-	7,  // 10: nerova.v1.Entry.links:type_name -> nerova.v1.Link
-	4,  // 11: nerova.v1.Entry.activation:type_name -> nerova.v1.Activation
-	27, // 12: nerova.v1.Entry.change:type_name -> nerova.v1.RowChange
-	2,  // 13: nerova.v1.DisclosedEntries.entries:type_name -> nerova.v1.Entry
-	6,  // 14: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
-	9,  // 15: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
-	1,  // 16: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
-	1,  // 17: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
-	2,  // 18: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
-	2,  // 19: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
-	22, // 20: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
-	2,  // 21: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
-	25, // 22: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
-	28, // 23: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
-	2,  // 24: nerova.v1.Holder.move_entry:type_name -> nerova.v1.Entry
-	19, // 25: nerova.v1.Holder.corrections:type_name -> nerova.v1.AppliedCorrection
-	22, // 26: nerova.v1.AppliedCorrection.commit_time:type_name -> google.protobuf.Timestamp
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	24, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
+	25, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
+	9,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
+	11, // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
+	6,  // 6: nerova.v1.Entry.anchor_senders:type_name -> nerova.v1.Senders
+	26, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
+	27, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
+	4,  // 9: nerova.v1.Entry.disclosed:type_name -> nerova.v1.DisclosedEntries
+	8,  // 10: nerova.v1.Entry.links:type_name -> nerova.v1.Link
+	5,  // 11: nerova.v1.Entry.activation:type_name -> nerova.v1.Activation
+	28, // 12: nerova.v1.Entry.change:type_name -> nerova.v1.RowChange
+	3,  // 13: nerova.v1.Entry.atomic:type_name -> nerova.v1.AtomicPosition
+	2,  // 14: nerova.v1.DisclosedEntries.entries:type_name -> nerova.v1.Entry
+	7,  // 15: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
+	10, // 16: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
+	1,  // 17: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
+	1,  // 18: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
+	2,  // 19: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
+	2,  // 20: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
+	23, // 21: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
+	2,  // 22: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
+	26, // 23: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
+	29, // 24: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
+	2,  // 25: nerova.v1.Holder.move_entry:type_name -> nerova.v1.Entry
+	20, // 26: nerova.v1.Holder.corrections:type_name -> nerova.v1.AppliedCorrection
+	23, // 27: nerova.v1.AppliedCorrection.commit_time:type_name -> google.protobuf.Timestamp
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_entry_proto_init() }
@@ -2106,7 +2174,7 @@ func file_nerova_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_entry_proto_rawDesc), len(file_nerova_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

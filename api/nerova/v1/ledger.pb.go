@@ -37,7 +37,10 @@ type SubmitRequest struct {
 	// Set it to repeat a request that got INVALID_ARGUMENT after an attempt with an unknown outcome. That error then
 	// means that no attempt has run or will run. These contents then need a new id. PERMISSION_DENIED then means the
 	// same if it has invalid_transactions, which needs a UUIDv7 id.
-	FinalRefusal  bool `protobuf:"varint,4,opt,name=final_refusal,json=finalRefusal,proto3" json:"final_refusal,omitempty"`
+	FinalRefusal bool `protobuf:"varint,4,opt,name=final_refusal,json=finalRefusal,proto3" json:"final_refusal,omitempty"`
+	// Makes custody operations commit together or not at all. If any is rejected, each obstacle has its own code, and
+	// the others have "atomic_aborted". Needs rule version 4.
+	Atomic        bool `protobuf:"varint,5,opt,name=atomic,proto3" json:"atomic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,11 +103,18 @@ func (x *SubmitRequest) GetFinalRefusal() bool {
 	return false
 }
 
+func (x *SubmitRequest) GetAtomic() bool {
+	if x != nil {
+		return x.Atomic
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// COMMITTED if every transaction committed, REJECTED if at least one was rejected, or PENDING. REJECTED is no
-	// rollback: committed_count transactions took effect.
+	// rollback unless the request is atomic: committed_count transactions took effect.
 	Status Status `protobuf:"varint,2,opt,name=status,proto3,enum=nerova.v1.Status" json:"status,omitempty"`
 	// One for each transaction. Empty while the request is pending.
 	Results        []*Result `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
@@ -880,14 +890,15 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\xae\x01\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\xc6\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
 	"\ftransactions\x18\x02 \x03(\v2\x16.nerova.v1.TransactionR\ftransactions\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12#\n" +
-	"\rfinal_refusal\x18\x04 \x01(\bR\ffinalRefusal\"\xe6\x02\n" +
+	"\rfinal_refusal\x18\x04 \x01(\bR\ffinalRefusal\x12\x16\n" +
+	"\x06atomic\x18\x05 \x01(\bR\x06atomic\"\xe6\x02\n" +
 	"\x0eSubmitResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12)\n" +

@@ -51,6 +51,16 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Atomic {
+		i--
+		if m.Atomic {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FinalRefusal {
 		i--
 		if m.FinalRefusal {
@@ -859,6 +869,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	if m.FinalRefusal {
 		n += 2
 	}
+	if m.Atomic {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1332,6 +1345,26 @@ func (m *SubmitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FinalRefusal = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Atomic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Atomic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,7 +15,7 @@ import (
 
 const handoffRequest = `{"request_id":"a\"b","transactions":[{"handoff":{"container":"CSQU3054383","to":"port1",` +
 	`"expected_version":18446744073709551615,"seals":["007"],"deadline":"2026-07-01T12:00:00.500Z","reverse":true}}],` +
-	`"timeout_ms":5,"final_refusal":true}`
+	`"timeout_ms":5,"final_refusal":true,"atomic":true}`
 
 func TestMessagesWithoutDocumentsFollowTheProtobufMapping(t *testing.T) {
 	request, expected, decoded := &nerovav1.SubmitRequest{}, &nerovav1.SubmitRequest{}, &nerovav1.SubmitRequest{}

@@ -7,8 +7,8 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// ReplayTransaction executes the transaction of an entry that the chain has at index, and appends nothing. data is the
-// encoding of entry.
+// ReplayTransaction executes the private transaction of an entry that the chain has at index, and appends nothing.
+// data is the encoding of entry.
 func (w *Writer) ReplayTransaction(index uint64, entry ledger.Entry, data []byte) error {
 	w.Executor.Execute(w.scope, index, []byte(entry.Transaction.Contract), entry.Transaction.Payload, &entry)
 	if err := w.Err(); err != nil {

@@ -91,8 +91,7 @@ func (w *Writer) ExecuteTransactions(
 	for offset := range uint64(count) {
 		entry.RequestListPart, requestList = ledger.CutRequestListPart(requestList)
 		w.State.Prefetch(w.keyCursor.PredictNextKey())
-		contractName, payload := ledger.ReadTransaction(body)
-		w.Executor.Execute(w.scope, firstIndex+offset, contractName, payload, entry)
+		w.Executor.ExecuteNext(w.scope, firstIndex+offset, body, entry)
 		w.AppendEntry(entry)
 		if !entry.Outcome.IsCommitted() {
 			w.RejectedOffsets = append(w.RejectedOffsets, offset)

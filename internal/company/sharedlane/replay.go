@@ -2,8 +2,11 @@ package sharedlane
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -17,13 +20,20 @@ type Replayer struct {
 	// size counts the replayed entries, and slot is that of the last one.
 	size, slot uint64
 	isInSlot   bool
+	// batchEnds holds the size of the chain after each batch of the slot.
+	batchEnds []uint64
+	replay    execution.SharedReplay
 }
 
 // NewReplayer returns a Replayer of target, whose chain ends at end. Once it has replayed the whole chain, its Lane
 // can execute further blocks.
 func NewReplayer(options Options, target *storage.Lane, end *Position) (*Replayer, error) {
 	opened, err := Open(options, target, new(ComputeGenesisPosition(options.Genesis)))
-	return &Replayer{Lane: opened, end: end.Clone(), size: 1}, err
+	if err != nil {
+		return nil, err
+	}
+	replay := execution.SharedReplay{Executor: opened.writer.Executor}
+	return &Replayer{Lane: opened, end: end.Clone(), size: 1, replay: replay}, nil
 }
 
 // GetSize returns the number of entries that have been replayed.
@@ -66,15 +76,17 @@ func (r *Replayer) replayEntry(data []byte) error {
 		r.slot++
 		r.position.Time = r.getSlotTime(entry.Time)
 		r.position.Checkpoint = ledger.Checkpoint{Epoch: r.position.Config.Epoch, Slot: r.slot, Size: index + 1}
+		batchEnd := index + 1
+		r.batchEnds = r.batchEnds[:0]
 		for _, batch := range entry.Batches {
-			r.position.LastBatchNumbers[batch.Origin] = batch.Number
+			batchEnd += uint64(batch.TransactionCount)
+			r.position.LastBatchNumbers[batch.Origin], r.batchEnds = batch.Number, append(r.batchEnds, batchEnd)
 		}
 	}
 	r.size++
 	switch {
 	case entry.Kind == ledger.KindShared:
-		executor.ChargeTransaction(&entry)
-		return r.writer.ReplayTransaction(index, entry, data)
+		return r.replayTransaction(index, &entry, data)
 	case endsEpoch:
 		return r.endSlot()
 	case entry.Kind == ledger.KindSlotHeader:
@@ -87,6 +99,16 @@ func (r *Replayer) replayEntry(data []byte) error {
 		return err
 	}
 	return r.startEpoch(next)
+}
+
+func (r *Replayer) replayTransaction(index uint64, entry *ledger.Entry, data []byte) error {
+	r.writer.Executor.ChargeTransaction(entry)
+	_, endsBatch := slices.BinarySearch(r.batchEnds, index+1)
+	mismatch := r.replay.AddEntry(index, entry, data, endsBatch)
+	if err := r.writer.Err(); err != nil || mismatch == nil {
+		return err
+	}
+	return fmt.Errorf("executing entry %d with contract %q again gives another outcome", mismatch.Index, mismatch.Contract)
 }
 
 func (r *Replayer) endSlot() error {

@@ -71,6 +71,9 @@ type Executor struct {
 	// nextParticipants is nil unless this slot has set the table. pendingParticipants is that of the running transaction.
 	nextParticipants, pendingParticipants *consortium.Participants
 	participantCosts                      contract.CostModel
+	// atomicContract is nil unless the registry has one.
+	atomicContract atomicContract
+	atomicGroup    atomicGroup
 }
 
 // NewExecutor returns an Executor on store. checkEngine returns an error for a
@@ -100,6 +103,9 @@ func (e *Executor) addBinding(registry Registry, name string) {
 	added.declarer, _ = implementation.(contract.KeyDeclarer)
 	added.sharedReader, _ = implementation.(contract.SharedReader)
 	added.predictor, _ = implementation.(contract.KeyPredictor)
+	if atomic, isAtomic := implementation.(atomicContract); isAtomic && !added.isCustom {
+		e.atomicContract = atomic
+	}
 	if limiter, isLimited := implementation.(contract.RateLimiter); isLimited && added.scope == contract.Shared {
 		added.rateLimit = limiter.GetRateLimit()
 	}
@@ -123,7 +129,7 @@ func (e *Executor) GetNextConfig() *consortium.Config { return e.nextConfig }
 
 // Execute runs one transaction as the entry at index of the chain of scope.
 // It reads Origin, Time, RuleVersion and Generation from entry, and sets its Transaction and Outcome,
-// which are valid until the next call.
+// which are valid until the next call. It ignores a contract.AtomicPosition, so batches need ExecuteNext.
 func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry) {
 	if scope == contract.Shared && e.nextConfig != nil {
 		e.extendTimeCorrection(index)

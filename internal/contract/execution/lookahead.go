@@ -14,6 +14,7 @@ type BatchContract interface {
 	AddPayload(origin string, payload []byte, declare func(key []byte))
 	IsFull() bool
 	IsConsumed() bool
+	InvalidateCachedRows()
 }
 
 // SetBatchContract replaces the built-in contract of the same name with batch. An Executor has at most one.

@@ -55,6 +55,9 @@ func (d *describer) describeEntry(
 	described.DetailsAccess = nerovav1.DetailsAccess(decoded.Access)
 	described.WithOutsideParty = decoded.Operation.HasOutsideParty()
 	described.Giver, described.Receiver = decoded.GetParties()
+	if position := decoded.Operation.Atomic; position.IsValid() {
+		described.Atomic = &nerovav1.AtomicPosition{Index: uint32(position.Index), Count: uint32(position.Count)}
+	}
 	if previous := decoded.Output.PreviousIndex; previous != 0 {
 		addLink(described, nerovav1.RelationContainer, formatSharedPosition(config, previous))
 	}

@@ -102,7 +102,9 @@ func (a *ledgerAPI) startSubmission(
 	defer returnBuffer(buffer)
 	admitted := &admittedTransactions{transactionList: list, grant: grant, contracts: a.service.GetContracts()}
 	admitted.hasLinkedWrites, admitted.progress = hasLinkedWrites(list), a.service.GetProgress()
-	if admitted.hasLinkedWrites {
+	if admitted.isAtomic = request.Atomic; admitted.isAtomic {
+		admitted.deferredRefusal = checkAtomicRuleVersion(admitted.progress.Keyring.Config)
+	} else if admitted.hasLinkedWrites {
 		admitted.deferredRefusal = a.checkLostRequestsKnown()
 	}
 	transactions, payloads, err := encodeTransactions(admitted.contracts, *buffer, admitted)
@@ -117,6 +119,9 @@ func (a *ledgerAPI) startSubmission(
 		transactions, payloads, err = encodeTransactions(admitted.contracts, *buffer, admitted)
 	}
 	*buffer = payloads
+	if err == nil && admitted.isAtomic {
+		err = setAtomicPositions(transactions)
+	}
 	if err != nil {
 		return cmp.Or[error](denial, recodedError{err, cmp.Or(admitted.refusalCode, codes.InvalidArgument)})
 	}
@@ -207,6 +212,7 @@ type admittedTransactions struct {
 	grant                 *token.Grant
 	contracts             execution.Registry
 	hasLinkedWrites       bool
+	isAtomic              bool
 	progress              *replica.Progress
 	hasControlTransaction bool
 	// skipsAuthorization is set only for a request that will be refused.
@@ -236,6 +242,9 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 			checkKeyEndorsements(l.progress, transaction)); cause != nil {
 			l.deferredRefusal = fmt.Errorf("%w: transactions[%d]: %w", service.ErrInvalid, index, cause)
 		}
+	}
+	if err == nil && l.isAtomic {
+		err = admitAtomicTransaction(transaction)
 	}
 	if err == nil && l.hasLinkedWrites {
 		err = admitLinkedTransaction(index, transaction)

@@ -24,6 +24,8 @@ const (
 	flushDirtyBytes = 128 << 20
 	// progressEntryCount is the number of entries between calls of OnProgress.
 	progressEntryCount = 100_000
+
+	replayMismatchMessage = "executing its transaction again gives another entry"
 )
 
 // Options configures Run.
@@ -89,6 +91,7 @@ type auditor struct {
 	signatures      *signatureChecker
 	state           *state.Store
 	executor        *execution.Executor
+	sharedReplay    execution.SharedReplay
 	keyring         *consortium.Keyring
 
 	lineages ledger.Lineages
@@ -145,6 +148,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		return report, err
 	}
 	a.executor = execution.NewExecutor(options.Contracts, a.state, options.CheckEngine)
+	a.sharedReplay.Executor = a.executor
 	a.executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
 		data, err := a.private.readEarlierEntry(ctx, index)
 		a.readErr = cmp.Or(a.readErr, err)
@@ -257,7 +261,7 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 		a.report.UncheckedTransactionCount++
 		check := func() error {
 			a.report.UncheckedTransactionCount--
-			return a.checkTransaction(contract.Private, a.private, expected)
+			return a.checkPrivateTransaction(expected)
 		}
 		if err := a.abandoned.RunTransaction(a.executor, a.private.index, entry, check); err != nil {
 			return err
@@ -419,14 +423,18 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 		}
 		batch.Body = ledger.AppendTransaction(batch.Body, a.shared.entry.Transaction)
 		expected := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: a.sharedTime}
-		expected.RequestListPart = a.shared.entry.RequestListPart
+		expected.Transaction, expected.RequestListPart = a.shared.entry.Transaction, a.shared.entry.RequestListPart
 		// The batch's signature covers only the concatenation of the parts.
 		if !ledger.IsRequestListPartAt(expected.RequestListPart, offset, len(requestList)) {
 			return a.shared.fail("batch %d of %q has a part of its request list in the wrong entry", batch.Number, batch.Origin)
 		}
 		requestList = append(requestList, expected.RequestListPart...)
 		a.executor.ChargeTransaction(a.shared.entry)
-		if err := a.checkTransaction(contract.Shared, a.shared, expected); err != nil {
+		endsBatch := offset+1 == batch.TransactionCount
+		if mismatch := a.sharedReplay.AddEntry(a.shared.index, expected, a.shared.data, endsBatch); mismatch != nil {
+			return newEntryViolation(storage.SharedChain, mismatch.Index, replayMismatchMessage)
+		}
+		if err := a.countTransaction(); err != nil {
 			return err
 		}
 	}
@@ -458,13 +466,19 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 	return nil
 }
 
-// checkTransaction executes the cursor's transaction in the context that
+// checkPrivateTransaction executes the private cursor's transaction in the context that
 // expected holds, and requires the same entry to result.
-func (a *auditor) checkTransaction(scope contract.Scope, at *cursor, expected *ledger.Entry) error {
-	a.executor.Execute(scope, at.index, []byte(at.entry.Transaction.Contract), at.entry.Transaction.Payload, expected)
-	if a.encoded = ledger.AppendEntry(a.encoded[:0], expected); !bytes.Equal(a.encoded, at.data) {
-		return at.fail("executing its transaction again gives another entry")
+func (a *auditor) checkPrivateTransaction(expected *ledger.Entry) error {
+	stored := a.private.entry.Transaction
+	a.executor.Execute(contract.Private, a.private.index, []byte(stored.Contract), stored.Payload, expected)
+	if a.encoded = ledger.AppendEntry(a.encoded[:0], expected); !bytes.Equal(a.encoded, a.private.data) {
+		return a.private.fail(replayMismatchMessage)
 	}
+	return a.countTransaction()
+}
+
+// countTransaction reports the progress, and flushes the state if that is due.
+func (a *auditor) countTransaction() error {
 	if a.report.TransactionCount++; a.OnProgress != nil && a.report.TransactionCount%progressEntryCount == 0 {
 		a.OnProgress(a.private.readCount+a.shared.readCount, a.private.size+a.shared.size)
 	}

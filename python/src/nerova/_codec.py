@@ -26,6 +26,7 @@ class EncodedTransactions(typing.NamedTuple):
 
     texts: Sequence[bytes]
     list_messages: Callable[[], Sequence[Transaction]]
+    is_atomic: bool = False
 
 
 class _Field(typing.NamedTuple):

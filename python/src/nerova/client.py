@@ -111,14 +111,17 @@ class Client:
     def close(self) -> None:
         self._transport.close()
 
-    def submit(self, *transactions: messages.Transaction, request_id: str = "") -> messages.SubmitResponse:
+    def submit(
+        self, *transactions: messages.Transaction, request_id: str = "", atomic: bool = False
+    ) -> messages.SubmitResponse:
         """Run transactions in order as one request, at most once, and return its final outcome.
 
         A rejection is an outcome, so check the status. PendingError means that the request may still commit, and
         StatusError that this call wrote nothing. To survive a crash of the caller, store a request_id from
-        create_request_id first.
+        create_request_id first. With atomic, custody operations commit together or not at all: each obstacle has its
+        own code, and the other results have "atomic_aborted".
         """
-        encoded = EncodedTransactions(list(map(format_message, transactions)), lambda: transactions)
+        encoded = EncodedTransactions(list(map(format_message, transactions)), lambda: transactions, atomic)
         if request_id:
             return self._submit_request(encoded, request_id, is_batch=False)
         return self._submit_new_request(encoded, is_batch=False)
@@ -137,7 +140,8 @@ class Client:
         self, encoded: EncodedTransactions, request_id: str, *, is_batch: bool, is_final: bool = False
     ) -> messages.SubmitResponse:
         """Submit transactions. is_batch means that they have several callers and one scope, and can be divided."""
-        fields = encode_value(messages.SubmitRequest(request_id=request_id, final_refusal=is_final))
+        request = messages.SubmitRequest(request_id=request_id, final_refusal=is_final, atomic=encoded.is_atomic)
+        fields = encode_value(request)
         is_admitted = False
 
         def run_attempt(attempt: Attempt) -> messages.SubmitResponse:

@@ -342,6 +342,9 @@ class SubmitRequest:
     # means that no attempt has run or will run. These contents then need a new id. PERMISSION_DENIED then means the
     # same if it has invalid_transactions, which needs a UUIDv7 id.
     final_refusal: bool = False
+    # Makes custody operations commit together or not at all. If any is rejected, each obstacle has its own code, and
+    # the others have "atomic_aborted". Needs rule version 4.
+    atomic: bool = False
 
 
 # InvalidTransaction is a transaction that caused its request to be refused.
@@ -405,7 +408,7 @@ class Result:
 class SubmitResponse:
     request_id: str = ""
     # COMMITTED if every transaction committed, REJECTED if at least one was rejected, or PENDING. REJECTED is no
-    # rollback: committed_count transactions took effect.
+    # rollback unless the request is atomic: committed_count transactions took effect.
     status: Literal[
         "STATUS_UNSPECIFIED",
         "COMMITTED",
@@ -784,6 +787,13 @@ class RowChange:
     summary: ContainerSummary | None = None
 
 
+# AtomicPosition is the index of a transaction among the count transactions of its atomic request.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class AtomicPosition:
+    index: int = 0
+    count: int = 0
+
+
 # Entry is one entry of the shared chain or of the company's private chain.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class Entry:
@@ -852,6 +862,8 @@ class Entry:
     equivocating_company: str = ""
     # Set if kind is CHANGE.
     change: RowChange | None = None
+    # Set for a custody entry of an atomic request. The entries of a request are consecutive.
+    atomic: AtomicPosition | None = None
 
 
 # AppliedCorrection is an entry that changed the time or the outside party of an earlier move, or withdrew that move.

@@ -45,6 +45,9 @@ class CustodyPayload:
     clear_fields: tuple[str, ...] = ()
     # The entries whose keys a disclosure claims to hold. Only its recipient can check them.
     disclosed_indexes: tuple[int, ...] = ()
+    # The operation's index among the atomic_count operations of its atomic request. Both are 0 for other requests.
+    atomic_index: int = 0
+    atomic_count: int = 0
 
 
 def decode_custody_payload(data: bytes, details_key: DetailsKey | None) -> CustodyPayload:
@@ -93,6 +96,8 @@ def _read_format_1(reader: Reader, bits: int, payload: CustodyPayload) -> None:
 
 def _read_format_2(reader: Reader, bits: int, payload: CustodyPayload) -> None:
     """Read all fields but the encrypted details."""
+    if has_bit(bits, 27):
+        payload.atomic_index, payload.atomic_count = reader.read_uint(), reader.read_uint()
     event_bits = reader.read_byte() if has_bit(bits, 3) else 0
     payload.event_time = _read_event_time(reader) if has_bit(event_bits, 1) else None
     payload.company = reader.read_string() if has_bit(bits, 1) else ""
