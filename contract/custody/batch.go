@@ -108,7 +108,11 @@ func (b *BatchContract) declareKeys(next *decodedPayload, origin string, declare
 		return
 	}
 	declareKey(appendPairKey(b.key, allowancePrefix, giver, number))
-	if operation.hasComparableReport(b.config.HasRuleVersion(consortium.RuleVersion4)) {
+	readsLiveReports := operation.Kind == KindAccept // Most other transfers use the report log.
+	if !b.config.HasRuleVersion(consortium.RuleVersion4) {
+		readsLiveReports = operation.hasComparableReport(false)
+	}
+	if readsLiveReports {
 		declareKey(appendKey(b.key, liveReportsPrefix, number))
 	}
 }

@@ -42,6 +42,11 @@ type execution struct {
 	// liveReportsRow is the current value of that row, or nil if it is absent. It is valid if hasLiveReportsRow is set.
 	liveReportsRow    []byte
 	hasLiveReportsRow bool
+	// mayHaveLiveReportsRow is false if that row is known to be absent.
+	mayHaveLiveReportsRow bool
+	logHead               reportLogHead
+	// logsReport means that the operation's liveReport goes to the report log.
+	logsReport bool
 }
 
 // Apply executes an encoded Operation.
@@ -80,6 +85,7 @@ func (e *execution) executeOperation(packedNumber uint64, isStandard bool) contr
 		return outcome
 	}
 	e.queueDisclosures(previousHolder)
+	e.updateReportLog()
 	e.linkEntry(previousVersion)
 	if outcome := e.storeContainer(); !outcome.IsCommitted() {
 		return outcome
@@ -104,8 +110,13 @@ func (e *execution) loadContainer(packedNumber uint64, isStandard bool) {
 		e.ids = ids
 		container.Holder = e.Config.GetMemberName(ids.holder)
 		container.PreviousHolder = e.Config.GetMemberName(ids.previous)
+		if container.flags.has(flagLoggedReport) {
+			e.logHead = reportLogHead{container.HolderIndex, container.latestSecond}
+		}
 		e.forgetFutureTimes()
 	}
+	// An annulment deletes the row, so there is none from a registration to its first transfer.
+	e.mayHaveLiveReportsRow = !e.isVersion4 || container.PreviousHolder != ""
 	if e.operation.Kind.concernsOffer() {
 		contract.FailOnCorruptState(e.loadOffer())
 	}

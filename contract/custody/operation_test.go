@@ -77,6 +77,7 @@ var (
 	agreedRow      = []byte{rowFormat2, agreementAgreed}
 	liveReportsRow = appendLiveReport([]byte{rowFormat2, 1},
 		&liveReport{giver: port, receiver: carrier, eventTime: fullEvent.Time.UnixMilli})
+	emptyReportPage = [reportPageBytes]byte{rowFormat2}
 )
 
 // fixedState holds a container row, an agreement and a live report, and never allocates.
@@ -88,6 +89,9 @@ func (s *fixedState) Get(key []byte) ([]byte, bool) {
 	}
 	if key[0] == liveReportsPrefix[0] {
 		return liveReportsRow, true
+	}
+	if key[0] == reportLogPrefix[0] {
+		return emptyReportPage[:], true
 	}
 	return s.row, true
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"math"
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -12,6 +13,8 @@ const (
 	maxLiveReportCount = 16
 	// liveReportSpan is the age at which the next liveReport deletes one, whose repetition checkNotStale then rejects.
 	liveReportSpan = 2 * MaxClockSkew
+	// minEventTime selects all liveReports.
+	minEventTime = math.MinInt64
 )
 
 // liveReport is an event time that a party reported for a transfer which committed within MaxClockSkew of it. The
@@ -54,16 +57,29 @@ type liveReportCursor struct {
 	remainingCount int
 }
 
-// openLiveReports sets cursor before the container's first liveReport.
-func (e *execution) openLiveReports(cursor *liveReportCursor) {
-	if !e.hasLiveReportsRow {
+// openLiveReports sets cursor before the container's first liveReport. It may leave out those before minTime.
+func (e *execution) openLiveReports(cursor *liveReportCursor, minTime int64) {
+	if e.logHead.index == 0 {
+		cursor.openRow(e.loadLiveReportsRow())
+	} else if reports := e.listLoggedReports(minTime); len(reports) > 0 {
+		cursor.openRow(e.reserve(codec.AppendList(append(e.scratch, rowFormat2), reports, appendEncodedReport)))
+	}
+}
+
+// loadLiveReportsRow returns the container's row under liveReportsPrefix, or nil.
+func (e *execution) loadLiveReportsRow() []byte {
+	if !e.hasLiveReportsRow && e.mayHaveLiveReportsRow {
 		e.liveReportsRow = e.copyValue(appendKey(e.scratch, liveReportsPrefix, e.container.Number))
 		e.hasLiveReportsRow = true
 	}
-	if e.liveReportsRow != nil {
-		cursor.reader = *codec.NewReader(e.liveReportsRow)
-		cursor.reader.ReadVersion("live reports row", rowFormat2)
-		cursor.remainingCount = cursor.reader.ReadCount(maxLiveReportCount)
+	return e.liveReportsRow
+}
+
+func (c *liveReportCursor) openRow(row []byte) {
+	if row != nil {
+		c.reader = *codec.NewReader(row)
+		c.reader.ReadVersion("live reports row", rowFormat2)
+		c.remainingCount = c.reader.ReadCount(maxLiveReportCount)
 	}
 }
 
@@ -86,9 +102,20 @@ func (c *liveReportCursor) readNext() bool {
 
 // storeLiveReports replaces the container's liveReports with the encoded reports.
 func (e *execution) storeLiveReports(reports [][]byte) {
-	appendReport := func(buffer, report []byte) []byte { return append(buffer, report...) }
-	storeList(e, appendKey(e.scratch, liveReportsPrefix, e.container.Number), reports, appendReport)
-	e.hasLiveReportsRow = false
+	storeList(e, appendKey(e.scratch, liveReportsPrefix, e.container.Number), reports, appendEncodedReport)
+	e.hasLiveReportsRow, e.mayHaveLiveReportsRow = false, true
+	e.logHead = reportLogHead{}
+	e.container.flags &^= flagLoggedReport
+}
+
+func appendEncodedReport(buffer, report []byte) []byte { return append(buffer, report...) }
+
+func keepLatestReports(reports [][]byte) [][]byte {
+	return reports[max(0, len(reports)-maxLiveReportCount):]
+}
+
+func (e *execution) isRecent(eventTime int64) bool {
+	return eventTime >= e.Time-MaxClockSkew.Milliseconds()
 }
 
 // checkNotRepeated rejects the operation, which reports a transfer to receiver, if a transfer that stands has a
@@ -100,7 +127,7 @@ func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 		return contract.Outcome{}
 	}
 	var report liveReportCursor
-	for e.openLiveReports(&report); report.readNext(); {
+	for e.openLiveReports(&report, event.time); report.readNext(); {
 		if report.giver == e.container.Holder && report.receiver == receiver && report.eventTime == event.time &&
 			(hasMilliseconds(event.time) || report.eventType == event.eventType) &&
 			e.checkNotWithdrawn(report.transferIndex).IsCommitted() {
@@ -120,6 +147,9 @@ func (e *execution) recordLiveReports(receiver string, offer publicEvent) {
 		return
 	}
 	event := e.operation.getPublicEvent()
+	if e.logsReport = offer == (publicEvent{}) && e.hasComparableReport() && e.canLogReport(event.time); e.logsReport {
+		return
+	}
 	report := liveReport{transferIndex: e.Index, giver: e.container.Holder, receiver: receiver}
 	if areSeparateEvents(offer.eventType, event.eventType) {
 		report.separateType = offer.eventType
@@ -136,19 +166,19 @@ func (e *execution) recordLiveReports(receiver string, offer publicEvent) {
 
 // addLiveReport stores report with the time and the type of event, if that is recent.
 func (e *execution) addLiveReport(report liveReport, event publicEvent) {
-	if event.time < e.Time-MaxClockSkew.Milliseconds() {
+	if !e.isRecent(event.time) {
 		return
 	}
 	report.eventTime, report.eventType = event.time, event.eventType
 	reports := make([][]byte, 0, maxLiveReportCount+1)
 	var stored liveReportCursor
-	for e.openLiveReports(&stored); stored.readNext(); {
+	for e.openLiveReports(&stored, minEventTime); stored.readNext(); {
 		if stored.eventTime >= e.Time-liveReportSpan.Milliseconds() {
 			reports = append(reports, stored.encoded)
 		}
 	}
 	reports = append(reports, e.reserve(appendLiveReport(e.scratch, &report)))
-	e.storeLiveReports(reports[max(0, len(reports)-maxLiveReportCount):])
+	e.storeLiveReports(keepLatestReports(reports))
 }
 
 // correctLiveReports applies a correction with the dated event to the liveReports of the transfer at index. Another
@@ -165,7 +195,7 @@ func (e *execution) correctLiveReports(index uint64, event publicEvent) {
 	var reports [][]byte
 	var stored liveReportCursor
 	isChanged := false
-	for e.openLiveReports(&stored); stored.readNext(); {
+	for e.openLiveReports(&stored, minEventTime); stored.readNext(); {
 		if !isReplaced(stored.liveReport) {
 			reports = append(reports, stored.encoded)
 			continue

@@ -21,7 +21,8 @@ const (
 	earliestOffset       = versionOffset + indexBytes
 	latestOffset         = earliestOffset + 4
 	movementOffset       = latestOffset + 4
-	skipOffset           = movementOffset + indexBytes
+	// skipOffset starts SkipIndex plus any loggedReportTag.
+	skipOffset = movementOffset + indexBytes
 	// headsOffset starts LastIndex, and HolderIndex plus any excessRemarksTag.
 	headsOffset = skipOffset + indexBytes
 
@@ -31,11 +32,12 @@ const (
 	indexBytes       = 6
 	headsBytes       = 2 * indexBytes
 	excessRemarksTag = 1 << (8*indexBytes - 1)
+	loggedReportTag  = 1 << (8*indexBytes - 1)
 	markedKeyTag     = 1 << (8*TableKeyBytes - 1)
 )
 
 // rowFlags is the flags column. Three flags announce values outside the table, so that most operations read none.
-type rowFlags uint8
+type rowFlags uint16
 
 const (
 	flagAsMarked rowFlags = 1 << iota
@@ -51,6 +53,9 @@ const (
 	flagWasOutside
 	// flagAmended means that only the history shows which of them counts, for example after a correction.
 	flagAmended
+	// flagLoggedReport means that the report log has a record for HolderIndex, and that no liveReport is after
+	// latestSecond. The row stores it as loggedReportTag.
+	flagLoggedReport
 )
 
 func (f *rowFlags) set(flags rowFlags, isSet bool) {
@@ -77,7 +82,11 @@ func appendRow(buffer []byte, container *Container, ids holderIDs) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, container.earliestSecond)
 	buffer = binary.BigEndian.AppendUint32(buffer, container.latestSecond)
 	buffer = appendBigEndian(buffer, container.movementIndex, indexBytes)
-	buffer = appendBigEndian(buffer, container.SkipIndex, indexBytes)
+	skipColumn := container.SkipIndex
+	if flags.has(flagLoggedReport) {
+		skipColumn |= loggedReportTag
+	}
+	buffer = appendBigEndian(buffer, skipColumn, indexBytes)
 	buffer = appendBigEndian(buffer, container.LastIndex, indexBytes)
 	holderColumn := container.HolderIndex
 	if container.HasExcessRemarks {
@@ -95,7 +104,9 @@ func decodeRow(row *[TableRowBytes]byte, container *Container) holderIDs {
 	container.earliestSecond = binary.BigEndian.Uint32(row[earliestOffset:])
 	container.latestSecond = binary.BigEndian.Uint32(row[latestOffset:])
 	container.movementIndex = decodeIndex(row[movementOffset:])
-	container.SkipIndex = decodeIndex(row[skipOffset:])
+	skipColumn := decodeIndex(row[skipOffset:])
+	container.SkipIndex = skipColumn &^ loggedReportTag
+	container.flags.set(flagLoggedReport, skipColumn >= loggedReportTag)
 	decodeHeads(row[headsOffset:], container)
 	if container.flags.has(flagTransfer) {
 		container.TransferIndex = container.HolderIndex
