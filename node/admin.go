@@ -29,8 +29,23 @@ func (a *adminAPI) AddNode(ctx context.Context, request *nerovav1.AddNodeRequest
 	if err := config.CheckAddress(request.GetAddress()); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "address %.200v", err)
 	}
-	return a.runChange(ctx, "add node", request.GetName(), func(ctx context.Context) error {
-		return a.node.log.AddNode(ctx, companylog.Member{Name: request.GetName(), Address: request.GetAddress()})
+	action, addNode := "add node", a.node.log.AddNode
+	if request.GetReadOnly() {
+		action, addNode = "add read replica", a.node.log.AddReadReplica
+	}
+	return a.runChange(ctx, action, request.GetName(), func(ctx context.Context) error {
+		return addNode(ctx, companylog.Member{Name: request.GetName(), Address: request.GetAddress()})
+	})
+}
+
+func (a *adminAPI) PromoteNode(
+	ctx context.Context, request *nerovav1.PromoteNodeRequest,
+) (*nerovav1.AdminResponse, error) {
+	if err := config.CheckName(request.GetName()); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "name %.200v", err)
+	}
+	return a.runChange(ctx, "promote node", request.GetName(), func(ctx context.Context) error {
+		return a.node.log.PromoteNode(ctx, request.GetName())
 	})
 }
 

@@ -85,6 +85,16 @@ func (n *node) isConfiguredAlone() bool {
 
 // listLeadershipWarnings says why this node is a poor leader or server, or could not lead after a reboot.
 func (n *node) listLeadershipWarnings(status companylog.Status) (warnings []string) {
+	var voters []string
+	for _, member := range status.Members {
+		if !member.IsReadOnly {
+			voters = append(voters, member.Name)
+		}
+	}
+	isReadReplica := isMember(status, n.Config.Name) && !slices.Contains(voters, n.Config.Name)
+	if isReadReplica {
+		return nil
+	}
 	if status.LeaderDisadvantage != "" {
 		warnings = append(warnings, fmt.Sprintf("leader %s %s", n.Config.Name, status.LeaderDisadvantage))
 	} else if slices.Contains(n.log.ListSlowNodes(), n.Config.Name) {
@@ -94,11 +104,11 @@ func (n *node) listLeadershipWarnings(status companylog.Status) (warnings []stri
 				n.Config.Name),
 		)
 	}
-	if len(status.Members) > 0 && (len(status.Members) == 1) != n.isConfiguredAlone() {
+	if len(voters) > 0 && (len(voters) == 1) != n.isConfiguredAlone() {
 		warnings = append(
 			warnings,
 			fmt.Sprintf("the company has %d nodes, but the peers in the configuration of node %s "+
-				"say otherwise; correct them before the next reboot", len(status.Members), n.Config.Name),
+				"say otherwise; correct them before the next reboot", len(voters), n.Config.Name),
 		)
 	}
 	return warnings

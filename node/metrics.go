@@ -103,8 +103,9 @@ func (n *node) collectStallMetrics(sink monitor.Sink, logStatus companylog.Statu
 func collectMemberMetrics(sink monitor.Sink, logStatus companylog.Status) {
 	for _, member := range logStatus.Members {
 		memberSink := sink.WithLabel("member", member.Name)
-		memberSink.AddFlag("member_serving", "Whether a node of the company votes and serves.",
-			member.Role == companylog.RoleLeader || member.Role == companylog.RoleFollower)
+		memberSink.AddFlag("member_serving", "Whether a node of the company serves, as a voter or a read replica.",
+			member.Role == companylog.RoleLeader || member.Role == companylog.RoleFollower ||
+				member.Role == companylog.RoleReplica)
 		memberSink.AddGauge("member_lag_entries", "Committed company log entries that a node has not applied.",
 			float64(getLag(logStatus.CommitIndex, member.AppliedIndex)))
 	}

@@ -141,7 +141,7 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 	for _, member := range logStatus.Members {
 		memberStatus := &nerovav1.MemberStatus{
 			Name: member.Name, Address: member.Address, Voter: member.IsVoter, Role: string(member.Role),
-			Release: n.mesh.GetPeerRelease(member.Name),
+			Release: n.mesh.GetPeerRelease(member.Name), ReadOnly: member.IsReadOnly,
 		}
 		if member.Name == n.Config.Name {
 			memberStatus.Release = release.GetVersion()

@@ -134,15 +134,23 @@ func newCompanyJoinCommand(flags *companyFlags) *cobra.Command {
 }
 
 func newCompanyAddNodeCommand(flags *companyFlags) *cobra.Command {
-	return flags.newEditCommand("add-node NAME=HOST[:PORT]", "Generate the configuration and certificate of a new node", 1,
+	var isReadOnly bool
+	command := flags.newEditCommand("add-node NAME=HOST[:PORT]",
+		"Generate the configuration and certificate of a new node", 1,
 		func(company *founding.Company, arguments []string) (string, error) {
 			node, err := founding.ParseNode(arguments[0])
 			if err != nil {
 				return "", err
 			}
-			return fmt.Sprintf("Created %s. Start the node, and then run: nerova node add %s %s",
-				company.GetConfigFile(node.Name), node.Name, node.GetCompanyAddress()), company.AddNode(node)
+			message := fmt.Sprintf("Created %s. Start the node, and then run: nerova node add %s %s",
+				company.GetConfigFile(node.Name), node.Name, node.GetCompanyAddress())
+			if isReadOnly {
+				return message + " --read-only", company.AddReadReplica(node)
+			}
+			return message, company.AddNode(node)
 		})
+	command.Flags().BoolVar(&isReadOnly, "read-only", false, "the node will be a read replica")
+	return command
 }
 
 func newCompanyRemoveNodeCommand(flags *companyFlags) *cobra.Command {

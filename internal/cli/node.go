@@ -22,7 +22,7 @@ func newNodeCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comma
 	return newGroupCommand("node", "Run a node, or change a company's nodes",
 		newNodeRunCommand(extensions), newNodeBootstrapCommand(flags, extensions), newNodeAddCommand(flags),
 		newNodeRemoveCommand(flags), newNodeReplaceCommand(flags), newTransferLeadershipCommand(flags),
-		newVouchCommand(flags))
+		newNodePromoteCommand(flags), newVouchCommand(flags))
 }
 
 func newNodeRunCommand(extensions node.Extensions) *cobra.Command {

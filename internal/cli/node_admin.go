@@ -129,8 +129,8 @@ func (f *globalFlags) newAdminCommand(usage, summary string, checkArguments cobr
 	}
 }
 
-func (s *companyStatus) addNode(ctx context.Context, name, address string) error {
-	request := &nerovav1.AddNodeRequest{Name: name, Address: address}
+func (s *companyStatus) addNode(ctx context.Context, name, address string, isReadOnly bool) error {
+	request := &nerovav1.AddNodeRequest{Name: name, Address: address, ReadOnly: isReadOnly}
 	return s.changeMembership("", func(target client.Node) error {
 		return callAdmin(ctx, s.profile, target, nerovav1.AdminClient.AddNode, request)
 	})
@@ -190,37 +190,61 @@ func (f *globalFlags) transferLeadership(ctx context.Context, company *companySt
 	}
 }
 
-// waitUntilVoter returns the first status in which the named node votes and serves.
-func (f *globalFlags) waitUntilVoter(ctx context.Context, name string) (*companyStatus, error) {
+// waitUntilServing returns the first status in which the named node serves, and votes unless isReadOnly.
+func (f *globalFlags) waitUntilServing(ctx context.Context, name string, isReadOnly bool) (*companyStatus, error) {
 	for {
 		company, err := f.fetchCompanyStatus(ctx)
 		if err == nil {
-			if member := company.findMember(name); member.GetVoter() &&
-				(member.GetRole() == "follower" || member.GetRole() == "leader") {
+			if member := company.findMember(name); isReadOnly && member.GetRole() == "replica" ||
+				member.GetVoter() && (member.GetRole() == "follower" || member.GetRole() == "leader") {
 				return company, nil
 			}
 		}
 		select {
 		case <-ctx.Done():
-			return nil, errors.Join(fmt.Errorf("node %s was added but does not vote yet: %w", name, ctx.Err()), err)
+			return nil, errors.Join(fmt.Errorf("node %s was added but has not caught up yet: %w", name, ctx.Err()), err)
 		case <-time.After(statusPollInterval):
 		}
 	}
 }
 
 func newNodeAddCommand(flags *globalFlags) *cobra.Command {
-	var shouldWait bool
+	var shouldWait, isReadOnly bool
 	command := flags.newAdminCommand("add NAME HOST:PORT", "Add a node by its company listener, or change its address",
 		cobra.ExactArgs(2),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
-			if err := company.addNode(ctx, arguments[0], arguments[1]); err != nil || !shouldWait {
-				return fmt.Sprintf("Added %s. It votes once it has caught up.", arguments[0]), err
+			name, activity := arguments[0], "votes"
+			isReplica := isReadOnly || company.findMember(name).GetReadOnly()
+			if isReplica {
+				activity = "serves as a read replica"
 			}
-			_, err := flags.waitUntilVoter(ctx, arguments[0])
-			return fmt.Sprintf("Added %s. It has caught up and votes.", arguments[0]), err
+			if err := company.addNode(ctx, name, arguments[1], isReadOnly); err != nil || !shouldWait {
+				return fmt.Sprintf("Added %s. It %s once it has caught up.", name, activity), err
+			}
+			_, err := flags.waitUntilServing(ctx, name, isReplica)
+			return fmt.Sprintf("Added %s. It has caught up and %s.", name, activity), err
 		})
-	command.Flags().BoolVar(&shouldWait, "wait", false, "wait until the node has caught up and votes")
+	command.Flags().BoolVar(&shouldWait, "wait", false, "wait until the node has caught up, and votes unless read-only")
+	command.Flags().BoolVar(&isReadOnly, "read-only", false, "add a read replica, which never votes or leads")
 	return command
+}
+
+func newNodePromoteCommand(flags *globalFlags) *cobra.Command {
+	return flags.newAdminCommand("promote NAME", "Make a read replica a voter, and wait until it votes",
+		cobra.ExactArgs(1),
+		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
+			request := &nerovav1.PromoteNodeRequest{Name: arguments[0]}
+			if err := company.checkMember(request.Name); err != nil {
+				return "", err
+			}
+			err := company.changeMembership("", func(target client.Node) error {
+				return callAdmin(ctx, company.profile, target, nerovav1.AdminClient.PromoteNode, request)
+			})
+			if err == nil {
+				_, err = flags.waitUntilServing(ctx, request.Name, false)
+			}
+			return fmt.Sprintf("Promoted %s. It votes.", request.Name), err
+		})
 }
 
 func newNodeRemoveCommand(flags *globalFlags) *cobra.Command {
@@ -246,10 +270,14 @@ func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
 			if err := company.checkMember(oldName); err != nil {
 				return "", err
 			}
-			if err := company.addNode(ctx, newName, arguments[2]); err != nil {
+			isReadOnly := company.findMember(oldName).GetReadOnly()
+			if !isReadOnly && company.findMember(newName).GetReadOnly() {
+				return "", fmt.Errorf(`node %s is a read replica; run "nerova node promote %[1]s" first`, newName)
+			}
+			if err := company.addNode(ctx, newName, arguments[2], isReadOnly); err != nil {
 				return "", err
 			}
-			company, err := flags.waitUntilVoter(ctx, newName)
+			company, err := flags.waitUntilServing(ctx, newName, isReadOnly)
 			if err != nil {
 				return "", err
 			}

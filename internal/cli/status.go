@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -114,6 +115,8 @@ type nodeSummary struct {
 	Position string `json:"position,omitempty"`
 	Release  string `json:"release,omitempty"`
 	Problem  string `json:"problem,omitempty"`
+	// Lag is MemberStatus.Lag. It is nil without a leader.
+	Lag *uint64 `json:"lag,omitempty"`
 }
 
 // summarizeNodes lists the profile's nodes, and then the members that the profile lacks.
@@ -144,6 +147,11 @@ func (s *companyStatus) summarizeNodes() []nodeSummary {
 			rows = append(rows, nodeSummary{
 				Name: member.GetName(), Role: member.GetRole(), Release: member.GetRelease(), Problem: "not in the profile",
 			})
+		}
+	}
+	for index := range rows {
+		if member := s.findMember(rows[index].Name); member != nil && s.hasLeader() {
+			rows[index].Lag = &member.Lag
 		}
 	}
 	return rows
@@ -188,9 +196,13 @@ func (s *companyStatus) printText(output io.Writer) {
 		best.GetEpoch(), best.GetCertifiedSize())
 	printBackupStatus(output, best.GetBackup())
 
-	fmt.Fprintln(output, "\nNODE\tROLE\tPOSITION\tRELEASE\tPROBLEM")
+	fmt.Fprintln(output, "\nNODE\tROLE\tPOSITION\tLAG\tRELEASE\tPROBLEM")
 	for _, row := range s.summarizeNodes() {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", row.Name, row.Role, row.Position, row.Release, row.Problem)
+		lag := ""
+		if row.Lag != nil {
+			lag = strconv.FormatUint(*row.Lag, 10)
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\n", row.Name, row.Role, row.Position, lag, row.Release, row.Problem)
 	}
 	fmt.Fprintln(output, "\nCOMPANY\tROLE\tSTATE")
 	for _, company := range best.GetCompanies() {

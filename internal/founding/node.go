@@ -210,6 +210,14 @@ func (c *Company) writeNode(authority *pki.KeyPair, node Node) error {
 // AddNode generates the directory of a new node, and adds the node to the admin profile and the member file. It does
 // not change the membership of the running company. It replaces the configuration and certificate of a removed node.
 func (c *Company) AddNode(node Node) error {
+	if err := c.AddReadReplica(node); err != nil || len(c.Nodes) != 2 {
+		return err
+	}
+	return c.updatePeers(c.Nodes[0])
+}
+
+// AddReadReplica is AddNode, but keeps the peers of a sole voter.
+func (c *Company) AddReadReplica(node Node) error {
 	updated := *c
 	updated.Nodes = append(slices.Clone(c.Nodes), node)
 	if err := updated.validate(); err != nil {
@@ -229,9 +237,6 @@ func (c *Company) AddNode(node Node) error {
 	}
 	if err := forbidBootstrap(c.GetConfigFile(node.Name)); err != nil {
 		return err
-	}
-	if len(c.Nodes) == 2 {
-		return errors.Join(c.updatePeers(c.Nodes[0]), c.writeNodeList())
 	}
 	return c.writeNodeList()
 }

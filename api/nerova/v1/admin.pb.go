@@ -25,7 +25,9 @@ type AddNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The host:port of the node's company listener.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Adds a read replica, which neither votes nor leads. Only PromoteNode ends that.
+	ReadOnly      bool `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,57 @@ func (x *AddNodeRequest) GetAddress() string {
 	return ""
 }
 
+func (x *AddNodeRequest) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+type PromoteNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromoteNodeRequest) Reset() {
+	*x = PromoteNodeRequest{}
+	mi := &file_nerova_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteNodeRequest) ProtoMessage() {}
+
+func (x *PromoteNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteNodeRequest.ProtoReflect.Descriptor instead.
+func (*PromoteNodeRequest) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PromoteNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -83,7 +136,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[1]
+	mi := &file_nerova_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -95,7 +148,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[1]
+	mi := &file_nerova_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -108,7 +161,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -128,7 +181,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[2]
+	mi := &file_nerova_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +193,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[2]
+	mi := &file_nerova_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +206,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransferLeadershipRequest) GetName() string {
@@ -171,7 +224,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[3]
+	mi := &file_nerova_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +236,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[3]
+	mi := &file_nerova_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +249,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type GetRecoveryLedgerRequest struct {
@@ -207,7 +260,7 @@ type GetRecoveryLedgerRequest struct {
 
 func (x *GetRecoveryLedgerRequest) Reset() {
 	*x = GetRecoveryLedgerRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[4]
+	mi := &file_nerova_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +272,7 @@ func (x *GetRecoveryLedgerRequest) String() string {
 func (*GetRecoveryLedgerRequest) ProtoMessage() {}
 
 func (x *GetRecoveryLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[4]
+	mi := &file_nerova_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +285,7 @@ func (x *GetRecoveryLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecoveryLedgerRequest.ProtoReflect.Descriptor instead.
 func (*GetRecoveryLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type RecoveryLedger struct {
@@ -245,7 +298,7 @@ type RecoveryLedger struct {
 
 func (x *RecoveryLedger) Reset() {
 	*x = RecoveryLedger{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[5]
+	mi := &file_nerova_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +310,7 @@ func (x *RecoveryLedger) String() string {
 func (*RecoveryLedger) ProtoMessage() {}
 
 func (x *RecoveryLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[5]
+	mi := &file_nerova_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +323,7 @@ func (x *RecoveryLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryLedger.ProtoReflect.Descriptor instead.
 func (*RecoveryLedger) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryLedger) GetDocument() []byte {
@@ -290,7 +343,7 @@ type AcceptRecoveryPlanRequest struct {
 
 func (x *AcceptRecoveryPlanRequest) Reset() {
 	*x = AcceptRecoveryPlanRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[6]
+	mi := &file_nerova_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +355,7 @@ func (x *AcceptRecoveryPlanRequest) String() string {
 func (*AcceptRecoveryPlanRequest) ProtoMessage() {}
 
 func (x *AcceptRecoveryPlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[6]
+	mi := &file_nerova_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +368,7 @@ func (x *AcceptRecoveryPlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecoveryPlanRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRecoveryPlanRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AcceptRecoveryPlanRequest) GetPlan() []byte {
@@ -337,7 +390,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[7]
+	mi := &file_nerova_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +402,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[7]
+	mi := &file_nerova_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +415,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() []byte {
@@ -387,7 +440,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[8]
+	mi := &file_nerova_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +452,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[8]
+	mi := &file_nerova_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,17 +465,20 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 var File_nerova_v1_admin_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/admin.proto\x12\tnerova.v1\">\n" +
+	"\x15nerova/v1/admin.proto\x12\tnerova.v1\"[\n" +
 	"\x0eAddNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"'\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\"(\n" +
+	"\x12PromoteNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
 	"\x19TransferLeadershipRequest\x12\x12\n" +
@@ -436,9 +492,10 @@ const file_nerova_v1_admin_proto_rawDesc = "" +
 	"\x14ApplyRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"\x0f\n" +
-	"\rAdminResponse2\x96\x04\n" +
+	"\rAdminResponse2\xde\x04\n" +
 	"\x05Admin\x12>\n" +
-	"\aAddNode\x12\x19.nerova.v1.AddNodeRequest\x1a\x18.nerova.v1.AdminResponse\x12D\n" +
+	"\aAddNode\x12\x19.nerova.v1.AddNodeRequest\x1a\x18.nerova.v1.AdminResponse\x12F\n" +
+	"\vPromoteNode\x12\x1d.nerova.v1.PromoteNodeRequest\x1a\x18.nerova.v1.AdminResponse\x12D\n" +
 	"\n" +
 	"RemoveNode\x12\x1c.nerova.v1.RemoveNodeRequest\x1a\x18.nerova.v1.AdminResponse\x12T\n" +
 	"\x12TransferLeadership\x12$.nerova.v1.TransferLeadershipRequest\x1a\x18.nerova.v1.AdminResponse\x12:\n" +
@@ -459,35 +516,38 @@ func file_nerova_v1_admin_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_admin_proto_rawDescData
 }
 
-var file_nerova_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_nerova_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_nerova_v1_admin_proto_goTypes = []any{
 	(*AddNodeRequest)(nil),            // 0: nerova.v1.AddNodeRequest
-	(*RemoveNodeRequest)(nil),         // 1: nerova.v1.RemoveNodeRequest
-	(*TransferLeadershipRequest)(nil), // 2: nerova.v1.TransferLeadershipRequest
-	(*VouchRequest)(nil),              // 3: nerova.v1.VouchRequest
-	(*GetRecoveryLedgerRequest)(nil),  // 4: nerova.v1.GetRecoveryLedgerRequest
-	(*RecoveryLedger)(nil),            // 5: nerova.v1.RecoveryLedger
-	(*AcceptRecoveryPlanRequest)(nil), // 6: nerova.v1.AcceptRecoveryPlanRequest
-	(*ApplyRecoveryRequest)(nil),      // 7: nerova.v1.ApplyRecoveryRequest
-	(*AdminResponse)(nil),             // 8: nerova.v1.AdminResponse
+	(*PromoteNodeRequest)(nil),        // 1: nerova.v1.PromoteNodeRequest
+	(*RemoveNodeRequest)(nil),         // 2: nerova.v1.RemoveNodeRequest
+	(*TransferLeadershipRequest)(nil), // 3: nerova.v1.TransferLeadershipRequest
+	(*VouchRequest)(nil),              // 4: nerova.v1.VouchRequest
+	(*GetRecoveryLedgerRequest)(nil),  // 5: nerova.v1.GetRecoveryLedgerRequest
+	(*RecoveryLedger)(nil),            // 6: nerova.v1.RecoveryLedger
+	(*AcceptRecoveryPlanRequest)(nil), // 7: nerova.v1.AcceptRecoveryPlanRequest
+	(*ApplyRecoveryRequest)(nil),      // 8: nerova.v1.ApplyRecoveryRequest
+	(*AdminResponse)(nil),             // 9: nerova.v1.AdminResponse
 }
 var file_nerova_v1_admin_proto_depIdxs = []int32{
 	0, // 0: nerova.v1.Admin.AddNode:input_type -> nerova.v1.AddNodeRequest
-	1, // 1: nerova.v1.Admin.RemoveNode:input_type -> nerova.v1.RemoveNodeRequest
-	2, // 2: nerova.v1.Admin.TransferLeadership:input_type -> nerova.v1.TransferLeadershipRequest
-	3, // 3: nerova.v1.Admin.Vouch:input_type -> nerova.v1.VouchRequest
-	4, // 4: nerova.v1.Admin.GetRecoveryLedger:input_type -> nerova.v1.GetRecoveryLedgerRequest
-	6, // 5: nerova.v1.Admin.AcceptRecoveryPlan:input_type -> nerova.v1.AcceptRecoveryPlanRequest
-	7, // 6: nerova.v1.Admin.ApplyRecovery:input_type -> nerova.v1.ApplyRecoveryRequest
-	8, // 7: nerova.v1.Admin.AddNode:output_type -> nerova.v1.AdminResponse
-	8, // 8: nerova.v1.Admin.RemoveNode:output_type -> nerova.v1.AdminResponse
-	8, // 9: nerova.v1.Admin.TransferLeadership:output_type -> nerova.v1.AdminResponse
-	8, // 10: nerova.v1.Admin.Vouch:output_type -> nerova.v1.AdminResponse
-	5, // 11: nerova.v1.Admin.GetRecoveryLedger:output_type -> nerova.v1.RecoveryLedger
-	8, // 12: nerova.v1.Admin.AcceptRecoveryPlan:output_type -> nerova.v1.AdminResponse
-	8, // 13: nerova.v1.Admin.ApplyRecovery:output_type -> nerova.v1.AdminResponse
-	7, // [7:14] is the sub-list for method output_type
-	0, // [0:7] is the sub-list for method input_type
+	1, // 1: nerova.v1.Admin.PromoteNode:input_type -> nerova.v1.PromoteNodeRequest
+	2, // 2: nerova.v1.Admin.RemoveNode:input_type -> nerova.v1.RemoveNodeRequest
+	3, // 3: nerova.v1.Admin.TransferLeadership:input_type -> nerova.v1.TransferLeadershipRequest
+	4, // 4: nerova.v1.Admin.Vouch:input_type -> nerova.v1.VouchRequest
+	5, // 5: nerova.v1.Admin.GetRecoveryLedger:input_type -> nerova.v1.GetRecoveryLedgerRequest
+	7, // 6: nerova.v1.Admin.AcceptRecoveryPlan:input_type -> nerova.v1.AcceptRecoveryPlanRequest
+	8, // 7: nerova.v1.Admin.ApplyRecovery:input_type -> nerova.v1.ApplyRecoveryRequest
+	9, // 8: nerova.v1.Admin.AddNode:output_type -> nerova.v1.AdminResponse
+	9, // 9: nerova.v1.Admin.PromoteNode:output_type -> nerova.v1.AdminResponse
+	9, // 10: nerova.v1.Admin.RemoveNode:output_type -> nerova.v1.AdminResponse
+	9, // 11: nerova.v1.Admin.TransferLeadership:output_type -> nerova.v1.AdminResponse
+	9, // 12: nerova.v1.Admin.Vouch:output_type -> nerova.v1.AdminResponse
+	6, // 13: nerova.v1.Admin.GetRecoveryLedger:output_type -> nerova.v1.RecoveryLedger
+	9, // 14: nerova.v1.Admin.AcceptRecoveryPlan:output_type -> nerova.v1.AdminResponse
+	9, // 15: nerova.v1.Admin.ApplyRecovery:output_type -> nerova.v1.AdminResponse
+	8, // [8:16] is the sub-list for method output_type
+	0, // [0:8] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -504,7 +564,7 @@ func file_nerova_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_admin_proto_rawDesc), len(file_nerova_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Admin_AddNode_FullMethodName            = "/nerova.v1.Admin/AddNode"
+	Admin_PromoteNode_FullMethodName        = "/nerova.v1.Admin/PromoteNode"
 	Admin_RemoveNode_FullMethodName         = "/nerova.v1.Admin/RemoveNode"
 	Admin_TransferLeadership_FullMethodName = "/nerova.v1.Admin/TransferLeadership"
 	Admin_Vouch_FullMethodName              = "/nerova.v1.Admin/Vouch"
@@ -37,6 +38,8 @@ const (
 type AdminClient interface {
 	// AddNode adds a node, or changes its address. The node votes once it has started and caught up.
 	AddNode(ctx context.Context, in *AddNodeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
+	// PromoteNode lets a read replica vote once it has caught up.
+	PromoteNode(ctx context.Context, in *PromoteNodeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// RemoveNode removes a node from the company log's membership.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// TransferLeadership returns once the named node leads.
@@ -65,6 +68,16 @@ func (c *adminClient) AddNode(ctx context.Context, in *AddNodeRequest, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AdminResponse)
 	err := c.cc.Invoke(ctx, Admin_AddNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) PromoteNode(ctx context.Context, in *PromoteNodeRequest, opts ...grpc.CallOption) (*AdminResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdminResponse)
+	err := c.cc.Invoke(ctx, Admin_PromoteNode_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -140,6 +153,8 @@ func (c *adminClient) ApplyRecovery(ctx context.Context, in *ApplyRecoveryReques
 type AdminServer interface {
 	// AddNode adds a node, or changes its address. The node votes once it has started and caught up.
 	AddNode(context.Context, *AddNodeRequest) (*AdminResponse, error)
+	// PromoteNode lets a read replica vote once it has caught up.
+	PromoteNode(context.Context, *PromoteNodeRequest) (*AdminResponse, error)
 	// RemoveNode removes a node from the company log's membership.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*AdminResponse, error)
 	// TransferLeadership returns once the named node leads.
@@ -166,6 +181,9 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) AddNode(context.Context, *AddNodeRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddNode not implemented")
+}
+func (UnimplementedAdminServer) PromoteNode(context.Context, *PromoteNodeRequest) (*AdminResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PromoteNode not implemented")
 }
 func (UnimplementedAdminServer) RemoveNode(context.Context, *RemoveNodeRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
@@ -220,6 +238,24 @@ func _Admin_AddNode_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).AddNode(ctx, req.(*AddNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_PromoteNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PromoteNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PromoteNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PromoteNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PromoteNode(ctx, req.(*PromoteNodeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -342,6 +378,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddNode",
 			Handler:    _Admin_AddNode_Handler,
+		},
+		{
+			MethodName: "PromoteNode",
+			Handler:    _Admin_PromoteNode_Handler,
 		},
 		{
 			MethodName: "RemoveNode",

@@ -559,7 +559,7 @@ type MultiplexResponse struct {
 	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	// The name of the company's leader; empty if none is known.
 	Leader string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The nodes that are much slower than the company's others now. Clients should use another.
+	// The read replicas, and the nodes that are much slower than the company's others now. Clients should use another.
 	SlowNodes []string `protobuf:"bytes,5,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// The node is overloaded, and asks the client to start no call for this long. It refuses calls if that does not help.
 	PauseMs       uint32 `protobuf:"varint,6,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`

@@ -63,7 +63,7 @@ type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Company string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
 	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// "leader", "follower", "learner" or "recovering".
+	// "leader", "follower", "replica", "learner" or "recovering".
 	Role string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
 	// The name of the company's leader; empty if none is known.
 	Leader string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -402,14 +402,16 @@ type MemberStatus struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The address of its company listener.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// False for a node that was added and has not caught up.
+	// False for a read replica, and for a node that was added and has not caught up.
 	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	// As in NodeStatus, or "down". Without a leader, it is empty for a node that is connected.
 	Role string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	// The number of committed company log entries that it has not applied.
 	Lag uint64 `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`
 	// As in NodeStatus. Empty while the answering node is not connected to it.
-	Release       string `protobuf:"bytes,6,opt,name=release,proto3" json:"release,omitempty"`
+	Release string `protobuf:"bytes,6,opt,name=release,proto3" json:"release,omitempty"`
+	// Whether it is a read replica.
+	ReadOnly      bool `protobuf:"varint,7,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *MemberStatus) GetRelease() string {
 		return x.Release
 	}
 	return ""
+}
+
+func (x *MemberStatus) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
 }
 
 type CompanyStatus struct {
@@ -660,14 +669,15 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\fBackupStatus\x12\x1f\n" +
 	"\vlag_seconds\x18\x01 \x01(\x01R\n" +
 	"lagSeconds\x127\n" +
-	"\tbase_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bbaseTime\"\x92\x01\n" +
+	"\tbase_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bbaseTime\"\xaf\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x10\n" +
 	"\x03lag\x18\x05 \x01(\x04R\x03lag\x12\x18\n" +
-	"\arelease\x18\x06 \x01(\tR\arelease\"\x99\x01\n" +
+	"\arelease\x18\x06 \x01(\tR\arelease\x12\x1b\n" +
+	"\tread_only\x18\a \x01(\bR\breadOnly\"\x99\x01\n" +
 	"\rCompanyStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tconnected\x18\x02 \x01(\bH\x00R\tconnected\x88\x01\x01\x12)\n" +

@@ -21,12 +21,16 @@ const (
 	// ChangeTransferLeadership makes a member the leader. With an empty name it
 	// moves leadership away from the node that requests it.
 	ChangeTransferLeadership
+	// ChangeAddReadReplica is ChangeAddNode for a node that stays a learner. ChangeAddNode does not promote it.
+	ChangeAddReadReplica
+	// ChangePromoteNode lets a read replica become a voter once it has caught up.
+	ChangePromoteNode
 )
 
 // Change is an operator's request to the leader.
 type Change struct {
 	Kind ChangeKind
-	// Node.Address is used only by ChangeAddNode.
+	// Node.Address is used only by ChangeAddNode and ChangeAddReadReplica.
 	Node Member
 }
 
@@ -38,7 +42,7 @@ func (c *Core) RequestChange(change Change) (isDone bool, err error) {
 		return false, ErrStopped
 	}
 	defer c.finishStep()
-	if change.Kind == ChangeAddNode {
+	if change.Kind == ChangeAddNode || change.Kind == ChangeAddReadReplica {
 		if err := checkMember(change.Node); err != nil {
 			return false, err
 		}
@@ -64,8 +68,11 @@ func (c *Core) isChangeDone(change Change) bool {
 	members := c.saved.configuration.members
 	index := c.saved.configuration.findMember(change.Node.Name)
 	switch change.Kind {
-	case ChangeAddNode:
-		return index >= 0 && members[index].Member == change.Node && !members[index].isLeaving
+	case ChangeAddNode, ChangeAddReadReplica:
+		return index >= 0 && members[index].Member == change.Node && !members[index].isLeaving &&
+			(change.Kind == ChangeAddNode || members[index].isReadOnly)
+	case ChangePromoteNode:
+		return index >= 0 && !members[index].isReadOnly && !members[index].isLeaving
 	case ChangeRemoveNode:
 		return index < 0 && c.diskState != diskEmpty
 	default:
@@ -95,7 +102,11 @@ func (c *Core) startChange(change Change) error {
 	var err error
 	switch change.Kind {
 	case ChangeAddNode:
-		err = c.startAddition(change.Node)
+		err = c.startAddition(memberRecord{Member: change.Node})
+	case ChangeAddReadReplica:
+		err = c.startReplicaAddition(change.Node)
+	case ChangePromoteNode:
+		err = c.startPromotion(change.Node.Name)
 	case ChangeRemoveNode:
 		err = c.startRemoval(change.Node.Name)
 	default:
@@ -113,18 +124,52 @@ func (c *Core) startChange(change Change) error {
 	return nil
 }
 
-func (c *Core) startAddition(node Member) error {
+func (c *Core) startAddition(node memberRecord) error {
 	next := c.saved.configuration.buildSuccessor()
 	if index := next.findMember(node.Name); index >= 0 {
-		next.members[index].Member = node
-	} else if c.isSoleVoter() && c.options.IsConfiguredAlone() {
-		return fmt.Errorf("cannot add node %s: first add it to the peers in the configuration file of node %s, "+
-			"which would otherwise lead alone if it started from an old disk", node.Name, c.options.NodeName)
+		next.members[index].Member = node.Member
+		next.members[index].isReadOnly = next.members[index].isReadOnly || node.isReadOnly
+	} else if err := c.checkFurtherVoter(); err != nil && !node.isReadOnly {
+		return fmt.Errorf("cannot add node %s: %w", node.Name, err)
 	} else if len(next.members) < MaxMembers {
 		next.addMember(node)
 	} else {
 		return fmt.Errorf("cannot add node %s: the company has the maximum of %d nodes", node.Name, MaxMembers)
 	}
+	c.proposeConfiguration(next)
+	return nil
+}
+
+func (c *Core) checkFurtherVoter() error {
+	if c.isSoleVoter() && c.options.IsConfiguredAlone() {
+		return fmt.Errorf("first add it to the peers in the configuration file of node %s, "+
+			"which would otherwise lead alone if it started from an old disk", c.options.NodeName)
+	}
+	return nil
+}
+
+func (c *Core) startReplicaAddition(node Member) error {
+	voting := c.saved.configuration.omitReadReplicas()
+	if index := voting.findMember(node.Name); index >= 0 && voting.members[index].voterID != 0 {
+		return fmt.Errorf("cannot add node %s as a read replica: it is a voter", node.Name)
+	}
+	if len(voting.members) == 1 && !c.options.IsConfiguredAlone() {
+		return fmt.Errorf("cannot add node %s as a read replica: first remove the other peers from the configuration "+
+			"file of the only voter %s, which would otherwise not lead after a reboot", node.Name, c.options.NodeName)
+	}
+	return c.startAddition(memberRecord{Member: node, isReadOnly: true})
+}
+
+func (c *Core) startPromotion(name string) error {
+	next := c.saved.configuration.buildSuccessor()
+	index := next.findMember(name)
+	if index < 0 {
+		return fmt.Errorf("cannot promote node %s: it is not a member", name)
+	}
+	if err := c.checkFurtherVoter(); err != nil {
+		return fmt.Errorf("cannot promote node %s: %w", name, err)
+	}
+	next.members[index].isReadOnly = false
 	c.proposeConfiguration(next)
 	return nil
 }
@@ -233,10 +278,11 @@ func (c *Core) reconcileMember(follower *peer) {
 		next := current.buildSuccessor()
 		next.members[index].learnerID = follower.replicaID
 		c.proposeConfiguration(next)
+	case member.isReadOnly:
 	case follower.replicaID == member.learnerID && follower.diskState == diskVerified && follower.isServing:
 		next := current.enterJoint()
 		next.members[index].voterID, next.members[index].learnerID = member.learnerID, 0
-		if c.wouldHaveQuorum(next, 0) && (!c.isSoleVoter() || !c.options.IsConfiguredAlone()) {
+		if c.wouldHaveQuorum(next, 0) && c.checkFurtherVoter() == nil {
 			c.proposeConfiguration(next)
 		}
 	}

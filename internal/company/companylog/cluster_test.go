@@ -442,7 +442,7 @@ func (c *cluster) listFollowers() []*testNode {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leader })
 }
 
-// waitUntilHealthy waits until every running member votes and has applied everything.
+// waitUntilHealthy waits until every running member votes, unless it is a read replica, and has applied everything.
 func (c *cluster) waitUntilHealthy() {
 	c.t.Helper()
 	c.waitUntil("all running members are healthy", func() bool {
@@ -453,8 +453,12 @@ func (c *cluster) waitUntilHealthy() {
 		}
 		return !slices.ContainsFunc(leader.core.saved.configuration.members, func(member memberRecord) bool {
 			node := c.getNode(member.Name)
+			expectedRole := RoleFollower
+			if member.isReadOnly {
+				expectedRole = RoleReplica
+			}
 			return node.isRunning() && (len(node.records) < len(c.committed) ||
-				node != leader && (node.getRole() != RoleFollower || node.core.getLeaderName() != leader.name))
+				node != leader && (node.getRole() != expectedRole || node.core.getLeaderName() != leader.name))
 		})
 	})
 }

@@ -122,6 +122,8 @@ const (
 	RoleFollower Role = "follower"
 	// RoleLearner receives entries under a new replica id and does not count in every quorum yet.
 	RoleLearner Role = "learner"
+	// RoleReplica is a read replica that serves.
+	RoleReplica Role = "replica"
 	// RoleRecovering has not verified its disk or has not caught up.
 	RoleRecovering Role = "recovering"
 	// RoleDown appears only in MemberStatus, for a node that does not answer.
@@ -159,8 +161,8 @@ type Status struct {
 // MemberStatus describes one member.
 type MemberStatus struct {
 	Member
-	// IsVoter is false for a node that was added and has not caught up.
-	IsVoter bool
+	// IsVoter is false for a read replica, which IsReadOnly, and for a node that was added and has not caught up.
+	IsVoter, IsReadOnly bool
 	// Role, MatchIndex and AppliedIndex are known only on the leader.
 	Role                     Role
 	MatchIndex, AppliedIndex uint64

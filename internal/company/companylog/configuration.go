@@ -16,6 +16,9 @@ const maxNameBytes = 512
 // maxRemovals limits the removals that a configuration lists.
 const maxRemovals = 256
 
+// readOnlyFormatVersion starts a configuration that has a read replica.
+const readOnlyFormatVersion = 3
+
 // configuration is a membership with node names. It is immutable. Committed
 // configurations have consecutive versions, so a node adopts a higher committed
 // version from any peer, even ahead of its own log.
@@ -39,6 +42,8 @@ type memberRecord struct {
 	voterID, outgoingID, learnerID local.ReplicaID
 	// isLeaving marks a node that the current joint change removes.
 	isLeaving bool
+	// isReadOnly marks a read replica, whose learner is not promoted.
+	isReadOnly bool
 }
 
 func (m memberRecord) hasReplica(id local.ReplicaID) bool {
@@ -105,6 +110,29 @@ func (c configuration) listNames() []string {
 	return names
 }
 
+func (c configuration) listReadReplicas() (names []string) {
+	for _, member := range c.members {
+		if member.isReadOnly {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+func (c configuration) isReadReplica(name string) bool {
+	index := c.findMember(name)
+	return index >= 0 && c.members[index].isReadOnly
+}
+
+// omitReadReplicas returns a configuration with only the members that vote, or will once they have caught up.
+func (c configuration) omitReadReplicas() configuration {
+	isReadOnly := func(member memberRecord) bool { return member.isReadOnly }
+	if slices.ContainsFunc(c.members, isReadOnly) {
+		c.members = slices.DeleteFunc(slices.Clone(c.members), isReadOnly)
+	}
+	return c
+}
+
 // buildSuccessor returns a modifiable copy with the next version.
 func (c configuration) buildSuccessor() configuration {
 	return configuration{
@@ -113,8 +141,8 @@ func (c configuration) buildSuccessor() configuration {
 }
 
 // addMember modifies a result of buildSuccessor.
-func (c *configuration) addMember(member Member) {
-	c.members = append(c.members, memberRecord{Member: member})
+func (c *configuration) addMember(member memberRecord) {
+	c.members = append(c.members, member)
 	slices.SortFunc(c.members, compareMembers)
 }
 
@@ -148,19 +176,26 @@ func (c configuration) leaveJoint(wallTime time.Time) configuration {
 }
 
 // appendConfiguration encodes a configuration, which is also the data of a
-// membership entry. Format version 2:
+// membership entry. Format version 2, or 3 if it has a read replica:
 //
 //	format version byte, configuration version, list of members, list of removals (not in version 1)
 //	removal: name, Unix seconds
-//	member: name, address, voter id, outgoing voter id, learner id, is leaving
+//	member: name, address, voter id, outgoing voter id, learner id, is leaving, is read-only (only in version 3)
 func appendConfiguration(buffer []byte, c configuration) []byte {
-	buffer = codec.AppendUint(append(buffer, formatVersion), c.version)
+	version := byte(formatVersion)
+	if c.listReadReplicas() != nil {
+		version = readOnlyFormatVersion
+	}
+	buffer = codec.AppendUint(append(buffer, version), c.version)
 	buffer = codec.AppendList(buffer, c.members, func(buffer []byte, member memberRecord) []byte {
 		buffer = codec.AppendString(codec.AppendString(buffer, member.Name), member.Address)
 		for _, id := range []local.ReplicaID{member.voterID, member.outgoingID, member.learnerID} {
 			buffer = codec.AppendUint(buffer, uint64(id))
 		}
-		return codec.AppendBool(buffer, member.isLeaving)
+		if buffer = codec.AppendBool(buffer, member.isLeaving); version == readOnlyFormatVersion {
+			buffer = codec.AppendBool(buffer, member.isReadOnly)
+		}
+		return buffer
 	})
 	return codec.AppendList(buffer, c.removals, func(buffer []byte, removed removal) []byte {
 		return codec.AppendUint(codec.AppendString(buffer, removed.name), removed.unixSeconds)
@@ -168,13 +203,13 @@ func appendConfiguration(buffer []byte, c configuration) []byte {
 }
 
 func readConfiguration(reader *codec.Reader) configuration {
-	version := readFormatVersion(reader, "company configuration")
+	version := readFormatVersion(reader, "company configuration", readOnlyFormatVersion)
 	decoded := configuration{version: reader.ReadUint()}
 	decoded.members = codec.ReadList(reader, MaxMembers, func(reader *codec.Reader) memberRecord {
 		return memberRecord{
 			Member:  Member{Name: reader.ReadString(), Address: reader.ReadString()},
 			voterID: readReplicaID(reader), outgoingID: readReplicaID(reader), learnerID: readReplicaID(reader),
-			isLeaving: reader.ReadBool(),
+			isLeaving: reader.ReadBool(), isReadOnly: version == readOnlyFormatVersion && reader.ReadBool(),
 		}
 	})
 	if version >= 2 {

@@ -84,7 +84,7 @@ func (c *Core) scheduleElection(delay time.Duration) { c.timer.deadline = c.now.
 // getStaggerDelay orders the members' timers, starting after formerLeader, so
 // that one campaign normally ends before the next begins.
 func (c *Core) getStaggerDelay(formerLeader string) time.Duration {
-	configuration := c.saved.configuration
+	configuration := c.saved.configuration.omitReadReplicas()
 	count := max(len(configuration.members), 1)
 	distance := configuration.findMember(c.options.NodeName) - configuration.findMember(formerLeader)
 	rank := (distance - 1 + 2*count) % count

@@ -23,7 +23,7 @@ type messageSender struct {
 func (c *Core) restartEngine() {
 	c.election.campaign = nil
 	c.membership = c.saved.configuration.buildMembership()
-	c.monitor.SetNodes(c.saved.configuration.listNames())
+	c.monitor.SetNodes(c.saved.configuration.listNames(), c.saved.configuration.listReadReplicas()...)
 	c.callEngine(func() {
 		engine, err := c.options.Engine.New(local.Config{
 			ID:               c.saved.replicaID,
@@ -81,7 +81,7 @@ func (c *Core) advanceCommitIndex(index uint64) {
 func (c *Core) setConfiguration(next configuration) {
 	c.saved.configuration = next
 	c.membership = next.buildMembership()
-	c.monitor.SetNodes(next.listNames())
+	c.monitor.SetNodes(next.listNames(), next.listReadReplicas()...)
 	c.saveState()
 	c.logger.Info("company membership changed", "version", next.version, "voters", c.membership.Voters,
 		"outgoing_voters", c.membership.OutgoingVoters, "learners", c.membership.Learners)

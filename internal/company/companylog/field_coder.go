@@ -80,7 +80,7 @@ func (c *fieldCoder) visitConfiguration(field *configuration) {
 }
 
 func (c *fieldCoder) visitChange(field *Change) {
-	c.visitEnum((*uint8)(&field.Kind), uint8(ChangeTransferLeadership))
+	c.visitEnum((*uint8)(&field.Kind), uint8(ChangePromoteNode))
 	c.visitStrings(&field.Node.Name, &field.Node.Address)
 }
 
@@ -134,10 +134,10 @@ func (c *fieldCoder) visitIdentity(field *identity.Identity) {
 }
 
 // readFormatVersion reads the version byte of a stored format, all of whose versions are still read.
-func readFormatVersion(reader *codec.Reader, format string) uint8 {
+func readFormatVersion(reader *codec.Reader, format string, latestVersion uint8) uint8 {
 	version := reader.ReadUint8()
-	if version < 1 || version > formatVersion {
-		reader.Fail("%s has format version %d, expected 1 to %d", format, version, formatVersion)
+	if version < 1 || version > latestVersion {
+		reader.Fail("%s has format version %d, expected 1 to %d", format, version, latestVersion)
 	}
 	return version
 }

@@ -114,7 +114,10 @@ func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
 	follower.lastContactTime = c.now
 	var highestAppliedIndex uint64
 	for _, other := range l.peers {
-		highestAppliedIndex = max(highestAppliedIndex, other.appliedIndex)
+		// A faster read replica must not make the leader stop serving, because it cannot succeed it.
+		if other.appliedIndex > highestAppliedIndex && !c.saved.configuration.isReadReplica(other.name) {
+			highestAppliedIndex = other.appliedIndex
+		}
 	}
 	c.compareAppliedIndex(highestAppliedIndex)
 	c.admitUnverifiedNodes()

@@ -250,6 +250,16 @@ func (l *Log) AddNode(ctx context.Context, node Member) error {
 	return l.waitForChange(ctx, Change{ChangeAddNode, node})
 }
 
+// AddReadReplica is AddNode for a node that does not vote until PromoteNode.
+func (l *Log) AddReadReplica(ctx context.Context, node Member) error {
+	return l.waitForChange(ctx, Change{ChangeAddReadReplica, node})
+}
+
+// PromoteNode returns once the named member is no read replica. It then becomes a voter as after AddNode.
+func (l *Log) PromoteNode(ctx context.Context, name string) error {
+	return l.waitForChange(ctx, Change{ChangePromoteNode, Member{Name: name}})
+}
+
 // RemoveNode removes a member and returns once that is committed. Removing a
 // node that is not a member succeeds.
 func (l *Log) RemoveNode(ctx context.Context, name string) error {

@@ -27,6 +27,8 @@ type faultProfile struct {
 	allowsReboots, allowsBitFlips bool
 	// allowsPowerLosses tears the writes in flight on some or all nodes, and damages their last frames.
 	allowsPowerLosses bool
+	// allowsReadReplicas also adds the spare nodes as read replicas, and promotes them.
+	allowsReadReplicas bool
 }
 
 var faultProfiles = []faultProfile{
@@ -205,6 +207,11 @@ func (r *randomRun) checkNode(node *testNode) {
 	}
 	r.checkLeader(node)
 	r.checkAcknowledgements(node)
+	for _, member := range core.saved.configuration.members {
+		if member.isReadOnly && member.voterID|member.outgoingID != 0 {
+			r.t.Fatalf("read replica %s is a voter on node %s", member.Name, node.name)
+		}
+	}
 	if core.isReady() && len(node.records) < r.startCounts[core] {
 		r.t.Fatalf(
 			"node %s is ready at index %d, but %d were committed at its start",
@@ -348,7 +355,11 @@ func (r *randomRun) isRepaired(node *testNode) bool {
 func (r *randomRun) requestChange(node *testNode) {
 	change := Change{ChangeTransferLeadership, Member{Name: r.chooseNode().name}}
 	if r.profile.spareCount > 0 && r.random.IntN(4) != 0 {
-		change.Kind = ChangeKind(r.random.IntN(2))
+		kinds := []ChangeKind{ChangeAddNode, ChangeRemoveNode}
+		if r.profile.allowsReadReplicas {
+			kinds = append(kinds, ChangeAddReadReplica, ChangeAddReadReplica, ChangeAddReadReplica, ChangePromoteNode)
+		}
+		change.Kind = kinds[r.random.IntN(len(kinds))]
 		change.Node.Name = r.nodes[r.profile.nodeCount+r.random.IntN(r.profile.spareCount)].name
 	}
 	if node.isRunning() {

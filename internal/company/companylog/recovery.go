@@ -194,7 +194,8 @@ func (c *Core) createLog() {
 
 // deleteReplacedLog deletes the retired log once its replica id has been swapped out.
 func (c *Core) deleteReplacedLog() {
-	if c.hasRetiredLog && !c.membership.IsJoint() && c.membership.IsVoter(c.saved.replicaID) {
+	isReadReplica := c.saved.configuration.isReadReplica(c.saved.configuration.findNode(c.saved.replicaID))
+	if c.hasRetiredLog && !c.membership.IsJoint() && (c.membership.IsVoter(c.saved.replicaID) || isReadReplica) {
 		c.hasRetiredLog = false
 		if err := c.store.deleteLog(retiredDirectory); err != nil {
 			c.logger.Warn("could not delete the retired company log", "error", err)

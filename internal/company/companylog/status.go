@@ -42,7 +42,7 @@ func (c *Core) getRole() Role {
 	case c.leadership != nil && c.leadership.isEstablished:
 		return RoleLeader
 	}
-	return deriveRole(c.diskState, c.isFullVoter(c.saved.replicaID), c.isServing())
+	return c.deriveRole(c.options.NodeName, c.saved.replicaID, c.diskState, c.isServing())
 }
 
 // isFullVoter reports whether id counts in every quorum. Until the joint change that
@@ -51,11 +51,14 @@ func (c *Core) isFullVoter(id local.ReplicaID) bool {
 	return c.membership.IsVoter(id) && (!c.membership.IsJoint() || slices.Contains(c.membership.OutgoingVoters, id))
 }
 
-func deriveRole(state diskState, isVoter, isServing bool) Role {
-	switch {
-	case state == diskVerified && !isVoter:
+func (c *Core) deriveRole(name string, id local.ReplicaID, state diskState, isServing bool) Role {
+	switch isReadOnly := c.saved.configuration.isReadReplica(name); {
+	case state != diskVerified:
+	case isReadOnly && isServing:
+		return RoleReplica
+	case !isReadOnly && !c.isFullVoter(id):
 		return RoleLearner
-	case state == diskVerified && isServing:
+	case isServing:
 		return RoleFollower
 	}
 	return RoleRecovering
@@ -98,7 +101,8 @@ func (c *Core) getReason() string {
 		return "waiting for a majority of the nodes to copy the ledger, so that no write depends on one disk"
 	case c.getLeaderName() == "":
 		return "no leader; an election needs a majority of the nodes with verified disks, or a majority plus one"
-	case c.diskState == diskAdmitted || !c.isReady() || !c.isFullVoter(c.saved.replicaID):
+	case c.diskState == diskAdmitted || !c.isReady() ||
+		!c.isFullVoter(c.saved.replicaID) && !c.saved.configuration.isReadReplica(c.options.NodeName):
 		return "catching up with the leader"
 	}
 	return ""
@@ -123,7 +127,7 @@ func (c *Core) GetStatus() Status {
 		status.FirstIndex, status.LastIndex = c.log.GetFirstIndex(), c.log.GetLastIndex()
 	}
 	for _, member := range c.saved.configuration.members {
-		memberStatus := MemberStatus{Member: member.Member, IsVoter: member.voterID != 0}
+		memberStatus := MemberStatus{Member: member.Member, IsVoter: member.voterID != 0, IsReadOnly: member.isReadOnly}
 		if member.Name == c.options.NodeName {
 			memberStatus.Role = status.Role
 			memberStatus.MatchIndex, memberStatus.AppliedIndex = c.syncs.syncedIndex, status.AppliedIndex
@@ -131,11 +135,7 @@ func (c *Core) GetStatus() Status {
 			follower := c.leadership.findPeer(member.Name)
 			memberStatus.Role = RoleDown
 			if c.isActive(follower) {
-				memberStatus.Role = deriveRole(
-					follower.diskState,
-					c.isFullVoter(follower.replicaID),
-					follower.isServing,
-				)
+				memberStatus.Role = c.deriveRole(member.Name, follower.replicaID, follower.diskState, follower.isServing)
 			}
 			memberStatus.MatchIndex = c.engine.GetMatchIndex(follower.replicaID)
 			memberStatus.AppliedIndex = follower.appliedIndex

@@ -64,7 +64,7 @@ func encodeSavedState(state *savedState) []byte {
 func decodeSavedState(data []byte) (savedState, error) {
 	var state savedState
 	reader := codec.NewReader(data)
-	state.visitFields(&fieldCoder{reader: reader}, readFormatVersion(reader, "company log hard state"))
+	state.visitFields(&fieldCoder{reader: reader}, readFormatVersion(reader, "company log hard state", formatVersion))
 	return state, reader.Finish()
 }
 

@@ -1085,7 +1085,7 @@ class MemberStatus:
     name: str = ""
     # The address of its company listener.
     address: str = ""
-    # False for a node that was added and has not caught up.
+    # False for a read replica, and for a node that was added and has not caught up.
     voter: bool = False
     # As in NodeStatus, or "down". Without a leader, it is empty for a node that is connected.
     role: str = ""
@@ -1093,6 +1093,8 @@ class MemberStatus:
     lag: int = 0
     # As in NodeStatus. Empty while the answering node is not connected to it.
     release: str = ""
+    # Whether it is a read replica.
+    read_only: bool = False
 
 
 # BackupStatus describes the continuous backup. Only the leader's is exact.
@@ -1109,7 +1111,7 @@ class BackupStatus:
 class NodeStatus:
     company: str = ""
     node: str = ""
-    # "leader", "follower", "learner" or "recovering".
+    # "leader", "follower", "replica", "learner" or "recovering".
     role: str = ""
     # The name of the company's leader; empty if none is known.
     leader: str = ""

@@ -130,6 +130,8 @@ type Monitor struct {
 	// own is the part of the last reports that is equal for all receivers.
 	own       Report
 	slowNodes slowNodeList
+	// readReplicas exchange reports, but do not affect the estimates of other nodes.
+	readReplicas []string
 }
 
 // NewMonitor returns the Monitor of the named node. nonce must differ between its processes.
@@ -138,8 +140,8 @@ func NewMonitor(name string, now time.Time, nonce uint64) *Monitor {
 	return &Monitor{name: name, origin: now.Add(-time.Duration(1 + nonce%maxOriginOffset))}
 }
 
-// SetNodes lists the company's nodes, which may include this one.
-func (m *Monitor) SetNodes(names []string) {
+// SetNodes lists the company's nodes, which may include this one. readReplicas are among names.
+func (m *Monitor) SetNodes(names []string, readReplicas ...string) {
 	var peers []*peer
 	for _, name := range names {
 		if known := m.findPeer(name); known != nil {
@@ -148,8 +150,10 @@ func (m *Monitor) SetNodes(names []string) {
 			peers = append(peers, &peer{name: name})
 		}
 	}
-	m.peers = peers
+	m.peers, m.readReplicas = peers, readReplicas
 }
+
+func (m *Monitor) isReadReplica(name string) bool { return slices.Contains(m.readReplicas, name) }
 
 func (m *Monitor) findPeer(name string) *peer {
 	if index := slices.IndexFunc(m.peers, func(p *peer) bool { return p.name == name }); index >= 0 {
@@ -194,7 +198,7 @@ func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect) []Address
 	var jitters []time.Duration
 	differentClockCount := 0
 	for _, p := range m.peers {
-		if p.isCurrent(now) {
+		if p.isCurrent(now) && !m.isReadReplica(p.name) {
 			m.own.RoundTrips = append(m.own.RoundTrips, RoundTrip{p.name, slices.Min(p.roundTrips)})
 			jitters = append(jitters, p.computeInboundJitter()+p.report.InboundJitter)
 			if p.isClockDifferent {
@@ -242,14 +246,18 @@ func (m *Monitor) HandleReport(now, wallTime time.Time, from string, report Repo
 // EstimateReplyDelay returns the time within which a majority of the responsive nodes usually answers this one.
 func (m *Monitor) EstimateReplyDelay(now time.Time) time.Duration {
 	var delays []time.Duration
+	voterCount := 1
 	for _, p := range m.peers {
-		if p.isCurrent(now) {
+		if m.isReadReplica(p.name) {
+			continue
+		}
+		if voterCount++; p.isCurrent(now) {
 			delays = append(delays, slices.Min(p.roundTrips)+wakeUpsPerSample*p.report.TimerDelay)
 		}
 	}
 	slices.Sort(delays)
 	delay := wakeUpsPerSample * m.timerDelay
-	if neededCount := min(len(delays), (len(m.peers)+1)/2); neededCount > 0 {
+	if neededCount := min(len(delays), voterCount/2); neededCount > 0 {
 		delay += delays[neededCount-1]
 	}
 	return delay

@@ -17,12 +17,13 @@ type slowNode struct {
 	isListed bool
 }
 
-// UpdateSlowNodes is called at each report interval. It returns the nodes that clients should avoid: those whose
-// delay is clearly above that of the median node, and those that refuse writes which another node takes.
+// UpdateSlowNodes is called at each report interval. It returns the nodes that clients should avoid: the read
+// replicas, those whose delay is clearly above that of the median node, and those that refuse writes which another node
+// takes.
 func (m *Monitor) UpdateSlowNodes(now time.Time) (names []string) {
 	nodes := []Assessment{m.own.assessDelays(m.name)}
 	for _, p := range m.peers {
-		if p.isCurrent(now) {
+		if p.isCurrent(now) && !m.isReadReplica(p.name) {
 			nodes = append(nodes, p.report.assessDelays(p.name))
 		}
 	}
@@ -42,10 +43,10 @@ func (m *Monitor) UpdateSlowNodes(now time.Time) (names []string) {
 		if state.score > 0 {
 			updated[node.Node] = state
 		}
-		if state.isListed {
+		if state.isListed && !m.isReadReplica(node.Node) {
 			names = append(names, node.Node)
 		}
 	}
 	m.slowNodes = updated
-	return names
+	return append(names, m.readReplicas...)
 }

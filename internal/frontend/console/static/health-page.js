@@ -14,7 +14,8 @@ const MIN_SHOWN_LAG = 100;
 
 /** @type {Record<string, string>} */
 const STATE_CLASSES = {
-  connected: "good", leader: "good", follower: "good", unreachable: "bad", down: "bad", unknown: "muted",
+  connected: "good", leader: "good", follower: "good", replica: "good",
+  unreachable: "bad", down: "bad", unknown: "muted",
 };
 
 /** @param {{scope: Scope, label: string, text: string, note: string, series: number[]}} figure */
