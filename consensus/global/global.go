@@ -51,6 +51,14 @@ type Factory struct {
 	New func(Config) (Engine, error)
 }
 
+// CheckConfig returns an error unless both the protocol and the rule version of config allow its n and f.
+func (f Factory) CheckConfig(config *consortium.Config) error {
+	if err := f.CheckBound(len(config.Members), config.FaultCount); err != nil {
+		return err
+	}
+	return config.CheckEngineRule()
+}
+
 // Config is the input of Factory.New.
 type Config struct {
 	// Keyring holds the epoch's configuration and public keys.

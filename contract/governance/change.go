@@ -46,6 +46,8 @@ type Change struct {
 	// RowVersions holds the expected Version of each participant row that the change names; see GetRowVersions. Without
 	// it, a minority could complete the approvals of a change long after a later one has superseded it.
 	RowVersions map[string]uint64 `json:"row_versions,omitempty"`
+	// GlobalEngine, unless empty, names the built-in engine of the next epoch.
+	GlobalEngine string `json:"global_engine,omitempty"`
 }
 
 // Update replaces the fields of the member called Name that are not nil or
@@ -88,6 +90,9 @@ func (c *Change) CheckRuleVersion(current *consortium.Config) error {
 	if c.hasParticipantFields() && !current.HasRuleVersion(consortium.RuleVersion4) {
 		return fmt.Errorf("participants need rule version 4, but epoch %d runs version %d", current.Epoch, current.Version)
 	}
+	if c.GlobalEngine != "" && !current.HasRuleVersion(consortium.RuleVersion4) {
+		return fmt.Errorf("global_engine needs rule version 4, but epoch %d runs version %d", current.Epoch, current.Version)
+	}
 	if len(c.AddNonVoting) > 0 && current.HasRuleVersion(consortium.RuleVersion4) {
 		return errors.New("from rule version 4 on, participants replace non-voting members; add it as a participant")
 	}
@@ -104,12 +109,12 @@ func (c *Change) BuildConfig(current *consortium.Config) (*consortium.Config, er
 	if err != nil {
 		return nil, err
 	}
-	return next, convertNonVotingMembers(current, next, 0)
+	return next, completeUpgrade(current, next, 0)
 }
 
-// buildConfigAt is BuildConfig for the enactment by the shared entry at index, without convertNonVotingMembers.
+// buildConfigAt is BuildConfig for the enactment by the shared entry at index, without completeUpgrade.
 func (c *Change) buildConfigAt(current *consortium.Config, index uint64) (*consortium.Config, error) {
-	if len(c.ListCompanies()) == 0 && c.FaultCount == nil && !c.hasVersion2Fields() {
+	if len(c.ListCompanies()) == 0 && c.FaultCount == nil && c.GlobalEngine == "" && !c.hasVersion2Fields() {
 		return nil, errors.New("change is empty")
 	}
 	if err := c.CheckRowVersions(current); err != nil {
@@ -134,6 +139,9 @@ func (c *Change) buildConfigAt(current *consortium.Config, index uint64) (*conso
 		return nil, err
 	}
 	if err := rest.changeMembers(current, next); err != nil {
+		return nil, err
+	}
+	if err := c.changeGlobalEngine(next); err != nil {
 		return nil, err
 	}
 	replaceOptional(&next.FaultCount, c.FaultCount)

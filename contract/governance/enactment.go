@@ -126,7 +126,7 @@ func enactProposal(ctx *contract.Context, proposal *Proposal) (*consortium.Confi
 		ctx.State.Put(carried.getKey(), encodeProposal(&carried))
 		addProposalCount(ctx.State, &carried, 1)
 	}
-	if err := convertNonVotingMembers(ctx.Config, next, ctx.Index); err != nil {
+	if err := completeUpgrade(ctx.Config, next, ctx.Index); err != nil {
 		return nil, err
 	}
 	RetireKeys(ctx.State, ctx.Config, next)

@@ -14,6 +14,9 @@ const upgradeMarker = "\x00nerova upgrade from rule version 1\x00"
 
 // getFormat returns the lowest format that holds the change.
 func (c *Change) getFormat() byte {
+	if c.GlobalEngine != "" {
+		return engineFormat
+	}
 	if c.hasParticipantFields() {
 		return participantFormat
 	}
@@ -38,8 +41,11 @@ func (c *Change) isUpgradeFromVersion1() bool {
 func appendChange(buffer []byte, change *Change) []byte {
 	if format := change.getFormat(); format >= restoreFormat {
 		buffer = appendRestoreIDs(appendExtension(appendBaseChange(buffer, change), change), change)
-		if format == participantFormat {
+		if format >= participantFormat {
 			buffer = appendParticipantFields(buffer, change)
+		}
+		if format == engineFormat {
+			buffer = codec.AppendString(buffer, change.GlobalEngine)
 		}
 		return buffer
 	}
@@ -64,8 +70,11 @@ func readChange(reader *codec.Reader, format byte) Change {
 		if format >= restoreFormat {
 			readRestoreIDs(reader, &change)
 		}
-		if format == participantFormat {
+		if format >= participantFormat {
 			readParticipantFields(reader, &change)
+		}
+		if format == engineFormat {
+			change.GlobalEngine = readString(reader)
 		}
 		if expected := change.getFormat(); expected != format {
 			reader.Fail("change has format %d, expected %d", format, expected)

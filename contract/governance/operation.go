@@ -16,12 +16,14 @@ const (
 	extendedFormat    = 2
 	restoreFormat     = 3
 	participantFormat = 4
+	// engineFormat appends Change.GlobalEngine to participantFormat.
+	engineFormat = 5
 )
 
 // getMaxFormat returns the highest format of a payload under the rules of config.
 func getMaxFormat(config *consortium.Config) byte {
 	if config.HasRuleVersion(consortium.RuleVersion4) {
-		return participantFormat
+		return engineFormat
 	}
 	return byte(min(config.Version, extendedFormat))
 }
@@ -109,7 +111,7 @@ func (o Operation) Encode() ([]byte, error) {
 
 // DecodeOperation reads what Operation.Encode wrote. It sets ID for every kind.
 func DecodeOperation(payload []byte) (Operation, error) {
-	return decodeOperation(payload, participantFormat)
+	return decodeOperation(payload, engineFormat)
 }
 
 func decodeOperation(payload []byte, maxFormat byte) (Operation, error) {

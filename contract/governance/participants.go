@@ -87,7 +87,7 @@ func (c *Change) KeepsEpoch(current *consortium.Config) bool {
 	}
 	return current.HasRuleVersion(consortium.RuleVersion4) && !slices.ContainsFunc(c.ListCompanies(), isInConfig) &&
 		len(c.Add)+len(c.AddNonVoting)+len(c.Promote)+len(c.FormerMembers)+len(c.Contracts) == 0 &&
-		c.FaultCount == nil && c.Limits == nil && c.RuleVersion == 0 && c.SharedTime == 0
+		c.FaultCount == nil && c.Limits == nil && c.RuleVersion == 0 && c.SharedTime == 0 && c.GlobalEngine == ""
 }
 
 // changeParticipants applies to next all that concerns participants, and returns the rest of the change. It sets the

@@ -107,7 +107,7 @@ func encodeProposal(proposal *Proposal) []byte {
 
 func decodeProposal(row []byte) (Proposal, error) {
 	reader := codec.NewReader(row)
-	format := readFormat(reader, "proposal row", participantFormat)
+	format := readFormat(reader, "proposal row", engineFormat)
 	proposal := Proposal{
 		Epoch: reader.ReadUint(), Index: reader.ReadUint(), Proposer: reader.ReadString(),
 		Approvers: readStrings(reader), Change: readChange(reader, format),

@@ -72,7 +72,7 @@ func (e Extensions) CheckGlobalEngine(config *consortium.Config) error {
 	if err != nil {
 		return err
 	}
-	return factory.CheckBound(len(config.Members), config.FaultCount)
+	return factory.CheckConfig(config)
 }
 
 func findFactory[Factory any](

@@ -29,7 +29,7 @@ func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra
 		newGovernanceShowCommand(flags), newAddCompanyCommand(flags), newPromoteCommand(flags), newDemoteCommand(flags),
 		newRemoveCompanyCommand(flags), newUpdateCompanyCommand(flags), newSetTermsCommand(flags),
 		newSetLimitsCommand(flags), newSetContractCommand(flags), newCorrectTimeCommand(flags),
-		newUpgradeRulesCommand(flags, extensions),
+		newSetEngineCommand(flags), newUpgradeRulesCommand(flags, extensions),
 		flags.newProposeCommand("set-fault-count", "Propose a new --fault-count alone", 0,
 			func(context.Context, changeRequest) (governance.Change, error) { return governance.Change{}, nil }),
 		flags.newProposalCommand("approve", "Approve an open proposal",

@@ -76,7 +76,7 @@ func AssembleGenesis(terms consortium.Config, engine global.Factory, memberFiles
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
-	if err := engine.CheckBound(len(genesis.Members), genesis.FaultCount); err != nil {
+	if err := engine.CheckConfig(genesis); err != nil {
 		return nil, fmt.Errorf("fault_count: %w", err)
 	}
 	return genesis, nil

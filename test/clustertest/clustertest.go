@@ -70,6 +70,9 @@ func checkLog(t testing.TB, node *cluster.Node) {
 func Start(t testing.TB, spec cluster.Spec) *cluster.Cluster {
 	t.Helper()
 	testCluster := New(t)
+	if spec.GlobalEngine == consortium.EngineFastBFT && spec.CompanyCount == 4 && spec.RuleVersion == 0 {
+		spec.RuleVersion = consortium.RuleVersion3 // Later versions forbid that engine at this size.
+	}
 	if consortium.GetDraft(spec.RuleVersion) != 0 {
 		EnableDraft(testCluster)
 	}

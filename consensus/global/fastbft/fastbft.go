@@ -16,6 +16,7 @@
 // decision. A future-dated block with one claim can then be neither dropped nor
 // trusted, so the view change waits for the fourth report or for the block's
 // time. A member that voted with a clock far ahead thus counts as the one fault.
+// Rule version 4 therefore forbids that size.
 package fastbft
 
 import (
@@ -30,7 +31,7 @@ import (
 )
 
 // Factory creates fastbft engines.
-var Factory = global.Factory{Name: "fastbft", CheckBound: checkBound, New: newEngine}
+var Factory = global.Factory{Name: consortium.EngineFastBFT, CheckBound: checkBound, New: newEngine}
 
 func checkBound(memberCount, faultCount int) error {
 	if faultCount < 0 || memberCount < max(5*faultCount-1, 3*faultCount+1) {
