@@ -325,15 +325,19 @@ func selectCorrectedTime(request changeRequest, now int64) int64 {
 func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	var limits consortium.Limits
 	var contracts map[string]int
+	var ruleVersion int
 	const summary = "Propose the next rule version; from version 1, with the new keys in every company's member file"
 	command := flags.newProposeCommand("upgrade-rules [MEMBER_FILE...]", summary, 0,
 		func(ctx context.Context, request changeRequest) (governance.Change, error) {
 			hasVersion1Options := len(request.arguments) > 0 || limits != (consortium.Limits{}) ||
 				request.hasFlag("contracts")
 			if request.current.HasRuleVersion(consortium.RuleVersion2) && !hasVersion1Options {
-				return governance.Change{RuleVersion: getDefaultRuleVersion()}, nil
+				return governance.Change{RuleVersion: ruleVersion}, nil
 			}
 			change := governance.Change{RuleVersion: consortium.RuleVersion2, Limits: &limits, Contracts: contracts}
+			if request.hasFlag("rule-version") && ruleVersion != change.RuleVersion {
+				return change, fmt.Errorf("--rule-version is %d, but an upgrade from version 1 starts version 2", ruleVersion)
+			}
 			if len(request.arguments) == 0 {
 				return change, errors.New("an upgrade from rule version 1 needs every company's member file, " +
 					"and a later upgrade takes neither limits nor --contracts")
@@ -353,6 +357,8 @@ func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cob
 	command.Args = cobra.ArbitraryArgs
 	addLimitFlags(command, &limits)
 	addContractsFlag(command, &contracts, extensions)
+	command.Flags().IntVar(&ruleVersion, "rule-version", getDefaultRuleVersion(),
+		"the version to start, if the current one is at least 2")
 	return command
 }
 
