@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -26,7 +27,7 @@ const (
 	skippedContainerCount = 150_000
 )
 
-// skipTest has four companies, of which the last falls behind.
+// skipTest has the fewest companies that tolerate one fault. The last falls behind.
 type skipTest struct {
 	*outage
 	lagging *cluster.Company
@@ -47,8 +48,11 @@ func startSkipTestWithSpec(t *testing.T, spec cluster.Spec) *skipTest {
 	s := &skipTest{outage: &outage{clustertest.New(t), t, t.TempDir()}}
 	clustertest.EnableDraft(s.Cluster)
 	spec.CompanyCount = 4
+	if spec.GlobalEngine == "fastbft" {
+		spec.CompanyCount = 5
+	}
 	require.NoError(t, s.Create(newTestContext(t), spec))
-	s.sources, s.lagging = s.Companies[:3], s.Companies[3]
+	s.sources, s.lagging = s.Companies[:spec.CompanyCount-1], s.Companies[spec.CompanyCount-1]
 	require.NoError(t, os.WriteFile(s.getPath("nerova-archive"), nil, 0o600))
 	for _, node := range s.lagging.Nodes {
 		text, err := os.ReadFile(node.ConfigFile)
@@ -79,6 +83,8 @@ func (s *skipTest) killWithPendingRequests() {
 		}()
 		waitUntil(s.t, id+" is pending", func() bool { return s.getRequest(id).GetStatus() == nerovav1.Status_PENDING })
 	}
+	// A request is also pending before it is in the log. A later write is acknowledged only after it is.
+	clustertest.Commit(s.t, sender, client.Put("barrier", nil))
 	require.NoError(s.t, sender.Close())
 	require.NoError(s.t, s.Pause(nodes...))
 	require.NoError(s.t, s.Resume(s.ListOtherNodes(nodes)...))
@@ -90,7 +96,11 @@ func (s *skipTest) requireTrueOutcomes() {
 	for id, expected := range map[string]nerovav1.Status{
 		"committed": nerovav1.Status_COMMITTED, "rejected": nerovav1.Status_REJECTED,
 	} {
-		waitUntil(s.t, id+" has its outcome", func() bool { return s.getRequest(id).GetStatus() == expected })
+		require.EventuallyWithT(s.t, func(collector *assert.CollectT) {
+			response, err := s.sender.GetRequest(newTestContext(s.t), &nerovav1.GetRequestRequest{RequestId: id})
+			require.NoError(collector, err)
+			require.Equal(collector, expected, response.Status)
+		}, clustertest.Timeout/2, 50*time.Millisecond, "outcome of request %q", id)
 		_, err := s.sender.GetRecord(newTestContext(s.t), &nerovav1.GetRecordRequest{Key: id})
 		require.Equal(s.t, expected == nerovav1.Status_COMMITTED, err == nil, "linked write of %s: %v", id, err)
 	}
@@ -348,7 +358,9 @@ func TestSkipWithinAnEpochLetsTheCompanyVote(t *testing.T) {
 			s.Companies = founders
 			s.killWithPendingRequests()
 			container := s.registerSkippedContainers()
-			s.enactRowChange("add-company", "--participant", getMemberFile(participant)) // It opens a snapshot.
+			for _, source := range s.sources { // The admission opens a snapshot.
+				s.runAs(source, "governance", "add-company", "--participant", getMemberFile(participant))
+			}
 			s.waitForSnapshotClaims()
 			require.NoError(t, s.StartAndWait(newTestContext(t), node))
 			s.waitForLogLines(snapshotLoadedMessage, 1, node)
