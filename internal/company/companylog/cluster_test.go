@@ -358,25 +358,39 @@ func (c *cluster) checkLeader(node *testNode) {
 	}
 }
 
+func (c *cluster) isDeliverable(sent *packet) bool {
+	return !sent.arrivalTime.After(c.now) && !c.getNode(sent.to).isPaused
+}
+
+// deliverDuePackets reports whether it has delivered a packet.
+func (c *cluster) deliverDuePackets() bool {
+	packets, firstIndex := c.packets, 0
+	for firstIndex < len(packets) && !c.isDeliverable(&packets[firstIndex]) {
+		firstIndex++
+	}
+	if firstIndex == len(packets) {
+		return false
+	}
+	c.packets = append(make([]packet, 0, len(packets)+len(c.nodes)), packets[:firstIndex]...)
+	for index := firstIndex; index < len(packets); index++ {
+		if c.isDeliverable(&packets[index]) {
+			c.deliverPacket(packets[index])
+		} else {
+			c.packets = append(c.packets, packets[index])
+		}
+	}
+	return true
+}
+
 // settle delivers messages and runs disks and state machines until all are idle.
 // Messages to a paused node stay in flight.
 func (c *cluster) settle() {
 	for isBusy, passCount := true, 0; isBusy; passCount++ {
 		require.Less(c.t, passCount, 10_000, "the cluster does not become idle")
-		isBusy = false
 		for _, node := range c.nodes {
 			node.sendPackets()
 		}
-		packets := c.packets
-		c.packets = nil
-		for _, next := range packets {
-			if c.getNode(next.to).isPaused || next.arrivalTime.After(c.now) {
-				c.packets = append(c.packets, next)
-			} else {
-				c.deliverPacket(next)
-				isBusy = true
-			}
-		}
+		isBusy = c.deliverDuePackets()
 		for _, node := range c.nodes {
 			for node.isRunning() && (node.advanceWrite() || node.advanceApply()) {
 				isBusy = true
