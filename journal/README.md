@@ -42,6 +42,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [What a local engine does, and what its host does](local-engine-seam.md)
 - [Multi-Paxos as the second local engine](paxos.md)
 - [Sending each entry at once only to a quorum](quorum-replication.md)
+- [Read replicas](read-replicas.md)
 - [Relaying the log through followers](relaying.md)
 - [One rule for choosing the leader, and timeouts that grow](leader-choice.md)
 - [Detecting a failed or unfit leader](failover.md)

@@ -37,3 +37,6 @@ A handoff that becomes an offer counts as committed. Forcing `immediate`, as for
 ## Measurements
 
 `BenchmarkVesselHandoffs` executes requests of 5,000 handoffs. A handoff took 1,451, 1,293 and 1,300 ns alone, and 1,707, 1,808 and 1,584 ns in a group.
+
+Through the command line, on four companies of one node and a busy machine, 5,000 past handoffs with encrypted details took 166 and 185 ms as an ordinary
+request, and 166, 153 and 197 ms as an atomic one. With three on hold, the rejection took 188 ms.
