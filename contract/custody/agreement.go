@@ -114,6 +114,9 @@ func (e *execution) storePairAgreement() contract.Outcome {
 		return outcome
 	}
 	e.State.Put(appendPairKey(e.scratch, prefix, e.Origin, company), []byte{rowFormat1, agreement})
+	if e.operation.ReceiverReports {
+		e.storeLastWrite(reportAgreementPrefix)
+	}
 	return contract.Outcome{}
 }
 

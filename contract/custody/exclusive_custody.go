@@ -42,6 +42,25 @@ func LoadOwnProposals(
 	})
 }
 
+// ReportAgreementCache holds one company's last result of HasAnyReportAgreement, which reads a row for each member. It
+// is immutable.
+type ReportAgreementCache struct {
+	HasAgreement bool
+	config       *consortium.Config
+	lastWrite    uint64
+}
+
+// Refresh returns c, unless that is nil or outdated.
+func (c *ReportAgreementCache) Refresh(
+	state contract.Reader, config *consortium.Config, giver string,
+) *ReportAgreementCache {
+	lastWrite := loadLastWrite(state, giver, reportAgreementPrefix)
+	if c != nil && c.config == config && c.lastWrite == lastWrite && config.HasRuleVersion(consortium.RuleVersion4) {
+		return c
+	}
+	return &ReportAgreementCache{HasAnyReportAgreement(state, config, giver), config, lastWrite}
+}
+
 // HasAnyReportAgreement reports whether HasReportAgreement is true for giver and any present or former member.
 func HasAnyReportAgreement(state contract.Reader, config *consortium.Config, giver string) bool {
 	for member := range config.VisitActiveMembers {

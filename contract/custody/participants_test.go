@@ -117,3 +117,15 @@ func TestReportAgreementWithARemovedParticipantCounts(t *testing.T) {
 	require.True(t, HasAnyReportAgreement(s.GetReader(Name), s.Config, carrier))
 	require.False(t, HasAnyReportAgreement(s.GetReader(Name), s.Config, port))
 }
+
+func TestReportAgreementsAreReadOnlyAfterAChange(t *testing.T) {
+	s := newParticipantScenario(t)
+	var cache *ReportAgreementCache
+	for _, kind := range []Kind{KindAgree, KindRevoke, KindAgree} {
+		s.commit(carrier, Operation{Kind: kind, Company: forwarder, ReceiverReports: true})
+		cache = cache.Refresh(s.GetReader(Name), s.Config, carrier)
+		require.Equal(t, kind == KindAgree, cache.HasAgreement)
+		s.commit(port, Operation{Kind: kind, Company: forwarder, ReceiverReports: true})
+		require.Same(t, cache, cache.Refresh(s.GetReader(Name), s.Config, carrier))
+	}
+}

@@ -68,6 +68,13 @@ func EncodePendingDisclosureKey(sender string, index uint64, role ReaderRole) []
 func (e *execution) storePendingDisclosure(role ReaderRole, recipient string) {
 	value := codec.AppendString(codec.AppendString(append(e.scratch, rowFormat2), e.container.Number), recipient)
 	e.State.Put(EncodePendingDisclosureKey(e.Origin, e.Index, role), codec.AppendBool(value, e.output.IsExcessRemark))
+	e.storeLastWrite(pendingDisclosurePrefix)
+}
+
+// GetLastQueuedDisclosure returns the Index of the newest PendingDisclosure that sender has or had, or 0. Unlike
+// ListPendingDisclosures, it needs no scan.
+func GetLastQueuedDisclosure(state contract.Reader, sender string) uint64 {
+	return loadLastWrite(state, sender, pendingDisclosurePrefix)
 }
 
 func decodePendingDisclosure(index uint64, role ReaderRole, value []byte) (PendingDisclosure, error) {

@@ -67,6 +67,9 @@ const (
 	receivedKeysPrefix = "g"
 	// disclosureBitmapPrefix + recipient + 0 + index / bitmapEntryCount: from rule version 4 on, a disclosureBitmap.
 	disclosureBitmapPrefix = "i"
+	// lastWritePrefix + company + 0 + reportAgreementPrefix or pendingDisclosurePrefix: from rule version 4 on, the last
+	// entry that stored such a row of the company. Nodes search for those rows only after it has changed.
+	lastWritePrefix = "z"
 )
 
 // Each value outside the container table starts with its format, which is the rule version that introduced it.

@@ -32,6 +32,7 @@ type DisclosureBacklog struct {
 
 	oldestPosition  ledger.Position
 	firstSampleTime time.Time
+	lastQueuedIndex uint64
 }
 
 // GetDisclosureBacklog returns the last sample of MonitorDisclosures.
@@ -58,6 +59,10 @@ func (p *Preparer) MonitorDisclosures() {
 func (p *Preparer) sampleDisclosures(ctx context.Context, previous DisclosureBacklog) (DisclosureBacklog, error) {
 	var backlog DisclosureBacklog
 	err := p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+		backlog.lastQueuedIndex = custody.GetLastQueuedDisclosure(query.GetState(custody.Name), p.Opener.Company)
+		if previous.Count == 0 && backlog.lastQueuedIndex == previous.lastQueuedIndex {
+			return nil
+		}
 		scan := query.GetScan(custody.Name)
 		pending, _, err := custody.ListPendingDisclosures(scan, p.Opener.Company, "", maxDisclosureCount)
 		if err != nil || len(pending) == 0 {

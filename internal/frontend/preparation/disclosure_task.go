@@ -54,12 +54,22 @@ func (p *Preparer) sendDisclosuresAsLeader(logger *slog.Logger) error {
 	}
 	// cursor skips the rows that have failed since cursorResetTime.
 	cursor, cursorResetTime := "", time.Now()
+	// scannedIndex is the last queued disclosure at a scan that found none after cursor.
+	var scannedIndex uint64
 	for p.maySendDisclosures() && p.Lifetime.Err() == nil {
 		scannedSize := p.Service.GetProgress().Applied.Size
 		var pending []custody.PendingDisclosure
 		err := p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) (err error) {
+			// A scan sorts the unflushed rows of all shared contracts, which is too costly for each iteration.
+			queuedIndex := custody.GetLastQueuedDisclosure(query.GetState(custody.Name), p.Opener.Company)
+			if queuedIndex == scannedIndex {
+				return nil
+			}
 			pending, cursor, err = custody.ListPendingDisclosures(
 				query.GetScan(custody.Name), p.Opener.Company, cursor, maxDisclosureCount)
+			if len(pending) == 0 {
+				scannedIndex = queuedIndex
+			}
 			return err
 		})
 		if err == nil && len(pending) > 0 {
@@ -72,7 +82,7 @@ func (p *Preparer) sendDisclosuresAsLeader(logger *slog.Logger) error {
 			p.waitForSharedEntries(scannedSize)
 		}
 		if len(pending) < maxDisclosureCount && time.Since(cursorResetTime) >= disclosureRetryInterval {
-			cursor, cursorResetTime = "", time.Now()
+			cursor, cursorResetTime, scannedIndex = "", time.Now(), 0
 		}
 	}
 	return nil

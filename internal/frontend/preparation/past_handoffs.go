@@ -127,11 +127,13 @@ func mayOutboxContain(query *replica.Query, numbers map[string]bool) bool {
 func (p *Preparer) hasExclusiveCustody(query *replica.Query, r *backgroundRequest) (bool, error) {
 	state, company := query.GetState(custody.Name), p.Opener.Company
 	proposals, err := custody.LoadOwnProposals(state, query.GetScan(custody.Name), company, p.ownProposals.Load())
+	agreements := p.reportAgreements.Load().Refresh(state, query.GetProgress().Keyring.Config, company)
 	if err != nil || query.Err() != nil {
 		return false, err
 	}
 	p.ownProposals.Store(proposals)
-	isExclusive := !custody.HasAnyReportAgreement(state, query.GetProgress().Keyring.Config, company)
+	p.reportAgreements.Store(agreements)
+	isExclusive := !agreements.HasAgreement
 	for index := 0; isExclusive && index < len(r.items); index++ {
 		if next := &r.items[index]; mayBeStale(next, r.arrivalTime) {
 			query.GroupReads(func() { isExclusive = custody.HasExclusiveCustody(state, company, proposals, &next.operation) })

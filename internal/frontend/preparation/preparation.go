@@ -44,6 +44,8 @@ type Preparer struct {
 	eventTimes    custody.EventTimeCache
 	ownProposals  atomic.Pointer[custody.OwnProposals]
 
+	reportAgreements atomic.Pointer[custody.ReportAgreementCache]
+
 	disclosureBacklog atomic.Pointer[DisclosureBacklog]
 }
 
