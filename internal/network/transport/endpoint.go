@@ -9,7 +9,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -58,12 +57,11 @@ type endpoint struct {
 	// bandwidthLimiters maps a pki.Identity to the *rate.Limiter of an injected fault.
 	bandwidthLimiters sync.Map
 	sentBytes         atomic.Uint64
+	handshakes        handshakeLimiter
 
-	mutex                 sync.Mutex
-	handshakeCount        int
-	handshakeCountsByHost map[string]int
-	refusals              map[string]refusal
-	streamCounts          map[streamKey]int
+	mutex        sync.Mutex
+	refusals     map[string]refusal
+	streamCounts map[streamKey]int
 }
 
 // endpointRole holds what differs between a Mesh and a Link.
@@ -90,11 +88,11 @@ func newEndpoint(options Options, own identity.Identity, role endpointRole) *end
 	options.Versions = versions
 	return &endpoint{
 		Options: options, endpointRole: role, identity: own, startTime: time.Now(),
-		rejectionLog:          rate.Sometimes{Interval: 10 * time.Second},
-		handshakeCountsByHost: map[string]int{},
-		refusals:              map[string]refusal{},
-		streamHandlers:        map[string]func(string, net.Conn){},
-		streamCounts:          map[streamKey]int{},
+		rejectionLog:   rate.Sometimes{Interval: 10 * time.Second},
+		handshakes:     handshakeLimiter{limit: getHandshakeLimit()},
+		refusals:       map[string]refusal{},
+		streamHandlers: map[string]func(string, net.Conn){},
+		streamCounts:   map[streamKey]int{},
 	}
 }
 
@@ -119,47 +117,17 @@ func (e *endpoint) runListener(ctx context.Context, getAcceptor func(protocol st
 			timing.Sleep(ctx, minRedialDelay)
 			continue
 		}
-		host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String())
-		if !e.beginHandshake(host) {
+		if !e.handshakes.addHandshake(tcp) {
 			_ = tcp.Close()
 			continue
 		}
 		go func() {
 			c := &connection{endpoint: e, socket: newSocket(tcp, &e.sentBytes)}
 			chosen := e.accept(ctx, c, getAcceptor)
-			e.endHandshake(host)
+			e.handshakes.removeHandshake(tcp)
 			if chosen != nil {
 				chosen.serve(c)
 			}
 		}()
-	}
-}
-
-// getHandshakeLimit keeps the unauthenticated connections of one listener to an eighth of the file descriptors.
-var getHandshakeLimit = sync.OnceValue(func() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return maxHandshakeCount
-	}
-	return int(min(limit.Cur/8, maxHandshakeCount))
-})
-
-func (e *endpoint) beginHandshake(host string) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.handshakeCount >= getHandshakeLimit() || e.handshakeCountsByHost[host] >= maxHandshakeCountPerHost {
-		return false
-	}
-	e.handshakeCount++
-	e.handshakeCountsByHost[host]++
-	return true
-}
-
-func (e *endpoint) endHandshake(host string) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.handshakeCount--
-	if e.handshakeCountsByHost[host]--; e.handshakeCountsByHost[host] == 0 {
-		delete(e.handshakeCountsByHost, host)
 	}
 }

@@ -146,9 +146,8 @@ type acceptor struct {
 	admit func(*connection) error
 	// serve owns the connection, and runs on a goroutine of its own.
 	serve func(*connection)
-	// endpoint, unless nil, takes the connection over from that of the listener. endHandshake is set with it.
-	endpoint     *endpoint
-	endHandshake func()
+	// endpoint, unless nil, takes the connection over from that of the listener.
+	endpoint *endpoint
 }
 
 // accept completes the handshake of an incoming connection, and returns its acceptor. It returns nil on failure.
@@ -161,7 +160,6 @@ func (e *endpoint) accept(ctx context.Context, c *connection, getAcceptor func(p
 			chosen = getAcceptor(protocol)
 			if chosen != nil && chosen.endpoint != nil {
 				c.endpoint, c.socket.sentBytes = chosen.endpoint, &chosen.endpoint.sentBytes
-				context.AfterFunc(ctx, chosen.endHandshake)
 			}
 			if chosen != nil {
 				return c.endpoint.newTLSConfig(c, protocol), nil

@@ -22,10 +22,8 @@ const participantProtocol = "nerova-participant"
 
 // Limits of one node's ParticipantListener.
 const (
-	// participantHandshakeRate keeps the handshakes to a tenth of a core. Their concurrency has a limit of its own, so
-	// that most of the handshakes which the port allows remain for the voters.
+	// participantHandshakeRate keeps the handshakes to a tenth of a core.
 	participantHandshakeRate, participantHandshakeBurst = 200, 1000
-	participantHandshakeDivisor                         = 4
 	// maxConnectionCountPerParticipant gives each node of a company one connection.
 	maxConnectionCountPerParticipant = 8
 	maxParticipantConnectionCount    = 4096
@@ -78,12 +76,11 @@ type cachedAnchors struct {
 // ParticipantListener accepts participants on any node of a voter, whether it leads or not. It has its own CAs and
 // limits, and never dials. All methods are safe for concurrent use.
 type ParticipantListener struct {
-	endpoint       *endpoint
-	getConfig      func() *consortium.Config
-	openSession    func(company string, connection *ParticipantConnection) ParticipantSession
-	handshakes     *rate.Limiter
-	handshakeCount atomic.Int64
-	streamBytes    *rate.Limiter
+	endpoint    *endpoint
+	getConfig   func() *consortium.Config
+	openSession func(company string, connection *ParticipantConnection) ParticipantSession
+	handshakes  *rate.Limiter
+	streamBytes *rate.Limiter
 	// anchors maps a company to its cachedAnchors.
 	anchors sync.Map
 	// uncheckedBytes have been sent since the last call of limitQueuedBytes.
@@ -144,12 +141,11 @@ func (l *ParticipantListener) getAcceptor(ctx context.Context) *acceptor {
 		return nil
 	}
 	if config := l.getConfig(); config.Participants == nil || !config.IsVoter(l.endpoint.getOwnName()) ||
-		int(l.handshakeCount.Load()) >= getHandshakeLimit()/participantHandshakeDivisor || !l.handshakes.Allow() {
+		!l.handshakes.Allow() {
 		return nil
 	}
-	l.handshakeCount.Add(1)
 	return &acceptor{
-		endpoint: l.endpoint, endHandshake: func() { l.handshakeCount.Add(-1) },
+		endpoint: l.endpoint,
 		serve: func(c *connection) {
 			if c.peerHello.service == "" {
 				l.serveConnection(ctx, c)
