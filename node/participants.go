@@ -111,10 +111,11 @@ func (n *node) connectToMembers(members []consortium.Member) {
 	n.link.SetMembers(members)
 }
 
-// sendToCompany implements agent.RunnerOptions.Send.
+// sendToCompany implements agent.RunnerOptions.Send. A removed voter that returns as a participant has both
+// connections, and its link gets no entry after the removal.
 func (n *node) sendToCompany(company string, class link.Class, frame []byte) {
-	if !n.link.Send(company, class, frame) {
-		n.participation.dialer.Send(company, frame)
+	if !n.participation.dialer.Send(company, frame) {
+		n.link.Send(company, class, frame)
 	}
 }
 

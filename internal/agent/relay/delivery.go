@@ -123,7 +123,8 @@ func (s *Server) takeDueDeliveries(view View) (deliveries []dueDelivery) {
 		if !found || certificate.Size <= session.subscription.Start || view.IsAbandoned {
 			return false
 		}
-		if !s.isDeliveryDue(now, session) {
+		// The next epoch's quorum may need the vote of a promoted company.
+		if !view.Keyring.Config.IsVoter(session.company.name) && !s.isDeliveryDue(now, session) {
 			s.deliveryTimer.Arm(now.Add(deliveryCheckInterval))
 			return false
 		}

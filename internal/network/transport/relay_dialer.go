@@ -51,14 +51,16 @@ func NewRelayDialer(ctx context.Context, options Options) *RelayDialer {
 	return d
 }
 
-// getVoter returns an empty voter for an unknown company.
+// unknownVoter has no CA, address or connection.
+var unknownVoter dialedVoter
+
 func (d *RelayDialer) getVoter(company string) *dialedVoter {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if voter := d.voters[company]; voter != nil {
 		return voter
 	}
-	return &dialedVoter{}
+	return &unknownVoter
 }
 
 // SetVoters replaces the companies to connect to. It keeps the connection of each whose CAs and addresses are
@@ -150,11 +152,13 @@ func (d *RelayDialer) SetHandler(handler LinkHandler) {
 	}
 }
 
-// Send sends frame without blocking, if company is connected. A full queue closes the connection.
-func (d *RelayDialer) Send(company string, frame []byte) {
-	if c := d.getVoter(company).current.Load(); c != nil {
+// Send sends frame without blocking, and reports whether company is connected. A full queue closes the connection.
+func (d *RelayDialer) Send(company string, frame []byte) (isConnected bool) {
+	c := d.getVoter(company).current.Load()
+	if c != nil {
 		c.sendOrClose(frame)
 	}
+	return c != nil
 }
 
 // DialStream is Link.DialStream for a service of the ParticipantListener of any node of company.
