@@ -104,8 +104,8 @@ type Config struct {
 	Limits Limits `json:"limits,omitzero"`
 	// Contracts holds the active version of each shared contract that is not built in.
 	Contracts map[string]int `json:"contracts,omitempty"`
-	// NonVotingMembers follow the shared chain, but neither vote nor send transactions. From RuleVersion4 on, they are
-	// only new voters that catch up before their promotion.
+	// NonVotingMembers follow the shared chain, but neither vote nor send transactions. RuleVersion4 has none,
+	// because a new voter catches up as a participant.
 	NonVotingMembers []Member         `json:"non_voting_members,omitempty"`
 	FormerMembers    []FormerMember   `json:"former_members,omitempty"`
 	TimeCorrections  []TimeCorrection `json:"time_corrections,omitempty"`

@@ -40,6 +40,8 @@ type Slot struct {
 	// AdmitsParticipant is set if the slot makes a company a participant, and IsFirstAdmission if none was one before.
 	// From then on voters keep the last snapshot, so a later participant can start from one that precedes its admission.
 	AdmitsParticipant, IsFirstAdmission bool
+	// HasParticipantRows is set from the first admission on.
+	HasParticipantRows bool
 	// DiscardsFutureRows is set from rule version 3 on. It discards a schedule or a certified claim that is later than
 	// the slot. Only a custom contract with this Name can have left one, and it would prevent every certification.
 	DiscardsFutureRows bool
@@ -121,16 +123,23 @@ func EndSlot(state contract.State, slot Slot) []Point {
 	if isRequested || tables.hasElapsed(&slot, TableInterval) {
 		points = append(points, tables.openPoint(state, KindTable, &slot))
 	}
-	isSnapshotOld := snapshots.hasElapsed(&slot, JoinSnapshotInterval)
-	isJoining := slot.HasNonVotingMembers && (slot.EndsEpoch || isSnapshotOld) ||
-		slot.AdmitsParticipant && (slot.IsFirstAdmission || isSnapshotOld)
-	if isJoining || slot.Size-snapshots.getLastSize() >= SnapshotEntryCount {
+	if isSnapshotDue(state, &snapshots, &slot) {
 		points = append(points, snapshots.openPoint(state, KindSnapshot, &slot))
 	}
 	if len(points) > 0 || !found {
 		state.Put([]byte{schedulePrefix}, appendSeries(appendSeries(nil, tables), snapshots))
 	}
 	return points
+}
+
+func isSnapshotDue(state contract.Reader, snapshots *series, slot *Slot) bool {
+	// A company that starts to vote has no earlier snapshot to serve.
+	if slot.EndsEpoch && (slot.HasNonVotingMembers || slot.HasParticipantRows) ||
+		slot.AdmitsParticipant && slot.IsFirstAdmission || slot.Size-snapshots.getLastSize() >= SnapshotEntryCount {
+		return true
+	}
+	return snapshots.hasElapsed(slot, JoinSnapshotInterval) && (slot.HasNonVotingMembers || slot.AdmitsParticipant ||
+		slot.HasParticipantRows && GetCertified(state, KindSnapshot).Size < snapshots.getLastSize())
 }
 
 func getSchedule(state contract.Reader) (tables, snapshots series, found bool) {

@@ -27,8 +27,7 @@ type Change struct {
 	RuleParameters []byte `json:"rule_parameters,omitempty"`
 	// FormerMembers names the companies that were removed under rule version 1, which kept no list of them.
 	FormerMembers []string `json:"former_members,omitempty"`
-	// AddNonVoting is like Add, for members that catch up before they count toward n. From rule version 4 on, only
-	// the enactment of Add uses it.
+	// AddNonVoting is like Add, for members that catch up before they count toward n. Rule version 4 refuses it.
 	AddNonVoting []consortium.Member `json:"add_non_voting,omitempty"`
 	// Promote makes non-voting members and participants vote.
 	Promote []string `json:"promote,omitempty"`

@@ -89,8 +89,8 @@ func listOtherKeys(current *consortium.Config, member, other *consortium.Member)
 	return slices.DeleteFunc(listRetirableKeys(current, member), func(key []byte) bool { return containsKey(kept, key) })
 }
 
-// splitAdmission divides a change that adds voting members into two epochs, from rule version 2 on. The admission
-// adds them as non-voting members. The promotion does all else, once they have caught up.
+// splitAdmission divides a change that adds voting members into two, from rule version 2 on. The admission adds them
+// as participants, or before version 4 as non-voting members. The promotion does all else, once they have caught up.
 func splitAdmission(current *consortium.Config, change Change) (admission, promotion Change, isSplit bool) {
 	if len(change.Add) == 0 || !current.HasRuleVersion(consortium.RuleVersion2) {
 		return change, Change{}, false
@@ -100,7 +100,11 @@ func splitAdmission(current *consortium.Config, change Change) (admission, promo
 	for _, member := range change.Add {
 		promotion.Promote = append(promotion.Promote, member.Name)
 	}
-	admission.AddNonVoting = change.Add
+	if current.HasRuleVersion(consortium.RuleVersion4) {
+		admission.AddParticipants = change.Add
+	} else {
+		admission.AddNonVoting = change.Add
+	}
 	admission.RowVersions = admission.GetRowVersions(current)
 	return admission, promotion, true
 }
@@ -112,13 +116,14 @@ func enactProposal(ctx *contract.Context, proposal *Proposal) (*consortium.Confi
 	if err != nil {
 		return nil, err
 	}
-	awaitsLeases := ctx.Config.HasRuleVersion(consortium.RuleVersion4) && change.AwaitsLeases(ctx.Config)
+	// The readiness for a split proposal can depend on the added company, which cannot connect before its admission.
+	awaitsLeases := !isSplit && ctx.Config.HasRuleVersion(consortium.RuleVersion4) && change.AwaitsLeases(ctx.Config)
 	if (awaitsLeases || needsReadiness(ctx.Config, next)) && !proposal.isReady(ctx.Config, next) {
 		return nil, nil
 	}
 	if isSplit {
-		promotion.RowVersions = promotion.GetRowVersions(next) // The admission changes the row of a former participant.
-		// The admission leaves the voters unchanged, so their approvals hold in the next epoch.
+		promotion.RowVersions = promotion.GetRowVersions(next)
+		// The admission leaves the voters unchanged, so their approvals still hold.
 		carried := Proposal{
 			ID: ComputeProposalID(next.Epoch, &promotion), Epoch: next.Epoch, Index: proposal.Index,
 			Proposer: proposal.Proposer, Approvers: proposal.Approvers, Change: promotion, ApprovalIndex: ctx.Index,

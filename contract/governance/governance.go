@@ -141,7 +141,7 @@ func advanceProposal(ctx *contract.Context, proposal *Proposal, kind Kind) contr
 		if err != nil && (kind != KindWithdraw || !ctx.Config.HasRuleVersion(consortium.RuleVersion4)) {
 			return rejectChange(err)
 		}
-		output.KeepsEpoch = isEnacted && proposal.Change.KeepsEpoch(ctx.Config)
+		output.KeepsEpoch = isEnacted && next.Epoch == ctx.Config.Epoch
 		if isEnacted && ctx.Config.HasRuleVersion(consortium.RuleVersion4) {
 			output.PreviousPrefixOwners = listPreviousPrefixOwners(ctx.Config.Participants, next.Participants)
 		}

@@ -122,7 +122,7 @@ func (c *Change) changeParticipants(next *consortium.Config, version uint64) (re
 			editor.moveToConfig(row.ID, name)
 		}
 	}
-	for _, member := range slices.Concat(c.Add, c.AddNonVoting) {
+	for _, member := range c.Add {
 		if row := next.Participants.Find(member.Name); row != nil && row.Status == consortium.ParticipantRemoved {
 			// The rest of the change adds it like a removed voter.
 			editor.moveToConfig(row.ID, row.Name)

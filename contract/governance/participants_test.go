@@ -20,7 +20,8 @@ type participantLedger struct {
 }
 
 func newParticipantLedger(t *testing.T, names ...string) participantLedger {
-	chain := participantLedger{contracttest.NewWithVersion(t, consortium.RuleVersion4, Contract{}), t}
+	contracts := []contract.Contract{Contract{}, commitment.Contract{}}
+	chain := participantLedger{contracttest.NewWithVersion(t, consortium.RuleVersion4, contracts...), t}
 	if len(names) > 0 {
 		chain.enactChange(Change{AddParticipants: newMembers(names...)})
 	}
@@ -59,6 +60,20 @@ func (l participantLedger) enactChange(change Change) {
 				break
 			}
 		}
+	}
+}
+
+// hasOpenedSnapshot describes the last slot.
+func (l participantLedger) hasOpenedSnapshot() bool {
+	return len(l.Points) > 0 && l.Points[len(l.Points)-1].Kind == commitment.KindSnapshot
+}
+
+// certifySnapshot lets a quorum claim the snapshot of the last slot.
+func (l participantLedger) certifySnapshot() {
+	claim := commitment.Claim{Point: l.Points[len(l.Points)-1]}
+	for _, voter := range l.Config.Members[:l.Config.GetQuorum()] {
+		_, outcome := l.Execute(voter.Name, commitment.Name, claim.Encode())
+		require.Empty(l.t, outcome.Code)
 	}
 }
 
@@ -191,12 +206,47 @@ func TestAdmissionSchedulesASnapshotAtMostEveryTenMinutes(t *testing.T) {
 	chain := newParticipantLedger(t)
 	admitsWithSnapshot := func(name string) bool {
 		chain.enactChange(Change{AddParticipants: newMembers(name)})
-		return len(chain.Points) > 0 && chain.Points[len(chain.Points)-1].Kind == commitment.KindSnapshot
+		return chain.hasOpenedSnapshot()
 	}
 	require.True(t, admitsWithSnapshot("forwarder"))
+	chain.certifySnapshot()
 	require.False(t, admitsWithSnapshot("trucker"))
 	chain.Time += commitment.JoinSnapshotInterval.Milliseconds()
 	require.True(t, admitsWithSnapshot("depot"))
+}
+
+func TestUncertifiedSnapshotIsRepeatedAndEachEpochHasOne(t *testing.T) {
+	chain := newParticipantLedger(t, "forwarder")
+	for quota, isRepeated := range []bool{true, false} {
+		chain.Time += commitment.JoinSnapshotInterval.Milliseconds()
+		change := Change{Update: []Update{{Name: "forwarder", Quota: new(quota + 1)}}}
+		execute(t, chain.Ledger, "company0", "", chain.newProposal(change))
+		if require.Equal(t, isRepeated, chain.hasOpenedSnapshot()); isRepeated {
+			chain.certifySnapshot()
+		}
+	}
+	chain.enactChange(Change{Update: []Update{{Name: "company0", Quota: new(5)}}})
+	require.True(t, chain.hasOpenedSnapshot())
+}
+
+func TestNewVoterIsAParticipantUntilItIsReady(t *testing.T) {
+	chain := newParticipantLedger(t)
+	propose := chain.newProposal(Change{Add: newMembers("company4"), Remove: []string{"company3"}})
+	for index, voter := range chain.Config.Members[:3] {
+		require.Equal(t, index == 2, execute(t, chain.Ledger, voter.Name, "", propose).KeepsEpoch)
+	}
+	require.Empty(t, chain.Config.NonVotingMembers)
+	proposals, err := ListProposals(chain.GetScanFunc(Name), 0)
+	require.NoError(t, err)
+	require.Len(t, proposals, 1)
+	for _, name := range []string{"company0", "company1", "company2", "company4"} {
+		require.NotNil(t, chain.Config.GetParticipant("company4"))
+		_, key := consortiumtest.NewMember(name)
+		statement := proposals[0].SignReadiness(name, consortium.NewSigner(chain.Consortium.ID, key))
+		execute(t, chain.Ledger, "company0", "", statement)
+	}
+	require.EqualValues(t, 1, chain.Config.Epoch)
+	require.True(t, chain.Config.IsVoter("company4") && !chain.Config.IsVoter("company3"))
 }
 
 func TestNewEncryptionKeyOfAParticipantAwaitsTheEndOfLeases(t *testing.T) {

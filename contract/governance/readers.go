@@ -42,7 +42,8 @@ func (c *Change) ChangesReaders(current *consortium.Config) bool {
 	if c.CheckRowVersions(current) != nil {
 		return false
 	}
-	return c.AwaitsLeases(current) ||
-		slices.ContainsFunc(c.AddParticipants, func(member consortium.Member) bool { return len(member.Prefixes) > 0 }) ||
+	hasPrefixes := func(member consortium.Member) bool { return len(member.Prefixes) > 0 }
+	admission, _, _ := splitAdmission(current, *c)
+	return c.AwaitsLeases(current) || slices.ContainsFunc(admission.AddParticipants, hasPrefixes) ||
 		slices.ContainsFunc(c.Update, func(update Update) bool { return update.Prefixes != nil })
 }

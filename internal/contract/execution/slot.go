@@ -50,6 +50,7 @@ func (e *Executor) EndSlot(size uint64) (points []Point, err error) {
 	e.slot.Size, e.slot.EndsEpoch = size, e.nextConfig != nil
 	e.slot.HasNonVotingMembers = len(cmp.Or(e.nextConfig, e.keyring.Config).NonVotingMembers) > 0
 	e.slot.DiscardsFutureRows = e.keyring.Config.HasRuleVersion(consortium.RuleVersion3)
+	e.slot.HasParticipantRows = (*host)(e).GetNextParticipants() != nil
 	e.applyChangedParticipants()
 	e.UpdateSharedState(commitment.Name, func(state contract.State) { points = commitment.EndSlot(state, e.slot) })
 	e.slot = commitment.Slot{} // The slot of a recovery has no header, and opens no point.

@@ -25,7 +25,7 @@ func (w *world) planChanges(duration time.Duration) {
 		if w.RuleVersion == consortium.RuleVersion1 {
 			member = member.ConvertToVersion1()
 		}
-		w.addCompany(member.Name, key, 1)
+		w.addCompany(member.Name, key, 1).joinsAsParticipant = w.RuleVersion >= consortium.RuleVersion4
 		changes = append(changes, governance.Change{Add: []consortium.Member{member}})
 	case 2, 3, 4:
 		if w.GlobalEngine.CheckBound(len(config.Members)-1, config.FaultCount) != nil {
@@ -72,8 +72,8 @@ func (w *world) submitChanges(epoch int, changes []governance.Change) {
 		for _, company := range w.companies {
 			w.submitRequest(company, approval)
 		}
-		// From rule version 2 on, an added company votes from the second epoch after its approval.
-		if w.RuleVersion > consortium.RuleVersion1 {
+		// Under rule versions 2 and 3, an added company votes from the second epoch after its approval.
+		if w.RuleVersion > consortium.RuleVersion1 && w.RuleVersion < consortium.RuleVersion4 {
 			epoch += len(changes[0].Add)
 		}
 		epoch, changes = epoch+1, changes[1:]

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -30,7 +31,7 @@ type governanceOutput struct {
 func enactChange(t *testing.T, testCluster *cluster.Cluster, approvers []*cluster.Company, arguments ...string) string {
 	t.Helper()
 	var result governanceOutput
-	epoch := getEpoch(t, testCluster, approvers[0])
+	previous := getMembership(t, testCluster, approvers[0])
 	for index, company := range approvers {
 		result = runJSON[governanceOutput](
 			t,
@@ -40,17 +41,30 @@ func enactChange(t *testing.T, testCluster *cluster.Cluster, approvers []*cluste
 		require.Equal(t, index == len(approvers)-1, result.Action == "enacted")
 		arguments = []string{"approve", result.Approvals.ProposalID}
 	}
-	// The next change must name the new epoch, which each company has to apply first.
+	// The next change must name the new epoch or participant row, which each company has to apply first.
 	for _, company := range approvers {
-		waitUntil(t, company.Name+" starts the next epoch",
-			func() bool { return getEpoch(t, testCluster, company) > epoch })
+		waitUntil(t, company.Name+" applies the change", func() bool {
+			current := getMembership(t, testCluster, company)
+			return current.Epoch > previous.Epoch ||
+				current.Epoch == previous.Epoch && string(current.Participants) != string(previous.Participants)
+		})
 	}
 	return result.Position
 }
 
 func getEpoch(t *testing.T, testCluster *cluster.Cluster, company *cluster.Company) uint64 {
 	t.Helper()
-	return runJSON[struct{ Epoch uint64 }](t, testCluster, "governance", "show", "--profile", company.ProfileFile).Epoch
+	return getMembership(t, testCluster, company).Epoch
+}
+
+type membershipOutput struct {
+	Epoch        uint64
+	Participants json.RawMessage
+}
+
+func getMembership(t *testing.T, testCluster *cluster.Cluster, company *cluster.Company) membershipOutput {
+	t.Helper()
+	return runJSON[membershipOutput](t, testCluster, "governance", "show", "--profile", company.ProfileFile)
 }
 
 // waitUntilVoting waits until every running company has started an epoch in which added votes.
@@ -60,7 +74,7 @@ func waitUntilVoting(t *testing.T, testCluster *cluster.Cluster, added *cluster.
 		waitUntil(t, added.Name+" votes", func() bool {
 			output := tryAs(t, testCluster, company, "governance", "show", "--timeout", "1s")
 			return company.Nodes[0].GetPID() == 0 ||
-				strings.Contains(output, added.Name) && !strings.Contains(output, "non-voting")
+				strings.Contains(output, "\n"+added.Name+" ") && !strings.Contains(output, "\n"+added.Name+" (")
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -30,7 +31,7 @@ func registerFleet(t *testing.T, company *cluster.Company, containerCount int) s
 	return registrations[0].GetRegister().GetContainer()
 }
 
-// admitCompany returns a non-voting company that has the contacts file, and is not bootstrapped.
+// admitCompany returns an added company that has the contacts file, and is not bootstrapped.
 func admitCompany(
 	t *testing.T, testCluster *cluster.Cluster, approvers []*cluster.Company, name string,
 ) *cluster.Company {
@@ -86,7 +87,8 @@ func flipSnapshotByte(t *testing.T, node *cluster.Node, suffix string) {
 
 func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	// From rule version 4 on, the voters keep a snapshot after the join.
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
 	ctx, founders := newTestContext(t), testCluster.Companies
 	container := registerFleet(t, founders[0], 40_000)
 	runAs(t, testCluster, founders[0], "container", "handoff", container, "--to", "carrier2")

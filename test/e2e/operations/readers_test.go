@@ -77,7 +77,9 @@ func TestCompanyAddedDuringTheSendersOutageReadsItsHandoff(t *testing.T) {
 	added := admitCompany(t, testCluster, testCluster.Companies[:3], "port2")
 	clustertest.RunCommand(t, testCluster, listBootstrapArguments(added.Nodes[0])...)
 	require.NoError(t, testCluster.StartAndWait(newTestContext(t), added.Nodes...))
-	waitUntil(t, "port2 votes", func() bool { return getEpoch(t, testCluster, testCluster.Companies[0]) == 2 })
+	waitUntil(t, "port2 votes", func() bool {
+		return strings.Contains(runAs(t, testCluster, testCluster.Companies[0], "governance", "show"), "with 5 companies")
+	})
 	position := handOffAcrossOutage(t, testCluster, added.Name)
 	require.Contains(t,
 		runAs(t, testCluster, added, "container", "history", "CSQU3054383", "--minimum-position", position), "seal S1")
