@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -25,11 +26,12 @@ import (
 )
 
 var (
-	companyCount = flag.Int("companies", 9, "number of companies")
-	nodeCount    = flag.Int("nodes", 5, "number of nodes in each company")
-	writeRate    = flag.Int("rate", 44_000, "writes a second of the standard mix")
-	loadDuration = flag.Duration("duration", 10*time.Second, "time under load")
-	watchCount   = flag.Int("watches", 1000, "watches on the leader of the first company")
+	companyCount   = flag.Int("companies", 9, "number of companies")
+	nodeCount      = flag.Int("nodes", 5, "number of nodes in each company")
+	writeRate      = flag.Int("rate", 44_000, "writes a second of the standard mix")
+	loadDuration   = flag.Duration("duration", 10*time.Second, "time under load")
+	containerCount = flag.Int("containers", 100_000, "containers that the generator loads")
+	watchCount     = flag.Int("watches", 1000, "watches on the leader of the first company")
 	// A generator that shares the nodes' processors slows down with them, and never overloads them.
 	nodeCPUs = flag.String("node-cpus", "", "processors of the nodes for taskset, such as 0-7")
 )
@@ -56,15 +58,15 @@ func startSandbox(b *testing.B) sandbox {
 
 func (s sandbox) runGenerator(ctx context.Context, duration time.Duration, flags ...string) ([]byte, error) {
 	return s.RunCommand(ctx, append([]string{
-		"bench", "--dir", s.Directory, "--rate", strconv.Itoa(*writeRate), "--containers", "200000",
+		"bench", "--dir", s.Directory, "--rate", strconv.Itoa(*writeRate), "--containers", strconv.Itoa(*containerCount),
 		"--duration", duration.String(), "--verify=false", "--json", "--quiet",
 	}, flags...)...)
 }
 
 // startLoad returns once the generator has loaded its containers, and sends the mix.
-func (s sandbox) startLoad() (stop func()) {
+func (s sandbox) startLoad(flags ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(s.b.Context())
-	go s.runGenerator(ctx, time.Hour) //nolint:errcheck // It is killed.
+	go s.runGenerator(ctx, time.Hour, flags...) //nolint:errcheck // It is killed.
 	require.Eventually(s.b, func() bool {
 		page := clustertest.RequestHTTP(s.b, s.Companies[0].Nodes[0], s.Companies[0].Profile.Token,
 			"/v1/records?prefix=bench&page_size=1", "")
@@ -122,15 +124,37 @@ func newProbeWrite(scope int) *nerovav1.Transaction {
 	return client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(int(lastSerialNumber.Add(1)))})
 }
 
-func (p *probe) sendWrites(ctx context.Context, sender *client.Client, scope int) {
-	for timing.Sleep(ctx, 100*time.Millisecond) {
+func (p *probe) sendWrites(ctx context.Context, sender *client.Client, scope int, interval time.Duration) {
+	for timing.Sleep(ctx, interval) {
 		startTime := time.Now()
 		_, _ = sender.Submit(ctx, newProbeWrite(scope)) // The SDK retries until ctx ends.
 		p.mutex.Lock()
-		if latency := time.Since(startTime); latency > latencyLimits[scope] {
-			p.maxLatency, p.lastSlowTime = max(p.maxLatency, latency), time.Now()
+		latency := time.Since(startTime)
+		if p.maxLatency = max(p.maxLatency, latency); latency > latencyLimits[scope] {
+			p.lastSlowTime = time.Now()
 		}
 		p.mutex.Unlock()
+	}
+}
+
+// startProbes sends writes of both scopes to companies until reportMetrics, which measures the recovery from eventTime.
+func (s sandbox) startProbes(companies []*cluster.Company, interval time.Duration) (reportMetrics func(time.Time)) {
+	ctx, cancel := context.WithCancel(s.b.Context())
+	var probes [2]probe
+	var senders sync.WaitGroup
+	for _, company := range companies {
+		sender := clustertest.NewClient(s.b, company)
+		for scope := range probes {
+			senders.Go(func() { probes[scope].sendWrites(ctx, sender, scope, interval) })
+		}
+	}
+	return func(eventTime time.Time) {
+		cancel()
+		senders.Wait()
+		for scope, name := range scopeNames {
+			s.b.ReportMetric(probes[scope].maxLatency.Seconds(), name+"-max-s")
+			s.b.ReportMetric(max(0, probes[scope].lastSlowTime.Sub(eventTime)).Seconds(), name+"-recovery-s")
+		}
 	}
 }
 
@@ -138,27 +162,16 @@ func BenchmarkOverload(b *testing.B) {
 	s := startSandbox(b)
 	stopLoad := s.startLoad()
 	electionCount := s.countLogLines("elected leader")
-	ctx, stopProbes := context.WithCancel(b.Context())
-	var probes [2]probe
-	var senders sync.WaitGroup
-	for _, company := range s.Companies {
-		sender := clustertest.NewClient(b, company)
-		for scope := range probes {
-			senders.Go(func() { probes[scope].sendWrites(ctx, sender, scope) })
-		}
-	}
+	reportMetrics := s.startProbes(s.Companies, 100*time.Millisecond)
 	time.Sleep(2 * time.Second)
 	startCounts, startTime := s.countEntries(), time.Now()
 	time.Sleep(*loadDuration)
 	endCounts, endTime := s.countEntries(), time.Now()
 	stopLoad()
 	time.Sleep(5 * time.Second)
-	stopProbes()
-	senders.Wait()
+	reportMetrics(endTime)
 	for scope, name := range scopeNames {
 		b.ReportMetric((endCounts[scope]-startCounts[scope])/endTime.Sub(startTime).Seconds(), name+"/s")
-		b.ReportMetric(probes[scope].maxLatency.Seconds(), name+"-max-s")
-		b.ReportMetric(max(0, probes[scope].lastSlowTime.Sub(endTime)).Seconds(), name+"-recovery-s")
 	}
 	b.ReportMetric(float64(s.countLogLines("elected leader")-electionCount), "elections")
 	b.ReportMetric(float64(s.countLogLines("stops serving")), "lags")
@@ -184,15 +197,28 @@ func BenchmarkReboot(b *testing.B) {
 	s := startSandbox(b)
 	defer s.startLoad()()
 	time.Sleep(*loadDuration)
+	reportMetrics := s.startProbes(s.Companies, 100*time.Millisecond)
 	require.NoError(b, s.CutPower(b.Context(), s.ListNodes()...))
 	startTime := time.Now()
 	require.NoError(b, s.Start(b.Context(), s.ListNodes()...))
-	for scope, name := range scopeNames {
-		for _, company := range s.Companies {
-			clustertest.Commit(b, clustertest.NewClient(b, company), newProbeWrite(scope))
+	// The probes include the backoff of clients that have failed to connect, and these new clients do not.
+	var senders [2]sync.WaitGroup
+	for _, company := range s.Companies {
+		for scope := range senders {
+			senders[scope].Go(func() {
+				_, err := company.WaitForRole(b.Context(), "leader")
+				assert.NoError(b, err)
+				_, err = clustertest.NewClient(b, company).Submit(b.Context(), newProbeWrite(scope))
+				assert.NoError(b, err)
+			})
 		}
+	}
+	for scope, name := range scopeNames {
+		senders[scope].Wait()
 		b.ReportMetric(time.Since(startTime).Seconds(), name+"-s")
 	}
+	time.Sleep(2 * time.Second)
+	reportMetrics(startTime)
 }
 
 func BenchmarkWatches(b *testing.B) {
@@ -229,9 +255,16 @@ func BenchmarkWatches(b *testing.B) {
 		}
 		deliveryTimes <- time.Since(startTime)
 	})
-	output, err := s.runGenerator(b.Context(), *loadDuration, "--containers", "50000", "--largest-share", "0.6")
-	require.NoError(b, err)
+	s.measureLatency("--largest-share", "0.6")
 	require.Zero(b, endedCount.Load())
+	b.ReportMetric(float64(pageCount.Load())/float64(max(1, *watchCount)), "pages/watch")
+	b.ReportMetric((<-deliveryTimes).Seconds(), "delivery-s")
+}
+
+func (s sandbox) measureLatency(flags ...string) {
+	b := s.b
+	output, err := s.runGenerator(b.Context(), *loadDuration, flags...)
+	require.NoError(b, err)
 	var report struct {
 		Cores           float64 `json:"node_cpu_cores"`
 		Private, Shared struct {
@@ -244,6 +277,4 @@ func BenchmarkWatches(b *testing.B) {
 	b.ReportMetric(report.Private.P99, "private-p99-ms")
 	b.ReportMetric(report.Shared.P99, "shared-p99-ms")
 	b.ReportMetric(report.Cores, "cores")
-	b.ReportMetric(float64(pageCount.Load())/float64(max(1, *watchCount)), "pages/watch")
-	b.ReportMetric((<-deliveryTimes).Seconds(), "delivery-s")
 }
