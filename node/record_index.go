@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/pipeline"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -20,11 +21,15 @@ const (
 
 // indexRecordHistories extends the index of record histories until the node stops.
 func (n *node) indexRecordHistories() error {
-	entryCount := uint64(backfillEntriesPerSecond / indexStepsPerSecond)
-	if n.Config.Storage.IndexHistoryOnDemand {
-		entryCount = 0
+	backfillTime := time.Now()
+	if n.replica.GetDurableIndex() > 0 {
+		backfillTime = backfillTime.Add(pipeline.StartupPeriod)
 	}
 	extendIndex := func(ctx context.Context, opened *storage.Storage) error {
+		entryCount := uint64(backfillEntriesPerSecond / indexStepsPerSecond)
+		if n.Config.Storage.IndexHistoryOnDemand || time.Now().Before(backfillTime) {
+			entryCount = 0
+		}
 		return opened.RecordIndex.ExtendBy(ctx, entryCount)
 	}
 	for timing.Sleep(n.ctx, time.Second/indexStepsPerSecond) {

@@ -15,9 +15,14 @@ const (
 	maxFlushDemand = 3
 )
 
-// maxReplayTime of work calls for a flush, because a restart repeats that work. A limit on entries alone lets a slow
-// or overloaded node replay for tens of seconds.
-const maxReplayTime = 3 * time.Second
+const (
+	// maxReplayTime of work calls for a flush, because a restart repeats that work. A limit on entries alone lets a slow
+	// or overloaded node replay for tens of seconds.
+	maxReplayTime = time.Second
+	// StartupPeriod is the time after its start in which a node postpones background work, because writes may be waiting
+	// for its replay.
+	StartupPeriod = 10 * time.Second
+)
 
 // flush is one flush of the replica.
 type flush struct {
@@ -37,11 +42,20 @@ type flusher struct {
 	phase float64
 	// busyTime is how long the two lanes have worked since the last flush began.
 	busyTime time.Duration
+	// startupEndTime is the time before which busyTime makes no flush due.
+	startupEndTime time.Time
+}
+
+func newFlusher(now time.Time, phase float64) flusher {
+	return flusher{phase: phase, startupEndTime: now.Add(time.Duration((2 - phase) * float64(StartupPeriod)))}
 }
 
 // isDue is given the higher of the lanes' demands.
-func (f *flusher) isDue(demand float64) bool {
-	return f.isRequested || max(demand, f.busyTime.Seconds()/maxReplayTime.Seconds())+f.phase >= 1
+func (f *flusher) isDue(now time.Time, demand float64) bool {
+	if !now.Before(f.startupEndTime) {
+		demand = max(demand, f.busyTime.Seconds()/maxReplayTime.Seconds())
+	}
+	return f.isRequested || demand+f.phase >= 1
 }
 
 func (f *flusher) isRunning() bool { return f.last != nil && !f.last.isDone.Load() }
@@ -58,7 +72,7 @@ func (p *Pipeline) flushIfDueLocked(ownDemand float64) error {
 		return err
 	}
 	logDemand, sharedDemand := p.replica.GetFlushDemand()
-	isDue := f.isDue(max(logDemand, sharedDemand))
+	isDue := f.isDue(p.options.Scheduler.GetTime(), max(logDemand, sharedDemand))
 	if isDue && p.replica.CanFlushSharedLane() || logDemand >= separateFlushDemand && p.replica.CanFlush() {
 		p.startFlushLocked()
 	}

@@ -2,12 +2,22 @@ package pipeline
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestSlowNodeFlushesAfterFewEntries(t *testing.T) {
 	const demand = 0.01
-	require.False(t, (&flusher{busyTime: maxReplayTime / 2}).isDue(demand))
-	require.True(t, (&flusher{busyTime: maxReplayTime}).isDue(demand))
+	require.False(t, (&flusher{busyTime: maxReplayTime / 2}).isDue(time.Now(), demand))
+	require.True(t, (&flusher{busyTime: maxReplayTime}).isDue(time.Now(), demand))
+}
+
+func TestReplayTimeCausesNoFlushInTheStartupPeriod(t *testing.T) {
+	startTime := time.Now()
+	started := newFlusher(startTime, 0.5)
+	started.busyTime = 2 * maxReplayTime
+	require.False(t, started.isDue(startTime.Add(StartupPeriod), 0))
+	require.True(t, started.isDue(startTime, 1))
+	require.True(t, started.isDue(startTime.Add(2*StartupPeriod), 0))
 }

@@ -104,7 +104,7 @@ type Pipeline struct {
 
 // New returns a Pipeline that needs Attach.
 func New(options Options) *Pipeline {
-	p := &Pipeline{options: options, flusher: flusher{phase: options.Random.Float64()}}
+	p := &Pipeline{options: options, flusher: newFlusher(options.Scheduler.GetTime(), options.Random.Float64())}
 	p.unresolved.isHeld = map[uint64]bool{}
 	p.service = service.New(service.Options{
 		NodeName: options.NodeName, Contracts: options.Contracts, RequestWindow: options.RequestWindow,

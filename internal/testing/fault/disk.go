@@ -112,6 +112,9 @@ func (f *faultFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
+// Truncate is not in vfs.File. A chain that cannot call it copies its active segment when it opens.
+func (f *faultFile) Truncate(size int64) error { return unix.Ftruncate(int(f.Fd()), size) }
+
 func (f *faultFile) hasSynchronousWrites() bool {
 	flags, err := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0)
 	return err == nil && flags&unix.O_DSYNC != 0
