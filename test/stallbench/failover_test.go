@@ -44,7 +44,9 @@ func BenchmarkFailover(b *testing.B) {
 	measureFault("Killed", s.Companies[3:4], time.Second, func() error { return s.Kill(ctx, findNode(3, "leader")) })
 	measureFault("Silent", s.Companies[4:5], 2*time.Second, func() error { return s.Pause(findNode(4, "leader")) })
 	measureFault("Slow", s.Companies[5:6], 5*time.Second, func() error {
-		return s.SetDiskDelay(ctx, 100*time.Millisecond, findNode(5, "leader"))
+		// A slow disk would delay nothing, because the followers form a majority.
+		leader := []*cluster.Node{findNode(5, "leader")}
+		return s.SetDelay(ctx, leader, s.ListOtherNodes(leader), 50*time.Millisecond)
 	})
 	measureFault("TwoProposers", s.Companies[2:], 3*time.Second, func() error {
 		status, err := clustertest.NewClient(b, s.Companies[2]).GetStatus(ctx)
