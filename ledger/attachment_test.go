@@ -64,7 +64,7 @@ func TestMalformedAttachmentsAreRefused(t *testing.T) {
 	attachment := newBatch("forwarder", 1, 10)
 	replaced := newBatch("carrier", 1, 10, attachment)
 	replaced.Attachments = []ledger.Batch{newBatch("forwarder", 1, 11)}
-	large := newBatch("forwarder", 48, ledger.MaxSharedPayloadBytes)
+	large := newBatch("forwarder", 56, ledger.MaxSharedPayloadBytes)
 	for expected, batch := range map[string]ledger.Batch{
 		"attachments have digest":  replaced,
 		"attachment has version 3": newBatch("carrier", 1, 10, newBatch("forwarder", 1, 10, attachment)),

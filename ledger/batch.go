@@ -29,7 +29,7 @@ const (
 	MaxBatchBytes = 4 << 20
 	// MaxEncryptionBytes is the further room in Batch.Body from rule version 4 on, for the envelopes and the grants that
 	// a node adds to a request.
-	MaxEncryptionBytes   = 1 << 20
+	MaxEncryptionBytes   = 2 << 20
 	MaxBlockBatchCount   = 4096
 	MaxContractNameBytes = 32
 	// MaxRequestListBytes is the room for Batch.RequestList beside the largest Body.

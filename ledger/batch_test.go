@@ -11,7 +11,7 @@ import (
 )
 
 func TestOnlyRuleVersion4HasRoomForEncryption(t *testing.T) {
-	for version, limit := range map[int]int{consortium.RuleVersion3: 4 << 20, consortium.RuleVersion4: 5 << 20} {
+	for version, limit := range map[int]int{consortium.RuleVersion3: 4 << 20, consortium.RuleVersion4: 6 << 20} {
 		config := consortiumtest.NewWithVersion(version, "pbft", 4, 1).Config
 		require.NoError(t, (&ledger.Batch{Body: make([]byte, limit)}).CheckRuleVersion(config))
 		require.Error(t, (&ledger.Batch{Body: make([]byte, limit+1)}).CheckRuleVersion(config))

@@ -67,7 +67,7 @@ func TestRequestListAndBodyShareOneLimit(t *testing.T) {
 func TestBatchBodyIsLimitedByTheDecoderAndByEachRuleVersion(t *testing.T) {
 	transaction := ledger.AppendTransaction(nil, ledger.Transaction{Payload: make([]byte, 1021)})
 	require.Len(t, transaction, 1024)
-	const maxCount, maxEncryptedCount = 4 << 10, 5 << 10
+	const maxCount, maxEncryptedCount = 4 << 10, 6 << 10
 	for _, count := range []int{maxCount, maxCount + 1, maxEncryptedCount, maxEncryptedCount + 1} {
 		batch := makeBatch()
 		batch.Body, batch.TransactionCount = bytes.Repeat(transaction, count), count

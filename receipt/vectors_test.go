@@ -130,7 +130,8 @@ var vectorCases = map[string]func(b *vectorBuilder){
 	"movement encrypted for a prefix owner": func(b *vectorBuilder) {
 		b.Config.GetMember(vectorIssuer).Prefixes = []string{vectorContainer[:4]}
 		b.commit(vectorCarrier, custody.Operation{
-			Kind: custody.KindMovement, Event: custody.Event{Remark: "dent"}, PrefixOwner: vectorIssuer,
+			Kind: custody.KindMovement, Event: custody.Event{Remark: "dent"},
+			PrefixOwnerID: b.Config.GetMemberID(vectorIssuer),
 		})
 	},
 	"disclosure of a corrected movement after a recovery": func(b *vectorBuilder) {

@@ -153,12 +153,17 @@ func (e *execution) checkReaders() contract.Outcome {
 		return contract.Reject(CodeReadersChanged,
 			"%s changed after the sender's node had chosen the readers; send a new request", operation.Container)
 	}
-	if operation.PrefixOwner != "" && operation.PrefixOwner != e.findPrefixOwner() {
+	omitsOwner, expectedOwner := operation.OmitsPrefixOwner, e.Origin
+	if operation.PrefixOwnerID != 0 {
+		expectedOwner = e.Config.GetMemberName(operation.PrefixOwnerID)
+		omitsOwner = omitsOwner || expectedOwner == e.Origin
+	}
+	if expectedOwner != e.Origin && expectedOwner != e.findPrefixOwner() {
 		return contract.Reject(CodeReadersChanged,
 			"the prefix of %s was released after the sender's node had chosen the readers; send a new request",
 			operation.Container)
 	}
-	if operation.OmitsPrefixOwner && operation.isThirdParty(e.findPrefixOwner(), e.Origin) {
+	if omitsOwner && operation.isThirdParty(e.findPrefixOwner(), e.Origin) {
 		return contract.Reject(CodeReadersChanged,
 			"the prefix of %s was reserved after the sender's node had chosen the readers; send a new request",
 			operation.Container)

@@ -250,9 +250,10 @@ type Operation struct {
 	DisclosesToInvolved bool
 	// IsDepartureChecked means that the node has computed MayRestoreDeparture for this confirmation.
 	IsDepartureChecked bool
-	// PrefixOwner is the third party for which the node encrypted the details as the owner of the prefix. The contract
-	// rejects the operation if that company no longer owns the prefix.
-	PrefixOwner string
+	// PrefixOwnerID is the third party for which the node encrypted the details as the owner of the prefix. The
+	// contract rejects the operation if that company no longer owns the prefix. The sender's own ID stands for
+	// OmitsPrefixOwner, so that consecutive payloads have equal presence bits, and compress better.
+	PrefixOwnerID consortium.MemberID
 	// ReaderRole, unless 0, selects the PendingDisclosure of Reference that the disclosure completes.
 	ReaderRole ReaderRole
 	// RecoveryID is the ID of the last offline recovery before the entry at Reference, or 0 if that has none.
@@ -366,7 +367,8 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.MayRestoreDeparture, hasRestorableDeparture) | selectBit(o.RecoveryID != 0, hasRecoveryID) |
 		selectBit(o.DisclosesToInvolved, hasDisclosesToInvolved) | selectBit(o.ReaderRole != 0, hasReaderRole) |
 		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked) |
-		selectBit(o.PrefixOwner != "", hasPrefixOwner) | selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
+		selectBit(o.PrefixOwnerID != 0, hasPrefixOwner) |
+		selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
 // getAllowedBits returns the fields that the kind takes under ruleVersion.

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"math"
 	"unsafe"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -60,6 +61,9 @@ func (o *Operation) appendFormat2(buffer []byte, bits uint64) []byte {
 	}
 	if eventBits&hasTime != 0 {
 		buffer = appendEventTime(buffer, o.Event.Time)
+	}
+	if bits&hasPrefixOwner != 0 {
+		buffer = codec.AppendUint(buffer, uint64(o.PrefixOwnerID))
 	}
 	if bits&hasCompany != 0 {
 		buffer = codec.AppendString(buffer, o.Company)
@@ -124,9 +128,6 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasReaderRole != 0 {
 		buffer = append(buffer, byte(o.ReaderRole))
 	}
-	if bits&hasPrefixOwner != 0 {
-		buffer = codec.AppendString(buffer, o.PrefixOwner)
-	}
 	return buffer
 }
 
@@ -166,6 +167,9 @@ func (o *Operation) readLeadingFields(reader *codec.Reader, bits uint64) (eventB
 	}
 	if eventBits&hasTime != 0 {
 		o.Event.Time = readEventTime(reader)
+	}
+	if bits&hasPrefixOwner != 0 {
+		o.PrefixOwnerID = readMemberID(reader)
 	}
 	if bits&hasCompany != 0 {
 		o.Company = readText(reader)
@@ -227,9 +231,6 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	if bits&hasReaderRole != 0 {
 		o.ReaderRole = ReaderRole(reader.ReadUint8())
 	}
-	if bits&hasPrefixOwner != 0 {
-		o.PrefixOwner = readText(reader)
-	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0
 	o.AnswersOffer, o.MayRestoreDeparture = bits&hasAnswersOffer != 0, bits&hasRestorableDeparture != 0
@@ -238,6 +239,14 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	}
 	o.AsMarked, o.Reverse = bits&hasAsMarked != 0, bits&hasReverse != 0
 	o.IsImmediate, o.ReceiverReports = bits&hasImmediate != 0, bits&hasReceiverReports != 0
+}
+
+func readMemberID(reader *codec.Reader) consortium.MemberID {
+	id := reader.ReadUint()
+	if id > math.MaxUint16 {
+		reader.Fail("member id %d exceeds %d", id, math.MaxUint16)
+	}
+	return consortium.MemberID(id)
 }
 
 func startsWithMarking(reader *codec.Reader) bool {

@@ -464,7 +464,12 @@ var version3Cases = map[string]func(s *scenario){
 		require.Equal(s.t, s.ruleVersion == consortium.RuleVersion3, s.readOperation(hold).IsRejectionExpected)
 		s.requireReaders(hold, customs)
 		handoff := client.Handoff(&client.Custody{To: port, Seals: []string{"S1"}})
-		require.True(s.t, s.readOperation(s.commit(carrier, client.Register(&client.Custody{}), handoff)).OmitsPrefixOwner)
+		operation := s.readOperation(s.commit(carrier, client.Register(&client.Custody{}), handoff))
+		if s.ruleVersion == consortium.RuleVersion3 {
+			require.True(s.t, operation.OmitsPrefixOwner)
+		} else {
+			require.EqualValues(s.t, 1+slices.Index(companies, carrier), operation.PrefixOwnerID, "the sender's own ID")
+		}
 	},
 	"late movement follows its transfer in one request": func(s *scenario) {
 		s.startAtPort()

@@ -59,16 +59,20 @@ func (p *Preparer) addContractChecks(operation *custody.Operation, config *conso
 		return
 	}
 	isVersion4 := config.HasRuleVersion(consortium.RuleVersion4)
-	operation.OmitsPrefixOwner, operation.DisclosesToInvolved, operation.PrefixOwner = false, false, ""
+	operation.OmitsPrefixOwner, operation.DisclosesToInvolved, operation.PrefixOwnerID = false, false, 0
 	switch {
 	case operation.Visibility != custody.VisibilityInvolved:
 	case isDisclosedAfterCommit(operation, config):
 		operation.DisclosesToInvolved = true
-	case !operation.HasThirdPartyOwner(config, p.Opener.Company):
-		operation.OmitsPrefixOwner = (operation.Company != "" || (isVersion4 && operation.Kind != custody.KindRegister)) &&
-			(readerCount < len(config.Members) || config.Participants != nil)
-	case isVersion4:
-		operation.PrefixOwner = custody.FindPrefixOwner(config, operation.Container)
+	case operation.HasThirdPartyOwner(config, p.Opener.Company):
+		if isVersion4 {
+			operation.PrefixOwnerID = config.GetMemberID(custody.FindPrefixOwner(config, operation.Container))
+		}
+	case readerCount >= len(config.Members) && config.Participants == nil:
+	case !isVersion4:
+		operation.OmitsPrefixOwner = operation.Company != ""
+	case operation.Kind != custody.KindRegister:
+		operation.PrefixOwnerID = config.GetMemberID(p.Opener.Company)
 	}
 }
 

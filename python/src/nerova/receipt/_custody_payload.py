@@ -100,6 +100,8 @@ def _read_format_2(reader: Reader, bits: int, payload: CustodyPayload) -> None:
         payload.atomic_index, payload.atomic_count = reader.read_uint(), reader.read_uint()
     event_bits = reader.read_byte() if has_bit(bits, 3) else 0
     payload.event_time = _read_event_time(reader) if has_bit(event_bits, 1) else None
+    if has_bit(bits, 26):
+        reader.read_uint()  # The id of the prefix owner for which the details were encrypted.
     payload.company = reader.read_string() if has_bit(bits, 1) else ""
     is_encrypted = _skip_grant(reader, event_bits)
     payload.with_outside_party = has_bit(event_bits, 2)
@@ -116,8 +118,6 @@ def _read_format_2(reader: Reader, bits: int, payload: CustodyPayload) -> None:
         payload.disclosed_indexes = tuple(reader.read_list(_read_disclosed_index))
     if has_bit(bits, 24):
         reader.read_byte()  # The reader role of an automatic disclosure.
-    if has_bit(bits, 26):
-        reader.read_string()  # The prefix owner for which the details were encrypted.
     if has_bit(event_bits, 3):
         payload.details = read_details(reader)
     elif is_encrypted:
