@@ -14,6 +14,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/receipt"
@@ -38,6 +39,12 @@ func (f *custodyFixture) waitForEntry(t *testing.T, result commandResult) string
 	return result.Position
 }
 
+// waitForDisclosures returns once every company has the automatic disclosures of the entry at position.
+func (f *custodyFixture) waitForDisclosures(t *testing.T, position string) {
+	position = clustertest.WaitForDisclosures(t, clustertest.NewClient(t, f.Companies[0]), position)
+	f.waitForEntry(t, commandResult{Position: position})
+}
+
 func (f *custodyFixture) commit(t *testing.T, sender companyCLI, commandLine string, arguments ...string) string {
 	t.Helper()
 	return f.waitForEntry(t, sender.requireJSON(t, commandLine+" "+strings.Join(arguments, " ")))
@@ -50,7 +57,11 @@ func (f *custodyFixture) verifyReceipt(t *testing.T, document string) (string, e
 }
 
 func TestCustodyOfRealContainers(t *testing.T) {
-	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testCustodyOfRealContainers)
+}
+
+func testCustodyOfRealContainers(t *testing.T, ruleVersion int) {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	getCLI := func(index int) companyCLI { return companyCLI{started.Companies[index].ProfileFile} }
 	f := &custodyFixture{started, getCLI(0), getCLI(1), getCLI(2), getCLI(3)}
 	for serialNumber, test := range []struct {
@@ -71,7 +82,7 @@ func TestCustodyOfRealContainers(t *testing.T) {
 }
 
 func (f *custodyFixture) testHold(t *testing.T, number string) {
-	f.commit(t, f.customs, "container hold --remark narcotics", number)
+	f.waitForDisclosures(t, f.commit(t, f.customs, "container hold --remark narcotics", number))
 	f.commit(t, f.carrier, "container handoff --to port1 --event-type DISC", number)
 	output, err := f.port.run(t, "container move --event-type GTOT --outside-party Jansen", number)
 	require.ErrorContains(t, err, "on_hold")
@@ -184,8 +195,14 @@ func (f *custodyFixture) testHistoryReceipt(t *testing.T, number string) {
 	for range 2 {
 		clustertest.Commit(t, rival, slices.Repeat(remark, receipt.MaxEntryCount/2)...)
 	}
+	f.waitForDisclosures(t, clustertest.Commit(t, rival, remark...).Position)
+	entriesPerRemark := 1
+	if f.Spec.RuleVersion >= consortium.RuleVersion4 {
+		entriesPerRemark = 2 // Each remark and hold has a disclosure.
+	}
 	damage := f.commit(t, f.port, "container remark --remark crushed-door", number)
-	f.commit(t, f.customs, "container hold --remark scan", number)
+	f.waitForDisclosures(t, damage)
+	f.waitForDisclosures(t, f.commit(t, f.customs, "container hold --remark scan", number))
 	require.Contains(t, f.port.requireSuccess(t, "container history", number), "see --excess-remarks")
 
 	document := f.port.requireSuccess(t, "receipt get --disclose", damage, "--container", number)
@@ -200,11 +217,13 @@ func (f *custodyFixture) testHistoryReceipt(t *testing.T, number string) {
 		"state dropped": func(r *receipt.Receipt) { r.Entries, r.State = r.Entries[:2], nil },
 		"page changed":  func(r *receipt.Receipt) { r.State.Page[0] ^= 1 },
 		"no commitment": func(r *receipt.Receipt) { r.State.Commitment = r.Entries[0] },
-		"key moved":     func(r *receipt.Receipt) { r.Entries[1].DetailsKey = r.Entries[len(r.Entries)-2].DetailsKey },
+		"key moved": func(r *receipt.Receipt) {
+			r.Entries[1].DetailsKey = r.Entries[len(r.Entries)-2*entriesPerRemark].DetailsKey
+		},
 	} {
 		parsed, err := receipt.Parse([]byte(document))
 		require.NoError(t, err)
-		require.Len(t, parsed.Entries, 4+custody.RemarkAllowance)
+		require.Len(t, parsed.Entries, 2+(2+custody.RemarkAllowance)*entriesPerRemark)
 		alter(parsed)
 		_, err = f.verifyReceipt(t, string(parsed.Encode()))
 		require.ErrorContains(t, err, "NOT valid", name)

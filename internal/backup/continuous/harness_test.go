@@ -109,6 +109,8 @@ func runWithCompany(t *testing.T, test func(*testCompany)) {
 	runtime.GC()
 	runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
+		// The virtual clock starts in 2000, and generations follow only a time from 2026 on.
+		time.Sleep(time.Until(time.Now().AddDate(27, 0, 0)))
 		contracts, err := execution.NewRegistry(records.Contract{})
 		require.NoError(t, err)
 		c := &testCompany{T: t, store: archive.DirectoryStore{FS: vfs.NewMem(), Root: "archive"}, options: replica.Options{
@@ -205,8 +207,7 @@ func (c *testCompany) startUploader(node *testNode) {
 // startRestoredNode returns a leader that has the state after writes, and whose log continues no archived object.
 func (c *testCompany) startRestoredNode(writes ...write) *testNode {
 	node := c.newNode(companylog.RoleLeader, append([]write{{}}, writes...))
-	// The virtual clock starts in 2000, and generations follow only a time from 2026 on.
-	seed := replica.LineageSeed{Nonce: 2, Time: time.Now().AddDate(27, 0, 0)}
+	seed := replica.LineageSeed{Nonce: 2, Time: time.Now()}
 	require.NoError(c, node.replica.StartGeneration(uint64(len(writes)+1), seed))
 	c.startUploader(node)
 	return node

@@ -13,14 +13,19 @@ import (
 )
 
 func TestEntryOfARecoveryHasItsNewPositionBeforeItsEpochStarts(t *testing.T) {
-	h := newHarness(t)
+	t.Run("version3", func(t *testing.T) { testRecoveryPosition(t, consortium.RuleVersion3, 0, 2) })
+	t.Run("version4", func(t *testing.T) { testRecoveryPosition(t, consortium.RuleVersion4, 1<<40, 1<<40) })
+}
+
+func testRecoveryPosition(t *testing.T, ruleVersion int, recoveryID, expectedGeneration uint64) {
+	h := newHarnessWithVersion(t, ruleVersion)
 	h.applyBarrier()
 	next := h.getProgress().Keyring.Config.Clone()
-	next.Epoch, next.Recoveries = 1, []consortium.Recovery{{Epoch: 1, Slot: 1, Index: 1}}
+	next.Epoch, next.Recoveries = 1, []consortium.Recovery{{Epoch: 1, Slot: 1, Index: 1, ID: recoveryID}}
 	block := global.NewBlock(1, ledger.Block{RecoveryConfig: next.Encode()}.Encode())
 	h.apply(h.makeNextRecord(agentlog.Record{Weaves: []agentlog.Weave{{Block: block}}}))
 	requireNewPosition := func(epoch uint64) {
-		progress, expected := h.getProgress(), ledger.Position{Generation: 2, Index: 1}
+		progress, expected := h.getProgress(), ledger.Position{Generation: expectedGeneration, Index: 1}
 		require.Equal(t, epoch, progress.Keyring.Config.Epoch)
 		require.Equal(t, expected, progress.GetPosition(contract.Shared, progress.Applied.Size-1))
 		require.True(t, progress.HasPosition(expected))

@@ -13,6 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -32,7 +33,11 @@ type outage struct {
 }
 
 func startOutage(t *testing.T) *outage {
-	started := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 3})
+	return startOutageWithVersion(t, consortium.DefaultRuleVersion)
+}
+
+func startOutageWithVersion(t *testing.T, ruleVersion int) *outage {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 3, RuleVersion: ruleVersion})
 	o := &outage{started, t, started.Companies[0], started.Companies[1]}
 	clustertest.Commit(t, clustertest.NewClient(t, o.sender),
 		client.Register(&client.Custody{Container: outageContainer, EventTime: formatDay(1)}))
@@ -125,7 +130,7 @@ func TestRequestWithAnUnknownReaderIsNeverPending(t *testing.T) {
 	o.waitForStatus(o.sender.Nodes[0], "/v1/submit", invalid, http.StatusBadRequest, "stranger")
 }
 
-// listOversizedRemarks returns a request that exceeds the size limit only after its encryption.
+// listOversizedRemarks returns a request that exceeds the size limit of rule version 3 only after its encryption.
 func listOversizedRemarks() []*nerovav1.Transaction {
 	remark := client.Remark(&client.Custody{Container: outageContainer, Remark: strings.Repeat("x", 380)})
 	return slices.Repeat([]*nerovav1.Transaction{remark}, nerovav1.MaxTransactionCount)
@@ -142,7 +147,7 @@ func (o *outage) submitOversized() (*nerovav1.SubmitResponse, error) {
 
 // startOutageWithInvalidRequest returns once every node reports the request of submitOversized as pending.
 func startOutageWithInvalidRequest(t *testing.T) *outage {
-	o := startOutage(t)
+	o := startOutageWithVersion(t, consortium.RuleVersion3)
 	require.Eventually(t, func() bool {
 		response, _ := o.submitOversized()
 		return response.GetStatus() == nerovav1.Status_PENDING

@@ -17,16 +17,20 @@ import (
 
 // newPlan returns a plan for the first three of four companies, on a chain of one entry.
 func newPlan() (*Plan, *consortiumtest.Consortium) {
-	members, root := consortiumtest.New("pbft", 4, 1), tlog.RecordHash(nil)
-	plan := &Plan{Base: Ledger{
+	return newPlanWithVersion(consortium.DefaultRuleVersion)
+}
+
+func newPlanWithVersion(ruleVersion int) (*Plan, *consortiumtest.Consortium) {
+	members, root := consortiumtest.NewWithVersion(ruleVersion, "pbft", 4, 1), tlog.RecordHash(nil)
+	plan := NewPlan(Ledger{
 		Consortium: chain.Hash(members.ID), Config: members.Config, Size: 1, Root: root, Frontier: []chain.Hash{root},
-	}}
+	}, time.Now())
 	for _, member := range members.Config.Members[:3] {
 		rotated, _ := consortiumtest.NewMember(member.Name + "-rotated")
 		member.SigningKey, member.Roles = rotated.SigningKey, []string{"customs"}
 		plan.Requests = append(plan.Requests, NewRequest(&member, 0, consortiumtest.NewRecoveryKey(member.Name)))
 	}
-	return plan, members
+	return &plan, members
 }
 
 func TestCertificateNeedsAQuorumOfRecoveryKeysOnTheSamePlan(t *testing.T) {
@@ -91,7 +95,7 @@ func TestRequestServesOneRecovery(t *testing.T) {
 	_, _, err := plan.BuildSlot()
 	require.NoError(t, err, "the second plan after a certified change uses the same requests")
 
-	config.Recoveries = []consortium.Recovery{{Epoch: 1, Slot: 1, Index: 1}}
+	config.Recoveries = []consortium.Recovery{{Epoch: 1, Slot: 1, Index: 1, ID: plan.ID / 2}}
 	plan.Base.Size = 2
 	_, _, err = plan.BuildSlot()
 	require.ErrorContains(t, err, "is for epoch 0, expected 1")
@@ -168,7 +172,7 @@ func TestOnlyAPlanAfterAnOrdinaryEndSupersedesASignedOne(t *testing.T) {
 	require.False(t, plan.FollowsOrdinaryEnd(0))
 	plan.Base.Config.Epoch = 1
 	require.True(t, plan.FollowsOrdinaryEnd(0))
-	plan.Base.Config.Recoveries = []consortium.Recovery{{Epoch: 1, Slot: 1, Index: 1}}
+	plan.Base.Config.Recoveries = []consortium.Recovery{{Epoch: 1, Slot: 1, Index: 1, ID: plan.ID / 2}}
 	require.False(t, plan.FollowsOrdinaryEnd(0))
 }
 
@@ -190,7 +194,7 @@ func FuzzPlan(f *testing.F) {
 }
 
 func TestPlanOfRuleVersion4SignsANewRecoveryID(t *testing.T) {
-	plan, _ := newPlan()
+	plan, _ := newPlanWithVersion(consortium.RuleVersion3)
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	require.Zero(t, NewPlan(plan.Base, now).ID)
 	plan.ID = 1 << 40

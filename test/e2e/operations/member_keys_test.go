@@ -113,7 +113,7 @@ func TestEncodedProposalCannotOmitTheEndorsement(t *testing.T) {
 
 func TestCommandsRefuseAKeyThatAReturningCompanyReplaced(t *testing.T) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
 	approvers, owner := testCluster.Companies[:3], testCluster.Companies[3]
 	oldFile := writeEditedMember(t, owner, func(*consortium.Member) {})
 	enactChange(t, testCluster, approvers, "remove-company", owner.Name, "--fault-count", "0")

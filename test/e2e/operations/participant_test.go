@@ -200,7 +200,8 @@ func TestOfflineRecoveryKeepsParticipants(t *testing.T) {
 
 func TestUpgradeLetsANonVotingMemberWrite(t *testing.T) {
 	t.Parallel()
-	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}), t, t.TempDir()}
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
+	o := &outage{clustertest.Start(t, spec), t, t.TempDir()}
 	ctx, carrier := newTestContext(t), o.Companies[0]
 	added, err := o.CreateCompany(ctx, "insurer1")
 	require.NoError(t, err)

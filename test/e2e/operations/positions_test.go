@@ -111,7 +111,10 @@ func TestLedgerViewResumesExactlyOrFailsAfterARestore(t *testing.T) {
 }
 
 func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
-	o := startWithBackups(t, "pbft")
+	runOutageFromRuleVersion3(t, testPositionsOfAnotherSharedGeneration)
+}
+
+func testPositionsOfAnotherSharedGeneration(t *testing.T, o *outage) {
 	ctx, voters, absent := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[3]
 	recovered, container := o.Companies[0], generateContainerNumber("TSTU")
 	lostPosition := o.commitMovements(absent, container, 200)
@@ -150,7 +153,7 @@ func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
 	assert.ErrorContains(t, watch.Wait(), "since an offline recovery")
 	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
 	o.waitForStatusText(absent, "an offline recovery has abandoned")
-	reusedPosition := strings.Replace(lostPosition, "shared", "shared.2", 1)
+	reusedPosition := strings.Replace(lostPosition, "shared:", o.getRecoveredPrefix(), 1)
 	assert.Contains(t, o.getHTTP(recovered, "/v1/receipt?position="+reusedPosition+"&disclose="+lostPosition).Body,
 		"that index belongs to "+reusedPosition)
 	for company, expectedCodes := range map[*cluster.Company]map[string]int{

@@ -35,6 +35,13 @@ func startWithBackups(t *testing.T, globalEngine string) *outage {
 	return startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, GlobalEngine: globalEngine})
 }
 
+func runOutageFromRuleVersion3(t *testing.T, test func(*testing.T, *outage)) {
+	t.Parallel()
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+		test(t, startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion}))
+	})
+}
+
 func startSpecWithBackups(t *testing.T, spec cluster.Spec) *outage {
 	t.Parallel()
 	o := &outage{clustertest.Start(t, spec), t, t.TempDir()}
@@ -89,6 +96,18 @@ func (o *outage) listSignArguments(company *cluster.Company) []string {
 	}
 }
 
+func (o *outage) readPlan() (plan recovery.Plan) {
+	document, err := os.ReadFile(o.getPath("plan.json"))
+	require.NoError(o.t, err)
+	require.NoError(o.t, json.Unmarshal(document, &plan))
+	return plan
+}
+
+// getRecoveredPrefix returns the start of each shared position after the first recovery.
+func (o *outage) getRecoveredPrefix() string {
+	return fmt.Sprintf("shared.%d:", cmp.Or(o.readPlan().ID, 2))
+}
+
 // planAndSign performs steps 2 and 3, and returns the arguments of step 4. It moves the author of the plan, which is
 // the recovering voter with the longest shared chain, to the start of recovering voters.
 func (o *outage) planAndSign(voters []*cluster.Company, planArguments []string) []string {
@@ -97,11 +116,7 @@ func (o *outage) planAndSign(voters []*cluster.Company, planArguments []string) 
 		waitUntil(o.t, company.Name+" writes a plan", func() bool {
 			return strings.Contains(tryAs(o.t, o.Cluster, company, planArguments...), "The plan ends epoch")
 		})
-		document, err := os.ReadFile(o.getPath("plan.json"))
-		require.NoError(o.t, err)
-		var plan recovery.Plan
-		require.NoError(o.t, json.Unmarshal(document, &plan))
-		sizes[company] = plan.Base.Size
+		sizes[company] = o.readPlan().Base.Size
 	}
 	slices.SortStableFunc(voters, func(a, b *cluster.Company) int { return cmp.Compare(sizes[b], sizes[a]) })
 	o.runAs(voters[0], planArguments...)
@@ -140,7 +155,10 @@ func (o *outage) signAndApplyPlan(planner *cluster.Company, voters []*cluster.Co
 }
 
 func TestRecoveryAfterTwoRestoresKeepsEveryEntry(t *testing.T) {
-	o := startWithBackups(t, "pbft")
+	runOutageFromRuleVersion3(t, testRecoveryAfterTwoRestores)
+}
+
+func testRecoveryAfterTwoRestores(t *testing.T, o *outage) {
 	ctx, voters := newTestContext(t), o.Companies[:3]
 	restored, intact, absent := voters[0], voters[2], o.Companies[3]
 	container, position := o.registerContainer(restored)
@@ -158,7 +176,7 @@ func TestRecoveryAfterTwoRestoresKeepsEveryEntry(t *testing.T) {
 	o.runAs(intact, planArguments...)
 	o.signAndApplyPlan(intact, voters)
 
-	o.requireOutput(restored, "COMMITTED  shared.2:", "container", "handoff", container, "--to", intact.Name)
+	o.requireOutput(restored, "COMMITTED  "+o.getRecoveredPrefix(), "container", "handoff", container, "--to", intact.Name)
 	// The company that took no part follows, and every quorum then needs it.
 	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
 	require.NoError(t, o.Kill(ctx, intact.Nodes...))
@@ -185,7 +203,7 @@ func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 	o.signAndApplyPlan(planner, voters)
 
 	container, position := o.registerContainer(planner)
-	require.True(t, strings.HasPrefix(position, "shared.2:"), position)
+	require.True(t, strings.HasPrefix(position, o.getRecoveredPrefix()), position)
 	o.requireOutput(planner, position, "container", "show", container, "--json")
 	o.requireOutput(planner, position, "container", "history", container)
 	o.requireOutput(planner, "since an offline recovery", "entry", "get", lostPosition)
@@ -234,7 +252,7 @@ func TestSignerOfAPlanRefusesAnAbandonedEpoch(t *testing.T) {
 
 	require.NoError(t, o.ClearFaults(ctx, o.ListNodes()...))
 	_, position := o.registerContainer(lagging)
-	require.True(t, strings.HasPrefix(position, "shared.2:"), position)
+	require.True(t, strings.HasPrefix(position, o.getRecoveredPrefix()), position)
 }
 
 func TestSevenOfNineCompaniesRecover(t *testing.T) {
@@ -252,7 +270,7 @@ func TestSevenOfNineCompaniesRecover(t *testing.T) {
 	applyArguments := o.planAndSign(voters, planArguments)
 	o.runAs(voters[0], applyArguments...)
 	require.NoError(t, o.StartAndWait(ctx, absentNodes...))
-	o.requireOutput(o.Companies[0], "COMMITTED  shared.2:", "container", "handoff", container, "--to",
+	o.requireOutput(o.Companies[0], "COMMITTED  "+o.getRecoveredPrefix(), "container", "handoff", container, "--to",
 		o.Companies[1].Name, "--timeout", "1m")
 	o.registerContainer(o.Companies[8])
 	// The command fails unless it reads every write back.

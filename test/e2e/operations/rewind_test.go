@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -174,25 +176,37 @@ func TestCompanyThatJoinedFromAnAbandonedSnapshotKeepsItsRecords(t *testing.T) {
 
 // The private records of the rows outlast their shared entries.
 func TestImportRepeatsTheRowsWhoseEntriesWereAbandoned(t *testing.T) {
-	o := startWithBackups(t, "pbft")
+	runOutageFromRuleVersion3(t, testImportOfAbandonedRows)
+}
+
+func testImportOfAbandonedRows(t *testing.T, o *outage) {
+	const undatedMovement = "container,event_type\n%s,STUF\n"
 	holder, container := o.Companies[3], generateContainerNumber("TSTU")
 	eventTime := time.Now().UTC().Format(time.RFC3339)
-	importRows := func() {
+	importRows := func(hasVersionJumped bool) {
 		for _, file := range [][2]string{
 			{"register", "container\n%s\n"},
 			{"movement", "container,event_type,event_time\n%s,INSP," + eventTime + "\n"},
-			{"movement", "container,event_type\n%s,STUF\n"},
+			{"movement", undatedMovement},
 		} {
 			require.NoError(t, os.WriteFile(o.getPath("rows.csv"), fmt.Appendf(nil, file[1], container), 0o600))
-			o.requireOutput(holder, "1 committed", "import", o.getPath("rows.csv"), "--mode", file[0])
-			o.requireOutput(holder, "1 skipped", "import", o.getPath("rows.csv"), "--mode", file[0])
+			arguments := []string{"import", o.getPath("rows.csv"), "--mode", file[0]}
+			output := tryAs(t, o.Cluster, holder, arguments...)
+			if hasVersionJumped && file[1] == undatedMovement {
+				// No version shows that the container is where it was at the first import.
+				match := regexp.MustCompile(`stale_row.*import resolve (\S+) --apply`).FindStringSubmatch(output)
+				require.NotNil(t, match, output)
+				output = o.runAs(holder, "import", "resolve", match[1], "--apply")
+			}
+			require.Contains(t, output, "1 committed")
+			o.requireOutput(holder, "1 skipped", arguments...)
 		}
 	}
-	importRows()
+	importRows(false)
 	o.runAs(holder, "backup", "create", "--config", holder.Nodes[0].ConfigFile, o.getPath(holder.Name))
 	o.recoverFromBackups(3)
 	o.rejoinFromBackup(holder)
-	importRows()
+	importRows(o.Spec.RuleVersion >= consortium.RuleVersion4)
 }
 
 // rejoinFromBackup restores the stopped company, and has the first three approve its new key.

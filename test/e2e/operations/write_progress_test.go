@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -85,7 +86,7 @@ func TestStatusShowsTheReleaseOfEachNode(t *testing.T) {
 
 func TestNonVotingMemberIsStalledOnlyIfItCannotFollow(t *testing.T) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1})
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
 	founders := testCluster.Companies
 	added, err := testCluster.CreateCompany(t.Context(), "insurer1")
 	require.NoError(t, err)

@@ -1,0 +1,15 @@
+package clustertest
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/nerova-freight/ledger/consortium"
+)
+
+// RunFromRuleVersion runs test as a subtest for each rule version from firstVersion on.
+func RunFromRuleVersion(t *testing.T, firstVersion int, test func(t *testing.T, ruleVersion int)) {
+	for ruleVersion := firstVersion; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
+		t.Run("version"+strconv.Itoa(ruleVersion), func(t *testing.T) { test(t, ruleVersion) })
+	}
+}
