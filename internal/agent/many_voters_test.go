@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
+	"github.com/nerova-freight/ledger/test/knownbug"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
@@ -128,6 +129,13 @@ func (n *network) setMode(mode string, indexes ...int) {
 	n.setByzantine(fault.Byzantine{Modes: []string{mode}}, indexes...)
 }
 
+// withholdEngineMessages drops the proposals, votes and complaints of the faulty companies.
+func (n *network) withholdEngineMessages() {
+	n.filter = func(from, _ int, message wire.Message) bool {
+		return !n.companies[from].isFaulty || message.Kind != wire.KindEngine
+	}
+}
+
 // stallPeriodically stops the company's agent for duration in every two seconds.
 func (c *company) stallPeriodically(duration time.Duration) {
 	c.stepAt, c.steppedAt = -1, c.now+duration
@@ -160,9 +168,7 @@ func BenchmarkThirtyOneVoters(b *testing.B) {
 			{"six down and four slow", stopSix("slow")},
 			{"six down and four send no proposal", func(n *network, faulty []int) {
 				stopSix("")(n, faulty)
-				n.filter = func(from, _ int, message wire.Message) bool {
-					return !n.companies[from].isFaulty || message.Kind != wire.KindEngine
-				}
+				n.withholdEngineMessages()
 			}},
 			{"ten down and one stalls", func(n *network, faulty []int) {
 				n.stopAgents(faulty...)
@@ -219,6 +225,20 @@ func TestFourFaultyProposersInARowPauseDistantVotersForUnderTwoSeconds(t *testin
 			n.checkChains()
 		})
 	}
+}
+
+func TestFourResponsiveLiarsInARowPauseDistantVotersForUnderTwoSeconds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n := newVoterNetwork(t, 13, threeContinents)
+	load := n.newUnevenLoad(100)
+	load.run(500 * time.Millisecond)
+	n.setMode("", n.listFaultyVoters(4)...)
+	n.withholdEngineMessages()
+	pause := load.run(8 * time.Second).longestPause
+	require.Less(t, pause, 7*time.Second, "each faulty proposer must cost at most one timeout")
+	n.checkChains()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, pause, 2*time.Second) })
 }
 
 func TestStallsOfANeededVoterPenalizeNoOrigin(t *testing.T) {

@@ -43,7 +43,11 @@ func (m *proposerMonitor) isAcknowledgementOverdue(other *peer, timeout time.Dur
 // timeout suffices. Faulty members can join one honest member in omitting turns, so none is omitted after a proposer
 // that has failed before.
 func (m *proposerMonitor) shouldSkipProposer(member int) bool {
-	return m.levels.failedLevels[m.peers.proposer] == 0 && m.isDown(m.peers.members[member], m.getDownTimeout()/2)
+	other, timeout := m.peers.members[member], m.getDownTimeout()/2
+	if other == nil || m.levels.failedLevels[m.peers.proposer] > 0 {
+		return false
+	}
+	return m.isDown(other, timeout) || m.isAcknowledgementOverdue(other, timeout+m.peers.getAcknowledgementDelay(other))
 }
 
 // isQuorumResponsive reports whether n - f members are connected, and have sent a frame within the silence timeout.
