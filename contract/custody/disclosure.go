@@ -107,14 +107,21 @@ func (e *execution) storeDisclosedKeys() (hasNewKey bool) {
 		hasNewKey = true
 		received = append(received, ReceivedKey{DisclosureIndex: e.Index, Discloser: discloser, Wrapped: key.Wrapped})
 		e.State.Put(rowKey, codec.AppendList([]byte{rowFormat2}, received, appendReceivedKey))
-
-		bitmapKey := encodeBitmapKey(recipient, key.Index)
-		bitmap := loadBitmap(e.State, bitmapKey)
-		offset, mask := locateBit(key.Index)
-		bitmap[offset] |= mask
-		e.State.Put(bitmapKey, append([]byte{rowFormat2}, bitmap[:]...))
+		e.markDisclosed(recipient, key.Index)
+		e.markDisclosed(anyRecipient, key.Index)
 	}
 	return hasNewKey
+}
+
+// anyRecipient names the union of all recipients' bitmaps.
+const anyRecipient = ""
+
+func (e *execution) markDisclosed(recipient string, index uint64) {
+	bitmapKey := encodeBitmapKey(recipient, index)
+	bitmap := loadBitmap(e.State, bitmapKey)
+	offset, mask := locateBit(index)
+	bitmap[offset] |= mask
+	e.State.Put(bitmapKey, append([]byte{rowFormat2}, bitmap[:]...))
 }
 
 func encodeCompanyIndexKey(prefix, company string, index uint64) []byte {
@@ -186,8 +193,11 @@ func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey
 // AppendRecipients appends the members to which one of readers, or of those members, has disclosed the entry at index
 // of container number.
 func (f *Forecast) AppendRecipients(readers []string, number string, index uint64) ([]string, error) {
+	if offset, mask := locateBit(index); loadBitmap(f.state, encodeBitmapKey(anyRecipient, index))[offset]&mask == 0 {
+		return readers, nil
+	}
 	recipients := map[string][]string{}
-	for _, member := range slices.Concat(f.Clock.Config.Members, f.Clock.Config.NonVotingMembers) {
+	for _, member := range slices.Concat(f.Clock.Config.ListAllMembers(), f.Clock.Config.ListParticipants()) {
 		keys, err := loadReceivedKeys(f.state, encodeReceivedKeysKey(member.Name, number, index))
 		if err != nil {
 			return nil, err

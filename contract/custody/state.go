@@ -66,6 +66,7 @@ const (
 	// receivedKeysPrefix + recipient + 0 + index + number: from rule version 4 on, the ReceivedKey of each discloser.
 	receivedKeysPrefix = "g"
 	// disclosureBitmapPrefix + recipient + 0 + index / bitmapEntryCount: from rule version 4 on, a disclosureBitmap.
+	// With no recipient, the union of all those.
 	disclosureBitmapPrefix = "i"
 	// lastWritePrefix + company + 0 + reportAgreementPrefix or pendingDisclosurePrefix: from rule version 4 on, the last
 	// entry that stored such a row of the company. Nodes search for those rows only after it has changed.
