@@ -22,10 +22,15 @@ func (l *Lane) SkipEntries(kept []chain.Range, target ledger.Checkpoint) error {
 	return l.writer.Chain.AppendAndSkip(kept[len(kept)-1], target.Size, target.Root)
 }
 
+func (l *Lane) newReplayerAtPosition() *Replayer {
+	start, replay := l.position.Checkpoint, execution.SharedReplay{Executor: l.writer.Executor}
+	return &Replayer{Lane: l, size: start.Size, slot: start.Slot, replay: replay}
+}
+
 // ReplaySkippedEntries moves the state and the position to target by executing the entries that fetch has verified.
 func (l *Lane) ReplaySkippedEntries(ctx context.Context, target *Position, fetch chain.FetchEntriesFunc) error {
 	start, end := l.position.Checkpoint, target.Checkpoint
-	replayer := &Replayer{Lane: l, size: start.Size, slot: start.Slot}
+	replayer := l.newReplayerAtPosition()
 	// A Replayer's position has no valid root, so the claim of a captured snapshot would be false.
 	defer func(options Options) { l.options.HandleCapture = options.HandleCapture }(l.options)
 	l.options.HandleCapture = nil
@@ -55,7 +60,7 @@ func (r *Replayer) ExtendBySkip(ctx context.Context, target *Position) error {
 
 // SkipByReplay moves a lane that is never flushed to target, with the entries of the chain's Prefix.
 func (l *Lane) SkipByReplay(ctx context.Context, target *Position) error {
-	replayer := &Replayer{Lane: l, size: l.position.Checkpoint.Size, slot: l.position.Checkpoint.Slot}
+	replayer := l.newReplayerAtPosition()
 	err := replayer.ExtendBySkip(ctx, target)
 	if err == nil {
 		err = replayer.ReplayTo(ctx, target.Checkpoint.Size, ctx.Err)
