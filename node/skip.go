@@ -28,9 +28,7 @@ const (
 
 // skipper moves a company that is far behind to a certified snapshot, which saves hours of replay after an absence of
 // days. The leader commits a replica.Skip, and each node then loads the snapshot while private writes go on.
-//
-// A leader starts a skip only if consortium.IsDraftEnabled, because no apply rule version shows yet that every node
-// knows the record. Enable it by default with that version (journal/skipping-to-a-snapshot.md).
+// See journal/skipping-to-a-snapshot.md.
 type skipper struct {
 	*node
 	files *attest.SnapshotFiles
@@ -56,13 +54,7 @@ func (s *skipper) isReplayPaused(missingEntryCount, appliedBatchNumber uint64) b
 }
 
 // resetReplayLimit makes an agent that is far behind wait until the skipper has looked for a snapshot.
-func (s *skipper) resetReplayLimit() {
-	limit := uint64(math.MaxUint64)
-	if consortium.IsDraftEnabled() {
-		limit = s.Config.Storage.GetMinSkippedEntries()
-	}
-	s.replayLimit.Store(limit)
-}
+func (s *skipper) resetReplayLimit() { s.replayLimit.Store(s.Config.Storage.GetMinSkippedEntries()) }
 
 // runSkips runs until the node stops.
 func (s *skipper) runSkips() error {
@@ -100,7 +92,7 @@ func (s *skipper) runSkips() error {
 // missing entries of its epoch.
 func (s *skipper) isFarBehind(progress *replica.Progress) bool {
 	runner := s.agent.Load()
-	if runner == nil || !consortium.IsDraftEnabled() {
+	if runner == nil {
 		return false
 	}
 	status, aheadCount := runner.GetStatus(), 0
@@ -110,7 +102,7 @@ func (s *skipper) isFarBehind(progress *replica.Progress) bool {
 		}
 	}
 	return status.MissingEntryCount >= s.Config.Storage.GetMinSkippedEntries() ||
-		aheadCount > progress.Keyring.Config.FaultCount
+		status.ReportedEpoch > status.Epoch && aheadCount > progress.Keyring.Config.FaultCount
 }
 
 // skipToSnapshot commits a skip if a certified snapshot is far enough ahead. The replay pauses during the download,
@@ -118,7 +110,7 @@ func (s *skipper) isFarBehind(progress *replica.Progress) bool {
 func (s *skipper) skipToSnapshot(progress *replica.Progress) error {
 	defer s.replayLimit.Store(math.MaxUint64)
 	config, runner := progress.Keyring.Config, s.agent.Load()
-	if runner == nil || runner.GetStatus().IsFrozen || !config.IsVoter(s.Config.Company) ||
+	if runner == nil || runner.GetStatus().IsFrozen || config.GetActiveMember(s.Config.Company) == nil ||
 		progress.SharedPause != nil || progress.AbandonedIndex != 0 {
 		return nil
 	}
@@ -142,12 +134,19 @@ func (s *skipper) skipToSnapshot(progress *replica.Progress) error {
 	}
 	defer download.Close()
 	target := download.State.Position
-	if !target.Config.IsVoter(s.Config.Company) || len(target.Config.Recoveries) != len(config.Recoveries) {
-		s.refusedSize, s.refusedEpoch = offer.Claim.Size, config.Epoch // The agent must see a removal or a recovery.
+	if !canSkipBetween(config, target.Config, s.Config.Company) {
+		s.refusedSize, s.refusedEpoch = offer.Claim.Size, config.Epoch
 		return nil
 	}
 	s.replayOwnBatches(ctx, &target)
 	return s.commitSkip(ctx, sources, offer, target)
+}
+
+// canSkipBetween reports whether company has the same role under both configurations, and no offline recovery separates
+// them. The agent must execute a removal, a change of role or a recovery.
+func canSkipBetween(current, target *consortium.Config, company string) bool {
+	return target.GetActiveMember(company) != nil && target.IsVoter(company) == current.IsVoter(company) &&
+		len(target.Recoveries) == len(current.Recoveries)
 }
 
 // replayOwnBatches replays up to the company's last batch before target. That gives its pending requests their

@@ -63,7 +63,9 @@ func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 // step replaces epoch.step.
 func (p *participant) step() {
 	p.advanceRecovery()
-	p.reportFailure(p.fetcher.fetchMissingSlots(p.view.CertifiedSlot, false))
+	if !p.isReplayPaused() {
+		p.reportFailure(p.fetcher.fetchMissingSlots(p.view.CertifiedSlot, false))
+	}
 	p.weaver.weaveDecisions(&p.log, p.view.CertifiedSlot)
 	p.weaver.takeDecisions()
 	p.certifier.commitCertificate(&p.log, p.engine, p.weaver.wovenSlot)

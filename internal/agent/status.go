@@ -25,6 +25,8 @@ type Status struct {
 	IsViewActive    bool
 	ViewChangeCount uint64
 	AppliedSlot     uint64
+	// ReportedEpoch is the highest epoch that more than f other members claim to have reached, or 0.
+	ReportedEpoch uint64
 	// IdleAt, unless 0, is a time on the Core's clock at which no block after AppliedSlot had been proposed.
 	IdleAt time.Duration
 	// HasRefusedFutureBlock reports that a block for a slot after AppliedSlot was too far ahead of the clock.
@@ -82,6 +84,7 @@ func (c *Core) GetStatus() Status {
 		ExcludedVoters: e.committedExcludedVoters, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
 		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot, IdleAt: e.getIdleTime(),
+		ReportedEpoch:         e.findReportedEpoch(),
 		HasRefusedFutureBlock: e.host.futureBlockSlot > applied.Slot,
 		MissingEntryCount:     e.countMissingEntries(),
 		PendingBatchCount:     len(e.batches.outbox) + len(e.batches.sender.own),
@@ -191,8 +194,8 @@ func (e *epoch) describeStall(status *Status) string {
 	case len(unableToVote) > e.config.FaultCount:
 		return fmt.Sprintf("%d companies cannot vote and %d are tolerated: %s",
 			len(unableToVote), e.config.FaultCount, strings.Join(unableToVote, ", "))
-	case e.findReportedEpoch() > status.Epoch+1:
-		return fmt.Sprintf("this company is catching up from epoch %d to epoch %d", status.Epoch, e.findReportedEpoch())
+	case status.ReportedEpoch > status.Epoch+1:
+		return fmt.Sprintf("this company is catching up from epoch %d to epoch %d", status.Epoch, status.ReportedEpoch)
 	case e.isLagging():
 		return fmt.Sprintf("this company is catching up on %d shared entries", status.MissingEntryCount)
 	case !isVoter:

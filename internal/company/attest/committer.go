@@ -178,7 +178,7 @@ func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtabl
 	if err == nil && capture.IsServed {
 		// A capture is closed when later ones replace it, as in a replay.
 		if err := c.files.writeSnapshot(capture, digests); err != nil && !isCaptureClosed(err) {
-			c.logger.Warn("this node cannot serve the snapshot for a joining company", "error", err)
+			c.logger.Warn("this node cannot serve the snapshot for a new or returning company", "error", err)
 		}
 	}
 	return result{claim: claim}, err
@@ -217,7 +217,7 @@ func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Servi
 			certified := status.certified.Claim
 			c.updateResults(kind, certified.Size, math.MaxUint64)
 			if kind == commitment.KindSnapshot {
-				cleanup.Do(func() { c.removeUnusedSnapshots(source.GetProgress(), certified.Size) })
+				cleanup.Do(func() { c.removeUnusedSnapshots(certified.Size) })
 			} else {
 				recaptureTable(ctx, source, certified)
 			}
@@ -229,14 +229,9 @@ func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Servi
 	return nil
 }
 
-// removeUnusedSnapshots removes the files that no joining company needs.
-func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedSize uint64) {
-	minSize, idleTimeout := certifiedSize, downloadIdleTimeout
-	config := progress.Keyring.Config
-	if ended := progress.EpochCertificates; len(ended) > 0 && !sharedlane.KeepsSnapshots(config) {
-		minSize, idleTimeout = ended[len(ended)-1].Size, 0
-	}
-	if err := c.files.removeSnapshots(minSize, idleTimeout); err != nil {
+// removeUnusedSnapshots removes the superseded snapshots that no company is downloading.
+func (c *Committer) removeUnusedSnapshots(certifiedSize uint64) {
+	if err := c.files.removeSnapshots(certifiedSize, downloadIdleTimeout); err != nil {
 		c.logger.Warn("removing old snapshots failed", "error", err)
 	}
 }

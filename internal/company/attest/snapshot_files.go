@@ -32,7 +32,7 @@ const (
 	maxSnapshotCount = 3
 )
 
-// SnapshotFiles is the directory in which a node keeps snapshots while a company is joining. Their reader verifies
+// SnapshotFiles is the directory in which a node keeps snapshots for other companies. Their reader verifies
 // them, so they have no checksums of their own.
 type SnapshotFiles struct {
 	FS        vfs.FS

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/codec"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
@@ -24,7 +23,7 @@ type Capture struct {
 	// Position and View, which holds the other rows, are set for commitment.KindSnapshot.
 	Position Position
 	View     *state.View
-	// IsServed reports that the node keeps the snapshot for joining companies.
+	// IsServed reports that the node keeps the snapshot for companies that join or skip.
 	IsServed bool
 	// Expected is set if Rows was captured after Point. Rows is that point's table only if it has this digest.
 	Expected *commitment.Claim
@@ -32,17 +31,11 @@ type Capture struct {
 	isClosed atomic.Bool
 }
 
-// KeepsSnapshots reports whether the voters of config keep the last certified snapshot for other companies.
-func KeepsSnapshots(config *consortium.Config) bool {
-	return len(config.NonVotingMembers) > 0 || config.Participants != nil || consortium.IsDraftEnabled()
-}
-
 func (l *Lane) captureState(point commitment.Point) *Capture {
 	capture := &Capture{Point: point, Rows: l.writer.State.GetResidentTable().TakeSnapshot()}
 	if point.Kind == commitment.KindSnapshot {
 		capture.Position, capture.View = l.GetPosition(), l.NewView()
-		config := l.position.Config
-		capture.IsServed = KeepsSnapshots(config) && config.GetParticipant(l.options.Company) == nil
+		capture.IsServed = l.position.Config.GetParticipant(l.options.Company) == nil
 	} else {
 		l.capturedTableSize.Store(point.Size)
 	}

@@ -111,8 +111,7 @@ func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
 	require.NoError(t, testCluster.Kill(ctx, founders[3].Nodes...)) // Every quorum now needs the new company.
 	writer.verify(added.Nodes...)
 	startLoad(t, added.ProfileFile, "").verify(founders[0].Nodes...)
-	waitUntil(t, "the snapshot is removed",
-		func() bool { return len(listSnapshotFiles(founders[0].Nodes[0], "")) == 0 })
+	require.Len(t, listSnapshotFiles(founders[0].Nodes[0], ".snapshot"), 1, "a voter keeps the last certified snapshot")
 	verifyReceipt(t, testCluster, added, "--container="+container)
 
 	backupDirectory, configFile := filepath.Join(t.TempDir(), "backup"), added.Nodes[0].ConfigFile

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -46,13 +47,15 @@ func startSkipTest(t *testing.T, nodeCount int) *skipTest {
 func startSkipTestWithSpec(t *testing.T, spec cluster.Spec) *skipTest {
 	t.Parallel()
 	s := &skipTest{outage: &outage{clustertest.New(t), t, t.TempDir()}}
-	clustertest.EnableDraft(s.Cluster)
+	if consortium.GetDraft(spec.RuleVersion) != 0 {
+		clustertest.EnableDraft(s.Cluster)
+	}
 	spec.CompanyCount = 4
 	if spec.GlobalEngine == "fastbft" {
 		spec.CompanyCount = 5
 	}
 	require.NoError(t, s.Create(newTestContext(t), spec))
-	s.sources, s.lagging = s.Companies[:spec.CompanyCount-1], s.Companies[spec.CompanyCount-1]
+	s.sources, s.lagging = s.Companies[:spec.CompanyCount-1], s.Companies[len(s.Companies)-1]
 	require.NoError(t, os.WriteFile(s.getPath("nerova-archive"), nil, 0o600))
 	for _, node := range s.lagging.Nodes {
 		text, err := os.ReadFile(node.ConfigFile)
@@ -62,7 +65,11 @@ func startSkipTestWithSpec(t *testing.T, spec cluster.Spec) *skipTest {
 		require.NoError(t, os.WriteFile(node.ConfigFile, text, 0o600))
 	}
 	require.NoError(t, s.Up(newTestContext(t)))
-	s.sender, s.container = openClient(t, s.lagging.ProfileFile), registerFleet(t, s.lagging, 3000)
+	containerCount := 3000
+	if spec.ParticipantCount > 0 {
+		containerCount = 1 // A participant's quota is lower.
+	}
+	s.sender, s.container = openClient(t, s.lagging.ProfileFile), registerFleet(t, s.lagging, containerCount)
 	return s
 }
 
@@ -155,6 +162,20 @@ func (s *skipTest) waitForSnapshotClaims() {
 	}
 	container, _ := s.registerContainer(s.sources[1])
 	verifyReceipt(s.t, s.Cluster, s.sources[1], "--container="+container)
+}
+
+// waitForSnapshotAbove waits until a certified snapshot has replaced each source's snapshots of up to size entries.
+func (s *skipTest) waitForSnapshotAbove(size int) {
+	isEarlier := func(path string) bool {
+		snapshotSize, _ := strconv.Atoi(strings.TrimSuffix(filepath.Base(path), ".digests"))
+		return snapshotSize <= size
+	}
+	for _, node := range s.ListOtherNodes(s.lagging.Nodes) {
+		waitUntil(s.t, node.Name+" has only a later snapshot", func() bool {
+			paths := listSnapshotFiles(node, ".digests")
+			return len(paths) > 0 && !slices.ContainsFunc(paths, isEarlier)
+		})
+	}
 }
 
 func countLogLines(node *cluster.Node, text string) int {
@@ -374,4 +395,46 @@ func TestSkipWithinAnEpochLetsTheCompanyVote(t *testing.T) {
 			s.requireWholeLedger(container)
 		})
 	}
+}
+
+func TestParticipantSkipsToASnapshot(t *testing.T) {
+	t.Parallel()
+	for _, hasNewEpoch := range []bool{false, true} {
+		t.Run(fmt.Sprint("new epoch=", hasNewEpoch), func(t *testing.T) {
+			s := startSkipTestWithSpec(t, participantSpec)
+			node := s.lagging.Nodes[0]
+			s.waitForSnapshotAbove(0)
+			s.killWithPendingRequests()
+			if hasNewEpoch { // The participant's own epoch then lacks too few entries for a skip.
+				enactChange(t, s.Cluster, s.sources[:3], "set", s.sources[0].Name, "--quota", "20000")
+			}
+			container := s.registerSkippedContainers()
+			enactChange(t, s.Cluster, s.sources[:3], "set", s.sources[0].Name, "--quota", "30000") // It opens a snapshot.
+			s.waitForSnapshotAbove(skippedContainerCount)
+			require.NoError(t, s.StartAndWait(newTestContext(t), node))
+			s.waitForLogLines(snapshotLoadedMessage, 1, node)
+			s.requireTrueOutcomes()
+			s.registerContainer(s.lagging)
+			s.requireWholeLedger(container)
+		})
+	}
+}
+
+// skipFixtureFile is a sandbox of four companies under rule version 3. customs1 has skipped twice, and has then lost
+// its power. The first skip, over the registration of CSQU3054383, is flushed. The second, over that of MSKU9070323, is
+// only in the log.
+const skipFixtureFile = "testdata/consortium-skip.zip"
+
+func TestStoredSkipsAreCompleted(t *testing.T) {
+	t.Parallel()
+	o := &outage{createFromOldConsortium(t, extractArchive(t, skipFixtureFile)), t, t.TempDir()}
+	lagging := o.Companies[3]
+	require.NoError(t, o.Up(newTestContext(t)))
+	waitForLogText(t, snapshotLoadedMessage, lagging.Nodes...)
+	require.NoError(t, o.Kill(newTestContext(t), o.Companies[2].Nodes...))
+	o.runAs(lagging, "container", "register", generateContainerNumber("NEWU"), "--timeout", "1m")
+	for _, container := range []string{"CSQU3054383", "MSKU9070323"} {
+		require.Contains(t, o.runAs(lagging, "container", "history", container), "carrier2")
+	}
+	o.auditCompany(lagging)
 }
