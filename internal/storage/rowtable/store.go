@@ -11,10 +11,13 @@ import (
 // Each flush writes the changed rows, and also sweeps a range of whole pages, continuing where the last one ended.
 // A file is obsolete once later files have swept every page, so no flush has to rewrite a large table.
 const (
-	// sweptRowsPerChange keeps the files within about 1.5 times the table's size.
-	sweptRowsPerChange = 2
-	maxFlushesPerCycle = 256
-	minSweptPageCount  = 256
+	// The sweep passes the table once for each targetObsoleteBytes of overwritten rows, which is what a restart reads
+	// besides the table. The two factors bound that amount in units of the table's size.
+	targetObsoleteBytes = 512 << 20
+	minObsoleteFactor   = 0.5
+	maxObsoleteFactor   = 4
+	maxFlushesPerCycle  = 256
+	minSweptPageCount   = 256
 
 	// FileSuffix ends the name of each file.
 	FileSuffix = ".rows"
@@ -114,7 +117,8 @@ func (s *Store) addFile() (sweepStart, sweepEnd int) {
 	}
 	// Appended rows make no earlier file redundant, so they need no sweep.
 	overwrittenCount := s.unflushedRowCount - (s.rowCount - int(last.rowCount))
-	sweptCount := max(countPages(sweptRowsPerChange*overwrittenCount), len(s.pages)/maxFlushesPerCycle, minSweptPageCount)
+	sweptRowCount := computeSweptRowCount(overwrittenCount, int64(s.rowCount)*int64(s.layout.RowBytes))
+	sweptCount := max(countPages(sweptRowCount), len(s.pages)/maxFlushesPerCycle, minSweptPageCount)
 	sweepStart = int(last.page)
 	sweepEnd = min(sweepStart+sweptCount, len(s.pages))
 	next := fileInfo{sequence: last.sequence + 1, rowCount: uint64(s.rowCount), cycle: last.cycle, page: uint64(sweepEnd)}
@@ -123,6 +127,12 @@ func (s *Store) addFile() (sweepStart, sweepEnd int) {
 	}
 	s.files = append(slices.DeleteFunc(s.files, func(file fileInfo) bool { return file.isObsoleteAfter(next) }), next)
 	return sweepStart, sweepEnd
+}
+
+// computeSweptRowCount returns the number of rows that a flush of overwrittenCount rows sweeps.
+func computeSweptRowCount(overwrittenCount int, tableBytes int64) int {
+	obsoleteFactor := min(max(targetObsoleteBytes/float64(tableBytes), minObsoleteFactor), maxObsoleteFactor)
+	return int(float64(overwrittenCount) / obsoleteFactor)
 }
 
 // HasNewFile reports whether the last of FileNames is new, and needs WriteFile.
