@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
@@ -49,7 +50,7 @@ func (t *Tree) Commit(batches ...*Batch) error {
 	if err := t.Err(); err != nil {
 		return err
 	}
-	files, written := &fileWriter{tree: t}, make([]writtenBatch, len(batches))
+	files, written := &fileWriter{tree: t, commitTime: time.Now()}, make([]writtenBatch, len(batches))
 	for index, batch := range batches {
 		written[index].Batch = batch
 		if err := written[index].writeFiles(files); err != nil {
@@ -97,7 +98,7 @@ func (b *writtenBatch) writeAttachment(files *fileWriter, attachment Attachment)
 		if err := files.startFile(); err != nil {
 			return err
 		}
-		if err := attachment.Write(files.output); err != nil {
+		if err := attachment.Write(files); err != nil {
 			return fmt.Errorf("attachment %q: %w", attachment.Name, err)
 		}
 		written.file, err = files.finishFile()

@@ -1,11 +1,27 @@
 package lsm
 
 import (
-	"runtime"
+	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
+
+// A merge at full speed would delay commits for its duration, so it takes minMergeBusyFraction of a processor, and
+// more for each run that shows a backlog.
+const (
+	minMergeBusyFraction = 0.25
+	usualRunCount        = 12
+	busyFractionPerRun   = 0.1
+)
+
+// getCommitBusyFraction returns the share of a processor for a commit that began at startTime. It rises, so that
+// pausing delays no commit by more than about a second.
+func getCommitBusyFraction(startTime time.Time) float64 {
+	const initialFraction, fractionPerSecond = 0.25, 0.25
+	return initialFraction + fractionPerSecond*time.Since(startTime).Seconds()
+}
 
 // fileWriter creates the files of one commit or merge, one at a time.
 type fileWriter struct {
@@ -14,6 +30,27 @@ type fileWriter struct {
 	output   *blob.Writer
 	number   uint64
 	finished []*file
+	// commitTime is when the commit began, or zero in a merge.
+	commitTime time.Time
+	dutyCycle  timing.DutyCycle
+}
+
+// getBusyFraction returns the share of a processor that writing the keyspace of key may take.
+func (w *fileWriter) getBusyFraction(key []byte) float64 {
+	if w.tree.options.DisableBackgroundWork {
+		return 1
+	}
+	if !w.commitTime.IsZero() {
+		return getCommitBusyFraction(w.commitTime)
+	}
+	runCount := len(w.tree.GetManifest().keyspaces[GetKeyspace(key)].runs)
+	return minMergeBusyFraction + float64(max(0, runCount-usualRunCount))*busyFractionPerRun
+}
+
+// Write writes an attachment's data to the unfinished file.
+func (w *fileWriter) Write(data []byte) (int, error) {
+	w.dutyCycle.YieldProcessor(w.getBusyFraction(nil))
+	return w.output.Write(data)
 }
 
 func (w *fileWriter) startFile() (err error) {
@@ -68,7 +105,7 @@ func (w *runWriter) addRow(row table.Row) error {
 		return err
 	}
 	if w.rows.GetRowCount()%yieldRowCount == 0 {
-		runtime.Gosched()
+		w.dutyCycle.YieldProcessor(w.getBusyFraction(row.Key))
 	}
 	if w.rows.GetWrittenBytes() >= w.tree.options.TableBytes || w.rows.GetRowCount() >= maxTableRowCount {
 		return w.finishTable()
