@@ -17,6 +17,9 @@ const (
 	// between collections that a reduced headroom may cause.
 	headroomInterval = 2 * time.Second
 	defaultGCPercent = 100
+	// raisedPercentInterval separates the samples while GOGC exceeds defaultGCPercent. Such a value was chosen for a
+	// small live heap, and multiplies any growth of it.
+	raisedPercentInterval = 20 * time.Millisecond
 )
 
 // With thousands of client connections a collection is a pause of about 30 ms, because each
@@ -49,19 +52,40 @@ func computeGCPercent(liveBytes, allocatedBytes uint64, goroutineCount int) int 
 	return int(max(percent, 100*goroutineHeadroomBytes/max(1, liveBytes)))
 }
 
+// headroomLimiter chooses the GOGC value from samples of the heap.
+type headroomLimiter struct {
+	percent int
+	// The current headroomInterval began at intervalStart, when the process had allocated initialTotalBytes.
+	intervalStart     time.Time
+	initialTotalBytes uint64
+}
+
+// recordSample updates percent, and returns the time until the next sample. totalBytes counts all allocations so far.
+func (l *headroomLimiter) recordSample(now time.Time, liveBytes, totalBytes uint64, goroutineCount int) time.Duration {
+	percent := computeGCPercent(liveBytes, totalBytes-l.initialTotalBytes, goroutineCount)
+	if now.Sub(l.intervalStart) >= headroomInterval {
+		*l = headroomLimiter{percent: percent, intervalStart: now, initialTotalBytes: totalBytes}
+	} else if l.percent > defaultGCPercent {
+		l.percent = min(l.percent, max(percent, defaultGCPercent))
+	}
+	if l.percent > defaultGCPercent {
+		return raisedPercentInterval
+	}
+	return headroomInterval - now.Sub(l.intervalStart)
+}
+
 // limitHeadroom never returns.
 func limitHeadroom() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	currentPercent, previousTotalBytes := defaultGCPercent, uint64(0)
-	for range time.Tick(headroomInterval) {
+	limiter := headroomLimiter{percent: defaultGCPercent, intervalStart: time.Now()}
+	for delay := headroomInterval; ; {
+		time.Sleep(delay)
 		metrics.Read(samples)
-		totalBytes := samples[1].Value.Uint64()
+		previousPercent := limiter.percent
+		delay = limiter.recordSample(time.Now(), samples[0].Value.Uint64(), samples[1].Value.Uint64(), runtime.NumGoroutine())
 		// SetGCPercent stops every thread, so an unchanged value is not set again.
-		if percent := computeGCPercent(samples[0].Value.Uint64(), totalBytes-previousTotalBytes,
-			runtime.NumGoroutine()); percent != currentPercent {
-			debug.SetGCPercent(percent)
-			currentPercent = percent
+		if limiter.percent != previousPercent {
+			debug.SetGCPercent(limiter.percent)
 		}
-		previousTotalBytes = totalBytes
 	}
 }

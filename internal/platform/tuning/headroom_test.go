@@ -2,6 +2,7 @@ package tuning
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,4 +19,19 @@ func TestHeadroomShrinksOnlyForALargeHeapThatAllocatesSlowly(t *testing.T) {
 func TestHeadroomGrowsWithTheGoroutinesUpToALimit(t *testing.T) {
 	require.Equal(t, 500, computeGCPercent(stepHeadroomBytes, 0, 5*goroutinesPerStep+1))
 	require.Equal(t, 400, computeGCPercent(maxGoroutineHeadroomBytes/4, 0, 1_000_000))
+}
+
+func TestRaisedPercentFollowsAGrowingLiveHeapWithinTheInterval(t *testing.T) {
+	const goroutineCount = 4 * goroutinesPerStep
+	now, limiter := time.Unix(100, 0), headroomLimiter{percent: defaultGCPercent}
+	require.Equal(t, raisedPercentInterval, limiter.recordSample(now, stepHeadroomBytes/2, 0, goroutineCount))
+	require.Equal(t, 800, limiter.percent)
+
+	now = now.Add(raisedPercentInterval)
+	require.Equal(t, raisedPercentInterval, limiter.recordSample(now, 2*stepHeadroomBytes, 0, goroutineCount))
+	require.Equal(t, 200, limiter.percent)
+
+	delay := limiter.recordSample(now.Add(raisedPercentInterval), 8*stepHeadroomBytes, 0, goroutineCount)
+	require.Equal(t, headroomInterval-2*raisedPercentInterval, delay)
+	require.Equal(t, defaultGCPercent, limiter.percent)
 }
