@@ -15,7 +15,7 @@ import (
 const (
 	preallocationBytes = 256 << 10
 	// For frames that average more than maxPreallocatedFrameBytes, writing each byte twice costs more than it saves.
-	maxPreallocatedFrameBytes = 28 << 10
+	maxPreallocatedFrameBytes = 20 << 10
 )
 
 var getZeros = sync.OnceValue(func() []byte { return allocateAligned(preallocationBytes) })
