@@ -39,9 +39,11 @@ func (s *Store) LoadExpectedRows() {
 		s.resident.expectedKeys = s.resident.expectedKeys[:0]
 	}
 	s.cache.advancePrefetches()
+	var loaded LoadedRows
 	if keys := s.RemoveCachedKeys(expected.Keys); len(keys) > 0 {
-		s.InstallRows(s.LoadRows(s.RemoveAbsentKeys(keys)))
+		loaded = s.LoadRows(s.RemoveAbsentKeys(keys))
 	}
+	s.InstallRows(loaded)
 	expected.Reset()
 	expected.filterWords = expected.filterWords[:0]
 }

@@ -18,6 +18,9 @@ const (
 	maxLoaderCount = 16
 	// maxLoadedBytes limits the values of one LoadRows. Get reads the remaining rows one at a time.
 	maxLoadedBytes = 16 << 20
+	// ReadStored queues at most maxQueriedRowCount rows of up to maxQueriedRowBytes for the cache.
+	maxQueriedRowCount = 16
+	maxQueriedRowBytes = 1 << 10
 )
 
 // Get returns the value of key. The value must not be modified and is valid until the next write.
@@ -76,10 +79,18 @@ func (s *Store) RemoveCachedKeys(keys [][]byte) [][]byte {
 }
 
 // ReadStored returns a copy of the value of key in the last committed Flush. After GetCached has
-// not known key, that is the value at the time of that call or a later one.
+// not known key, that is the value at the time of that call or a later one. The next InstallRows may cache the row,
+// because one that every query reads, but no transaction, would otherwise stay on the disk.
 func (s *Store) ReadStored(key []byte) (value []byte, found bool, err error) {
+	flushedSequence := s.cache.flushedSequence.Load()
 	stored, err := s.readRow(key)
 	value, found = getLiveValue(stored, s.getExpiry(key))
+	if found && err == nil && len(key)+len(value) <= maxQueriedRowBytes {
+		select {
+		case s.queriedRows <- LoadedRows{[]table.Row{{Key: bytes.Clone(key), Value: bytes.Clone(value)}}, flushedSequence}:
+		default:
+		}
+	}
 	return value, found, err
 }
 
@@ -154,8 +165,15 @@ func readRows(version *lsm.Version, rows []table.Row) []table.Row {
 	return rows[:min(len(rows), int(startedCount.Load()))]
 }
 
-// InstallRows caches the loaded rows whose keys have not been written since.
+// InstallRows caches the loaded rows, and recent results of ReadStored, whose keys have not been written since.
 func (s *Store) InstallRows(loaded LoadedRows) {
+	for range len(s.queriedRows) {
+		s.fillUnwrittenRows(<-s.queriedRows)
+	}
+	s.fillUnwrittenRows(loaded)
+}
+
+func (s *Store) fillUnwrittenRows(loaded LoadedRows) {
 	for index := range loaded.rows {
 		if s.cache.reclaimedSequence > loaded.flushedSequence {
 			return // A newer row may have been flushed and evicted, also by an earlier fill of this loop.

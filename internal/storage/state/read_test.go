@@ -47,3 +47,27 @@ func TestLoadRowsHoldsEachRowOnceAndStopsAtItsLimit(t *testing.T) {
 		require.True(t, bytes.Equal(value, stored))
 	}
 }
+
+func TestQueriedRowIsCachedUnlessItWasOverwritten(t *testing.T) {
+	store, keys := openStoredRows(t, smallCache, 20_000, []byte("old"))
+	queryRow := func(key []byte) {
+		value, _, err := store.ReadStored(key)
+		require.NoError(t, err)
+		copy(value, "bad") // The caller owns value.
+	}
+	queryRow(keys[0])
+	store.LoadExpectedRows()
+	value, _, _ := store.GetCached(keys[0])
+	require.Equal(t, "old", string(value))
+
+	queryRow(keys[1])
+	for group := range slices.Chunk(keys, 2000) {
+		for _, key := range group {
+			store.Put(key, []byte("new"))
+		}
+		require.NoError(t, store.BeginFlush(nil).Commit())
+	}
+	store.LoadExpectedRows()
+	_, _, isKnown := store.GetCached(keys[1])
+	require.False(t, isKnown, "the new row was evicted, and the queried one is obsolete")
+}

@@ -73,6 +73,8 @@ type Store struct {
 	// the cache, so the next write inserts them. fillMutex orders the readers among themselves.
 	fillMutex    sync.Mutex
 	pendingFills []table.Row
+	// queriedRows passes results of ReadStored to InstallRows.
+	queriedRows chan LoadedRows
 
 	// flushCount numbers the calls of BeginFlush.
 	flushCount uint64
@@ -108,6 +110,7 @@ func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*
 	for laneIndex := range stores {
 		cache := newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes) / int64(laneCount))
 		store := &Store{tree: tree, lanes: stores, laneIndex: laneIndex, cache: cache}
+		store.queriedRows = make(chan LoadedRows, maxQueriedRowCount)
 		for keyspace := range store.expiries {
 			store.expiries[keyspace].Store(uint64(tree.GetManifest().GetExpiry(byte(keyspace))))
 		}

@@ -137,6 +137,10 @@ func runRandomOperations(t *testing.T, random *rand.Rand, options Options, opera
 			key := generateKey(random)
 			store.Prefetch(key)
 			store.Prefetch(generateKey(random))
+			if choice%16 == 0 {
+				_, _, err := store.ReadStored(key)
+				require.NoError(t, err)
+			}
 			value, found := store.Get(key)
 			if expected, isExpected := model[string(key)]; found != isExpected || string(value) != expected {
 				t.Errorf("step %d: Get(%q) = %q, %v, expected %q, %v", step, key, value, found, expected, isExpected)
