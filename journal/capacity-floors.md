@@ -48,6 +48,21 @@ The pauses of flushes and merges have no gain that these runs can show. They are
 The longer intervals were fixed values, which would harm a light load. They save 1.4 to 2.5 cores, and are the next step. They should apply only above about 55% utilization and
 1 MB/s of log. The proposer monitor's median limit of 50 ms must then allow for the block interval.
 
+## Result
+
+**No run of the kept code met the limits.** These are from shortly after `efbe6c7a`, in the order of the runs. Unlike the variants, they also flush after 1 s of work instead of 3 s, whose cost was not isolated.
+
+| Run | p99 | Cores | Stolen cores |
+|---|---|---|---|
+| Standard, 300,000 | 578 / 741 | 24.0 | 1.3 |
+| Aged, 150,000 | 106 / 606 | 22.1 | 1.3 |
+| Aged, 200,000, of which 182,000 committed | 1,024 / 1,589 | 20.9 | 2.1 |
+| Standard, 300,000 | 109 / 293 | 21.9 | 2.9 |
+| The same with an equivocating proposer and a slow company | 75 / 188 | 22.3 | 0.1 |
+| etcd and SmartBFT, standard, 150,000 | 34 / 113 | 13.7 | 0.1 |
+| Aged, 200,000 | 83 / 270 | 23.1 | 0.1 |
+| Standard, 350,000 | 72 / 198 | 23.4 | 0.0 |
+
 ## Stages
 
 These are from profiles of four companies under the aged mix, on a machine with more runnable threads than processors. The floors are estimates.
