@@ -107,6 +107,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [The CPU cost of one apply](apply-cost.md)
 - [Stalls during merges](tail-latency.md)
 - [Executing a block at a time](batch-execution.md)
+- [Capacity under rule version 4, and each stage's floor](capacity-floors.md)
 - [The cost of a commit, and what limits 45 machines](commit-cost.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [Why one machine needs more cores than under 0.1.0](regression.md)
