@@ -42,3 +42,15 @@ for each fault.
   election with a long backlog while making steady progress. The comparison above covers both.
 - **A new connection hastened the next campaign even after a vote.** When a whole company restarted, each node that connected
   made an elector depose the candidate that it had just voted for. The logs showed up to three elections in 600 ms.
+
+## With rule version 4
+
+This is one run of `BenchmarkFailover` on 9 x 5 nodes and 32 idle cores at 44,000 batched writes a second. A run with 10,000 connections gave no result within 45 s, for an unknown cause.
+
+| Fault | Longest private and shared write, ms | Within the limits after |
+|---|---|---|
+| Planned transfer | 30; 56 | |
+| Killed leader | 30; 87 | |
+| Paused leader | 545; 559 | 0.6 s |
+| 50 ms added to the leader's links | 210; 773 | 1.6 s |
+| Two consecutive proposers paused | 17; 551 | 0.6 s |

@@ -27,6 +27,8 @@ a new registration, a transfer back and a correction that drops the row's bound,
 counts as checked before them, as it would if they had committed after a confirmation.
 
 `receive`, `accept` and dated movements still take two rounds: their sender is not the holder, or their readers depend on the history.
+Rule version 4 adds nothing for them. A receiver that names no giver would encrypt for a former holder, which can read the rejected entry too. For one that names the giver, pinning the checked
+custody would reject a valid report from a lagging node. Exclusive custody can cover the holder's own movements and acceptances without a new rule.
 
 ### The cost of the search
 

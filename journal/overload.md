@@ -45,4 +45,25 @@ passes through the company log. Storing batches outside it was not built. Nor do
 **A reboot.** The guess was the replay of the log. A profile of the first 8 s showed 38% of the time in the search for truncated blocks, which read as many zeros beyond the end of the active
 segment as that had flushed bytes, and tried each offset. The replay of both lanes took about a quarter.
 On a busy machine, the first shared write of 9 x 3 overloaded nodes on four cores then came after 6.6, 7.8 and 8.1 s, against 8.5 and 12.5 s. With 9 x 5 nodes on eleven cores at 44,000 writes
-a second, `BenchmarkReboot` took 4.6 to 5.7 s for a private write in each company in turn, and 6.9 to 9.2 s with a shared one after those. An idle machine was not measured.
+a second, `BenchmarkReboot` took 4.6 to 5.7 s for a private write in each company in turn, and 6.9 to 9.2 s with a shared one after those.
+
+A later profile of 9 x 3 nodes on three cores had a third of the first 5 s in the replay, 7% in reading entries again for the history index, 6% in flushes that the
+replay itself made due, and 3% in copying the active segments, because the fault injector's file had no `Truncate`. A flush is now due after 1 s of work instead of 3 s, and neither
+that rule nor the index's backfill runs in the first 10 s. The first shared write came after 4.7 s instead of 8.3 s, in one run each. The changes were not measured alone, nor was the
+cost of the additional flushes. On 32 idle cores, after 15 s at 44,000 writes a second, every company had a private write after 2.5 to 2.7 s, and a shared one after 2.9, 3.1 and 2.7 s.
+The replay, the preload of the state cache and the TLS handshakes remain.
+
+## The target for overload is still not shown
+
+These are single runs of `BenchmarkOverload` for 8 s, with no election. The generator stops at the end, so the recovery is that of otherwise idle nodes.
+
+| Nodes | Offered | Private and shared writes a second | Longest private and shared write, s | Recovery, s |
+|---|---|---|---|---|
+| 4 x 3 on 3 cores | 60,000 | 54,700; 5,570 | 0.09; 0.16 | 0 |
+| | 120,000 | 105,100; 10,780 | 0.23; 0.54 | 0.1 |
+| | 240,000 | 140,400; 11,540 | 0.96; 1.46 | 0.2 |
+| 9 x 5 on 16 cores | 220,000 | 201,900; 20,230 | 0.09; 0.28 | 0.1 |
+| | 360,000 | 322,700; 33,760 | 0.17; 0.86 | 0.2 |
+
+The small cluster had its highest rates under the highest load, but no rate between its last two was tried. The large one was not offered twice its capacity. While a test suite
+shared the three cores, 9 x 3 nodes committed a fifth of 200,000 offered writes a second with no election, but a shared write took 6.1 s and the recovery 3.3 s.
