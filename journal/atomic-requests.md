@@ -40,3 +40,5 @@ A handoff that becomes an offer counts as committed. Forcing `immediate`, as for
 
 Through the command line, on four companies of one node and a busy machine, 5,000 past handoffs with encrypted details took 166 and 185 ms as an ordinary
 request, and 166, 153 and 197 ms as an atomic one. With three on hold, the rejection took 188 ms.
+
+A participant's request has at most 128 KiB, which 5,000 handoffs with details exceed. Relays enforce that limit, so raising it needs no rule version.

@@ -53,6 +53,21 @@ These runs took 256 candidates for a page of 100. It is now 128, which was not t
 The first build took 37 s, and loading the checkpoint of 86 MB 3.7 s. The indexed node had 1.2 GB resident, and the others 0.6 to 0.7 GB.
 At 44,000 writes a second, the index took 4.3% of its node's profile, or 8 µs a handoff, of which decryption was 42%.
 
+## The share of the capacity
+
+9 x 5 nodes ran the standard mix with 200,000 containers at 300,000 writes a second for 10 s, alternately, on 32 otherwise idle cores.
+
+| Indexed nodes | Node cores | Private p99, ms | Handoff p99, ms |
+|---|---|---|---|
+| None | 23.3, 22.2, 22.3 | 182, 76, 54 | 317, 162, 146 |
+| All 45 | 26.4, 25.7, 25.9 | 856, 164, 139 | 1,376, 287, 285 |
+
+So an index on every node adds 16% of processor time, which misses the limit of 10%. One indexed node in each company should add about a fifth of that; we did not
+measure it. A client that names no node eventually starts the index on every follower.
+
+In a profile under load, the index took 5 µs a handoff: 39% to decrypt, 19% to find the row, 16% to replace it and 16% to decode. No single change closes the gap.
+Merging the updates of one container within a step would gain only for skewed containers, and was not built.
+
 ## Wrong guesses
 
 - A registration seemed to need no earlier entries. But a late movement pulls a transfer of an annulled claim into a partial projection, which then

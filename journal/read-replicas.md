@@ -28,3 +28,15 @@ A learner had been a short state, so several parts took each member for a voter.
 A replica that is down still delays the activation of new apply rules and private contracts, since it must run them. It also holds up to 256 MiB of the log.
 
 1,000 seeds of `TestRandomFaultsWithReadReplicas` passed on each engine.
+
+## The cost to a commit
+
+9 x 5 nodes took 44,000 writes a second for 10 s on 26 cores. In every other run, the largest company had a replica on six further cores. It served the view `events`,
+and about 185,000 list rows a second to four clients. Its lag after each run was 0.
+
+| Run | That company's private p99, ms | Its handoff p99, ms | Stolen cores |
+|---|---|---|---|
+| Without a replica | 20.6, 12.9, 12.9 | 72.7, 58.6, 54.8 | 1.04, 0.24, 0.07 |
+| With it | 20.5, 18.2, 13.3 | 76.3, 68.6, 59.6 | 1.99, 1.66, 0.27 |
+
+The medians are higher with the replica, but so is the stolen time. The two runs with equal stolen time differ by 0.4 and 1.0 ms. Three runs cannot separate the causes.
