@@ -18,18 +18,19 @@ const (
 	RuleVersion2 = 2
 	// RuleVersion3 holds the fixes that change an outcome of RuleVersion2.
 	RuleVersion3 = 3
-	// RuleVersion4 adds disclosures, restore IDs and recovery IDs, and the fixes that change an outcome of RuleVersion3.
+	// RuleVersion4 adds participants, atomic requests, disclosures, restore IDs and recovery IDs, and the fixes that
+	// change an outcome of RuleVersion3.
 	RuleVersion4 = 4
 	// DefaultRuleVersion is the highest frozen version.
-	DefaultRuleVersion = RuleVersion3
+	DefaultRuleVersion = RuleVersion4
 	// LatestRuleVersion is the highest version that this release runs.
 	LatestRuleVersion = RuleVersion4
 	// CurrentDraft numbers the draft of LatestRuleVersion that this release runs. It is 0 once that version is frozen.
-	CurrentDraft = 1
+	CurrentDraft = 0
 )
 
-// DraftVariable is the environment variable that, set to 1, lets a process start an unfinished rule version or stored
-// format. No other release opens a draft's data, so it is only for a sandbox or a test.
+// DraftVariable is the environment variable that, set to 1, lets a process write an unfinished stored format.
+// No other release opens a draft's data, so it is only for a sandbox or a test.
 const DraftVariable = "NEROVA_DRAFT_RULES"
 
 // MaxContractCount limits Config.Contracts.
@@ -50,24 +51,6 @@ func GetDraft(ruleVersion int) int {
 
 // IsDraftEnabled reports whether DraftVariable is 1.
 func IsDraftEnabled() bool { return os.Getenv(DraftVariable) == "1" }
-
-// CheckDraftEnabled returns an error if ruleVersion is a draft and DraftVariable is not set.
-func CheckDraftEnabled(ruleVersion int) error {
-	if GetDraft(ruleVersion) != 0 && !IsDraftEnabled() {
-		return fmt.Errorf("rule version %d is a draft, whose data no later release opens; set %s=1 to use it",
-			ruleVersion, DraftVariable)
-	}
-	return nil
-}
-
-// CheckUpgrade returns an error if next starts a draft that this process has not enabled. The other companies may be
-// starting the frozen form of that version, whose outcomes differ.
-func (c *Config) CheckUpgrade(next *Config) error {
-	if next.Version == c.Version {
-		return nil
-	}
-	return CheckDraftEnabled(next.Version)
-}
 
 // HasRuleVersion reports whether the epoch runs ruleVersion or a later one.
 func (c *Config) HasRuleVersion(ruleVersion int) bool { return c.Version >= ruleVersion }

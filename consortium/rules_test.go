@@ -39,10 +39,12 @@ func TestVersion2FieldsAreValidated(t *testing.T) {
 	}
 }
 
-// Draft 1 had other batch and entry formats.
-func TestFirstDraftOfRuleVersion3IsRefused(t *testing.T) {
-	config := consortium.Config{Version: consortium.RuleVersion3, Draft: 1}
-	require.ErrorContains(t, config.CheckRuleVersion(), "data of another draft")
+// The drafts had other formats and outcomes.
+func TestDraftsOfFrozenRuleVersionsAreRefused(t *testing.T) {
+	for _, ruleVersion := range []int{consortium.RuleVersion3, consortium.RuleVersion4} {
+		config := consortium.Config{Version: ruleVersion, Draft: 1}
+		require.ErrorContains(t, config.CheckRuleVersion(), "data of another draft")
+	}
 }
 
 func TestWhatExpiredBeforeATimeCorrectionStaysExpired(t *testing.T) {

@@ -71,7 +71,6 @@ func (g *generator) drawTransferEntry() ledger.Entry {
 }
 
 func TestBlocksGiveTheOutcomesAndRowsOfSingleTransactions(t *testing.T) {
-	t.Setenv("NEROVA_DRAFT_RULES", "1")
 	for version := consortium.RuleVersion1; version <= consortium.RuleVersion4; version++ {
 		members := consortiumtest.NewWithVersion(version, "pbft", 4, 1)
 		members.Config.Members[1].Prefixes = []string{"AAA"}

@@ -2,7 +2,6 @@ package receipt_test
 
 import (
 	"encoding/json"
-	"flag"
 	"os"
 	"testing"
 	"testing/cryptotest"
@@ -19,8 +18,6 @@ import (
 
 // vectorFile holds histories of rule version 4 with their projections, which the Python verifier must reproduce.
 const vectorFile = "testdata/version4/vectors.json"
-
-var writesVectors = flag.Bool("write-vectors", false, "write "+vectorFile)
 
 const (
 	vectorContainer                         = "CSQU3054383"
@@ -153,7 +150,7 @@ var vectorCases = map[string]func(b *vectorBuilder){
 	},
 }
 
-func TestVectorsOfRuleVersion4AreCurrent(t *testing.T) {
+func TestVectorsOfRuleVersion4AreReproduced(t *testing.T) {
 	histories := map[string]vectorHistory{}
 	for name, build := range vectorCases {
 		b := &vectorBuilder{Ledger: contracttest.NewWithVersion(t, consortium.RuleVersion4, custody.Contract{}), t: t}
@@ -165,10 +162,7 @@ func TestVectorsOfRuleVersion4AreCurrent(t *testing.T) {
 	}
 	generated, err := json.MarshalIndent(histories, "", " ")
 	require.NoError(t, err)
-	if *writesVectors {
-		require.NoError(t, os.WriteFile(vectorFile, append(generated, '\n'), 0o600))
-	}
 	stored, err := os.ReadFile(vectorFile)
 	require.NoError(t, err)
-	require.JSONEq(t, string(stored), string(generated), "while rule version 4 is a draft, pass -write-vectors")
+	require.JSONEq(t, string(stored), string(generated))
 }

@@ -192,7 +192,6 @@ func TestParticipantKeepsItsIDThroughEveryChange(t *testing.T) {
 }
 
 func TestUpgradeMakesNonVotingMembersParticipants(t *testing.T) {
-	t.Setenv(consortium.DraftVariable, "1")
 	chain := participantLedger{contracttest.NewWithVersion(t, consortium.RuleVersion3, Contract{}), t}
 	chain.enactChange(Change{AddNonVoting: newMembers("observer")})
 	admission := chain.newProposal(Change{AddParticipants: newMembers("forwarder")})

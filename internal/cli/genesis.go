@@ -51,9 +51,6 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 			if !command.Flags().Changed("fault-count") {
 				terms.FaultCount = founding.GetMaxFaultCount(engine, len(memberFiles))
 			}
-			if err := consortium.CheckDraftEnabled(terms.Version); err != nil {
-				return err
-			}
 			genesis, err := founding.AssembleGenesis(terms, engine, memberFiles)
 			if err != nil {
 				return err
@@ -70,7 +67,7 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 		IntVar(&terms.FaultCount, "fault-count", 0,
 			"number of companies that may misbehave (default: the most that the engine tolerates)")
 	command.Flags().StringVar(&outputFile, "output", "genesis.json", "`FILE` to write")
-	command.Flags().IntVar(&terms.Version, "rule-version", getDefaultRuleVersion(), "version of the shared rules")
+	command.Flags().IntVar(&terms.Version, "rule-version", consortium.DefaultRuleVersion, "version of the shared rules")
 	command.Flag("rule-version").Hidden = true // Only the sandbox and tests found a consortium under another version.
 	addContractsFlag(command, &terms.Contracts, extensions)
 	addLimitFlags(command, &terms.Limits)

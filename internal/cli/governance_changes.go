@@ -357,7 +357,7 @@ func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cob
 	command.Args = cobra.ArbitraryArgs
 	addLimitFlags(command, &limits)
 	addContractsFlag(command, &contracts, extensions)
-	command.Flags().IntVar(&ruleVersion, "rule-version", getDefaultRuleVersion(),
+	command.Flags().IntVar(&ruleVersion, "rule-version", consortium.DefaultRuleVersion,
 		"the version to start, if the current one is at least 2")
 	return command
 }

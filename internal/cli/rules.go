@@ -10,13 +10,6 @@ import (
 	"github.com/nerova-freight/ledger/node"
 )
 
-func getDefaultRuleVersion() int {
-	if consortium.CheckDraftEnabled(consortium.LatestRuleVersion) != nil {
-		return consortium.DefaultRuleVersion
-	}
-	return consortium.LatestRuleVersion
-}
-
 // addContractsFlag adds a flag whose default is version 1 of each custom shared contract in the executable.
 func addContractsFlag(command *cobra.Command, target *map[string]int, extensions node.Extensions) {
 	versions := map[string]int{}

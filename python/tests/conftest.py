@@ -32,10 +32,8 @@ def rule_version() -> int:
 
 
 @pytest.fixture
-def consortium(binary: Path, tmp_path: Path, rule_version: int, monkeypatch: pytest.MonkeyPatch) -> Iterator[Sandbox]:
+def consortium(binary: Path, tmp_path: Path, rule_version: int) -> Iterator[Sandbox]:
     """carrier1, carrier2, port1 and customs1, with one node each."""
-    if rule_version:
-        monkeypatch.setenv("NEROVA_DRAFT_RULES", "1")
     sandbox = Sandbox(binary, tmp_path / "sandbox")
     yield from run_sandbox(sandbox, company_count=4, node_count=1, rule_version=rule_version)
 

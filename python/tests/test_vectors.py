@@ -39,7 +39,7 @@ def describe_record(entry: VerifiedEntry, status: CustodyStatus) -> dict[str, ob
 @pytest.mark.parametrize("name", VECTORS)
 def test_projection_equals_that_of_go(name: str) -> None:
     vector = VECTORS[name]
-    fields = {"version": 4, "draft": 1, "epoch": 0, "members": [], "fault_count": 0}
+    fields = {"version": 4, "epoch": 0, "members": [], "fault_count": 0}
     configuration = parse_configuration(name, json.dumps(vector | fields).encode())
     entries = []
     for stored in vector["entries"]:

@@ -7,7 +7,6 @@ package clustertest
 import (
 	"context"
 	"os"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -73,9 +72,6 @@ func Start(t testing.TB, spec cluster.Spec) *cluster.Cluster {
 	if spec.GlobalEngine == consortium.EngineFastBFT && spec.CompanyCount == 4 && spec.RuleVersion == 0 {
 		spec.RuleVersion = consortium.RuleVersion3 // Later versions forbid that engine at this size.
 	}
-	if consortium.GetDraft(spec.RuleVersion) != 0 {
-		EnableDraft(testCluster)
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	require.NoError(t, testCluster.Create(ctx, spec))
@@ -83,7 +79,7 @@ func Start(t testing.TB, spec cluster.Spec) *cluster.Cluster {
 	return testCluster
 }
 
-// EnableDraft lets the commands and nodes that testCluster starts from now on use the draft of a rule version.
+// EnableDraft lets the commands and nodes that testCluster starts from now on use unfinished stored formats.
 func EnableDraft(testCluster *cluster.Cluster) {
 	testCluster.Environment = append(testCluster.Environment, consortium.DraftVariable+"=1")
 }
@@ -116,7 +112,5 @@ func TransferLeadership(t testing.TB, testCluster *cluster.Cluster, profileFile,
 
 // RunFromRuleVersion2 runs test as a subtest for each rule version from 2 on.
 func RunFromRuleVersion2(t *testing.T, test func(t *testing.T, ruleVersion int)) {
-	for ruleVersion := consortium.RuleVersion2; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
-		t.Run("version"+strconv.Itoa(ruleVersion), func(t *testing.T) { test(t, ruleVersion) })
-	}
+	RunFromRuleVersion(t, consortium.RuleVersion2, test)
 }

@@ -173,9 +173,9 @@ func findSigningKey(keys []ed25519.PrivateKey, member *consortium.Member) ed2551
 }
 
 // checkOwnSupport returns an error if the company's executables or files do not suffice for next.
-func (r *Readiness) checkOwnSupport(current, next *consortium.Config) error {
-	return errors.Join(current.CheckUpgrade(next), contract.CheckSupport(next, r.Contracts),
-		r.CheckRuleSupport(next.Version), r.CheckOwnCertificate(next.GetMember(r.getCompany())))
+func (r *Readiness) checkOwnSupport(next *consortium.Config) error {
+	return errors.Join(contract.CheckSupport(next, r.Contracts), r.CheckRuleSupport(next.Version),
+		r.CheckOwnCertificate(next.GetMember(r.getCompany())))
 }
 
 // CanVoteAfter reports whether this node has all that its company needs to vote once the proposal is enacted.
@@ -187,13 +187,13 @@ func (r *Readiness) CanVoteAfter(ctx context.Context, id governance.ProposalID) 
 	}
 	next, err := proposals[index].Change.BuildConfig(keyring.Config)
 	return err == nil && findSigningKey(r.GetKeys(), next.GetMember(r.getCompany())) != nil &&
-		r.checkOwnSupport(keyring.Config, next) == nil
+		r.checkOwnSupport(next) == nil
 }
 
 func (r *Readiness) checkAbleToVote(
 	ctx context.Context, proposal *governance.Proposal, current, next *consortium.Config,
 ) error {
-	if err := errors.Join(r.checkOwnSupport(current, next), r.CheckCaughtUp()); err != nil {
+	if err := errors.Join(r.checkOwnSupport(next), r.CheckCaughtUp()); err != nil {
 		return err
 	}
 	others := slices.DeleteFunc(slices.Clone(next.Members),

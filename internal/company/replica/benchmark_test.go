@@ -57,7 +57,6 @@ type applyBenchmark struct {
 }
 
 func newApplyBenchmark(b *testing.B, ruleVersion int) *applyBenchmark {
-	b.Setenv("NEROVA_DRAFT_RULES", "1")
 	tuning.PrepareHeap()
 	runtime.LockOSThread()
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})

@@ -256,7 +256,7 @@ func (h *host) Reconfigure(next *consortium.Config) error {
 	if h.IsEpochEnding() {
 		return errors.New("this slot has changed the configuration already")
 	}
-	if err := errors.Join(next.CheckRuleVersion(), h.keyring.Config.CheckUpgrade(next)); err != nil {
+	if err := next.CheckRuleVersion(); err != nil {
 		h.unsupportedErr = UnsupportedRulesError{
 			fmt.Errorf("governance has started epoch %d, which needs a later release: %w", next.Epoch, err),
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -128,6 +129,10 @@ func testPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T, ruleVer
 }
 
 func TestHoldCoversAConfirmationOfANodeThatMissedTheUpgrade(t *testing.T) {
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testConfirmationAfterAMissedUpgrade)
+}
+
+func testConfirmationAfterAMissedUpgrade(t *testing.T, ruleVersion int) {
 	s := startConsortium(t, consortium.RuleVersion2)(t)
 	s.acceptRequest("GTOT")
 	proposal := s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)}))
@@ -135,13 +140,14 @@ func TestHoldCoversAConfirmationOfANodeThatMissedTheUpgrade(t *testing.T) {
 	require.NoError(t, s.Partition(t.Context(), sender.Nodes, s.ListOtherNodes(sender.Nodes)))
 	for _, company := range s.Companies {
 		if company.Name != rival {
-			clustertest.RunCommand(t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile)
+			clustertest.RunCommand(t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile,
+				"--rule-version", strconv.Itoa(ruleVersion))
 		}
 	}
 	profileFile := s.Companies[slices.Index(companies, customs)].ProfileFile
 	require.Eventually(t, func() bool {
 		shown := clustertest.RunCommand(t, s.Cluster, "governance", "show", "--profile", profileFile)
-		return strings.Contains(shown, "Rule version 3")
+		return strings.Contains(shown, fmt.Sprint("Rule version ", ruleVersion))
 	}, clustertest.Timeout, 100*time.Millisecond)
 	clustertest.Commit(t, s.clients[customs], client.Hold(&client.Custody{Container: s.number}))
 

@@ -271,9 +271,7 @@ func TestEntriesOfRuleVersion3AreDisclosedAfterTheUpgrade(t *testing.T) {
 	s.commit(carrier, client.Handoff(&client.Custody{To: port, EventType: "DISC"}))
 	s.requireRefusal("needs rule version 4", carrier, newDisclosure(hold, port))
 
-	clustertest.EnableDraft(s.Cluster)
-	require.NoError(t, s.RestartInTurn(t.Context(), s.ListNodes()...))
-	s.upgradeRules()
+	s.upgradeRules(consortium.RuleVersion4)
 	s.requireReaders(hold, customs, carrier)
 	s.commit(carrier, newDisclosure(hold, port))
 	s.requireReaders(hold, customs, carrier, port)

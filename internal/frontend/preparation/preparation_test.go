@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -549,12 +550,16 @@ func TestOperationsArePreparedForTheStateInWhichTheyRun(t *testing.T) {
 }
 
 func TestHoldCoversADepartureOfRuleVersion2AfterTheUpgrade(t *testing.T) {
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testHoldCoversAnOldDeparture)
+}
+
+func testHoldCoversAnOldDeparture(t *testing.T, ruleVersion int) {
 	newScenario := startConsortium(t, consortium.RuleVersion2)
 	departed, arrived := newScenario(t), newScenario(t)
 	departed.startAtPort()
 	arrived.startAtPort()
 	gateOut := departed.commit(port, newMovement("GTOT", 2))
-	departed.upgradeRules()
+	departed.upgradeRules(ruleVersion)
 
 	// This retraction alone restores nothing, but it could commit together with that of the later arrival.
 	for s, expectedCode := range map[*scenario]string{departed: custody.CodeOnHold, arrived: ""} {
@@ -567,6 +572,10 @@ func TestHoldCoversADepartureOfRuleVersion2AfterTheUpgrade(t *testing.T) {
 }
 
 func TestHoldCoversANewTimeOfARequestOfRuleVersion2AfterTheUpgrade(t *testing.T) {
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testHoldCoversANewTimeOfAnOldRequest)
+}
+
+func testHoldCoversANewTimeOfAnOldRequest(t *testing.T, ruleVersion int) {
 	newScenario := startConsortium(t, consortium.RuleVersion2)
 	proposeTime := func(s *scenario) string {
 		return s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)})).Position
@@ -588,7 +597,7 @@ func TestHoldCoversANewTimeOfARequestOfRuleVersion2AfterTheUpgrade(t *testing.T)
 		}))
 		next.proposal = proposeTime(next.scenario)
 	}
-	cases[0].upgradeRules()
+	cases[0].upgradeRules(ruleVersion)
 	for _, next := range cases {
 		next.commit(customs, client.Hold(&client.Custody{}))
 		for _, proposal := range []string{next.proposal, proposeTime(next.scenario)} {
@@ -598,11 +607,12 @@ func TestHoldCoversANewTimeOfARequestOfRuleVersion2AfterTheUpgrade(t *testing.T)
 	}
 }
 
-// upgradeRules returns once every company runs rule version 3.
-func (s *scenario) upgradeRules() {
-	s.ruleVersion++
+// upgradeRules returns once every company runs ruleVersion.
+func (s *scenario) upgradeRules(ruleVersion int) {
+	s.ruleVersion = ruleVersion
 	for _, company := range s.Companies[:3] {
-		clustertest.RunCommand(s.t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile)
+		clustertest.RunCommand(s.t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile,
+			"--rule-version", strconv.Itoa(ruleVersion))
 	}
 	for _, company := range s.Companies {
 		require.Eventually(s.t, func() bool {

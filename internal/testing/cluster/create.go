@@ -70,10 +70,8 @@ func (s *Spec) normalize() error {
 	if s.ParticipantCount < 0 || s.ParticipantCount > MaxParticipantCount {
 		return fmt.Errorf("participant count is %d, expected 0 to %d", s.ParticipantCount, MaxParticipantCount)
 	}
-	if s.ParticipantCount > 0 {
-		if s.RuleVersion = cmp.Or(s.RuleVersion, consortium.RuleVersion4); s.RuleVersion < consortium.RuleVersion4 {
-			return fmt.Errorf("rule version is %d, but participants need rule version 4", s.RuleVersion)
-		}
+	if s.ParticipantCount > 0 && s.RuleVersion != 0 && s.RuleVersion < consortium.RuleVersion4 {
+		return fmt.Errorf("rule version is %d, but participants need rule version 4", s.RuleVersion)
 	}
 	if len(s.NodeCounts) > s.CompanyCount {
 		return fmt.Errorf("the list has %d node counts for %d companies", len(s.NodeCounts), s.CompanyCount)

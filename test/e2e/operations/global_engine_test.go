@@ -39,7 +39,6 @@ func TestGlobalEngineChangesUnderLoadWhileACompanyIsDown(t *testing.T) {
 func TestFourCompaniesLeaveFastBFTAtTheUpgradeToRuleVersion4(t *testing.T) {
 	t.Parallel()
 	o := &outage{clustertest.New(t), t, t.TempDir()}
-	clustertest.EnableDraft(o.Cluster)
 	ctx := newTestContext(t)
 	require.NoError(t, o.Create(ctx, cluster.Spec{
 		CompanyCount: 4, NodeCount: 1, GlobalEngine: "fastbft", RuleVersion: consortium.RuleVersion3,

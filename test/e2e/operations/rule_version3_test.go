@@ -23,8 +23,9 @@ func TestUpgradeFromRuleVersion2ToVersion3(t *testing.T) {
 
 	require.NoError(t, testCluster.CutPower(ctx, testCluster.ListNodes()...))
 	require.NoError(t, testCluster.Up(ctx))
-	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules")
-	require.Contains(t, tryAs(t, testCluster, carrier, "governance", "upgrade-rules"), "version 3 is active already")
+	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules", "--rule-version=3")
+	require.Contains(t, tryAs(t, testCluster, carrier, "governance", "upgrade-rules", "--rule-version=3"),
+		"version 3 is active already")
 	fields.To = port.Name
 	clustertest.Commit(t, clustertest.NewClient(t, carrier), client.Handoff(fields))
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -100,15 +101,11 @@ func enactNewAddresses(t *testing.T, testCluster *cluster.Cluster, members []*cl
 
 func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 	t.Parallel()
-	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
-		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
-			t.Parallel()
-			upgradeFirstReleaseUnderLoad(t, ruleVersion)
-		})
-	}
+	clustertest.RunFromRuleVersion2(t, upgradeFirstReleaseUnderLoad)
 }
 
 func upgradeFirstReleaseUnderLoad(t *testing.T, ruleVersion int) {
+	t.Parallel()
 	fixtureDirectory := extractArchive(t, oldConsortiumFile)
 	testCluster := createFromOldConsortium(t, fixtureDirectory)
 	ctx, members, removed := newTestContext(t), testCluster.Companies[:4], testCluster.Companies[4]
@@ -134,11 +131,11 @@ func upgradeFirstReleaseUnderLoad(t *testing.T, ruleVersion int) {
 	require.Contains(t, tryAs(t, testCluster, holder, wrongUpgrade...), "has endorsed")
 	position := enactChange(t, testCluster, early, arguments...)
 	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), "Rule version 2")
-	if ruleVersion == consortium.RuleVersion3 {
+	if ruleVersion >= consortium.RuleVersion3 {
 		enactNewAddresses(t, testCluster, members)
 		writer.waitForProgress()
-		position = enactChange(t, testCluster, early, "upgrade-rules")
-		require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), "Rule version 3")
+		position = enactChange(t, testCluster, early, "upgrade-rules", "--rule-version", strconv.Itoa(ruleVersion))
+		require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), fmt.Sprint("Rule version ", ruleVersion))
 	}
 
 	// The last company upgrades after the others, and every quorum then needs it.
@@ -169,6 +166,11 @@ const version2ConsortiumFile = "testdata/consortium-0.2.0.zip"
 
 func TestConsortiumOfSecondReleaseUpgradesUnderLoad(t *testing.T) {
 	t.Parallel()
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, upgradeSecondReleaseUnderLoad)
+}
+
+func upgradeSecondReleaseUnderLoad(t *testing.T, ruleVersion int) {
+	t.Parallel()
 	fixtureDirectory := extractArchive(t, version2ConsortiumFile)
 	testCluster := createFromOldConsortium(t, fixtureDirectory)
 	ctx, members := newTestContext(t), testCluster.Companies
@@ -179,8 +181,8 @@ func TestConsortiumOfSecondReleaseUpgradesUnderLoad(t *testing.T) {
 	reversal := []string{"container", "correct", "CSQU3054383", "--reverse", "--reference", "shared:4"}
 	require.Contains(t, tryAs(t, testCluster, holder, reversal...), "not_correctable")
 
-	position := enactChange(t, testCluster, early, "upgrade-rules")
-	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), "Rule version 3")
+	position := enactChange(t, testCluster, early, "upgrade-rules", "--rule-version", strconv.Itoa(ruleVersion))
+	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), fmt.Sprint("Rule version ", ruleVersion))
 	giverLoad.waitForProgress()
 
 	// The last company crosses the upgrade after the others, and every quorum then needs it.

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,11 @@ import (
 )
 
 func TestNodeProvesAnOfferOfRuleVersion1(t *testing.T) {
+	t.Parallel()
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testOfferOfRuleVersion1)
+}
+
+func testOfferOfRuleVersion1(t *testing.T, ruleVersion int) {
 	t.Parallel()
 	testCluster := clustertest.New(t)
 	ctx := newTestContext(t)
@@ -26,7 +32,7 @@ func TestNodeProvesAnOfferOfRuleVersion1(t *testing.T) {
 		client.Handoff(&client.Custody{Container: number, To: "port1", EventType: "DISC"}))
 
 	upgradeRules(t, testCluster)
-	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules")
+	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules", "--rule-version", strconv.Itoa(ruleVersion))
 	hold := clustertest.Commit(t, customs, client.Hold(&client.Custody{Container: number}))
 	runAs(t, testCluster, testCluster.Companies[2], "agreement", "list", "--minimum-position", hold.Position)
 	require.Equal(t, "accepted", clustertest.Commit(t, port, client.Accept(&client.Custody{Container: number})).Action)
