@@ -22,9 +22,7 @@ func (rowMap) LoadExpectedRows() {}
 func (r *replayer) executeBlock(encoded [][]byte) {
 	var entries []ledger.Entry
 	var batches []ledger.Batch
-	for ; len(encoded) > 0 && ledger.EntryKind(encoded[0][0]) == ledger.KindShared; encoded = encoded[1:] {
-		entry, err := ledger.DecodeEntry(encoded[0])
-		require.NoError(r.t, err)
+	for _, entry := range r.decodeSharedEntries(encoded) {
 		batch := ledger.Batch{Body: ledger.AppendTransaction(nil, entry.Transaction)}
 		batch.Origin = entry.Origin
 		_, entry.Transaction.Payload = ledger.ReadTransaction(codec.NewReader(batch.Body))

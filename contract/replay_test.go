@@ -85,10 +85,16 @@ func (r *replayer) startEpoch(config *consortium.Config) {
 		ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: config.Encode()}))
 }
 
+func (r *replayer) startRecoveredEpoch(recovery consortium.Recovery) {
+	next := r.config.Clone()
+	next.Epoch, next.Recoveries = recovery.Epoch, append(next.Recoveries, recovery)
+	r.startEpoch(next)
+}
+
 func (r *replayer) endSlot() {
 	points, err := r.executor.EndSlot(uint64(len(r.entries)))
 	require.NoError(r.t, err)
-	r.points = append(r.points, points...)
+	r.config, r.points = r.executor.GetKeyring().Config, append(r.points, points...)
 }
 
 func (r *replayer) startSlot(sharedTime, clockLag int64) {
@@ -120,6 +126,29 @@ func (r *replayer) execute(entry ledger.Entry) ledger.Outcome {
 		&entry)
 	r.entries = append(r.entries, ledger.AppendEntry(nil, &entry))
 	return entry.Outcome
+}
+
+// executeBatch is execute for the shared transactions of one batch, which can hold atomic requests.
+func (r *replayer) executeBatch(entries []ledger.Entry) {
+	var list []byte
+	for _, entry := range entries {
+		list = ledger.AppendTransaction(list, entry.Transaction)
+	}
+	reader := codec.NewReader(list)
+	for _, entry := range entries {
+		r.executor.ExecuteNext(contract.Shared, uint64(len(r.entries)), reader, &entry)
+		r.entries = append(r.entries, ledger.AppendEntry(nil, &entry))
+	}
+}
+
+// decodeSharedEntries returns the leading shared transactions of the encoded entries.
+func (r *replayer) decodeSharedEntries(encoded [][]byte) (entries []ledger.Entry) {
+	for ; len(encoded) > 0 && ledger.EntryKind(encoded[0][0]) == ledger.KindShared; encoded = encoded[1:] {
+		entry, err := ledger.DecodeEntry(encoded[0])
+		require.NoError(r.t, err)
+		entries = append(entries, entry)
+	}
+	return entries
 }
 
 // readFixture returns the entries of a gzip file that holds a list of them.
@@ -154,6 +183,12 @@ func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
 				require.NoError(t, err)
 				r = newReplayer(t, genesis)
 			case stored.Kind == ledger.KindConfiguration:
+				next, err := consortium.ParseConfig(stored.Config)
+				require.NoError(t, err)
+				if recovery, found := next.GetStartingRecovery(); found {
+					r.startRecoveredEpoch(recovery)
+					break
+				}
 				require.NotNil(t, r.executor.GetNextConfig(), "%s, entry %d", path, index)
 				r.startEpoch(r.executor.GetNextConfig())
 			case stored.Kind == ledger.KindSlotHeader:
@@ -161,6 +196,8 @@ func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
 			case stored.Kind == ledger.KindWeave:
 				r.appendStateDigest()
 			case index < len(r.entries):
+			case r.executor.IsAtomic([]byte(stored.Transaction.Contract), stored.Transaction.Payload):
+				r.executeBatch(r.decodeSharedEntries(entries[index:])) // The generator gives it a slot of its own.
 			case stored.Kind == ledger.KindShared && usesBlocks:
 				r.executeBlock(entries[index:])
 			default:

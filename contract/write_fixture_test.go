@@ -49,6 +49,9 @@ func (g *generator) drawContainer() string {
 }
 
 func (g *generator) drawCustodyKind() custody.Kind {
+	if g.isVersion4() && g.IntN(20) == 0 {
+		return custody.KindDisclose
+	}
 	return drawFrom(g, custody.Kind(1+g.IntN(int(custody.KindCarryOver))), drawFrom(g, custody.KindHandoff,
 		custody.KindHandoff, custody.KindAccept, custody.KindRelease, custody.KindCorrect,
 		custody.KindConfirmCorrection))
@@ -102,6 +105,9 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 		operation.Company = ""
 		operation.AsMarked, operation.Reverse = false, false
 	}
+	if g.isVersion4() {
+		g.setVersion4Fields(&operation)
+	}
 	return operation
 }
 
@@ -127,6 +133,12 @@ func (g *generator) drawGovernanceOperation() governance.Operation {
 	)
 	if g.IntN(3) > 0 && g.isVersion2() {
 		change = g.drawVersion2Change()
+	}
+	if g.isVersion4() && g.IntN(2) == 0 {
+		change = g.drawVersion4Change()
+	}
+	if g.IntN(10) > 0 {
+		change.RowVersions = change.GetRowVersions(g.config)
 	}
 	epoch := g.config.Epoch + drawFrom[uint64](g, 0, 0, 0, 0, 0, 0, 0, 1)
 	kind := drawFrom(g, governance.KindPropose, governance.KindPropose, governance.KindApprove, governance.KindApprove,
@@ -188,13 +200,14 @@ func (g *generator) executeRandomTransaction() string {
 	container, _, err := custody.GetContainer(g.custodyState, operation.Container)
 	require.NoError(g.t, err)
 	if party := drawFrom(g, container.Holder, container.Holder, container.PreviousHolder, container.Offer.Receiver,
-		""); g.config.FindMember(
-		party,
-	) >= 0 {
+		drawFrom(g, "", "", participantName)); g.config.IsActiveMember(party) {
 		entry.Origin = party
 	}
 	if g.IntN(12) == 0 {
 		transaction.Payload[g.IntN(min(len(transaction.Payload), 40))] = byte(g.IntN(256))
+	}
+	if g.executor.IsAtomic([]byte(transaction.Contract), transaction.Payload) {
+		return "skipped"
 	}
 	outcome := g.execute(entry)
 	if !outcome.IsCommitted() {
@@ -215,7 +228,7 @@ func (g *generator) startEnactedEpoch() {
 	}
 }
 
-// TestWriteFixture upgrades from rule version 1 to version 3.
+// TestWriteFixture upgrades from rule version 1 to version 4.
 func TestWriteFixture(t *testing.T) {
 	if *fixtureVersion == "" {
 		t.Skip("pass -write-fixture VERSION")
@@ -243,6 +256,10 @@ func TestWriteFixture(t *testing.T) {
 			g.enactChange(governance.Change{RuleVersion: consortium.RuleVersion3})
 			g.executeVersion3Cases(offerIndex)
 		}
+		if transactionIndex >= 8000 && !g.isVersion4() {
+			g.enactChange(governance.Change{RuleVersion: consortium.RuleVersion4})
+			g.executeVersion4Cases()
+		}
 		if g.IntN(20) == 0 {
 			g.time += (16 * 24 * time.Hour).Milliseconds()
 		}
@@ -251,7 +268,9 @@ func TestWriteFixture(t *testing.T) {
 			g.time += drawFrom[int64](g, 0, 0, 0, 1, 2500)
 			clockLag = drawFrom[int64](g, 0, 0, 0, 0, 1, 15_000, 90_000)
 		}
-		g.startSlot(g.time, clockLag)
+		if g.startSlot(g.time, clockLag); g.isVersion4() {
+			g.executeVersion4Slot()
+		}
 	}
 	// Random proposals reach neither the limit of open ones nor the rate limit.
 	for quota := range 3 * governance.MaxProposalCount {

@@ -124,7 +124,7 @@ func TestAddedCompanyCountsOnlyOnceItIsReady(t *testing.T) {
 }
 
 func TestNameOfARemovedCompanyNeedsItsID(t *testing.T) {
-	chain := contracttest.New(t, Contract{})
+	chain := contracttest.NewWithVersion(t, consortium.RuleVersion3, Contract{})
 	approveChange(t, chain, Change{Remove: []string{"company3"}, FaultCount: new(0)})
 	require.True(t, declareReady(t, chain, "company0", "company1", "company2"))
 	returning, _ := consortiumtest.NewMember("company3")

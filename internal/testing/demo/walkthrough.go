@@ -114,6 +114,10 @@ func (w *walkthrough) followContainer(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("read the history from %s: %w", name, err)
 		}
+		// The automatic disclosure of the hold's remark can commit at any later position.
+		history.Entries = slices.DeleteFunc(history.Entries, func(entry *nerovav1.Entry) bool {
+			return entry.GetResult().GetAction() == custody.ActionDisclosed.String()
+		})
 		isExpected := slices.EqualFunc(history.Entries, expected, func(entry *nerovav1.Entry, action string) bool {
 			return entry.GetResult().GetAction() == action
 		})

@@ -207,6 +207,7 @@ func TestUpgradeLetsANonVotingMemberWrite(t *testing.T) {
 	require.NoError(t, err)
 	o.requireOutput(carrier, "need rule version 4", "governance", "add-company", "--participant", getMemberFile(added))
 	enactChange(t, o.Cluster, o.Companies[:3], "add-company", getMemberFile(added), "--non-voting")
+	require.NoError(t, o.StartAndWait(ctx, added.Nodes...))
 	enactChange(t, o.Cluster, o.Companies[:3], "upgrade-rules")
 	o.waitForStatusText(added, participantStatusText)
 	o.registerContainer(added)
