@@ -101,3 +101,9 @@ from the built-in engines, and a view change no longer waits for payload: a sele
 The suite now asks who can propose, instead of assuming it. `examples/extension/roundrobin` checks that this is enough. Its first design had a message
 type for each step, and needed buffers for future slots and views. Sending the member's whole state in every message removed those, and made
 persistence and retransmission one line each.
+
+## Switching engines
+
+Rule version 4 forbids `fastbft` at n = 4 and f = 1, where one vote for a future-dated block stalls a view change. The upgrade itself replaces the engine. A parameter of the upgrade was rejected:
+version 3 is frozen, and so could not refuse a proposal that omits it. `set-engine` takes only built-in names, or its outcome would depend on each node's extensions.
+`genesis create` refuses that size, and does not lower f to 0.

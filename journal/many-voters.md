@@ -53,3 +53,15 @@ members together exceed f. Counting only late origins would not cover a load fro
 without stalls. With 31 paced voters the same stalls made no difference (535 and 532 ms).
 
 The byte quota still applies to every batch while a member is down.
+
+## The bytes of each company
+
+One second of virtual time with 31 healthy voters on three continents, in MB/s with the second copies:
+
+| Company | Batches | Acknowledgements | Outlines | Votes and signatures | All, with headers | With twice the interval |
+|---|---|---|---|---|---|---|
+| Proposer and largest origin | 1.73 | 0.91 | 0.94 | 0.32 | 4.53 | 3.00 |
+| Second largest | 1.52 | 0.92 | | 0.39 | 3.36 | 2.39 |
+| Smallest | 0.33 | 0.90 | | 0.38 | 2.04 | 1.17 |
+
+Twice the interval raises the worst p99 from 391 to 419 ms. It is not the default: with ten faulty voters, [separate machines](three-continents.md) are already at the latency target, and it has not run there.

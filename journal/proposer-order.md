@@ -26,3 +26,10 @@ No deterministic protocol avoids f + 1 rounds in that case.
 The next view is an order statistic of the complaints, so liars could name a view between two scheduled ones, and with it their own proposer. Stepping through such views would also have raised
 the timeouts. A received complaint is therefore rounded down. That would strand a stored complaint for an omitted view, so a restart rounds that one up: a large consortium that has left view 0 changes
 its view once at the upgrade.
+
+## Omitting slow successors
+
+The check for overdue acknowledgements allowed a heartbeat interval, for which no acknowledgement waits. With 13 voters and four slow proposers in a row, in virtual time, 3 of 16 orders gave a slow member its turn,
+and delays of 2.0 to 2.4 s. With the acknowledgement delay in its place, the pauses of 16 other orders were 1.3 to 1.5 s.
+
+Four liars that withhold only engine messages still pause 31 voters for 6.7 s. Omitting members that do not vote was not built, because a liar can vote until its own turn.

@@ -44,15 +44,21 @@ is one chain from the first gap to the end of the last, so the entries between t
 was healthy until its restore. The leader pauses its replay only for a snapshot that f + 1 companies offer. A liar could
 otherwise offer the valid manifest of a snapshot that no honest company has, and serve it slowly.
 
-## Why it is off by default
+**No new version of the apply rules.** That was the first plan. But an activation waits until every node is connected,
+which a returning company may not achieve, and every node of protocol version 4 knows the record. The previous release
+refuses a directory with a flushed skip, at its chain mark.
 
-A leader starts a skip, and voters keep snapshots for it, only with `NEROVA_DRAFT_RULES=1`. The record, log lane
-metadata 6 and chain mark 3 are drafts. Enabling them needs an apply rule version that shows that every node knows the
-record, fixtures, and an independent fault test. `storage.min_skipped_entries` is the shortest skip, 40 million entries
-by default.
+**Only a later epoch starts a search without a count of missing entries.** The first trigger was that f + 1 voters are a
+window of slots ahead. A participant lags by up to a second on purpose, so it could have asked for manifests constantly.
+
+## Measurement
+
+`scripts/measure-return skip 4000000`, run once on 11 shared cores: after its start, the company committed a private write
+in 0.15 s and a shared one in 7.9 s. The snapshot had 355 MB; its download on loopback took 1.6 s, and its load 5.2 s.
+That covers 4.1 million skipped entries. Neither billions of entries nor a slow link were measured.
 
 ## Limits
 
-- Only a voter skips, and not over an offline recovery.
+- No company skips over an offline recovery, or to a snapshot in which it has another role.
 - The time for 50 million containers was not measured again. `27ec434` voted 129 s after its start at that size.
 - A node that executes the skipped entries flushes none of them before the end, so a restart begins again.
