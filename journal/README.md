@@ -85,6 +85,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Confidential details](confidential-details.md)
 - [Disclosures](disclosures.md)
 - [Handoffs in one round](one-round-handoffs.md)
+- [The report log](report-log.md)
 - [Atomic requests](atomic-requests.md)
 - [Bookings: increments, history and a feed](bookings.md)
 - [Lists and reads of records](record-reads.md)
