@@ -80,3 +80,41 @@ the mesh's readers 14%, apply 11%, the Go scheduler 9% and the shared lane 8%.
 common ticks took 1.72, 1.62 and 1.75 cores to 1.62, 1.47 and 1.61, side by side on a busy machine, and 3.56 to 3.29 at 100 writes a second.
 The target is 1.5. A follower still receives 40 heartbeats and placement reports and sends 16 probes a second, and reading `/proc` takes
 13% of the idle time. Those would have to slow down on an idle node, which delays the detection of a slow leader.
+
+## A regression on a busy host
+
+While the host stole 5 to 10 cores, alternating runs at 44,000 writes a second gave:
+
+| Commit | p99 | Cores |
+|---|---|---|
+| `3455f9a` | 18 / 63, 17 / 65, 14 / 56 | 11.5 |
+| `bc76be35` | 34 / 121, 26 / 117, 49 / 201 | 14 to 15 |
+
+**This is not fixed, and its cause is not proved.** The wake-ups below are the suspect. Stolen time also counts as utilization, and so lengthens every interval.
+
+## Wake-ups and system calls
+
+One run of `bc76be35` on 11 shared cores, at 25,000 writes a second. Eight companies had one node, and the measured one had five nodes of three threads
+and a fifth of the traffic. Calls are for each second, from `perf stat` over 2 s. Cores and the idle columns are from `schedstat` over other periods of 3 s.
+
+| Node | Disk writes | System calls | `futex` | `epoll_pwait` | `read` | `write` | `nanosleep` | Context switches | Cores | Idle: switches | Idle: cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Leader | 424 | 24,599 | 5,109 | 5,884 | 7,963 | 3,615 | 1,173 | 7,949 | 0.47 | 911 | 0.049 |
+| Follower with the client | 202 | 16,226 | 4,786 | 3,605 | 3,471 | 2,489 | 1,077 | 6,104 | 0.32 | 470 | 0.025 |
+| Follower | 447 | 6,985 | 2,175 | 1,397 | 1,110 | 503 | 634 | 3,875 | 0.16 | 444 | 0.022 |
+| Follower | 305 | 5,571 | 1,752 | 1,171 | 872 | 374 | 510 | 2,847 | 0.15 | 436 | 0.023 |
+| Follower | 41 | 2,807 | 882 | 700 | 424 | 154 | 312 | 1,356 | 0.17 | 450 | 0.024 |
+
+For each disk write of its leader, the company makes 133 system calls and 52 context switches. A commit alone needs about 22 and 9: three syncs, and six
+messages with a write, a poll and a read each. They are the request, two appends, two acknowledgements and the commit notice. That floor omits the frames of
+clients and of other companies, and the two nodes that handle those make 73% of the system calls.
+
+Processor time was 48 to 60 µs for each context switch on all 13 nodes, loaded or idle. In the company's profile, switching to a thread took 18%, the Go
+scheduler 18% with its system calls, and the runtime's monitor thread 6%; these overlap. The two lanes took 17%, and the first use of heap pages 5%.
+
+These changes follow from the counts. None is kept, because none has been measured on a quiet machine:
+
+- Fewer frames from the SDK. The follower with the client costs twice as much as the others.
+- A follower without clients applies at the next heartbeat, and not at each append.
+- A marker joins the next paced entry instead of causing one.
+- The probes of all companies share one tick, and followers send each other fewer placement reports.
