@@ -33,7 +33,11 @@ A transaction holds about 80 member files, so the command sends several proposal
   Only active contracts that have opted in price a batch, because nodes may differ in the others.
 - **A new encryption key waits for the voters' readiness statements**, as a voter's does. Leases then cover participants. Otherwise each confidential handoff to
   one would first need a round of consensus.
-- **A new voter still passes through the non-voting stage.** Only the permanent form is gone: the upgrade turns those members into participants.
+- **A new voter catches up as a participant,** so rule version 4 has no non-voting members. That exposed a removed voter which never learned of its return
+  as a participant: its frames took the link, where it gets no entry after the removal.
+- **Each epoch starts with a snapshot** once there are rows, because a promoted company has none to serve. An uncertified one is repeated after ten minutes.
+- **Nodes search the rows of all members only after a change.** Pending disclosures and report agreements have a row with the last write, and disclosures a common bitmap.
+  The scan for pending disclosures had taken 4.5% of a participant's processor time.
 - **An admission within ten minutes of a snapshot opens none.** A deferred one would never come on an idle chain. Voters keep the last one, and the participant follows from there.
 - **All group agreements of a receiver share one row**, so a handoff reads one further row, whatever the giver's roles. The most specific statement wins.
 

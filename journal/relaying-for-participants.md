@@ -76,3 +76,21 @@ Untried: one commit for the weave and the marker, fewer copies of each entry, an
 
 `TestManyParticipants` passes with 100. With `-participants 1000`, admission took about 150 simulated seconds on 100 Mbit/s links,
 and a round of writes among 333 flooders then missed its 5 s timeout. That run took 10 minutes and 92 GiB, and its cause is open.
+
+## The disk is the first bottleneck
+
+The guess of a large fixed processor cost was incomplete. One run each of 9 x 3 voters at 44,000 writes a second, on 32 cores and one disk:
+
+| Participants | Faults | Voters' handoff p99, ms | Participants' p99, private / handoff | Cores each | Largest MiB | Written MB/s | Blocked on I/O |
+|---|---|---|---|---|---|---|---|
+| 150 | no | 2,294 | 261 / 3,572 | 0.102 | 201 | 560 | 415 |
+| 300, cut off after 4 s | no | Writes failed | 799 / 13,894 | 0.061 | 187 | 710 | 490 |
+| 300 | yes | Writes failed | 991 / 22,676 | 0.063 | 183 | 650 | 826 |
+
+A participant that sends 7 of 4,000 handoffs a second receives 0.8 MB/s and writes about 3: 1.8 to the log, including the zeros of new segments, 0.57 to the chain,
+0.3 to the state and 0.1 to the end marker. Storing each entry twice would still be about 1.2 MB/s, or 360 MB/s for 300.
+Beside 13 others it takes 0.066 cores and 125 MiB, of which 0.013 cores are idle cost and about 0.018 execution. It took 0.090 before the scan for disclosures
+went and live reports moved to a log; those two were measured only together, on a busy machine.
+Untried: no preallocation for participants, and appending certified entries to the chain without the log.
+
+In the simulator, 150 participants take 26 s and 4.6 GB. The in-memory files are the largest source of allocations, and a sixth of the time validates rows.
