@@ -141,6 +141,18 @@ func TestTablesFollowCorrectionsRestartsGovernanceAndRestores(t *testing.T) {
 	commit(customs, client.Hold(&client.Custody{Container: second, Remark: sqlText}))
 	tables.sink.Reader = carrier
 	stopSink := tables.startSink()
+	// The holder can read a hold's reason only after its disclosure, which is a later entry.
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		containers, err := carrier.ListContainers(t.Context(), &nerovav1.ListContainersRequest{})
+		require.NoError(collector, err)
+		var reasons []string
+		for _, row := range containers.Containers {
+			for _, hold := range row.Holds {
+				reasons = append(reasons, hold.Reason)
+			}
+		}
+		require.Equal(collector, []string{sqlText}, reasons)
+	}, clustertest.Timeout, 20*time.Millisecond)
 	tables.waitUntilEqualToAPI(8)
 
 	stopSink()
