@@ -127,6 +127,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [The history checker](history-checker.md)
 - [The local cluster and fault injection](local-cluster.md)
 - [Rare test failures](flaky-tests.md)
+- [The fixes of releases 0.2.0 and 0.3.0](fixes-0.2-0.3.md)
 - [Limits without a fix](limits-without-a-fix.md)
 - [Design review](design-review.md)
 - [Safety review](safety-review.md)

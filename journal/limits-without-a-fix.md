@@ -1,11 +1,11 @@
 # Limits without a fix
 
-An independent model argued that these limits cannot be fixed. A second model checked each argument against the code, the brief and
+An independent model argued that these limits cannot be fixed. A second model checked each argument against the code, the requirements and
 the manual. Unless a test is named, that check was by reading. A named test asserts the desired behaviour, and is expected to fail.
 
 ## Open, and no fix exists
 
-**A rebooted bare majority waits** (`TestRebootedBareMajorityElectsALeader`). This breaks the brief's promise that a company with a
+**A rebooted bare majority waits** (`TestRebootedBareMajorityElectsALeader`). This breaks the promise that a company with a
 majority keeps committing. Take five nodes, of which 1 and 2 are down. In one run, 3, 4 and 5 have merely rebooted. In another, 1, 2 and 3
 acknowledged a write, and 3 was then restored from an earlier copy. The three disks hold the same bytes in both runs, so any rule that commits
 in the first loses a write in the second. We chose to wait for a fourth node or an operator.
@@ -39,7 +39,7 @@ node holds a second result, and the promise that a majority keeps committing obl
 [no longer outvotes](bugs/bug-copied-ledger-outvotes-a-correct-one.md) the node that returns, unless that one is so far behind that it must copy too.
 
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsThePrivateWritesThatFollowedTheBackup`). No other company
-may hold them, so no copy exists. The brief promises durability only while a majority survives.
+may hold them, so no copy exists. Durability is promised only while a majority survives.
 
 **A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
 Take a backup with a pending batch. In one run, the lost generation gave it a new number and anchor, and it committed. In another, it never
@@ -291,8 +291,8 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | A returning company sees `UNDECRYPTABLE` on a rejected handoff from its absence. | The entry names it as a party, but it was no member and so no reader. That is what the value means, and no details of a committed entry are missing. |
 | `node vouch` and `--assume-new` can lose writes. | Each states a fact that the node cannot know, and needs an explicit flag. The node could check only by asking the nodes whose absence made the flag necessary. |
 | Offers expire early if many clocks are ahead. | More than f clocks, counting liars, must be wrong, which no node can tell from the passing of time. Order and durability hold, and a committed outcome cannot change. |
-| A company that has lied counts toward f until the next epoch. | Its signatures stay valid in that epoch, so three companies that lie in turn can supply what three liars at once could. The brief bounds the companies that misbehave, without saying "at a time". |
-| A stolen node keeps the company's keys and secret. | The brief trusts a company's own nodes, and nothing takes back what a machine has read. The documented rotation ends its access to the other nodes and companies, also if 0.1.0 removed it and so did not revoke it. |
+| A company that has lied counts toward f until the next epoch. | Its signatures stay valid in that epoch, so three companies that lie in turn can supply what three liars at once could. The fault model bounds the companies that misbehave, without saying "at a time". |
+| A stolen node keeps the company's keys and secret. | The fault model trusts a company's own nodes, and nothing takes back what a machine has read. The documented rotation ends its access to the other nodes and companies, also if 0.1.0 removed it and so did not revoke it. |
 | A custom contract that hangs or exits stops its lane. | Go cannot end a goroutine, and a timeout would give different outcomes on different nodes. Skipping the transaction would fork the ledger, so the node waits for corrected code. |
 | Rule versions 1 and 2 keep their faults, and the command line of an earlier release cannot read a later version. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |
 | A private request runs again after the window, unless its id is a UUIDv7. | An id without a date cannot be both forgotten and refused. Keeping all would add a row for each request for good. The manual promises the window, and both clients generate UUIDv7 ids. |

@@ -25,6 +25,18 @@ const (
 	minCompanyCount = 4
 )
 
+const comparisonHelp = `Run etcd with SmartBFT and nerova in turn under the same workload, and print the ratio.
+A search that is cut short reports its best probe as unconfirmed.
+
+Each peer node syncs its log, and SmartBFT signs and verifies every request and vote. Otherwise the peers do less work:
+  - They have no TLS, Merkle logs, receipts or link between the two layers.
+  - Custody is a map in memory on 9 nodes instead of 45, with no check of event times or prefixes.
+  - A batch stores only the last put of a key, and the client deduplicates retries.
+  - Their runs have no faults, backlog or read-back.
+
+For their lowest CPU at a moderate rate, pass
+--etcd-batch-interval 20ms --smartbft-batch-interval 40ms --smartbft-block-interval 40ms.`
+
 // options holds the command's flags.
 type options struct {
 	systemNames             []string
@@ -56,6 +68,7 @@ func newCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:          "peers",
 		Short:        "Run etcd with SmartBFT and nerova in turn under the same workload, and print the ratio",
+		Long:         comparisonHelp,
 		Args:         cobra.NoArgs,
 		SilenceUsage: true,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -19,6 +19,19 @@
 //     and passes them to Certify. A company can miss a decision; its host then
 //     fetches that slot's result from the other companies.
 //
+// The engine must:
+//
+//   - vote for a new block only once the agent holds and admits it, and list
+//     that block in Output.Blocks;
+//   - raise Status.ReplacementCount only when complaints replace a proposer,
+//     because that restarts the timers that detect censorship;
+//   - put everything that a message depends on into the same or an earlier
+//     Output, and resume from those writes alone;
+//   - sign only consortium.Statement values, with kinds from
+//     consortium.KindFirstEngine, and at most one digest for each;
+//   - bound what it keeps and verifies for another company, and return an error
+//     only for a message that no honest company sends.
+//
 // Members are identified by their index in the epoch's configuration. Byte
 // slices that cross the interface, in either direction, are never modified.
 //

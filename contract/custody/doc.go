@@ -9,7 +9,7 @@
 // One implementation runs all rule versions. Outcomes are hashed into the chain, so those of a released version,
 // with their reasons, never change.
 //
-// The common rules are in docs/use/custody.md. The sections below specify the rare cases of rule version 3.
+// The common rules are in docs/use/custody.md. The sections below specify the rare cases from rule version 3 on.
 //
 // # Repeated transfers
 //
@@ -21,7 +21,8 @@
 // their transfer's commit. It cannot read details. A time with milliseconds therefore identifies a transfer between
 // two parties. A time in whole seconds does so only if both reports have the same type and no details. An offer or a
 // request counts as a report once it is accepted. A correction replaces the compared time of the one event that it
-// concerns, or removes it if the new time is in whole seconds.
+// concerns, or removes it if the new time is in whole seconds. Under rule version 4, a report repeats one with the
+// same parties, type and whole second whatever its details, if that is within the last 16 million entries.
 //
 // # Order of events
 //
@@ -51,4 +52,13 @@
 // reversed. Automatic disclosures count against no allowance.
 //
 // A change of the members applies from the next slot. Reserving a prefix does not affect registered containers.
+// While a company is removed, and after it is added again:
+//
+//   - Its containers can be annulled. Its offers can be accepted, and its proposed reversals of a handoff to it
+//     confirmed. After its return, it holds the remaining ones.
+//   - Transfers to it are rejected as unknown_company. After its return, open offers and corrections can be answered.
+//   - Any customs company can lift its holds. After its return, only it can.
+//   - Others' agreements with it can be revoked. After its return, the remaining ones apply.
+//   - Its own agreements have no effect. After its return, its last agree or revoke applies, or else its new
+//     accepts_from.
 package custody

@@ -109,7 +109,10 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 		Long: "Sends private puts, handoffs and custody reads with Poisson arrivals through the Go SDK. It writes real\n" +
 			"entries: records under bench<NAMESPACE>/ and containers whose owner code starts with X, Y or Z.\n" +
 			"The aged workload also reserves 32 such prefixes by governance, which needs admin profiles.\n" +
-			"The exit code is non-zero if an answer is wrong, but not if a latency limit is missed.",
+			"The exit code is non-zero if an answer is wrong, but not if a latency limit is missed.\n\n" +
+			"Three --byzantine modes send legal transactions as fast as the quota allows, also with --profiles. fleet\n" +
+			"registers scattered containers. costly-writes sends what costs the others most for its size; give it to a\n" +
+			"customs company. large-writes sends requests of 4 MiB.",
 		Example: "  nerova bench --dir D --rate 44000 --duration 60s\n" +
 			"  nerova bench --dir D --byzantine proposer=equivocate --byzantine port3=slow --json\n" +
 			"  nerova bench --search --rate 200000",
@@ -235,7 +238,7 @@ func (f *benchFlags) runSearch(command *cobra.Command) (err error) {
 func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 	flags.IntVar(&spec.CompanyCount, "companies", cluster.DefaultCompanyCount, "number of companies")
 	flags.IntVar(&spec.ParticipantCount, "participants", 0,
-		"number of further companies, of one node each, that write without a vote; selects rule version 4")
+		"number of further companies, of one node each, that write without a vote")
 	flags.IntVar(&spec.ParticipantQuota, "participant-quota", 0,
 		"handoffs a second that each participant may send; 0 means 100, or what a benchmark needs")
 	flags.IntSliceVar(&spec.NodeCounts, "nodes", []int{cluster.DefaultNodeCount},

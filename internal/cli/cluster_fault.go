@@ -165,6 +165,26 @@ func newBandwidthCommand(flags *clusterFlags) *cobra.Command {
 	return command
 }
 
+const byzantineHelp = `Make companies dishonest; those named together collude. Some modes harm only the --victims,
+by default the last f honest companies. In each mode, the company:
+
+  equivocate       Sends the victims other batches, blocks, votes and checkpoints than the rest. An accomplice
+                   votes for both blocks.
+  replay           Repeats its old messages and everybody's old batches.
+  slow             Delays everything but heartbeats and their echoes by 85% of the timeout.
+  censor           Never proposes the victims' batches. Includes censor-relay.
+  censor-relay     Neither relays nor serves the participants, or those among --victims.
+  silent           Stays connected and sends nothing.
+  withhold         Sends the victims no blocks or votes, the proposer no batches, and nobody its checkpoint
+                   signatures.
+  hide-batches     Sends its batches and acknowledgements only to the proposer, and nobody its votes or
+                   checkpoint signatures.
+  costly-messages  Sends the well-formed messages that take the most processor time, up to 28 MB a second to
+                   each company.
+  flood            Sends each company 40,000 signed messages a second for future views and slots. A participant
+                   floods every voter with batches and fetches.
+  false-history    Claims a false height, and answers fetches with altered entries, too few, or 2 s late.`
+
 func newByzantineCommand(flags *clusterFlags) *cobra.Command {
 	var behavior fault.Byzantine
 	command := flags.newFaultCommand("byzantine", "Make companies dishonest; those named together collude",
@@ -187,7 +207,7 @@ func newByzantineCommand(flags *clusterFlags) *cobra.Command {
 			}
 			return nil
 		})
-	command.Use = "byzantine COMPANY..."
+	command.Use, command.Long = "byzantine COMPANY...", byzantineHelp
 	command.Flags().StringSliceVar(&behavior.Modes, "mode", nil,
 		"one or more of: "+strings.Join(fault.ByzantineModes, ", "))
 	command.Flags().StringSliceVar(&behavior.Victims, "victims", nil, "`COMPANIES` to censor or withhold from")

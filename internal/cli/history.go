@@ -17,10 +17,33 @@ import (
 	"github.com/nerova-freight/ledger/internal/testing/history"
 )
 
+const historyCheckHelp = `Check a recorded history against the promises of docs/guarantees.md. The checks are:
+
+  durability         P1, P3: Each acknowledged write is in the final ledger at its position with its outcome; a
+                     shared one in every company's.
+  replication        P2: Right after a shared acknowledgement, at most f companies deny the entry in a
+                     linearizable read.
+  agreement          P4: A position has one entry, during the run and on every node afterwards.
+  privacy            P5: No company can read another's record, and no entry holds its keys or values.
+  monotonic-reads    P6, P11: A node never shows less than it has shown or acknowledged, across restarts and
+                     wipes.
+  progress           P7: During each fault, healthy companies complete private writes, and shared ones if n - f
+                     are healthy.
+  no-false-evidence  P8: No evidence names an honest company.
+  at-most-once       P9: Each request gets one outcome, the same from every node, and has one entry. A refused
+                     one has none.
+  consent            P10: Each container's entries follow a separate model of the custody rules.
+  recovery           P11: Every node votes again within --recovery-timeout, and serves the whole ledger.
+  read-values        P4, P6: A read returns what the write of that version wrote.
+  linearizability    P1, P4: Each record's puts, increments and linearizable reads, and each container's writes
+                     from all companies, are linearizable.
+  background-load    P1-P4, P9: The load's own model and read-back find no violation.`
+
 func newHistoryCommand(global *globalFlags) *cobra.Command {
 	check := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Check a recorded history against each promise",
+		Long:  historyCheckHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return checkHistoryFile(command, global, arguments[0])

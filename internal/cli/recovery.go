@@ -261,6 +261,9 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 			return message, writeJSONFile(outputFile, signature)
 		})
 	flags.register(command)
+	command.Long = summary + ".\n" +
+		"It refuses while one of the company's nodes can still sign, if its leader cannot use the new key, or if the\n" +
+		"plan reinstates a replaced CA, drops entries that the company holds, or keeps uncertified ones that it lacks."
 	command.Flags().StringVar(&outputFile, "output", "recovery-signature.json", "`FILE` to write")
 	command.Flags().BoolVar(&trustsAuthor, "trust-author", false,
 		"sign even if the author of the plan could have invented its last entries")

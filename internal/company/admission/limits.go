@@ -27,7 +27,8 @@ var (
 	CredentialStreams   = Limit{20_480, "idle calls of one credential for a new stream"}
 	ReservedCalls       = Limit{256, "calls in the administrators' reserve"}
 	// ImportHandlers is below gRPC's limit for a connection, since a cancelled import keeps its handler.
-	ImportHandlers  = Limit{3584, "concurrent calls of a connection with an import"}
+	ImportHandlers = Limit{3584, "concurrent calls of a connection with an import"}
+	// AbandonedWrites counts a cancelled call as 4. It and ImportHandlers refuse only imports and ordinary shared writes.
 	AbandonedWrites = Limit{8192, "pending writes of ended streams and cancelled calls"}
 	PrivateReads    = Limit{36_864, "concurrent reads"}
 	SharedReads     = Limit{32_768, "concurrent reads"}
@@ -60,6 +61,13 @@ var (
 )
 
 // The parts of the memory budget. HTTPBodyMemory is within ReceiveMemory, and SharedPageMemory within PageMemory.
+//
+// Beyond ReceiveMemory, an HTTP body over 8 KiB is refused, and the gRPC connection with the most unread bytes is
+// closed. HeaderMemory counts the bytes beyond 2 KiB a call. Beyond AnonymousMemory, the stream or connection is reset,
+// but one small request on each connection is exempt. A large request waits for DecodingMemory. Pages, watches, history
+// receipts and imports wait for up to 20 s. HistoryMemory counts histories of over about 150 entries, and the oldest
+// call that holds one waits for up to 10 s. The outcomes of earlier requests have a further 32 MiB, for which a
+// repeated request or GetRequest waits.
 var (
 	ReceiveMemory       = Limit{208 << 20, "bytes of arriving requests"}
 	HTTPBodyMemory      = Limit{128 << 20, "bytes of request bodies"}
@@ -78,7 +86,7 @@ var (
 	WaitingImportMemory = Limit{24 << 20, "bytes for waiting imports"}
 )
 
-// The shares of the processors.
+// The shares of the processors. A read waits for its share, except a container read over Multiplex.
 var (
 	SmallWriteShare  = ProcessorShare{0.5, 0}
 	PointReadShare   = ProcessorShare{0.75, 2 * time.Millisecond}

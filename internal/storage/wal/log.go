@@ -1,11 +1,3 @@
-// Package wal implements a segmented, checksummed write-ahead log of indexed entries.
-//
-// Append, Truncate, Trim, Reset and SetHardState change only memory, and reads see their effect at
-// once. A sync writes all changes since the previous one as one atomic frame: after a crash, Open
-// returns exactly the state at some frame, no older than GetSyncCount. Several frames can be in flight.
-//
-// All methods are safe for concurrent use, and only the syncs and Close wait for a write in progress.
-// The log starts no goroutine and reads no clock. format.go describes the files.
 package wal
 
 import (

@@ -20,6 +20,12 @@
 // records, and so adds no request ids. The aged mix's containers have the category letter J, so the two mixes share
 // none.
 //
+// # Backlog
+//
+// An aged run samples each node's unfinished work 12 times, and takes the minimum in each third of the run. If that
+// rises twice by more than a tolerance, the report's backlog_growing is true. The tolerances are 5,000 entries of the
+// history index, half a flush, 4 unmerged runs and 3 s of backup lag. A node that does not answer is not judged.
+//
 // # Resources
 //
 // To keep its own stalls out of the measurement, the generator uses only the processors that it needs, and

@@ -1,13 +1,3 @@
-// Package simulation runs a whole consortium on one goroutine, with a simulated
-// clock, network and disks, so that a seed replays exactly.
-//
-// The company log with its engines, the agent with the global engines, the
-// write pipeline, the replica with its contracts and storage, and the Byzantine
-// interceptor are the product's. This package replaces only what owns a goroutine
-// or a socket: the runners, the transports and the transfer of state files.
-//
-// A checker verifies the safety promises after every event. Progress is
-// required once the faults have ended.
 package simulation
 
 import (

@@ -1,0 +1,21 @@
+// Package wal implements a segmented, checksummed write-ahead log of indexed entries.
+//
+// Append, Truncate, Trim, Reset and SetHardState change only memory, and reads see their effect at
+// once. A sync writes all changes since the previous one as one atomic frame: after a crash, Open
+// returns exactly the state at some frame, no older than GetSyncCount. Several frames can be in flight.
+//
+// All methods are safe for concurrent use, and only the syncs and Close wait for a write in progress.
+// The log starts no goroutine and reads no clock. format.go describes the files.
+//
+// # Damage that a node finds at its start
+//
+//   - One invalid block in a frame: parity restores it.
+//   - An invalid frame that neither the marker nor a later header proves synced: it and all later frames are dropped.
+//     The node counts toward a majority plus one only for a candidate that holds those entries.
+//   - A valid frame without that proof: it is written again, because after a failed sync Linux can serve pages that
+//     the disk lacks.
+//   - A damaged or missing last synced frame: the node replaces its log.
+//   - Earlier damage, or a read error in an older segment of committed entries: the node copies the lost entries.
+//   - A read error in any other file in use: the node exits and changes nothing. Replace the disk if the error
+//     persists.
+package wal
