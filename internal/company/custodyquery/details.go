@@ -33,10 +33,16 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 		return key, nil
 	}
 	config, err := s.GetConfig(entry.Index)
-	if err == nil && config.HasRuleVersion(consortium.RuleVersion4) {
-		entry.Access = custody.AccessUnavailable // The disclosure is pending.
+	if err != nil || !config.HasRuleVersion(consortium.RuleVersion4) {
+		return nil, err
 	}
-	return nil, err
+	// A completed disclosure has no key if its recipient was no member then.
+	entry.Access = custody.AccessUndecryptable
+	if _, isPending := s.state.Get(
+		custody.EncodePendingDisclosureKey(entry.Origin, entry.Index, custody.RoleParty)); isPending {
+		entry.Access = custody.AccessUnavailable
+	}
+	return nil, nil
 }
 
 // VisitDisclosedEntries calls visit with each entry that the committed disclosure has made readable for the company.

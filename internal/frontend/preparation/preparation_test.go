@@ -285,6 +285,11 @@ var preparationCases = map[string]func(s *scenario){
 		s.requireReaders(s.commit(port, newSealCorrection(public.Position)), companies...)
 		s.requireReaders(s.commit(port, newSealCorrection(handoff.Position)), port, carrier)
 	},
+	"correction of a public acceptance does not publish the details of its offer": func(s *scenario) {
+		s.commit(port, client.Register(&client.Custody{}), client.Handoff(&client.Custody{To: rival, Seals: []string{"S1"}}))
+		acceptance := s.commit(rival, client.Accept(&client.Custody{Remark: "dent", Visibility: "public"}))
+		s.requireReaders(s.commit(rival, newSealCorrection(acceptance.Position)), rival, port)
+	},
 	"corrections follow a move in one request": func(s *scenario) {
 		s.startAtPort()
 		mistake := s.commit(port, newMovement("GTOT", 2))

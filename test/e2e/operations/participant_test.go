@@ -154,6 +154,36 @@ func TestParticipantKeepsItsContainersThroughEveryChange(t *testing.T) {
 	o.auditCompany(participant)
 }
 
+func TestCorrectionReachesAParticipantThatReceivedItsEntry(t *testing.T) {
+	t.Parallel()
+	o := &outage{clustertest.Start(t, participantSpec), t, t.TempDir()}
+	carrier, participant := o.Companies[0], o.Companies[4]
+	container, _ := o.registerContainer(carrier)
+	commit := func(arguments ...string) string {
+		return runJSON[governanceOutput](t, o.Cluster,
+			slices.Concat([]string{"container"}, arguments, []string{container, "--profile", carrier.ProfileFile})...).Position
+	}
+	remark := commit("remark", "--remark", "dent")
+	commit("disclose", "--reference", remark, "--to", participant.Name)
+	waitForPosition(t, participant, commit("correct", "--reference", remark, "--remark", "hole"))
+	require.Contains(t, o.runAs(participant, "container", "history", container), "hole")
+}
+
+func TestHoldOfARemovedHolderIsUndecryptableAfterItsReturn(t *testing.T) {
+	t.Parallel()
+	o := &outage{clustertest.Start(t, participantSpec), t, t.TempDir()}
+	customs, participant := o.Companies[3], o.Companies[4]
+	container, _ := o.registerContainer(participant)
+	waitForPosition(t, customs, o.enactRowChange("remove-company", participant.Name))
+	hold := runJSON[governanceOutput](t, o.Cluster,
+		"container", "hold", container, "--remark", "inspection", "--profile", customs.ProfileFile)
+	clustertest.WaitForDisclosures(t, clustertest.NewClient(t, customs), hold.Position)
+	waitForPosition(t, participant,
+		o.enactRowChange("add-company", "--participant", "--same-company", getMemberFile(participant)))
+	require.Contains(t, o.runAs(participant, "container", "show", container), "[undecryptable]")
+	require.Contains(t, o.runAs(participant, "container", "history", container), "[undecryptable]")
+}
+
 func TestRestoredParticipantWritesOnlyWithANewKey(t *testing.T) {
 	o := startSpecWithBackups(t, participantSpec)
 	ctx, participant := newTestContext(t), o.Companies[4]
