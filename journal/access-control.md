@@ -33,5 +33,9 @@ no faster encoder was tried.
 
 The node's own log promises to hold no record key. Refusals therefore appear there without their resource.
 
+The join service and the continuous backup wrote no line. Logging each of their requests as administrative would let one company write 512 lines a
+second into the node's log, and the uploader one. Such entries are *recurring*: the file has each, and the node's log one a minute for each
+subject, operation and outcome. A base backup's upload and deletion are always logged.
+
 With the full log on all 45 nodes at 44,000 writes a second, one run of `551192a` took 13.7 cores, with a p99 of 9.9 / 47 ms. Three runs without it took 13.6 to 14.2.
 A line had 246 bytes on average.

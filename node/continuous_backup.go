@@ -36,6 +36,7 @@ func (n *node) openContinuousBackup() {
 			FS: n.FS, ProgressFile: filepath.Join(n.GetLogDirectory(), "backup-progress.json"),
 			EncodeRevocations: func() []byte { return n.getRevocations(n.log.Status()).Encode() },
 		}
+		n.maintenance.uploader.Repository.LogAccess = n.logLedgerCopy
 	}
 }
 

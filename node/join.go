@@ -153,10 +153,10 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 	n.mesh.HandleStream(joinedService, func(_ string, stream net.Conn) {
 		_ = writeFoundedAnswer(stream, answerFounded) // The peer repeats its query after a failure.
 	})
-	server := &join.Server{Replica: source, Files: files}
+	server := &join.Server{Replica: source, Files: files, LogAccess: n.logLedgerCopy}
 	n.handleCompanyStream(join.Service,
 		func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })
-	ownServer := &join.Server{Replica: source, Files: files, Downloads: n.skipper.files}
+	ownServer := &join.Server{Replica: source, Files: files, Downloads: n.skipper.files, LogAccess: n.logLedgerCopy}
 	n.mesh.HandleStream(join.Service,
 		func(name string, stream net.Conn) { ownServer.ServeStream(n.ctx, ownNodePrefix+name, stream) })
 }

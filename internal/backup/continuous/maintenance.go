@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -120,7 +121,9 @@ func (u *Uploader) createBase(ctx context.Context) (baseBackup, error) {
 		return baseBackup{}, errors.New("the log was trimmed beyond the snapshot")
 	}
 	base, logByteCount := baseBackup{flushed, time.Now().UTC().Truncate(time.Millisecond)}, u.logByteCount.Load()
-	if err := u.Repository.uploadBase(ctx, base, u.Source, snapshot, u.EncodeRevocations()); err != nil {
+	err = u.Repository.uploadBase(ctx, base, u.Source, snapshot, u.EncodeRevocations())
+	u.Repository.reportAccess(catchup.Access{Operation: "UploadBaseBackup", Resource: base.getName()}, err)
+	if err != nil {
 		return baseBackup{}, err
 	}
 	u.logByteCount.Add(-logByteCount)

@@ -2,11 +2,14 @@ package continuous
 
 import (
 	"context"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nerova-freight/ledger/internal/company/catchup"
 )
 
 // minBaseCount base backups outlast the retention, so that one corrupt object does not prevent a restore.
@@ -112,7 +115,10 @@ func (r *Repository) deleteObjects(ctx context.Context, names []string) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return r.objects.DeleteObject(ctx, name)
+			err := r.objects.DeleteObject(ctx, name)
+			isBase := path.Dir(name) == baseDirectory
+			r.reportAccess(catchup.Access{Operation: "DeleteBackupObject", Resource: name, IsRecurring: !isBase}, err)
+			return err
 		})
 	}
 	return group.Wait()

@@ -12,6 +12,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/ledger"
@@ -34,6 +35,9 @@ const (
 
 // Repository is the continuous backup of one company. It is safe for concurrent use.
 type Repository struct {
+	// LogAccess, unless nil, is called after each upload of a base backup or a log object, and after each deletion.
+	LogAccess func(catchup.Access)
+
 	objects  *archive.Archive
 	segments [len(storage.ChainIDs)]*archive.Archive
 	secret   *ledger.Secret
@@ -42,6 +46,12 @@ type Repository struct {
 // NewRepository returns the repository beside the archives of a company's chains. It sends no request.
 func NewRepository(segments [len(storage.ChainIDs)]*archive.Archive, secret *ledger.Secret) *Repository {
 	return &Repository{objects: segments[storage.PrivateChain].NewSibling("backup"), segments: segments, secret: secret}
+}
+
+func (r *Repository) reportAccess(access catchup.Access, err error) {
+	if access.IsGranted = err == nil; r.LogAccess != nil {
+		r.LogAccess(access)
+	}
 }
 
 func (r *Repository) writeObject(ctx context.Context, name string, data []byte) error {

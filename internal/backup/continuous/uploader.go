@@ -271,7 +271,9 @@ func (u *Uploader) uploadEntries(ctx context.Context, lastIndex uint64) error {
 			return err
 		}
 		object, data := u.Repository.encodeLogObject(start, logContents{entries, u.EncodeRevocations()})
-		if err := u.Repository.writeObject(ctx, object.getName(), data); err != nil {
+		err = u.Repository.writeObject(ctx, object.getName(), data)
+		u.Repository.reportAccess(catchup.Access{Operation: "UploadLog", Resource: object.getName(), IsRecurring: true}, err)
+		if err != nil {
 			return err
 		}
 		u.logByteCount.Add(int64(len(data)))

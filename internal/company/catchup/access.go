@@ -5,13 +5,15 @@ import (
 	"net"
 )
 
-// Access is a request for data that a Server has granted or refused.
+// Access is a transfer of ledger data that a node has granted or refused.
 type Access struct {
-	// Peer is the name in the client's certificate.
+	// Peer is the name in the client's certificate. It and RemoteAddress are zero for the node's own archive requests.
 	Peer                string
 	RemoteAddress       net.Addr
 	Operation, Resource string
 	IsGranted           bool
+	// IsRecurring is accesslog.Entry.IsRecurring.
+	IsRecurring bool
 }
 
 // describeAccess returns an empty operation for a request that copies no data.

@@ -23,6 +23,8 @@ const (
 	fileCount = 10
 	// maxRefusalRate limits the refusals a second in the node's log, since anybody can cause one.
 	maxRefusalRate = 100
+	// recurrenceInterval is the minimum time between similar recurring entries in the node's log.
+	recurrenceInterval = time.Minute
 )
 
 // Entry is a call, or one transaction of a write. It must hold no value and no token.
@@ -33,9 +35,14 @@ type Entry struct {
 	RequestID                    string
 	// IsRefusal means that the credential was refused. It and IsAdministrative also put the entry in the node's log.
 	IsRefusal, IsAdministrative bool
+	// IsRecurring limits the node's log to one entry in recurrenceInterval with this subject, operation and outcome.
+	// The number of such subjects must be bounded.
+	IsRecurring bool
 
 	time time.Time
 }
+
+type recurrenceKey struct{ subject, operation, outcome string }
 
 // Log queues entries, and writes them in the background. A nil *Log discards them.
 type Log struct {
@@ -53,6 +60,8 @@ type Log struct {
 	lineHandler    slog.Handler
 	refusalLimiter *rate.Limiter
 	errorLimiter   rate.Sometimes
+	// recurrenceTimes holds when the node's log last took a recurring entry.
+	recurrenceTimes map[recurrenceKey]time.Time
 }
 
 // OpenFile opens the log at path, whose rotated files together stay within maxBytes.
@@ -68,7 +77,7 @@ func OpenFile(path string, maxBytes int64) (io.WriteCloser, error) {
 func New(file io.WriteCloser, nodeLogger *slog.Logger) *Log {
 	log := &Log{
 		nodeLogger: nodeLogger, file: file, refusalLimiter: rate.NewLimiter(maxRefusalRate, maxRefusalRate),
-		errorLimiter: rate.Sometimes{Interval: time.Minute},
+		errorLimiter: rate.Sometimes{Interval: time.Minute}, recurrenceTimes: map[recurrenceKey]time.Time{},
 	}
 	log.lineHandler = slog.NewJSONHandler(&log.lines, nil)
 	return log
@@ -115,6 +124,7 @@ func (l *Log) flushEntries() {
 		switch entry.RequestID = ""; {
 		case entry.IsRefusal && !l.refusalLimiter.Allow():
 			omittedCount++
+		case entry.IsRecurring && !l.allowRecurrence(entry):
 		case entry.IsAdministrative:
 			entry.writeTo(l.nodeLogger.Handler())
 		case entry.IsRefusal:
@@ -132,6 +142,15 @@ func (l *Log) flushEntries() {
 	l.writeLines(1)
 	clear(entries)
 	l.spareQueue = entries[:0]
+}
+
+func (l *Log) allowRecurrence(entry *Entry) bool {
+	key := recurrenceKey{entry.Subject, entry.Operation, entry.Outcome}
+	if entry.time.Sub(l.recurrenceTimes[key]) < recurrenceInterval {
+		return false
+	}
+	l.recurrenceTimes[key] = entry.time
+	return true
 }
 
 // writeLines empties lines if it has at least minBytes.

@@ -32,6 +32,28 @@ func TestNodeLogLimitsRefusalsAndOmitsTheirKeys(t *testing.T) {
 	})
 }
 
+func TestNodeLogSamplesRecurringEntriesAndFileHasAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		file, err := os.Create(filepath.Join(t.TempDir(), "access.jsonl"))
+		require.NoError(t, err)
+		log := New(file, slog.New(slog.NewJSONHandler(&output, nil)))
+		for range 4 {
+			for _, subject := range []string{"port1", "port2"} {
+				for _, outcome := range []string{"OK", "UNAVAILABLE"} {
+					log.AddEntries(Entry{Subject: subject, Outcome: outcome, IsAdministrative: true, IsRecurring: true})
+				}
+			}
+			time.Sleep(recurrenceInterval / 2)
+		}
+		require.NoError(t, log.Close())
+		require.Equal(t, 8, strings.Count(output.String(), `"msg":"access"`))
+		lines, err := os.ReadFile(file.Name())
+		require.NoError(t, err)
+		require.Equal(t, 16, bytes.Count(lines, []byte(`"msg":"access"`)))
+	})
+}
+
 func TestStalledFileBlocksNoCallAndStatesTheDroppedCount(t *testing.T) {
 	reader, writer := io.Pipe()
 	log := New(writer, discardingLogger)

@@ -2,13 +2,16 @@ package server_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -16,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/frontend/dcsa"
+	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -119,6 +123,30 @@ func TestAccessLogHasBackupsByDefault(t *testing.T) {
 
 	_, calls := readAccessLines(t, node.LogFile)
 	require.Subset(t, calls, []string{node.Name + "|CopyLedger||OK", node.Name + "|CopySegment|private/0|OK"})
+}
+
+func TestAccessLogHasContinuousBackupByDefault(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	node := testCluster.Companies[0].Nodes[0]
+	require.NoError(t, testCluster.Stop(t.Context(), node))
+	settings, err := os.ReadFile(node.ConfigFile)
+	require.NoError(t, err)
+	archiveDirectory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(archiveDirectory, archive.MarkerFileName), nil, 0o600))
+	settings = fmt.Appendf(settings, "[archive]\nurl = %q\n", archiveDirectory)
+	require.NoError(t, os.WriteFile(node.ConfigFile, settings, 0o600))
+	require.NoError(t, testCluster.StartAndWait(t.Context(), node))
+	sdk := clustertest.NewClient(t, testCluster.Companies[0])
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := sdk.Submit(t.Context(), client.Put("booking/1", []byte("1")))
+		require.NoError(collect, err)
+		text, err := os.ReadFile(node.LogFile)
+		require.NoError(collect, err)
+		for _, call := range []string{`"UploadBaseBackup","resource":"bases/`, `"UploadLog","resource":"log/`} {
+			require.Regexp(collect, `"subject":"`+node.Name+`".*"operation":`+call+`.*"outcome":"OK"`, string(text))
+		}
+	}, time.Minute, 100*time.Millisecond)
 }
 
 func TestAccessLogHasOnlyKnownFilters(t *testing.T) {

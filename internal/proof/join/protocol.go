@@ -64,6 +64,24 @@ func (r request) getMaxResponseBytes() uint64 {
 	return maxResponseBytes
 }
 
+// describeAccess returns the operation and the resource for the access log.
+func (r request) describeAccess() (operation, resource string) {
+	switch r.kind {
+	case requestManifest:
+		return "GetSnapshotManifest", ""
+	case requestChunk:
+		return "CopySnapshotChunk", fmt.Sprintf("%d/%d", r.size, r.start)
+	case requestRange:
+		return "CopySharedEntries", fmt.Sprintf("%d-%d", r.start, r.end)
+	case requestRecoveries:
+		return "ListRecoveries", ""
+	case requestDigests:
+		return "GetSnapshotDigests", fmt.Sprint(r.size)
+	default:
+		return "UnknownJoinRequest", ""
+	}
+}
+
 func decodeRequest(data []byte) (request, error) {
 	reader := codec.NewReader(data)
 	decoded := request{requestKind(reader.ReadUint8()), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}

@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/attest"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
@@ -33,6 +34,8 @@ type Server struct {
 	Files   *attest.SnapshotFiles
 	// Downloads, unless nil, holds the snapshots that the node has downloaded for a skip.
 	Downloads *attest.SnapshotFiles
+	// LogAccess, unless nil, is called before each response is sent.
+	LogAccess func(catchup.Access)
 
 	// budgets holds a *budget for each company.
 	budgets sync.Map
@@ -58,6 +61,14 @@ func (s *Server) ServeStream(ctx context.Context, company string, stream net.Con
 		response := s.buildResponse(ctx, company, message)
 		err = own.limiter.WaitN(ctx, max(len(response), minServedBytes))
 		own.mutex.Unlock()
+		if s.LogAccess != nil {
+			access := catchup.Access{
+				Peer: company, RemoteAddress: stream.RemoteAddr(), IsGranted: response[0] == statusSuccess, IsRecurring: true,
+			}
+			asked, _ := decodeRequest(message) // A malformed request is not granted.
+			access.Operation, access.Resource = asked.describeAccess()
+			s.LogAccess(access)
+		}
 		if err != nil || writeMessage(stream, response) != nil {
 			return
 		}

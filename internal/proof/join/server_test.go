@@ -1,7 +1,9 @@
 package join
 
 import (
+	"bufio"
 	"log/slog"
+	"net"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/attest"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -75,4 +78,25 @@ func TestCompanyWithAbandonedEntriesOffersNoSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	_, err = server.readRequested(t.Context(), "joining", message)
 	require.ErrorContains(t, err, "abandoned entries")
+}
+
+func TestServerLogsGrantedAndRefusedRequests(t *testing.T) {
+	accesses := make(chan catchup.Access, 1)
+	server := &Server{
+		Replica: newFixture(t, 0, 0).openReplica(nil), LogAccess: func(access catchup.Access) { accesses <- access },
+	}
+	clientStream, serverStream := net.Pipe()
+	defer clientStream.Close()
+	go server.ServeStream(t.Context(), "joining", serverStream)
+	for asked, expected := range map[request]catchup.Access{
+		{requestRange, 1, 0, 1}:       {Operation: "CopySharedEntries", Resource: "0-1", IsGranted: true},
+		{requestRange, 1, 0, 1 << 20}: {Operation: "CopySharedEntries", Resource: "0-1048576"},
+		{kind: 200}:                   {Operation: "UnknownJoinRequest"},
+	} {
+		require.NoError(t, writeMessage(clientStream, asked.encode()))
+		expected.Peer, expected.RemoteAddress, expected.IsRecurring = "joining", serverStream.RemoteAddr(), true
+		require.Equal(t, expected, <-accesses)
+		_, err := readMessage(bufio.NewReader(clientStream), maxResponseBytes)
+		require.NoError(t, err)
+	}
 }
