@@ -98,8 +98,8 @@ func newEndpoint(options Options, own identity.Identity, role endpointRole) *end
 
 func (e *endpoint) getOwnName() string { return e.getPeerName(e.Credentials.GetIdentity()) }
 
-// runListener accepts connections until ctx ends. getAcceptor returns nil for an ALPN name that is not served now.
-func (e *endpoint) runListener(ctx context.Context, getAcceptor func(protocol string) *acceptor) error {
+// runListener accepts connections until ctx ends.
+func (e *endpoint) runListener(ctx context.Context, getAcceptor acceptorSelector) error {
 	defer context.AfterFunc(ctx, func() { _ = e.Listener.Close() })()
 	for {
 		tcp, err := e.Listener.Accept()

@@ -150,14 +150,17 @@ type acceptor struct {
 	endpoint *endpoint
 }
 
+// acceptorSelector returns nil for an ALPN name that is not served now, or not to the remote host.
+type acceptorSelector func(protocol, host string) *acceptor
+
 // accept completes the handshake of an incoming connection, and returns its acceptor. It returns nil on failure.
-func (e *endpoint) accept(ctx context.Context, c *connection, getAcceptor func(protocol string) *acceptor) *acceptor {
+func (e *endpoint) accept(ctx context.Context, c *connection, getAcceptor acceptorSelector) *acceptor {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	var chosen *acceptor
 	selectConfig := func(offer *tls.ClientHelloInfo) (*tls.Config, error) {
 		for _, protocol := range offer.SupportedProtos {
-			chosen = getAcceptor(protocol)
+			chosen = getAcceptor(protocol, getRemoteHost(c.socket))
 			if chosen != nil && chosen.endpoint != nil {
 				c.endpoint, c.socket.sentBytes = chosen.endpoint, &chosen.endpoint.sentBytes
 			}

@@ -84,7 +84,9 @@ func (l *Link) Run(ctx context.Context) error {
 		return err
 	}
 	l.prober.start(ctx)
-	return l.endpoint.runListener(ctx, func(protocol string) *acceptor { return l.getAcceptor(ctx, protocol) })
+	return l.endpoint.runListener(ctx, func(protocol, host string) *acceptor {
+		return l.getAcceptor(ctx, protocol, host)
+	})
 }
 
 // checkCongestionControl tries the configured algorithm on the listener.
@@ -105,7 +107,7 @@ func (l *Link) checkCongestionControl() error {
 	return controlErr
 }
 
-func (l *Link) getAcceptor(ctx context.Context, protocol string) *acceptor {
+func (l *Link) getAcceptor(ctx context.Context, protocol, host string) *acceptor {
 	if protocol == linkProtocol || protocol == linkStreamProtocol {
 		l.wasDialed.Store(true)
 	}
@@ -113,7 +115,7 @@ func (l *Link) getAcceptor(ctx context.Context, protocol string) *acceptor {
 	serveStream := func(c *connection) { l.endpoint.serveStream(ctx, c, maxLinkStreamCount) }
 	switch {
 	case protocol == participantProtocol:
-		return l.participants.getAcceptor(ctx)
+		return l.participants.getAcceptor(ctx, host)
 	case len(*l.members.Load()) == 0: // No certificate can be verified yet.
 	case protocol == linkStreamProtocol:
 		return &acceptor{serve: serveStream}

@@ -97,7 +97,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 			m.endpoint.serveStream(ctx, c, maxMeshStreamCount)
 		}
 	}}
-	err := m.endpoint.runListener(ctx, func(protocol string) *acceptor {
+	err := m.endpoint.runListener(ctx, func(protocol, _ string) *acceptor {
 		if protocol != meshProtocol {
 			return nil
 		}

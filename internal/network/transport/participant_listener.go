@@ -22,8 +22,6 @@ const participantProtocol = "nerova-participant"
 
 // Limits of one node's ParticipantListener.
 const (
-	// participantHandshakeRate keeps the handshakes to a tenth of a core.
-	participantHandshakeRate, participantHandshakeBurst = 200, 1000
 	// maxConnectionCountPerParticipant gives each node of a company one connection.
 	maxConnectionCountPerParticipant = 8
 	maxParticipantConnectionCount    = 4096
@@ -79,7 +77,7 @@ type ParticipantListener struct {
 	endpoint    *endpoint
 	getConfig   func() *consortium.Config
 	openSession func(company string, connection *ParticipantConnection) ParticipantSession
-	handshakes  *rate.Limiter
+	handshakes  *handshakeRateLimiter
 	streamBytes *rate.Limiter
 	// anchors maps a company to its cachedAnchors.
 	anchors sync.Map
@@ -105,7 +103,7 @@ func (l *Link) ListenForParticipants(
 ) *ParticipantListener {
 	listener := &ParticipantListener{
 		getConfig: getConfig, openSession: openSession,
-		handshakes:  rate.NewLimiter(participantHandshakeRate, participantHandshakeBurst),
+		handshakes:  newHandshakeRateLimiter(),
 		streamBytes: rate.NewLimiter(participantStreamByteRate, participantStreamByteBurst),
 	}
 	listener.endpoint = newParticipantEndpoint(l.endpoint.Options, endpointRole{
@@ -135,13 +133,13 @@ func (l *ParticipantListener) getTrustAnchors(company string) *pki.TrustAnchors 
 	return anchors
 }
 
-// getAcceptor returns nil unless the node's company votes, and a participant's handshake may start now. l may be nil.
-func (l *ParticipantListener) getAcceptor(ctx context.Context) *acceptor {
+// getAcceptor returns nil unless the node's company votes, and a handshake with host may start now. l may be nil.
+func (l *ParticipantListener) getAcceptor(ctx context.Context, host string) *acceptor {
 	if l == nil {
 		return nil
 	}
 	if config := l.getConfig(); config.Participants == nil || !config.IsVoter(l.endpoint.getOwnName()) ||
-		!l.handshakes.Allow() {
+		!l.handshakes.allowHandshake(host) {
 		return nil
 	}
 	return &acceptor{
