@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -22,35 +23,55 @@ const (
 	maxFetchedBytesPerSecond = 16 << 20
 	// fetchOverheadBytes is charged for the proof of each response.
 	fetchOverheadBytes = 32 << 10
-	// repeatedFetchWeight multiplies the usage of a response with entries before some that the company has been sent.
-	repeatedFetchWeight = 16
+	// maxClassExcessBytes limits the credit that a class gains while it has no fetch.
+	maxClassExcessBytes = 2 * wire.FullParticipantFetchBytes
 	fetchBurst          = 100 * time.Millisecond
 )
 
 var errSlotEnded = errors.New("the slot has ended")
 
+// A fetch is repeated if it starts before an entry that its company has been sent. The two classes have equal shares of
+// the rate, so any number of companies that repeat their fetches leave half of it to those that catch up.
+const (
+	advancingClass = iota
+	repeatedClass
+	fetchClassCount
+)
+
 type queuedFetch struct {
 	wire.FetchRequest
 	session *Session
 	epoch   uint64
+	// class is set by takeFetch.
+	class int
 }
 
 // fetchState holds the fetches of one company.
 type fetchState struct {
 	fetches   []queuedFetch
 	isReading bool
-	// usage is the weighted size of its responses, but at least the Server's servedUsage when a request last arrived.
-	usage int64
+	// usage is the size of its responses in each class, but at least the Server's servedUsage when it was last served.
+	usage [fetchClassCount]int64
 }
 
-// fetchQueue is the part of a Server that reads older entries. It is a weighted fair queue, so an occasional request
+// getFetchClass returns the class of the company's next fetch.
+func (c *company) getFetchClass() int {
+	if c.fetches[0].Start < c.deliveredSize {
+		return repeatedClass
+	}
+	return advancingClass
+}
+
+// fetchQueue is the part of a Server that reads older entries. Each class is a fair queue, so an occasional request
 // passes those of any number of flooding companies.
 type fetchQueue struct {
 	fetching   []*company
 	fetchTimer timing.Timer
 	readCount  int
-	// servedUsage is the highest usage at which a company has been served.
-	servedUsage int64
+	// servedUsage is the highest usage at which a company has been served in each class.
+	servedUsage [fetchClassCount]int64
+	// repeatedExcessBytes is by how much the repeated class is ahead, within maxClassExcessBytes.
+	repeatedExcessBytes int
 	// paidTime is when the rate of all fetches has covered the responses so far.
 	paidTime time.Time
 	// removalEnds caches findRemovalEnd by the version of the row.
@@ -62,7 +83,7 @@ func (s *Session) receiveFetchRequest(view View, message wire.Message) error {
 	if err != nil {
 		return err
 	}
-	fetch := queuedFetch{request, s, message.Epoch}
+	fetch := queuedFetch{FetchRequest: request, session: s, epoch: message.Epoch}
 	if request.TreeSize > view.Certificate.Size || !s.server.enqueueFetch(fetch) {
 		fetch.respond(wire.FetchResponse{})
 	}
@@ -88,7 +109,7 @@ func (s *Server) enqueueFetch(fetch queuedFetch) (isQueued bool) {
 		return false
 	}
 	if requester.fetches = append(requester.fetches, fetch); len(requester.fetches) == 1 {
-		s.fetching, requester.usage = append(s.fetching, requester), max(requester.usage, s.servedUsage)
+		s.fetching = append(s.fetching, requester)
 	}
 	s.scheduleFetch()
 	return true
@@ -101,17 +122,27 @@ func (s *Server) scheduleFetch() {
 	}
 }
 
+// selectRequester returns the company whose fetch is next, or nil.
+func (s *Server) selectRequester() *company {
+	var first [fetchClassCount]*company
+	for _, requester := range s.fetching {
+		class := requester.getFetchClass()
+		if !requester.isReading && (first[class] == nil || requester.usage[class] < first[class].usage[class]) {
+			first[class] = requester
+		}
+	}
+	if s.repeatedExcessBytes < 0 {
+		return cmp.Or(first[repeatedClass], first[advancingClass])
+	}
+	return cmp.Or(first[advancingClass], first[repeatedClass])
+}
+
 // takeFetch returns the next fetch, if one may start now.
 func (s *Server) takeFetch(now time.Time) (fetch queuedFetch, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.fetchTimer.Disarm()
-	var next *company
-	for _, requester := range s.fetching {
-		if !requester.isReading && (next == nil || requester.usage < next.usage) {
-			next = requester
-		}
-	}
+	next := s.selectRequester()
 	if next == nil || s.readCount == maxReadCount {
 		return queuedFetch{}, false
 	}
@@ -119,12 +150,21 @@ func (s *Server) takeFetch(now time.Time) (fetch queuedFetch, found bool) {
 	if s.paidTime.Sub(now) > fetchBurst {
 		return queuedFetch{}, false
 	}
+	class := next.getFetchClass()
 	fetch = next.fetches[0]
+	fetch.class, next.usage[class] = class, max(next.usage[class], s.servedUsage[class])
 	next.fetches, next.isReading = slices.Delete(next.fetches, 0, 1), true
-	s.servedUsage = max(s.servedUsage, next.usage)
+	s.servedUsage[class] = next.usage[class]
 	s.fetching = slices.DeleteFunc(s.fetching, func(requester *company) bool { return len(requester.fetches) == 0 })
 	s.readCount++
+	s.chargeRate(now, fetchOverheadBytes) // At the limit of the rate, fetches thus start one by one, in their order.
 	return fetch, true
+}
+
+func (s *Server) chargeRate(now time.Time, byteCount int) {
+	linkRate := s.options.GetView().Keyring.Config.GetLinkBytesPerSecond()
+	bytesPerSecond := min(linkRate/fetchShareDivisor, maxFetchedBytesPerSecond)
+	s.paidTime = now.Add(max(s.paidTime.Sub(now), 0) + time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
 }
 
 func (s *Server) serveFetch() {
@@ -137,16 +177,15 @@ func (s *Server) serveFetch() {
 	response, err := s.readEntries(config.Participants.Find(fetch.session.company.name), fetch.FetchRequest)
 	s.logReadError(err)
 	byteCount := fetchOverheadBytes + fetch.respond(response)
-	bytesPerSecond := min(config.GetLinkBytesPerSecond()/fetchShareDivisor, maxFetchedBytesPerSecond)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.paidTime = now.Add(max(s.paidTime.Sub(now), 0) + time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
+	s.chargeRate(now, byteCount-fetchOverheadBytes)
 	requester := fetch.session.company
-	if fetch.Start < requester.deliveredSize {
-		byteCount *= repeatedFetchWeight
+	if requester.usage[fetch.class] += int64(byteCount); fetch.class == advancingClass {
+		byteCount = -byteCount
 	}
-	requester.usage += int64(byteCount)
+	s.repeatedExcessBytes = min(max(s.repeatedExcessBytes+byteCount, -maxClassExcessBytes), maxClassExcessBytes)
 	requester.deliveredSize = max(requester.deliveredSize, fetch.Start+uint64(len(response.Entries)))
 	s.readCount, requester.isReading = s.readCount-1, false
 	s.scheduleFetch()

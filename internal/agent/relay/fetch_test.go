@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// uniformChain has entries that each fill a response.
+type uniformChain struct{ agent.Chain }
+
+func (uniformChain) Read(_ context.Context, start, _ uint64, visit func(uint64, []byte) error) error {
+	return visit(start, make([]byte, wire.FullParticipantFetchBytes))
+}
+
+func (uniformChain) ProveRange(_ context.Context, _, _, _ uint64) ([]tlog.Hash, error) {
+	return nil, nil
+}
+
+// responseCounter is a Connection that counts the responses with entries.
+type responseCounter struct{ atomic.Uint64 }
+
+func (*responseCounter) GetQueuedBytes() int { return 0 }
+
+func (c *responseCounter) Send(frame []byte) {
+	if len(frame) > wire.FullParticipantFetchBytes {
+		c.Add(1)
+	}
+}
+
+func TestRepeatedFetchesLeaveHalfOfTheRateToAParticipantThatCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const participantCount, chainSize = 51, 1 << 20
+		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
+		config := members.Config.WithParticipants(consortiumtest.NewParticipants(members.Config, participantCount))
+		keyring, err := consortium.NewKeyring(members.ID, config)
+		require.NoError(t, err)
+		view := View{Keyring: keyring, Certificate: ledger.Certificate{Checkpoint: ledger.Checkpoint{Size: chainSize}}}
+		server := NewServer(Options{
+			Context: t.Context(), Chain: uniformChain{}, GetView: func() View { return view },
+			Scheduler: timing.SystemScheduler, Logger: slog.New(slog.DiscardHandler),
+		})
+		var counters [participantCount]responseCounter
+		var sessions []*Session
+		for index := range counters {
+			sessions = append(sessions, server.OpenSession(fmt.Sprint("participant", index+1), &counters[index]))
+		}
+		requestEntry := func(session *Session, index uint64) {
+			body := wire.FetchRequest{Start: index, End: index + 1, TreeSize: chainSize}.Encode()
+			session.Receive(wire.EncodeFrame([]wire.Message{{Kind: wire.KindFetchRequest, Body: body}}))
+		}
+		floodFor := func(duration time.Duration, afterStep func()) {
+			const stepInterval = 100 * time.Millisecond
+			for range duration / stepInterval {
+				for _, flooder := range sessions[1:] {
+					requestEntry(flooder, 0)
+				}
+				afterStep()
+				time.Sleep(stepInterval)
+				synctest.Wait()
+			}
+		}
+		floodFor(25*time.Second, func() {}) // Each flooder's first fetch advances.
+		floodFor(20*time.Second, func() { requestEntry(sessions[0], counters[0].Load()) })
+
+		const responseBytes = wire.FullParticipantFetchBytes + fetchOverheadBytes
+		totalCount := 20 * config.GetLinkBytesPerSecond() / fetchShareDivisor / responseBytes
+		require.InEpsilon(t, totalCount/2, counters[0].Load(), 0.1)
+	})
+}
