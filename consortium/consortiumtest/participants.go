@@ -2,6 +2,7 @@ package consortiumtest
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/nerova-freight/ledger/consortium"
 )
@@ -16,4 +17,15 @@ func NewParticipants(config *consortium.Config, count int) *consortium.Participa
 		rows[index] = consortium.Participant{Member: member, Status: consortium.ParticipantActive, Version: 1}
 	}
 	return config.Participants.Update(rows)
+}
+
+// FillParticipantTable returns config with an active participant1 and a removed participant2, whose rows leave
+// freeBytes of consortium.MaxParticipantTableBytes.
+func FillParticipantTable(config *consortium.Config, freeBytes int) *consortium.Config {
+	table := NewParticipants(config, 2)
+	row := *table.Find("participant2")
+	row.Status = consortium.ParticipantRemoved
+	table = table.Update([]consortium.Participant{row})
+	row.CACertificates += strings.Repeat(" ", consortium.MaxParticipantTableBytes-freeBytes-len(table.Encode()))
+	return config.WithParticipants(table.Update([]consortium.Participant{row}))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/contracttest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // participantLedger is a ledger under rule version 4.
@@ -265,4 +266,13 @@ func TestNewEncryptionKeyOfAParticipantAwaitsTheEndOfLeases(t *testing.T) {
 	require.Zero(t, chain.Config.Epoch)
 	require.Equal(t, newKey, chain.Config.GetParticipant("forwarder").EncryptionKey)
 	require.False(t, propose.Change.ChangesReaders(chain.Config), "a superseded proposal ends no lease")
+}
+
+func TestVoterCanBeAddedToAFullParticipantTable(t *testing.T) {
+	current := consortiumtest.FillParticipantTable(newParticipantLedger(t).Config, 0)
+	require.NoError(t, current.Validate())
+	admission, _, _ := splitAdmission(current, Change{Add: newMembers("newcomer")})
+	next, err := admission.BuildConfig(current)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, next.Validate()) })
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -165,7 +166,7 @@ func checkChange(change *governance.Change, current *consortium.Config) error {
 	if err != nil {
 		return err
 	}
-	if err := next.Validate(); err != nil {
+	if err := cmp.Or(checkParticipantTableSize(change, current, next), next.Validate()); err != nil {
 		return err
 	}
 	if change.SharedTime == 0 && haveSameTerms(next, current) && haveSameRows(next, current, change) {
