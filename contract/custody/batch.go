@@ -35,6 +35,7 @@ type BatchContract struct {
 	agreedReceivers map[string]map[string]consortium.MemberID
 	senderReceivers map[string]consortium.MemberID
 	sender          string
+	reportFilters   reportFilters
 }
 
 type decodedPayload struct {
@@ -152,7 +153,9 @@ func (b *BatchContract) takeDecoded(config *consortium.Config, payload []byte) *
 }
 
 // InvalidateCachedRows must be called when the host discards the writes of a transaction that Apply has committed.
-func (b *BatchContract) InvalidateCachedRows() { b.agreedReceivers, b.senderReceivers = nil, nil }
+func (b *BatchContract) InvalidateCachedRows() {
+	b.agreedReceivers, b.senderReceivers, b.reportFilters.firstIndex = nil, nil, 0
+}
 
 // selectSender returns the element of agreedReceivers for sender, which may be nil.
 func (b *BatchContract) selectSender(sender string) map[string]consortium.MemberID {

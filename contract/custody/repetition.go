@@ -123,7 +123,8 @@ func (e *execution) isRecent(eventTime int64) bool {
 // version knows of that transfer.
 func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 	event := e.operation.getPublicEvent()
-	if !e.isVersion3 || !e.hasComparableReport() || e.operation.ExpectedVersion != 0 {
+	if !e.isVersion3 || !e.hasComparableReport() || e.operation.ExpectedVersion != 0 ||
+		!e.mayHaveReport(receiver, event.time) {
 		return contract.Outcome{}
 	}
 	var report liveReportCursor

@@ -104,6 +104,10 @@ func (e *execution) appendReportRecord() {
 	record = binary.BigEndian.AppendUint16(record, uint16(e.ids.holder))
 	copy(getReportRecord(page, e.Index), append(record, byte(1+slices.Index(eventTypes, e.operation.Event.Type))))
 	e.State.Put(newestKey, page)
+	if e.batch != nil {
+		e.batch.reportFilters.addRecord(e.Index, e.logHead, e.Config.GetMemberName(e.ids.previous),
+			e.Config.GetMemberName(e.ids.holder), e.operation.Event.Time.UnixMilli)
+	}
 }
 
 // readReportRecord returns the report of the transfer at index. It is not found if a later page has replaced its own.
