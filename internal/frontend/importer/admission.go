@@ -16,45 +16,70 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// One update stores no further fact once it has maxUpdateFactCount puts or maxUpdateFactBytes.
+// An update takes no further change once it has maxUpdateRecordCount facts and moves, maxUpdateRecordBytes of them, or
+// maxUpdatePageCount changed pages of the index.
 const (
-	maxUpdateFactCount = 128
-	maxUpdateFactBytes = 256 << 10
+	maxUpdateRecordCount = 128
+	maxUpdateRecordBytes = 256 << 10
+	maxUpdatePageCount   = 16
 )
 
+// errUpdateFull ends a round early. The next one continues once the update is stored.
+var errUpdateFull = errors.New("the update is full")
+
 func (c *containerImport) isUpdateFull() bool {
-	return !c.request.DryRun && (len(c.update.Puts) >= maxUpdateFactCount || c.update.SizeVT() >= maxUpdateFactBytes)
+	return !c.request.DryRun && (len(c.update.Puts) >= maxUpdateRecordCount || c.update.SizeVT() >= maxUpdateRecordBytes ||
+		len(c.index.listChangedPages()) >= maxUpdatePageCount)
 }
 
-// admitRequest adds what the request says about the container to its index. isComplete is false if the next update
-// cannot hold all rows.
-func (c *containerImport) admitRequest(ledger reader) (isComplete bool, err error) {
-	if !c.hasWritten {
+// admitRequest adds what the request says about the container to its index, until the update is full.
+func (c *containerImport) admitRequest(source reader) error {
+	if c.storedRowCount == 0 {
 		c.sequence = c.index.sequence + 1
 	}
-	if c.request.Resolve != "" {
-		if err := c.admitDecision(c.rows[0]); err != nil {
-			c.rows[0].result = reconciler.NewResult(reconciler.StatusInvalid, "", "%v", err)
-		}
-		return true, nil
+	if c.request.SetSource && c.flags.Timezone != "" {
+		return c.updateFacts(func(fact *resolver.Fact) bool {
+			return fact.Options.Timezone != "" && strings.EqualFold(fact.Source, c.request.Source)
+		}, func(fact *resolver.Fact) { fact.Options.Timezone = "" })
 	}
-	for _, entry := range c.index.entries {
-		if options := &entry.Fact.Options; c.request.SetSource && strings.EqualFold(entry.Fact.Source, c.request.Source) &&
-			c.flags.Timezone != "" {
-			options.Timezone = ""
-		}
-	}
-	for rowIndex, next := range c.rows {
-		if c.isUpdateFull() {
-			return false, nil
-		}
-		if next.result == nil {
-			if err := c.admitRow(ledger, next, c.rows[:rowIndex]); err != nil {
-				return false, err
+	for ; c.admittedRowCount < len(c.rows); c.admittedRowCount++ {
+		switch next := c.rows[c.admittedRowCount]; {
+		case next.result != nil:
+		case c.request.Resolve != "":
+			next.setInvalid(c.admitDecision(next))
+		case c.isUpdateFull():
+			return errUpdateFull
+		default:
+			if err := c.admitRow(source, next, c.rows[:c.admittedRowCount]); err != nil {
+				return err
 			}
 		}
 	}
-	return true, nil
+	return nil
+}
+
+// updateFacts calls update with the facts for which isOutdated is true, until the update is full. Those with one event
+// minute can be versions of one move, so they change in one update, which no interruption splits.
+func (c *containerImport) updateFacts(isOutdated func(*resolver.Fact) bool, update func(*resolver.Fact)) error {
+	var outdated []*resolver.Fact
+	for _, entry := range c.index.entries {
+		if isOutdated(&entry.Fact) {
+			outdated = append(outdated, &entry.Fact)
+		}
+	}
+	slices.SortStableFunc(outdated, func(left, right *resolver.Fact) int {
+		return strings.Compare(left.Values.EventTime, right.Values.EventTime)
+	})
+	lastMinute := ""
+	for _, fact := range outdated {
+		minute := fmt.Sprintf("%.16s", fact.Values.EventTime)
+		if (minute == "" || minute != lastMinute) && c.isUpdateFull() {
+			return errUpdateFull
+		}
+		update(fact)
+		lastMinute = minute
+	}
+	return nil
 }
 
 func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row) error {
@@ -63,26 +88,39 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 		return err
 	}
 	fact := &next.fact
-	_ = updateLabels(fact, source, func() ([]*nerovav1.ImportCell, error) { return next.PrivateCells, nil })
+	if formatLabelRule(fact, source) != "" {
+		setLabels(fact, source, next.PrivateCells)
+	}
 	if next.result = checkRow(ledger, source, next, earlierRows); next.result != nil {
 		return nil
 	}
-	entry := cmp.Or(c.index.findEntry(fact.ID), c.adoptWaitingReports(next))
+	entry, identity := cmp.Or(c.index.findEntry(fact.ID), c.adoptWaitingReports(next)), fact.Options.Identity
+	if entry != nil {
+		fact.ID, identity = entry.Fact.ID, cmp.Or(identity, entry.Fact.Options.Identity)
+	}
+	if entry != nil && !includesScope(fact, &entry.Fact) {
+		if hasOtherReading(entry.Fact, fact, source) {
+			next.result = reconciler.NewResult(reconciler.StatusFailed, "", "permission denied: a credential with more "+
+				"operations has imported the row with other options, so only such a credential can change them")
+		}
+		return nil
+	}
+	// An identity that no source stores applies to the sender's earlier facts too.
+	if err := c.updateFacts(func(other *resolver.Fact) bool {
+		return identity != "" && source.Identity+other.Options.Identity == "" && other.Mode == fact.Mode &&
+			mayUpdateFact(fact, other)
+	}, func(other *resolver.Fact) { other.Options.Identity = identity }); err != nil {
+		return err
+	}
 	if entry == nil {
 		if entry, err = c.addFact(next, c.request.FileName); err != nil {
-			next.result = reconciler.NewResult(reconciler.StatusInvalid, "", "%v", err)
+			next.setInvalid(err)
 			return nil
 		}
 		entry.Fact.Sequence, c.index.sequence = c.sequence, max(c.index.sequence, c.sequence)
 		entry.Fact.Baseline, err = c.findBaseline(ledger, next)
 	}
-	fact.ID = entry.Fact.ID
-	if includesScope(fact, &entry.Fact) {
-		c.updateReading(&entry.Fact, fact, source)
-	} else if hasOtherReading(entry.Fact, fact, source) {
-		next.result = reconciler.NewResult(reconciler.StatusFailed, "", "permission denied: a credential with more "+
-			"operations has imported the row with other options, so only such a credential can change them")
-	}
+	c.updateReading(&entry.Fact, fact, source)
 	return err
 }
 
@@ -140,6 +178,12 @@ func includesScope(imported, stored *resolver.Fact) bool {
 		(stored.Operations != "" && !slices.ContainsFunc(strings.Fields(stored.Operations), isDenied))
 }
 
+// mayUpdateFact reports whether the flags of imported apply to other, which must be from the same kind of file.
+func mayUpdateFact(imported, other *resolver.Fact) bool {
+	return other.Source == imported.Source && other.IsMessage() == imported.IsMessage() && other.Legacy == "" &&
+		includesScope(imported, other)
+}
+
 // updateOptions gives stored the flags of imported, its latest reading. Those that the source has are left to it.
 func updateOptions(stored, imported *resolver.Fact, source *Source) {
 	options, flags := &stored.Options, imported.Options
@@ -174,12 +218,8 @@ func (c *containerImport) updateReading(stored, imported *resolver.Fact, source 
 	stored.Operations = imported.Operations
 	for _, entry := range c.index.entries {
 		other := &entry.Fact
-		if other.Source != stored.Source || other.IsMessage() != stored.IsMessage() || other.Legacy != "" ||
-			!includesScope(imported, other) {
+		if !mayUpdateFact(imported, other) {
 			continue
-		}
-		if other.Mode == stored.Mode {
-			other.Options.Identity = cmp.Or(other.Options.Identity, options.Identity)
 		}
 		if text := stored.Labels.TextDigest; text != "" && other.Labels.TextDigest == text &&
 			other.Sequence > stored.Sequence && other.Values.EventType == stored.Values.EventType &&

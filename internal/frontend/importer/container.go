@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -41,15 +42,16 @@ type containerImport struct {
 	input *reconciler.Input
 	// moves is the result of the last resolution.
 	moves []*resolver.Move
-	// outcomes, unless nil, follow from the last operation's result.
+	// outcomes has those of the last plan that are not stored yet.
 	outcomes []reconciler.Outcome
-	// sequence is that of the request's new facts. isAdmitted means that index has them all.
-	sequence               int
-	isAdmitted, hasWritten bool
-	// update, unless nil, is the round's private write. After it, operation is sent, or else results are final.
-	update    *nerovav1.Update
-	operation *reconciler.Operation
-	results   *containerResults
+	// sequence is that of the request's new facts.
+	sequence int
+	// admittedRowCount rows are in index, and storedRowCount of them in its stored pages.
+	admittedRowCount, storedRowCount int
+	// update, unless nil, is the round's private write. After it, operation is sent, unless it is the last.
+	update       *nerovav1.Update
+	operation    *reconciler.Operation
+	isLastUpdate bool
 
 	// sentResults has the result of each move's last transaction in this import, by the ID of its bound fact.
 	sentResults                                 map[string]*nerovav1.ImportResult
@@ -60,11 +62,11 @@ type containerImport struct {
 	resumedResults []*nerovav1.ImportResult
 }
 
-// planRound sets update, operation and results. An error stops the import.
+// planRound sets update, operation and isLastUpdate. An error stops the import.
 func (c *containerImport) planRound(source reader) error {
-	c.update, c.operation, c.results = &nerovav1.Update{}, nil, nil
+	c.update, c.operation = &nerovav1.Update{}, nil
 	err := c.planWrites(source)
-	if err == nil {
+	if err == nil || errors.Is(err, errUpdateFull) {
 		err = c.finishUpdate(source)
 	}
 	_, isContainerError := errors.AsType[containerError](err)
@@ -80,8 +82,8 @@ func (c *containerImport) planRound(source reader) error {
 }
 
 func (c *containerImport) planWrites(source reader) (err error) {
-	if c.outcomes != nil {
-		return c.describeOutcomes(source, c.outcomes)
+	if len(c.outcomes) > 0 {
+		return c.storeOutcomes(source)
 	}
 	if c.index == nil {
 		if c.index, err = source.readIndex(c.number); err != nil {
@@ -90,23 +92,15 @@ func (c *containerImport) planWrites(source reader) (err error) {
 		if c.request.SetSource && !slices.ContainsFunc(c.index.entries, func(entry *reconciler.Entry) bool {
 			return strings.EqualFold(entry.Fact.Source, c.request.Source)
 		}) {
-			c.results = &containerResults{}
+			c.isLastUpdate = true
 			return nil
 		}
 	}
-	if !c.index.isConverted {
-		if c.index.isConverted, err = c.convertLegacyRecords(source); err != nil || !c.index.isConverted {
-			return err
-		}
-	}
-	if !c.isAdmitted {
-		if c.isAdmitted, err = c.admitRequest(source); err != nil || !c.isAdmitted {
-			return err
-		}
-	}
 	if c.input == nil {
-		if err := c.resolveFacts(source); err != nil {
-			return err
+		for _, prepareInput := range []func(reader) error{c.convertLegacyRecords, c.admitRequest, c.resolveFacts} {
+			if err := prepareInput(source); err != nil {
+				return err
+			}
 		}
 	}
 	return c.planOperation(source)
@@ -134,7 +128,7 @@ func (c *containerImport) finishUpdate(source reader) error {
 			updateBytes)}
 	}
 	byteCount := 2*updateBytes + indexMemoryFactor*c.index.byteCount
-	if c.update == nil && c.results != nil {
+	if c.update == nil && c.isLastUpdate {
 		c.index, c.input, byteCount = nil, nil, 0
 	}
 	addedBytes := byteCount - c.byteCount
@@ -167,11 +161,18 @@ func (c *containerImport) resolveFacts(source reader) error {
 	for index, entry := range c.index.entries {
 		fact := &entry.Fact
 		stored, err := source.readSource(fact.Source)
-		if err == nil {
-			err = updateLabels(fact, stored, func() ([]*nerovav1.ImportCell, error) { return c.readCells(source, fact.ID) })
-		}
 		if err != nil {
 			return err
+		}
+		if fact.Labels.Rule != formatLabelRule(fact, stored) {
+			if c.isUpdateFull() {
+				return errUpdateFull
+			}
+			cells, err := c.readCells(source, fact.ID)
+			if err != nil {
+				return err
+			}
+			setLabels(fact, stored, cells)
 		}
 		facts[index] = fact
 		rules[fact.Source] = resolver.Source{Identity: stored.Identity, Timezone: stored.Timezone, Parties: stored.Parties}
@@ -193,7 +194,7 @@ func (c *containerImport) resolveFacts(source reader) error {
 	return nil
 }
 
-// planOperation sets operation, or else results. A dry run predicts all operations.
+// planOperation sets operation, or else stores the outcomes. A dry run predicts all operations.
 func (c *containerImport) planOperation(source reader) (err error) {
 	input := c.input
 	input.Config = source.Clock.Config
@@ -221,7 +222,8 @@ func (c *containerImport) planOperation(source reader) (err error) {
 		case err != nil:
 			return containerError{err}
 		case operation == nil:
-			return c.describeOutcomes(source, outcomes)
+			c.outcomes = outcomes
+			return c.storeOutcomes(source)
 		}
 		if c.operationCount++; c.operationCount > maxConflictCount*(len(input.Entries)+1) {
 			return containerError{errors.New("the container keeps changing")}
@@ -274,7 +276,7 @@ func (c *containerImport) handleUpdateResult(result *nerovav1.Result) {
 		return
 	}
 	c.index.markStored(result.Version)
-	c.update, c.hasWritten, c.conflictCount = nil, true, 0
+	c.update, c.storedRowCount, c.conflictCount = nil, c.admittedRowCount, 0
 }
 
 func (c *containerImport) handleOperationResult(result *nerovav1.Result) {
@@ -304,9 +306,8 @@ func (c *containerImport) handleOperationResult(result *nerovav1.Result) {
 
 // handleConflict makes the next round read the index again, because another import has changed it.
 func (c *containerImport) handleConflict() {
-	c.index, c.input, c.outcomes, c.update, c.operation, c.results = nil, nil, nil, nil, nil, nil
-	// Admitting a row again changes nothing, but a decision would have its effect twice.
-	c.isAdmitted = c.isAdmitted && c.hasWritten && c.request.Resolve != ""
+	c.index, c.input, c.outcomes, c.update, c.operation, c.resumedResults = nil, nil, nil, nil, nil, nil
+	c.admittedRowCount, c.isLastUpdate = c.storedRowCount, false
 	if c.request.DryRun {
 		c.sentResults = nil
 	}
@@ -315,13 +316,11 @@ func (c *containerImport) handleConflict() {
 	}
 }
 
-// finishImport makes results final, and releases the container's memory.
-func (c *containerImport) finishImport(results *containerResults) {
-	for index, next := range c.rows {
-		if next.result == nil {
-			next.result = results.rowResults[index]
-		}
+// finishImport makes the planned results final, and releases the container's memory.
+func (c *containerImport) finishImport() {
+	for _, next := range c.rows {
+		next.result = cmp.Or(next.result, next.plannedResult)
 	}
 	_ = c.addMemory(-c.byteCount) // A release cannot fail.
-	*c = containerImport{isFinished: true, resumedResults: results.resumedResults}
+	*c = containerImport{isFinished: true, resumedResults: c.resumedResults}
 }

@@ -37,8 +37,6 @@ type containerIndex struct {
 	pending      *reconciler.Operation
 	entries      []*reconciler.Entry
 	nextLegacyID string
-	// isConverted means that no record of format 1 or 2 is left to convert.
-	isConverted bool
 
 	// version is that of the head, or 0. storedPending and storedEntries are what its pages hold.
 	version       uint64
@@ -115,6 +113,16 @@ func (i *containerIndex) hasChangedEntries(start, end int) bool {
 		func(entry *reconciler.Entry, stored reconciler.Entry) bool { return *entry == stored })
 }
 
+// listChangedPages returns the numbers of the pages, other than the head, that must be written.
+func (i *containerIndex) listChangedPages() (pageNumbers []int) {
+	for end := pageEntryCount; end < len(i.entries); end += pageEntryCount {
+		if end >= len(i.storedEntries) || i.hasChangedEntries(end-pageEntryCount, end) {
+			pageNumbers = append(pageNumbers, end/pageEntryCount)
+		}
+	}
+	return pageNumbers
+}
+
 // completeUpdate adds the writes that store the index to update. It returns nil if nothing has changed.
 func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Update {
 	switch isWaiting := i.hasWaitingEntry(); {
@@ -128,14 +136,11 @@ func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Updat
 		!i.hasChangedEntries(0, len(i.entries)) {
 		return nil
 	}
-	fullPageCount := (len(i.entries) - 1) / pageEntryCount
-	for pageIndex := range fullPageCount {
-		start, end := pageIndex*pageEntryCount, (pageIndex+1)*pageEntryCount
-		if end >= len(i.storedEntries) || i.hasChangedEntries(start, end) {
-			page := &indexPage{Format: indexFormat, Entries: i.entries[start:end]}
-			update.Puts = append(update.Puts, &nerovav1.Put{Key: getPageKey(i.number, pageIndex+1), Value: encodeJSON(page)})
-		}
+	for _, number := range i.listChangedPages() {
+		page := &indexPage{Format: indexFormat, Entries: i.entries[(number-1)*pageEntryCount:][:pageEntryCount]}
+		update.Puts = append(update.Puts, &nerovav1.Put{Key: getPageKey(i.number, number), Value: encodeJSON(page)})
 	}
+	fullPageCount := (len(i.entries) - 1) / pageEntryCount
 	head := &indexPage{
 		indexFormat, i.sequence, fullPageCount, i.pending, i.entries[fullPageCount*pageEntryCount:], i.nextLegacyID,
 	}

@@ -115,14 +115,17 @@ func (c *containerImport) readLegacyRecords(source reader, prefix string) (found
 	return found, err
 }
 
-// convertLegacyRecords converts as many records as the next update can hold. isComplete means that none is left.
-func (c *containerImport) convertLegacyRecords(source reader) (isComplete bool, err error) {
+// convertLegacyRecords converts records until the update is full.
+func (c *containerImport) convertLegacyRecords(source reader) (err error) {
 	var moves, waiting []*legacyRecord
 	if (c.index.version == 0 && c.hasMoveRecords) || c.index.nextLegacyID != "" {
 		moves, err = c.readLegacyRecords(source, KeyPrefix)
 	}
 	if c.hasWaitingRecords && err == nil {
 		waiting, err = c.readLegacyRecords(source, WaitingPrefix)
+	}
+	if err != nil {
+		return err
 	}
 	// The waiting record has everything about a move that has not been sent.
 	moves = slices.DeleteFunc(moves, func(move *legacyRecord) bool {
@@ -132,18 +135,20 @@ func (c *containerImport) convertLegacyRecords(source reader) (isComplete bool, 
 			})
 	})
 	moves = slices.DeleteFunc(moves, func(move *legacyRecord) bool { return move.id < c.index.nextLegacyID })
-	if c.index.nextLegacyID = ""; len(moves) > 0 && err == nil {
-		err = c.convertMoveRecords(source, moves)
+	if c.index.nextLegacyID = ""; len(moves) > 0 {
+		if err := c.convertMoveRecords(source, moves); err != nil {
+			return err
+		}
 	}
 	for _, record := range waiting {
-		if err != nil || c.index.nextLegacyID != "" || c.isUpdateFull() {
-			return false, err
+		if c.isUpdateFull() {
+			return errUpdateFull
 		}
 		if c.convertWaitingRecord(record) != nil {
-			err = newRecordError(WaitingPrefix + record.id)
+			return newRecordError(WaitingPrefix + record.id)
 		}
 	}
-	return c.index.nextLegacyID == "", err
+	return nil
 }
 
 func (c *containerImport) convertMoveRecords(source reader, moves []*legacyRecord) (err error) {
@@ -156,17 +161,14 @@ func (c *containerImport) convertMoveRecords(source reader, moves []*legacyRecor
 			return entry.Output.Version > move.ContainerVersion
 		})
 	})
-	byteCount := 0
 	for _, move := range moves {
-		if err != nil || (byteCount >= maxUpdateFactBytes && !c.request.DryRun) {
+		if err != nil || c.isUpdateFull() {
 			c.index.nextLegacyID = move.id
-			return err
+			return cmp.Or(err, errUpdateFull)
 		}
-		entryCount := len(c.index.entries)
 		if move.Shared == nil || c.convertMoveRecord(history, move) != nil {
 			return newRecordError(KeyPrefix + move.id)
 		}
-		byteCount += len(encodeJSON(c.index.entries[entryCount:]))
 	}
 	return nil
 }

@@ -34,9 +34,6 @@ func IsSuccess(status string) bool {
 	return status == reconciler.StatusCommitted || status == reconciler.StatusValid || status == reconciler.StatusSkipped
 }
 
-// containerResults has a result for each of a container's rows, and for each other move that the import has planned.
-type containerResults struct{ rowResults, resumedResults []*nerovav1.ImportResult }
-
 // describeCommit returns the result of a move whose last transaction has committed.
 func describeCommit(committed *nerovav1.Result) *nerovav1.ImportResult {
 	result := &nerovav1.ImportResult{
@@ -72,7 +69,7 @@ func (c *containerImport) failRows(status, reason string) {
 			sentResults[fact.ID] = c.findSentResult(move)
 		}
 	}
-	results, failure := &containerResults{}, &nerovav1.ImportResult{Container: c.number, Status: status, Reason: reason}
+	failure := &nerovav1.ImportResult{Container: c.number, Status: status, Reason: reason}
 	for _, next := range c.rows {
 		sent := sentResults[next.fact.ID]
 		// A withdrawal can be the first of two transactions.
@@ -80,17 +77,17 @@ func (c *containerImport) failRows(status, reason string) {
 			action == custody.ActionCancelled.String()) && next.Report.GetFunction() != importfile.FunctionCancellation {
 			sent = nil
 		}
-		results.rowResults = append(results.rowResults, copyResult(cmp.Or(sent, failure)))
+		next.plannedResult = copyResult(cmp.Or(sent, failure))
 	}
-	if len(c.rows) == 0 {
-		results.resumedResults = append(results.resumedResults, failure)
+	if c.resumedResults = nil; len(c.rows) == 0 {
+		c.resumedResults = append(c.resumedResults, failure)
 	}
-	c.finishImport(results)
+	c.finishImport()
 }
 
-// describeOutcomes stores outcomes in the index and in the moves' records, and sets results. It leaves results nil if
-// the records need another update.
-func (c *containerImport) describeOutcomes(source reader, outcomes []reconciler.Outcome) error {
+// storeOutcomes writes outcomes to the index and to the moves' records until the update is full, and plans their
+// results.
+func (c *containerImport) storeOutcomes(source reader) error {
 	entries, rowIndexes := make(map[string]*reconciler.Entry, len(c.index.entries)), map[string][]int{}
 	for _, entry := range c.index.entries {
 		entries[entry.Fact.ID] = entry
@@ -100,33 +97,16 @@ func (c *containerImport) describeOutcomes(source reader, outcomes []reconciler.
 			rowIndexes[next.fact.ID] = append(rowIndexes[next.fact.ID], index)
 		}
 	}
-	for index, outcome := range outcomes {
-		if len(c.update.Puts) >= 2*maxUpdateFactCount || c.update.SizeVT() >= 2*maxUpdateFactBytes {
-			// The next plan has the request's moves again, so their index pages can be written now.
-			for _, stored := range outcomes[:index] {
-				if rowIndexes[stored.Move.Latest.ID] != nil {
-					updateProgress(&stored, entries)
-				}
-			}
-			return nil
+	for ; len(c.outcomes) > 0; c.outcomes = c.outcomes[1:] {
+		if c.isUpdateFull() {
+			return errUpdateFull
 		}
-		if err := c.updateMoveRecord(source, &outcome, entries); err != nil {
+		outcome := &c.outcomes[0]
+		if err := c.updateMoveRecord(source, outcome, entries); err != nil {
 			return err
 		}
-	}
-	c.results = &containerResults{rowResults: make([]*nerovav1.ImportResult, len(c.rows))}
-	for _, outcome := range outcomes {
-		move, result := outcome.Move, copyResult(outcome.Result)
-		sent := c.findSentResult(move)
-		if sent != nil && result.Status == reconciler.StatusSkipped {
-			result = &nerovav1.ImportResult{Status: reconciler.StatusCommitted, Action: sent.Action, Position: sent.Position}
-		}
-		if sent != nil && c.request.DryRun {
-			if result.Position = ""; result.Status == reconciler.StatusCommitted {
-				result.Status = reconciler.StatusValid
-			}
-		}
-		wasWaiting, latest := updateProgress(&outcome, entries), entries[move.Latest.ID]
+		move, result := outcome.Move, c.describeOutcome(outcome)
+		wasWaiting, latest := updateProgress(outcome, entries), entries[move.Latest.ID]
 		if latest.Progress == reconciler.ProgressWaiting && result.Code != "" && move.Hold == nil &&
 			!strings.Contains(result.Reason, "nerova import resolve") {
 			result.Reason += "; if the row is wrong, run " + resolver.FormatCommand(move.Latest, "--discard")
@@ -135,10 +115,25 @@ func (c *containerImport) describeOutcomes(source reader, outcomes []reconciler.
 			(wasWaiting || result.Status != reconciler.StatusSkipped) {
 			result.File, result.Line, result.Segment = latest.File, latest.Line, latest.Segment
 			result.Container, result.Fact = c.number, latest.Fact.ID
-			c.results.resumedResults = append(c.results.resumedResults, result)
+			c.resumedResults = append(c.resumedResults, result)
 		}
 	}
+	c.isLastUpdate = true
 	return nil
+}
+
+// describeOutcome returns the result of outcome, which for a reconciled move is that of this import's transaction.
+func (c *containerImport) describeOutcome(outcome *reconciler.Outcome) *nerovav1.ImportResult {
+	result, sent := copyResult(outcome.Result), c.findSentResult(outcome.Move)
+	if sent != nil && result.Status == reconciler.StatusSkipped {
+		result = &nerovav1.ImportResult{Status: reconciler.StatusCommitted, Action: sent.Action, Position: sent.Position}
+	}
+	if sent != nil && c.request.DryRun {
+		if result.Position = ""; result.Status == reconciler.StatusCommitted {
+			result.Status = reconciler.StatusValid
+		}
+	}
+	return result
 }
 
 // updateProgress stores whether the move of outcome must be planned again. A move stays listed until it is reconciled.
@@ -179,7 +174,7 @@ func (c *containerImport) setRowResults(
 	for _, fact := range move.Facts {
 		for _, index := range rowIndexes[fact.ID] {
 			own := copyResult(result)
-			c.results.rowResults[index] = own
+			c.rows[index].plannedResult = own
 			if IsSuccess(own.Status) && index != decidingIndex {
 				own.Status = reconciler.StatusSkipped
 			}

@@ -35,8 +35,8 @@ func (r *runner) runRounds(ctx context.Context, containers []*containerImport) e
 		}
 		err := r.writeUpdates(ctx, containers)
 		for _, container := range containers {
-			if container.results != nil && container.update == nil {
-				container.finishImport(container.results)
+			if container.isLastUpdate && container.update == nil {
+				container.finishImport()
 			}
 		}
 		containers = slices.DeleteFunc(containers, func(container *containerImport) bool { return container.isFinished })

@@ -12,6 +12,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
@@ -38,8 +39,15 @@ type row struct {
 	container string
 	fact      resolver.Fact
 	eventTime custody.EventTime
-	// result is nil until the row is finished.
-	result *nerovav1.ImportResult
+	// result is nil until the row is finished. plannedResult becomes it once the container's last update is stored.
+	result, plannedResult *nerovav1.ImportResult
+}
+
+// setInvalid finishes the row as invalid, unless err is nil.
+func (r *row) setInvalid(err error) {
+	if err != nil {
+		r.result = reconciler.NewResult(reconciler.StatusInvalid, "", "%v", err)
+	}
 }
 
 func (r *runner) newRow(source *nerovav1.ImportRow) (*row, error) {
@@ -156,20 +164,21 @@ func getLabelRule(fact *resolver.Fact, source *Source) (keyName, revisionName st
 	return keyName, cmp.Or(source.RevisionColumn, fact.Options.RevisionColumn)
 }
 
-// updateLabels derives the key and the revision of fact from its private cells, unless it has them under the same rule.
-func updateLabels(fact *resolver.Fact, source *Source, readCells func() ([]*nerovav1.ImportCell, error)) error {
+// formatLabelRule returns the value of Labels.Rule for fact under source.
+func formatLabelRule(fact *resolver.Fact, source *Source) string {
 	keyName, revisionName := getLabelRule(fact, source)
-	labels, rule := &fact.Labels, strings.TrimSuffix(keyName+"\n"+revisionName, "\n")
-	if labels.Rule == rule {
-		return nil
-	}
-	cells, err := readCells()
-	labels.Rule, labels.Key = rule, ""
+	return strings.TrimSuffix(keyName+"\n"+revisionName, "\n")
+}
+
+// setLabels derives the key and the revision of fact from its private cells.
+func setLabels(fact *resolver.Fact, source *Source, cells []*nerovav1.ImportCell) {
+	keyName, revisionName := getLabelRule(fact, source)
+	labels := &fact.Labels
+	labels.Rule, labels.Key = formatLabelRule(fact, source), ""
 	if key, _ := importfile.ParseKey(keyName, importfile.FindCell(cells, keyName)); key != "" {
 		labels.Key = importfile.ComputeDigest(key)
 	}
 	labels.Revision = parseRevision(importfile.FindCell(cells, revisionName))
-	return err
 }
 
 // parseRevision returns a positive rank for an integer or an unambiguous time, and 0 for any other text.
