@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 )
@@ -29,10 +28,6 @@ const (
 	CurrentDraft = 0
 )
 
-// DraftVariable is the environment variable that, set to 1, lets a process write an unfinished stored format.
-// No other release opens a draft's data, so it is only for a sandbox or a test.
-const DraftVariable = "NEROVA_DRAFT_RULES"
-
 // MaxContractCount limits Config.Contracts.
 const MaxContractCount = 64
 
@@ -48,9 +43,6 @@ func GetDraft(ruleVersion int) int {
 	}
 	return 0
 }
-
-// IsDraftEnabled reports whether DraftVariable is 1.
-func IsDraftEnabled() bool { return os.Getenv(DraftVariable) == "1" }
 
 // HasRuleVersion reports whether the epoch runs ruleVersion or a later one.
 func (c *Config) HasRuleVersion(ruleVersion int) bool { return c.Version >= ruleVersion }

@@ -79,11 +79,6 @@ func Start(t testing.TB, spec cluster.Spec) *cluster.Cluster {
 	return testCluster
 }
 
-// EnableDraft lets the commands and nodes that testCluster starts from now on use unfinished stored formats.
-func EnableDraft(testCluster *cluster.Cluster) {
-	testCluster.Environment = append(testCluster.Environment, consortium.DraftVariable+"=1")
-}
-
 // RunCommand runs the nerova command line, requires it to succeed and returns its standard output.
 func RunCommand(t testing.TB, testCluster *cluster.Cluster, arguments ...string) string {
 	t.Helper()

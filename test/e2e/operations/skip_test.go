@@ -47,9 +47,6 @@ func startSkipTest(t *testing.T, nodeCount int) *skipTest {
 func startSkipTestWithSpec(t *testing.T, spec cluster.Spec) *skipTest {
 	t.Parallel()
 	s := &skipTest{outage: &outage{clustertest.New(t), t, t.TempDir()}}
-	if consortium.GetDraft(spec.RuleVersion) != 0 {
-		clustertest.EnableDraft(s.Cluster)
-	}
 	spec.CompanyCount = 4
 	if spec.GlobalEngine == "fastbft" {
 		spec.CompanyCount = 5
