@@ -87,8 +87,12 @@ func flipSnapshotByte(t *testing.T, node *cluster.Node, suffix string) {
 
 func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
 	t.Parallel()
-	// From rule version 4 on, the voters keep a snapshot after the join.
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testJoinFromASnapshot)
+}
+
+func testJoinFromASnapshot(t *testing.T, ruleVersion int) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	ctx, founders := newTestContext(t), testCluster.Companies
 	container := registerFleet(t, founders[0], 40_000)
 	runAs(t, testCluster, founders[0], "container", "handoff", container, "--to", "carrier2")
@@ -99,19 +103,31 @@ func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
 		flipSnapshotByte(t, founder.Nodes[0], ".snapshot")
 	}
 	flipSnapshotByte(t, founders[0].Nodes[0], ".digests")
+	admissionFiles := listSnapshotFiles(founders[0].Nodes[0], ".snapshot")
+	require.Len(t, admissionFiles, 1)
 	waitUntil(t, "the false snapshot is refused", func() bool {
 		output := tryAs(t, testCluster, added, append(listBootstrapArguments(added.Nodes[0]), "--timeout", "1500ms")...)
 		return strings.Contains(output, "is not that of the certified snapshot")
 	})
 	require.NoDirExists(t, filepath.Join(added.Nodes[0].DataDirectory, "ledger"))
-	require.Contains(t, runAs(t, testCluster, founders[0], "governance", "show"), "port2 (non-voting)")
+	expectedRole := strings.TrimPrefix(getNonVoterFlag(ruleVersion), "--")
+	require.Contains(t, runAs(t, testCluster, founders[0], "governance", "show"), "port2 ("+expectedRole+")")
 
 	flipSnapshotByte(t, founders[2].Nodes[0], ".snapshot")
 	joinFromSnapshot(t, testCluster, added)
 	require.NoError(t, testCluster.Kill(ctx, founders[3].Nodes...)) // Every quorum now needs the new company.
 	writer.verify(added.Nodes...)
 	startLoad(t, added.ProfileFile, "").verify(founders[0].Nodes...)
-	require.Len(t, listSnapshotFiles(founders[0].Nodes[0], ".snapshot"), 1, "a voter keeps the last certified snapshot")
+	if ruleVersion == consortium.RuleVersion3 {
+		require.Equal(t, admissionFiles, listSnapshotFiles(founders[0].Nodes[0], ".snapshot"),
+			"a voter keeps the last certified snapshot")
+	} else {
+		// The snapshot of the admission stays for 2 minutes after its last download.
+		waitUntil(t, "the promotion adds one snapshot", func() bool {
+			paths := listSnapshotFiles(founders[0].Nodes[0], ".snapshot")
+			return len(slices.DeleteFunc(paths, func(path string) bool { return path == admissionFiles[0] })) == 1
+		})
+	}
 	verifyReceipt(t, testCluster, added, "--container="+container)
 
 	backupDirectory, configFile := filepath.Join(t.TempDir(), "backup"), added.Nodes[0].ConfigFile

@@ -113,14 +113,23 @@ func TestEncodedProposalCannotOmitTheEndorsement(t *testing.T) {
 
 func TestCommandsRefuseAKeyThatAReturningCompanyReplaced(t *testing.T) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testKeyThatAReturningCompanyReplaced)
+}
+
+func testKeyThatAReturningCompanyReplaced(t *testing.T, ruleVersion int) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	approvers, owner := testCluster.Companies[:3], testCluster.Companies[3]
 	oldFile := writeEditedMember(t, owner, func(*consortium.Member) {})
 	enactChange(t, testCluster, approvers, "remove-company", owner.Name, "--fault-count", "0")
 	clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", "encryption", "--dir", owner.Files.Directory)
 	enactChange(t, testCluster, approvers,
-		"add-company", owner.Files.GetPath(founding.MemberFileName), "--same-company", "--non-voting")
-	require.Contains(t, tryAs(t, testCluster, approvers[2], "governance", "update-company", oldFile), "was replaced")
+		"add-company", owner.Files.GetPath(founding.MemberFileName), "--same-company", getNonVoterFlag(ruleVersion))
+	expectedReason := "was replaced"
+	if ruleVersion >= consortium.RuleVersion4 {
+		expectedReason = "has endorsed" // The node first checks the endorsement that each new key of a participant needs.
+	}
+	require.Contains(t, tryAs(t, testCluster, approvers[2], "governance", "update-company", oldFile), expectedReason)
 }
 
 func TestCommandsRefuseAReplacedAuthority(t *testing.T) {

@@ -8,19 +8,39 @@ import (
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func TestNonVotingMemberGetsAHistoryReceiptInAnIdleConsortium(t *testing.T) {
+// getNonVoterFlag returns the flag of add-company for a member without a vote.
+func getNonVoterFlag(ruleVersion int) string {
+	if ruleVersion >= consortium.RuleVersion4 {
+		return "--participant"
+	}
+	return "--non-voting"
+}
+
+// runWithNonVoter runs test beside two voters, with a non-voting member and with a participant as added.
+func runWithNonVoter(t *testing.T, test func(t *testing.T, testCluster *cluster.Cluster, added *cluster.Company)) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+		t.Parallel()
+		testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1, RuleVersion: ruleVersion})
+		added, err := testCluster.CreateCompany(t.Context(), "insurer1")
+		require.NoError(t, err)
+		enactChange(t, testCluster, testCluster.Companies[:2],
+			"add-company", getMemberFile(added), getNonVoterFlag(ruleVersion))
+		require.NoError(t, testCluster.StartAndWait(newTestContext(t), added.Nodes...))
+		test(t, testCluster, added)
+	})
+}
+
+func TestNonVotingMemberGetsAHistoryReceiptInAnIdleConsortium(t *testing.T) {
+	runWithNonVoter(t, testReceiptOfANonVoter)
+}
+
+func testReceiptOfANonVoter(t *testing.T, testCluster *cluster.Cluster, added *cluster.Company) {
 	founders := testCluster.Companies
-	added, err := testCluster.CreateCompany(t.Context(), "insurer1")
-	require.NoError(t, err)
-	enactChange(t, testCluster, founders, "add-company", added.Files.GetPath(founding.MemberFileName), "--non-voting")
-	require.NoError(t, testCluster.StartAndWait(newTestContext(t), added.Nodes...))
 	holder, arguments := clustertest.NewClient(t, founders[0]), &client.Custody{Container: generateContainerNumber("TSTU")}
 	requireReceipt := func(position string) {
 		waitForPosition(t, added, position)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -85,17 +84,18 @@ func TestStatusShowsTheReleaseOfEachNode(t *testing.T) {
 }
 
 func TestNonVotingMemberIsStalledOnlyIfItCannotFollow(t *testing.T) {
-	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
-	founders := testCluster.Companies
-	added, err := testCluster.CreateCompany(t.Context(), "insurer1")
-	require.NoError(t, err)
-	enactChange(t, testCluster, founders, "add-company", added.Files.GetPath(founding.MemberFileName), "--non-voting")
-	require.NoError(t, testCluster.StartAndWait(newTestContext(t), added.Nodes...))
+	runWithNonVoter(t, testStallOfANonVoter)
+}
+
+func testStallOfANonVoter(t *testing.T, testCluster *cluster.Cluster, added *cluster.Company) {
+	expectedText := "It is a non-voting member"
+	if testCluster.Spec.RuleVersion >= consortium.RuleVersion4 {
+		expectedText = participantStatusText
+	}
 	waitForResponse(t, added.Nodes[0], "/metrics", http.StatusOK, "\nnerova_shared_stalled 0")
 	waitUntil(t, "the status reports a healthy non-voting member", func() bool {
-		return strings.Contains(runAs(t, testCluster, added, "status"), "not stalled.\nIt is a non-voting member")
+		return strings.Contains(runAs(t, testCluster, added, "status"), "not stalled.\n"+expectedText)
 	})
-	require.NoError(t, testCluster.Kill(t.Context(), founders[0].Nodes...))
+	require.NoError(t, testCluster.Kill(t.Context(), testCluster.Companies[0].Nodes...))
 	waitForResponse(t, added.Nodes[0], "/metrics", http.StatusOK, "\nnerova_shared_stalled 1")
 }
