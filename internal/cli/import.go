@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/pflag"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
@@ -123,9 +122,9 @@ func runImport(ctx context.Context, call *clientCall, request *nerovav1.ImportRe
 	var err error
 	if !request.Waiting {
 		file, err = parseInputFile(call, path, request, func(request *nerovav1.ImportRequest) (*importfile.File, error) {
-			return importer.ParseFile(request, func(key string) (*importer.Source, error) {
-				return readImportSource(ctx, call.Client, key)
-			}, importfile.Parse)
+			return importfile.Parse(request, func(name string) (*importfile.Source, error) {
+				return readImportSource(ctx, call.Client, name)
+			}, func(int) error { return nil })
 		})
 	}
 	if err != nil {

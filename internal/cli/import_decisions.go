@@ -12,6 +12,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 func newImportResolveCommand(flags *globalFlags) *cobra.Command {
@@ -83,8 +84,9 @@ that result from it, and needs --apply. "nerova record list import-source/" list
 	return newGroupCommand("source", "Declare how a sender's files are read", command)
 }
 
-// readImportSource returns the source under key, which has no options if it is not stored.
-func readImportSource(ctx context.Context, reader *client.Client, key string) (*importer.Source, error) {
+// readImportSource returns the source called name, which has no options if it is not stored.
+func readImportSource(ctx context.Context, reader *client.Client, name string) (*importfile.Source, error) {
+	key := importer.GetSourceKey(name)
 	record, err := reader.GetRecord(ctx, &nerovav1.GetRecordRequest{Key: key, Linearizable: true})
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return nil, err

@@ -125,7 +125,7 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 }
 
 // checkRow returns the result of a row that must not become a fact, or nil.
-func checkRow(ledger reader, source *Source, next *row, earlierRows []*row) *nerovav1.ImportResult {
+func checkRow(ledger reader, source *importfile.Source, next *row, earlierRows []*row) *nerovav1.ImportResult {
 	fact := &next.fact
 	if next.Report != nil && !ledger.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
 		return reconciler.NewResult(reconciler.StatusRejected, reconciler.CodeRuleVersion,
@@ -185,7 +185,7 @@ func mayUpdateFact(imported, other *resolver.Fact) bool {
 }
 
 // updateOptions gives stored the flags of imported, its latest reading. Those that the source has are left to it.
-func updateOptions(stored, imported *resolver.Fact, source *Source) {
+func updateOptions(stored, imported *resolver.Fact, source *importfile.Source) {
 	options, flags := &stored.Options, imported.Options
 	chooseOption := func(option *string, flag, declared string) {
 		if *option = cmp.Or(flag, *option); declared != "" {
@@ -204,7 +204,7 @@ func updateOptions(stored, imported *resolver.Fact, source *Source) {
 }
 
 // hasOtherReading reports whether the flags of imported would change the move of stored.
-func hasOtherReading(stored resolver.Fact, imported *resolver.Fact, source *Source) bool {
+func hasOtherReading(stored resolver.Fact, imported *resolver.Fact, source *importfile.Source) bool {
 	updated := stored
 	updateOptions(&updated, imported, source)
 	updateOptions(&stored, &stored, source)
@@ -212,7 +212,7 @@ func hasOtherReading(stored resolver.Fact, imported *resolver.Fact, source *Sour
 }
 
 // updateReading makes imported the latest reading of stored.
-func (c *containerImport) updateReading(stored, imported *resolver.Fact, source *Source) {
+func (c *containerImport) updateReading(stored, imported *resolver.Fact, source *importfile.Source) {
 	options, formerZone := &stored.Options, stored.Options.Timezone
 	updateOptions(stored, imported, source)
 	stored.Operations = imported.Operations

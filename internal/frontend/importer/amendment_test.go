@@ -56,7 +56,7 @@ func (r *trip) listGateOuts() (gateOuts []string) {
 }
 
 func TestAmendmentsFollowTheirDocumentNumbers(t *testing.T) {
-	m := startMembers(t, 3)
+	m := startMembers(t, 4)
 	for history, expected := range map[string][]string{
 		"O1@8:A | O4@9:A | C2@9:A X3@9:A":                             {"09[4]"},
 		"O1@8:A X2@8:A C4@9:A X5@9:A | O3@7:A":                        nil,
@@ -81,7 +81,7 @@ func TestAmendmentsFollowTheirDocumentNumbers(t *testing.T) {
 
 // TestSecondCancellationWithTheBytesOfTheFirstRuns has a cancellation that equals a repeated message.
 func TestSecondCancellationWithTheBytesOfTheFirstRuns(t *testing.T) {
-	startMembers(t, 3).runTripAtPort(t, "a gate-out", func(r *trip) {
+	startMembers(t, 4).runTripAtPort(t, "a gate-out", func(r *trip) {
 		r.importAll(r.formatFiles("O1@8:A | X2@8:A | O2@8:A")...)
 		require.Equal(t, []string{"08[2]"}, r.listGateOuts())
 		r.importAll(r.formatFiles("X2@8:A")...)

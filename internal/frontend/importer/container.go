@@ -157,7 +157,7 @@ func (c *containerImport) readCells(source reader, id string) ([]*nerovav1.Impor
 
 // resolveFacts sets input.
 func (c *containerImport) resolveFacts(source reader) error {
-	facts, rules := make([]*resolver.Fact, len(c.index.entries)), map[string]resolver.Source{}
+	facts := make([]*resolver.Fact, len(c.index.entries))
 	for index, entry := range c.index.entries {
 		fact := &entry.Fact
 		stored, err := source.readSource(fact.Source)
@@ -175,9 +175,8 @@ func (c *containerImport) resolveFacts(source reader) error {
 			setLabels(fact, stored, cells)
 		}
 		facts[index] = fact
-		rules[fact.Source] = resolver.Source{Identity: stored.Identity, Timezone: stored.Timezone, Parties: stored.Parties}
 	}
-	c.moves = resolver.ResolveMoves(facts, rules)
+	c.moves = resolver.ResolveMoves(facts, source.sources)
 	c.input = &reconciler.Input{
 		Company: c.company, Entries: c.index.entries, Moves: c.moves, Pending: c.index.pending,
 		IsFile: c.request.Resolve == "", EncodeOperation: c.node.EncodeOperation, AuthorizeWrite: c.node.AuthorizeWrite,

@@ -32,7 +32,7 @@ func (r *trip) writeFile(text string) string {
 }
 
 func TestSourcesAndDecisions(t *testing.T) {
-	m := startMembers(t, 3)
+	m := startMembers(t, 4)
 	testDecisions(t, m)
 	testSources(t, m)
 	testRowKeys(t, m)

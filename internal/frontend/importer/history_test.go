@@ -36,7 +36,7 @@ func (r *trip) requireNoNewEntry(files ...string) {
 }
 
 func TestHistoriesGiveTheSendersMovesOrAHold(t *testing.T) {
-	m := startMembers(t, 3)
+	m := startMembers(t, 4)
 	testNumberedHistories(t, m)
 	testPartialChanges(t, m)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 const (
@@ -49,7 +50,7 @@ type runner struct {
 	company string
 	request *nerovav1.ImportRequest
 	// flags has the request's options that a source can hold. With set_source it is the new source.
-	flags *Source
+	flags *importfile.Source
 
 	containers        []*containerImport
 	containerByNumber map[string]*containerImport
@@ -103,7 +104,7 @@ func Run(
 // prepareRequest stores the sources that the request declares, and returns its rows.
 func (r *runner) prepareRequest(ctx context.Context, response *nerovav1.ImportResponse) (rows []*row, err error) {
 	if r.flags, err = parseRequestSource(r.request); err != nil {
-		return nil, err
+		return nil, newInvalidArgument(err)
 	}
 	switch {
 	case r.request.SetSource:

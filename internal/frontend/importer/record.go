@@ -8,6 +8,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 // The prefixes of the keys of an import's private records.
@@ -97,29 +98,29 @@ func encodeJSON(record any) []byte {
 type reader struct {
 	*custodyquery.Source
 	// sources caches the stored sources by their names.
-	sources map[string]*Source
+	sources map[string]*importfile.Source
 }
 
 func (r *runner) newReader(source *custodyquery.Source) reader {
-	sources := map[string]*Source{"": {}}
+	sources := map[string]*importfile.Source{"": {}}
 	if r.request.SetSource {
 		sources[strings.ToLower(r.request.Source)] = r.flags
 	}
 	return reader{source, sources}
 }
 
-// ReadSource returns the source under key, which has no options if it is not stored.
-func ReadSource(source *custodyquery.Source, key string) (*Source, error) {
-	record, err := source.Query.GetRecord(key)
+// ReadSource returns the source called name, which has no options if it is not stored.
+func ReadSource(source *custodyquery.Source, name string) (*importfile.Source, error) {
+	record, err := source.Query.GetRecord(GetSourceKey(name))
 	if err != nil {
 		return nil, err
 	}
-	return DecodeSource(key, record.Value)
+	return DecodeSource(record.Key, record.Value)
 }
 
-func (r reader) readSource(name string) (*Source, error) {
+func (r reader) readSource(name string) (*importfile.Source, error) {
 	if r.sources[name] == nil {
-		source, err := ReadSource(r.Source, GetSourceKey(name))
+		source, err := ReadSource(r.Source, name)
 		if err != nil {
 			return nil, err
 		}

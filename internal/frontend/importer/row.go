@@ -66,7 +66,7 @@ func (r *runner) newRow(source *nerovav1.ImportRow) (*row, error) {
 	}
 	parsed, err := r.convertRow(source)
 	_, fieldsErr := custody.ParseFields(shared.ClearFields)
-	if err := cmp.Or(err, fieldsErr, checkSourceName(report.GetSender())); err != nil {
+	if err := cmp.Or(err, fieldsErr, importfile.CheckSourceName(report.GetSender())); err != nil {
 		return nil, err
 	}
 	fact := &parsed.fact
@@ -154,7 +154,7 @@ func joinLocationSegments(segments []string) string {
 }
 
 // getLabelRule returns the name of the private cell that identifies fact under source, and that of its revision.
-func getLabelRule(fact *resolver.Fact, source *Source) (keyName, revisionName string) {
+func getLabelRule(fact *resolver.Fact, source *importfile.Source) (keyName, revisionName string) {
 	identity := cmp.Or(source.Identity, fact.Options.Identity)
 	if qualifier, isReference := strings.CutPrefix(identity, resolver.IdentityReferencePrefix); isReference {
 		keyName = importfile.GetReferenceName(qualifier)
@@ -165,13 +165,13 @@ func getLabelRule(fact *resolver.Fact, source *Source) (keyName, revisionName st
 }
 
 // formatLabelRule returns the value of Labels.Rule for fact under source.
-func formatLabelRule(fact *resolver.Fact, source *Source) string {
+func formatLabelRule(fact *resolver.Fact, source *importfile.Source) string {
 	keyName, revisionName := getLabelRule(fact, source)
 	return strings.TrimSuffix(keyName+"\n"+revisionName, "\n")
 }
 
 // setLabels derives the key and the revision of fact from its private cells.
-func setLabels(fact *resolver.Fact, source *Source, cells []*nerovav1.ImportCell) {
+func setLabels(fact *resolver.Fact, source *importfile.Source, cells []*nerovav1.ImportCell) {
 	keyName, revisionName := getLabelRule(fact, source)
 	labels := &fact.Labels
 	labels.Rule, labels.Key = formatLabelRule(fact, source), ""

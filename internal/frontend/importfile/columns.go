@@ -79,7 +79,7 @@ func readColumns(text []byte, options *parsedOptions, acceptsMarkings bool) (*co
 	for _, field := range defaultFields {
 		expectedNames[field] = normalizeName(field)
 	}
-	for field, header := range options.mappedHeaders {
+	for field, header := range options.source.Columns {
 		expectedNames[field] = normalizeName(header)
 	}
 	found, err := readTable(text, expectedNames)
@@ -89,7 +89,7 @@ func readColumns(text []byte, options *parsedOptions, acceptsMarkings bool) (*co
 	found.selectRows(acceptsMarkings, options.ignorePatterns)
 	c := &columns{table: found, fieldIndexes: map[string]int{}, isDecided: make([]bool, len(found.header.cells))}
 	c.setColumn(fieldContainer, found.containerIndex)
-	if err := c.applyDecisions(options.mappedHeaders, options.request.PrivateColumn); err != nil {
+	if err := c.applyDecisions(options.source.Columns, options.source.PrivateColumns); err != nil {
 		return nil, err
 	}
 	for _, field := range defaultFields {
@@ -98,19 +98,6 @@ func readColumns(text []byte, options *parsedOptions, acceptsMarkings bool) (*co
 		}
 	}
 	return c, nil
-}
-
-// parseColumnMappings returns the header of each field in the values of --column.
-func parseColumnMappings(mappings []string) (map[string]string, error) {
-	headers := map[string]string{}
-	for _, mapping := range mappings {
-		field, header, _ := strings.Cut(mapping, "=")
-		if header == "" || !slices.Contains(allFields, field) {
-			return nil, fmt.Errorf("--column is %.80q, expected FIELD=HEADER with FIELD one of %v", mapping, allFields)
-		}
-		headers[field] = header
-	}
-	return headers, nil
 }
 
 // applyDecisions assigns the columns that the user has named.

@@ -57,7 +57,7 @@ func parseCSV(text []byte, options *parsedOptions) (*File, error) {
 // Nothing of it is shared, so synonyms apply, and an unrecognized row fails alone.
 func ParseYardList(request *nerovav1.ImportRequest) (*File, error) {
 	text, err := decodeText(request.File, request.Encoding)
-	options, optionErr := parseOptions(request)
+	options, optionErr := parseOptions(request, NewSource(request))
 	if err := cmp.Or(err, optionErr); err != nil {
 		return nil, err
 	}
@@ -223,7 +223,7 @@ func (p *csvParser) parseSharedFields(cells []string) (*nerovav1.CustodyOperatio
 		}
 	}
 	return shared, cmp.Or(p.checkContainerAndReceiver(shared), timeErr, typeErr, loadErr, locationErr,
-		p.checkFreeText(shared))
+		p.checkFreeText(cells))
 }
 
 func checkCodeIsText(field, text string) error {
@@ -234,14 +234,21 @@ func checkCodeIsText(field, text string) error {
 		"format the column as text and export it again", field, text)
 }
 
-func (p *csvParser) checkFreeText(shared *nerovav1.CustodyOperation) error {
-	if p.patterns == nil {
-		return nil
+// checkFreeText fails unless each value of a free-text field matches the field's pattern.
+func (p *csvParser) checkFreeText(cells []string) error {
+	for _, field := range freeTextFields {
+		values := []string{p.getCell(cells, field)}
+		if field == fieldSeal {
+			values = splitSeals(values[0])
+		}
+		for _, value := range values {
+			if value != "" && p.patterns != nil && !p.patterns[field].MatchString(value) {
+				return fmt.Errorf("%s %.40q does not match the field's pattern, so it may be a private value; "+
+					"correct it, or accept it with --pattern %[1]s=REGEXP or --pattern %[1]s=%[3]s", field, value, anyPattern)
+			}
+		}
 	}
-	checkValues := p.patterns.checkValues
-	return cmp.Or(checkValues(fieldSeal, shared.Seals...), checkValues(fieldRemark, shared.Remark),
-		checkValues(fieldOutsideParty, shared.OutsideParty), checkValues(fieldVessel, shared.Vessel),
-		checkValues(fieldVoyage, shared.Voyage), checkValues(fieldFacility, shared.Facility))
+	return nil
 }
 
 func (p *csvParser) checkContainerAndReceiver(shared *nerovav1.CustodyOperation) error {

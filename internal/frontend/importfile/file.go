@@ -9,8 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -20,7 +18,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/platform/edifact"
-	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
 // The values of ImportRow.Mode.
@@ -55,24 +52,34 @@ const (
 	textCopyCount   = 4
 )
 
-// maxOptionBytes limits the options that are copied to each row.
-const maxOptionBytes = 256
-
 // File is a parsed file.
 type File struct {
 	Layout *nerovav1.ImportLayout
 	Rows   []*nerovav1.ImportRow
 }
 
-// Parse reads request.File under the request's options. A problem in one row or message becomes the Error of its rows.
-func Parse(request *nerovav1.ImportRequest) (*File, error) {
-	return ParseWithBudget(request, func(int) error { return nil })
-}
-
-// ParseWithBudget is Parse that first calls reserveMemory with an estimate of the import's memory, and again with a
-// new total if the rows need more.
-func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCount int) error) (*File, error) {
-	options, err := parseOptions(request)
+// Parse reads request.File under the options of request, and of the stored sources that readSource returns by their
+// names. A problem in one row or message becomes the Error of its rows. Parse first calls reserveMemory with an
+// estimate of the import's memory, and again with a new total if the rows need more.
+func Parse(
+	request *nerovav1.ImportRequest, readSource func(name string) (*Source, error),
+	reserveMemory func(byteCount int) error,
+) (*File, error) {
+	flags := NewSource(request)
+	readOptions := func(name string) (*parsedOptions, error) {
+		source, err := readSource(name)
+		if err == nil {
+			source, err = source.AddFlags(name, flags)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return parseOptions(request, source)
+	}
+	options, err := parseOptions(request, flags)
+	if err == nil && request.Source != "" {
+		options, err = readOptions(request.Source)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +93,7 @@ func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCou
 	}
 	var file *File
 	if edifact.HasServiceSegment(text) {
-		file, err = parseEDIFACT(string(text), options)
+		file, err = parseEDIFACT(string(text), options, readOptions)
 	} else {
 		file, err = parseCSV(text, options)
 	}
@@ -102,92 +109,6 @@ func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCou
 		err = reserveMemory(byteCount + recordBytes)
 	}
 	return file, err
-}
-
-// parsedOptions holds a request with the parsed values of its options.
-type parsedOptions struct {
-	request *nerovav1.ImportRequest
-	times   timetext.Parser
-	// members maps operators' codes, in upper case, to members. mappedHeaders maps fields to the headers in --column.
-	members, mappedHeaders map[string]string
-	locations              locationCodes
-	// patterns is nil for a yard list, which shares nothing.
-	patterns       valuePatterns
-	ignorePatterns []*regexp.Regexp
-}
-
-func parseOptions(request *nerovav1.ImportRequest) (*parsedOptions, error) {
-	if err := checkOptionSizes(request); err != nil {
-		return nil, err
-	}
-	options := &parsedOptions{request: request}
-	var timeErr, partyErr, locationErr, columnErr, patternErr, ignoreErr error
-	options.times, timeErr = newTimeParser(request)
-	options.members, partyErr = parseParties(request.Party)
-	options.locations, locationErr = parseLocationCodes(request.LocationCode)
-	options.mappedHeaders, columnErr = parseColumnMappings(request.Column)
-	options.patterns, patternErr = compileValuePatterns(request.Pattern)
-	options.ignorePatterns, ignoreErr = compileIgnorePatterns(request.IgnoreRows)
-	return options, cmp.Or(timeErr, partyErr, locationErr, columnErr, patternErr, ignoreErr)
-}
-
-// CheckOptions fails if an option of request is invalid for every file.
-func CheckOptions(request *nerovav1.ImportRequest) error {
-	_, err := parseOptions(request)
-	return err
-}
-
-// NormalizeTimezone restores the plus sign of an offset, which a URL's query decodes as a space.
-func NormalizeTimezone(zone string) string {
-	if offset, hasSpace := strings.CutPrefix(zone, " "); hasSpace {
-		return "+" + offset
-	}
-	return zone
-}
-
-// FindCell returns the value of the last of cells with name, whose case and punctuation do not count, or "".
-func FindCell(cells []*nerovav1.ImportCell, name string) string {
-	normalized := normalizeName(name)
-	for _, cell := range slices.Backward(cells) {
-		if name != "" && (cell.GetName() == name || (normalized != "" && normalizeName(cell.GetName()) == normalized)) {
-			return cell.GetValue()
-		}
-	}
-	return ""
-}
-
-func checkOptionSizes(request *nerovav1.ImportRequest) error {
-	if max(len(request.To), len(request.EventType)) > maxOptionBytes {
-		return fmt.Errorf("--to or --event-type has more than %d bytes", maxOptionBytes)
-	}
-	optionCount := max(len(request.Column), len(request.PrivateColumn), len(request.Party), len(request.LocationCode))
-	if optionCount > maxColumnCount {
-		return fmt.Errorf("--column, --private-column, --party or --location-code occurs more than %d times", maxColumnCount)
-	}
-	for _, mapping := range request.Party {
-		if len(mapping) > maxOptionBytes {
-			return fmt.Errorf("--party has %d bytes, limit %d", len(mapping), maxOptionBytes)
-		}
-	}
-	return nil
-}
-
-func newTimeParser(request *nerovav1.ImportRequest) (timetext.Parser, error) {
-	parser := timetext.Parser{DateOrder: timetext.DateOrder(strings.ToLower(request.DateOrder))}
-	switch parser.DateOrder {
-	case "", timetext.DayFirst, timetext.MonthFirst, timetext.YearFirst:
-	default:
-		return parser, fmt.Errorf("--date-order is %.40q, expected dmy, mdy or ymd", request.DateOrder)
-	}
-	if request.Timezone == "" {
-		return parser, nil
-	}
-	location, err := timetext.ParseLocation(NormalizeTimezone(request.Timezone))
-	if err != nil {
-		return parser, fmt.Errorf("--timezone: %w", err)
-	}
-	parser.Location = location
-	return parser, nil
 }
 
 // decodeText returns data as UTF-8 with "\n" line ends. A byte order mark overrides encodingName.

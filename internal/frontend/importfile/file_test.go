@@ -18,9 +18,11 @@ const cleanFile = "container,to,event_type,event_time,location,seal,booking\n" +
 
 type options = nerovav1.ImportRequest
 
+func readEmptySource(string) (*Source, error) { return &Source{}, nil }
+
 func tryParseText(text string, request *options) (*File, error) {
 	request.File = []byte(text)
-	return Parse(request)
+	return Parse(request, readEmptySource, func(int) error { return nil })
 }
 
 func parseText(t *testing.T, text string, request *options) *File {
@@ -215,7 +217,7 @@ func TestMemoryEstimateCoversWhatRowsRepeat(t *testing.T) {
 			strings.Repeat("EQD+CN+CSQU3054383'", rowCount), rowCount+5),
 	} {
 		var reservedBytes int
-		_, err := ParseWithBudget(&options{File: []byte(text), Timezone: "UTC"}, func(byteCount int) error {
+		_, err := Parse(&options{File: []byte(text), Timezone: "UTC"}, readEmptySource, func(byteCount int) error {
 			reservedBytes = byteCount
 			return nil
 		})

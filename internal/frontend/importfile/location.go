@@ -40,16 +40,14 @@ func parseLocode(text string) (string, error) {
 // locationCodes maps a sender's own codes, in upper case, to UN/LOCODEs.
 type locationCodes map[string]string
 
-// parseLocationCodes reads the values of --location-code.
-func parseLocationCodes(mappings []string) (locationCodes, error) {
-	codes := locationCodes{}
-	for _, mapping := range mappings {
-		ownCode, text, _ := strings.Cut(mapping, "=")
-		code, err := parseLocode(text)
-		if ownCode == "" || code == "" {
-			return nil, fmt.Errorf("--location-code is %.80q: %w", mapping, cmp.Or(err, errors.New("expected CODE=UN/LOCODE")))
+// parseLocationCodes normalises the UN/LOCODEs in Source.LocationCodes.
+func parseLocationCodes(mappings map[string]string) (codes locationCodes, err error) {
+	codes = locationCodes{}
+	for ownCode, text := range mappings {
+		if codes[ownCode], err = parseLocode(text); ownCode == "" || codes[ownCode] == "" {
+			return nil, fmt.Errorf("--location-code is %.80q: %w", ownCode+"="+text,
+				cmp.Or(err, errors.New("expected CODE=UN/LOCODE")))
 		}
-		codes[strings.ToUpper(ownCode)] = code
 	}
 	return codes, nil
 }

@@ -39,32 +39,36 @@ type messageParser struct {
 	otherEquipmentCount int
 }
 
-func parseParties(mappings []string) (map[string]string, error) {
-	members := map[string]string{}
-	for _, mapping := range mappings {
-		code, member, _ := strings.Cut(mapping, "=")
-		if code == "" || member == "" {
-			return nil, fmt.Errorf("--party is %.80q, expected CODE=MEMBER", mapping)
-		}
-		members[strings.ToUpper(code)] = member
-	}
-	return members, nil
-}
-
-func parseEDIFACT(text string, options *parsedOptions) (*File, error) {
+// parseEDIFACT reads each message under options, or without --source under what readOptions returns for its sender.
+func parseEDIFACT(
+	text string, options *parsedOptions, readOptions func(sender string) (*parsedOptions, error),
+) (file *File, err error) {
 	request := options.request
-	if len(request.Column)+len(request.PrivateColumn) > 0 || request.Mode != "" || request.EventType != "" {
+	if len(options.source.Columns)+len(options.source.PrivateColumns) > 0 || request.Mode+request.EventType != "" {
 		return nil, errors.New("--column, --private-column, --mode and --event-type do not apply to an EDIFACT file")
 	}
-	p := &messageParser{parsedOptions: options}
-	file := &File{Layout: &nerovav1.ImportLayout{Format: FormatEDIFACT, Mode: ModeMovement}}
+	p, senderOptions := &messageParser{}, map[string]*parsedOptions{"": options}
+	file = &File{Layout: &nerovav1.ImportLayout{Format: FormatEDIFACT, Mode: ModeMovement}}
 	edifact.ReadMessages(text, func(message edifact.Message) {
-		rows, err := p.parseMessage(message)
-		if err != nil {
-			rows = refuseMessage(message, err)
+		sender := message.Interchange.GetValue(2, 0)
+		switch {
+		case err != nil || senderOptions[sender] != nil:
+		case request.Source != "" || message.Err != nil || CheckSourceName(sender) != nil:
+		case len(senderOptions) > MaxSenderCount:
+			err = fmt.Errorf("the file has more than %d senders; split it", MaxSenderCount)
+		default:
+			senderOptions[sender], err = readOptions(sender)
+		}
+		p.parsedOptions = cmp.Or(senderOptions[sender], options)
+		rows, messageErr := p.parseMessage(message)
+		if messageErr != nil {
+			rows = refuseMessage(message, messageErr)
 		}
 		file.Rows = append(file.Rows, rows...)
 	})
+	if err != nil {
+		return nil, err
+	}
 	if p.otherEquipmentCount > 0 {
 		file.Layout.Notes = []string{
 			fmt.Sprintf("EQD segments that are not containers (CN) are left out: %d.", p.otherEquipmentCount),

@@ -266,7 +266,7 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	}
 	location := chooseLocation(defaults, &values)
 	shared.Location, shared.Facility = location.code, location.facility
-	switch member := p.members[strings.ToUpper(row.Report.OperatorCode)]; header.eventType {
+	switch member := p.source.Parties[strings.ToUpper(row.Report.OperatorCode)]; header.eventType {
 	case "GTOT":
 		shared.OutsideParty = cmp.Or(
 			values.inlandCarrier, defaults.inlandCarrier, values.inlandVehicle, defaults.inlandVehicle)

@@ -67,10 +67,10 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 		}
 		return a.waitForReadConsistency(ctx, linearizableRead, consistency)
 	})
-	layout, err := readImportRows(ctx, request, func(key string) (stored *importer.Source, err error) {
+	layout, err := readImportRows(ctx, request, func(name string) (stored *importfile.Source, err error) {
 		if err = waitForConsistency(); err == nil {
 			err = node.Query(ctx, func(source *custodyquery.Source) (err error) {
-				stored, err = importer.ReadSource(source, key)
+				stored, err = importer.ReadSource(source, name)
 				return err
 			})
 		}
@@ -195,7 +195,7 @@ func checkImportRequest(request *nerovav1.ImportRequest) error {
 
 // readImportRows reserves the import's memory, and replaces the file of request with its rows.
 func readImportRows(
-	ctx context.Context, request *nerovav1.ImportRequest, readSource func(key string) (*importer.Source, error),
+	ctx context.Context, request *nerovav1.ImportRequest, readSource func(name string) (*importfile.Source, error),
 ) (*nerovav1.ImportLayout, error) {
 	current := getCall(ctx)
 	reserveMemory := func(byteCount int) error {
@@ -213,9 +213,7 @@ func readImportRows(
 		}
 		return nil, reserveMemory(byteCount)
 	}
-	file, err := importer.ParseFile(request, readSource, func(options *nerovav1.ImportRequest) (*importfile.File, error) {
-		return importfile.ParseWithBudget(options, reserveMemory)
-	})
+	file, err := importfile.Parse(request, readSource, reserveMemory)
 	if _, isStatus := status.FromError(err); !isStatus {
 		err = newInvalidArgument("file", err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
@@ -95,7 +96,7 @@ func (l *memoryLedger) importFacts(facts ...resolver.Fact) (codes []string) {
 		}
 		input := &reconciler.Input{
 			Company: terminal, Config: clock.Config, DryRun: l.replayHistory(), Entries: l.index.Entries,
-			Moves:   resolver.ResolveMoves(stored, map[string]resolver.Source{"": {Identity: "document"}}),
+			Moves:   resolver.ResolveMoves(stored, map[string]*importfile.Source{"": {Identity: "document"}}),
 			Pending: l.index.Pending, Requested: requested, EncodeOperation: encodeOperation,
 			AuthorizeWrite: func(*nerovav1.Transaction) error { return nil },
 		}

@@ -46,13 +46,6 @@ const (
 	LegacyAlias = "alias"
 )
 
-// Source holds the rules that are declared for a sender.
-type Source struct {
-	Identity, Timezone string
-	// Parties maps operator codes, in upper case, to members.
-	Parties map[string]string
-}
-
 // Fact is one CSV row or EQD group without its private cells. It is comparable, and its JSON is a stored format.
 type Fact struct {
 	// ID is "CONTAINER/DIGEST".
@@ -197,7 +190,7 @@ func convertLocalTime(text string, location *time.Location) (time.Time, error) {
 	return timetext.ResolveWallClock(wallClock, location)
 }
 
-func newNode(fact *Fact, source Source) *node {
+func newNode(fact *Fact, source *importfile.Source) *node {
 	n := &node{Fact: fact, identity: cmp.Or(source.Identity, fact.Options.Identity)}
 	n.state = State{
 		Values: fact.Values, Receiver: cmp.Or(fact.Receiver, fact.Options.DefaultReceiver),

@@ -48,7 +48,8 @@ type Move struct {
 }
 
 // ResolveMoves partitions the facts of one container into moves, which are sorted by their first facts.
-func ResolveMoves(facts []*Fact, sources map[string]Source) []*Move {
+// sources has the source of each fact.
+func ResolveMoves(facts []*Fact, sources map[string]*importfile.Source) []*Move {
 	facts = slices.SortedFunc(slices.Values(facts), compareIDs)
 	facts = slices.CompactFunc(facts, func(left, right *Fact) bool { return left.ID == right.ID })
 	nodes := make([]*node, len(facts))

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 var functions = map[string]string{
@@ -55,8 +56,8 @@ func parseFacts(text string) (facts []*resolver.Fact) {
 }
 
 func resolveFacts(facts []*resolver.Fact, identity string) []*resolver.Move {
-	source := resolver.Source{Identity: identity, Timezone: "UTC"}
-	return resolver.ResolveMoves(facts, map[string]resolver.Source{"terminal": source, "depot": source})
+	source := &importfile.Source{Identity: identity, Timezone: "UTC"}
+	return resolver.ResolveMoves(facts, map[string]*importfile.Source{"terminal": source, "depot": source})
 }
 
 // formatMoves returns "HOUR/SEAL" for each desired move, and the code of each hold.
