@@ -157,6 +157,11 @@ func (c *Client) startCall(ctx context.Context, started *call, canWait bool) err
 	if err := c.reserveLocked(ctx, started.lane, started.chargedBytes, canWait); err != nil {
 		return err
 	}
+	if started.lane == laneShared {
+		// Of two requests for one container, the node may hold the second for another round of consensus. If started
+		// overtook the open batch, that would delay all of the batch's transactions (journal/one-round-handoffs.md).
+		c.sealBatchLocked(&c.lanes[laneShared])
+	}
 	c.addCallLocked(started)
 	c.markUnsentLocked()
 	return nil

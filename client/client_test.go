@@ -55,6 +55,29 @@ func TestIdleClientSendsAtOnceAndBusyClientBatches(t *testing.T) {
 	}
 }
 
+func TestSharedRequestDoesNotOvertakeEnqueuedTransactions(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	startPuts(t, ledgerClient, "first")
+	firstFrame := receive(t, nodes[0].frames)
+	handoff := client.Handoff(&client.Custody{Container: "CSQU3054383", Company: "port1"})
+	for range 2 {
+		ledgerClient.Start(t.Context(), handoff)
+	}
+	require.NoError(t,
+		ledgerClient.SubmitAsync("id", []*nerovav1.Transaction{handoff}, func(*nerovav1.SubmitResponse, error) {}))
+	for range 3 {
+		ledgerClient.Start(t.Context(), handoff)
+	}
+	firstFrame.commit("")
+
+	var transactionCounts []int
+	for _, call := range receive(t, nodes[0].frames).Calls {
+		transactionCounts = append(transactionCounts, len(call.GetSubmit().Transactions))
+	}
+	require.Equal(t, []int{2, 1, 3}, transactionCounts)
+}
+
 func TestInvalidTransactionDoesNotFailItsBatch(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
