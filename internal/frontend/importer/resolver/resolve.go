@@ -48,13 +48,12 @@ type Move struct {
 }
 
 // ResolveMoves partitions the facts of one container into moves, which are sorted by their first facts.
-// sources has the source of each fact.
 func ResolveMoves(facts []*Fact, sources map[string]*importfile.Source) []*Move {
 	facts = slices.SortedFunc(slices.Values(facts), compareIDs)
 	facts = slices.CompactFunc(facts, func(left, right *Fact) bool { return left.ID == right.ID })
 	nodes := make([]*node, len(facts))
 	for index, fact := range facts {
-		nodes[index] = newNode(fact, sources[fact.Source])
+		nodes[index] = newNode(fact, cmp.Or(sources[fact.Source], &importfile.Source{}))
 	}
 	var moves []*Move
 	for _, group := range groupNodes(nodes) {
