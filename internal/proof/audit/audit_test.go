@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -179,6 +180,52 @@ func TestAudit(t *testing.T) {
 		requireViolation(t, newOptions(t, &rewritten, records.Contract{}, custody.Contract{}),
 			"does not match its private chain")
 	})
+}
+
+// recordHolderConditions returns a ledger in which one private update is rejected before a registration, and committed
+// after it.
+func recordHolderConditions(t *testing.T) *recordedSource {
+	writer, live := startNode(t)
+	const container = "CSQU3054383"
+	for _, key := range []string{"early", "late"} {
+		response, err := writer.Submit(t.Context(), &nerovav1.Transaction{Operation: &nerovav1.Transaction_Update{
+			Update: &nerovav1.Update{
+				Puts:             []*nerovav1.Put{{Key: key, Value: []byte("1")}},
+				HolderConditions: []*nerovav1.HolderCondition{{Container: container, Holder: "carrier1"}},
+			},
+		}})
+		require.NoError(t, err)
+		require.Equal(t, key == "late", response.Status == nerovav1.Status_COMMITTED)
+		_, err = writer.Submit(t.Context(), client.Register(&client.Custody{Container: container}))
+		require.NoError(t, err)
+	}
+	return recordSource(t, live)
+}
+
+// delayedCustody lets the private lane run ahead of the shared one.
+type delayedCustody struct{ custody.Contract }
+
+func (d delayedCustody) Apply(context *contract.Context, payload []byte) ledger.Outcome {
+	time.Sleep(20 * time.Millisecond)
+	return d.Contract.Apply(context, payload)
+}
+
+func TestLanesKeepTheOrderOfTheCompanyLedger(t *testing.T) {
+	source := recordHolderConditions(t)
+	getOptions := func(source *recordedSource) audit.Options {
+		return newOptions(t, source, records.Contract{GetHolder: custody.GetHolder}, delayedCustody{})
+	}
+	_, err := audit.Run(t.Context(), getOptions(source))
+	require.NoError(t, err)
+
+	rewritten := *source
+	rewritten.pages[storage.SharedChain] = bytes.Replace(source.pages[storage.SharedChain], []byte("custody"),
+		[]byte("custard"), 1)
+	privatePage := source.pages[storage.PrivateChain]
+	rewritten.pages[storage.PrivateChain] = privatePage[:bytes.Index(privatePage, []byte("late"))]
+	requireViolation(t, getOptions(&rewritten), "of the shared chain")
+	rewritten.pages[storage.PrivateChain] = privatePage[:bytes.Index(privatePage, []byte("early"))]
+	requireViolation(t, getOptions(&rewritten), "of the private chain")
 }
 
 func FuzzAudit(f *testing.F) {

@@ -26,10 +26,11 @@ type cursor struct {
 	page, previousPage *page
 	pageStart          uint64
 	// tree lacks the entries since the last getRoot.
-	tree      *chain.Tree
-	executor  *execution.Executor
-	keyCursor execution.KeyCursor
-	state     *state.Store
+	tree        *chain.Tree
+	executor    *execution.Executor
+	keyCursor   execution.KeyCursor
+	state       *state.Store
+	addProgress func(entryCount int)
 
 	// The fields below describe the last entry read.
 	index uint64
@@ -39,10 +40,12 @@ type cursor struct {
 	anchor ledger.Hash
 }
 
-func (a *auditor) newCursor(ctx context.Context, id storage.ChainID, size uint64) *cursor {
+func (a *auditor) newCursor(
+	ctx context.Context, id storage.ChainID, size uint64, executor *execution.Executor, store *state.Store,
+) *cursor {
 	return &cursor{
 		source: a.Source, id: id, size: size, ranges: fetchPages(ctx, &a.pageWorkers, a.Source, id, size), page: &page{},
-		tree: chain.NewTree(nil), executor: a.executor, state: a.state,
+		tree: chain.NewTree(nil), executor: executor, state: store, addProgress: a.addProgress,
 	}
 }
 
@@ -97,6 +100,7 @@ func (c *cursor) receivePage(ctx context.Context) (err error) {
 		return err
 	}
 	c.getRoot()
+	c.addProgress(len(c.page.entries))
 	c.page, c.previousPage, c.pageStart = next, c.page, c.readCount
 	scope := contract.Private
 	if c.id == storage.SharedChain {

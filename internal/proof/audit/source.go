@@ -6,6 +6,8 @@
 // The verified certificates are the newest one and the last of each epoch. Slots and each company's batch numbers
 // must be consecutive, and time must not decrease unless governance corrected it. Each weave marker must match the
 // shared chain's size and root, and each of the company's anchors its private chain.
+//
+// Each chain is replayed on its own goroutine. The reported fault is the first in the order of the company ledger.
 package audit
 
 import (
