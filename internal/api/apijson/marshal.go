@@ -52,7 +52,7 @@ func isDocument(field protoreflect.FieldDescriptor) bool {
 
 // Marshal returns the JSON form of message. It contains white space only inside documents.
 func Marshal(message proto.Message) []byte {
-	return appendMessage(make([]byte, 0, 256), message.ProtoReflect())
+	return appendMessage(make([]byte, 0, 256), reflect.ValueOf(message))
 }
 
 // FormatTime returns the JSON form of a timestamp, without quotes.
@@ -60,36 +60,33 @@ func FormatTime(timestamp *timestamppb.Timestamp) string {
 	return timestamp.AsTime().In(time.UTC).Format(timeLayout)
 }
 
-func appendMessage(buffer []byte, message protoreflect.Message) []byte {
-	generated := message.Interface()
-	if timestamp, isTimestamp := generated.(*timestamppb.Timestamp); isTimestamp {
+// appendMessage appends the generated message that pointer refers to. A nil one is empty.
+func appendMessage(buffer []byte, pointer reflect.Value) []byte {
+	if timestamp, isTimestamp := reflect.TypeAssert[*timestamppb.Timestamp](pointer); isTimestamp {
 		return append(timestamp.AsTime().AppendFormat(append(buffer, '"'), timeLayout), '"')
 	}
-	buffer = append(buffer, '{')
-	structValue, start := reflect.ValueOf(generated).Elem(), len(buffer)
-	if !structValue.IsValid() {
-		return appendMessage(buffer[:start-1], message.New())
+	if pointer.IsNil() {
+		pointer = reflect.New(pointer.Type().Elem())
 	}
-	layout := getLayout(message.Descriptor(), structValue.Type())
+	buffer = append(buffer, '{')
+	layout, structValue, start := getLayout(pointer.Type()), pointer.Elem(), len(buffer)
 	for _, field := range layout.listed {
-		isZero := structValue.Field(field.structIndex).IsZero()
-		if isZero && field.isOmittedIfUnset {
+		value := structValue.Field(field.structIndex)
+		if field.isOmittedIfUnset && (value.IsZero() || field.isOmittedIfEmpty && value.Len() == 0) {
 			continue
 		}
-		if field.oneof != nil {
-			field = &layout.fields[message.WhichOneof(field.oneof).Index()]
-		} else if field.isOmittedIfEmpty && structValue.Field(field.structIndex).Len() == 0 {
-			continue
+		if field.isOneof {
+			wrapper := value.Elem()
+			field, value = layout.oneofFields[wrapper.Type()], wrapper.Elem().Field(0)
 		}
 		if len(buffer) > start {
 			buffer = append(buffer, ',')
 		}
-		buffer = append(buffer, field.key...)
-		switch value := message.Get(field.descriptor); {
+		switch buffer = append(buffer, field.key...); {
 		case field.isDocument:
-			buffer = appendDocument(buffer, string(field.descriptor.Name()), value.Bytes(), getStoredEncoding(message))
+			buffer = appendDocument(buffer, string(field.descriptor.Name()), value.Bytes(), getStoredEncoding(pointer))
 		case field.isList:
-			buffer = appendList(buffer, field, value.List())
+			buffer = appendList(buffer, field, value)
 		default:
 			buffer = appendValue(buffer, field, value)
 		}
@@ -97,19 +94,22 @@ func appendMessage(buffer []byte, message protoreflect.Message) []byte {
 	return append(buffer, '}')
 }
 
-func appendList(buffer []byte, field *fieldLayout, list protoreflect.List) []byte {
+func appendList(buffer []byte, field *fieldLayout, list reflect.Value) []byte {
 	buffer = append(buffer, '[')
 	for index := range list.Len() {
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
-		buffer = appendValue(buffer, field, list.Get(index))
+		buffer = appendValue(buffer, field, list.Index(index))
 	}
 	return append(buffer, ']')
 }
 
-func appendValue(buffer []byte, field *fieldLayout, value protoreflect.Value) []byte {
-	switch field.kind {
+func appendValue(buffer []byte, field *fieldLayout, value reflect.Value) []byte {
+	if field.kind == protoreflect.MessageKind {
+		return appendMessage(buffer, value)
+	}
+	switch value = reflect.Indirect(value); field.kind {
 	case protoreflect.BoolKind:
 		return strconv.AppendBool(buffer, value.Bool())
 	case protoreflect.Int32Kind, protoreflect.Int64Kind, protoreflect.Sint32Kind, protoreflect.Sint64Kind:
@@ -123,12 +123,10 @@ func appendValue(buffer []byte, field *fieldLayout, value protoreflect.Value) []
 	case protoreflect.BytesKind:
 		return appendBase64(buffer, value.Bytes())
 	case protoreflect.EnumKind:
-		if known := field.descriptor.Enum().Values().ByNumber(value.Enum()); known != nil {
+		if known := field.descriptor.Enum().Values().ByNumber(protoreflect.EnumNumber(value.Int())); known != nil {
 			return appendString(buffer, string(known.Name()))
 		}
-		return strconv.AppendInt(buffer, int64(value.Enum()), 10)
-	case protoreflect.MessageKind:
-		return appendMessage(buffer, value.Message())
+		return strconv.AppendInt(buffer, value.Int(), 10)
 	default:
 		panic(fmt.Sprintf("apijson: field %s has an unsupported type", field.descriptor.FullName()))
 	}
@@ -138,7 +136,7 @@ func appendBase64(buffer, data []byte) []byte {
 	return append(base64.StdEncoding.AppendEncode(append(buffer, '"'), data), '"')
 }
 
-func getStoredEncoding(message protoreflect.Message) string {
+func getStoredEncoding(message reflect.Value) string {
 	if encoded, hasEncoding := message.Interface().(interface{ GetValueEncoding() string }); hasEncoding {
 		return encoded.GetValueEncoding()
 	}
@@ -214,7 +212,7 @@ func appendString(buffer []byte, text string) []byte {
 // WriteLine appends the JSON form of message to buffer as one line of JSON Lines. White space between
 // a document's tokens is removed; its numbers and strings keep their spelling.
 func WriteLine(buffer *bytes.Buffer, message proto.Message) error {
-	data := appendMessage(buffer.AvailableBuffer(), message.ProtoReflect())
+	data := appendMessage(buffer.AvailableBuffer(), reflect.ValueOf(message))
 	if bytes.IndexByte(data, '\n') < 0 && bytes.IndexByte(data, '\r') < 0 {
 		buffer.Write(data)
 	} else if err := json.Compact(buffer, bytes.Clone(data)); err != nil {
