@@ -69,16 +69,16 @@ func (p Position) IsShared() bool { return p.Company == "" }
 
 // String returns the text that ParsePosition reads.
 func (p Position) String() string {
-	chain := p.Company
+	text := append(make([]byte, 0, 64), p.Company...)
 	if p.IsShared() {
-		chain = sharedChainName
+		text = append(text, sharedChainName...)
 	}
 	if p.Generation == AnyGeneration {
-		chain += "." + anyGenerationName
+		text = append(text, "."+anyGenerationName...)
 	} else if p.Generation > 1 {
-		chain += "." + strconv.FormatUint(p.Generation, 10)
+		text = strconv.AppendUint(append(text, '.'), p.Generation, 10)
 	}
-	return chain + ":" + strconv.FormatUint(p.Index, 10)
+	return string(strconv.AppendUint(append(text, ':'), p.Index, 10))
 }
 
 // ParsePosition reads the text form of a position.

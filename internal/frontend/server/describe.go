@@ -71,23 +71,37 @@ func fillResult(
 	result.Output = outcome.Output
 }
 
+// entryParts allocates an entry together with the messages that most entries have.
+type entryParts struct {
+	entry        nerovav1.Entry
+	result       nerovav1.Result
+	chainLinks   [2]nerovav1.Link
+	linkPointers [2]*nerovav1.Link
+}
+
+// addChainLink must precede addLink, and adds at most the previous and the shared link.
+func (p *entryParts) addChainLink(relation string, position ledger.Position) {
+	index := len(p.entry.Links)
+	link := &p.chainLinks[index]
+	link.Relation, link.Position, p.linkPointers[index] = relation, position.String(), link
+	p.entry.Links = p.linkPointers[:index+1]
+}
+
 // describeStoredEntry converts the entry at index of the chain of scope, but for a custody operation.
 func describeStoredEntry(
 	progress *replica.Progress, scope contract.Scope, index uint64, entry *ledger.Entry, includeRaw bool,
 ) *nerovav1.Entry {
-	described := &nerovav1.Entry{
-		Position: progress.GetPosition(scope, index).String(),
-		Origin:   entry.Origin,
-		Time:     newTimestamp(entry.Time),
-	}
-	if index > 0 {
-		addLink(described, nerovav1.RelationPrevious, progress.GetPosition(scope, index-1).String())
+	parts := &entryParts{}
+	described := &parts.entry
+	described.Position, described.Origin = progress.GetPosition(scope, index).String(), entry.Origin
+	if described.Time = newTimestamp(entry.Time); index > 0 {
+		parts.addChainLink(nerovav1.RelationPrevious, progress.GetPosition(scope, index-1))
 	}
 	// The index of an abandoned entry now belongs to another one, so no link names it.
 	keptSize := progress.Rewinds.GetKeptSize(index, entry.SharedSize)
 	if scope == contract.Private {
 		if described.Origin = progress.Company; keptSize > 0 {
-			addLink(described, nerovav1.RelationShared, progress.GetPosition(contract.Shared, keptSize-1).String())
+			parts.addChainLink(nerovav1.RelationShared, progress.GetPosition(contract.Shared, keptSize-1))
 		}
 	}
 	if includeRaw {
@@ -97,7 +111,7 @@ func describeStoredEntry(
 	case ledger.KindShared, ledger.KindPrivate:
 		described.Kind, described.Credential = nerovav1.EntryKind_TRANSACTION, entry.Credential
 		described.Transaction = describeTransaction(entry.Transaction, scope)
-		described.Result = &nerovav1.Result{Position: described.Position}
+		described.Result, parts.result.Position = &parts.result, described.Position
 		fillResult(described.Result, entry.Transaction.Contract, progress.Lineages, index, entry.Outcome)
 		if entry.LinkedIndex != 0 && entry.LinkedIndex < keptSize {
 			addLink(
