@@ -17,6 +17,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -25,6 +27,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/tuning"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -96,6 +99,7 @@ const (
 )
 
 func (f *exportFlags) export(ctx context.Context, call *clientCall, output io.Writer) error {
+	tuning.AllocateBallast()
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(exportWorkerCount)
 	// lastWrite is closed once the previous page is written, and is nil before the first page.
@@ -166,8 +170,13 @@ func (f *exportFlags) visitPages(ctx context.Context, call *clientCall, visit fu
 	}
 	last, err := ledger.ParsePosition(lastPosition)
 	isLast := func(entry *nerovav1.Entry) bool {
-		position, _ := ledger.ParsePosition(entry.Position) // The node has formatted it.
-		return position.IsShared() == last.IsShared() && position.Index >= last.Index
+		// The node has formatted the position. Its index alone is parsed much faster.
+		_, indexText, _ := strings.Cut(entry.Position, ":")
+		if index, _ := strconv.ParseUint(indexText, 10, 64); index < last.Index {
+			return false
+		}
+		position, _ := ledger.ParsePosition(entry.Position)
+		return position.IsShared() == last.IsShared()
 	}
 	if lastIndex := slices.IndexFunc(page.Entries, isLast); lastIndex >= 0 {
 		page.Entries, page.AtEnd = page.Entries[:lastIndex+1], true
@@ -257,10 +266,20 @@ func formatExportRow(entry *nerovav1.Entry) []string {
 // tab, as in most of Europe, ignores the file's quotes, and also starts a cell after those and after a line break.
 var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])((?:"|[^\S\t\r\n]|\pZ)*[-=+@])`)
 
+// mayContainFormula is true for every match of formulaPattern, and far cheaper.
+func mayContainFormula(cell string) bool {
+	if cell == "" {
+		return false
+	}
+	first := rune(cell[0])
+	isPlainStart := first == '{' || first < utf8.RuneSelf && (unicode.IsLetter(first) || unicode.IsDigit(first))
+	return !isPlainStart || strings.ContainsAny(cell, ";\t\r\n")
+}
+
 // escapeFormulas puts ' before all that a spreadsheet would evaluate. Other companies write some of the cells.
 func escapeFormulas(cells []string) []string {
 	for index, cell := range cells {
-		if strings.ContainsAny(cell, "-=+@") && formulaPattern.MatchString(cell) {
+		if mayContainFormula(cell) && formulaPattern.MatchString(cell) {
 			cells[index] = formulaPattern.ReplaceAllString(cell, "$1'$2")
 		}
 	}

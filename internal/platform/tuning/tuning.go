@@ -3,7 +3,10 @@
 // journal/performance.md has the measurements.
 package tuning
 
-import "os"
+import (
+	"os"
+	"sync"
+)
 
 const ballastBytes = 64 << 20
 
@@ -11,9 +14,14 @@ const ballastBytes = 64 << 20
 // each of which stops and wakes every thread.
 var heapBallast []byte //nolint:unused // Only its size matters.
 
+var ballastOnce sync.Once
+
+// AllocateBallast makes the collections of a small heap rare, for the rest of the process.
+func AllocateBallast() { ballastOnce.Do(func() { heapBallast = make([]byte, ballastBytes) }) }
+
 // PrepareHeap is called once, at the start of a node's process.
 func PrepareHeap() {
-	heapBallast = make([]byte, ballastBytes)
+	AllocateBallast()
 	UseHugePages()
 	if os.Getenv("GOGC") == "" {
 		go limitHeadroom()
