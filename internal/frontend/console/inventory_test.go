@@ -37,14 +37,17 @@ func TestContainerListFiltersByKeyboardAndKeepsItsPosition(t *testing.T) {
 	tab.activateByKeyboard("#inventory button")
 	waitForRowCount(20)
 	const link = "#inventory li:nth-child(18) a"
+	// The stall banner and the count of problems can appear or vanish above the list at any time.
+	tab.evaluateText(`document.body.prepend(window.banner = document.createElement("h2")), banner.append("Stalled")`)
 	tab.focusByTab(link)
-	scrollTop := tab.evaluateText("scrollY")
-	require.NotEqual(t, "0", scrollTop)
+	require.NotEqual(t, "0", tab.evaluateText("scrollY"))
+	linkOffset := tab.evaluateText("document.activeElement.getBoundingClientRect().top")
 	tab.pressKeys(kb.Enter)
 	tab.waitForText("#custody", clustertest.FormatContainerNumber(16))
-	tab.evaluateText("history.back()")
+	tab.evaluateText("banner.remove(), history.back()")
 	tab.waitForText(link+":focus", "")
-	tab.waitUntil(`(expected) => String(scrollY) === expected`, scrollTop)
+	// The browser scrolls by whole pixels.
+	tab.waitUntil(`(expected) => Math.abs(document.activeElement.getBoundingClientRect().top - expected) <= 1`, linkOffset)
 
 	tab.focusByTab("[name=held_longer_than]")
 	tab.pressKeys("22" + kb.Enter)

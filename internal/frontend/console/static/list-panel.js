@@ -19,7 +19,7 @@ const LIST_REFRESH_INTERVAL_MS = 5000;
  *
  * @typedef {object} ListState What the browser's history keeps of a page of lists.
  * @property {Record<string, number>} [rowCounts] By the ids of the lists.
- * @property {number} [scrollTop]
+ * @property {number} [viewportOffset] Of the lists' top. Unlike scrollY, it does not depend on a banner above them.
  * @property {string} [focusSelector]
  */
 
@@ -81,26 +81,30 @@ function createListPanel(pageSignal, definition, onRefreshed) {
  * @param {ListDefinition[]} definitions
  */
 export function showListPanels(signal, parent, definitions) {
-  const { scrollTop, focusSelector } = getListState();
+  const { viewportOffset, focusSelector } = getListState();
+  const getViewportOffset = () => parent.getBoundingClientRect().top;
   const pageUrl = location.href;
   const loading = new Set(definitions);
   parent.replaceChildren(...definitions.map((definition) => createListPanel(signal, definition, () => {
-    if (loading.delete(definition) && !loading.size && !signal.aborted && scrollTop !== undefined) {
+    if (loading.delete(definition) && !loading.size && !signal.aborted && viewportOffset !== undefined) {
       const link = /** @type {HTMLElement | null} */ (parent.querySelector(focusSelector ?? ":focus"));
       link?.focus({ preventScroll: true });
-      scrollTo(0, scrollTop);
+      scrollBy(0, getViewportOffset() - viewportOffset);
     }
   })));
   parent.addEventListener("click", ({ target }) => {
     const link = /** @type {Element} */ (target).closest("a");
     if (link) {
       const panelId = link.closest("section")?.id ?? "";
-      updateListState({ scrollTop: scrollY, focusSelector: `#${panelId} a[href="${CSS.escape(link.hash)}"]` });
+      updateListState({
+        viewportOffset: getViewportOffset(),
+        focusSelector: `#${panelId} a[href="${CSS.escape(link.hash)}"]`,
+      });
     }
   }, { signal });
   addEventListener("scrollend", () => {
     if (!loading.size && location.href === pageUrl) {
-      updateListState({ scrollTop: scrollY });
+      updateListState({ viewportOffset: getViewportOffset() });
     }
   }, { signal });
 }
