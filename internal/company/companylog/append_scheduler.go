@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// bundlesPerHeartbeat sets the bundle interval, 10 ms by default.
-	bundlesPerHeartbeat = 10
+	// bundlesPerHeartbeat sets the bundle interval, 20 ms by default.
+	bundlesPerHeartbeat = 5
 	// maxBundleBytes is the entry data at which a bundle is sent, or a deferred sync starts, early.
 	maxBundleBytes = 256 << 10
 	// heartbeatsPerSelection sets the period of the selections that find faster followers.
@@ -28,8 +28,8 @@ const (
 // appendScheduler decides when a leader's appends leave. Safety does not depend on it.
 //
 // A commit needs only a quorum, so an append goes at once only to the eager followers, which form a quorum with
-// the leader. Another follower gets its appends together with the commit index: at each commit if it has clients,
-// and otherwise once per bundle interval.
+// the leader. Another follower gets its appends together with the commit index. Every follower applies when a heartbeat
+// brings that index: at each commit if it has clients, and otherwise once per bundle interval.
 //
 // A selection chooses the eager followers: one entry goes to all at once, and the first to acknowledge it win. One
 // starts when a commit is overdue, when an eager follower disconnects, and periodically.
@@ -59,21 +59,16 @@ type proposalTime struct {
 
 // appendQueue is the appendScheduler's state for one follower.
 type appendQueue struct {
-	appends   []queuedAppend
+	appends   []*engineMessage
 	byteCount int
 	backlog   backlog
 	isEager   bool
 	// hasProbe reports a queued append without entries, whose reply the engine waits for.
-	hasProbe        bool
-	clientDeadline  time.Time
+	hasProbe       bool
+	clientDeadline time.Time
+	// sentCommitIndex is that of the last heartbeat.
 	sentCommitIndex uint64
 	bundleNumber    uint64
-}
-
-type queuedAppend struct {
-	message *engineMessage
-	// commitIndex is the one that message announces, or zero.
-	commitIndex uint64
 }
 
 // enqueue takes an append that the engine has sent.
@@ -82,10 +77,10 @@ func (q *appendQueue) enqueue(m *engineMessage, commitIndex uint64) {
 	case len(q.backlog.messages) > 0 || len(m.Entries) > 0 && m.Entries[0].Index <= commitIndex:
 		q.backlog.messages = append(q.backlog.messages, m)
 	case len(m.Entries) == 0:
-		q.appends = append(q.appends, queuedAppend{message: m})
+		q.appends = append(q.appends, m)
 		q.hasProbe = true
 	default:
-		q.appends = append(q.appends, queuedAppend{m, commitIndex})
+		q.appends = append(q.appends, m)
 		q.byteCount += m.countEntryBytes()
 	}
 }
@@ -94,12 +89,11 @@ func (q *appendQueue) enqueue(m *engineMessage, commitIndex uint64) {
 func (q *appendQueue) takeAppends(bundle []*engineMessage, lastIndex uint64) []*engineMessage {
 	count := 0
 	for _, queued := range q.appends {
-		if entries := queued.message.Entries; len(entries) > 0 && entries[0].Index > lastIndex {
+		if entries := queued.Entries; len(entries) > 0 && entries[0].Index > lastIndex {
 			break
 		}
-		bundle = append(bundle, queued.message)
-		q.byteCount -= queued.message.countEntryBytes()
-		q.sentCommitIndex = max(q.sentCommitIndex, queued.commitIndex)
+		bundle = append(bundle, queued)
+		q.byteCount -= queued.countEntryBytes()
 		count++
 	}
 	q.appends = slices.Delete(q.appends, 0, count)

@@ -46,10 +46,11 @@ func TestOnlyAQuorumSyncsEachEntry(t *testing.T) {
 			require.True(t, c.isCommitted(record))
 		}
 		require.Equal(t, entryCount*2*len(eager), messageCount)
-		require.Len(t, eager[0].records, len(c.committed)-1, "each append carries the previous commit index")
+		require.Equal(t, leader.core.commitIndex-1, eager[0].core.commitIndex, "each append carries a commit index")
+		require.Len(t, eager[0].records, len(c.committed)-entryCount, "a follower without clients applied an append")
 
 		messageCount = 0
-		c.runFor(10 * time.Millisecond)
+		c.runFor(20 * time.Millisecond)
 		for _, node := range c.nodes {
 			require.Len(t, node.records, len(c.committed))
 		}
@@ -75,6 +76,32 @@ func TestFollowerWithClientsWaitsForNoTimer(t *testing.T) {
 		c.proposeRecord(leader)
 		c.settle()
 		require.Len(t, bundled[0].records, len(c.committed))
+	})
+}
+
+func TestEagerFollowerWithClientsAppliesEachCommit(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c, leader, eager, _ := startSteadyCluster(t, engine)
+		leader.core.NotifyClientActivity(eager[0].name)
+		for range 5 {
+			c.proposeRecord(leader)
+			c.proposeRecord(leader)
+			c.settle()
+			require.Len(t, eager[0].records, len(c.committed))
+		}
+	})
+}
+
+func TestFollowerAppliesDeferredEntriesWhenItLosesTheLeader(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c, leader, eager, _ := startSteadyCluster(t, engine)
+		for range 2 {
+			c.proposeRecord(leader)
+			c.settle()
+		}
+		require.False(t, eager[0].core.HasApply())
+		eager[0].core.NotifyDisconnected(leader.name)
+		require.True(t, eager[0].core.HasApply())
 	})
 }
 

@@ -84,8 +84,14 @@ func (c *Core) HasApply() bool {
 	if c.applies.isRunning || c.err != nil {
 		return false
 	}
-	return c.hasApplicableEntries() ||
+	return c.hasApplicableEntries() && !c.isApplyDeferred() ||
 		(c.isRestoring() || c.repair.trimReply != nil) && !c.now.Before(c.applies.restoreTime)
+}
+
+// isApplyDeferred reports whether a follower leaves its committed entries until the leader's next heartbeat, so that
+// one wake-up of the state machine serves them all; see appendScheduler.
+func (c *Core) isApplyDeferred() bool {
+	return c.election.leader != "" && c.applies.appliedIndex >= c.applies.announcedIndex
 }
 
 // getApplyEnd returns the first index that is uncommitted or damaged.

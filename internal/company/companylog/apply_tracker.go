@@ -10,6 +10,8 @@ const lagDelayFactor = 4
 type applyTracker struct {
 	appliedIndex, durableIndex uint64
 	isRunning                  bool
+	// announcedIndex is the commit index in the last heartbeat from a leader.
+	announcedIndex uint64
 	// restoreTime is the earliest time for the next attempt after a failed Restore.
 	restoreTime         time.Time
 	restoreFailureCount int

@@ -26,7 +26,7 @@ func (c *Core) handleHeartbeat(from string, m *heartbeat) {
 	if m.isSyncAwaited && !c.syncs.deferredDeadline.IsZero() {
 		c.syncs.isNeeded = true
 	}
-	c.applies.replicatedIndex = m.trimIndex
+	c.applies.replicatedIndex, c.applies.announcedIndex = m.trimIndex, m.commit.index
 	if m.round != 0 {
 		c.election.recordUnheard(m.isUnheard)
 		c.compareAppliedIndex(m.appliedIndex)
