@@ -199,8 +199,8 @@ func (c *Core) getBatchTime() time.Time {
 	return dueTime
 }
 
-// AddLaneRecords queues replica.Output.LaneRecords. They keep their order, and are not paced: responses wait
-// for them, and the blocks bound their number.
+// AddLaneRecords queues replica.Output.LaneRecords. They keep their order, and join the next paced entry: the responses
+// that wait for a marker also wait for its certificate.
 func (c *Core) AddLaneRecords(records [][]byte) {
 	for _, record := range records {
 		if c.isLeader && c.lane.byteCount <= admission.QueuedBytes.Max {
@@ -235,8 +235,6 @@ func (c *Core) isAgentReady() bool {
 	return !c.agent.isEmpty() && (!c.agent.startsWithFragment() || !c.isFragmentInFlight())
 }
 
-func (c *Core) hasUnpacedRecord() bool { return c.isAgentReady() || len(c.lane.records) > 0 }
-
 // HandleRefusal reports that the company log refused the last proposal, whose records are lost.
 func (c *Core) HandleRefusal() { c.inFlight = c.inFlight[:max(0, len(c.inFlight)-1)] }
 
@@ -258,7 +256,7 @@ func (c *Core) isSharedReady() bool {
 	for _, entry := range c.inFlight {
 		entryCount, largeCount = entryCount+min(1, entry.sharedBytes), largeCount+min(1, entry.sharedBytes/largeSharedBytes)
 	}
-	return (c.hasUnpacedRecord() || c.hasBatchRequests()) &&
+	return (c.isAgentReady() || len(c.lane.records) > 0 || c.hasBatchRequests()) &&
 		entryCount < maxSmallInFlightCount && largeCount < baseInFlightCount
 }
 
@@ -282,9 +280,9 @@ func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 		return time.Time{}, false
 	case c.isBlocked():
 		return c.inFlight[len(c.inFlight)-1].time.Add(lossTimeout), true
-	case c.hasUnpacedRecord() && c.isSharedReady():
+	case c.isAgentReady() && c.isSharedReady():
 		return c.stampTime, true
-	case c.isPrivateReady() || c.entryPacer.dueTime.After(c.getBatchTime()):
+	case c.isPrivateReady() || len(c.lane.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
 		return c.entryPacer.dueTime, true
 	}
 	return c.getBatchTime(), true
@@ -314,7 +312,7 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	c.agent.isPrivateIdle = now.Sub(c.privateTime) > privateIdleTime
 	entry := proposedEntry{time: now, followsFragment: c.isFragmentInFlight()}
 	isPrivateReady, isSharedReady := c.isPrivateReady(), c.isSharedReady()
-	if isSharedReady && c.hasUnpacedRecord() {
+	if isSharedReady && c.isAgentReady() {
 		c.entryPacer.restartInterval(now, interval)
 	} else {
 		c.entryPacer.recordEvent(now, interval)

@@ -49,13 +49,22 @@ func TestSequentialClientIsNotPacedOnBusyProcessors(t *testing.T) {
 	}))
 }
 
-func TestMarkerIsNotPaced(t *testing.T) {
+func TestMarkerJoinsTheNextPacedEntry(t *testing.T) {
 	step := 0
-	countEntries(1, time.Millisecond, func(core *Core) {
-		require.Empty(t, core.lane.records)
+	entryCount := countEntries(0.5, time.Millisecond, func(core *Core) {
 		addPrivateRequest(core)
 		if step++; step%77 == 0 {
+			require.Empty(t, core.lane.records)
 			core.AddLaneRecords([][]byte{[]byte("marker")})
 		}
 	})
+	require.InDelta(t, countEntries(0.5, time.Millisecond, addPrivateRequest), entryCount, 1)
+}
+
+func TestMarkerOfAnIdleLeaderIsNotPaced(t *testing.T) {
+	require.Equal(t, 1000, countEntries(1, time.Millisecond, func(core *Core) {
+		if len(core.inFlight)+len(core.lane.records) == 0 {
+			core.AddLaneRecords([][]byte{[]byte("marker")})
+		}
+	}))
 }
