@@ -332,13 +332,13 @@ func TestCopyTakesOnlyRecentSegmentsAndNeedsNoWorkingArchive(t *testing.T) {
 	}
 }
 
-func TestCopySkipsTheGapAfterARequestedCopyButNotADeletedSegment(t *testing.T) {
-	store := &faultyStore{Store: newDirectoryStore(t)}
-	source, archiver := newNode(t, store)
+const archivedCount, copiedNumber = 4, 1
+
+// createGapAfterACopy leaves only copiedNumber of the first archivedCount private segments on the local disk.
+func createGapAfterACopy(t *testing.T, source *storagetest.Fixture, archiver *Archiver) {
 	source.WriteAndFlush(900)
 	archiver.LocalBytes = 1 << 30 // uploads all segments, and removes none
 	require.NoError(t, archiver.MoveSegments(t.Context()))
-	const archivedCount, copiedNumber = 4, 1
 	private := source.Storage.Private
 	for number := range uint64(archivedCount) {
 		require.NoError(t, private.RemoveLocalSegment(number))
@@ -347,6 +347,12 @@ func TestCopySkipsTheGapAfterARequestedCopyButNotADeletedSegment(t *testing.T) {
 	require.NoError(t, err)
 	private.RequestLocalCopy(copied.Start, os.ErrDeadlineExceeded)
 	require.NoError(t, private.RepairSegment(t.Context(), copiedNumber))
+}
+
+func TestCopySkipsTheGapAfterARequestedCopyButNotADeletedSegment(t *testing.T) {
+	store := &faultyStore{Store: newDirectoryStore(t)}
+	source, archiver := newNode(t, store)
+	createGapAfterACopy(t, source, archiver)
 	require.NoError(t, source.FS.Remove(storagetest.Directory+"/current/private/0000000005.segment"))
 	store.isDown = true
 	source.Reopen()
@@ -370,18 +376,8 @@ func TestCopySkipsTheGapAfterARequestedCopyButNotADeletedSegment(t *testing.T) {
 
 func TestGapAfterARequestedCopyReturnsToADiskWithRoom(t *testing.T) {
 	fixture, archiver := newNode(t, newDirectoryStore(t))
-	fixture.WriteAndFlush(900)
-	archiver.LocalBytes = 1 << 30 // uploads all segments, and removes none
-	require.NoError(t, archiver.MoveSegments(t.Context()))
-	const archivedCount, copiedNumber = 4, 1
+	createGapAfterACopy(t, fixture, archiver)
 	private := fixture.Storage.Private
-	for number := range uint64(archivedCount) {
-		require.NoError(t, private.RemoveLocalSegment(number))
-	}
-	copied, err := private.GetSegment(copiedNumber)
-	require.NoError(t, err)
-	private.RequestLocalCopy(copied.Start, os.ErrDeadlineExceeded)
-	require.NoError(t, private.RepairSegment(t.Context(), copiedNumber))
 
 	for archiver.FetchRecent(t.Context()) {
 	}

@@ -51,14 +51,7 @@ func TestChainWithTwoGapsGivesTheSameEntriesAndProofs(t *testing.T) {
 		reopenChain(flushChain())
 		require.Len(t, partial.listGaps(), 2)
 		for index := range uint64(size) {
-			expected, err := whole.ProveInclusion(ctx, index, size)
-			require.NoError(t, err)
-			actual, err := partial.ProveInclusion(ctx, index, size)
-			require.NoError(t, err)
-			require.Equal(t, expected, actual)
-			entry, err := partial.Get(ctx, index)
-			require.NoError(t, err)
-			require.Equal(t, fmt.Sprint("entry ", index), string(entry))
+			requireEntryAndProof(t, whole, partial, index, size)
 		}
 		require.NoError(t, partial.Close())
 	}

@@ -66,16 +66,22 @@ func TestChainWithASkippedPrefixGivesTheSameEntriesAndProofs(t *testing.T) {
 		require.NoError(t, err)
 		for offset := range uint64(size) {
 			index := size - 1 - offset
-			expected, err := whole.ProveInclusion(ctx, index, size)
-			require.NoError(t, err)
-			actual, err := partial.ProveInclusion(ctx, index, size)
-			require.NoError(t, err)
-			require.Equal(t, expected, actual)
-			entry, err := partial.Get(ctx, index)
-			require.NoError(t, err)
-			require.Equal(t, fmt.Sprint("entry ", index), string(entry))
+			requireEntryAndProof(t, whole, partial, index, size)
 			require.Equal(t, index >= skippedSize, prefix.fetchCount == 0, "only skipped entries need the prefix")
 		}
 		require.NoError(t, partial.Close())
 	}
+}
+
+// requireEntryAndProof requires that partial has the entry at index, with the proof that whole has for size.
+func requireEntryAndProof(t *testing.T, whole, partial *Chain, index, size uint64) {
+	t.Helper()
+	expected, err := whole.ProveInclusion(t.Context(), index, size)
+	require.NoError(t, err)
+	actual, err := partial.ProveInclusion(t.Context(), index, size)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	entry, err := partial.Get(t.Context(), index)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint("entry ", index), string(entry))
 }
