@@ -7,6 +7,8 @@ import types
 import typing
 from collections.abc import Callable, Sequence
 from datetime import datetime
+from itertools import compress
+from operator import attrgetter, is_not
 from typing import Any, TypeVar
 
 from nerova.document import Document, format_json
@@ -49,6 +51,16 @@ def _get_fields(message_type: type) -> dict[str, _Field]:
     return fields
 
 
+@functools.cache
+def _get_layout(message_type: type) -> tuple[list[_Field], Callable[[object], tuple[object, ...]], list[object]]:
+    """Return the fields, a function that returns their values, and their defaults."""
+    fields = list(_get_fields(message_type).values())
+    names = [field.name for field in fields]
+    # attrgetter returns a tuple only for several names.
+    get_values = attrgetter(*names) if len(names) > 1 else lambda message: tuple(getattr(message, n) for n in names)
+    return fields, get_values, [field.default for field in fields]
+
+
 def format_message(message: object) -> bytes:
     """Return the JSON text of message."""
     return format_json(encode_value(message)).encode()
@@ -75,10 +87,10 @@ def _encode_fields(message: object) -> dict[str, Document]:
     message_type: type = type(message)
     encoded: dict[str, Document] = {}
     encodings = {}
-    for name, default, is_document, _ in _get_fields(message_type).values():
+    fields, get_values, defaults = _get_layout(message_type)
+    # Most fields have their default, and compress skips those without running bytecode.
+    for name, default, is_document, _ in compress(fields, map(is_not, get_values(message), defaults)):
         value = getattr(message, name)
-        if value is default:
-            continue
         if not is_document:
             if value not in (default, []):
                 encoded[name] = encode_value(value)

@@ -19,6 +19,7 @@ _MAX_QUEUE_LENGTH = 20_000
 _MAX_QUEUE_BYTES = 32 << 20
 # A node refuses a value with more levels of nesting.
 _MAX_VALUE_DEPTH = 9900
+_NO_READERS: frozenset[str] = frozenset()
 # One transaction can cause these refusals of a whole request.
 _TRANSACTION_ERROR_CODES = {StatusCode.INVALID_ARGUMENT, StatusCode.PERMISSION_DENIED, StatusCode.UNIMPLEMENTED}
 
@@ -56,7 +57,7 @@ class Batcher:
         text = format_json(fields).encode()
         may_be_too_deep = len(text) > _MAX_VALUE_DEPTH and text.count(b"[") + text.count(b"{") > _MAX_VALUE_DEPTH
         queue, shared_queue = self._get_queues()
-        readers: frozenset[str] = frozenset()
+        readers = _NO_READERS
         if _is_shared(transaction, fields):
             queue = shared_queue
             readers = frozenset(str(reader) for values in fields.values() for reader in values.get("readers") or ())
@@ -95,7 +96,8 @@ class _SubmitQueue:
 
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._condition = threading.Condition()
+        self._lock = threading.RLock()
+        self._condition = threading.Condition(self._lock)
         self._queue: collections.deque[_QueuedTransaction] = collections.deque()
         self._byte_count = 0
         # The readers of the requests that have run.
@@ -105,15 +107,15 @@ class _SubmitQueue:
         self._thread.start()
 
     def append(self, queued: _QueuedTransaction) -> None:
-        with self._condition:
-            self._condition.wait_for(
-                lambda: len(self._queue) < _MAX_QUEUE_LENGTH and self._byte_count < _MAX_QUEUE_BYTES
-            )
+        with self._lock:
+            while len(self._queue) >= _MAX_QUEUE_LENGTH or self._byte_count >= _MAX_QUEUE_BYTES:
+                self._condition.wait()
             if self._is_closed:
                 raise StatusError(StatusCode.FAILED_PRECONDITION, "the batcher is closed")
             self._queue.append(queued)
             self._byte_count += len(queued.text)
-            self._condition.notify_all()
+            if len(self._queue) == 1:  # The thread waits only for an empty queue.
+                self._condition.notify_all()
 
     def close(self) -> None:
         with self._condition:
@@ -142,7 +144,9 @@ class _SubmitQueue:
         Its refusal does not prove that an unanswered attempt was refused too, so after a failover the batch could not
         be divided.
         """
-        has_same_new_readers = first.readers ^ second.readers <= self._accepted_readers
+        has_same_new_readers = (
+            first.readers is second.readers or first.readers ^ second.readers <= self._accepted_readers
+        )
         return has_same_new_readers and not first.may_be_too_deep and not second.may_be_too_deep
 
     def _submit_until_closed(self) -> None:

@@ -13,6 +13,7 @@ Document: TypeAlias = Any
 """A JsonValue, or bytes. It is Any for a type checker, like the result of json.loads."""
 
 _SCALAR_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False)
+_ARRAY_TYPES = (list, tuple)
 _TOKEN = re.compile(rb'"(?:[^"\\]|\\.)*+"|[][{},]')
 _DOCUMENT_KEYS = (b'"value"', b'"config"', b'"change"')
 _MAX_DOCUMENT_DEPTH = 200
@@ -80,18 +81,30 @@ def format_json(value: JsonValue) -> str:
 
     Keys are sorted, so that equal values give equal bytes when a request is repeated under its id.
     """
+    # The exact types come first, because a test for Mapping or for a subclass is several times slower.
+    if type(value) is dict:
+        return _format_object(value)
+    if type(value) is int:
+        return str(value)
     if isinstance(value, str):
         return encode_basestring(value)
-    if type(value) is int or (isinstance(value, Decimal) and value.is_finite()):
+    if isinstance(value, _ARRAY_TYPES):
+        return f"[{','.join(map(format_json, value))}]"
+    if isinstance(value, Decimal) and value.is_finite():
         return str(value)
-    if type(value) is dict or isinstance(value, Mapping):
-        for key in value:
-            if not isinstance(key, str):
-                raise TypeError("a JSON object has a key that is not a str")
-        return "{" + ",".join([f"{encode_basestring(key)}:{format_json(value[key])}" for key in sorted(value)]) + "}"
-    if isinstance(value, list | tuple):
-        return "[" + ",".join(map(format_json, value)) + "]"
-    return _SCALAR_ENCODER.encode(value)
+    return _format_object(value) if isinstance(value, Mapping) else _SCALAR_ENCODER.encode(value)
+
+
+def _format_object(members: Mapping[str, JsonValue]) -> str:
+    for key in members:
+        if not isinstance(key, str):
+            raise TypeError("a JSON object has a key that is not a str")
+    texts = []
+    for key in sorted(members):
+        value = members[key]
+        text = encode_basestring(value) if type(value) is str else format_json(value)
+        texts.append(f"{encode_basestring(key)}:{text}")
+    return f"{{{','.join(texts)}}}"
 
 
 def parse_formatted_json(text: bytes) -> Document:
