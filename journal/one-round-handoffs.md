@@ -26,9 +26,23 @@ n - f companies can annul a container without its holder. The node confirms once
 a new registration, a transfer back and a correction that drops the row's bound, all unseen within one lease of 2 s. The handoff then
 counts as checked before them, as it would if they had committed after a confirmation.
 
-`receive`, `accept` and dated movements still take two rounds: their sender is not the holder, or their readers depend on the history.
+A past `receive`, the past `accept` of an offer and a late movement still take two rounds: their sender is not the holder, or their readers depend on the history.
 Rule version 4 adds nothing for them. A receiver that names no giver would encrypt for a former holder, which can read the rejected entry too. For one that names the giver, pinning the checked
-custody would reject a valid report from a lagging node. Exclusive custody can cover the holder's own movements and acceptances without a new rule.
+custody would reject a valid report from a lagging node.
+
+### The holder's movements and acceptances
+
+A movement with details or an event time took two rounds, since its reader is the company that gave the container. Only a transfer or a reversal changes that giver, and
+both need the holder's consent, so exclusive custody covers it. The random test also requires an unchanged giver. The holder's past acceptance of a request names its reader, as a handoff does.
+No rule changes. Movements need rule version 4, whose contract rejects one that misses a new prefix owner.
+
+The node still confirms in three cases.
+
+- The movement follows another operation on its container in the same request. An unseen hold can decide whether that one ends the custody.
+- The history makes it a late movement, whose reader is an earlier giver.
+- The giver is no active member. Governance can add it again or replace its key at once, so no lease covers it. The first version missed this case, which a review found.
+
+With four companies 60 ms apart, the median of 30 consecutive movements with details fell from 336, 336 and 334 ms to 167, 170 and 170 ms, in three pairs of runs.
 
 ### The cost of the search
 

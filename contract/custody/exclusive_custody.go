@@ -78,11 +78,12 @@ func HasAnyReportAgreement(state contract.Reader, config *consortium.Config, giv
 }
 
 // HasExclusiveCustody reports whether company, which has proposals and no report agreement, has exclusive custody of
-// the container of handoff, and the container's row admits its event time. state must not change during the call.
-func HasExclusiveCustody(state contract.Reader, company string, proposals *OwnProposals, handoff *Operation) bool {
-	container, _, err := GetContainer(state, handoff.Container)
+// the container of move, and the container's row admits its event time. state must not change during the call.
+func HasExclusiveCustody(state contract.Reader, company string, proposals *OwnProposals, move *Operation) bool {
+	container, _, err := GetContainer(state, move.Container)
 	if err != nil || container.Holder != company || container.Offer.Index != 0 || proposals.numbers == nil ||
-		proposals.numbers[container.Number] || handoff.Event.Time.UnixMilli < convertToMilli(container.earliestSecond) {
+		proposals.numbers[container.Number] ||
+		(!move.Event.Time.IsZero() && move.Event.Time.UnixMilli < convertToMilli(container.earliestSecond)) {
 		return false
 	}
 	_, hasApprovals := state.Get(appendKey(nil, annulmentPrefix, container.Number))

@@ -102,7 +102,7 @@ func TestNoOtherCompanyMakesAHandoffStaleUnderExclusiveCustody(t *testing.T) {
 	runRandomSequences(t, func(s scenario) func(string, Output, Operation) {
 		// admitted holds the handoffs that holder could have sent without a confirmation since its last operation.
 		var admitted []Operation
-		var holder string
+		var holder, giver string
 		state, proposals := s.GetReader(Name), map[string]*OwnProposals{}
 		isAdmissible := func(handoff Operation) bool {
 			container := s.getContainer()
@@ -117,13 +117,15 @@ func TestNoOtherCompanyMakesAHandoffStaleUnderExclusiveCustody(t *testing.T) {
 			if origin == holder || output.Action == ActionAnnulled {
 				admitted = nil
 			}
+			presentGiver, err := s.newHistoryReader().FindPreviousHolder(new(s.getContainer()))
+			require.NoError(t, err)
 			for _, earlier := range admitted {
+				require.Equal(t, giver, presentGiver, "the reader of a movement")
 				require.Equal(t, holder, s.getContainer().Holder)
 				require.True(t, isAdmissible(earlier), output.Action)
 				checkedCount++
 			}
-			holder = s.getContainer().Holder
-			var err error
+			holder, giver = s.getContainer().Holder, presentGiver
 			proposals[holder], err = LoadOwnProposals(state, s.GetScanFunc(Name), holder, proposals[holder])
 			require.NoError(t, err)
 			if holder != "" && !HasAnyReportAgreement(state, s.Config, holder) &&

@@ -171,12 +171,12 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 	if !p.hasRuleVersion2() {
 		return p.submitPrepared(false, r, r.items)
 	}
-	if r.hasPastHandoffs && !r.needsPresentState && !r.needsPresentKeys && !r.isAdopted {
+	if r.hasHolderMoves && !r.needsPresentState && !r.needsPresentKeys && !r.isAdopted {
 		if items, isPrepared := p.prepareWithoutConfirmation(r); isPrepared {
 			return p.submitPrepared(true, r, items)
 		}
 	}
-	r.needsPresentState = r.needsPresentState || r.hasPastHandoffs
+	r.needsPresentState = r.needsPresentState || r.hasHolderMoves
 	since := r.arrivalTime
 	if r.needsPresentState && changeTime.After(since) {
 		since = changeTime

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -75,20 +76,47 @@ func (p *Preparer) submitAndTrack(
 	return err
 }
 
+// mayBeHolderMove reports whether exclusive custody settles the readers and the staleness of operation. Before rule
+// version 4, the contract does not check a movement's readers against a new prefix owner.
+func mayBeHolderMove(operation *custody.Operation, config *consortium.Config) bool {
+	switch operation.Kind {
+	case custody.KindHandoff, custody.KindAccept:
+		return operation.Company != "" && config.HasRuleVersion(consortium.RuleVersion3)
+	case custody.KindMovement:
+		return !operation.IsLateMovement() && config.HasRuleVersion(consortium.RuleVersion4)
+	default:
+		return false
+	}
+}
+
+// hasDependentMovement reports whether a movement follows another kind of operation on its container. An unseen hold or
+// agreement can decide whether that one ends the custody.
+func hasDependentMovement(items []item) bool {
+	changedNumbers := map[string]bool{}
+	for index := range items {
+		if operation := &items[index].operation; operation.Kind != custody.KindMovement {
+			changedNumbers[operation.Container] = true
+		} else if items[index].isHolderMove && changedNumbers[operation.Container] {
+			return true
+		}
+	}
+	return false
+}
+
 // prepareWithoutConfirmation returns the completed items of r, if no entry that the node has not seen can make one of
-// its past handoffs stale or a repetition, and the known ones make none so.
+// its holder's moves stale or a repetition or change its readers, and the known ones make none stale.
 func (p *Preparer) prepareWithoutConfirmation(r *backgroundRequest) (items []item, isPrepared bool) {
 	ctx, cancel := context.WithTimeout(p.Lifetime, minReadTimeout)
 	defer cancel()
 	// An agreement has no container, and can let another company move any of them.
 	numbers := map[string]bool{"": true}
 	for index := range r.items {
-		if mayBeStale(&r.items[index], r.arrivalTime) {
+		if r.items[index].isHolderMove {
 			numbers[r.items[index].operation.Container] = true
 		}
 	}
 	// An operation passes from p.submitted through the outbox to the state, so the checks have that order.
-	if !p.useLease(time.Now()) || p.submitted.containsAny(numbers) {
+	if !p.useLease(time.Now()) || p.submitted.containsAny(numbers) || hasDependentMovement(r.items) {
 		return nil, false
 	}
 	err := p.Service.Query(ctx, service.Consistency{IsLinearizable: true}, func(query *replica.Query) (err error) {
@@ -103,9 +131,18 @@ func (p *Preparer) prepareWithoutConfirmation(r *backgroundRequest) (items []ite
 	held := p.acquireSlot()
 	defer held.Unlock()
 	items, err = p.readState(ctx, r, held)
-	// A former holder can lower the bound alone, so a rejection needs the confirmed state.
-	return items, err == nil && !slices.ContainsFunc(items,
-		func(next item) bool { return next.operation.EarliestTime > next.operation.Event.Time.UnixMilli })
+	config := p.Service.GetProgress().Keyring.Config
+	return items, err == nil && !slices.ContainsFunc(items, func(next item) bool { return next.needsConfirmation(config) })
+}
+
+// needsConfirmation reports whether exclusive custody and a lease do not settle the completed item.
+func (i *item) needsConfirmation(config *consortium.Config) bool {
+	// A former holder can lower the bound alone, so a rejection or a late movement needs the confirmed state.
+	if i.operation.EarliestTime > i.operation.Event.Time.UnixMilli || i.operation.IsLateMovement() {
+		return true
+	}
+	// The giver reads a movement, and may have left the consortium since.
+	return namesInactiveCompany(&custody.Operation{Readers: i.readers}, config)
 }
 
 // mayOutboxContain is false if no operation in the company's outbox has one of numbers as its container.
@@ -123,7 +160,7 @@ func mayOutboxContain(query *replica.Query, numbers map[string]bool) bool {
 	return !isListed
 }
 
-// hasExclusiveCustody reports whether custody.HasExclusiveCustody is true for each past handoff of r.
+// hasExclusiveCustody reports whether custody.HasExclusiveCustody is true for each holder's move of r.
 func (p *Preparer) hasExclusiveCustody(query *replica.Query, r *backgroundRequest) (bool, error) {
 	state, company := query.GetState(custody.Name), p.Opener.Company
 	proposals, err := custody.LoadOwnProposals(state, query.GetScan(custody.Name), company, p.ownProposals.Load())
@@ -135,7 +172,7 @@ func (p *Preparer) hasExclusiveCustody(query *replica.Query, r *backgroundReques
 	p.reportAgreements.Store(agreements)
 	isExclusive := !agreements.HasAgreement
 	for index := 0; isExclusive && index < len(r.items); index++ {
-		if next := &r.items[index]; mayBeStale(next, r.arrivalTime) {
+		if next := &r.items[index]; next.isHolderMove {
 			query.GroupReads(func() { isExclusive = custody.HasExclusiveCustody(state, company, proposals, &next.operation) })
 		}
 	}

@@ -52,3 +52,28 @@ func TestPastHandoffIsCheckedAfterThePendingOperationsOfItsContainer(t *testing.
 		client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}), newHandoff(carrier, 3))
 	require.Equal(t, []string{"", custody.CodeStaleEvent}, []string{results[0].Code, results[1].Code})
 }
+
+func TestHoldersMovesUnderALeaseTakeOneBatchEach(t *testing.T) {
+	newScenario := startConsortium(t, consortium.RuleVersion4)
+	// On a slow machine, the lease of an attempt can expire or be renewed.
+	for name, move := range map[string]*nerovav1.Transaction{
+		"dated movement": newMovement("GTIN", 3), "undated movement": newMovement("GTIN", 0),
+		"acceptance": client.Accept(&client.Custody{Company: customs, EventTime: formatDay(3), Seals: []string{"S1"}}),
+	} {
+		require.Eventually(t, func() bool {
+			s := newScenario(t)
+			s.commit(customs, newLeasingRegistration(), newHandoff(port, 2))
+			s.commit(customs, client.Receive(&client.Custody{}))
+			s.commit(port, client.Remark(&client.Custody{Remark: "starts a lease"}))
+			batchCount := s.countBatches(port)
+			s.requireReaders(s.commit(port, move), port, customs)
+			return s.countBatches(port) == batchCount+1
+		}, time.Minute, time.Millisecond, name)
+	}
+
+	s := newScenario(t)
+	s.startAtPort()
+	s.commit(port, newMovement("GTIN", 2))
+	results := s.submitPipelined(port, newHandoff(customs, 4), newMovement("GTOT", 3))
+	s.requireReaders(results[1], port, carrier)
+}

@@ -58,6 +58,8 @@ type item struct {
 	readers []string
 	// mayBeRepeated means that the node has received an equal live report; see recentReports.
 	mayBeRepeated bool
+	// isHolderMove means that the operation needs a confirmation unless the company has exclusive custody.
+	isHolderMove bool
 }
 
 // Submit is service.Service.Submit for a request whose custody operations still have their details in plain text. It

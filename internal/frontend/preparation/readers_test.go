@@ -16,5 +16,6 @@ func TestLeaseCoversOnlyTheKeysOfVotingMembers(t *testing.T) {
 	for name, expected := range map[string]bool{"voting": false, "joining": true, "unknown": true} {
 		require.Equal(t, expected, namesInactiveCompany(&custody.Operation{Company: name}, config), name)
 		require.Equal(t, expected, namesInactiveCompany(&custody.Operation{Readers: []string{name}}, config), name)
+		require.Equal(t, expected, (&item{readers: []string{name}}).needsConfirmation(config), name)
 	}
 }

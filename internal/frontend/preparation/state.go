@@ -35,8 +35,8 @@ type requirements struct {
 	needsPresentKeys, needsPresentState bool
 	// needsKnownState asks only for a read of the state that the node has.
 	needsKnownState bool
-	// hasPastHandoffs counts as needsPresentState unless prepareWithoutConfirmation succeeds.
-	hasPastHandoffs bool
+	// hasHolderMoves counts as needsPresentState unless prepareWithoutConfirmation succeeds.
+	hasHolderMoves bool
 }
 
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
@@ -47,11 +47,11 @@ func (p *Preparer) findRequirements(requestID string, items []item, now time.Tim
 	}
 	for index := range items {
 		operation := &items[index].operation
-		isPast := mayBeStale(&items[index], now)
-		isPastHandoff := isPast && operation.Kind == custody.KindHandoff && config.HasRuleVersion(consortium.RuleVersion3)
-		found.hasPastHandoffs = found.hasPastHandoffs || isPastHandoff
-		found.needsPresentState = found.needsPresentState || dependsOnCustody(operation, config) ||
-			(isPast && !isPastHandoff) || p.mayConfirmAcrossUpgrade(operation)
+		needsState := mayBeStale(&items[index], now) || dependsOnCustody(operation, config)
+		isHolderMove := needsState && mayBeHolderMove(operation, config)
+		items[index].isHolderMove, found.hasHolderMoves = isHolderMove, found.hasHolderMoves || isHolderMove
+		found.needsPresentState = found.needsPresentState || (needsState && !isHolderMove) ||
+			p.mayConfirmAcrossUpgrade(operation)
 		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation, config)
 		if needsSealing(operation) {
 			hasDetails = true
