@@ -9,6 +9,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -20,10 +21,10 @@ func formatMovements(rows ...string) string {
 }
 
 func TestCopyOfARowIsNoSecondMove(t *testing.T) {
-	for ruleVersion := 1; ruleVersion <= 3; ruleVersion++ {
+	for ruleVersion := 1; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
 		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
 			m := startMembers(t, ruleVersion)
-			corrected := map[int]string{1: "REJECTED not_correctable", 2: "COMMITTED", 3: "COMMITTED"}[ruleVersion]
+			corrected := map[bool]string{true: "REJECTED not_correctable", false: "COMMITTED"}[ruleVersion == 1]
 			testRereadRows(t, m, corrected)
 			testEditedTimes(t, m)
 			testEditedCells(t, m, corrected)

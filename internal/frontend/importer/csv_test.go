@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 const datedHandoff = "container,to,event_type,event_time,seal\n#,port1,DISC,2026-07-01 14:00,007\n"
 
 func TestSuccessMeansThatTheLedgerAgrees(t *testing.T) {
-	for ruleVersion := 1; ruleVersion <= 3; ruleVersion++ {
+	for ruleVersion := 1; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
 		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
 			m := startMembers(t, ruleVersion)
 			testHandoffFiles(t, m)

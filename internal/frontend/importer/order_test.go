@@ -10,6 +10,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -23,7 +24,7 @@ func (r *trip) importAll(texts ...string) {
 }
 
 func TestReportsInAnyOrder(t *testing.T) {
-	for ruleVersion := 2; ruleVersion <= 3; ruleVersion++ {
+	for ruleVersion := 2; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
 		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
 			m := startMembers(t, ruleVersion)
 			testUnansweredTransfers(t, m)

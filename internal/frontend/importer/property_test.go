@@ -14,6 +14,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -307,7 +308,7 @@ func (i *tripImport) checkSettledTrips() (settledCount int) {
 // TestImportedTripsEqualTheTruth imports true trips in files that are split, shuffled, repeated and saved again. A
 // container without a failed or a waiting row must have exactly its true moves.
 func TestImportedTripsEqualTheTruth(t *testing.T) {
-	for ruleVersion := 1; ruleVersion <= 3; ruleVersion++ {
+	for ruleVersion := 1; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
 		m := startMembers(t, ruleVersion)
 		for _, carrier := range []*client.Client{m.carrier, m.rival} {
 			clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: ruleVersion > 1}))
