@@ -249,13 +249,9 @@ func (c *containerImport) hasNewEntries(source reader, lastIndex uint64) bool {
 }
 
 func (c *containerImport) setSentResult(operation *reconciler.Operation, result *nerovav1.ImportResult) {
-	if operation.IsPreliminary() && IsSuccess(result.Status) {
-		return
+	if !operation.IsPreliminary() || !IsSuccess(result.Status) {
+		c.sentResults[operation.Fact] = result
 	}
-	if c.sentResults == nil {
-		c.sentResults = map[string]*nerovav1.ImportResult{}
-	}
-	c.sentResults[operation.Fact] = result
 }
 
 // getRequestID returns the id under which every import sends operation, or "" if it can share a request. A recovery
@@ -269,13 +265,25 @@ func (c *containerImport) getRequestID() string {
 		importfile.ComputeDigest(c.operation.RequestID, len(config.Recoveries), config.GetRecoveryID(math.MaxUint64))
 }
 
-func (c *containerImport) handleUpdateResult(result *nerovav1.Result) {
-	if result.Status != nerovav1.Status_COMMITTED {
-		c.handleConflict()
-		return
+// getNextWrite returns update, or once that is stored, operation.
+func (c *containerImport) getNextWrite() *nerovav1.Transaction {
+	if c.update != nil {
+		return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Update{Update: c.update}}
 	}
-	c.index.markStored(result.Version)
-	c.update, c.storedRowCount, c.conflictCount = nil, c.admittedRowCount, 0
+	return nerovav1.NewCustodyTransaction(c.operation.Kind.String(), c.operation.Arguments)
+}
+
+// handleResult takes the result of the transaction that getNextWrite returns.
+func (c *containerImport) handleResult(result *nerovav1.Result) {
+	switch {
+	case c.update == nil:
+		c.handleOperationResult(result)
+	case result.Status == nerovav1.Status_COMMITTED:
+		c.index.markStored(result.Version)
+		c.update, c.storedRowCount, c.conflictCount = nil, c.admittedRowCount, 0
+	default:
+		c.handleConflict()
+	}
 }
 
 func (c *containerImport) handleOperationResult(result *nerovav1.Result) {
@@ -308,7 +316,7 @@ func (c *containerImport) handleConflict() {
 	c.index, c.input, c.outcomes, c.update, c.operation, c.resumedResults = nil, nil, nil, nil, nil, nil
 	c.admittedRowCount, c.isLastUpdate = c.storedRowCount, false
 	if c.request.DryRun {
-		c.sentResults = nil
+		clear(c.sentResults)
 	}
 	if c.conflictCount++; c.conflictCount == maxConflictCount {
 		c.failRows(reconciler.StatusPending, "another import is changing this container; import the file again afterwards")

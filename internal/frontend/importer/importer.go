@@ -136,7 +136,7 @@ func (r *runner) addRow(source *nerovav1.ImportRow) *row {
 func (r *runner) addContainer(number string) *containerImport {
 	container := r.containerByNumber[number]
 	if container == nil {
-		container = &containerImport{runner: r, number: number}
+		container = &containerImport{runner: r, number: number, sentResults: map[string]*nerovav1.ImportResult{}}
 		r.containerByNumber[number] = container
 		r.containers = append(r.containers, container)
 	}

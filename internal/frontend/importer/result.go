@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
@@ -46,12 +48,6 @@ func describeCommit(committed *nerovav1.Result) *nerovav1.ImportResult {
 	return result
 }
 
-func copyResult(result *nerovav1.ImportResult) *nerovav1.ImportResult {
-	return &nerovav1.ImportResult{
-		Status: result.Status, Action: result.Action, Position: result.Position, Code: result.Code, Reason: result.Reason,
-	}
-}
-
 // findSentResult returns the result of this import's last transaction for move, or nil.
 func (c *containerImport) findSentResult(move *resolver.Move) (sent *nerovav1.ImportResult) {
 	for _, fact := range move.Facts {
@@ -62,22 +58,20 @@ func (c *containerImport) findSentResult(move *resolver.Move) (sent *nerovav1.Im
 
 // failRows finishes the container with status, except for the rows whose transactions have been sent.
 func (c *containerImport) failRows(status, reason string) {
-	sentResults := map[string]*nerovav1.ImportResult{}
-	maps.Copy(sentResults, c.sentResults)
 	for _, move := range c.moves {
 		for _, fact := range move.Facts {
-			sentResults[fact.ID] = c.findSentResult(move)
+			c.sentResults[fact.ID] = c.findSentResult(move)
 		}
 	}
 	failure := &nerovav1.ImportResult{Container: c.number, Status: status, Reason: reason}
 	for _, next := range c.rows {
-		sent := sentResults[next.fact.ID]
+		sent := c.sentResults[next.fact.ID]
 		// A withdrawal can be the first of two transactions.
 		if action := sent.GetAction(); (action == custody.ActionRetracted.String() ||
 			action == custody.ActionCancelled.String()) && next.Report.GetFunction() != importfile.FunctionCancellation {
 			sent = nil
 		}
-		next.plannedResult = copyResult(cmp.Or(sent, failure))
+		next.plannedResult = proto.CloneOf(cmp.Or(sent, failure))
 	}
 	if c.resumedResults = nil; len(c.rows) == 0 {
 		c.resumedResults = append(c.resumedResults, failure)
@@ -124,7 +118,7 @@ func (c *containerImport) storeOutcomes(source reader) error {
 
 // describeOutcome returns the result of outcome, which for a reconciled move is that of this import's transaction.
 func (c *containerImport) describeOutcome(outcome *reconciler.Outcome) *nerovav1.ImportResult {
-	result, sent := copyResult(outcome.Result), c.findSentResult(outcome.Move)
+	result, sent := proto.CloneOf(outcome.Result), c.findSentResult(outcome.Move)
 	if sent != nil && result.Status == reconciler.StatusSkipped {
 		result = &nerovav1.ImportResult{Status: reconciler.StatusCommitted, Action: sent.Action, Position: sent.Position}
 	}
@@ -173,7 +167,7 @@ func (c *containerImport) setRowResults(
 	}
 	for _, fact := range move.Facts {
 		for _, index := range rowIndexes[fact.ID] {
-			own := copyResult(result)
+			own := proto.CloneOf(result)
 			c.rows[index].plannedResult = own
 			if IsSuccess(own.Status) && index != decidingIndex {
 				own.Status = reconciler.StatusSkipped
@@ -238,8 +232,9 @@ func (c *containerImport) updateMoveRecord(
 		return containerError{fmt.Errorf("record %s has %d bytes, limit %d", stored.Key, len(value), records.MaxValueBytes)}
 	}
 	if stored.Version != 0 && !maps.Equal(columns, previous.Columns) && c.findSentResult(move) == nil {
-		c.setSentResult(&reconciler.Operation{Fact: anchor.Fact.ID},
-			&nerovav1.ImportResult{Status: reconciler.StatusPending, Action: actionUpdated, Position: record.Position})
+		c.sentResults[anchor.Fact.ID] = &nerovav1.ImportResult{
+			Status: reconciler.StatusPending, Action: actionUpdated, Position: record.Position,
+		}
 	}
 	if !c.request.DryRun && !bytes.Equal(value, stored.Value) {
 		c.update.Puts = append(c.update.Puts, &nerovav1.Put{Key: stored.Key, Value: value})

@@ -84,22 +84,10 @@ func (r *runner) planContainers(ctx context.Context, containers []*containerImpo
 }
 
 func (r *runner) writeUpdates(ctx context.Context, containers []*containerImport) error {
-	writePart := func(part []*containerImport) error {
-		_, err := r.submitTogether(ctx, "", part, (*containerImport).getUpdate, (*containerImport).handleUpdateResult)
-		return err
-	}
-	return runConcurrently(ctx, containers, updateContainerCount, maxUpdateRequestCount, writePart)
-}
-
-func (c *containerImport) getUpdate() *nerovav1.Transaction {
-	if c.update == nil {
-		return nil
-	}
-	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Update{Update: c.update}}
-}
-
-func (c *containerImport) getTransaction() *nerovav1.Transaction {
-	return nerovav1.NewCustodyTransaction(c.operation.Kind.String(), c.operation.Arguments)
+	writers := slices.DeleteFunc(slices.Clone(containers), func(c *containerImport) bool { return c.update == nil })
+	return runConcurrently(ctx, writers, updateContainerCount, maxUpdateRequestCount, func(part []*containerImport) error {
+		return r.submitWrites(ctx, "", part)
+	})
 }
 
 func (r *runner) sendOperations(ctx context.Context, containers []*containerImport) error {
@@ -111,55 +99,45 @@ func (r *runner) sendOperations(ctx context.Context, containers []*containerImpo
 			together = append(together, container)
 		}
 	}
-	sendPart := func(part []*containerImport) error {
-		pending, err := r.submitTogether(ctx, part[0].getRequestID(), part, (*containerImport).getTransaction,
-			(*containerImport).handleOperationResult)
-		for _, container := range pending {
-			container.setSentResult(container.operation, reconciler.NewResult(reconciler.StatusPending, "", "%v", err))
-		}
-		return err
-	}
+	sendPart := func(part []*containerImport) error { return r.submitWrites(ctx, part[0].getRequestID(), part) }
 	if err := runConcurrently(ctx, together, maxActiveContainerCount, 1, sendPart); err != nil {
 		return err
 	}
 	return runConcurrently(ctx, separate, 1, maxSingleRequestCount, sendPart)
 }
 
-// submitTogether submits what getTransaction returns for containers, and passes each result to handleResult.
-// With an error, it returns the containers whose transactions may still commit.
-func (r *runner) submitTogether(
-	ctx context.Context, requestID string, containers []*containerImport,
-	getTransaction func(*containerImport) *nerovav1.Transaction, handleResult func(*containerImport, *nerovav1.Result),
-) (pending []*containerImport, err error) {
-	for maxCount := len(containers); ; {
-		var senders []*containerImport
-		var transactions []*nerovav1.Transaction
-		remaining := containers
-		for byteCount := 0; len(remaining) > 0 && byteCount < maxRequestBytes && len(senders) < maxCount; {
-			if transaction := getTransaction(remaining[0]); transaction != nil {
-				senders, transactions = append(senders, remaining[0]), append(transactions, transaction)
-				byteCount += transaction.SizeVT()
-			}
-			remaining = remaining[1:]
-		}
-		if len(transactions) == 0 {
-			return nil, nil
-		}
-		response, err := r.node.Submit(ctx, requestID, transactions)
-		// The node adds proofs and encrypted keys, whose size is not known here, and refuses a request that is too large.
-		if status.Code(err) == codes.InvalidArgument && len(transactions) > 1 {
-			maxCount = len(transactions) / 2
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		containers = remaining
-		if response.Status == nerovav1.Status_PENDING {
-			return senders, errors.New(response.Reason)
-		}
-		for index, sender := range senders {
-			handleResult(sender, response.Results[index])
-		}
+// submitWrites submits the next write of each of containers, in one request unless that is too large.
+func (r *runner) submitWrites(ctx context.Context, requestID string, containers []*containerImport) error {
+	transactions, byteCount := make([]*nerovav1.Transaction, len(containers)), 0
+	for index, container := range containers {
+		transactions[index] = container.getNextWrite()
+		byteCount += transactions[index].SizeVT()
 	}
+	submitHalves := func() error {
+		return runConcurrently(ctx, containers, (len(containers)+1)/2, 1, func(half []*containerImport) error {
+			return r.submitWrites(ctx, requestID, half)
+		})
+	}
+	if byteCount > maxRequestBytes && len(containers) > 1 {
+		return submitHalves()
+	}
+	response, err := r.node.Submit(ctx, requestID, transactions)
+	switch {
+	// The node adds proofs and encrypted keys, whose size is not known here, and refuses a request that is too large.
+	case status.Code(err) == codes.InvalidArgument && len(containers) > 1:
+		return submitHalves()
+	case err != nil:
+		return err
+	case response.Status == nerovav1.Status_PENDING:
+		for _, c := range containers {
+			if c.update == nil {
+				c.setSentResult(c.operation, reconciler.NewResult(reconciler.StatusPending, "", "%s", response.Reason))
+			}
+		}
+		return errors.New(response.Reason)
+	}
+	for index, container := range containers {
+		container.handleResult(response.Results[index])
+	}
+	return nil
 }

@@ -165,13 +165,10 @@ func hasOnlyLabelsAndQuantities(row record, totalPattern *regexp.Regexp) bool {
 	return slices.ContainsFunc(row.cells, isLabel) && !slices.ContainsFunc(row.cells, isData)
 }
 
-func isFooterLabel(cell string) bool {
-	return totalLabelPattern.MatchString(cell) || pageLabelPattern.MatchString(cell)
-}
-
 // isMarking reports whether --as-marked takes cell for a container, and not for a report's own text.
 func isMarking(cell string) bool {
-	return strings.ContainsAny(cell, digits) && !isFooterLabel(cell) && !phrasePattern.MatchString(cell)
+	return strings.ContainsAny(cell, digits) && !totalLabelPattern.MatchString(cell) &&
+		!pageLabelPattern.MatchString(cell) && !phrasePattern.MatchString(cell)
 }
 
 // hasNumberShape reports whether cell is a container number, perhaps with a typing error. A word before a date or

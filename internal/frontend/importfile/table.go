@@ -101,7 +101,8 @@ func readRecord(text []byte, delimiter rune) (cells []string, length int, err er
 	}
 	// People leave quotes in unquoted cells, as in 40" or ="007", and spaces after a closing quote.
 	if errors.Is(err, csv.ErrQuote) {
-		trimmed := paddedQuotePatterns[delimiter].ReplaceAll(firstLine, []byte(`"$1`))
+		paddedQuote := regexp.MustCompile(`" +([` + string(delimiter) + `\n]|$)`)
+		trimmed := paddedQuote.ReplaceAll(firstLine, []byte(`"$1`))
 		cells, err = newReader(trimmed, false).Read()
 	}
 	if errors.Is(err, csv.ErrBareQuote) {
@@ -112,14 +113,6 @@ func readRecord(text []byte, delimiter rune) (cells []string, length int, err er
 	}
 	return cells, len(firstLine), nil
 }
-
-var paddedQuotePatterns = func() map[rune]*regexp.Regexp {
-	patterns := map[rune]*regexp.Regexp{}
-	for _, delimiter := range delimiters {
-		patterns[delimiter] = regexp.MustCompile(`" +(` + regexp.QuoteMeta(string(delimiter)) + `|\n|$)`)
-	}
-	return patterns
-}()
 
 // normalizeName makes "Event Time", "event-time" and "eventTime" equal.
 func normalizeName(name string) string {
