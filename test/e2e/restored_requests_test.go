@@ -32,7 +32,12 @@ func (c *testCluster) restoreAfterWrites(write func()) {
 }
 
 func TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup(t *testing.T) {
-	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
+	t.Parallel()
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testSharedRequestsAfterABackup)
+}
+
+func testSharedRequestsAfterABackup(t *testing.T, ruleVersion int) {
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion}
 	c := startTestCluster(t, spec, useDefaultConfig)
 	company, otherNodes := c.Companies[0], c.ListNodes()[1:]
 	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))

@@ -8,13 +8,14 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 func TestRegistrationThatIsRetriedAcrossARecoveryRunsOnce(t *testing.T) {
-	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
+	runOutageFromRuleVersion3(t, testRetryAcrossARecovery)
+}
+
+func testRetryAcrossARecovery(t *testing.T, o *outage) {
 	ctx, voters := newTestContext(t), o.Companies[:3]
 	restored, intact := voters[0], voters[2]
 	// Each container's number is the id of its request.
