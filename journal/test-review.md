@@ -76,3 +76,36 @@ Another reader checked what the first had left, and the changes that followed it
 | `TestBatchCrossesEachLinkOnceBetweenContinents`, `TestEveryCompanyKeepsUpWhenUnequalLinksCarryHalfTheLoad` | Both count bytes, and failed under version 3, whose batches carry request lists: 49 bytes for a list of one request. They now run under version 2 with their old limits, and under version 3 with those limits plus the size of the lists. |
 | `StartAllowingExit` | Sound. Each caller still requires the exit's cause in the log. |
 | The history recorder's readers | Left. Every member reads each operation, so its histories contain no `readers_changed`. The seeded custody model covers that. |
+
+## The freeze of rule version 4
+
+When version 4 became the default, tests that failed under it were pinned to version 3, which left the default without them.
+A second review ran each under version 4. None showed a bug of the product.
+
+| Pinned test | Why it failed under version 4 | Now |
+|---|---|---|
+| `TestNameOfARemovedCompanyNeedsItsID` | It requires that a return ends the epoch, and the company now first becomes a participant. | A second test has all four returns of a voter or a participant, as either. Another refuses their replaced keys. |
+| The join with false snapshots | The promotion opens a second snapshot, and the first stays for 2 minutes after its download. | It runs under both versions. Waiting for one file was a wrong guess, and timed out. |
+| A returning company's replaced key, by command | The node refuses a participant's old key for its missing endorsement first. | It runs under both, each with its reason. |
+| The receipt and the stall status of a non-voting member | `--non-voting` is refused. | They also run with a participant. |
+
+Retries across a restore and a recovery now run under both versions too. The sink test's wait for a disclosure makes it stricter, since its expected
+rows then hold the reason.
+
+These stay at version 3:
+
+- The two tests of a pending request that proves invalid, because version 4 measures their request before its encryption.
+- Five tests of a skip to a snapshot. Four passed one run under version 4. The fifth needs two snapshots, and a second admission within ten minutes opens none.
+- Every test with `fastbft` among four companies, which version 4 forbids. `go test ./test/e2e -args -companies 5` is needed for that engine.
+
+## The console's list after Back
+
+`TestContainerListFiltersByKeyboardAndKeepsItsPosition` timed out once under load, and 20 runs on three busy cores did not repeat that. It waited for
+an equal `scrollY`, which the browser changes for good when the stall banner or the count of problems above the list appears or vanishes.
+The console had the same fault: it restored `scrollY`, so the list moved by the banner's height. Both now use the distance from the viewport's top,
+and the test removes a banner, with which the old console times out. That this caused the one failure is not proved.
+
+## Duplicates
+
+A search for six or more repeated lines, outside generated code and the importer, found no repeated logic in the product, apart from the encoders of the two
+frozen custody formats. Three repeated pieces of tests became functions.
