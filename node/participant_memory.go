@@ -15,6 +15,9 @@ const (
 	participantCacheBytes = 16 << 20
 	// participantFlushDemand starts a flush at an eighth of a voter's unflushed rows, which no cache limit covers.
 	participantFlushDemand = 0.125
+	// The log's segments are filled with zeros until trimmed ones can be reused, which small ones allow within seconds.
+	participantSegmentBytes  = 1 << 20
+	participantLogCacheBytes = 1 << 20
 )
 
 // limitParticipantMemory follows the company's role until the node stops.
@@ -26,6 +29,9 @@ func (n *node) limitParticipantMemory() error {
 		}
 		if wasLimited = isLimited; isLimited {
 			cacheBytes = participantCacheBytes
+			n.log.SetSizes(participantSegmentBytes, participantLogCacheBytes)
+		} else {
+			n.log.SetSizes(0, 0)
 		}
 		tuning.SetSmallHeap(isLimited)
 		// A transfer of state replaces the storage. The next iteration repeats a call that fails meanwhile.

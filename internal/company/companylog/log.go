@@ -1,6 +1,7 @@
 package companylog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -198,6 +199,15 @@ func (l *Log) SetCondition(condition placement.Condition) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.core.SetCondition(condition)
+}
+
+// SetSizes is wal.Log.SetSizes until the log is replaced. A value of 0 selects that of Options.WAL.
+func (l *Log) SetSizes(segmentBytes, cacheBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if configured := l.core.options.WAL; l.core.err == nil {
+		l.core.log.SetSizes(cmp.Or(segmentBytes, configured.SegmentBytes), cmp.Or(cacheBytes, configured.CacheBytes))
+	}
 }
 
 // ListSlowNodes returns the nodes that clients should avoid. It takes no lock, and the result must not be modified.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -213,6 +214,13 @@ func (l *Log) Reset(snapshot Snapshot) error {
 	l.firstPendingIndex = snapshot.Index + 1
 	l.hasPendingChanges = true
 	return nil
+}
+
+// SetSizes replaces Options.SegmentBytes and Options.CacheBytes, for the later frames.
+func (l *Log) SetSizes(segmentBytes, cacheBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.options.SegmentBytes, l.options.CacheBytes = roundUpToBlock(cmp.Or(segmentBytes, defaultSegmentBytes)), cacheBytes
 }
 
 // GetHardState returns the last hard state, or nil. The caller must not modify it.
