@@ -10,7 +10,7 @@ import (
 
 var usedBuffer []byte
 
-func TestHugePageHeapStaysUntouchedAfterUsedPages(t *testing.T) {
+func TestBallastAndHugePageHeapStayUntouchedAfterUsedPages(t *testing.T) {
 	getPeakBytes := func() int64 {
 		var usage unix.Rusage
 		require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
@@ -21,6 +21,8 @@ func TestHugePageHeapStaysUntouchedAfterUsedPages(t *testing.T) {
 	usedBuffer = nil
 	runtime.GC()
 	initialBytes := getPeakBytes()
+	AllocateBallast()
+	require.Less(t, getPeakBytes()-initialBytes, int64(ballastChunkCount*ballastChunkBytes/2))
 	UseHugePages()
 	require.Less(t, getPeakBytes()-initialBytes, int64(hugePageHeapBytes/2))
 }

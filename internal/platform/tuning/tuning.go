@@ -8,16 +8,23 @@ import (
 	"sync"
 )
 
-const ballastBytes = 64 << 20
+// The runtime clears all of an allocation if any of its pages has been used before, so the ballast has small chunks.
+const ballastChunkCount, ballastChunkBytes = 64, 1 << 20
 
 // heapBallast is never touched. It spaces out the collections of a small heap,
 // each of which stops and wakes every thread.
-var heapBallast []byte //nolint:unused // Only its size matters.
+var heapBallast [ballastChunkCount][]byte
 
 var ballastOnce sync.Once
 
 // AllocateBallast makes the collections of a small heap rare, for the rest of the process.
-func AllocateBallast() { ballastOnce.Do(func() { heapBallast = make([]byte, ballastBytes) }) }
+func AllocateBallast() {
+	ballastOnce.Do(func() {
+		for index := range heapBallast {
+			heapBallast[index] = make([]byte, ballastChunkBytes)
+		}
+	})
+}
 
 // PrepareHeap is called once, at the start of a node's process.
 func PrepareHeap() {
