@@ -15,7 +15,7 @@ const formerMemberRetryInterval = 10 * time.Second
 // followFormerMembers lets each removed company connect with the CAs of its last epoch, and fetch up to the end of it.
 func (n *node) followFormerMembers() error {
 	var followed *consortium.Config
-	for delay := time.Duration(0); timing.Sleep(n.ctx, delay); {
+	for delay := time.Duration(0); timing.WaitForTick(n.ctx, delay); {
 		delay = epochCheckInterval
 		progress := n.service.GetProgress()
 		if config := progress.Keyring.Config; followed == nil || followed.Epoch != config.Epoch {

@@ -16,7 +16,7 @@ import (
 const (
 	conditionInterval = 250 * time.Millisecond
 	// conditionsPerLoadSample spaces out the measurement of the processors, which reads a file for each thread.
-	conditionsPerLoadSample = 2
+	conditionsPerLoadSample, participantConditionsPerLoadSample = 2, 8
 	// delayPerContention converts tuning.ContentionMeter's ratio to the delay of a write.
 	delayPerContention = 20 * time.Millisecond
 	// writeRateWeight is the number of samples that the write rate mostly reflects.
@@ -31,13 +31,17 @@ func (n *node) reportCondition() error {
 	var writeRate float64
 	var unlisted unlistedLeaderDetector
 	for count := 0; timing.WaitForTick(n.ctx, conditionInterval); count++ {
-		if count%conditionsPerLoadSample == 0 {
+		samplePeriod := conditionsPerLoadSample
+		if agent.IsParticipant(n.getConsortiumConfig(), n.Config.Company) {
+			samplePeriod = participantConditionsPerLoadSample
+		}
+		if count%samplePeriod == 0 {
 			contention, utilization := meter.MeasureLoad()
 			n.pipeline.RecordUtilization(utilization)
 			condition.ProcessorDelay = time.Duration(contention * float64(delayPerContention))
 			newCount := n.service.GetSubmittedCount() - submittedCount
 			submittedCount += newCount
-			sample := float64(newCount) / (conditionsPerLoadSample * conditionInterval).Seconds()
+			sample := float64(newCount) / (time.Duration(samplePeriod) * conditionInterval).Seconds()
 			writeRate = timing.UpdateAverage(writeRate, sample, writeRateWeight)
 			condition.WriteRate = uint64(writeRate)
 		}

@@ -18,11 +18,13 @@ const (
 	// The log's segments are filled with zeros until trimmed ones can be reused, which small ones allow within seconds.
 	participantSegmentBytes  = 1 << 20
 	participantLogCacheBytes = 1 << 20
+	// participantTickInterval spaces out the periodic tasks, none of which is on the path of a write.
+	participantTickInterval = 250 * time.Millisecond
 )
 
 // limitParticipantMemory follows the company's role until the node stops.
 func (n *node) limitParticipantMemory() error {
-	for wasLimited := false; n.Config.CacheSize == 0 && timing.Sleep(n.ctx, time.Second); {
+	for wasLimited := false; n.Config.CacheSize == 0 && timing.WaitForTick(n.ctx, time.Second); {
 		isLimited, cacheBytes := agent.IsParticipant(n.getConsortiumConfig(), n.Config.Company), int64(0)
 		if !isLimited && !wasLimited {
 			continue
@@ -30,8 +32,10 @@ func (n *node) limitParticipantMemory() error {
 		if wasLimited = isLimited; isLimited {
 			cacheBytes = participantCacheBytes
 			n.log.SetSizes(participantSegmentBytes, participantLogCacheBytes)
+			timing.SetMinTickInterval(participantTickInterval)
 		} else {
 			n.log.SetSizes(0, 0)
+			timing.SetMinTickInterval(0)
 		}
 		tuning.SetSmallHeap(isLimited)
 		// A transfer of state replaces the storage. The next iteration repeats a call that fails meanwhile.

@@ -32,7 +32,7 @@ func (n *node) indexRecordHistories() error {
 		}
 		return opened.RecordIndex.ExtendBy(ctx, entryCount)
 	}
-	for timing.Sleep(n.ctx, time.Second/indexStepsPerSecond) {
+	for timing.WaitForTick(n.ctx, time.Second/indexStepsPerSecond) {
 		if err := n.stateMachine.UseStorage(n.ctx, extendIndex); err != nil && !errors.Is(err, context.Canceled) {
 			n.Logger.Warn("indexing the history of records failed, and will be retried", "error", err)
 			timing.Sleep(n.ctx, indexRetryInterval)

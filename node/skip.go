@@ -59,7 +59,7 @@ func (s *skipper) resetReplayLimit() { s.replayLimit.Store(s.Config.Storage.GetM
 // runSkips runs until the node stops.
 func (s *skipper) runSkips() error {
 	lastFailure := ""
-	for interval := time.Duration(0); timing.Sleep(s.ctx, interval); {
+	for interval := time.Duration(0); timing.WaitForTick(s.ctx, interval); {
 		interval = supervisionInterval
 		var err error
 		switch progress := s.service.GetProgress(); {

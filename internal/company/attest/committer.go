@@ -246,7 +246,7 @@ func (c *Committer) SubmitClaims(ctx context.Context, target *service.Service) {
 	}
 	// settled holds the last claim of each kind that needs no submission.
 	settled := map[commitment.Kind]commitment.Claim{}
-	for delay := pollInterval; timing.Sleep(ctx, delay); {
+	for delay := pollInterval; timing.WaitForTick(ctx, delay); {
 		delay = pollInterval
 		if progress := target.GetProgress(); !progress.Keyring.Config.IsVoter(progress.Company) {
 			continue

@@ -72,7 +72,7 @@ func (r *Readiness) Run(ctx context.Context) {
 	defer r.obstacle.Store(nil)
 	// approvalTimes holds when this leader first saw each change that AwaitsLeases approved.
 	approvalTimes := map[governance.ProposalID]time.Time{}
-	for delay := pollInterval; timing.Sleep(ctx, delay); {
+	for delay := pollInterval; timing.WaitForTick(ctx, delay); {
 		delay = pollInterval
 		keyring, proposals, err := r.listProposals(ctx)
 		if err != nil {

@@ -49,7 +49,7 @@ func NewReloader[T any](load func() (*T, error), logger *slog.Logger) (*Reloader
 func (v *Reloader[T]) StartReloading(ctx context.Context) {
 	v.isInBackground.Store(true)
 	go func() {
-		for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, ReloadInterval/2) {
+		for isRunning := true; isRunning; isRunning = timing.WaitForTick(ctx, ReloadInterval/2) {
 			loaded := make(chan *T, 1)
 			go func() { loaded <- v.Refresh() }()
 			select {

@@ -19,5 +19,9 @@ func TestTasksWithDifferentStartTimesShareTheirTicks(t *testing.T) {
 			require.True(t, WaitForTick(t.Context(), step.interval*time.Millisecond))
 			require.Equal(t, step.expectedEnd*time.Millisecond, time.Since(start))
 		}
+		SetMinTickInterval(500 * time.Millisecond)
+		defer SetMinTickInterval(0)
+		require.True(t, WaitForTick(t.Context(), 50*time.Millisecond))
+		require.Equal(t, time.Second, time.Since(start))
 	})
 }
