@@ -43,7 +43,7 @@ func (n *node) limitParticipantMemory() error {
 			opened.State.ReduceCaches(cacheBytes)
 			return nil
 		})
-		if n.pipeline.GetFlushDemand() >= participantFlushDemand {
+		if n.pipeline.GetSizeDemand() >= participantFlushDemand {
 			n.pipeline.RequestFlush(false)
 		}
 	}

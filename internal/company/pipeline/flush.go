@@ -87,6 +87,13 @@ func (p *Pipeline) publishFlushDemandLocked() {
 // GetFlushDemand returns the work for which no flush has begun, in units of one flush. It never waits for a lane.
 func (p *Pipeline) GetFlushDemand() float64 { return math.Float64frombits(p.flushDemandBits.Load()) }
 
+// GetSizeDemand is replica.Replica.GetSizeDemand.
+func (p *Pipeline) GetSizeDemand() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.replica.GetSizeDemand()
+}
+
 func (p *Pipeline) startFlushLocked() {
 	started, commit := new(flush), p.replica.BeginFlush()
 	started.commit = sync.OnceValue(func() error {

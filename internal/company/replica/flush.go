@@ -40,12 +40,14 @@ type unflushedLog struct {
 
 // GetFlushDemand returns the unflushed work of each lane, as a fraction of the amount that calls for a flush.
 func (r *Replica) GetFlushDemand() (logLane, sharedLane float64) {
-	logLane = max(
-		float64(r.unflushed.byteCount)/flushLogBytes,
-		float64(r.unflushed.milliseconds)/flushMilliseconds,
-		r.writer.GetFlushDemand(),
-	)
-	return logLane, r.shared.flushDemand
+	return max(r.getLogLaneSizeDemand(), float64(r.unflushed.milliseconds)/flushMilliseconds), r.shared.flushDemand
+}
+
+// GetSizeDemand returns the higher result of GetFlushDemand, as if no time had passed since the last flush.
+func (r *Replica) GetSizeDemand() float64 { return max(r.getLogLaneSizeDemand(), r.shared.flushDemand) }
+
+func (r *Replica) getLogLaneSizeDemand() float64 {
+	return max(float64(r.unflushed.byteCount)/flushLogBytes, r.writer.GetFlushDemand())
 }
 
 // CanFlushSharedLane reports whether BeginFlush would include the shared lane now.
