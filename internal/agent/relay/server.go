@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -167,11 +168,19 @@ func (s *Session) chargeUnits(now time.Time, unitCount int) (delay time.Duration
 	if now.Before(s.company.suspendedUntil) || s.company.units.TokensAt(now) < -companyUnitBurst {
 		return time.Second, false
 	}
-	for ; unitCount > 0; unitCount -= companyUnitBurst {
-		count := min(unitCount, companyUnitBurst)
-		delay = max(s.company.units.ReserveN(now, count).DelayFrom(now), s.server.units.ReserveN(now, count).DelayFrom(now))
+	// A queue for the total rate would delay every company alike. Its debt instead multiplies the charge, which lowers
+	// each company's rate until their sum fits, and delays only those above that rate.
+	reserveUnits(s.server.units, now, unitCount)
+	multiplier := 1 + max(0, -s.server.units.TokensAt(now))/totalUnitBurst
+	return reserveUnits(s.company.units, now, int(math.Round(multiplier*float64(unitCount)))), true
+}
+
+// reserveUnits returns the time until limiter has repaid unitCount, which may exceed its burst.
+func reserveUnits(limiter *rate.Limiter, now time.Time, unitCount int) (delay time.Duration) {
+	for ; unitCount > 0; unitCount -= limiter.Burst() {
+		delay = limiter.ReserveN(now, min(unitCount, limiter.Burst())).DelayFrom(now)
 	}
-	return delay, true
+	return delay
 }
 
 func (s *Session) dispatch(view View, message wire.Message) error {

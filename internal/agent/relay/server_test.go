@@ -1,7 +1,10 @@
 package relay
 
 import (
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,5 +47,36 @@ func TestServerForwardsOnlyOwnSignedBatchesAtALimitedRate(t *testing.T) {
 			sendBatch("participant2", "participant2", "participant2")
 		}
 		require.InDelta(t, 2*companyUnitBurst, forwardedCount, 1)
+	})
+}
+
+func TestFloodersBeyondTheTotalRateDelayNoOtherParticipant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flooderCount, floodUnitCount, measuredSeconds = 333, 10, 5
+		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
+		keyring, err := consortium.NewKeyring(members.ID, members.Config)
+		require.NoError(t, err)
+		view := View{Keyring: keyring}
+		server := NewServer(Options{GetView: func() View { return view }, Scheduler: timing.SystemScheduler})
+		message := wire.Message{Kind: wire.KindHeartbeat}
+		floodFrame := wire.EncodeFrame(slices.Repeat([]wire.Message{message}, floodUnitCount))
+		var unitCount atomic.Int64
+		for index := range flooderCount {
+			go func() {
+				session := server.OpenSession(fmt.Sprint("flooder", index), nil)
+				for timing.Sleep(t.Context(), session.Receive(floodFrame)) {
+					unitCount.Add(floodUnitCount)
+				}
+			}()
+		}
+		time.Sleep(3 * time.Second) // The flooders' bursts end.
+		unitCount.Store(0)
+
+		honest := server.OpenSession("honest", nil)
+		for range 20 * measuredSeconds {
+			require.Zero(t, honest.Receive(wire.EncodeFrame([]wire.Message{message})))
+			time.Sleep(time.Second / 20)
+		}
+		require.InEpsilon(t, totalUnitRate*measuredSeconds, unitCount.Load(), 0.05)
 	})
 }
