@@ -30,3 +30,23 @@ func TestOnlyTheFirstSmallFramesExtendAFile(t *testing.T) {
 	require.NoError(t, log.Close())
 	require.True(t, contents.isEqual(recoverContents(t, memory)))
 }
+
+func TestSmallerSegmentsEndThePreallocationOfATrimmedLog(t *testing.T) {
+	const segmentFrameCount, trimFrameCount = 16, 48
+	memory := vfs.NewMem()
+	log := openLog(t, memory, testDirectory, Options{testPreallocationBytes: 8 * smallFrameBytes})
+	log.SetSizes(segmentFrameCount*smallFrameBytes, 0)
+	for count := range 8 * trimFrameCount {
+		appendAndSync(t, log, 1, 10)
+		if count%trimFrameCount == 0 {
+			require.NoError(t, log.Trim(Snapshot{Index: log.GetLastIndex() - 1}))
+		}
+		if step := log.PreparePreallocation(); step != nil {
+			require.Less(t, count, 3*trimFrameCount)
+			require.NoError(t, step.Execute())
+		}
+	}
+	contents := readContents(t, log)
+	require.NoError(t, log.Close())
+	require.True(t, contents.isEqual(recoverContents(t, memory)))
+}
