@@ -39,3 +39,5 @@ subject, operation and outcome. A base backup's upload and deletion are always l
 
 With the full log on all 45 nodes at 44,000 writes a second, one run of `551192a` took 13.7 cores, with a p99 of 9.9 / 47 ms. Three runs without it took 13.6 to 14.2.
 A line had 246 bytes on average.
+
+Profiles of all nodes of 3 x 3 at 15,000 writes a second attribute 2.2% to the full log, or 2.7 µs a line. That is 0.13 cores at 48,000 lines a second.
