@@ -21,10 +21,12 @@ const (
 	targetFrameBytes = 2 << 20
 	// itemOverheadBytes is the memory charged for a transaction or a read besides its encoding.
 	itemOverheadBytes = 256
-	// The batch interval grows to 1/framesPerCommit of the private commit latency, up to
-	// maxIntervalFactor times Options.BatchInterval, so that a loaded node gets fewer and larger frames.
-	framesPerCommit   = 8
+	// These are multiples of Options.BatchInterval. The interval between frames is at least half of the private commit
+	// latency beyond slowCommitFactor, up to maxIntervalFactor, so that a saturated node gets fewer and larger frames
+	// (journal/utilization-pacing.md). maxLatencyFactor caps a sample of that latency.
+	slowCommitFactor  = 8
 	maxIntervalFactor = 4
+	maxLatencyFactor  = 32
 	// latencySmoothing is the weight of the past against one sample of the commit latency.
 	latencySmoothing = 8
 	minRetryBackoff  = 8 * time.Millisecond
@@ -278,10 +280,12 @@ func (c *Client) getSendDelayLocked(current *connection, now time.Time) time.Dur
 	if current.inFlightCount == 0 {
 		return 0
 	}
-	interval := max(current.commitLatency/framesPerCommit, c.options.BatchInterval)
+	interval := c.options.BatchInterval
 	if current.hasNewCommit {
-		interval = c.options.BatchInterval / 2
+		interval /= 2
 	}
+	excessLatency := current.commitLatency - slowCommitFactor*c.options.BatchInterval
+	interval = max(interval, min(excessLatency/2, maxIntervalFactor*c.options.BatchInterval))
 	return current.lastSendTime.Add(interval).Sub(now)
 }
 
@@ -355,7 +359,7 @@ func (c *Client) receiveFrame(
 		current.placement.transactionCount += max(1, len(reply.GetSubmit().GetResults()))
 		if answered.lane == lanePrivate && reply.GetSubmit() != nil {
 			current.hasNewCommit = true
-			sample := min(time.Since(answered.sendTime), framesPerCommit*maxIntervalFactor*c.options.BatchInterval)
+			sample := min(time.Since(answered.sendTime), maxLatencyFactor*c.options.BatchInterval)
 			current.commitLatency = timing.UpdateAverage(current.commitLatency, sample, latencySmoothing)
 		}
 		if completed, isFinal := c.handleReplyLocked(current, answered, reply); isFinal {

@@ -40,7 +40,7 @@ type Options struct {
 	// RequestTimeout bounds an operation, with all of its retries, if its context has no deadline.
 	RequestTimeout time.Duration
 	// BatchInterval is the time between two messages while earlier calls are unanswered. The result of a
-	// private write halves it. Until one arrives, slow commits lengthen it up to four times. A longer
+	// private write halves it. Commits that take over eight intervals lengthen it up to four times. A longer
 	// interval saves CPU and adds half of its length to the average latency.
 	BatchInterval time.Duration
 	// SilenceTimeout is how long a node may leave calls and pings unanswered before the Client

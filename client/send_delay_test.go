@@ -10,7 +10,7 @@ import (
 )
 
 func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
-	current := &connection{wakeup: make(chan struct{}, 1), commitLatency: 3 * framesPerCommit * time.Hour}
+	current := &connection{wakeup: make(chan struct{}, 1), commitLatency: slowCommitFactor * time.Hour}
 	c := &Client{options: Options{BatchInterval: time.Hour}, calls: map[uint64]*call{}}
 	c.connection = current
 	sendCall := func(kind laneKind) uint64 {
@@ -30,12 +30,20 @@ func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
 
 	privateID, firstSharedID, secondSharedID := sendCall(lanePrivate), sendCall(laneShared), sendCall(laneShared)
 	answerCall(firstSharedID)
-	require.Equal(t, 3*time.Hour, getDelay())
+	require.Equal(t, time.Hour, getDelay())
 	answerCall(privateID)
 	require.Equal(t, time.Hour/2, getDelay())
 	lastID := sendCall(laneShared)
-	require.Greater(t, getDelay(), time.Hour)
+	require.Equal(t, time.Hour, getDelay())
 	answerCall(secondSharedID)
 	answerCall(lastID)
 	require.Zero(t, getDelay())
+}
+
+func TestSlowCommitsLengthenTheSendDelayUpToALimit(t *testing.T) {
+	c := &Client{options: Options{BatchInterval: time.Millisecond}}
+	for commitMillis, expectedMillis := range map[time.Duration]time.Duration{10: 1, 14: 3, 16: 4, 32: 4} {
+		current := &connection{inFlightCount: 1, hasNewCommit: true, commitLatency: commitMillis * time.Millisecond}
+		require.Equal(t, expectedMillis*time.Millisecond, c.getSendDelayLocked(current, current.lastSendTime))
+	}
 }

@@ -36,6 +36,7 @@ func (n *node) startAgent(term uint64) {
 			Engines: n.Extensions.ListGlobalEngines(),
 			Nonce:   systemRandom{}.Uint64(), Interceptor: interceptor, Logger: n.Logger,
 			GetEntryInterval: n.pipeline.GetPacingInterval,
+			GetSaturation:    n.pipeline.GetSaturation,
 			CostModel:        contract.NewCostModel(n.Extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
 			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findLastCheckpoint,
 			GetCheckedSlot: n.generation.GetSlotReader(), IsReplayPaused: n.skipper.isReplayPaused,

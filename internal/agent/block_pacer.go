@@ -7,6 +7,9 @@ const (
 	// getInterval and journal/block-pacing.md.
 	minBlockInterval = 5 * time.Millisecond
 	maxBlockInterval = 25 * time.Millisecond
+	// saturatedBlockDelay is added on saturated processors. The sum is below baseMedianLimit, so the other companies
+	// need not know of it. See journal/utilization-pacing.md.
+	saturatedBlockDelay = 20 * time.Millisecond
 	// entryIntervalsPerBlock scales Options.GetEntryInterval.
 	entryIntervalsPerBlock = 5
 	// Slots overlap if a decision takes longer than overlapCommitCount local
@@ -36,6 +39,7 @@ type timedSlot struct {
 type blockPacer struct {
 	*clock
 	getEntryInterval func() time.Duration
+	getSaturation    func() float64
 	proposedAt       time.Duration
 	// open holds the company's proposals that are not settled, of which decidedCount are decided.
 	open         []timedSlot
@@ -87,7 +91,11 @@ func (p *blockPacer) pollInterval(commitLatency time.Duration, latency latencyEs
 	if isCongested || len(p.open)-p.decidedCount >= maxUndecidedSlotCount {
 		linkInterval = maxBlockInterval + latency.roundTrip/2
 	}
-	return p.pollDeadline(p.proposedAt + max(p.getInterval(commitLatency), linkInterval, latency.pacing))
+	interval := p.getInterval(commitLatency)
+	if p.getSaturation != nil {
+		interval += time.Duration(p.getSaturation() * float64(saturatedBlockDelay))
+	}
+	return p.pollDeadline(p.proposedAt + max(interval, linkInterval, latency.pacing))
 }
 
 // getMinInterval returns the least time between two blocks.

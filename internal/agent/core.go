@@ -84,6 +84,8 @@ type Options struct {
 	// GetEntryInterval, unless nil, returns the pacing interval of the company's log entries. Its blocks are
 	// entryIntervalsPerBlock times as far apart.
 	GetEntryInterval func() time.Duration
+	// GetSaturation, unless nil, returns the fraction of saturatedBlockDelay that is added to that time.
+	GetSaturation func() float64
 	// Interceptor is nil except on a node with fault injection.
 	Interceptor Interceptor
 	// Logger may be nil.

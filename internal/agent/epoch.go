@@ -106,7 +106,7 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 		allowances: make([]originAllowance, memberCount),
 	}
 	e.pacer = blockPacer{
-		clock: &e.clock, getEntryInterval: e.options.GetEntryInterval,
+		clock: &e.clock, getEntryInterval: e.options.GetEntryInterval, getSaturation: e.options.GetSaturation,
 	}
 	e.monitor = newProposerMonitor(e.group, pool, e.sequence)
 	e.host = &engineHost{

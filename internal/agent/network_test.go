@@ -114,6 +114,7 @@ type company struct {
 	entryDuration time.Duration
 	// minCommitInterval applies from the next startAgent.
 	minCommitInterval time.Duration
+	saturation        float64
 	// core is nil while the company has no leader.
 	core        *agent.Core
 	stepAt      time.Duration
@@ -320,6 +321,7 @@ func (c *company) startAgent() {
 			func() fault.Byzantine { return c.behavior },
 		),
 		GetEntryInterval: func() time.Duration { return c.minCommitInterval },
+		GetSaturation:    func() float64 { return c.saturation },
 		GetLinkStatus:    func(to string) link.Status { return c.getLink(c.findCompany(to)).GetStatus() },
 	}
 	if os.Getenv("NEROVA_TEST_LOG") != "" {

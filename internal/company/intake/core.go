@@ -107,8 +107,7 @@ type Core struct {
 	inFlight []proposedEntry
 	// commitLatency is the moving average of the time from proposal to apply.
 	commitLatency time.Duration
-	// loadInterval is the moving average of the interval that the utilization calls for.
-	loadInterval time.Duration
+	load          loadMeter
 	// stampTime is the time up to which Stamp.Elapsed has been counted.
 	stampTime  time.Time
 	entryPacer pacer
@@ -149,7 +148,7 @@ func (c *Core) SetLeader(now time.Time, isLeader bool) {
 	*c = Core{
 		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval, FixedFragmentBytes: c.FixedFragmentBytes,
 		DrawNonce: c.DrawNonce, isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
-		agent: agentQueue{baseLatency: c.agent.baseLatency, fixedLimit: c.FixedFragmentBytes}, loadInterval: c.loadInterval,
+		agent: agentQueue{baseLatency: c.agent.baseLatency, fixedLimit: c.FixedFragmentBytes}, load: c.load,
 	}
 	if isLeader && c.DrawNonce != nil {
 		c.nonce = c.DrawNonce()
@@ -326,6 +325,7 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 		entry.privateBytes = queuedBytes - c.private.byteCount
 	}
 	c.inFlight = append(c.inFlight, entry)
+	c.load.proposedBytes += entry.privateBytes + entry.sharedBytes
 	return records
 }
 

@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,8 +35,9 @@ type Options struct {
 type Intake struct {
 	options Options
 
-	// pacingInterval is the last result of Core.GetPacingInterval.
+	// pacingInterval and saturationBits are the last results of Core.GetPacingInterval and Core.GetSaturation.
 	pacingInterval atomic.Int64
+	saturationBits atomic.Uint64
 
 	mutex sync.Mutex
 	core  Core
@@ -67,9 +69,13 @@ func (i *Intake) SetLeader(isLeader bool) {
 func (i *Intake) RecordUtilization(utilization float64) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.core.RecordUtilization(utilization)
+	i.core.RecordUtilization(i.options.Scheduler.GetTime(), utilization)
 	i.pacingInterval.Store(int64(i.core.GetPacingInterval()))
+	i.saturationBits.Store(math.Float64bits(i.core.GetSaturation()))
 }
+
+// GetSaturation is Core.GetSaturation. It takes no lock.
+func (i *Intake) GetSaturation() float64 { return math.Float64frombits(i.saturationBits.Load()) }
 
 // GetPacingInterval is Core.GetPacingInterval. It takes no lock.
 func (i *Intake) GetPacingInterval() time.Duration { return time.Duration(i.pacingInterval.Load()) }

@@ -13,7 +13,7 @@ import (
 func countEntries(utilization float64, commitLatency time.Duration, addRecords func(*Core)) (entryCount int) {
 	now, core := time.Unix(1_800_000_000, 0), &Core{RequestWindow: time.Hour, commitLatency: commitLatency}
 	for range 20 {
-		core.RecordUtilization(utilization)
+		core.RecordUtilization(now, utilization)
 	}
 	core.SetLeader(now, true)
 	for range 10_000 {
@@ -39,6 +39,30 @@ func TestEntriesAreSpacedByTheUtilizationAndNotByTheDisks(t *testing.T) {
 	}
 	require.InDelta(t, 1/maxEntryInterval.Seconds(), countEntries(1, time.Millisecond, addPrivateRequest), 5)
 	require.InDelta(t, 250*entriesPerCommit, countEntries(0, 4*time.Millisecond, addPrivateRequest), 5)
+}
+
+func TestSaturationNeedsBusyProcessorsAndAHighByteRate(t *testing.T) {
+	measureLoad := func(utilization float64, byteRate int) *Core {
+		now, core := time.Unix(1_800_000_000, 0), &Core{RequestWindow: time.Hour}
+		core.SetLeader(now, true)
+		const samplesPerSecond = 20
+		request := makeRequest(contract.Private, "id", byteRate/samplesPerSecond)
+		for range 30 {
+			now = now.Add(time.Second / samplesPerSecond)
+			core.AddRequest(1, request)
+			core.TakeProposal(now)
+			core.HandleApplied(now)
+			core.RecordUtilization(now, utilization)
+		}
+		return core
+	}
+	require.Zero(t, measureLoad(minSaturatedUtilization, maxSaturatedByteRate).GetSaturation())
+	require.Zero(t, measureLoad(1, minSaturatedByteRate/2).GetSaturation())
+	require.InDelta(t, 0.5, measureLoad(1, (minSaturatedByteRate+maxSaturatedByteRate)/2).GetSaturation(), 0.01)
+	require.InDelta(t, 0.5,
+		measureLoad((minSaturatedUtilization+maxSaturatedUtilization)/2, maxSaturatedByteRate).GetSaturation(), 0.01)
+	require.InEpsilon(t, maxEntryInterval+saturatedEntryDelay,
+		measureLoad(1, 2*maxSaturatedByteRate).GetPacingInterval(), 0.01)
 }
 
 func TestSequentialClientIsNotPacedOnBusyProcessors(t *testing.T) {

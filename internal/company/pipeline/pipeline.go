@@ -165,6 +165,9 @@ func (p *Pipeline) AddAgentRecord(record []byte, hasVote bool) {
 // RecordUtilization takes a sample of the busy fraction of the node's processors.
 func (p *Pipeline) RecordUtilization(utilization float64) { p.intake.RecordUtilization(utilization) }
 
+// GetSaturation implements agent.Options.GetSaturation.
+func (p *Pipeline) GetSaturation() float64 { return p.intake.GetSaturation() }
+
 // GetPacingInterval implements agent.Options.GetEntryInterval.
 func (p *Pipeline) GetPacingInterval() time.Duration { return p.intake.GetPacingInterval() }
 
