@@ -97,7 +97,7 @@ func Run(
 	if request.Waiting || request.SetSource {
 		response.Rows, response.ResumedRows = response.ResumedRows, nil
 	}
-	response.Status = summarizeResults(response.Rows)
+	summarizeRows(response)
 	return response, err
 }
 

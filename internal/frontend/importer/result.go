@@ -268,16 +268,20 @@ func (r *row) describeResult() *nerovav1.ImportResult {
 	return r.result
 }
 
-// summarizeResults returns the value of ImportResponse.Status.
-func summarizeResults(results []*nerovav1.ImportResult) nerovav1.Status {
-	summary := nerovav1.Status_COMMITTED
-	for _, result := range results {
-		switch {
-		case result.Status == reconciler.StatusWaiting || result.Status == reconciler.StatusPending:
-			summary = nerovav1.Status_PENDING
-		case !IsSuccess(result.Status):
-			return nerovav1.Status_REJECTED
+// summarizeRows sets the status and the counts of response.
+func summarizeRows(response *nerovav1.ImportResponse) {
+	response.Status = nerovav1.Status_COMMITTED
+	for _, result := range response.Rows {
+		switch result.Status {
+		case reconciler.StatusCommitted:
+			response.CommittedCount++
+		case reconciler.StatusWaiting, reconciler.StatusPending:
+			response.Status = nerovav1.Status_PENDING
+		case reconciler.StatusInvalid, reconciler.StatusRejected, reconciler.StatusFailed:
+			response.RejectedCount++
 		}
 	}
-	return summary
+	if response.RejectedCount > 0 {
+		response.Status = nerovav1.Status_REJECTED
+	}
 }

@@ -95,7 +95,6 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 		_ = grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
 	}
 	response.Layout = layout
-	countImportedRows(response)
 	for index, shared := range parsedValues {
 		response.Rows[index].Shared = shared
 	}

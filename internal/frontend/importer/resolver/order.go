@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 )
@@ -63,7 +64,7 @@ func (n *node) isRestoredAfter(other *node) bool {
 		(n.Decision.After != "" || n.Decision.ApplySequence == n.Decision.Sequence)
 }
 
-// listTies sorts group by rank, and returns the facts of each rank. No fact ranks below one of its predecessors.
+// listTies returns the facts of group for each rank, lowest first. No fact ranks below one of its predecessors.
 func listTies(group []*node, predecessors precedence) (ties [][]*node) {
 	if len(group) == 1 {
 		return [][]*node{group}
@@ -81,14 +82,12 @@ func listTies(group []*node, predecessors precedence) (ties [][]*node) {
 		}
 		return rank
 	}
-	sorted := slices.SortedStableFunc(slices.Values(group), func(left, right *node) int {
-		return cmp.Compare(getRank(left), getRank(right))
-	})
-	for index, next := range sorted {
-		if index == 0 || getRank(sorted[index-1]) != getRank(next) {
-			ties = append(ties, nil)
-		}
-		ties[len(ties)-1] = append(ties[len(ties)-1], next)
+	tiesByRank := map[int64][]*node{}
+	for _, next := range group {
+		tiesByRank[getRank(next)] = append(tiesByRank[getRank(next)], next)
+	}
+	for _, rank := range slices.Sorted(maps.Keys(tiesByRank)) {
+		ties = append(ties, tiesByRank[rank])
 	}
 	return ties
 }
