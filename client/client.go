@@ -18,7 +18,6 @@ package client
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,8 +113,7 @@ func New(profile *Profile, options Options) (*Client, error) {
 		return nil, err
 	}
 	initialProfile := *profile
-	credentialSource, err := configfile.NewReloader(
-		func() (*string, error) { return initialProfile.GetLatest().loadCredential() }, slog.Default())
+	credentialSource, err := initialProfile.openCredentialSource()
 	if err != nil {
 		return nil, err
 	}

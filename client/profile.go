@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -54,6 +55,8 @@ type Profile struct {
 type profileFile struct {
 	initial *Profile
 	latest  *configfile.Reloader[Profile]
+	// credential is nil until the first Client is created.
+	credential atomic.Pointer[configfile.Reloader[string]]
 }
 
 // Node is one node's client endpoints.
@@ -95,7 +98,7 @@ func LoadProfile(path string) (*Profile, error) {
 		return nil, err
 	}
 	profile := *initial
-	profile.Nodes, profile.file = slices.Clone(initial.Nodes), &profileFile{initial, latest}
+	profile.Nodes, profile.file = slices.Clone(initial.Nodes), &profileFile{initial: initial, latest: latest}
 	return &profile, nil
 }
 
@@ -103,10 +106,29 @@ func LoadProfile(path string) (*Profile, error) {
 // invalid, it logs that and returns the last valid contents. It returns p itself if p has no file,
 // or if the caller has changed one of its fields. The result must not be modified.
 func (p *Profile) GetLatest() *Profile {
-	if p.file == nil || !p.Equal(p.file.initial) {
+	if !p.isFollowingFile() {
 		return p
 	}
 	return p.file.latest.Get()
+}
+
+func (p *Profile) isFollowingFile() bool { return p.file != nil && p.Equal(p.file.initial) }
+
+// openCredentialSource returns a current cache of loadCredential. The Clients of one loaded profile share it, or
+// thousands of them would each parse the CA file once a second.
+func (p *Profile) openCredentialSource() (*configfile.Reloader[string], error) {
+	if !p.isFollowingFile() {
+		return configfile.NewReloader(p.loadCredential, slog.Default())
+	}
+	file := p.file
+	source, err := configfile.NewReloader(
+		func() (*string, error) { return file.latest.Get().loadCredential() }, slog.Default())
+	if err != nil || file.credential.CompareAndSwap(nil, source) {
+		return source, err
+	}
+	source = file.credential.Load()
+	source.Refresh()
+	return source, nil
 }
 
 // Refresh reads the profile's file, if it has one, so that GetLatest returns nothing older than this call.
@@ -120,7 +142,7 @@ func (p *Profile) Refresh() {
 func (p *Profile) Equal(other *Profile) bool {
 	left, right := *p, *other
 	left.file, right.file = nil, nil
-	return reflect.DeepEqual(left, right)
+	return p == other || reflect.DeepEqual(left, right)
 }
 
 func readProfile(path string) (*Profile, error) {
