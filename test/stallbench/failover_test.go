@@ -20,7 +20,7 @@ var connectionCount = flag.Int("connections", 0, "connections of the generator i
 func BenchmarkFailover(b *testing.B) {
 	s, ctx := startSandbox(b), b.Context()
 	require.GreaterOrEqual(b, len(s.Companies), 7, "-companies must tolerate two faulty proposers")
-	defer s.startLoad("--connections", strconv.Itoa(*connectionCount))()
+	defer s.startLoad(30*time.Second, "--connections", strconv.Itoa(*connectionCount))()
 	time.Sleep(2 * time.Second)
 	measureFault := func(name string, companies []*cluster.Company, duration time.Duration, injectFault func() error) {
 		b.Run(name, func(b *testing.B) {

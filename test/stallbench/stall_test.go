@@ -63,15 +63,23 @@ func (s sandbox) runGenerator(ctx context.Context, duration time.Duration, flags
 	}, flags...)...)
 }
 
-// startLoad returns once the generator has loaded its containers, and sends the mix.
-func (s sandbox) startLoad(flags ...string) (stop func()) {
+// startLoad returns once the generator has loaded its containers, and sends the mix. The generator's memory grows with
+// maxDuration.
+func (s sandbox) startLoad(maxDuration time.Duration, flags ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(s.b.Context())
-	go s.runGenerator(ctx, time.Hour, flags...) //nolint:errcheck // It is killed.
+	var hasExited atomic.Bool
+	go func() {
+		defer hasExited.Store(true)
+		if _, err := s.runGenerator(ctx, maxDuration, flags...); ctx.Err() == nil {
+			s.b.Errorf("the generator exited before the end of the benchmark: %v", err)
+		}
+	}()
 	require.Eventually(s.b, func() bool {
 		page := clustertest.RequestHTTP(s.b, s.Companies[0].Nodes[0], s.Companies[0].Profile.Token,
 			"/v1/records?prefix=bench&page_size=1", "")
-		return bytes.Contains([]byte(page.Body), []byte(`"bench`))
+		return hasExited.Load() || bytes.Contains([]byte(page.Body), []byte(`"bench`))
 	}, clustertest.Timeout, 200*time.Millisecond)
+	require.False(s.b, hasExited.Load())
 	return cancel
 }
 
@@ -160,7 +168,7 @@ func (s sandbox) startProbes(companies []*cluster.Company, interval time.Duratio
 
 func BenchmarkOverload(b *testing.B) {
 	s := startSandbox(b)
-	stopLoad := s.startLoad()
+	stopLoad := s.startLoad(time.Hour)
 	electionCount := s.countLogLines("elected leader")
 	reportMetrics := s.startProbes(s.Companies, 100*time.Millisecond)
 	time.Sleep(2 * time.Second)
@@ -195,7 +203,7 @@ func (s sandbox) logWarnings() {
 
 func BenchmarkReboot(b *testing.B) {
 	s := startSandbox(b)
-	defer s.startLoad()()
+	defer s.startLoad(time.Hour)()
 	time.Sleep(*loadDuration)
 	reportMetrics := s.startProbes(s.Companies, 100*time.Millisecond)
 	require.NoError(b, s.CutPower(b.Context(), s.ListNodes()...))

@@ -21,6 +21,9 @@ const (
 	// From minDeferringConnectionCount connections on, a collection is a pause of tens of milliseconds:
 	// every goroutine that allocates during it must first scan 64 KiB.
 	minDeferringConnectionCount = 1000
+	// maxDeferredDuration covers a default run. A longer one has collections, since touching its memory would delay its
+	// start by most of a minute.
+	maxDeferredDuration = 70 * time.Second
 	// maxMemoryFraction leaves the rest of the container's or machine's memory to local nodes.
 	maxMemoryFraction = 0.25
 	minGrowthBytes    = 768 << 20
@@ -40,15 +43,8 @@ func fixHeapSize(rate float64, duration time.Duration, connectionCount int) (res
 	usedBytes := readMetric("/memory/classes/total:bytes") - readMetric("/memory/classes/heap/free:bytes") - readMetric(
 		"/memory/classes/heap/released:bytes",
 	)
-	runBytes := uint64(min(rate*duration.Seconds()*unbatchedWriteBytes, float64(maxBytes)))
-	growthBytes := max(minGrowthBytes, 2*usedBytes,
-		uint64(rate*min(duration, collectionInterval).Seconds()*batchedWriteBytes))
-	if connectionCount >= minDeferringConnectionCount {
-		// Real clients do not share one heap, so no collection is to fall in the run. One starts at 70% of
-		// the way to the limit, at the earliest.
-		growthBytes = max(growthBytes, runBytes*3/2)
-	}
-	growthBytes = min(growthBytes, maxBytes)
+	growthBytes, runBytes := planHeapGrowth(rate, duration, connectionCount)
+	growthBytes = min(max(growthBytes, 2*usedBytes), maxBytes)
 	previousPercent := debug.SetGCPercent(-1)
 	touchHeap(min(growthBytes, runBytes))
 	limitBytes := usedBytes + growthBytes
@@ -57,6 +53,18 @@ func fixHeapSize(rate float64, duration time.Duration, connectionCount int) (res
 		debug.SetGCPercent(previousPercent)
 		debug.SetMemoryLimit(previousLimit)
 	})
+}
+
+// planHeapGrowth returns the bytes that may be allocated between two collections, and how many of them a run can use.
+func planHeapGrowth(rate float64, duration time.Duration, connectionCount int) (growthBytes, runBytes uint64) {
+	runBytes = uint64(rate * min(duration, maxDeferredDuration).Seconds() * unbatchedWriteBytes)
+	growthBytes = max(minGrowthBytes, uint64(rate*min(duration, collectionInterval).Seconds()*batchedWriteBytes))
+	if connectionCount >= minDeferringConnectionCount {
+		// Real clients do not share one heap, so no collection is to fall in the run. One starts at 70% of
+		// the way to the limit, at the earliest.
+		growthBytes = max(growthBytes, runBytes*3/2)
+	}
+	return growthBytes, runBytes
 }
 
 func readMetric(name string) uint64 {
