@@ -56,7 +56,7 @@ func (m *roundTripMeter) getUpperEstimate(now time.Duration) time.Duration {
 }
 
 // latencyEstimate describes the slowest member of the fastest quorum, so neither the proposer nor any f companies
-// can inflate it. pacing is the result of computePacingInterval.
+// can inflate it. pacing is the result of computePacing.
 type latencyEstimate struct{ roundTrip, commit, pacing time.Duration }
 
 // getDecisionTime returns the expected time from a batch's creation to its decision.
@@ -88,4 +88,5 @@ func (g *peerGroup) estimateLatency(ownCommitLatency time.Duration) {
 		return values[min(len(values), g.config.GetQuorum())-1]
 	}
 	g.latency.roundTrip, g.latency.commit = selectQuorumValue(roundTrips), selectQuorumValue(commits)
+	g.latency.pacing = g.computePacing(g.latency.roundTrip, len(roundTrips))
 }

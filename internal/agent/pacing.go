@@ -20,6 +20,18 @@ func computePacingInterval(voterCount int) time.Duration {
 	return time.Duration(voterCount*voterCount) * pacingIntervalPerPair
 }
 
+// computePacing lengthens the result of computePacingInterval by up to as much again where roundTrip is the larger part
+// of the latency. Each disconnected member reduces that extension, because it saves traffic and slows every quorum.
+func (g *peerGroup) computePacing(roundTrip time.Duration, connectedCount int) time.Duration {
+	voterCount, quorum := len(g.config.Members), g.config.GetQuorum()
+	interval := computePacingInterval(voterCount)
+	if roundTrip <= interval || connectedCount <= quorum {
+		return interval
+	}
+	extension := min((roundTrip-interval)/3, interval)
+	return interval + extension*time.Duration(connectedCount-quorum)/time.Duration(voterCount-quorum)
+}
+
 // getFrameInterval returns the least time between two control frames to recipient that hold no heartbeat or echo.
 func (g *peerGroup) getFrameInterval(recipient *peer) time.Duration {
 	return min(g.latency.pacing/framesPerPacingInterval, recipient.roundTrip.peak.value/framesPerRoundTrip)
