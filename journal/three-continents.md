@@ -34,3 +34,8 @@ and the proposer's blocks.
 
 The site that was cut off committed again about 5 s after its return, and had drained its backlog after 11 s. Its worst private p99 in a window was 377 ms, during that drain.
 Its generator ran out of containers, and so did not send 3,970 handoffs.
+
+## The second question
+
+In virtual time, a longer interval on long links cuts the traffic by a fifth for about 50 ms of p99. With real loss, does it bring each company to 3 MB/s and stay within 650 ms?
+And do nine companies still meet their 650 ms, which no run has checked since the pacing and rule version 4? Both need the machines of the first question, and the second only nine of them.
