@@ -64,4 +64,6 @@ One second of virtual time with 31 healthy voters on three continents, in MB/s w
 | Second largest | 1.52 | 0.92 | | 0.39 | 3.36 | 2.39 |
 | Smallest | 0.33 | 0.90 | | 0.38 | 2.04 | 1.17 |
 
-Twice the interval raises the worst p99 from 391 to 419 ms. It is not the default: with ten faulty voters, [separate machines](three-continents.md) are already at the latency target, and it has not run there.
+Twice the interval raises the worst p99 from 391 to 419 ms. The interval therefore grows by a third of the round trip's excess over it, up to twice its length, and each disconnected member takes back a share of that:
+with members down, less is sent anyway, and each step waits for the slowest. Round trips of 20 ms and up to ten voters see no change. Half the excess gave 2.1 MB/s and 447 ms in virtual time.
+[Separate machines](three-continents.md#the-second-question) measured the third.

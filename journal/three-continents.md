@@ -39,3 +39,27 @@ Its generator ran out of containers, and so did not send 3,970 handoffs.
 
 In virtual time, a longer interval on long links cuts the traffic by a fifth for about 50 ms of p99. With real loss, does it bring each company to 3 MB/s and stay within 650 ms?
 And do nine companies still meet their 650 ms, which no run has checked since the pacing and rule version 4? Both need the machines of the first question, and the second only nine of them.
+
+The method was the same, at `28af18fb` under rule version 4, with 4-core generators. The two programs alternated on one ledger, for 30 s each after 10 s of warm-up.
+In four runs, one node of the 31 kept the other program, because its file was still busy. Bytes are the nodes' own count.
+
+| Interval | Handoff p99 of 30 companies, ms | Worst window, ms | MB/s: least, mean, most | Companies over 3 MB/s |
+|---|---|---|---|---|
+| 48 ms | 455 to 537, 438 to 508, 387 to 498 | 831, 705, 528 | 1.8, 2.5, 4.5 | 6 |
+| **About 85 ms** | 471 to 582, 416 to 537, 465 to 561 | 684, 635, 1,065 | 1.4, 2.1, 3.9 | 3 |
+| 48 ms, six down and four lying, once | 594 to 696 for all 21 | 705 | 1.3, 2.1, 3.2 | 2 |
+| **About 63 ms**, the same faults | 618 to 717 for all 21 | 717 | 1.0, 1.9, 2.9 | 0 |
+
+The 31st company was always the same one, whose host stole 1.8 to 2.6 of its 4 cores; it caused the windows above 650 ms. No answer was wrong, and no request failed.
+The network interface carried 0.6 to 1.3 MB/s more, with the packet headers and the answers to clients.
+
+The longer interval is the default: it saves a sixth of the traffic for about 45 ms, and latency has that slack. Still over 3 MB/s is the largest company of each site, with 8% of the handoffs.
+Its bottleneck is its own batches, which it sends about 50 times with the links' second copies; only relaying them through other members would spread that, for one more hop.
+
+Nine companies with CUBIC, one run each:
+
+| Case | Handoff p99, ms | Target |
+|---|---|---|
+| Healthy, 60 s | 385 to 502 in 18 windows of the three sites | 650 |
+| The proposer equivocates and delays, and another company withholds and floods, 30 s | 508 to 594 | 1,500 |
+| Bursts of 10,000 handoffs with the default quotas | Their median was 1.7 s, and the other sites' p99 467 to 532 in the first two windows. The script restarted the nodes during the third, so the slowest burst is unknown. | 5 s |

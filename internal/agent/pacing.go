@@ -7,6 +7,8 @@ import "time"
 const (
 	maxUnpacedVoterCount  = 10
 	pacingIntervalPerPair = 50 * time.Microsecond
+	// The interval grows by this part of the round trip's excess over it.
+	extensionDivisor = 3
 	// Control frames to one member are apart by the lesser of these parts of the pacing interval and the round trip.
 	framesPerPacingInterval = 3
 	framesPerRoundTrip      = 8
@@ -25,11 +27,12 @@ func computePacingInterval(voterCount int) time.Duration {
 func (g *peerGroup) computePacing(roundTrip time.Duration, connectedCount int) time.Duration {
 	voterCount, quorum := len(g.config.Members), g.config.GetQuorum()
 	interval := computePacingInterval(voterCount)
-	if roundTrip <= interval || connectedCount <= quorum {
+	spareCount := min(connectedCount, voterCount) - quorum // A company without a vote also counts itself.
+	if roundTrip <= interval || spareCount <= 0 {
 		return interval
 	}
-	extension := min((roundTrip-interval)/3, interval)
-	return interval + extension*time.Duration(connectedCount-quorum)/time.Duration(voterCount-quorum)
+	extension := min((roundTrip-interval)/extensionDivisor, interval)
+	return interval + extension*time.Duration(spareCount)/time.Duration(voterCount-quorum)
 }
 
 // getFrameInterval returns the least time between two control frames to recipient that hold no heartbeat or echo.
