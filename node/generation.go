@@ -60,7 +60,7 @@ func (n *node) getLostBatchNumber() uint64 {
 	return number
 }
 
-// describeStaleness implements server.Options.DescribeStaleness.
+// describeStaleness implements DescribeStaleness of server.Options and pipeline.Options.
 func (n *node) describeStaleness() string {
 	return n.generation.DescribeStaleness(n.service.GetProgress())
 }

@@ -75,6 +75,8 @@ type Options struct {
 	FindCommonRules func() replica.Rules
 	// CheckWritable is that of service.Options.
 	CheckWritable func() error
+	// DescribeStaleness is that of service.Options.
+	DescribeStaleness func() string
 	// ObserveOutput, unless nil, receives each output of the replica before the other stages do. entry is the zero
 	// value unless output is that of a log entry.
 	ObserveOutput func(entry companylog.Entry, output replica.Output)
@@ -111,6 +113,7 @@ func New(options Options) *Pipeline {
 		Scheduler: options.Scheduler, Send: p.sendRequests, ReadIndex: options.Log.ReadIndex,
 		SendInquiry: p.sendInquiry, BaseMessageID: options.Random.Uint64() >> 1,
 		CheckWritable: options.CheckWritable, GetQuotaStatus: p.getQuotaStatus,
+		DescribeStaleness: options.DescribeStaleness,
 	})
 	p.intake = intake.New(intake.Options{
 		Propose: options.Log.Propose, GetExcessDebt: p.service.GetExcessDebt, Scheduler: options.Scheduler,

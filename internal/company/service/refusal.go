@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // The lookup of a refused request takes the request's own timeout, within these bounds.
@@ -22,6 +24,7 @@ const (
 // AnswerRefused does not block, and keeps no payload.
 func (s *Service) AnswerRefused(request Request, refusal error, timeout time.Duration, done func(Response, error)) {
 	key, digest := replica.NewRequestKey(request.ID), request.ComputeDigest()
+	refusal = s.weakenRefusalIfStale(&request, refusal)
 	if request.NeedsFinalRefusal && errors.Is(refusal, ErrInvalid) && validateRequestID(request.ID) == nil {
 		s.submitRefusal(newRefusal(key, digest, refusal), timeout, done)
 		return
@@ -31,6 +34,23 @@ func (s *Service) AnswerRefused(request Request, refusal error, timeout time.Dur
 		defer cancel()
 		done(s.findFirstResponse(ctx, key, digest, refusal))
 	}()
+}
+
+// weakenRefusalIfStale replaces ErrInvalid by ErrUnavailable if the lookup of a shared request could miss an attempt
+// that has committed, as after a restore.
+func (s *Service) weakenRefusalIfStale(request *Request, refusal error) error {
+	isShared := func(transaction ledger.Transaction) bool {
+		implementation := s.options.Contracts[transaction.Contract]
+		return implementation != nil && implementation.Scope() == contract.Shared
+	}
+	if s.options.DescribeStaleness == nil || !errors.Is(refusal, ErrInvalid) ||
+		!slices.ContainsFunc(request.Transactions, isShared) {
+		return refusal
+	}
+	if cause := s.options.DescribeStaleness(); cause != "" {
+		return fmt.Errorf("%w: %s; this refusal is not final, because %s", ErrUnavailable, refusal.Error(), cause)
+	}
+	return refusal
 }
 
 // findFirstResponse returns refusal unless key belongs to a request with digest. A client takes ErrInvalid as

@@ -62,6 +62,8 @@ type Options struct {
 	// CheckWritable returns an error that wraps ErrOverloaded or ErrUnavailable
 	// while writes must be refused, as on a nearly full disk. It may be nil.
 	CheckWritable func() error
+	// DescribeStaleness, unless nil, says why the company's log may lack an acknowledged shared request, or returns "".
+	DescribeStaleness func() string
 	// GetQuotaStatus may be nil.
 	GetQuotaStatus admission.AgentQuotaFunc
 }
