@@ -20,6 +20,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Links between companies over real networks](links.md)
 - [Ordering over real links](real-links.md)
 - [31 voters on three continents](three-continents.md)
+- [The scale target](scale-target.md)
 - [Catching a company up from the others](company-catch-up.md)
 - [Governance and quota debt](quota-debt.md)
 - [A shared time that is ahead](shared-time.md)
