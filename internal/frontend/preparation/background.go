@@ -78,6 +78,7 @@ func (r *backgroundRequest) answerAtTimeout(ctx context.Context) {
 // runInBackground prepares and submits the request of entered. While the consortium cannot be reached, it is deferred
 // and answered as pending. It cannot enter the outbox yet, because its readers and their keys are not known.
 func (p *Preparer) runInBackground(entered *turn) {
+	timing.GrowStack()
 	r := entered.backgroundRequest
 	defer p.deferred.leave(entered)
 	isFinal := false

@@ -11,6 +11,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -79,6 +80,7 @@ func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Con
 		return
 	}
 	go func() {
+		timing.GrowStack()
 		defer release()
 		err := m.api.waitForReadConsistency(m.ctx, getReadRequest(calls[0]), consistency)
 		if err == nil && !isRecordRead(calls[0]) {

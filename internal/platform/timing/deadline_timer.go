@@ -12,7 +12,7 @@ type DeadlineTimer struct {
 
 // NewDeadlineTimer returns a timer that is not armed. handleDeadline runs on its own goroutine, and must call Disarm.
 func NewDeadlineTimer(handleDeadline func()) *DeadlineTimer {
-	timer := time.AfterFunc(time.Hour, handleDeadline)
+	timer := time.AfterFunc(time.Hour, withGrownStack(handleDeadline))
 	timer.Stop()
 	return &DeadlineTimer{timer: timer}
 }

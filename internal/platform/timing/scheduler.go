@@ -27,4 +27,4 @@ type systemScheduler struct{}
 func (systemScheduler) GetTime() time.Time                   { return time.Now() }
 func (systemScheduler) GetWallTime() time.Time               { return time.Now() }
 func (systemScheduler) NewTimer(handleDeadline func()) Timer { return NewDeadlineTimer(handleDeadline) }
-func (systemScheduler) StartTask(task func())                { go task() }
+func (systemScheduler) StartTask(task func())                { go withGrownStack(task)() }
