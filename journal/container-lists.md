@@ -73,3 +73,9 @@ Merging the updates of one container within a step would gain only for skewed co
 - A registration seemed to need no earlier entries. But a late movement pulls a transfer of an annulled claim into a partial projection, which then
   delayed `held_since`. The comparison with `custodymodel` found that. The first random test had no dated second registration.
 - The new fields were `optional`, to keep them out of `GetContainer`'s JSON. That JSON omits empty strings anyway.
+
+## An attempt to cut the cost
+
+Each chunk got tables of the last known offset for a hash of the key and of the class, which replace a binary and a linear search. Replacing a random row of 200,000 took
+1,552, 1,726 and 1,454 ns instead of 1,947, 1,822 and 1,954. In a cluster the index fell only from 25.8 and 23.8% of the profile to 23.9 and 23.3%, for 6 more bytes a row, so
+they were dropped. Three calls of `hmac.New` and the AES key schedule are a fifth of the index; avoiding them means writing HMAC and CTR by hand. Both together would not reach the limit.

@@ -83,3 +83,13 @@ Four companies, 60 ms apart, ran the aged mix with 20,000 containers at 3,000 wr
 
 Under version 3 this mix gains nothing, because the prefix owners set its p99. It was even about 4% slower, and we did not separate that from the executable's
 other changes. A test shows that a past handoff without such an owner takes one batch.
+
+## A rival that overtook its batch
+
+The aged mix still had a handoff p99 of three times its median. Of 12,069 requests with late reports, 448 took a confirmation: 364 because the node had a pending
+operation for one of their containers, 62 because of the outbox, and 18 because the node did not yet know the holder. We had expected the last cause to dominate.
+
+The pending operation was the rival of a race. The SDK sent that explicit request ahead of the open batch with the original, so the whole batch waited. It now ends the open
+shared batch first, and only the rival waits. On four one-node companies, the median / p99 went from 59 / 141 and 74 / 188 ms to 63 / 105 and 80 / 155.
+
+Pinning the version instead of confirming would reject a valid handoff after a hold or a return. Overlapping confirmations would save up to one of the three rounds, and were not built.

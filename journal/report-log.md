@@ -37,3 +37,12 @@ stays pending for longer than that is compared only with the container's earlies
 | Version 4 with the log | 1,978 + 586 | 1,888 + 572 |
 
 A test runs 60,000 random operations under both versions. They differ only where version 3 has deleted a report after 20 minutes, and the log still has it.
+
+## Popular containers
+
+That benchmark picks containers uniformly, and so hid the log's real cost. Under Zipf, a container moves several times in a second, and each transfer read a page for
+each earlier one. That took 6.4% of a company's processor time, a third of its shared lane. 9 x 5 nodes took 22.4 cores at 300,000 writes a second, and release 0.2.0 took 20.7.
+
+The lane now keeps a Bloom filter of 64 bits for each of the last 65,536 records, in a ring by entry index. It covers the giver, receiver and time of the container's
+reports in that second. The check fell to 0.9%, and adding the filters costs 0.3%. A ring needs one miss for a read and none for a write; a table by container would need
+one for each. A report from an earlier second still follows the links. A test compares the outcomes with and without the filters.

@@ -118,3 +118,26 @@ These changes follow from the counts. None is kept, because none has been measur
 - A follower without clients applies at the next heartbeat, and not at each append.
 - A marker joins the next paced entry instead of causing one.
 - The probes of all companies share one tick, and followers send each other fewer placement reports.
+
+## Saturated processors
+
+At 400,000 writes a second, 50 to 90 threads were runnable while a fifth of the processors idled. Each row below adds a fixed interval to the one above. They are single runs of
+8 s in this order, with the median / p99 of all companies. The host became faster meanwhile: the last variant gave 15 / 30 and 83 / 125 on 20.2 cores four minutes later.
+
+| Variant | Private | Handoff | Cores | Stolen |
+|---|---|---|---|---|
+| Blocks at most 25 ms apart | 35 / 96 | 135 / 219 | 23.2 | 0.7 |
+| Blocks every 50 ms | 30 / 82 | 139 / 214 | 22.8 | 0.5 |
+| Entries 5 ms further apart | 24 / 65 | 121 / 178 | 21.5 | 0.1 |
+| SDK frames at least 4 ms apart | 21 / 48 | 105 / 158 | 20.9 | 0.0 |
+| Bundles every 30 ms instead of 10 | 20 / 47 | 103 / 156 | 20.6 | 0.0 |
+| Instead: 35, 2, 3 and 50 ms | 17 / 38 | 90 / 126 | 22.0 | 0.0 |
+| 500,000/s: 50, 5, 4 and 30 ms | 26 / 73 | 129 / 196 | 23.5 | 0.0 |
+| 500,000/s: 50, 9, 6 and 60 ms | 27 / 67 | 126 / 178 | 23.2 | 0.0 |
+
+The leader now computes a saturation from 0 to 1. It is the product of a ramp from 55 to 70% utilization and one from 1 to 4 MiB/s of its own log, because a light load gains nothing by
+waiting on a machine that others keep busy. It adds up to 5 ms between entries and 20 ms between blocks. A block thus waits at most 45 ms, which is below the proposer monitor's
+median limit, so voters of earlier releases need not know of it.
+
+The SDK does not know the utilization. Its interval is now half of the commit latency beyond 8 ms, up to 4 ms, and a commit no longer shortens that. The latency at 44,000 writes a second is 5.5 ms, or 9 ms with
+slow syncs, so nothing changes there. A company whose commits take 16 ms for another reason, such as distance, pays up to 2 ms on average. A field in the reply would avoid that, and was not built.
