@@ -94,3 +94,47 @@ went and live reports moved to a log; those two were measured only together, on 
 Untried: no preallocation for participants, and appending certified entries to the chain without the log.
 
 In the simulator, 150 participants take 26 s and 4.6 GB. The in-memory files are the largest source of allocations, and a sixth of the time validates rows.
+
+## What a participant costs, and what was cut
+
+With 150 participants the processors are saturated as well as the disk: 0.1 of 32 cores were idle, and 6 waited for I/O. The profile of a participant among 100 is flat:
+
+| Share | Work |
+|---|---|
+| 26% | Executing the blocks, including the chain's hashes |
+| 17% | The agent: verifying deliveries 7, rebuilding blocks 4, compressing the log entry 3 |
+| 14% | Log writes, of which the end marker takes 6 |
+| 14% | The runtime's monitor thread and scheduler |
+| 4% each | Writing the chain; flushes; its own clients |
+
+Execution alone is thus half of the target of 0.05 cores. The guess that each node verifies the attachments' signatures was wrong: a rebuilt block has no attachments.
+
+| Change | Before | After | Measured on |
+|---|---|---|---|
+| The heap ballast has chunks of 1 MiB. The runtime had cleared all 64 MiB wherever they overlapped one used page | 4 of 30 processes hold 87 to 89 MiB | All hold 21 to 25 | Anonymous memory of idle participants |
+| Six more periodic tasks share their ticks; a participant's are 250 ms apart, and it samples the load every 2 s | 0.012 and 0.009 cores in two runs, 250 context switches a second | 0.006 cores, 88 | The same |
+| Log segments of 1 MiB, which are reused after seconds, where those of 16 MiB were still being filled with zeros | 1.84 MB/s | 1.30 | 7 of 4,000 handoffs a second, seconds 30 to 75 |
+| No early flush for time alone, which had come every 7.5 s | 1.30 MB/s | 1.39 | The same, with 6 participants |
+
+The last change gains nothing with few participants, and its log grows to 24 MiB first. It is kept for a computed gain: each flush and each merge writes the participant table
+eight times, which is 2 MB for 300.
+
+| Not built | Why |
+|---|---|
+| Applying a weave before its sync, so that it shares the marker's | It saves a third of the syncs and no byte. A flush or a signed batch could then be ahead of the only log. |
+| Appending certified entries without the log | It would save about 0.5 MB/s, but needs a new stored format. |
+| Fewer deliveries | At 7 handoffs a second, a batch every 150 ms would remove a fifth of the commits, and take most of the latency margin. |
+| A timer slack of 4 ms and a lower priority for the sandbox's participants | One run with 100 took 0.088 cores, against 0.102 in one that was being profiled. No real node would gain. |
+
+## Four suspected bugs
+
+All four were real.
+
+- **One host could take all 200 handshakes a second.** A fixed limit for each host would also slow 300 participants behind one address. A host beyond one a second now leaves the last half of the burst to the others.
+- **Repeated fetches slowed a catch-up,** despite their weight of 16. Repeated and advancing fetches are now two classes with equal shares. That alone gave the advancing one
+  35 to 41 of 105 responses, because four reads started before the first was charged. A flooder that reads each entry once still gets an equal share: it cannot be told from a new member.
+- **A full table refuses a new voter,** which needs a row until its promotion. The rule is frozen, so the command keeps 128 KiB free and names the remedy.
+- **1,000 participants do not fit the simulator.** 200 have 1.4 GB of live heap, of which 0.7 are files; the tests' `GOGC` of 400 made that 6.8. 600 pass in 410 s and 18 GB with `GOMEMLIMIT=16GiB`.
+
+The timeout among 333 flooders had a likely cause of its own. From 167 flooders on, a node's 10,000 messages a second are used up, and every connection waited in one queue: 332 ms for each
+frame of an honest participant. The debt of the total rate now multiplies each company's charge, so only those above the fair rate wait. The run with 1,000 was not repeated.
