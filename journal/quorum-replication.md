@@ -45,3 +45,11 @@ A profile of one company's followers at 20,000 writes a second on 4 x 5 nodes, a
 Three changes were considered and not built. Mapping the sync counter into memory would save the last row. Applying only once
 per bundle interval on eager followers would save at most half of the wake-ups. Syncing on the network reader's goroutine
 would save the other half, but a hung disk would then stop heartbeats too, and slow disks everywhere would depose the leader.
+
+## Reads
+
+Each round of heartbeats for a read went to all followers, and took their queued appends with it. In the aged mix every request with a late report takes a read index, so nearly no bundle formed.
+Within a second of a selection, the round now goes to the eager followers alone. If it is overdue like a commit, it goes to all, as do the later ones until the next selection.
+
+A company of five beside three of one, on three busy cores at 20,000 aged writes a second, took 7,531 and 7,527 ms of processor time instead of 7,582 and 7,834. The private median / p99 fell from
+14.3 / 62 and 14.7 / 67 ms to 12.7 / 53 and 12.7 / 50.

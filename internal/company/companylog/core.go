@@ -221,6 +221,7 @@ func (c *Core) GetDeadline() time.Time {
 		deadline = getEarliestDeadline(deadline, syncDeadline)
 	}
 	if c.leadership != nil {
+		deadline = getEarliestDeadline(deadline, c.leadership.readRoundDeadline)
 		return getEarliestDeadline(deadline, c.leadership.scheduler.getDeadline())
 	}
 	return getEarliestDeadline(deadline, c.timer.deadline)
@@ -236,6 +237,7 @@ func (c *Core) Tick() {
 	}
 	if c.leadership != nil {
 		c.leadership.scheduler.runTimers(c.now, c.log.GetLastIndex())
+		c.checkReadRound()
 	} else if hasExpired(c.timer.deadline, c.now) {
 		c.handleElectionTimeout()
 	}

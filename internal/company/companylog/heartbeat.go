@@ -42,7 +42,7 @@ func (c *Core) getAnswer(id local.ReplicaID) (uint64, diskState) {
 func (c *Core) sendHeartbeats() {
 	l := c.leadership
 	l.round++
-	l.isRoundNeeded = false
+	l.isRoundNeeded, l.readRoundDeadline = false, time.Time{}
 	c.updateReplicatedIndex()
 	for _, follower := range l.peers {
 		c.sendHeartbeat(follower, l.round)

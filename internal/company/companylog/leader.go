@@ -20,6 +20,8 @@ type leadership struct {
 	// round numbers the heartbeats. isRoundNeeded starts one at the end of the step.
 	round         uint64
 	isRoundNeeded bool
+	// readRoundDeadline is zero unless a read waits for a round that only the eager followers have got.
+	readRoundDeadline time.Time
 
 	startTime time.Time
 	// electionTimeout is Options.ElectionTimeout plus the measured delays. The heartbeats announce it.

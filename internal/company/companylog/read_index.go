@@ -142,7 +142,33 @@ func (c *Core) answerPendingReads() {
 		}
 		c.sendMessage(read.from, &readReply{read.readRequest, c.commitIndex})
 	}
-	if len(l.pendingReads) > 0 && l.pendingReads[0].round > l.round {
+	if len(l.pendingReads) == 0 {
+		l.readRoundDeadline = time.Time{}
+	} else if l.pendingReads[0].round > l.round {
+		c.startReadRound()
+	}
+}
+
+// startReadRound asks only the eager followers while they are a recently selected quorum, because a heartbeat also
+// makes the others sync and apply their queued appends. See journal/quorum-replication.md.
+func (c *Core) startReadRound() {
+	l, scheduler := c.leadership, &c.leadership.scheduler
+	if l.isRoundNeeded || scheduler.selectionIndex != 0 || !c.now.Before(scheduler.nextSelectionTime) {
 		l.isRoundNeeded = true
+		return
+	}
+	l.round++
+	l.readRoundDeadline = c.now.Add(max(minOverdueDelay, overdueFactor*scheduler.meanLatency))
+	for _, follower := range l.peers {
+		if follower.queue.isEager {
+			c.sendHeartbeat(follower, l.round)
+		}
+	}
+}
+
+// checkReadRound repeats an overdue round with all followers, who also get the next ones until a selection has ended.
+func (c *Core) checkReadRound() {
+	if l := c.leadership; hasExpired(l.readRoundDeadline, c.now) {
+		l.isRoundNeeded, l.scheduler.nextSelectionTime = true, c.now
 	}
 }
