@@ -111,6 +111,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Executing a block at a time](batch-execution.md)
 - [Capacity under rule version 4, and each stage's floor](capacity-floors.md)
 - [The cost of a commit, and what limits 45 machines](commit-cost.md)
+- [Where a commit spends its time with 3 ms syncs](commit-tail.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [Why one machine needs more cores than under 0.1.0](regression.md)
 - [Scale on separate machines](scale.md)

@@ -112,7 +112,7 @@ clients and of other companies, and the two nodes that handle those make 73% of 
 Processor time was 48 to 60 µs for each context switch on all 13 nodes, loaded or idle. In the company's profile, switching to a thread took 18%, the Go
 scheduler 18% with its system calls, and the runtime's monitor thread 6%; these overlap. The two lanes took 17%, and the first use of heap pages 5%.
 
-These changes follow from the counts. None is kept, because none has been measured on a quiet machine:
+These changes follow from the counts. [The next entry](commit-tail.md) measures them, and keeps the second and the third:
 
 - Fewer frames from the SDK. The follower with the client costs twice as much as the others.
 - A follower without clients applies at the next heartbeat, and not at each append.
