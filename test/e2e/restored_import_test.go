@@ -38,7 +38,10 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	}
 	corrected := clustertest.FormatContainerNumber(4)
 	formatSealedGateOut := func(seal string) string { return "container,event_type,seal\n" + corrected + ",GTOT," + seal }
-	reissued := clustertest.FormatContainerNumber(5)
+	reissued, correctedLater := clustertest.FormatContainerNumber(5), clustertest.FormatContainerNumber(6)
+	formatGateIn := func(seal string) string {
+		return "container,event_type,event_time,seal\n" + correctedLater + ",GTIN,2026-07-02T08:00Z," + seal
+	}
 	// importReissue imports an original, its cancellation and a reissue, which must have one entry each.
 	importReissue := func() {
 		for index, function := range []int{9, 1, 9} {
@@ -53,7 +56,7 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, history.Entries, 4)
 	}
-	for _, number := range []string{returned, departed, earlier, corrected, reissued} {
+	for _, number := range []string{returned, departed, earlier, corrected, reissued, correctedLater} {
 		c.commit(sender, client.Register(&client.Custody{Container: number}))
 	}
 	position := c.commit(sender, client.Handoff(&client.Custody{Container: earlier, To: receiver.Name}))[0].Position
@@ -64,6 +67,7 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	c.restoreAfterWrites(func() {
 		importReissue()
 		requireImport(&nerovav1.ImportRequest{}, gateOut, "COMMITTED ")
+		requireImport(&nerovav1.ImportRequest{}, formatGateIn("S1"), "COMMITTED ")
 		for _, seal := range []string{"S1", "S2", "S3"} {
 			requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut(seal), "COMMITTED ")
 		}
@@ -82,6 +86,14 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	requireImport(&nerovav1.ImportRequest{}, gateOut, "SKIPPED ")
 	requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S2"), "SKIPPED superseded")
 	requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S3"), "SKIPPED ")
+	// An older row that is imported again after a newer one undoes nothing without a decision.
+	older := requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S1"), "WAITING unordered")
+	requireImport(&nerovav1.ImportRequest{Resolve: older.Fact, Apply: true}, "", "COMMITTED ")
+	requireImport(&nerovav1.ImportRequest{}, formatGateIn("S2"), "COMMITTED ")
+	older = requireImport(&nerovav1.ImportRequest{}, formatGateIn("S1"), "WAITING unordered")
+	requireImport(&nerovav1.ImportRequest{Resolve: older.Fact, Discard: true}, "", "SKIPPED discarded")
+	requireImport(&nerovav1.ImportRequest{}, formatGateIn("S2"), "SKIPPED ")
+	requireImport(&nerovav1.ImportRequest{}, formatGateIn("S3"), "COMMITTED ")
 	requireImport(&nerovav1.ImportRequest{}, formatHandoff(earlier), "COMMITTED ")
 	requireImport(&nerovav1.ImportRequest{}, formatHandoff(returned), "REJECTED ambiguous_row")
 	held := requireImport(&nerovav1.ImportRequest{Batch: "second"}, formatHandoff(returned), "WAITING ambiguous_row")

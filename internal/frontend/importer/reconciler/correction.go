@@ -184,7 +184,7 @@ func (t *task) classifyDifferences(actual *resolver.Values) (changed, conflictin
 	return changed, conflicting, overridden
 }
 
-// checkEditedRow holds a correction from a CSV row that may be another move, or damaged by a spreadsheet.
+// checkEditedRow holds a correction from a CSV row that may be another move, outdated, or damaged by a spreadsheet.
 func (t *task) checkEditedRow(actual *resolver.Values, changed []resolver.Field) {
 	seals := t.Values.ListSeals()
 	hasLostZeros := slices.ContainsFunc(actual.ListSeals(), func(seal string) bool {
@@ -194,11 +194,25 @@ func (t *task) checkEditedRow(actual *resolver.Values, changed []resolver.Field)
 	case t.Latest.IsMessage() || t.isForced():
 	case hasLostZeros:
 		t.holdUntilApplied(CodeDiffers, "%s, so a spreadsheet may have dropped leading zeros", t.describeFields(changed))
+	case t.mayRepeatLostFact(changed):
+		t.holdUntilApplied(resolver.CodeUnordered, "%s, and had the row's value before a restore, which lost the order of "+
+			"its rows; if the row is the older one, run %s", t.describeFields(changed),
+			resolver.FormatCommand(t.Latest, "--discard"))
 	case !t.HasKey && !resolver.HasTimeOfDay(t.Time) && t.Latest != t.Creator && t.hasMovedSince():
 		t.result = NewResult(StatusWaiting, resolver.CodeMissingKey, "%s, but the container has moved since, and the "+
 			"row has no key and no time of day; to correct that entry run %s, and for another move use --new-move",
 			t.describeFields(changed), resolver.FormatCommand(t.Latest, "--apply"))
 	}
+}
+
+// mayRepeatLostFact reports whether an entry whose fact a restore can have lost gave one of fields its desired value.
+// Only its first import orders a row without a revision, so the row may precede the present values.
+func (t *task) mayRepeatLostFact(fields []resolver.Field) bool {
+	target := t.findCorrectionTarget(t.record)
+	return t.MayLackFact != nil && t.Latest.Labels.Revision == 0 && t.FindNewest(func(sent *custody.Record) bool {
+		return sent.Origin == t.Company && (t.FollowAcceptance(sent) == t.record || isProposalFor(sent, target)) &&
+			t.repeatsProposal(sent, fields) && t.MayLackFact(sent)
+	}) != nil
 }
 
 // acceptRecord finishes a move that needs no correction. Corrections outside the import have replaced overridden.
