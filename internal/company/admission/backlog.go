@@ -75,26 +75,36 @@ func (b *Backlog) MeasureDelay(now time.Time, oldestDelay, interval time.Duratio
 	}
 }
 
+// CheckDelay refuses a write if the scope is overloaded. waitingBytes of earlier writes have not reached AdmitWrite.
+func (b *Backlog) CheckDelay(now time.Time, progress *replica.Progress, waitingBytes int) error {
+	err := delayLimits[b.Scope].CheckDuration(b.delay)
+	if err == nil {
+		return nil
+	}
+	backlogBytes, allowedBytes := b.pendingBytes, 0
+	if b.Scope == contract.Shared {
+		backlogBytes = max(backlogBytes, progress.OutboxBytes)
+	}
+	if b.delay <= maxAllowanceDelay {
+		allowedBytes = b.getAllowance(now)
+	}
+	if b.pendingBytes+waitingBytes-allowedBytes > b.recentBytes &&
+		backlogBytes+waitingBytes-allowedBytes > minBacklogBytes[b.Scope] {
+		return err
+	}
+	return nil
+}
+
 // AdmitWrite charges a write of recordBytes until FinishWrite, or refuses it. isUrgent is set for governance.
-func (b *Backlog) AdmitWrite(now time.Time, progress *replica.Progress, recordBytes int, isUrgent bool) error {
-	backlogBytes, divisor := b.pendingBytes, 1
+func (b *Backlog) AdmitWrite(progress *replica.Progress, recordBytes int, isUrgent bool) error {
+	divisor := 1
 	if isUrgent {
 		divisor = 2
 	}
 	err := PendingBytes.CheckUsage(b.pendingBytes/divisor + 1)
 	if b.Scope == contract.Shared {
-		backlogBytes = max(backlogBytes, progress.OutboxBytes)
 		err = cmp.Or(OutboxBytes.CheckUsage(progress.OutboxBytes/divisor+1),
 			OutboxBatches.CheckUsage(progress.OutboxBatchCount/divisor+1), err)
-	}
-	if delayErr := delayLimits[b.Scope].CheckDuration(b.delay); delayErr != nil && err == nil && !isUrgent {
-		allowedBytes := 0
-		if b.delay <= maxAllowanceDelay {
-			allowedBytes = b.getAllowance(now)
-		}
-		if b.pendingBytes-allowedBytes > b.recentBytes && backlogBytes-allowedBytes > minBacklogBytes[b.Scope] {
-			return delayErr
-		}
 	}
 	if err == nil {
 		b.pendingBytes += recordBytes + pendingOverheadBytes

@@ -34,7 +34,20 @@ func (c *Core) chargeCall(now time.Time, call *Call) error {
 		}
 		return fmt.Errorf("%w for shared writes: %s is %s in epoch %d", ErrUnavailable, company, membership, config.Epoch)
 	}
-	return c.backlogs[call.scope].AdmitWrite(now, c.progress, len(call.record), call.isUrgent)
+	backlog := &c.backlogs[call.scope]
+	// Admitted requests wait for the node's empty batches, whose refusal would only enlarge the backlog.
+	if err := backlog.CheckDelay(now, c.progress, 0); err != nil && !call.isUrgent && !call.isAnchorOnly {
+		return err
+	}
+	return backlog.AdmitWrite(c.progress, len(call.record), call.isUrgent)
+}
+
+// CheckSharedDelay refuses a shared request that would wait for its submission behind waitingBytes of others, if those
+// and the submitted ones are an overload.
+func (s *Service) CheckSharedDelay(waitingBytes int) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.core.backlogs[contract.Shared].CheckDelay(s.getTime(), s.core.progress, waitingBytes)
 }
 
 // GetExcessDebt returns by how much the debt of the applied batches exceeds what an ordinary batch may wait for.

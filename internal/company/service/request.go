@@ -70,12 +70,12 @@ type Call struct {
 	Done func(Response, error)
 
 	sentRequest
-	key                       replica.RequestKey
-	scope                     contract.Scope
-	record                    []byte
-	isUrgent, needsSharedRows bool
-	survivesRecovery          bool
-	startTime, deadline       time.Time
+	key                                     replica.RequestKey
+	scope                                   contract.Scope
+	record                                  []byte
+	isUrgent, isAnchorOnly, needsSharedRows bool
+	survivesRecovery                        bool
+	startTime, deadline                     time.Time
 	// dropCount is the number of its copies that the leader has dropped.
 	dropCount int
 	// remainingTime is the time from event to deadline.
@@ -98,6 +98,7 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope}
+	call.isAnchorOnly = request.IsAnchorOnly
 	call.isUrgent = scope == contract.Shared && isUrgent(request.Transactions)
 	call.survivesRecovery = request.SurvivesRecovery
 	header := replica.Request{

@@ -26,7 +26,8 @@ type deferredRequests struct {
 	// lastTurns holds, for each container, the last deferred request that concerns it.
 	lastTurns  map[string]*turn
 	turnsByKey map[replica.RequestKey]*turn
-	byteCount  int
+	// byteCount estimates the memory of the turns, and payloadBytes is the size of their transactions.
+	byteCount, payloadBytes int
 	// enteredCount numbers the turns.
 	enteredCount uint64
 }
@@ -52,12 +53,17 @@ func (d *deferredRequests) findTurn(id string) *turn {
 }
 
 // enter returns nil if items can be submitted at once. Otherwise the caller must pass the turn to leave.
-func (d *deferredRequests) enter(items []item, mustWait bool, newRequest func() *backgroundRequest) (*turn, error) {
+func (d *deferredRequests) enter(
+	items []item, mustWait bool, checkDelay func(waitingBytes int) error, newRequest func() *backgroundRequest,
+) (*turn, error) {
 	d.mutex.Lock()
-	mustWait = mustWait || d.listPredecessors(items) != nil
+	mustWait, waitingBytes := mustWait || d.listPredecessors(items) != nil, d.payloadBytes
 	d.mutex.Unlock()
 	if !mustWait {
 		return nil, nil
+	}
+	if err := checkDelay(waitingBytes); err != nil {
+		return nil, err
 	}
 	r := newRequest()
 	d.mutex.Lock()
@@ -100,6 +106,7 @@ func (d *deferredRequests) addTurn(r *backgroundRequest) *turn {
 		d.lastTurns[r.items[index].operation.Container] = entered
 	}
 	d.byteCount += entered.byteCount
+	d.payloadBytes += ledger.CountPayloadBytes(r.request.Transactions)
 	return entered
 }
 
@@ -131,6 +138,7 @@ func (d *deferredRequests) leave(finished *turn) {
 		delete(d.turnsByKey, key)
 	}
 	d.byteCount -= finished.byteCount
+	d.payloadBytes -= ledger.CountPayloadBytes(finished.request.Transactions)
 	if finished.leaveTime = time.Now(); !finished.hasOnlyReports() {
 		finished.changeTime = finished.leaveTime
 	}

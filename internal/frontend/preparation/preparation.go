@@ -97,7 +97,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		go p.submitIfReadersExist(newBackgroundRequest())
 		return nil
 	}
-	turn, err := p.deferred.enter(items, required != requirements{}, newBackgroundRequest)
+	turn, err := p.deferred.enter(items, required != requirements{}, p.Service.CheckSharedDelay, newBackgroundRequest)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func (p *Preparer) WaitForSharedTime(ctx context.Context, unixMilli int64, timeo
 	if !p.confirmations.clockLead.Load().hasElapsed(time.Now()) {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, p.getWaitStart().Add(timeout))
+	ctx, cancel := context.WithDeadline(ctx, p.confirmations.getWaitStart().Add(timeout))
 	defer cancel()
 	for range maxTimeConfirmationCount {
 		progress := p.Service.GetProgress()
@@ -44,20 +44,4 @@ func (p *Preparer) WaitForSharedTime(ctx context.Context, unixMilli int64, timeo
 		p.confirmations.clockLead.Store(&clockLead{time.Now(), time.Duration(lead) * time.Millisecond})
 	}
 	return nil
-}
-
-// getWaitStart returns when the confirmation in flight was sent, or else the present. Only the first readers during an
-// outage therefore wait.
-func (p *Preparer) getWaitStart() time.Time {
-	c := &p.confirmations
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.last != nil {
-		select {
-		case <-c.last.done:
-		default:
-			return c.last.sendTime
-		}
-	}
-	return time.Now()
 }

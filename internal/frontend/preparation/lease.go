@@ -1,0 +1,115 @@
+package preparation
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+)
+
+const (
+	// leaseRenewalAge is the age from which a request renews the lease in the background.
+	leaseRenewalAge = groupkey.KeyLease / 3
+	// A confirmation delays the next for at most overlapDelay. A lease begins when its batch is sent, so consecutive
+	// ones would leave gaps once a round takes half of a lease (journal/overload.md).
+	overlapDelay = groupkey.KeyLease / 8
+	// maxInFlightCount limits the batches that an outage queues.
+	maxInFlightCount = int(groupkey.KeyLease / overlapDelay)
+)
+
+// confirmationSender sends an empty batch, and returns once the node has applied it.
+type confirmationSender interface {
+	sendConfirmation() (hasStableReaders bool, err error)
+}
+
+// epochConfirmations lets concurrent requests share the empty batches that show the consortium's current state.
+type epochConfirmations struct {
+	mutex sync.Mutex
+	// next is the confirmation whose batch has not been sent yet, and last the one sent last unless it failed. Either
+	// may be nil.
+	next, last *confirmation
+	// inFlight holds the confirmations that are sent and not done, oldest first.
+	inFlight []*confirmation
+	// leaseStart is the latest sendTime of a confirmation that showed no imminent change of readers or keys.
+	leaseStart atomic.Pointer[time.Time]
+	// clockLead is nil until the shared time has stayed behind this node's clock.
+	clockLead atomic.Pointer[clockLead]
+}
+
+type confirmation struct {
+	sendTime time.Time
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+}
+
+// joinConfirmation returns a confirmation that is sent after since.
+func (c *epochConfirmations) joinConfirmation(since time.Time, sender confirmationSender) *confirmation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.last != nil && c.last.sendTime.After(since) {
+		return c.last
+	}
+	if c.next == nil {
+		c.next = &confirmation{done: make(chan struct{})}
+		go c.runConfirmation(c.next, slices.Clone(c.inFlight), sender)
+	}
+	return c.next
+}
+
+// runConfirmation sends next, which follows the confirmations in earlier, and completes it.
+func (c *epochConfirmations) runConfirmation(next *confirmation, earlier []*confirmation, sender confirmationSender) {
+	if len(earlier) >= maxInFlightCount {
+		<-earlier[0].done
+	}
+	if len(earlier) > 0 {
+		previous := earlier[len(earlier)-1]
+		select {
+		case <-previous.done:
+		case <-time.After(time.Until(previous.sendTime.Add(overlapDelay))):
+		}
+	}
+	c.mutex.Lock()
+	c.next, c.last, c.inFlight, next.sendTime = nil, next, append(c.inFlight, next), time.Now()
+	c.mutex.Unlock()
+
+	hasStableReaders, err := sender.sendConfirmation()
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(sent *confirmation) bool { return sent == next })
+	if next.err = err; err != nil && c.last == next {
+		c.last = nil
+	}
+	if start := c.leaseStart.Load(); hasStableReaders && (start == nil || start.Before(next.sendTime)) {
+		c.leaseStart.Store(&next.sendTime)
+	}
+	close(next.done)
+}
+
+// useLease reports whether the lease is valid at now, and renews an old one in the background.
+func (c *epochConfirmations) useLease(now time.Time, sender confirmationSender) bool {
+	start := c.leaseStart.Load()
+	if start == nil || now.Sub(*start) >= groupkey.KeyLease {
+		return false
+	}
+	if age := now.Sub(*start); age > 2*leaseRenewalAge {
+		c.joinConfirmation(now.Add(-overlapDelay), sender)
+	} else if age > leaseRenewalAge {
+		c.joinConfirmation(now.Add(-leaseRenewalAge), sender)
+	}
+	return true
+}
+
+// getWaitStart returns when the oldest confirmation in flight was sent, or else the present. Only the first readers
+// during an outage therefore wait.
+func (c *epochConfirmations) getWaitStart() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.inFlight) > 0 {
+		return c.inFlight[0].sendTime
+	}
+	return time.Now()
+}
