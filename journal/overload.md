@@ -53,7 +53,7 @@ that rule nor the index's backfill runs in the first 10 s. The first shared writ
 cost of the additional flushes. On 32 idle cores, after 15 s at 44,000 writes a second, every company had a private write after 2.5 to 2.7 s, and a shared one after 2.9, 3.1 and 2.7 s.
 The replay, the preload of the state cache and the TLS handshakes remain.
 
-## The target for overload is still not shown
+## First runs for the target
 
 These are single runs of `BenchmarkOverload` for 8 s, with no election. The generator stops at the end, so the recovery is that of otherwise idle nodes.
 
@@ -67,3 +67,42 @@ These are single runs of `BenchmarkOverload` for 8 s, with no election. The gene
 
 The small cluster had its highest rates under the highest load, but no rate between its last two was tried. The large one was not offered twice its capacity. While a test suite
 shared the three cores, 9 x 3 nodes committed a fifth of 200,000 offered writes a second with no election, but a shared write took 6.1 s and the recovery 3.3 s.
+
+## The key lease lapsed under overload
+
+With 9 x 5 nodes on 16 cores, the generators on 16 others and 300,000 containers, the rate collapsed. A second generator offered 22,000 writes a second throughout, and
+shows the recovery. The first offered 330,000 for 8 s and got 183,000: 293,000 in its second second, and about 165,000 in the last ones. At 480,000 it got 223,000, and at 800,000 it got 252,000.
+Handoffs took 5 to 9 s, and the limits returned after 5 to over 7 s. No run had an election.
+
+The first guess was the cost of refusals, but the profile was flat. The outboxes were nearly empty, and a log of each confirmation showed rounds of 1.1 to 2.0 s, and megabytes in the preparation.
+The key lease lasts 2 s from the sending of a confirmation, and only one was in flight. So it had gaps from a round of 1 s on, which is the delay that admission allows. In a gap, each handoff with details
+waited for up to two rounds before its own. After 1 s it entered the log as a deferred request, and every node adopted it. No delay limit saw that queue. An unsafe lease of 60 s,
+as a bound, doubled the handoffs of 9 x 3 nodes on three cores.
+
+These are single runs at 440,000 offered. The rates of the scopes are ranges over 2 s, with the second generator's writes.
+
+| Version | First generator | Private; shared, in thousands | Recovery |
+|---|---|---|---|
+| **Confirmations overlap after 250 ms, no delay refuses them, and the preparation counts toward the backlog** | 333,000 | 283-359; 22-35 | 2 s |
+| The same, and saturated processors lower the admitted shared backlog from 2 MiB to 128 KiB | 227,000 | 206-264; 13-25 | 2 s |
+| That, and a shared delay limit of 600 ms | 212,000 | 192-265; 20-21 | 4 s |
+| The lower backlog, and private entries shrink while a commit takes over 60 ms | 249,000 | 234-271; 25-27 | 1 s |
+
+We expected the most of the lower backlog, since nine times 2 MiB is 5 s of handoffs, and on three cores it had shortened the recovery. The probable cause of its loss is that a node encrypts
+a request before it refuses it, and that a retry after 3 s is a past report, which searches the history. Smaller private entries were not tried without it, and may be worth that.
+Of the three chosen changes, only the overlap was run alone: on 4 x 3 nodes and three cores of a busy machine, the limits returned after 1 s instead of 3 s.
+The lease now has no gaps up to a round of 1.7 s. An outage queues eight empty batches from each node instead of one.
+
+## Other companies' large blocks on one machine
+
+Two companies with `large-writes` at the default quota, beside 44,000 writes a second on 9 x 5 nodes and 32 cores, in single runs of 7 to 8 s:
+
+| | Private median and p99, ms | Handoff median and p99, ms | Cores |
+|---|---|---|---|
+| Without them | 7, 15 | 41, 66 | 14.3 |
+| With them | 62, 249 | 905, 1,942 | 17.7 |
+| With them, and all data in memory | 17, 277 | 741; some were refused | 25.7 |
+
+The target of 20% is missed. The one disk sets the median, because it takes each byte 90 times. Without it, the processors set the p99, because 45 nodes execute each block of 4 MiB at the same moment.
+The profile is flat: 31% in the shared lane, and by function 17% in system calls, 11% in copies and 10% in SHA-256. Handoffs wait behind whole blocks, which enter the log in fragments.
+The remedy is still to store batches outside the company log, which changes a stored format. Separate machines were not measured again.

@@ -31,6 +31,10 @@ On an idle 32-core machine with four processors for each node, the versions ran 
 
 The p99 still rises by 41 to 61%, against a target of 20%. The watches still take half a core, and their pages leave in a burst each millisecond.
 
+A slower pace does not close the gap. In later single runs, the private p99 was 4.7 ms without watches and 6.6 ms with them, which is 39% more. With a quarter of the pace it was 6.4 ms,
+although the watches took 0.15 cores instead of 0.6, and delivery took 7.5 s instead of 0.4 s. So the number of pages is not the bottleneck. The larger pages, and the collection of the
+leader's heap with 1,000 connections, were not separated.
+
 ## Costs
 
 Delivery takes up to two rounds, and a round grows with the watches: 0.12 ms for each on four processors. Up to about 40 watches thus notice nothing.
