@@ -13,6 +13,20 @@ wrote 716,000 lines to a pipe, and Python 3.11 enqueued 50,000 puts of 200 bytes
 | Exported entries | 66,000, 70,000, 72,000 | 154,000, 129,000, 143,000 |
 | Batched puts | 5,400, 4,800, 4,800 | 20,300, 18,900, 20,100 |
 
+The second set of changes ran in turn with `e0a8ef4b` on the same kind of machine. Four companies of one node had 0.78 million private and 0.19 million shared entries, of
+which half were registrations. The puts came from 256 callers for one second, and their figure is all of the node's processor time, with its handshakes and idle work.
+
+| | `e0a8ef4b` | After | Goal |
+|---|---|---|---|
+| Audited entries a second | 507,000, 520,000, 523,000 | 804,000, 759,000, 769,000 | 2,000,000 |
+| Exported entries a second, JSON Lines | 156,000, 151,000, 158,000 | 177,000, 183,000, 163,000 | 300,000 |
+| The same as CSV | 123,000, 125,000, 125,000 | 181,000, 171,000, 166,000 | |
+| Batched Python puts a second | 22,000, 22,600, 21,200 | 26,300, 24,900, 21,600 | 30,000 |
+| µs for a unary put | 101, 107, 104 | 95, 100, 108 | 40 |
+| µs for a REST put | 243, 245, 231 | 227, 235, 241 | 55 |
+
+On 11 shared cores, a unary put took 85 to 105 µs and a REST put 128 to 174. We did not find out why REST costs more on 32.
+
 ## Audit
 
 Ranges of 8,192 entries are fetched, decoded and hashed on other goroutines, and batch signatures are verified there. Rows are prefetched as on a node.
