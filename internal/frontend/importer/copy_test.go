@@ -108,6 +108,14 @@ func testEditedTimes(t *testing.T, m *members) {
 			r.requireImportWith(r.carrier, formatMovements(edited, gateIn), &options{Batch: "new"}, "COMMITTED, SKIPPED")
 		})
 	}
+	for _, seal := range []string{"", "1"} {
+		m.runTrip(t, "the original's file does not release its held copy with the seal "+seal, func(r *trip) {
+			text := formatMovements("GTOT,2026-07-02 08:00," + seal)
+			r.requireImport(r.carrier, text, "COMMITTED")
+			r.requireImport(r.carrier, strings.Replace(text, "08:00", "09:00", 1), "WAITING repeated_event")
+			r.requireImport(r.carrier, text, "SKIPPED, WAITING repeated_event")
+		})
+	}
 	for _, column := range []string{"seal", "ticket"} {
 		m.runTrip(t, "a handoff is edited past the container's return, with its "+column, func(r *trip) {
 			text, request := "container,to,event_time,"+column+"\n#,port1,2026-07-02 08:00,81\n", &options{FileName: "a.csv"}
@@ -136,7 +144,7 @@ func testEditedCells(t *testing.T, m *members, corrected string) {
 		r.requireImport(r.carrier, "container,event_type,location\n#,GTOT,BEANR\n",
 			"WAITING repeated_event, WAITING stale_row")
 		r.requireImport(r.carrier, "container,event_type,location\n#,GTIN,BEANR\n",
-			"COMMITTED, WAITING stale_row, WAITING stale_row")
+			"COMMITTED, WAITING repeated_event, WAITING stale_row")
 	})
 	m.runTrip(t, "swapped private cells", func(r *trip) {
 		const text = "container,to,event_time,shipper,consignee\n#,port1,2026-07-01 08:00,"

@@ -83,7 +83,7 @@ func (t *task) checkRecordedInstants() {
 			continue
 		}
 		appliedTime := resolver.ParseTime(other.anchor.Binding.Applied.EventTime)
-		isStatedSeparately := other.isRequested && appliedTime == record.Event.Time
+		isStatedSeparately := t.sharesFileWith(other) && appliedTime == record.Event.Time
 		if appliedTime.UnixMilli != t.Time.UnixMilli && !isStatedSeparately {
 			t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s has the row's event type and time; "+
 				"if the row is that move, run %s, or else use --new-move", t.formatPosition(record.Index),
@@ -92,14 +92,16 @@ func (t *task) checkRecordedInstants() {
 	}
 }
 
+// sharesFileWith reports whether the request's file states both moves, so that neither is an edited copy of the other.
+func (t *task) sharesFileWith(other *task) bool { return t.isRequested && other.isRequested }
+
 // checkRepeatedEvent holds a CSV row without a key that may be an imported row with an edited time or location.
 func (t *task) checkRepeatedEvent() {
 	if t.Creator.IsMessage() {
 		return
 	}
 	for _, record := range t.listPossibleOriginals() {
-		// A file that states both moves has no edited copy.
-		if owner := t.owners[record.Index]; owner != nil && !owner.isRequested && t.MayBeCopyOf(owner.Move) &&
+		if owner := t.owners[record.Index]; owner != nil && !t.sharesFileWith(owner) && t.MayBeCopyOf(owner.Move) &&
 			t.isOwn(record) && t.canBeMove(record) {
 			t.setHold(resolver.NewCopyHold(t.Move, owner.Latest, "because the container cannot make that move twice in a row"))
 		}

@@ -122,8 +122,7 @@ func (t *task) rejectWithdrawnMove(record *custody.Record, state string) {
 
 // checkIdentity holds a move that may be one that the ledger has, or had.
 func (t *task) checkIdentity() {
-	// A file that states both moves has no edited copy.
-	isOriginal := func(other *task) bool { return other.isRequested && other.Latest == t.CreationHold.Original }
+	isOriginal := func(other *task) bool { return t.sharesFileWith(other) && other.Latest == t.CreationHold.Original }
 	switch {
 	case t.record != nil:
 	case t.CreationHold != nil && !slices.ContainsFunc(t.tasks, isOriginal):
