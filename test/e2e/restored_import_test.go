@@ -42,6 +42,12 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	formatGateIn := func(seal string) string {
 		return "container,event_type,event_time,seal\n" + correctedLater + ",GTIN,2026-07-02T08:00Z," + seal
 	}
+	retimed := clustertest.FormatContainerNumber(7)
+	importKeyedGateIn := func(hour, expected string) *nerovav1.ImportResult {
+		t.Helper()
+		return requireImport(&nerovav1.ImportRequest{Identity: "column:id"},
+			"container,event_type,id,event_time\n"+retimed+",GTIN,7,2026-07-02T"+hour+":00Z", expected)
+	}
 	// importReissue imports an original, its cancellation and a reissue, which must have one entry each.
 	importReissue := func() {
 		for index, function := range []int{9, 1, 9} {
@@ -56,7 +62,7 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, history.Entries, 4)
 	}
-	for _, number := range []string{returned, departed, earlier, corrected, reissued, correctedLater} {
+	for _, number := range []string{returned, departed, earlier, corrected, reissued, correctedLater, retimed} {
 		c.commit(sender, client.Register(&client.Custody{Container: number}))
 	}
 	position := c.commit(sender, client.Handoff(&client.Custody{Container: earlier, To: receiver.Name}))[0].Position
@@ -68,6 +74,7 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 		importReissue()
 		requireImport(&nerovav1.ImportRequest{}, gateOut, "COMMITTED ")
 		requireImport(&nerovav1.ImportRequest{}, formatGateIn("S1"), "COMMITTED ")
+		importKeyedGateIn("08", "COMMITTED ")
 		for _, seal := range []string{"S1", "S2", "S3"} {
 			requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut(seal), "COMMITTED ")
 		}
@@ -94,6 +101,11 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	requireImport(&nerovav1.ImportRequest{Resolve: older.Fact, Discard: true}, "", "SKIPPED discarded")
 	requireImport(&nerovav1.ImportRequest{}, formatGateIn("S2"), "SKIPPED ")
 	requireImport(&nerovav1.ImportRequest{}, formatGateIn("S3"), "COMMITTED ")
+	importKeyedGateIn("09", "WAITING repeated_event")
+	older = importKeyedGateIn("08", "WAITING unordered")
+	correction := requireImport(&nerovav1.ImportRequest{Resolve: older.Fact, Discard: true}, "", "COMMITTED ")
+	require.Equal(t, "corrected", correction.Action)
+	importKeyedGateIn("09", "SKIPPED ")
 	requireImport(&nerovav1.ImportRequest{}, formatHandoff(earlier), "COMMITTED ")
 	requireImport(&nerovav1.ImportRequest{}, formatHandoff(returned), "REJECTED ambiguous_row")
 	held := requireImport(&nerovav1.ImportRequest{Batch: "second"}, formatHandoff(returned), "WAITING ambiguous_row")

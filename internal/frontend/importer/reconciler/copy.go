@@ -95,15 +95,20 @@ func (t *task) checkRecordedInstants() {
 // sharesFileWith reports whether the request's file states both moves, so that neither is an edited copy of the other.
 func (t *task) sharesFileWith(other *task) bool { return t.isRequested && other.isRequested }
 
-// checkRepeatedEvent holds a CSV row without a key that may be an imported row with an edited time or location.
+// checkRepeatedEvent holds a CSV row that may be an imported row with an edited time or location. A key rules that out,
+// unless a restore has lost the fact with that key.
 func (t *task) checkRepeatedEvent() {
 	if t.Creator.IsMessage() {
 		return
 	}
 	for _, record := range t.listPossibleOriginals() {
-		if owner := t.owners[record.Index]; owner != nil && !t.sharesFileWith(owner) && t.MayBeCopyOf(owner.Move) &&
-			t.isOwn(record) && t.canBeMove(record) {
+		switch owner := t.owners[record.Index]; {
+		case !t.isOwn(record) || !t.canBeMove(record):
+		case owner != nil && !t.sharesFileWith(owner) && t.MayBeCopyOf(owner.Move):
 			t.setHold(resolver.NewCopyHold(t.Move, owner.Latest, "because the container cannot make that move twice in a row"))
+		case owner == nil && !t.Time.IsZero() && t.MayLackFact != nil && t.MayLackFact(record):
+			t.holdUntilApplied(resolver.CodeRepeatedEvent, "the row may be an edited copy of the move %s, whose fact a "+
+				"restore may have lost; import the files that followed the backup again", t.formatPosition(record.Index))
 		}
 	}
 }

@@ -137,6 +137,10 @@ func (t *task) planCorrection() {
 		t.closeProposal(t.anchor, proposal)
 	case isOpenEntry(proposal):
 		t.awaitAnswer(proposal)
+	case changed == nil && t.maySupersedeUnsentTime():
+		t.holdUntilApplied(resolver.CodeUnordered, "%s has the row's time, but a row with another time was imported since a "+
+			"restore lost their order; if this row is the older one, run %s", t.formatPosition(record.Index),
+			resolver.FormatCommand(t.Latest, "--discard"))
 	case changed == nil && conflicting == nil:
 		t.acceptRecord(overridden)
 	case t.Creator.Mode == importfile.ModeMovement && !t.isOwn(record) && t.DryRun.Container.Holder == t.Company:
@@ -208,11 +212,26 @@ func (t *task) checkEditedRow(actual *resolver.Values, changed []resolver.Field)
 // mayRepeatLostFact reports whether an entry whose fact a restore can have lost gave one of fields its desired value.
 // Only its first import orders a row without a revision, so the row may precede the present values.
 func (t *task) mayRepeatLostFact(fields []resolver.Field) bool {
+	if t.MayLackFact == nil || t.Latest.Labels.Revision != 0 {
+		return false
+	}
 	target := t.findCorrectionTarget(t.record)
-	return t.MayLackFact != nil && t.Latest.Labels.Revision == 0 && t.FindNewest(func(sent *custody.Record) bool {
+	return t.FindNewest(func(sent *custody.Record) bool {
 		return sent.Origin == t.Company && (t.FollowAcceptance(sent) == t.record || isProposalFor(sent, target)) &&
 			t.repeatsProposal(sent, fields) && t.MayLackFact(sent)
 	}) != nil
+}
+
+// maySupersedeUnsentTime reports whether the latest CSV row may repeat a lost fact, and so precede another row of the
+// move whose time the entry has never had.
+func (t *task) maySupersedeUnsentTime() bool {
+	isUnsent := func(eventTime custody.EventTime) bool {
+		return !slices.ContainsFunc(t.ListVersions(t.record), func(values resolver.Values) bool {
+			return resolver.IsSameInstant(resolver.ParseTime(values.EventTime), eventTime)
+		})
+	}
+	return !t.Latest.IsMessage() && !t.isForced() && t.getEntry(t.Latest).Progress != ProgressDone &&
+		t.mayRepeatLostFact([]resolver.Field{resolver.FieldEventTime}) && slices.ContainsFunc(t.Times, isUnsent)
 }
 
 // acceptRecord finishes a move that needs no correction. Corrections outside the import have replaced overridden.
