@@ -210,7 +210,10 @@ func (f *chainFetcher) selectTarget(windowSlot uint64, isNextBlockKnown bool) bo
 func (f *chainFetcher) requestChunk(position int) {
 	next := f.chunks[position]
 	if next.source != nil {
-		if next.source.isConnected && !f.pollDeadline(next.requestedAt+f.getFetchTimeout(next)) {
+		// A participant's request can wait behind those of hundreds, and repeating it lengthens the queues of all. So
+		// only the chunk that delays the others times out.
+		canTimeOut := f.peers.self >= 0 || position == 0
+		if next.source.isConnected && (!canTimeOut || !f.pollDeadline(next.requestedAt+f.getFetchTimeout(next))) {
 			return
 		}
 		next.source.source.slowUntil = f.now + slowSourceDelay
@@ -224,7 +227,6 @@ func (f *chainFetcher) requestChunk(position int) {
 	}
 	f.splitChunk(position, next.source.source.getChunkEntryCount(f.peers.getLinkStatus(next.source.name).DeliveryRate))
 	if next.timeoutCount > 0 {
-		// Among f + 1 sources one is honest, so Byzantine companies cannot add a second timeout.
 		alternateSources := slices.DeleteFunc(
 			f.listSources(),
 			func(alternate *peer) bool { return alternate == next.source },
@@ -233,12 +235,21 @@ func (f *chainFetcher) requestChunk(position int) {
 			alternateSources,
 			func(a, b *peer) int { return cmp.Compare(a.source.failureCount, b.source.failureCount) },
 		)
-		for _, alternate := range alternateSources[:min(len(alternateSources), f.peers.config.FaultCount)] {
+		for _, alternate := range alternateSources[:min(len(alternateSources), f.countAlternateSources(next))] {
 			f.sendFetchRequest(next, alternate)
 		}
 	}
 	f.sendFetchRequest(next, next.source)
 	f.scheduleStep(f.now + f.getFetchTimeout(next))
+}
+
+// countAlternateSources returns how many further sources get a chunk that has timed out. Among f + 1 sources one is
+// honest, so Byzantine companies cannot add a second timeout. A participant asks one more after each timeout instead.
+func (f *chainFetcher) countAlternateSources(next *chunk) int {
+	if f.peers.self < 0 {
+		return min(next.timeoutCount-1, f.peers.config.FaultCount)
+	}
+	return f.peers.config.FaultCount
 }
 
 // splitChunk limits a chunk to entryCount entries, unless a late answer for all of it can still arrive.
