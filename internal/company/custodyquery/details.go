@@ -23,26 +23,32 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 		entry.Access = custody.AccessUnavailable
 		return nil, nil
 	}
-	received, err := s.receivedKeys.ListKeys(entry.Operation.Container, entry.Index)
-	if err != nil {
-		return nil, err
-	}
-	key = s.opener.OpenDisclosed(entry, received)
-	if entry.Access != custody.AccessConfidential || entry.Output.Holder != s.opener.Company ||
+	key, err = s.openWithReceivedKeys(entry)
+	if err != nil || entry.Access != custody.AccessConfidential || entry.Output.Holder != s.opener.Company ||
 		!entry.Operation.Kind.IsDisclosedAfterCommit() {
-		return key, nil
+		return key, err
 	}
 	config, err := s.GetConfig(entry.Index)
 	if err != nil || !config.HasRuleVersion(consortium.RuleVersion4) {
 		return nil, err
 	}
-	// A completed disclosure has no key if its recipient was no member then.
-	entry.Access = custody.AccessUndecryptable
 	if _, isPending := s.state.Get(
 		custody.EncodePendingDisclosureKey(entry.Origin, entry.Index, custody.RoleParty)); isPending {
 		entry.Access = custody.AccessUnavailable
+		return nil, nil
 	}
-	return nil, nil
+	// The disclosure can have completed since receivedKeys was read. It has no key if its recipient was no member then.
+	s.resetReceivedKeys()
+	entry.Access = custody.AccessUndecryptable
+	return s.openWithReceivedKeys(entry)
+}
+
+func (s *Source) openWithReceivedKeys(entry *custody.HistoryEntry) (*custody.EntryKey, error) {
+	received, err := s.receivedKeys.ListKeys(entry.Operation.Container, entry.Index)
+	if err != nil {
+		return nil, err
+	}
+	return s.opener.OpenDisclosed(entry, received), nil
 }
 
 // VisitDisclosedEntries calls visit with each entry that the committed disclosure has made readable for the company.
