@@ -60,5 +60,55 @@ and 2.16 s now. The ratio of the medians is 1.13.
 Of 1,000 generated histories, 951 were right and none was silently wrong. The other 49 were held: 19 are ambiguous, and in 30 a transfer
 arrived after later moves.
 
-The importer did not shrink. It has about 5,800 lines, because sources, decisions and the conversion of old records are new, and
-custody's ordering rules and the checks for a carrier's copy had to stay.
+Under rule version 4, three further seeds gave 960, 950 and 964 right histories, none silently wrong and none refused without cause.
+On 32 quiet cores, `BenchmarkImportVesselCall` took 1.10, 0.83 and 0.87 s for 0.3.0, and 0.99, 0.87 and 0.91 s now: a ratio of 1.04.
+
+## An index that exceeds one transaction
+
+A source's new zone or identity changed every entry of a container, so one update had all its pages. Above 2 MiB that failed, and so did
+each later import, which derives the same change. Conversion, admission, labels and outcomes now all end their round when the update has
+16 changed pages.
+
+| Option | Result |
+|---|---|
+| Write as many changed pages as fit | A binding that passes between two entries can be split, and so can the zone of two versions of a row. |
+| Shadow pages, or a marker in the head | A new stored format. |
+| **Stop each step when the update is full** | Each stored state is valid. Options change for all facts of one event minute at once. |
+
+For 3,000 recorded moves of one container on a loaded machine, a new identity took 2 s. A new zone took 384 s, because its corrections
+commit one after another.
+
+## Later wrong answers
+
+- **The order of first imports survives.** A restore loses it, so an old file that was repeated after a newer one undid its correction.
+  The row is now held if an entry of the lost period had its value. Skipping it would silently drop a true reversion. A row with an edited time is
+  held beside an entry that has no fact. A row that never reached the ledger leaves no evidence, so the manual still asks for the original order.
+- **A file that has the original shows that a row is no copy.** It must have both. Repeating the original's file released the held copy.
+
+## Size
+
+The design expected 1,700 fewer lines, and the importer grew by 1,200. The counts are all lines of the Go files in `importer` and
+`importfile`, without tests.
+
+| Version | Lines |
+|---|---|
+| 0.3.0 | 6,897 |
+| Facts, resolver and reconciler | 8,108 |
+| One parse of the options and of the file, one function that submits, and the three fixes above | 8,096 |
+
+The conversion of old records (544 lines), sources (373) and the paged index (150) are new, and are most of the growth. Coverage, with that of
+the nodes' processes, showed no dead code: the statements that the importer's tests miss handle errors, limits, restores and rare old records.
+
+Seven functions look like remains of the heuristics, because they compare times or values. We disabled each alone, and none is redundant.
+
+| Disabled | Failing tests |
+|---|---|
+| `holdPossibleCopies` | `TestCopyOfARowIsNoSecondMove`, `TestRepeatedImportsMoveNothingTwice` and others |
+| `checkRepeatedEvent` | The same two |
+| `restoreSeconds` | `TestCopyOfARowIsNoSecondMove`, `TestReportsInAnyOrder` |
+| `holdPossiblyAmendedMoves` | `TestResolveMoves`, `TestReportsInAnyOrder` |
+| `holdDivergedMoves` | `TestResolveMoves` |
+| `checkRecordedInstants` | `TestMoveAtAManuallyCorrectedTimeIsHeld` and another |
+| `checkSimilarEntries` | `TestCarriersCopyOfAGateInTakesNoCustody` and others |
+
+A smaller importer therefore needs fewer promises: no conversion of 0.3.0's records, and a required id column.
