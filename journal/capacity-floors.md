@@ -45,10 +45,9 @@ Each row adds to the one above, except the last, which has the zeros.
 
 The pauses of flushes and merges have no gain that these runs can show. They are kept for the traces in [tail-latency.md](tail-latency.md).
 
-The longer intervals were fixed values, which would harm a light load. They save 1.4 to 2.5 cores, and are the next step. They should apply only above about 55% utilization and
-1 MB/s of log. The proposer monitor's median limit of 50 ms must then allow for the block interval.
+The longer intervals were fixed values, which would harm a light load. They save 1.4 to 2.5 cores, and now [follow the saturation](utilization-pacing.md#saturated-processors).
 
-## Result
+## The first result
 
 **No run of the kept code met the limits.** These are from shortly after `efbe6c7a`, in the order of the runs. Unlike the variants, they also flush after 1 s of work instead of 3 s, whose cost was not isolated.
 
@@ -63,24 +62,77 @@ The longer intervals were fixed values, which would harm a light load. They save
 | Aged, 200,000 | 83 / 270 | 23.1 | 0.1 |
 | Standard, 350,000 | 72 / 198 | 23.4 | 0.0 |
 
+## The regression
+
+Alternating runs of 10 s at 300,000 standard writes a second. These pairs are the p99 of all companies.
+
+| Commit | p99 | Cores |
+|---|---|---|
+| `ccb60d1` | 95 / 285, 63 / 258, 43 / 161 | 21.6, 20.6, 20.7 |
+| `e0a8ef4b` | 83 / 279, 64 / 166, 48 / 134 | 22.5, 22.5, 22.4 |
+
+The latencies follow the stolen time, and the cores do not. We had suspected the shorter flush interval and the pauses of merges. The profile showed the report log instead.
+
+## Each change alone
+
+| Change | Gain |
+|---|---|
+| [Filters of a second's reports](report-log.md#popular-containers) | The repetition check fell from 6.4 to 1.2% of a company's processor time |
+| [The SDK keeps the order of shared calls](one-round-handoffs.md#a-rival-that-overtook-its-batch) | The aged handoff p99 fell from 2.5 times its median to 1.8 |
+| [Pacing by saturation](utilization-pacing.md#saturated-processors) | As fixed intervals at 400,000 a second: blocks 0.4 cores, entries 1.3 and SDK frames 0.6, and together half of the private p99 |
+| One growth of a new goroutine's stack, in `timing.GrowStack` | Stack growth fell from 2.5 to 1.4% in the aged mix |
+| [Reads ask only the eager followers](quorum-replication.md#reads) | 1 to 4% of a company's processor time in the aged mix, and 12% of its private median |
+
+## The present result
+
+**The targets are missed.** The standard mix held at 350,000 writes a second, and at 400,000 on a quiet host. A small aged mix, with 300,000 containers, a million records and caches of 38 MiB, held at 250,000.
+The runs on `d5dbad3a` had fixed intervals and 1 s windows. Those on `367f5d06` had 2 s windows, for 12 s. Both are stricter than the 10 s of the target.
+
+| Commit | Run | p99 | Cores | MB/s |
+|---|---|---|---|---|
+| `367f5d06` | Standard, 350,000 | 38 / 147 | 21.0 | 550 |
+| `d5dbad3a` | Standard, 400,000, early and late on one machine | 63 / 198; 38 / 140 | 20.6; 20.2 | 560 |
+| `367f5d06` | The same, as a machine's first run, with 1.5 cores stolen | 180 / 403 | 23.0 | 620 |
+| `367f5d06` | Standard, 470,000, with 0.7 cores stolen | 299 / 557 | 24.4 | 730 |
+| `d5dbad3a` | Standard, 500,000; with `--prefer-leader` | 98 / 247; 73 / 237 | 23.5; 22.6 | 700 |
+| `d5dbad3a` | Aged, 250,000, without and with the longer intervals | 44 / 159; 40 / 139 | 23.1; 20.5 | 570; 510 |
+| `367f5d06` | Aged, 330,000 | 116 / 457 | 24.2 | 710 |
+
+The first runs on each new machine were 2 to 4 times worse, and touching 36 GB of memory beforehand did not change that. That drift exceeds the effect of each variant below.
+They ran at 470,000 a second, in this order. None met the limits, and none was kept.
+
+| Variant | p99; with profile-guided optimization | Cores |
+|---|---|---|
+| One scheduler group for all nodes | refusals; 96 / 206 | 24.5; 23.3 |
+| 30 processors for each node instead of 6 | 110 / 243; 76 / 197 | 23.4; 22.7 |
+| A flush after 4 s of work instead of 1 s, which writes 5% less | 79 / 196; 79 / 167 | 23.2; 23.0 |
+| Four threads on 12 processors | not run; 72 / 199 | 23.5 |
+
+So a profile saves 1 to 3%, and each build of the program would compile all packages again.
+
+The last two runs had that optimization too, and both stalled. With an equivocating proposer and a slow company, the p99 was 47 / 159 for 6 s, and then writes failed in four companies while a quarter of the
+processors idled. The healthy run after it had 332 / 934 in one window, and over 270 ms in every company. The machine had written about 200 GB by then, so its disk is the suspect. It was not sampled.
+
 ## Stages
 
-These are from profiles of four companies under the aged mix, on a machine with more runnable threads than processors. The floors are estimates.
+These are from `c4a92c80`, for a company of five beside three of one, between seconds 10 and 20 of a run. It took 33,400 standard puts and executed 30,000 handoffs a second, or 24,500 and 22,000 aged ones.
+The floors are estimates.
 
-| Stage | Cost | Floor | Why |
+| Stage | Standard, aged | Floor | Why |
 |---|---|---|---|
-| A put, on each of 5 nodes | 3.5 µs, and about 0.6 for its flush and index | 1.1 | Flat: decompression 0.6, execution 0.8, entry and hash 0.8, filters and row loads 0.5. A new key passes the filters twice |
-| A handoff, on each of 45 nodes | 4.9 µs, from 5.7 with the rows of live reports | 0.8 | Rules 1.5, the search of logged reports 1.0, decoding and prefetch 0.65, row writes 0.4, entry and hash 0.45. Blocks of a few hundred start on cold caches |
-| A handoff, on its sender's node | 45 µs, and up to 10 for growing goroutine stacks | 5 | Each request with a late report takes a read index, searches the outbox, and decompresses a chain block for each history entry. Sealing is 6 |
-| Compressing a put, once | 2.5 µs | 0.9 | Probably the encoder's table has left the cache |
-| Receiving a write, once | 5 µs | 1 | Small frames, and a transaction is parsed in several passes |
-| Commits, messages and the scheduler | about a third of the nodes' time | | Wake-ups, whose number only the pacing changes |
-| Disk | 2.3 kB for each aged write | 0.6 | A payload is in the log and in the chain of each node, and each sync adds 6 KiB of padding and parity |
+| A put, on each of 5 nodes | 2.2, 3.0 µs | 1.1 | Flat: decompression, execution and hashing take about a quarter each. A new key passes the filters twice |
+| A handoff, on each of 45 nodes | 2.4, 2.7 µs | 0.8 | Flat: rules 1.1, decoding and prefetch 0.4, row writes 0.3, entry and hash 0.25. Each block starts on cold caches |
+| Flushes, merges, indexes and chain files, for each entry on each node | 0.5, 0.8 µs | 0.3 | Rows are sorted and written after each second of work |
+| A handoff, on its sender's node | 7.5, 38 µs | 5 | Sealing allocates in `hmac.New`. A late report takes a read index, searches the outbox, and decompresses a chain block for each history entry |
+| Compressing a put, once | 3.0, 3.3 µs | 0.9 | Probably the encoder's table has left the cache |
+| Receiving and answering a write, once | 3.4, 4.9 µs | 1 | A transaction is parsed in several passes |
+| A custody read, once | 5, 11 µs | 2 | Each builds a query source. The aged figure includes the reads of records |
+| Syncs, messages, the agent and the scheduler | 33, 35% of the nodes' time | | Wake-ups, whose number only the pacing changes |
+| Disk | 1.5, 2.1 kB for each write | 0.6 | A payload is in the log and in the chain of each node, and each sync adds padding and parity |
 
-Storing each payload once was not started: the chains would have to reference log segments, which are recycled, repaired and copied by other rules.
-
-The aged handoffs have a p99 of nearly three times their median, and the standard ones 1.5 times. A tenth of the history searches follow a confirmation, which takes a second round and
-delays later requests for the same containers. That is the suspect, and it was not isolated.
+From 400,000 to 500,000 standard writes a second, each cost 30 µs. The p99 misses from about 22 node cores on, when threads wait for a processor, so 600,000 would need 4 to 5 cores less.
+No stage has a single cost of that size. Three of each five nodes could receive finished files instead of executing, which would save about 6 cores there, but needs new rules for failover and divergence.
+The disk would then be the limit, at about 850 MB/s. Storing each payload once was not started: the chains would have to reference log segments, which are recycled, repaired and copied by other rules.
 
 ## Wrong guesses
 

@@ -79,3 +79,13 @@ Merging the updates of one container within a step would gain only for skewed co
 Each chunk got tables of the last known offset for a hash of the key and of the class, which replace a binary and a linear search. Replacing a random row of 200,000 took
 1,552, 1,726 and 1,454 ns instead of 1,947, 1,822 and 1,954. In a cluster the index fell only from 25.8 and 23.8% of the profile to 23.9 and 23.3%, for 6 more bytes a row, so
 they were dropped. Three calls of `hmac.New` and the AES key schedule are a fifth of the index; avoiding them means writing HMAC and CTR by hand. Both together would not reach the limit.
+
+On `367f5d06`, 9 x 5 nodes ran once each at 350,000 writes a second with 100,000 containers. The p99 is that of the worst company and 2 s window.
+
+| Indexed nodes | Node cores | Private p99, ms | Handoff p99, ms |
+|---|---|---|---|
+| None | 21.0 | 38 | 147 |
+| One in each company | 21.7 | 41 | 150 |
+| All 45 | 25.3 | 105 | 200 |
+
+One index in each company thus costs 3.5%, within the limit. An index on every node costs 21%, more than before, because the rest has become cheaper.
