@@ -108,7 +108,7 @@ They ran at 470,000 a second, in this order. None met the limits, and none was k
 | A flush after 4 s of work instead of 1 s, which writes 5% less | 79 / 196; 79 / 167 | 23.2; 23.0 |
 | Four threads on 12 processors | not run; 72 / 199 | 23.5 |
 
-So a profile saves 1 to 3%, and each build of the program would compile all packages again.
+So a profile saves 1 to 3%, and the program would share no compiled package with the tests, which adds a minute to CI.
 
 The last two runs had that optimization too, and both stalled. With an equivocating proposer and a slow company, the p99 was 47 / 159 for 6 s, and then writes failed in four companies while a quarter of the
 processors idled. The healthy run after it had 332 / 934 in one window, and over 270 ms in every company. The machine had written about 200 GB by then, so its disk is the suspect. It was not sampled.
@@ -131,7 +131,7 @@ The floors are estimates.
 | Disk | 1.5, 2.1 kB for each write | 0.6 | A payload is in the log and in the chain of each node, and each sync adds padding and parity |
 
 From 400,000 to 500,000 standard writes a second, each cost 30 µs. The p99 misses from about 22 node cores on, when threads wait for a processor, so 600,000 would need 4 to 5 cores less.
-No stage has a single cost of that size. Three of each five nodes could receive finished files instead of executing, which would save about 6 cores there, but needs new rules for failover and divergence.
+No stage has a single cost of that size. Three of each five nodes could receive finished files instead of executing, which we estimate would save 6 cores there, but needs new rules for failover and divergence.
 The disk would then be the limit, at about 850 MB/s. Storing each payload once was not started: the chains would have to reference log segments, which are recycled, repaired and copied by other rules.
 
 ## Wrong guesses
