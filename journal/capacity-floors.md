@@ -112,6 +112,7 @@ So a profile saves 1 to 3%, and the program would share no compiled package with
 
 The last two runs had that optimization too, and both stalled. With an equivocating proposer and a slow company, the p99 was 47 / 159 for 6 s, and then writes failed in four companies while a quarter of the
 processors idled. The healthy run after it had 332 / 934 in one window, and over 270 ms in every company. The machine had written about 200 GB by then, so its disk is the suspect. It was not sampled.
+Nine one-node companies with the same faults took 200,000 writes a second for 20 s within 27 / 120, and the read-back found no violation.
 
 ## Stages
 
