@@ -140,3 +140,4 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [A check from the manual alone](user-check.md)
 - [An independent check of the promises](independent-check.md)
 - [An independent check of the changes after 0.1.0](independent-check-0.2.md)
+- [An independent check of release 0.4.0](independent-check-0.4.md)
