@@ -35,6 +35,6 @@ With the default link rate of 100 Mbit/s, the load never started. The voters' 50
 They needed over four minutes for 139,000 entries, while the voters sent 95 MB/s. A node's fetches share an eighth of the link rate, so with a hundred participants on each a request waits for many seconds.
 The fetcher was written for voters: each of its 24 chunks could time out within a second, and then went to eleven more sources.
 
-A participant now repeats only its first missing chunk, at one more source after each timeout. With that, the next registrations still left some participants over 5 s behind, which ended the generator's start.
+A participant now repeats only its first missing chunk, at one more source after each timeout. While that chunk finds no source, the others time out too: their lost requests had otherwise occupied every voter for 10 s. With that, the next registrations still left some participants over 5 s behind, which ended the generator's start.
 The gain is therefore shown only by the count of requests in `TestParticipantRepeatsOneChunkWhileItsFetchesWait`. Even without waste, 93 nodes serve 145 MB/s of fetches at that link rate,
 and 300 participants need about 540 at 8,000 handoffs a second. The manual now says to state the real rate.

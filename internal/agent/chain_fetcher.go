@@ -211,8 +211,9 @@ func (f *chainFetcher) requestChunk(position int) {
 	next := f.chunks[position]
 	if next.source != nil {
 		// A participant's request can wait behind those of hundreds, and repeating it lengthens the queues of all. So
-		// only the chunk that delays the others times out.
-		canTimeOut := f.peers.self >= 0 || position == 0
+		// only the chunk that delays the others times out, unless they occupy the sources that it needs.
+		first := f.chunks[0]
+		canTimeOut := f.peers.self >= 0 || position == 0 || first.source == nil && first.entries == nil
 		if next.source.isConnected && (!canTimeOut || !f.pollDeadline(next.requestedAt+f.getFetchTimeout(next))) {
 			return
 		}
