@@ -63,6 +63,22 @@ A second series started from the two kept changes.
 None of those is kept. Releasing the processor cut the p99 of a sync's wake-up from 1.1 to 0.5 ms, and nothing else. Whatever adds disk writes raises the p99.
 Fewer entries save processor time but miss the target: 12 ms times the utilization gave 16.9, 17.4 and 16.6 ms on 12.3, 11.7 and 12.1 cores.
 
+## Keeping the eager followers, and a busy host
+
+Equally fast followers can alternate at each periodic selection, and one that has synced large bundles has no preallocated space. Replacing an eager follower
+only after six lost selections in a row should therefore have spared the disk. Its one comparison met a busy host. Runs of 10 s with 100,000 containers,
+alternating with `7f6bc33e`; the stolen cores are in brackets:
+
+| Load | `7f6bc33e` | Six lost selections |
+|---|---|---|
+| 3 ms syncs, `raft` | 99 / 424 (14.0), 62 / 264 (11.6), 25 / 121 (5.2) | 62 / 291 (11.3), 45 / 191 (10.1), 29 / 132 (6.8) |
+| 3 ms syncs, `paxos` | 87 / 365 (12.8), 42 / 183 (10.3), 24 / 106 (5.0) | 65 / 266 (12.5), 32 / 138 (7.8), 28 / 127 (6.9) |
+| No delay | 60 / 234 (12.2), 38 / 148 (11.2), 20 / 89 (5.8) | 53 / 227 (12.3), 56 / 227 (12.7), 22 / 101 (6.8) |
+| 100 writes a second for 3 s, in cores | 4.3, 3.9, 4.0 | 4.4, 4.0, 3.1 |
+
+The p99 follows the stolen time, and the change shows no gain beyond it, so it is not kept. The two engines do not differ either.
+**The target of 16 / 85 is met only narrowly, in two short runs of `raft` on a quiet host.** No quiet run of `paxos` followed the two kept changes.
+
 ## Idle nodes
 
 At 100 writes a second the nodes made 3,200 disk writes and 67,000 context switches a second on 3.6 cores, beside other work. Without load they
