@@ -189,6 +189,9 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 	}
 	held := p.acquireSlot()
 	defer held.Unlock()
+	if startTime := time.Now(); r.deferral.hasBeenSent() {
+		defer func() { p.paceDeferredRequest(time.Since(startTime)) }()
+	}
 	ctx, cancel := context.WithTimeout(p.Lifetime, r.getReadTimeout())
 	defer cancel()
 	items, err := p.readState(ctx, r, held)

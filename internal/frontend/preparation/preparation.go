@@ -38,6 +38,7 @@ type Preparer struct {
 	sealer        groupkey.Sealer
 	deferred      deferredRequests
 	confirmations epochConfirmations
+	owedIdleTime  atomic.Int64
 	adoption      adoption
 	recentReports recentReports
 	submitted     submittedContainers

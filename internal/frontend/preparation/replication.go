@@ -35,6 +35,12 @@ type deferral struct {
 	isChecked bool
 }
 
+func (d *deferral) hasBeenSent() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.isSent
+}
+
 // closeUnlessSent prevents the deferral, and reports whether that was still possible.
 func (d *deferral) closeUnlessSent() bool {
 	d.mutex.Lock()
