@@ -45,7 +45,7 @@ for each fault.
 
 ## With rule version 4
 
-This is one run of `BenchmarkFailover` on 9 x 5 nodes and 32 idle cores at 44,000 batched writes a second. A run with 10,000 connections gave no result within 45 s, for an unknown cause.
+This is one run of `BenchmarkFailover` on 9 x 5 nodes and 32 idle cores at 44,000 batched writes a second.
 
 | Fault | Longest private and shared write, ms | Within the limits after |
 |---|---|---|
@@ -54,3 +54,21 @@ This is one run of `BenchmarkFailover` on 9 x 5 nodes and 32 idle cores at 44,00
 | Paused leader | 545; 559 | 0.6 s |
 | 50 ms added to the leader's links | 210; 773 | 1.6 s |
 | Two consecutive proposers paused | 17; 551 | 0.6 s |
+
+## 10,000 connections
+
+With 10,000 connections, `BenchmarkFailover` gave no result within 45 s. The guess was a storm of handshakes, but the clients opened at most one new socket in the 4 s after a kill. The benchmark asked
+its generator for a run of an hour, and with that many connections the generator first touched the memory of the whole run, up to a quarter of the machine's. It now touches that of 70 s at most.
+A profile also showed that each SDK client parsed the CA file once a second, partly inside its calls. That took 16% of the generator. The clients of one loaded profile now share those reloads.
+
+| Nodes, and writes a second | Longest private pause at a killed leader |
+|---|---|
+| One company of five on eleven quiet cores, 11,000 | 14, 15 and 18 ms |
+| The same beside a full test suite | 26, 55 and 215 ms. Release 0.2.0 had 41 ms in one run |
+| 7 x 3 on eleven cores, 10,000, in `BenchmarkFailover` | 42 ms, and 119 ms for a shared write. A paused leader took 566 and 635 ms |
+| 9 x 5 on 32 cores, 44,000 | 131 and 193 ms, and 345 and 460 ms for handoffs |
+
+The run with 215 ms had two failed operations. A node or a lane that is overloaded makes the SDK refuse new calls, and the generator does not retry those. That probably also explains the one failure seen earlier.
+
+The 9 x 5 runs do not measure the failover, because their median write took about 500 ms, and the second was as slow before the kill. Release 0.1.0 held that load with a p99 of 25 ms. The cause is not proved.
+Handoffs took only 40 to 65 ms longer than private writes, and the generator was 56 and 438 ms late, so the queue is probably in the generator. The host took 0.6 and 3 cores.

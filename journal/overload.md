@@ -72,7 +72,7 @@ shared the three cores, 9 x 3 nodes committed a fifth of 200,000 offered writes 
 
 With 9 x 5 nodes on 16 cores, the generators on 16 others and 300,000 containers, the rate collapsed. A second generator offered 22,000 writes a second throughout, and
 shows the recovery. The first offered 330,000 for 8 s and got 183,000: 293,000 in its second second, and about 165,000 in the last ones. At 480,000 it got 223,000, and at 800,000 it got 252,000.
-Handoffs took 5 to 9 s, and the limits returned after 5 to over 7 s. No run had an election.
+Handoffs took 5 to 9 s, and the limits returned after 3 to over 7 s. No run had an election.
 
 The first guess was the cost of refusals, but the profile was flat. The outboxes were nearly empty, and a log of each confirmation showed rounds of 1.1 to 2.0 s, and megabytes in the preparation.
 The key lease lasts 2 s from the sending of a confirmation, and only one was in flight. So it had gaps from a round of 1 s on, which is the delay that admission allows. In a gap, each handoff with details
@@ -92,6 +92,26 @@ We expected the most of the lower backlog, since nine times 2 MiB is 5 s of hand
 a request before it refuses it, and that a retry after 3 s is a past report, which searches the history. Smaller private entries were not tried without it, and may be worth that.
 Of the three chosen changes, only the overlap was run alone: on 4 x 3 nodes and three cores of a busy machine, the limits returned after 1 s instead of 3 s.
 The lease now has no gaps up to a round of 1.7 s. An outage queues eight empty batches from each node instead of one.
+
+The target is still missed for handoffs. The best known rate of those 16 cores is 322,700 private writes and 33,760 handoffs a second, from the table above. The chosen version had about 328,000 and
+27,000, which is 102% and 81%, with no election and a recovery in 2 s. That is one run, and the runs vary widely. The bottleneck is the processors, of which a handoff needs those of all 45 nodes.
+Single companies fell over 30,000 entries behind the certified chain. In that run and two others, the companies also complained about the proposer, which is the largest company, and handoffs paused for 2 to 6 s.
+
+## The end of an outage, again
+
+The longest put after 6,600 deferred requests was 143, 159 and 181 ms on a busy machine. After the change of the lease it was 93, 134 and 269 ms, and 123, 124, 127 and 240 ms in an instrumented copy of the script. The limit is 200 ms.
+A trace of the leader showed both of its processors busy for 0.7 s, with the preparations, the shared lane, a flush and a collection. Each step of a private write waited for their time slices of 20 to 30 ms.
+A quarter of two processors is rounded up to one slot, which is half of them.
+
+| Option | Longest put, ms | All committed after, s |
+|---|---|---|
+| Every preparation leaves its slot idle for as long as it ran | 79, 149, 162 | 1.5 to 2.2 |
+| **Only a deferred request does, for three times as long** | 92, 94, 116, 122, 123, 160 | 1.7 to 2.2, against 1.3 to 1.6 |
+
+Those runs were two at a time on eleven cores. The first option would also slow ordinary past handoffs. Alone on a quiet machine, the original script then had 42, 54 and 74 ms.
+The leader still prepares each request that a follower prepares too.
+
+The script for a reboot under overload had its first shared write after 3.2, 4.3 and 4.6 s on a busy machine, against its limit of 8 s.
 
 ## Other companies' large blocks on one machine
 

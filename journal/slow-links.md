@@ -38,3 +38,4 @@ successor, whose interval is capped at 1.2 s.
 
 Replies now count for later attempts, and a disk that every quorum needs causes no transfer. That alone made both pre-votes end at the same sync and split the vote, so the slow
 node also yields for its own sync time. A write then committed after 13 s with `paxos` and 18 s with `raft`, which is five and seven commits of two syncs each. With one sync a commit, both took 6.7 s.
+Three later runs with each engine took 6.6 to 6.7 s, and the six tests of the former known issues passed three times each.
