@@ -119,6 +119,22 @@ Execution alone is thus half of the target of 0.05 cores. The guess that each no
 The last change gains nothing with few participants, and its log grows to 24 MiB first. It is kept for a computed gain: each flush and each merge writes the participant table
 eight times, which is 2 MB for 300.
 
+The target is still missed. `nerova cluster up --nodes 3 --participants N`, then `nerova bench --containers 50000 --warmup 8s --duration 10s --verify=false`, on 32 cores.
+Each row is one run. With faults, a third of the participants flood and two voters censor. No run that finished had a wrong answer.
+
+| Code | N | Faults | Stolen cores | Voters' p99, private / handoff ms | Participants' p99 | Cores each | Largest MiB |
+|---|---|---|---|---|---|---|---|
+| Before the four changes | 70 | no | 0.9 | 64 / 249 | 80 / 414 | 0.114 | 193 |
+| With the small segments alone | 150 | no | 0.1 | 455 / 1,909 | 245 / 2,654 | 0.102 | 203 |
+| With all four | 70 | no | 2.0 | 32 / 128 | 33 / 246 | 0.101 | 127 |
+| With all four | 70 | yes | 1.2 | 34 / 141 | 30 / 235 | 0.103 | 121 |
+| With all four | 100 | no | 1.3 | 46 / 154 | 42 / 260 | 0.102 | 134 |
+| 33e4665b | 100 | no | 6.5 | 399 / 2,441 | 307 / 3,392 | 0.119 | 129 |
+| 33e4665b | 100 with faults; 125 and 150 with and without | | 13 to 17 | Writes failed | | | 114 to 134 |
+| 33e4665b | 300 | no | 6.1 | Did not finish in 120 s | | | |
+
+The host withheld so many cores from the runs of 33e4665b that they show only that 100 participants leave no reserve.
+
 | Not built | Why |
 |---|---|
 | Applying a weave before its sync, so that it shares the marker's | It saves a third of the syncs and no byte. A flush or a signed batch could then be ahead of the only log. |
@@ -131,7 +147,7 @@ eight times, which is 2 MB for 300.
 All four were real.
 
 - **One host could take all 200 handshakes a second.** A fixed limit for each host would also slow 300 participants behind one address. A host beyond one a second now leaves the last half of the burst to the others.
-- **Repeated fetches slowed a catch-up,** despite their weight of 16. Repeated and advancing fetches are now two classes with equal shares. That alone gave the advancing one
+- **Repeated fetches slowed a catch-up,** despite their weight of 16: beside 50 flooders it got 3 of 105 responses. Repeated and advancing fetches are now two classes with equal shares. That alone gave the advancing one
   35 to 41 of 105 responses, because four reads started before the first was charged. A flooder that reads each entry once still gets an equal share: it cannot be told from a new member.
 - **A full table refuses a new voter,** which needs a row until its promotion. The rule is frozen, so the command keeps 128 KiB free and names the remedy.
 - **1,000 participants do not fit the simulator.** 200 have 1.4 GB of live heap, of which 0.7 are files; the tests' `GOGC` of 400 made that 6.8. 600 pass in 410 s and 18 GB with `GOMEMLIMIT=16GiB`.
