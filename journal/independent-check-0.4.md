@@ -32,17 +32,22 @@ archived. The engine pairs lowered `storage.min_skipped_entries`, so that a comp
 
 ## Results
 
-These runs were on 31287f3f, before both fixes below. Upgrades and procedures mixed `raft` and `paxos` companies.
+These runs were on f51af9b0, after the last change of the product's code. All but the engine pairs mixed `raft` and `paxos` companies.
 
 | Run | Voters + participants | Calls | Faults | Violations |
 |---|---|---|---|---|
-| `raft` and `paxos`, each with `pbft` | 4 + 2 | 176,569 | 76 | 0 |
-| `raft` and `paxos`, each with `fastbft` | 5 + 2 | 208,039 | 70 | 0 |
-| Upgrades under load from 3455f9a, 342f113 and ccb60d1 | 4 | 112,515 | 38 | 0 |
-| Nodes of e0a8ef4b beside new ones, and a read replica | 4 + 2 | 87,637 | 42 | 0 |
-| Custody | 5 + 2 | 15,671 | 41 | 0, after the model's correction |
-| Release, from those three, 139bd85e and e0a8ef4b | 4 | 48,605 | 90 | Findings 1 and 2 |
-| Restore, both recoveries and membership | 4 or 5 + 1 | 57,964 | 69 | 0 |
+| `raft` with `pbft` | 4 + 2 | 92,685 | 35 | 0 |
+| `paxos` with `pbft` | 4 + 2 | 77,571 | 29 | 0 |
+| `raft` with `fastbft` | 5 + 2 | 69,709 | 32 | 0 |
+| `paxos` with `fastbft` | 5 + 2 | 74,525 | 33 | 0 |
+| Upgrades under load from 3455f9a, 342f113 and ccb60d1 | 4 | 109,447 | 29 | 0 |
+| Nodes of e0a8ef4b beside new ones, and a read replica | 4 + 2 | 98,082 | 50 | 0 |
+| Release, from those three, 139bd85e and e0a8ef4b | 4 | 50,796 | 84 | 0 |
+| Restore, both recoveries and membership | 4 or 5, + 1 | 60,170 | 78 | 0 |
+| Custody | 5 + 2 | | 31 | [Not checked](#faults-of-the-recorders) |
+
+The same runs on 31287f3f, and others on e0a8ef4b and 7f6bc33e, gave the findings below. Two custody records of those commits, with 28,325 calls,
+have no violation in the corrected model.
 
 An archive restore lost 0.4 to 1.3 s of private writes, against the promised 5 s.
 
@@ -59,7 +64,7 @@ such as `--identity` or the new positions. Two timing tests of P12 failed at a l
 |---|---|---|
 | 1 | A company that restored a backup from before `upgrade-rules` refused the retry of a committed atomic request as invalid. With `final_refusal` it stored that refusal, which outlasted the catch-up (P9). | Fixed in a01e4eff |
 | 2 | After a restore, repeating an old CSV file undid the correction by a newer file, if that one was imported first. Both commands exited with 0. | Fixed in 18f67091: the row is held |
-| 3 | The manual omitted that a page token of 0.1.0 is refused, that the remark of a public transfer's reversal is confidential, and that an import treats `T00:00:00Z` as no time of day. | The reversal is still undocumented |
+| 3 | The manual omitted that a page token of 0.1.0 is refused, that the remark of a public transfer's reversal is confidential, and that an import treats `T00:00:00Z` as no time of day. | Documented |
 
 ## Faults of the recorders
 
@@ -72,6 +77,10 @@ such as `--identity` or the new positions. Two timing tests of P12 failed at a l
   a direct test repeats it. A token of 0.3.0 gets `ABORTED`, as after any restart.
 - **Three reported leaks.** The model lacked the rule that an acceptance's event includes its offer's details, and so its readers.
 - **Two restores that could not be repeated.** The kill had followed the command's last write. The error said so, and named the restore id.
+- **A company that stopped in the last custody run.** It was the dishonest one. The mode `equivocate` signs a second version of each batch,
+  and its victim then became the proposer. 120 ms later, the company found a batch in the shared chain that its log lacks, and stopped as if
+  another installation had its key. Equivocating toward all others repeats that stop, also on e0a8ef4b. The others' chain kept growing, but the
+  recorder needs every company's ledger, so it checked nothing.
 
 ## Not covered
 
