@@ -44,7 +44,8 @@ These runs were on f51af9b0, after the last change of the product's code. All bu
 | Nodes of e0a8ef4b beside new ones, and a read replica | 4 + 2 | 98,082 | 50 | 0 |
 | Release, from those three, 139bd85e and e0a8ef4b | 4 | 50,796 | 84 | 0 |
 | Restore, both recoveries and membership | 4 or 5, + 1 | 60,170 | 78 | 0 |
-| Custody | 5 + 2 | | 31 | [Not checked](#faults-of-the-recorders) |
+| Custody, first run | 5 + 2 | | 31 | [Not checked](#faults-of-the-recorders) |
+| Custody, second run | 5 + 2 | 16,367 | 45 | 3, and 0 in the [corrected model](#faults-of-the-recorders) |
 
 The same runs on 31287f3f, and others on e0a8ef4b and 7f6bc33e, gave the findings below. Two custody records of those commits, with 28,325 calls,
 have no violation in the corrected model.
@@ -54,9 +55,10 @@ An archive restore lost 0.4 to 1.3 s of private writes, against the promised 5 s
 The examples of 0.3.0's freight guide, in shell and Go, and of its Python page ran with both programs. The same seven commands failed with
 each: five intended rejections, a `reconcile` with differences and a watch that `curl` ends.
 
-Of the 153 reproductions of earlier bugs, 141 passed unchanged on 94ea1fa8. Ten passed after an adaptation to a documented change,
-such as `--identity` or the new positions. Two timing tests of P12 failed at a load average near 100, and need idle cores:
-`outage_end_stalls_private_writes` and `large_shared_requests_refuse_private_writes`.
+Of the 153 reproductions of earlier bugs, 152 passed on the final code. Ten of them needed an adaptation to a documented change,
+such as `--identity` or the new positions. `outage_end_stalls_private_writes` failed beside the others, with a put of 305 ms against its limit
+of 200 ms. It asks for idle cores, and there it passed three times, with 57 to 102 ms. On 94ea1fa8 and at a load average near 100,
+`large_shared_requests_refuse_private_writes` had failed too.
 
 ## Findings
 
@@ -75,9 +77,10 @@ such as `--identity` or the new positions. Two timing tests of P12 failed at a l
   With only the API of 0.1.0 before the upgrade, the count is 0.
 - **A refused page token in an upgrade from 0.2.0.** The first page came from 0.2.0. The [changelog](../CHANGELOG.md) lists that refusal, and
   a direct test repeats it. A token of 0.3.0 gets `ABORTED`, as after any restart.
-- **Three reported leaks.** The model lacked the rule that an acceptance's event includes its offer's details, and so its readers.
+- **Three reported leaks and three missing readers.** The model lacked the rule that an acceptance's event includes its offer's details.
+  Its correction therefore goes to the offer's readers, and is not public if the offer is confidential.
 - **Two restores that could not be repeated.** The kill had followed the command's last write. The error said so, and named the restore id.
-- **A company that stopped in the last custody run.** It was the dishonest one. The mode `equivocate` signs a second version of each batch,
+- **A company that stopped in the first custody run on the final code.** It was the dishonest one. The mode `equivocate` signs a second version of each batch,
   and its victim then became the proposer. 120 ms later, the company found a batch in the shared chain that its log lacks, and stopped as if
   another installation had its key. Equivocating toward all others repeats that stop, also on e0a8ef4b. The others' chain kept growing, but the
   recorder needs every company's ledger, so it checked nothing.
