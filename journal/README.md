@@ -119,6 +119,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [The peer benchmark](peers.md)
 - [The figures of release 0.1.0](figures-0.1.md)
 - [Figures and targets before release 0.3.0](figures-0.3.md)
+- [Figures from before release 0.4.0](figures-0.2.md)
 - [The failures at scale, at their size](cases-at-full-size.md)
 - [The workload generator](workload-generator.md)
 - [The aged mix, its backlog, and the balance of containers](aged-mix-and-backlog.md)

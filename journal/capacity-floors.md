@@ -114,6 +114,13 @@ The last two runs had that optimization too, and both stalled. With an equivocat
 processors idled. The healthy run after it had 332 / 934 in one window, and over 270 ms in every company. The machine had written about 200 GB by then, so its disk is the suspect. It was not sampled.
 Nine one-node companies with the same faults took 200,000 writes a second for 20 s within 27 / 120, and the read-back found no violation.
 
+## The release
+
+The [manual](../docs/performance.md#one-machine) has the runs of `6517eb56`. Healthy, 350,000 a second held in seven runs of seven, which is 2.1 times the peers' 170,000. With two faulty companies it held in
+four of seven, short of the five in six that make a capacity. The three others committed 337,000 to 345,000 on 1.5 cores fewer, two of them with no stolen time, so something stalls and leaves processors idle.
+We did not find it. Every quorum then needs all seven honest companies, and the largest takes more of the load, so a stall of its disk is the first suspect.
+Six runs at 300,000 then met a host that stole 1.5 to 4.8 cores, and all missed.
+
 ## Stages
 
 These are from `c4a92c80`, for a company of five beside three of one, between seconds 10 and 20 of a run. It took 33,400 standard puts and executed 30,000 handoffs a second, or 24,500 and 22,000 aged ones.

@@ -88,3 +88,8 @@ of nine handoffs a second costs each company, with their bundles and end markers
 Sending the probes of all companies on one tick cut the idle context switches from 23,500 to 20,500 a second, and aligning the keepalives too to 19,500.
 The processor time did not change beyond the noise. One run of the transport's tests under `-race` then died of a signal, with no report of a race. We suspect
 that `testing/synctest` shares one race context among simultaneous timers, but did not prove it. The change is not kept.
+
+## The release
+
+On quiet hosts, the [runs of `6517eb56`](../docs/performance.md#one-machine) with 3 ms syncs met 16 / 85 in six of seven with `raft`, and in four of seven with `paxos`. Three of those four misses were the first run on a new machine,
+and the fourth had 17 / 72. The margin is about 1 ms, so a host that steals a core misses the target.

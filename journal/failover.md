@@ -72,3 +72,4 @@ The run with 215 ms had two failed operations. A node or a lane that is overload
 
 The 9 x 5 runs do not measure the failover, because their median write took about 500 ms, and the second was as slow before the kill. Release 0.1.0 held that load with a p99 of 25 ms. The cause is not proved.
 Handoffs took only 40 to 65 ms longer than private writes, and the generator was 56 and 438 ms late, so the queue is probably in the generator. The host took 0.6 and 3 cores.
+Three later runs of that load on a quiet machine, without a fault, had a median of 8 to 11 ms.

@@ -34,3 +34,6 @@ prefetch, client placement, stolen time in the choice of nodes, the floor of an 
 A one-node company took 70% of 8,000 writes a second for 25 minutes, with a cache and an index of 16 MiB each, segments of 4 MiB and a request id window of 60 s.
 Its resident size was 223 to 241 MiB in minutes 2 to 9, and 239 to 274 in the last eight, so a slow growth is not excluded. Its descriptors rose from 59 to 135, and had not
 levelled off. Most were chain segments, of which a chain keeps at most 256 open. The run did not reach that limit.
+
+A second run, on `dc184769`, took 5,000 writes a second for 70 minutes with segments of 1 MiB. Its descriptors rose from 120 to 349 by minute 48, and then stayed between 346 and 374.
+Its anonymous memory rose from 192 to about 225 MiB, so a slow growth is still not excluded.
