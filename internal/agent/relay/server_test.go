@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,23 +59,30 @@ func TestFloodersBeyondTheTotalRateDelayNoOtherParticipant(t *testing.T) {
 		server := NewServer(Options{GetView: func() View { return view }, Scheduler: timing.SystemScheduler})
 		message := wire.Message{Kind: wire.KindHeartbeat}
 		floodFrame := wire.EncodeFrame(slices.Repeat([]wire.Message{message}, floodUnitCount))
-		var unitCount atomic.Int64
-		for index := range flooderCount {
-			go func() {
-				session := server.OpenSession(fmt.Sprint("flooder", index), nil)
-				for timing.Sleep(t.Context(), session.Receive(floodFrame)) {
-					unitCount.Add(floodUnitCount)
-				}
-			}()
+		// One goroutine drives all flooders, because concurrent timers of a synctest bubble crash the race detector.
+		flooders, dueTimes := make([]*Session, flooderCount), make([]time.Duration, flooderCount)
+		for index := range flooders {
+			flooders[index] = server.OpenSession(fmt.Sprint("flooder", index), nil)
 		}
-		time.Sleep(3 * time.Second) // The flooders' bursts end.
-		unitCount.Store(0)
+		startTime, unitCount := time.Now(), 0
+		floodFor := func(duration time.Duration) {
+			end := time.Since(startTime) + duration
+			for dueTime := slices.Min(dueTimes); dueTime < end; dueTime = slices.Min(dueTimes) {
+				time.Sleep(dueTime - time.Since(startTime))
+				index := slices.Index(dueTimes, dueTime)
+				dueTimes[index] += flooders[index].Receive(floodFrame)
+				unitCount += floodUnitCount
+			}
+			time.Sleep(end - time.Since(startTime))
+		}
+		floodFor(3 * time.Second) // The flooders' bursts end.
+		unitCount = 0
 
 		honest := server.OpenSession("honest", nil)
 		for range 20 * measuredSeconds {
 			require.Zero(t, honest.Receive(wire.EncodeFrame([]wire.Message{message})))
-			time.Sleep(time.Second / 20)
+			floodFor(time.Second / 20)
 		}
-		require.InEpsilon(t, totalUnitRate*measuredSeconds, unitCount.Load(), 0.05)
+		require.InEpsilon(t, totalUnitRate*measuredSeconds, unitCount, 0.05)
 	})
 }

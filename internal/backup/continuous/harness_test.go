@@ -72,6 +72,12 @@ func (s *faultyStore) List(ctx context.Context, keys archive.KeyRange) (objects 
 		objects, err = s.Store.List(ctx, keys)
 		return err
 	})
+	// Unlike a real file system, vfs.MemFS dates a file only at its first write. Pruning would take it for an old one.
+	for index := range objects {
+		if objects[index].ModificationTime.IsZero() {
+			objects[index].ModificationTime = time.Now()
+		}
+	}
 	return objects, err
 }
 
