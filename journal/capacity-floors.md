@@ -119,7 +119,7 @@ Nine one-node companies with the same faults took 200,000 writes a second for 20
 The [manual](../docs/performance.md#one-machine) has the runs of `6517eb56`. Healthy, 350,000 a second held in seven runs of seven, which is 2.1 times the peers' 170,000. With two faulty companies it held in
 four of seven, short of the five in six that make a capacity. The three others committed 337,000 to 345,000 on 1.5 cores fewer, two of them with no stolen time, so something stalls and leaves processors idle.
 We did not find it. Every quorum then needs all seven honest companies, and the largest takes more of the load, so a stall of its disk is the first suspect.
-Six runs at 300,000 then met a host that stole 1.5 to 4.8 cores, and all missed.
+Six runs at 300,000 then met a host that stole 1.5 to 4.8 cores, and all missed. Of six more, two missed with 3 to 5 stolen cores, three held, and one stalled on a quiet host.
 
 ## Stages
 

@@ -91,5 +91,5 @@ that `testing/synctest` shares one race context among simultaneous timers, but d
 
 ## The release
 
-On quiet hosts, the [runs of `6517eb56`](../docs/performance.md#one-machine) with 3 ms syncs met 16 / 85 in six of seven with `raft`, and in four of seven with `paxos`. Three of those four misses were the first run on a new machine,
-and the fourth had 17 / 72. The margin is about 1 ms, so a host that steals a core misses the target.
+On quiet hosts, the [runs of `6517eb56`](../docs/performance.md#one-machine) with 3 ms syncs met 16 / 85 in six of seven with `raft`, and in eight of ten with `paxos`. Two of those three misses were the first run on a new machine,
+and the third had 17 / 72. The margin is about 1 ms: all three further runs with `paxos`, in which the host stole over a core, missed the target.

@@ -60,3 +60,9 @@ the retry with a warning. We found this cause by reading, and did not reproduce 
 
 It failed once, with no download, at a load average of about 350 on 32 cores. The nodes changed their view meanwhile. The request for the receipt may have
 timed out, which the console reports and does not retry. We did not confirm that, and left the test unchanged.
+
+## Two faults of the test environment
+
+`TestSuccessorContinuesTheTimelineWithoutABaseBackup` failed in 12 of 2,880 runs. The in-memory file system leaves a new file undated until its first write, so pruning deleted an upload's temporary file as an old one.
+The test's store now dates it, as a real file system does. `TestFloodersBeyondTheTotalRateDelayNoOtherParticipant` crashed the race detector in 7 of 24 processes, with 333 timers in one `synctest` bubble.
+One goroutine now drives the same flooders, with the same assertions.

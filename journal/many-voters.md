@@ -38,6 +38,8 @@ An idle 32-core machine, 44,000 writes a second for 10 s, at `942c51fa` and `e59
 
 The upper bound was a wrong guess: a machine that runs all voters does n² work for each slot. Without it, 100 voters have a p99 of 1.0 s in virtual time, also with 33 down. They were not run again on real processes.
 
+The [figures of release 0.4.0](../docs/performance.md#one-machine) meet the target for 64 x 1. On 31 x 3 they miss the private limit by 7 ms, on 23 cores. 100 x 1 last took 4.7 s, on a saturated machine.
+
 The likely limit of 31 x 3 is the company logs. A private write took 33 ms at the median, and a handoff needs five such commits besides the pacing. In one short profile of a company on a saturated machine, at a quarter of the rate,
 the agent took 35% of the processor time, of which signatures were 15 points, and reading the links another 7%.
 
