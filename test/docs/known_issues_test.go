@@ -26,8 +26,8 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 		}
 	})
 	var names []string
-	for _, path := range []string{"known-issues.md", "guarantees.md", "operate/old-rule-versions.md"} {
-		page, err := os.ReadFile("../../docs/" + path)
+	for _, path := range []string{"README.md", "docs/guarantees.md", "docs/operate/old-rule-versions.md"} {
+		page, err := os.ReadFile("../../" + path)
 		require.NoError(t, err)
 		names = append(names, regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1)...)
 	}
