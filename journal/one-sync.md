@@ -1,5 +1,7 @@
 # One sync for each commit
 
+This is now the setting `storage.single_sync`, which is off: [a damaged last write passed as torn](bugs/bug-damaged-last-write-discarded.md).
+
 ## Problem
 
 Each commit synced a frame and then the end marker, so that a damaged last frame could not pass as a torn one. With 3 ms syncs that

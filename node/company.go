@@ -39,6 +39,7 @@ func (n *node) openCompanyLog() (err error) {
 		Identity: identity.New(n.Genesis.ComputeID(), n.Config.Company, n.Secret), IsConfiguredAlone: n.isConfiguredAlone,
 		OnAppend: n.pipeline.PrepareEntries, GetCertificateTime: n.mesh.GetCertificateTime,
 		StateDirectory: n.GetStorageDirectory(), GetRetention: n.getLogRetention,
+		UsesSingleSync: n.Config.Storage.SingleSync,
 	})
 	if err != nil {
 		return err

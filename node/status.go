@@ -109,8 +109,9 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	status.Warnings = append(status.Warnings, r.node.listKeyWarnings()...)
 	status.Warnings = append(status.Warnings, r.node.listLeadershipWarnings(logStatus)...)
 	if index := logStatus.DiscardedIndex; index != 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s has discarded a torn or damaged log tail up to "+
-			"index %d at its start; no acknowledged write is lost unless every copy was damaged", r.node.Config.Name, index))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s has discarded a damaged log tail up to index %d at "+
+			"its start; check its disk; an acknowledged write is lost only if every copy was damaged",
+			r.node.Config.Name, index))
 	}
 	if obstacle := r.node.readiness.GetObstacle(); obstacle != "" {
 		status.Warnings = append(status.Warnings, obstacle)

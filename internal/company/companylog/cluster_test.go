@@ -68,6 +68,7 @@ type cluster struct {
 	maxRetainedBytes int64
 	segmentBytes     int64
 	recordCount      int
+	usesSingleSync   bool
 }
 
 type packet struct {
@@ -235,6 +236,7 @@ func (n *testNode) start() {
 		GetCertificateTime: func() time.Time { return c.certificateTime },
 		IsConfiguredAlone:  func() bool { return n.isConfiguredAlone },
 		MaxRetainedBytes:   c.maxRetainedBytes,
+		UsesSingleSync:     c.usesSingleSync,
 		WAL:                wal.Options{SegmentBytes: c.segmentBytes, CacheBytes: 1 << 10, MaxFreeBytes: 128 << 10},
 	}
 	if n.wrapFS != nil {

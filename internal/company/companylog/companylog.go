@@ -6,7 +6,8 @@
 //
 //   - pre-votes (election.go), heartbeats (heartbeat.go, follower.go) and leadership transfers (transfer.go);
 //   - read indexes (read_index.go), membership changes (change.go), trimming and restores (apply.go);
-//   - the rules under which a node with an old, empty or damaged disk may vote (recovery.go, repair.go);
+//   - the rules under which a node with an old, empty or damaged disk may vote (recovery.go, repair.go,
+//     lost_tail.go);
 //   - the comparison of the nodes' logs and states (log_digest.go, state_digest.go).
 //
 // Core connects parts that own their state and know nothing of Core: appendScheduler, syncScheduler, electionTimer,
@@ -152,6 +153,8 @@ type Status struct {
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
 	// DiscardedIndex, unless zero, is the last entry of a tail that this process found torn or damaged after a reboot.
 	DiscardedIndex uint64
+	// LostIndex, unless zero, is the last entry of a damaged tail that this node has acknowledged, and must get again.
+	LostIndex uint64
 	// Members is sorted by name. It is empty on a node that has no log yet.
 	Members []MemberStatus
 	// RemovalTimes has the time, in whole seconds, of each name's last committed removal.
@@ -220,6 +223,8 @@ type Options struct {
 	// GetRetention returns what a reader of Log.ReadCommitted still needs. It must not block or call the log. The
 	// default retains nothing.
 	GetRetention func() Retention
+	// UsesSingleSync lets three or more voters reply before the end marker covers a frame; see config.Storage.SingleSync.
+	UsesSingleSync bool
 	// WAL configures the write-ahead log. CacheBytes defaults to 8 MiB.
 	WAL wal.Options
 }
@@ -258,5 +263,6 @@ func (o Options) applyDefaults() Options {
 	if o.WAL.CacheBytes == 0 {
 		o.WAL.CacheBytes = maxInflightBytes
 	}
+	o.WAL.IsEndMarkerAwaited = !o.UsesSingleSync
 	return o
 }

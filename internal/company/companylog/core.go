@@ -66,6 +66,7 @@ type Core struct {
 	states      stateHistory
 	copyMarker  copyMarker
 	repair      logRepair
+	tailCopies  map[string][]local.Entry // by source node; see requestLostTail
 	outbox      outbox
 	monitor     *placement.Monitor
 	slowNodes   []string
@@ -253,6 +254,8 @@ func (c *Core) finishInterval() {
 	c.slowNodes = c.monitor.UpdateSlowNodes(c.now)
 	if c.repair.isActive() {
 		c.retryRepair()
+	} else {
+		c.requestLostTail()
 	}
 	if c.leadership != nil {
 		c.finishLeaderInterval()
@@ -297,7 +300,7 @@ func (c *Core) handleMessage(from string, received message) {
 	case *entryRequest:
 		c.handleEntryRequest(from, m)
 	case *entryReply:
-		c.handleEntryReply(m)
+		c.handleEntryReply(from, m)
 	case *placementReport:
 		c.monitor.HandleReport(c.now, c.options.GetWallTime(), from, m.Report)
 	default:

@@ -237,6 +237,10 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 		c.sendMessage(from, reply)
 		return
 	}
+	if c.lacksLostTail(request) {
+		c.sendMessage(from, reply)
+		return
+	}
 	ownPosition := c.getLogPosition()
 	if request.term < c.saved.Term || request.position.isBefore(ownPosition) {
 		c.sendMessage(from, reply)

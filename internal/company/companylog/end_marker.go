@@ -7,9 +7,13 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
-// After a reboot, a damaged frame beyond the log's end marker looks like a torn write. An election compensates for the
-// entries of such a frame (hasSufficientEvidence), so their replies do not wait for the marker. A reply waits for it
-// after a change of markedState, a membership entry or the first frame of a file, and in a company that is too small.
+// After a reboot, a damaged frame beyond the log's end marker looks like a torn write. A reply therefore waits for a
+// marker that covers its frame. The marker describes the end of the log, so that the entries of a damaged frame can be
+// copied again (lost_tail.go).
+//
+// With Options.UsesSingleSync, an election compensates for the entries of unmarked frames (hasSufficientEvidence). A
+// reply then waits only after a change of markedState, a membership entry or the first frame of a file, and in a
+// company that is too small.
 
 const (
 	// endMarkerDelay limits the time from a durable frame to the write of an end marker that covers it.
@@ -31,16 +35,19 @@ type markedState struct {
 type endMarkerScheduler struct {
 	// state is that of the last frame. Clearing it makes the next frame wait for the marker.
 	state markedState
-	// targetNumber is the last durable frame that a reply can depend on. A write is running while startedNumber
-	// exceeds storedNumber.
-	targetNumber, startedNumber, storedNumber uint64
-	// deadline is zero unless targetNumber exceeds startedNumber.
+	// stateNumber is the last frame that has changed state.
+	stateNumber uint64
+	// target describes the last durable frame that a reply can depend on.
+	target wal.EndMarker
+	// A write is running while startedNumber exceeds storedNumber.
+	startedNumber, storedNumber uint64
+	// deadline is zero unless target.Number exceeds startedNumber.
 	deadline time.Time
 }
 
 // requestMarker asks for a write by deadline that covers the durable frame number.
 func (m *endMarkerScheduler) requestMarker(number uint64, deadline time.Time) {
-	if m.targetNumber = max(m.targetNumber, number); number > m.startedNumber {
+	if number > m.startedNumber {
 		m.deadline = getEarliestDeadline(m.deadline, deadline)
 	}
 }
@@ -57,14 +64,21 @@ func needsMarkerForEachFrame(membership local.Membership) bool {
 		membership.IsJoint() && len(membership.OutgoingVoters) < minSingleSyncVoterCount
 }
 
-// takeRequiredMarker returns the end marker for which the replies of frame wait.
-func (c *Core) takeRequiredMarker(frame *wal.PreparedSync) uint64 {
-	previous := c.syncs.marker.state
-	c.syncs.marker.state = markedState{c.saved.HardState, c.saved.replicaID, c.saved.configuration.version}
-	if c.syncs.marker.state != previous || needsMarkerForEachFrame(c.membership) {
-		return frame.GetNumber()
+// describeFrame sets the end marker that covers the frame of write, and the one for which its replies wait.
+func (c *Core) describeFrame(write *Write) {
+	scheduler, number := &c.syncs.marker, write.frame.GetNumber()
+	state := markedState{c.saved.HardState, c.saved.replicaID, c.saved.configuration.version}
+	if state != scheduler.state || scheduler.stateNumber == 0 {
+		scheduler.state, scheduler.stateNumber = state, number
 	}
-	return frame.GetSegmentStart()
+	write.marker = wal.EndMarker{Number: number, RequiredNumber: scheduler.stateNumber, End: wal.LogEnd{
+		Position: wal.Position{Term: c.getLogPosition().term, Index: write.lastIndex},
+		Digest:   c.getLogPoint(write.lastIndex).digest,
+	}}
+	write.requiredMarker = number
+	if c.options.UsesSingleSync && scheduler.stateNumber != number && !needsMarkerForEachFrame(c.membership) {
+		write.requiredMarker = write.frame.GetSegmentStart()
+	}
 }
 
 // getUncertainTail returns the last entry that log may have acknowledged and then lost, or zero.

@@ -26,7 +26,7 @@ func TestDamagedLastFrameAndAnOldDiskCannotElect(t *testing.T) {
 
 func TestCompanyRestartsAfterAPowerLossWithOneDamagedLastFrame(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 5)
+		c := startSingleSyncCluster(t, engine, 5)
 		damaged := c.listFollowers()[0]
 		record := c.commitBeforeTheEndMarker()
 		index := c.findLeader().core.commitIndex
@@ -44,17 +44,18 @@ func TestCompanyRestartsAfterAPowerLossWithOneDamagedLastFrame(t *testing.T) {
 
 func TestEndMarkerCoversAFrameAfterItsDelay(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 5)
+		c := startSingleSyncCluster(t, engine, 5)
 		damaged := c.findLeader()
-		replicaID, path := damaged.core.saved.replicaID, logDirectory+"/current/00000001.wal"
+		path := logDirectory + "/current/00000001.wal"
 		c.runFor(time.Second)
 		earlier := damaged.copyDisk()
 		c.proposeRecord(damaged)
+		index := damaged.core.log.GetLastIndex()
 		c.runFor(endMarkerDelay + stepDuration)
 		damaged.cutPower()
 		require.NoError(t, vfs.CopyAcrossFS(earlier.fs, path, damaged.disk.fs, path)) // No header of the frame remains.
 		damaged.start()
-		require.NotEqual(t, replicaID, damaged.core.saved.replicaID)
+		require.Equal(t, index, damaged.core.GetStatus().LostIndex)
 		c.waitUntilHealthy()
 	})
 }

@@ -168,29 +168,3 @@ func TestOnlyCurrentLedgerAnswersNoClientIfItIsWrong(t *testing.T) {
 	_, wrong, _, _ := startWithCopyOfUnopposedState(t, engines[0], 1)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, wrong.core.isReady()) })
 }
-
-func TestFourOfFiveNodesElectALeaderAfterATornEntry(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 5)
-		leader, followers := c.findLeader(), c.listFollowers()
-		record := c.commitBeforeTheEndMarker(followers...)
-		require.False(t, c.isCommitted(record))
-		for _, node := range c.nodes {
-			node.cutPower()
-		}
-		require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
-		followers[0].wipe()
-		c.heal()
-		for _, node := range c.nodes {
-			node.start()
-		}
-		c.runFor(waitTimeout)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, c.findLeader()) })
-
-		require.True(t, c.isWaitingForLostVoter())
-		require.NoError(t, leader.core.Vouch())
-		require.False(t, c.isWaitingForLostVoter())
-		c.commitRecords(1)
-		c.waitUntilHealthy()
-	})
-}

@@ -104,14 +104,14 @@ func (c *cluster) commitBeforeTheEndMarker(excluded ...*testNode) string {
 	c.runFor(30 * time.Millisecond) // includes the deferred syncs
 	for _, node := range c.nodes {
 		marker := node.core.syncs.marker
-		require.Equal(c.t, slices.Contains(excluded, node), marker.storedNumber == marker.targetNumber)
+		require.Equal(c.t, slices.Contains(excluded, node), marker.storedNumber == marker.target.Number)
 	}
 	return record
 }
 
-func startClusterWithOneSegment(t *testing.T, engine local.Factory, nodeCount int) *cluster {
+func startSingleSyncCluster(t *testing.T, engine local.Factory, nodeCount int) *cluster {
 	c := newCluster(t, engine, nodeCount, 1)
-	c.segmentBytes = 16 << 20
+	c.segmentBytes, c.usesSingleSync = 16<<20, true
 	for _, node := range c.nodes {
 		node.kill()
 		node.start()
@@ -124,7 +124,7 @@ func startClusterWithOneSegment(t *testing.T, engine local.Factory, nodeCount in
 func TestUncertainTailsWaitForTheVoterThatHoldsTheEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for _, test := range []struct{ nodeCount, oldDiskCount int }{{3, 0}, {5, 0}, {5, 1}, {6, 1}, {7, 0}, {7, 1}} {
-			c := startClusterWithOneSegment(t, engine, test.nodeCount)
+			c := startSingleSyncCluster(t, engine, test.nodeCount)
 			leader, followers := c.findLeader(), c.listFollowers()
 			oldDisk := followers[0].copyDisk()
 			record := c.commitBeforeTheEndMarker(followers[test.nodeCount/2:]...)
@@ -161,7 +161,7 @@ func TestUncertainTailsWaitForTheVoterThatHoldsTheEntry(t *testing.T) {
 
 func TestUncertainTailThatTheCandidateHoldsDelaysNoElection(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 5)
+		c := startSingleSyncCluster(t, engine, 5)
 		followers := c.listFollowers()
 		record := c.commitBeforeTheEndMarker(followers[2:]...)
 		for _, node := range c.nodes {
@@ -173,6 +173,31 @@ func TestUncertainTailThatTheCandidateHoldsDelaysNoElection(t *testing.T) {
 			node.start()
 		}
 		c.commitRecords(1)
+	})
+}
+
+func TestUncertainTailThatNoRunningNodeHoldsWaitsForAVouch(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startSingleSyncCluster(t, engine, 5)
+		leader, followers := c.findLeader(), c.listFollowers()
+		record := c.commitBeforeTheEndMarker(followers...)
+		require.False(t, c.isCommitted(record))
+		for _, node := range c.nodes {
+			node.cutPower()
+		}
+		require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
+		followers[0].wipe()
+		c.heal()
+		for _, node := range c.nodes {
+			node.start()
+		}
+		c.requireNoLeader(c.nodes...)
+
+		require.True(t, c.isWaitingForLostVoter())
+		require.NoError(t, leader.core.Vouch())
+		require.False(t, c.isWaitingForLostVoter())
+		c.commitRecords(1)
+		c.waitUntilHealthy()
 	})
 }
 
@@ -198,7 +223,7 @@ func TestOneDamagedBlockOnEveryNodeLosesNothing(t *testing.T) {
 
 func TestRepliesLeaveInOrderAfterOneSync(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 3)
+		c := startSingleSyncCluster(t, engine, 3)
 		leader, followers := c.findLeader(), c.listFollowers()
 		followers[1].kill()
 		c.commitSealedRecords(1)
@@ -235,7 +260,7 @@ func requireMarkerBeforeReply(c *cluster, node *testNode, kind local.MessageKind
 
 func TestVotesAndMembershipEntriesWaitForTheEndMarker(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 3)
+		c := startSingleSyncCluster(t, engine, 3)
 		leader, followers := c.findLeader(), c.listFollowers()
 		requestChange := func(kind ChangeKind, name string) {
 			_, err := leader.core.RequestChange(Change{kind, Member{Name: name}})
@@ -253,7 +278,7 @@ func TestVotesAndMembershipEntriesWaitForTheEndMarker(t *testing.T) {
 
 func TestReplayReportsAnUncertainTail(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 3)
+		c := startSingleSyncCluster(t, engine, 3)
 		leader := c.findLeader()
 		appliedIndex := leader.core.commitIndex
 		record := c.commitBeforeTheEndMarker(c.listFollowers()[0])

@@ -29,6 +29,15 @@ type faultProfile struct {
 	allowsPowerLosses bool
 	// allowsReadReplicas also adds the spare nodes as read replicas, and promotes them.
 	allowsReadReplicas bool
+	usesSingleSync     bool
+}
+
+func listSingleSyncProfiles(profiles []faultProfile) []faultProfile {
+	profiles = slices.Clone(profiles)
+	for i := range profiles {
+		profiles[i].usesSingleSync = true
+	}
+	return profiles
 }
 
 var faultProfiles = []faultProfile{
@@ -78,6 +87,9 @@ func TestRandomFaults(t *testing.T) {
 				if seed%3 == 1 {
 					runRandomFaults(t, engine, powerLossProfiles, seed)
 				}
+				if seed%6 == 2 {
+					runRandomFaults(t, engine, listSingleSyncProfiles(powerLossProfiles), seed)
+				}
 			})
 		}
 	})
@@ -99,6 +111,12 @@ func runRandomFaults(t *testing.T, engine local.Factory, profiles []faultProfile
 		acknowledged: map[local.ReplicaID]uint64{},
 	}
 	r.maxRetainedBytes = 1 << (r.random.IntN(2) * 20) // applies from a node's next start
+	if r.usesSingleSync = profile.usesSingleSync; r.usesSingleSync {
+		for _, node := range r.nodes {
+			node.kill()
+			node.start()
+		}
+	}
 	r.waitUntilHealthy()
 	for _, node := range r.nodes {
 		r.backups[node] = []diskImage{node.copyDisk()}

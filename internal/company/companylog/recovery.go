@@ -56,7 +56,7 @@ func (c *Core) loadLog(isVouched bool) {
 	c.engine, c.leadership = nil, nil
 	c.commitIndex, c.uncommittedConfigurations = 0, nil
 	c.loopback, c.sender = nil, messageSender{}
-	c.repair = logRepair{}
+	c.repair, c.tailCopies = logRepair{}, nil
 	c.timer = electionTimer{heartbeatInterval: c.options.HeartbeatInterval, random: c.options.Random}
 	c.syncs = syncScheduler{}
 	c.election = electionState{challenge: c.generateNonce()}
@@ -130,7 +130,7 @@ func (c *Core) loadUncommittedConfigurations() {
 	}
 }
 
-// checkSyncCounter applies rule 1. It also retires a log that is behind its end marker, which outlasts a reboot.
+// checkSyncCounter applies rule 1. It also retires a log that lacks a frame which its end marker requires.
 func (c *Core) checkSyncCounter(isVouched bool) {
 	historyID, syncCount := c.options.SyncCounter.Load()
 	switch {
@@ -138,7 +138,7 @@ func (c *Core) checkSyncCounter(isVouched bool) {
 	case isVouched:
 		c.diskState = diskVerified
 		c.beginHistory()
-	case c.log.GetSyncCount() < c.log.GetEndMarker():
+	case c.log.GetSyncCount() < c.log.GetRequiredNumber():
 		c.fail(fmt.Errorf("%w: it has %d syncs, and its end marker has %d",
 			errStaleLog, c.log.GetSyncCount(), c.log.GetEndMarker()))
 	case historyID == 0 || c.saved.historyID == 0:
@@ -147,6 +147,10 @@ func (c *Core) checkSyncCounter(isVouched bool) {
 		c.beginHistory()
 	case historyID == c.saved.historyID && c.log.GetSyncCount() >= syncCount:
 		c.diskState = diskVerified
+	case historyID == c.saved.historyID && c.log.GetEndMarker() >= syncCount:
+		// The lost tail describes all that the log lacks.
+		c.diskState = diskUnverified
+		c.beginHistory()
 	default:
 		c.fail(fmt.Errorf("%w: it has %d syncs of history %x, and the sync counter has %d of history %x",
 			errStaleLog, c.log.GetSyncCount(), c.saved.historyID, syncCount, historyID))
@@ -291,7 +295,7 @@ func (c *Core) checkRejoinProgress() {
 func (c *Core) markVerified(verifier string) {
 	c.diskState = diskVerified
 	c.log.ResolveUncertainTail()
-	c.syncs.isNeeded = true // FinishWrite stores the sync counter
+	c.saveState() // FinishWrite stores the sync counter only after a frame.
 	c.logger.Info("disk verified", "by", verifier)
 }
 

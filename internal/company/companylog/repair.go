@@ -163,9 +163,10 @@ func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 	}
 }
 
-func (c *Core) handleEntryReply(reply *entryReply) {
+func (c *Core) handleEntryReply(from string, reply *entryReply) {
 	switch {
 	case !c.repair.isActive():
+		c.extendTailCopy(from, reply.entries)
 	case len(reply.entries) > 0:
 		c.replaceDamagedEntries(reply)
 	case reply.point.index < c.repair.indexes[0]:

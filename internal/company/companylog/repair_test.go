@@ -94,7 +94,6 @@ func TestDamagedEntryThatThePeersHaveTrimmedIsSkippedByARestore(t *testing.T) {
 
 func TestBitFlipInTheLastEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		// Damage to the last frame is not repaired, so it costs the log.
 		for _, isSealed := range []bool{false, true} {
 			c := startCluster(t, engine, 3)
 			node := c.listFollowers()[0]
@@ -107,8 +106,12 @@ func TestBitFlipInTheLastEntry(t *testing.T) {
 			node.kill()
 			require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
 			node.start()
-			require.Equal(t, isSealed, replicaID == node.core.saved.replicaID)
+			require.Equal(t, isSealed, node.core.repair.isActive())
+			require.Equal(t, isSealed, node.core.diskState == diskVerified)
 			c.waitUntilHealthy()
+			// The leader has seen the acknowledgement that an unsealed log now lacks, so that log is replaced.
+			require.Equal(t, isSealed, replicaID == node.core.saved.replicaID)
+			require.Contains(t, node.records, record)
 		}
 	})
 }
@@ -203,7 +206,7 @@ func TestDamagedEntryIsTakenFromANodeThatMissedItsCommit(t *testing.T) {
 			require.Less(t, lagging.core.commitIndex, index)
 
 			other := local.Entry{Index: index, Term: leader.core.saved.Term, Kind: local.EntryRecord, Data: []byte("other")}
-			leader.core.handleEntryReply(&entryReply{entries: []local.Entry{other}})
+			leader.core.handleEntryReply("", &entryReply{entries: []local.Entry{other}})
 			require.True(t, leader.core.repair.isDamaged(index), "an entry that was never committed is accepted")
 			c.commitRecords(1)
 			c.waitUntilHealthy()

@@ -95,8 +95,8 @@ func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap) error {
 		return fmt.Errorf("%w: it has %d syncs, and its end marker has %d",
 			ErrIncompleteReplay, log.GetSyncCount(), log.GetEndMarker())
 	}
-	if tail := getUncertainTail(log); tail.index > r.AppliedIndex &&
-		!needsMarkerForEachFrame(saved.configuration.buildMembership()) {
+	if tail := getUncertainTail(log); log.GetLostTail().Index > r.AppliedIndex ||
+		tail.index > r.AppliedIndex && !needsMarkerForEachFrame(saved.configuration.buildMembership()) {
 		return fmt.Errorf("%w: its tail up to index %d is torn or damaged", ErrIncompleteReplay, tail.index)
 	}
 	if lastIndex := log.GetLastIndex(); lastIndex > r.AppliedIndex {

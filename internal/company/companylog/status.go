@@ -84,6 +84,9 @@ func (c *Core) getReason() string {
 		return "this node was removed from the company"
 	case c.getLeaderName() == "" && c.saved.configuration.conflictsWith(c.conflicting):
 		return c.describeConflict()
+	case c.getLeaderName() == "" && c.getMissingTail().Index != 0:
+		return fmt.Sprintf("log entries up to index %d, which may hold acknowledged writes, are damaged; waiting for a "+
+			"node that has a copy, or for an operator to accept their loss by vouching for the log", c.getMissingTail().Index)
 	case c.diskState == diskUnverified && c.isSoleVoter():
 		return "the disk says that this node is the only voter, but may date from before other nodes joined; " +
 			"waiting for a leader, for an operator to vouch for it, or for the configuration file to list no other peer"
@@ -125,6 +128,7 @@ func (c *Core) GetStatus() Status {
 	}
 	if c.diskState != diskEmpty {
 		status.FirstIndex, status.LastIndex = c.log.GetFirstIndex(), c.log.GetLastIndex()
+		status.LostIndex = c.getMissingTail().Index
 	}
 	for _, member := range c.saved.configuration.members {
 		memberStatus := MemberStatus{Member: member.Member, IsVoter: member.voterID != 0, IsReadOnly: member.isReadOnly}

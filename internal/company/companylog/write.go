@@ -87,6 +87,8 @@ type Write struct {
 	frame         *wal.PreparedSync
 	markerNumber  uint64
 	preallocation *wal.Preallocation
+	// marker describes frame, or the frame with markerNumber. It is zero in a seal.
+	marker wal.EndMarker
 	// requiredMarker is the end marker for which held waits.
 	requiredMarker                 uint64
 	isSeal, isVerified, isFinished bool
@@ -101,7 +103,7 @@ func (w *Write) Execute() {
 	case w.frame != nil:
 		w.err = w.frame.Execute()
 	case w.markerNumber != 0:
-		w.err = w.log.SyncEndMarker(w.markerNumber)
+		w.err = w.log.SyncDescribedEndMarker(w.marker)
 	case w.preallocation != nil:
 		w.err = w.preallocation.Execute()
 	}
@@ -136,8 +138,8 @@ func (c *Core) TakeWrite() *Write {
 		return nil
 	}
 	if hasExpired(s.marker.getDeadline(), c.now) {
-		s.marker.startedNumber, s.marker.deadline = s.marker.targetNumber, time.Time{}
-		return &Write{log: c.log, markerNumber: s.marker.targetNumber}
+		s.marker.startedNumber, s.marker.deadline = s.marker.target.Number, time.Time{}
+		return &Write{log: c.log, markerNumber: s.marker.target.Number, marker: s.marker.target}
 	}
 	if step := s.preallocation; step != nil {
 		s.preallocation = nil
@@ -154,7 +156,7 @@ func (c *Core) TakeWrite() *Write {
 		c.monitor.BeginSync(c.now)
 		s.preallocation = c.log.PreparePreallocation()
 		if !isSeal {
-			write.requiredMarker = c.takeRequiredMarker(write.frame)
+			c.describeFrame(write)
 		}
 	}
 	s.writes, s.held, s.isNeeded, s.deferredBytes = append(s.writes, write), nil, false, 0
@@ -189,6 +191,7 @@ func (c *Core) releaseWrites() {
 		// No reply depends on a seal, so a log that loses one is not stale.
 		isAwaited := write.frame != nil && !write.isSeal
 		if isAwaited {
+			s.marker.target = write.marker
 			s.marker.requestMarker(write.frame.GetNumber(), c.now.Add(endMarkerDelay))
 			s.marker.requestMarker(write.requiredMarker, c.now)
 		}

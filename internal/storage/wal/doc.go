@@ -9,12 +9,14 @@
 //
 // # Damage that a node finds at its start
 //
-//   - One invalid block in a frame: parity restores it.
+//   - One invalid block in a frame, also one that has kept its previous contents: parity restores it.
 //   - An invalid frame that neither the marker nor a later header proves synced: it and all later frames are dropped.
-//     The node counts toward a majority plus one only for a candidate that holds those entries.
+//     If a reply may have depended on them, the node counts toward a majority plus one only for a candidate that holds
+//     those entries.
 //   - A valid frame without that proof: it is written again, because after a failed sync Linux can serve pages that
 //     the disk lacks.
-//   - A damaged or missing last synced frame: the node replaces its log.
+//   - Damaged or missing last frames that the marker covers: the node copies their entries, and votes for no candidate
+//     that lacks them. If they changed its term, vote or membership, it replaces its log.
 //   - Earlier damage, or a read error in an older segment of committed entries: the node copies the lost entries.
 //   - A read error in any other file in use: the node exits and changes nothing. Replace the disk if the error
 //     persists.

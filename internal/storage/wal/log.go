@@ -54,6 +54,9 @@ type Options struct {
 	// CacheBytes is the size of the most recent synced entries that ReadEntries serves from memory.
 	// The default is 0. Unsynced entries are always served from memory.
 	CacheBytes int64
+	// IsEndMarkerAwaited promises that the caller relies on no frame until an end marker covers it. The next Open then
+	// takes the frames after an intact marker for torn, and not for uncertain.
+	IsEndMarkerAwaited bool
 	// testPreallocationBytes, unless 0, replaces preallocationBytes, and applies without direct I/O too.
 	testPreallocationBytes int64
 }
@@ -75,11 +78,12 @@ type Log struct {
 	directory     string
 	options       Options
 	directoryLock io.Closer
-	// The next four fields are immutable after Open.
-	logID              uint64
-	repairedBlockCount int
-	endMarkerAtOpen    uint64
-	skippedFiles       []unreadableFile
+	// The next five fields are immutable after Open.
+	logID                uint64
+	repairedBlockCount   int
+	endMarkerAtOpen      uint64
+	requiredNumberAtOpen uint64
+	skippedFiles         []unreadableFile
 
 	// ioMutex is held shared during each write, and exclusively by Close. It is acquired first.
 	ioMutex sync.RWMutex
@@ -91,8 +95,9 @@ type Log struct {
 	mutex  sync.Mutex
 	err    error
 	writer writer
-	// uncertainTail is stored in each end marker below resolvedNumber, or in all while that is zero.
+	// uncertainTail and lostTail are stored in each end marker below resolvedNumber, or in all while that is zero.
 	uncertainTail  Position
+	lostTail       LogEnd
 	resolvedNumber uint64
 	hardState      []byte
 	snapshot       Snapshot

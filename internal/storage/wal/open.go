@@ -23,7 +23,8 @@ const lockFileName = "LOCK"
 // The log ends before the first other invalid frame, unless a later header or the end marker proves that this frame was
 // durable. If such a frame has a successor, the error wraps ErrDamaged, and the segment files are left unchanged.
 //
-// Callers detect the loss of the last frames by comparing GetSyncCount with GetEndMarker, and with GetUncertainTail.
+// Callers detect the loss of the last frames by comparing GetSyncCount with GetRequiredNumber, and with GetLostTail and
+// GetUncertainTail.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	return new(recovery).openLog(fs, directory, options, nil)
 }
@@ -65,7 +66,7 @@ type recovery struct {
 	// durableNumber is the last frame that the end marker or any header proves durable, and highestNumber the last one
 	// with a valid header.
 	durableNumber, highestNumber uint64
-	// lateHeaders include all headers of frames after durableNumber.
+	// lateHeaders include all headers of the frames that can be in the tail.
 	lateHeaders []lateHeader
 	// rewrites are the repaired blocks and the frames after durableNumber.
 	rewrites []rewrite
@@ -92,22 +93,25 @@ func (r *recovery) recoverLog() error {
 	if err := r.listSegments(marker.logID); err != nil {
 		return err
 	}
-	if marker.logID == r.logID {
-		r.endMarkerAtOpen, r.uncertainTail = marker.number, marker.highest
+	if marker.logID != r.logID {
+		marker = storedMarker{}
 	}
+	r.endMarkerAtOpen, r.requiredNumberAtOpen = marker.number, cmp.Or(marker.RequiredNumber, marker.number)
+	r.uncertainTail, r.lostTail = marker.highest, marker.LostTail
 	lastHeader, err := r.findLastFrame()
 	if err != nil {
 		return err
 	}
 	r.syncCount, r.writer.durableChecksum = lastHeader.number, lastHeader.checksum
 	r.writer.hasOlderVersion = lastHeader.version < formatVersion
-	if err := r.classifyTail(); err != nil {
+	if err := r.classifyTail(marker); err != nil {
 		return err
 	}
 	if r.syncCount == 0 {
 		var logID [8]byte
 		_, _ = rand.Read(logID[:]) // crypto/rand.Read never returns an error.
-		r.logID, r.endMarkerAtOpen, r.uncertainTail = binary.LittleEndian.Uint64(logID[:]), 0, Position{}
+		r.logID, r.endMarkerAtOpen, r.requiredNumberAtOpen = binary.LittleEndian.Uint64(logID[:]), 0, 0
+		r.uncertainTail, r.lostTail = Position{}, LogEnd{}
 	} else if err := r.replaySegments(lastHeader.firstLiveNumber); err != nil {
 		return err
 	}
@@ -138,16 +142,9 @@ func (r *recovery) listSegments(markerLogID uint64) error {
 		if err != nil {
 			return err
 		}
-		data, err := r.readFileRange(fileNumber, 0, frameHeaderBytes)
+		header, isValid, err := r.readFirstHeader(fileNumber, info.Size(), markerLogID)
 		if err != nil {
 			return err
-		}
-		header, isValid := decodeFrameHeader(data)
-		if !isValid {
-			if data, err = r.readFileRange(fileNumber, 0, info.Size()); err != nil {
-				return err
-			}
-			header, isValid = repairFirstHeader(data, markerLogID)
 		}
 		found := segment{fileNumber: fileNumber, start: header.number, fileBytes: info.Size()}
 		if !isValid && r.isSalvaging {
@@ -323,9 +320,9 @@ func (r *recovery) prepareForWriting() error {
 	if err := durable.SyncDirectory(r.fs, r.directory); err != nil {
 		return err
 	}
-	// A marker beyond the log stays, as the evidence of the lost frames.
-	if r.syncCount >= max(r.endMarkerAtOpen, 1) {
-		if err := r.writeEndMarker(r.syncCount); err != nil {
+	// A marker beyond the log stays as the evidence of the lost frames, unless lostTail describes them.
+	if r.syncCount >= max(r.requiredNumberAtOpen, 1) {
+		if err := r.writeEndMarker(EndMarker{Number: r.syncCount}); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/subtle"
 	"hash/crc32"
 	"iter"
@@ -100,13 +101,45 @@ func findHeaders(data []byte) iter.Seq[foundHeader] {
 	}
 }
 
-// repairFirstHeader returns the header of a repairable frame at the start of data, of any log if logID is zero.
+// readFirstHeader returns the header of the first frame in a file. A valid header at offset 0 does not settle that: the
+// first block of a recycled file may have kept its previous contents.
+func (r *recovery) readFirstHeader(fileNumber uint64, fileBytes int64, markerLogID uint64) (frameHeader, bool, error) {
+	data, err := r.readFileRange(fileNumber, 0, frameHeaderBytes)
+	if err != nil {
+		return frameHeader{}, false, err
+	}
+	stored, isValid := decodeFrameHeader(data)
+	if !isValid {
+		stored = frameHeader{logID: markerLogID}
+	} else if stored.version == formatVersion && stored.payloadBytes <= uint64(fileBytes) {
+		if data, err = r.readFileRange(fileNumber, 0, stored.getFrameBytes()); err != nil || hasMatchingParity(data) {
+			return stored, true, err
+		}
+	}
+	if data, err = r.readFileRange(fileNumber, 0, fileBytes); err != nil {
+		return frameHeader{}, false, err
+	}
+	if repaired, isRepaired := repairFirstHeader(data, stored.logID); isRepaired && repaired.number > stored.number {
+		return repaired, true, nil
+	}
+	return stored, isValid, nil
+}
+
+func hasMatchingParity(encodedFrame []byte) bool {
+	difference := make([]byte, blockBytes)
+	computeParity(difference, encodedFrame)
+	return !slices.ContainsFunc(difference, func(value byte) bool { return value != 0 })
+}
+
+// repairFirstHeader returns the latest header of a repairable frame at offset 0, of any log if logID is zero.
 func repairFirstHeader(data []byte, logID uint64) (frameHeader, bool) {
-	for header := range findHeaders(data) {
-		if header.frameOffset == 0 && (logID == 0 || header.logID == logID) {
-			if _, isValid := header.decodeOrRepairFrame(data); isValid {
-				return header.frameHeader, true
-			}
+	headers := slices.DeleteFunc(slices.Collect(findHeaders(data)), func(header foundHeader) bool {
+		return header.frameOffset != 0 || logID != 0 && header.logID != logID
+	})
+	slices.SortStableFunc(headers, func(a, b foundHeader) int { return cmp.Compare(b.number, a.number) })
+	for _, header := range headers {
+		if _, isValid := header.decodeOrRepairFrame(data); isValid {
+			return header.frameHeader, true
 		}
 	}
 	return frameHeader{}, false

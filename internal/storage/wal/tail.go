@@ -9,11 +9,32 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
-// The tail is what follows the last frame that Open keeps. Its first frame is invalid, and nothing proves that it was
-// durable. It may have been torn, or damaged after the caller relied on it.
+// The tail is what follows the last frame that Open keeps. Its first frame is invalid. The part that the end marker
+// covers is lost. The rest is torn, or uncertain if the caller may have relied on it before it was damaged.
 
 // Position identifies an entry.
 type Position struct{ Term, Index uint64 }
+
+// LogEnd has the highest term and the last index of a log, and the digest of the entry at that index.
+type LogEnd struct {
+	Position
+	Digest uint64
+}
+
+func mergePositions(a, b Position) Position {
+	return Position{Term: max(a.Term, b.Term), Index: max(a.Index, b.Index)}
+}
+
+// GetLostTail returns the EndMarker.End of the marked frames that Open has found missing since the last
+// ResolveUncertainTail, or zero. GetUncertainTail includes it. Digest is zero if no single loss covers the others.
+func (l *Log) GetLostTail() LogEnd {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.resolvedNumber != 0 {
+		return LogEnd{}
+	}
+	return l.lostTail
+}
 
 // GetUncertainTail describes the entries in the tails that Open has discarded since the last ResolveUncertainTail, as
 // far as a header has survived. Each frame contributes its last entry with the highest term. The result has the highest
@@ -27,7 +48,8 @@ func (l *Log) GetUncertainTail() Position {
 	return l.uncertainTail
 }
 
-// ResolveUncertainTail clears GetUncertainTail. That becomes durable with an end marker that covers the next frame.
+// ResolveUncertainTail clears GetUncertainTail and GetLostTail. That becomes durable with an end marker that covers the
+// next frame.
 func (l *Log) ResolveUncertainTail() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -81,27 +103,44 @@ func (r *recovery) recordHeaders(searched segment, data []byte) {
 		if header.logID == r.logID || len(r.candidates) == 0 {
 			r.durableNumber = max(r.durableNumber, header.durableNumber)
 			r.highestNumber = max(r.highestNumber, header.number)
-			if header.number > r.endMarkerAtOpen {
+			if header.number > r.requiredNumberAtOpen {
 				r.lateHeaders = append(r.lateHeaders, lateHeader{header, searched.fileNumber})
 			}
 		}
 	}
 }
 
-// classifyTail separates the tail from the log, and records its entries as uncertain.
-func (r *recovery) classifyTail() error {
-	if r.durableNumber > r.syncCount && r.highestNumber > r.syncCount+1 {
+// classifyTail separates the tail from the log, and records its entries as lost or uncertain.
+func (r *recovery) classifyTail(marker storedMarker) error {
+	isDescribed := marker.RequiredNumber != 0 && marker.RequiredNumber <= r.syncCount
+	// Only Salvage finds the valid frames of a file whose first frame is invalid.
+	if r.durableNumber > r.syncCount && r.highestNumber > r.syncCount+1 && (!isDescribed || !r.isSalvaging) {
 		return fmt.Errorf("%w: frame %d is invalid, but the frames up to %d were durable",
 			ErrDamaged, r.syncCount+1, r.durableNumber)
 	}
 	count, _ := findSegment(r.candidates, r.syncCount+1)
 	r.candidates, r.tornSegments = r.candidates[:count], append(r.tornSegments, r.candidates[count:]...)
 	r.lateHeaders = slices.DeleteFunc(r.lateHeaders, func(header lateHeader) bool { return header.number <= r.syncCount })
-	for _, header := range r.lateHeaders {
-		r.uncertainTail.Term = max(r.uncertainTail.Term, header.highest.Term)
-		r.uncertainTail.Index = max(r.uncertainTail.Index, header.highest.Index)
+	if isDescribed && marker.number > r.syncCount {
+		r.recordLostTail(marker.End)
+	}
+	if !marker.IsAwaited {
+		for _, header := range r.lateHeaders {
+			r.uncertainTail = mergePositions(r.uncertainTail, header.highest)
+		}
 	}
 	return nil
+}
+
+func (r *recovery) recordLostTail(end LogEnd) {
+	switch merged := mergePositions(r.lostTail.Position, end.Position); merged {
+	case end.Position:
+		r.lostTail = end
+	case r.lostTail.Position:
+	default:
+		r.lostTail = LogEnd{Position: merged}
+	}
+	r.uncertainTail = mergePositions(r.uncertainTail, end.Position)
 }
 
 // eraseTail overwrites the tail's headers in the last segment, and removes its other files.

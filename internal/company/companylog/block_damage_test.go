@@ -1,0 +1,49 @@
+package companylog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// The layout of a frame in package wal.
+const (
+	blockBytes         = 4096
+	frameHeaderBytes   = 84
+	payloadBytesOffset = 40
+)
+
+// damageBlocksOfFrame passes each block of the frame that holds record to damageBlock, and stores the result.
+func (n *testNode) damageBlocksOfFrame(record string, damageBlock func(blockIndex int, block []byte)) {
+	t, directory := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory)
+	names, err := n.disk.fs.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := n.disk.fs.OpenReadWrite(n.disk.fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		contents, err := io.ReadAll(file)
+		require.NoError(t, err)
+		recordOffset := bytes.Index(contents, []byte(record))
+		for start := 0; start <= recordOffset; {
+			payloadBytes := int(binary.LittleEndian.Uint64(contents[start+payloadBytesOffset:]))
+			blockCount := (2*frameHeaderBytes+payloadBytes+blockBytes-1)/blockBytes + 1
+			frame := contents[start:][:blockCount*blockBytes]
+			if start += len(frame); start > recordOffset {
+				for blockIndex := range blockCount {
+					damageBlock(blockIndex, frame[blockIndex*blockBytes:][:blockBytes])
+				}
+				_, err = file.WriteAt(contents, 0)
+				require.NoError(t, err)
+				require.NoError(t, file.Sync())
+			}
+		}
+		require.NoError(t, file.Close())
+		if recordOffset >= 0 {
+			return
+		}
+	}
+	t.Fatalf("the log of node %s lacks record %.20q", n.name, record)
+}

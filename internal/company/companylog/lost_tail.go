@@ -1,0 +1,97 @@
+package companylog
+
+import (
+	"slices"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
+)
+
+// A lost tail consists of damaged last frames that the end marker covers, so the node may have acknowledged their
+// entries. The log keeps its replica id, because the marker shows that they changed no markedState. The node votes as
+// if it still had those entries, and copies them from any member, which can be a read replica. If no member has them,
+// only Vouch or a leader that was elected without this node ends the wait.
+
+// getMissingTail returns the lost tail of a log that does not cover it yet, or zero.
+func (c *Core) getMissingTail() wal.LogEnd {
+	tail := c.log.GetLostTail()
+	if !isBehindTail(c.getLogPosition(), c.commitIndex, tail) {
+		return wal.LogEnd{}
+	}
+	return tail
+}
+
+// lacksLostTail reports whether a candidate's log is behind the one that this node has acknowledged.
+func (c *Core) lacksLostTail(request *preVoteRequest) bool {
+	return isBehindTail(request.position, request.commit.index, c.log.GetLostTail())
+}
+
+func isBehindTail(logPosition position, commitIndex uint64, tail wal.LogEnd) bool {
+	return commitIndex < tail.Index && logPosition.isBefore(position{tail.Term, tail.Index})
+}
+
+// getCopyableTail is getMissingTail while no leader sends the entries, and a copy can be verified.
+func (c *Core) getCopyableTail() wal.LogEnd {
+	if c.diskState != diskUnverified || c.leadership != nil || c.election.leader != "" {
+		return wal.LogEnd{}
+	}
+	if tail := c.getMissingTail(); tail.Digest != 0 && c.log.GetLastIndex() <= tail.Index {
+		return tail
+	}
+	return wal.LogEnd{}
+}
+
+// requestLostTail asks each member for the next of its entries after the commit index. The copies are kept apart,
+// because the members' uncommitted entries can differ.
+func (c *Core) requestLostTail() {
+	if c.getCopyableTail().Index == 0 {
+		c.tailCopies = nil
+		return
+	}
+	if c.tailCopies == nil {
+		c.tailCopies = map[string][]local.Entry{}
+	}
+	for _, member := range c.saved.configuration.members {
+		if member.Name != c.options.NodeName {
+			c.sendMessage(member.Name, &entryRequest{c.getNextCopyIndex(member.Name)})
+		}
+	}
+}
+
+func (c *Core) getNextCopyIndex(source string) uint64 {
+	return c.commitIndex + uint64(len(c.tailCopies[source])) + 1
+}
+
+// extendTailCopy adds entries to the copy from source, and stores that copy once it matches the lost tail.
+func (c *Core) extendTailCopy(source string, entries []local.Entry) {
+	if c.tailCopies == nil || len(entries) == 0 || entries[0].Index != c.getNextCopyIndex(source) {
+		return
+	}
+	tail := c.getCopyableTail()
+	if tail.Index == 0 {
+		return
+	}
+	copied := append(c.tailCopies[source], entries...)
+	if c.tailCopies[source] = copied; c.getNextCopyIndex(source) <= tail.Index {
+		c.sendMessage(source, &entryRequest{c.getNextCopyIndex(source)})
+		return
+	}
+	delete(c.tailCopies, source)
+	if copied = copied[:tail.Index-c.commitIndex]; c.matchesTail(copied, tail) {
+		c.logger.Info("copied the damaged tail of the company log", "source", source, "last_index", tail.Index)
+		engineHost{c}.Append(copied)
+		c.restartEngine()
+		c.shortenElectionTimeout()
+	}
+}
+
+// matchesTail reports whether entries continue the committed log up to tail.
+func (c *Core) matchesTail(entries []local.Entry, tail wal.LogEnd) bool {
+	digest := c.getLogPoint(c.commitIndex).digest
+	for _, entry := range entries {
+		digest = computeDigest(digest, entry)
+	}
+	last := entries[len(entries)-1]
+	return digest == tail.Digest && last.Index == tail.Index && last.Term == tail.Term &&
+		!slices.ContainsFunc(entries, func(entry local.Entry) bool { return entry.Term > tail.Term })
+}
