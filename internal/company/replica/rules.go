@@ -25,8 +25,10 @@ const (
 	// ruleVersion5 adds lineages, restore IDs, rewinds and logged refusals, and lets a later write supersede a
 	// backup's pending linked write. Like ruleVersion2, it is activated by the first log entry of its format.
 	ruleVersion5 = 5
+	// ruleVersion6 has the log entry format of ruleVersion5, so an activation record activates it.
+	ruleVersion6 = 6
 	// LatestRuleVersion is the newest version that this executable supports.
-	LatestRuleVersion = ruleVersion5
+	LatestRuleVersion = ruleVersion6
 )
 
 // Rules are the versions that all nodes of a company run. They are immutable.
