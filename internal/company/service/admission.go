@@ -15,7 +15,7 @@ import (
 func (c *Core) measureBacklogs(now time.Time) {
 	for _, scope := range []contract.Scope{contract.Private, contract.Shared} {
 		var delay time.Duration
-		oldest := slices.IndexFunc(c.calls, func(call *Call) bool { return call.scope == scope && !call.needsSharedRows })
+		oldest := slices.IndexFunc(c.calls, func(call *Call) bool { return call.measuresScope(scope) })
 		if oldest >= 0 {
 			delay = min(now.Sub(c.calls[oldest].startTime), now.Sub(c.changeTime))
 		}

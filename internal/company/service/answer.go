@@ -79,10 +79,12 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 	c.dispatcher.setDelivery(call, nil)
 	call.event = event
 	if event.Phase == replica.PhaseApplied {
-		c.backlogs[call.scope].LastApplyTime = now
+		c.backlogs[call.getAwaitedScope()].LastApplyTime = now
 	}
 	call.remainingTime = max(call.deadline.Sub(now), checkInterval)
 	switch {
+	case event.Phase == replica.PhaseExpired && call.mayHaveRun:
+		c.addAnswer(Answer{call: call, response: Response{IsPending: true, PendingReason: ErrRequestExpired.Error()}})
 	case event.Phase == replica.PhaseExpired:
 		c.addAnswer(Answer{call: call, err: ExpiredError{getMinIDTime(c.progress, c.requestWindow)}})
 	case event.Phase == replica.PhaseRefused:

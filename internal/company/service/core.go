@@ -79,6 +79,9 @@ func (c *Core) IsAwaited(key replica.RequestKey) bool {
 // HandleReload reports that the replica was opened at progress, and may have skipped log entries.
 func (c *Core) HandleReload(progress *replica.Progress) {
 	c.progress = progress
+	for _, call := range c.calls {
+		call.mayHaveRun = call.mayHaveRun || call.copyCount > 0 || call.isLogged()
+	}
 	c.answerCertifiedCalls()
 	c.restartDeliveries(true)
 }

@@ -66,7 +66,7 @@ func (s *Service) findFirstResponse(
 	case !isPermanent, err == nil, errors.Is(err, ErrRequestNotFound), errors.Is(err, ErrInvalid):
 		return Response{}, refusal
 	case errors.Is(err, ErrRequestExpired):
-		return Response{}, err
+		return Response{}, ExpiredError{getMinIDTime(s.GetProgress(), s.options.RequestWindow)}
 	}
 	return Response{}, fmt.Errorf("%w: it cannot look up the request id: %s", ErrUnavailable, err.Error())
 }

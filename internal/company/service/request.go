@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -51,8 +52,9 @@ type Request struct {
 // Response is the state of a request.
 type Response struct {
 	// IsPending means that the outcome is not known yet. The request may still
-	// take effect, and the other fields are unset.
-	IsPending bool
+	// take effect, and the other fields are unset, except for an optional PendingReason.
+	IsPending     bool
+	PendingReason string
 	// First is the position of the first transaction; the others follow it.
 	First ledger.Position
 	// Outcomes has one element for each transaction. It must not be modified.
@@ -88,6 +90,8 @@ type Call struct {
 	needsOffer, isOffered bool
 	// isRepeated reports that the node awaited the request id when the call was submitted.
 	isRepeated bool
+	// mayHaveRun reports that the node has skipped log entries, which can hold one of its copies.
+	mayHaveRun bool
 	isAnswered bool
 }
 
@@ -143,6 +147,10 @@ func checkActivation(
 }
 
 func (c *Call) isLogged() bool { return c.event.Phase != 0 }
+
+// getAwaitedScope returns the lane that the call waits for. A refusal is sent as private, but the log can answer it
+// with a shared request.
+func (c *Call) getAwaitedScope() contract.Scope { return cmp.Or(c.event.Scope, c.scope) }
 
 func validateRequestID(id string) error {
 	if id == "" || len(id) > MaxRequestIDBytes {

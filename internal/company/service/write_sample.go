@@ -22,8 +22,13 @@ func (s *Service) SampleWrites(logStatus companylog.Status) WriteSample {
 	}
 }
 
-// sampleCalls ignores the private calls that read shared rows, because other companies' blocks can delay those.
+// measuresScope reports whether the call's delay is that of scope. It excludes a private call that reads shared rows,
+// because other companies' blocks can delay that.
+func (c *Call) measuresScope(scope contract.Scope) bool {
+	return c.getAwaitedScope() == scope && !c.needsSharedRows
+}
+
 func (c *Core) sampleCalls(scope contract.Scope) queueSample {
-	isPending := func(call *Call) bool { return call.scope == scope && !call.isAnswered && !call.needsSharedRows }
+	isPending := func(call *Call) bool { return call.measuresScope(scope) && !call.isAnswered }
 	return queueSample{slices.ContainsFunc(c.calls, isPending), uint64(c.backlogs[scope].LastApplyTime.UnixNano())}
 }

@@ -35,7 +35,6 @@ type backgroundRequest struct {
 	arrivalTime time.Time
 	timeout     time.Duration
 	*responder
-	deferral deferral
 	// isAdopted means that the request comes from the company log, and has no client on this node.
 	isAdopted bool
 	// firstReadFailureTime is zero until a read has failed for another cause than a missing certificate.
@@ -48,6 +47,7 @@ type backgroundRequest struct {
 type responder struct {
 	done       func(service.Response, error)
 	isAnswered atomic.Bool
+	deferral   deferral
 }
 
 func (r *backgroundRequest) getRemainingTime() time.Duration {
@@ -64,14 +64,24 @@ func (r *backgroundRequest) getReadTimeout() time.Duration {
 // answer passes the first answer to the client, and drops the later ones.
 func (r *responder) answer(response service.Response, err error) {
 	if !r.isAnswered.Swap(true) {
-		r.done(response, err)
+		r.deliverAnswer(response, err)
 	}
 }
 
+// deliverAnswer calls done. Another node may have submitted a deferred request, whose id can have expired since. An
+// error is then true only if the log has refused the request, or holds other contents under its id.
+func (r *responder) deliverAnswer(response service.Response, err error) {
+	isLogged := errors.Is(err, service.ErrInvalid) || errors.Is(err, service.ErrRequestConflict)
+	if err != nil && !isLogged && r.deferral.hasBeenSent() {
+		response, err = service.Response{IsPending: true}, nil
+	}
+	r.done(response, err)
+}
+
 // answerAtTimeout answers r as pending at its timeout, unless ctx ends before.
-func (r *backgroundRequest) answerAtTimeout(ctx context.Context) {
+func (r *backgroundRequest) answerAtTimeout(ctx context.Context, reason string) {
 	if timing.Sleep(ctx, r.getRemainingTime()) {
-		r.answer(service.Response{IsPending: true}, nil)
+		r.answer(service.Response{IsPending: true, PendingReason: reason}, nil)
 	}
 }
 
@@ -102,7 +112,9 @@ func (p *Preparer) handleFailure(r *backgroundRequest, err error) (isRetried boo
 	isRefusable := !r.isAnswered.Load() && r.deferral.closeUnlessSent()
 	if isRefusable || (isInvalid && p.discardRequest(r, err)) {
 		if !r.isAnswered.Swap(true) {
-			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.done)
+			refused := r.request
+			refused.NeedsFinalRefusal = refused.NeedsFinalRefusal || !isRefusable
+			p.Service.AnswerRefused(refused, err, r.getRemainingTime(), r.deliverAnswer)
 		}
 		return false
 	}
@@ -144,7 +156,7 @@ func (p *Preparer) answerWhileWaiting(r *backgroundRequest) (stop func()) {
 			if err == nil {
 				r.answer(response, nil)
 			} else {
-				r.answerAtTimeout(ctx)
+				r.answerAtTimeout(ctx, p.waitForDeferral(ctx, r))
 			}
 		})
 	})
@@ -246,7 +258,7 @@ func (p *Preparer) followFirstAttempt(r *backgroundRequest, first *turn) {
 	}
 	select {
 	case <-timer.C:
-		r.answer(service.Response{IsPending: true}, nil)
+		r.answer(service.Response{IsPending: true, PendingReason: p.waitForDeferral(p.Lifetime, r)}, nil)
 	case <-first.submitted:
 		if err := p.Submit(r.request, r.getRemainingTime(), r.answer); err != nil {
 			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)

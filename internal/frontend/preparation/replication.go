@@ -1,6 +1,7 @@
 package preparation
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -23,30 +24,34 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// resendInterval separates the checks for a lost record, and for a deferred request that has no turn.
 	resendInterval = time.Second
+	// maxDeferralWait replaces a shorter timeout of a waiting request whose deferral is not in the log yet.
+	maxDeferralWait = 5 * time.Second
+
+	unloggedReason = "the request is not in the company's log yet, so a failure of this node can drop it; " +
+		"repeat it under its id"
 )
 
 // deferral says whether a backgroundRequest can be in the company log. If so, another node may submit it.
 type deferral struct {
 	mutex sync.Mutex
-	// isSent is set once a record has left the node or is in the log, and isClosed once none may leave.
-	isSent, isClosed bool
+	// isSent is set before a record leaves the node, or once it is in the log. It is written under the mutex, but the
+	// apply goroutine reads it without.
+	isSent atomic.Bool
+	// isClosed is set once no record may leave.
+	isClosed bool
 	// checkTime is when the log is next checked for the request. Only RunReplication changes it and isChecked.
 	checkTime time.Time
 	isChecked bool
 }
 
-func (d *deferral) hasBeenSent() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.isSent
-}
+func (d *deferral) hasBeenSent() bool { return d.isSent.Load() }
 
 // closeUnlessSent prevents the deferral, and reports whether that was still possible.
 func (d *deferral) closeUnlessSent() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.isClosed = d.isClosed || !d.isSent
-	return !d.isSent
+	d.isClosed = d.isClosed || !d.hasBeenSent()
+	return !d.hasBeenSent()
 }
 
 // adoption is the progress of adoptRequests.
@@ -116,15 +121,34 @@ func (p *Preparer) deferRequest(r *backgroundRequest, now time.Time) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err == nil && state.Phase == 0 && !d.isClosed {
+		wasSent := d.isSent.Swap(true)
 		err = p.Service.DeferRequest(r.request)
-		d.isSent = d.isSent || err == nil
+		d.isSent.Store(wasSent || err == nil)
 	}
-	d.isSent = d.isSent || (state.Phase == replica.PhaseDeferred && !d.isClosed)
+	if state.Phase == replica.PhaseDeferred && !d.isClosed {
+		d.isSent.Store(true)
+	}
 	if err != nil && !errors.Is(err, service.ErrInvalid) {
 		return false
 	}
 	d.checkTime, d.isChecked = now.Add(resendInterval), true
 	return true
+}
+
+// waitForDeferral waits until the log has r, but past the timeout of r only while the company has a leader. It
+// returns unloggedReason if the log still lacks r, and "" otherwise.
+func (p *Preparer) waitForDeferral(ctx context.Context, r *backgroundRequest) (reason string) {
+	ctx, cancel := context.WithDeadline(ctx, r.arrivalTime.Add(max(r.timeout, maxDeferralWait)))
+	defer cancel()
+	for {
+		if state, err := p.findState(r); err == nil && state.Phase != 0 {
+			return ""
+		}
+		isOverdue := p.Service.GetView().Leader == "" && r.getRemainingTime() <= 0
+		if isOverdue || !timing.Sleep(ctx, pollInterval) {
+			return unloggedReason
+		}
+	}
 }
 
 // discardRequest replaces the deferred request r with its refusal, and reports whether the node has seen that.
@@ -176,8 +200,9 @@ func (p *Preparer) adoptRequests(afterNumber uint64) {
 func (p *Preparer) adoptRequest(request service.Request) {
 	r := &backgroundRequest{
 		request: request, items: listItems(request.Transactions), arrivalTime: time.Now(), isAdopted: true,
-		responder: &responder{}, deferral: deferral{isSent: true, isClosed: true},
+		responder: &responder{deferral: deferral{isClosed: true}},
 	}
+	r.deferral.isSent.Store(true)
 	r.requirements = p.findRequirements(request.ID, r.items, r.arrivalTime)
 	r.isAnswered.Store(true)
 	go p.runInBackground(p.deferred.enterAdopted(r))

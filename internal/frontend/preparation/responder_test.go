@@ -17,10 +17,10 @@ func TestWaitForTheTimeoutEndsWithThePreparation(t *testing.T) {
 	}}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	r.answerAtTimeout(ended)
+	r.answerAtTimeout(ended, "")
 	require.Empty(t, responses)
 
 	r.timeout = 0
-	r.answerAtTimeout(t.Context())
+	r.answerAtTimeout(t.Context(), "")
 	require.Equal(t, []service.Response{{IsPending: true}}, responses)
 }

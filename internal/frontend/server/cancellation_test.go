@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -126,10 +128,10 @@ func TestCancelledCallsWithPendingWritesReleaseTheirResources(t *testing.T) {
 				require.Equal(t, firstResponse.Results[0].Position, retried.Results[0].Position)
 				return
 			}
-			// A malformed position ends the stream, and its error shows that the handler has returned.
-			require.NoError(t, stream.Send(&nerovav1.MultiplexRequest{Calls: reads, MinimumPosition: "malformed"}))
+			// A malformed frame ends the stream, and its error shows that the handler has returned.
+			require.NoError(t, stream.Send(&nerovav1.MultiplexRequest{Calls: reads, MinimumPosition: "\xff"}))
 			_, err = stream.Recv()
-			require.Error(t, err)
+			require.Equal(t, codes.Aborted, status.Code(err), "INVALID_ARGUMENT would deny the pending writes")
 		}
 		t.Fatalf("no write was refused after %d streams with %d writes each", streamCount, writeCount)
 	})

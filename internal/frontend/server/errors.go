@@ -47,10 +47,17 @@ var errorCodes = []struct {
 	{context.Canceled, codes.Canceled},
 }
 
-// convertError returns err as a gRPC status error, or nil.
+// convertError returns err as a gRPC status error, or nil. That of an expired request id has an Error as its details.
 func convertError(err error) error {
 	if _, isStatus := status.FromError(err); isStatus {
 		return err
+	}
+	if expired, isExpired := errors.AsType[service.ExpiredError](err); isExpired {
+		details := &nerovav1.Error{
+			Code: uint32(codes.FailedPrecondition), Message: err.Error(), MinRequestIdTimeMs: uint64(expired.MinIDTime),
+		}
+		converted, _ := status.New(codes.FailedPrecondition, err.Error()).WithDetails(details) // It fails only for OK.
+		return converted.Err()
 	}
 	for _, known := range errorCodes {
 		if errors.Is(err, known.target) {
@@ -67,8 +74,10 @@ func describeError(err error) *nerovav1.Error {
 	if invalid, isInvalid := errors.AsType[invalidTransactionsError](err); isInvalid {
 		described.InvalidTransactions = invalid
 	}
-	if expired, isExpired := errors.AsType[service.ExpiredError](err); isExpired {
-		described.MinRequestIdTimeMs = uint64(expired.MinIDTime)
+	for _, details := range converted.Details() {
+		if details, isError := details.(*nerovav1.Error); isError {
+			described.MinRequestIdTimeMs = details.MinRequestIdTimeMs
+		}
 	}
 	return described
 }

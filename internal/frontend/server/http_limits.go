@@ -70,7 +70,7 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 		b.call.bodyBytes += growth
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		return 0, newInvalidArgument("body", err)
+		return 0, status.Errorf(codes.Unavailable, "the body was not received completely: %v", err)
 	}
 	return count, err
 }

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/admission"
@@ -90,10 +92,23 @@ func (a *ledgerAPI) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	go func() {
 		defer m.call.releaseRequest()
 		if err := m.receiveFrames(); err != nil {
-			cancel(err)
+			cancel(m.weakenFrameError(err))
 		}
 	}()
 	return convertError(m.sendFrames())
+}
+
+// weakenFrameError replaces the code of a malformed frame's error if earlier calls have no reply yet. A client would
+// take INVALID_ARGUMENT or UNIMPLEMENTED for their refusal, although they can commit.
+func (m *multiplexer) weakenFrameError(err error) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	code := status.Code(err)
+	if code != codes.InvalidArgument && code != codes.Unimplemented || m.unansweredCount+len(m.replies) == 0 {
+		return err
+	}
+	return status.Errorf(codes.Aborted, "%s; the unanswered submits of earlier frames may still commit",
+		status.Convert(err).Message())
 }
 
 func (m *multiplexer) receiveFrames() error {
@@ -116,7 +131,8 @@ func (m *multiplexer) receiveFrames() error {
 	}
 }
 
-// handleFrame starts the frame's calls. An error ends the stream, which makes the client fail over.
+// handleFrame starts the frame's calls, or none of them if it returns an error. That ends the stream, which makes the
+// client fail over.
 func (m *multiplexer) handleFrame(frame *requestFrame) error {
 	grant, err := m.call.credential.getGrant(token.LevelRead)
 	if err != nil {
@@ -167,7 +183,7 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 	m.call.releaseRequest()
 	m.queueRefusals(refusals...)
 	if len(reads) > 0 {
-		return m.startReads(reads, frame.header.MinimumPosition)
+		m.startReads(reads, frame.header.MinimumPosition)
 	}
 	return nil
 }

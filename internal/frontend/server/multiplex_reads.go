@@ -44,10 +44,11 @@ type readGroup struct{ isRecord, isLinearizable bool }
 
 // startReads groups a frame's reads by what they wait for, so that a read of a future position delays
 // no other, a record never waits for the shared lane, and the linearizable ones share a read index.
-func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string) error {
+func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string) {
 	session, err := m.api.parseConsistency((*nerovav1.GetRecordRequest)(nil), sessionPosition)
 	if err != nil {
-		return err
+		m.failCalls(calls, err)
+		return
 	}
 	groups := map[readGroup][]*nerovav1.Call{}
 	for _, call := range calls {
@@ -68,7 +69,6 @@ func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string)
 		session.IsLinearizable = group.isLinearizable
 		m.deferReads(grouped, session)
 	}
-	return nil
 }
 
 // deferReads runs calls on a new goroutine, once the node satisfies consistency. Later writes would wait

@@ -129,36 +129,37 @@ var escapedSlashRemover = strings.NewReplacer("%2F", "", "%2f", "")
 // It puts that header in the context, for a handler that is not the gateway.
 func checkParameters(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/v1/submit" && request.URL.RawQuery != "" {
-			writeHTTPError(
-				writer,
-				request,
-				status.Error(
-					codes.InvalidArgument,
-					"POST /v1/submit takes no query parameters; put request_id and timeout_ms in the JSON body",
-				),
-			)
+		position := strings.Join(request.Header.Values(nerovav1.MinimumPositionHeader), ",")
+		err := findParameterError(request.URL, position)
+		if body, hasBody := request.Body.(*receivedBody); hasBody && request.URL.Path == "/v1/submit" {
+			err = checkFinalAttempt(body.unread, err)
+		}
+		if err != nil {
+			writeHTTPError(writer, request, err)
 			return
 		}
-		if request.URL.Path == "/v1/status" && request.URL.RawQuery != "" {
-			writeHTTPError(
-				writer,
-				request,
-				status.Error(codes.InvalidArgument, "GET /v1/status takes no query parameters"),
-			)
-			return
-		}
-		if text := strings.Join(request.Header.Values(nerovav1.MinimumPositionHeader), ","); text != "" {
-			if _, err := ledger.ParsePosition(text); err != nil {
-				writeHTTPError(writer, request, newInvalidArgument(nerovav1.MinimumPositionHeader, err))
-				return
-			}
+		if position != "" {
 			request = request.WithContext(
-				metadata.NewIncomingContext(request.Context(), metadata.Pairs(nerovav1.MinimumPositionHeader, text)),
+				metadata.NewIncomingContext(request.Context(), metadata.Pairs(nerovav1.MinimumPositionHeader, position)),
 			)
 		}
 		handler.ServeHTTP(writer, request)
 	})
+}
+
+func findParameterError(target *url.URL, minimumPosition string) error {
+	switch {
+	case target.Path == "/v1/submit" && target.RawQuery != "":
+		return status.Error(codes.InvalidArgument,
+			"POST /v1/submit takes no query parameters; put request_id and timeout_ms in the JSON body")
+	case target.Path == "/v1/status" && target.RawQuery != "":
+		return status.Error(codes.InvalidArgument, "GET /v1/status takes no query parameters")
+	case minimumPosition != "":
+		if _, err := ledger.ParsePosition(minimumPosition); err != nil {
+			return newInvalidArgument(nerovav1.MinimumPositionHeader, err)
+		}
+	}
+	return nil
 }
 
 func setPendingStatusCode(_ context.Context, writer http.ResponseWriter, message proto.Message) error {

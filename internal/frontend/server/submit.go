@@ -73,6 +73,9 @@ type submission struct {
 
 // startSubmission returns a refusal, or calls done exactly once, possibly on the apply goroutine. It
 // takes the transactions from list instead of request.
+//
+// Under final_refusal, INVALID_ARGUMENT must hold for every attempt. It is therefore returned only for a fault of the
+// id or the transactions themselves. Any other cause passes through AnswerRefused, which lets the log order it.
 func (a *ledgerAPI) startSubmission(
 	ctx context.Context, request *nerovav1.SubmitRequest, list transactionList, done func(*submission),
 ) (refusal error) {
@@ -107,23 +110,23 @@ func (a *ledgerAPI) startSubmission(
 	} else if admitted.hasLinkedWrites {
 		admitted.deferredRefusal = a.checkLostRequestsKnown()
 	}
-	transactions, payloads, err := encodeTransactions(admitted.contracts, *buffer, admitted)
+	transactions, payloads, err := admitted.encodeAll(*buffer)
 	var denial error
 	// Only a UUIDv7 is refused for good, so that a credential cannot guess the id of another one's pending request.
-	if admitted.refusalCode == codes.PermissionDenied && request.FinalRefusal {
-		denial = recodedError{err, codes.PermissionDenied}
+	if status.Code(err) == codes.PermissionDenied && request.FinalRefusal {
+		denial = err
 		if replica.NewRequestKey(request.RequestId).GetTime() == 0 {
 			return omitInvalidTransactions(denial)
 		}
 		admitted.skipsAuthorization = true // The refusal needs the digest of all transactions.
-		transactions, payloads, err = encodeTransactions(admitted.contracts, *buffer, admitted)
+		transactions, payloads, err = admitted.encodeAll(*buffer)
 	}
 	*buffer = payloads
 	if err == nil && admitted.isAtomic {
 		err = setAtomicPositions(transactions)
 	}
 	if err != nil {
-		return cmp.Or[error](denial, recodedError{err, cmp.Or(admitted.refusalCode, codes.InvalidArgument)})
+		return cmp.Or(denial, err)
 	}
 	started := &submission{
 		requestID: strings.Clone(request.RequestId), scope: contract.Private,
@@ -217,8 +220,8 @@ type admittedTransactions struct {
 	hasControlTransaction bool
 	// skipsAuthorization is set only for a request that will be refused.
 	skipsAuthorization bool
-	// refusalCode is set once a transaction was refused that another node or credential might admit.
-	refusalCode codes.Code
+	// refusedIndexes holds, by code, the refused transactions that another node or credential might admit.
+	refusedIndexes map[codes.Code]map[uint32]bool
 	// deferredRefusal is the first failure of a check that an earlier attempt may have passed. It applies only to an
 	// unknown id, and has no invalid_transactions, from which clients conclude that no attempt was admitted.
 	deferredRefusal error
@@ -226,10 +229,34 @@ type admittedTransactions struct {
 	missingReference string
 }
 
+// encodeAll is encodeTransactions. Its error has one code, and lists only the transactions to which that applies.
+func (l *admittedTransactions) encodeAll(buffer []byte) ([]ledger.Transaction, []byte, error) {
+	l.refusedIndexes = nil
+	transactions, payloads, err := encodeTransactions(l.contracts, buffer, l)
+	invalid, _ := errors.AsType[invalidTransactionsError](err)
+	for _, code := range []codes.Code{codes.Unimplemented, codes.PermissionDenied} {
+		if isRefused := l.refusedIndexes[code]; isRefused != nil {
+			hasOtherCode := func(listed *nerovav1.InvalidTransaction) bool { return !isRefused[listed.Index] }
+			return nil, payloads, recodedError{slices.DeleteFunc(invalid, hasOtherCode), code}
+		}
+	}
+	return transactions, payloads, err
+}
+
+func (l *admittedTransactions) recordRefusal(index int, code codes.Code) {
+	if l.refusedIndexes == nil {
+		l.refusedIndexes = map[codes.Code]map[uint32]bool{}
+	}
+	if l.refusedIndexes[code] == nil {
+		l.refusedIndexes[code] = map[uint32]bool{}
+	}
+	l.refusedIndexes[code][uint32(index)] = true
+}
+
 func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction, error) {
 	transaction, err := l.transactionList.getTransaction(index)
 	if call := transaction.GetCall(); err == nil && call != nil && l.contracts[call.Contract] == nil {
-		l.refusalCode = codes.Unimplemented
+		l.recordRefusal(index, codes.Unimplemented)
 		return nil, fmt.Errorf("no contract is named %.40q", call.Contract)
 	}
 	if _, isAuthorized := l.transactionList.(importRecordWrites); err == nil && !isAuthorized && !l.skipsAuthorization {
@@ -252,9 +279,9 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 	switch {
 	case err == nil:
 	case errors.Is(err, apiwire.ErrUnknownField):
-		l.refusalCode = codes.Unimplemented
+		l.recordRefusal(index, codes.Unimplemented)
 	case errors.Is(err, token.ErrDenied):
-		l.refusalCode = cmp.Or(l.refusalCode, codes.PermissionDenied)
+		l.recordRefusal(index, codes.PermissionDenied)
 	}
 	return transaction, err
 }
@@ -310,10 +337,12 @@ func checkValueDepths(transaction *nerovav1.Transaction) error {
 
 func getSubmitTimeout(ctx context.Context, request *nerovav1.SubmitRequest) (time.Duration, error) {
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultSubmitTimeout)
-	if timeout > maxSubmitTimeout {
+	// An earlier attempt may have had a valid timeout_ms, so its refusal would not be final.
+	if timeout > maxSubmitTimeout && !request.FinalRefusal {
 		return 0, newInvalidArgument("timeout_ms",
 			fmt.Errorf("%d exceeds the limit %d", request.TimeoutMs, maxSubmitTimeout.Milliseconds()))
 	}
+	timeout = min(timeout, maxSubmitTimeout)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		remaining := time.Until(deadline)
 		timeout = min(timeout, max(remaining-replyMargin, remaining/2))
@@ -328,7 +357,7 @@ func (a *ledgerAPI) finishSubmission(finished *submission, storage *resultStorag
 	}
 	response := describeResponse(finished.requestID, finished.response, finished.contractNames, storage)
 	if response.Status == nerovav1.Status_PENDING {
-		response.Reason = getPendingReason(finished.scope)
+		response.Reason = cmp.Or(finished.response.PendingReason, getPendingReason(finished.scope))
 	}
 	now := time.Now()
 	a.latencies[finished.scope].record(now, now.Sub(finished.startTime))

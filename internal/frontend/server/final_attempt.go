@@ -1,0 +1,39 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
+)
+
+// checkFinalAttempt returns the error of a REST submit with body, which is parameterErr unless it has final_refusal.
+// INVALID_ARGUMENT would then claim that no attempt has run. A fault outside the transactions, such as a negative
+// timeout_ms or a malformed header, says nothing about the other attempts, so its code is ABORTED.
+func checkFinalAttempt(body []byte, parameterErr error) error {
+	if !bytes.Contains(body, []byte("efusal")) { // Both spellings of the field end so.
+		return parameterErr
+	}
+	var fields map[string]json.RawMessage
+	_ = json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &fields) // The gateway reports malformed JSON.
+	switch string(slices.Concat(fields["final_refusal"], fields["finalRefusal"])) {
+	case "", "false", "null":
+		return parameterErr
+	}
+	err := cmp.Or(parameterErr, apijson.Unmarshal(body, new(nerovav1.SubmitRequest)))
+	if err == nil {
+		return nil
+	}
+	contents := slices.Concat([]byte(`{"transactions":`), fields["transactions"], []byte(`}`))
+	if apijson.Unmarshal(contents, new(nerovav1.SubmitRequest)) != nil {
+		return parameterErr
+	}
+	return status.Errorf(codes.Aborted, "%s; this refusal is not final, so correct the attempt and repeat it under its id",
+		status.Convert(err).Message())
+}
