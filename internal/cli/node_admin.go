@@ -57,7 +57,8 @@ type refusalError struct{ error }
 func (s *companyStatus) changeMembership(removedName string, send func(client.Node) error) (err error) {
 	targets := []client.Node{s.best.node}
 	for _, answer := range s.answers {
-		if answer.node != s.best.node && answer.status.GetServing() && s.findMember(answer.status.GetNode()) != nil {
+		member := s.findMember(answer.status.GetNode())
+		if answer.node != s.best.node && answer.status.GetServing() && member != nil && member.GetRole() != "down" {
 			targets = append(targets, answer.node)
 		}
 	}

@@ -34,6 +34,24 @@ type Change struct {
 	Node Member
 }
 
+// RequestConfirmedChange is RequestChange once this node has committed up to the read index of readSequence, which the
+// caller has from RequestReadIndex. A node that is cut off thus reports no result from an outdated membership.
+func (c *Core) RequestConfirmedChange(change Change, readSequence uint64) (isDone bool, err error) {
+	sequence, index := c.GetReadIndex()
+	isCurrent := sequence >= readSequence && c.commitIndex >= index
+	if !isCurrent && change != (Change{Kind: ChangeTransferLeadership}) && c.err == nil {
+		return false, change.validate()
+	}
+	return c.RequestChange(change)
+}
+
+func (c Change) validate() error {
+	if c.Kind == ChangeAddNode || c.Kind == ChangeAddReadReplica {
+		return checkMember(c.Node)
+	}
+	return nil
+}
+
 // RequestChange reports whether change has taken effect, as seen by this node.
 // If not, it passes the change to the leader, and the caller repeats the call
 // later. An error means that the change was refused.
@@ -42,10 +60,8 @@ func (c *Core) RequestChange(change Change) (isDone bool, err error) {
 		return false, ErrStopped
 	}
 	defer c.finishStep()
-	if change.Kind == ChangeAddNode || change.Kind == ChangeAddReadReplica {
-		if err := checkMember(change.Node); err != nil {
-			return false, err
-		}
+	if err := change.validate(); err != nil {
+		return false, err
 	}
 	if c.isChangeDone(change) {
 		return true, nil
@@ -198,34 +214,10 @@ func (c *Core) startRemoval(name string) error {
 	next := current.enterJoint()
 	next.members[index].voterID, next.members[index].learnerID = 0, 0
 	next.members[index].isLeaving = true
-	if !c.wouldHaveQuorum(next, 0) {
+	if !c.startProbe(next, 0) {
 		return fmt.Errorf("cannot remove node %s: no majority of the remaining voters is healthy", name)
 	}
-	if l := c.leadership; l.removal == nil {
-		l.removal, l.isRoundNeeded = &pendingRemoval{next: next, baseVersion: current.version, round: l.round + 1}, true
-	}
 	return nil
-}
-
-// pendingRemoval waits for a heartbeat round that started after its request arrived, because a node that has just
-// crashed counts as active for an election timeout.
-type pendingRemoval struct {
-	// next is the joint configuration that follows the one with baseVersion.
-	next               configuration
-	baseVersion, round uint64
-}
-
-// advanceRemoval proposes the pending removal once a quorum has responded, or drops it.
-func (c *Core) advanceRemoval() {
-	l := c.leadership
-	switch removal := l.removal; {
-	case !c.canChangeConfiguration() || c.saved.configuration.version != removal.baseVersion ||
-		!c.wouldHaveQuorum(removal.next, 0):
-		l.removal = nil
-	case c.wouldHaveQuorum(removal.next, removal.round):
-		l.removal = nil
-		c.proposeConfiguration(removal.next)
-	}
 }
 
 func (c *Core) startTransfer(name string) error {
@@ -235,7 +227,10 @@ func (c *Core) startTransfer(name string) error {
 	}
 	switch {
 	case successor != nil && c.canLead(successor):
-		c.beginTransfer(handover{successor: successor.name, isNamed: name != ""})
+		// In an idle log, only a new entry shows that the successor's disk still syncs.
+		if c.getSyncedIndex(successor.replicaID) < c.log.GetLastIndex() || c.proposeEntry(local.EntryNoop, nil) == nil {
+			c.beginTransfer(handover{successor: successor.name, isNamed: name != ""})
+		}
 		return nil
 	case name != "" && successor == nil:
 		return fmt.Errorf("cannot transfer leadership: node %s is not a member", name)
@@ -244,15 +239,6 @@ func (c *Core) startTransfer(name string) error {
 	default:
 		return fmt.Errorf("cannot transfer leadership: node %s is not a healthy voter", name)
 	}
-}
-
-// wouldHaveQuorum reports whether the active, verified nodes that have responded to minRound form a quorum of next.
-func (c *Core) wouldHaveQuorum(next configuration, minRound uint64) bool {
-	return next.buildMembership().HasQuorum(func(id local.ReplicaID) bool {
-		follower := c.findPeerByID(id)
-		return id == c.saved.replicaID ||
-			follower != nil && c.isActive(follower) && follower.round >= minRound && follower.diskState == diskVerified
-	})
 }
 
 // canChangeConfiguration allows one uncommitted change at a time, after a commit in this term.
@@ -282,8 +268,8 @@ func (c *Core) reconcileMember(follower *peer) {
 	case follower.replicaID == member.learnerID && follower.diskState == diskVerified && follower.isServing:
 		next := current.enterJoint()
 		next.members[index].voterID, next.members[index].learnerID = member.learnerID, 0
-		if c.wouldHaveQuorum(next, 0) && c.checkFurtherVoter() == nil {
-			c.proposeConfiguration(next)
+		if c.checkFurtherVoter() == nil {
+			c.startProbe(next, member.learnerID)
 		}
 	}
 }

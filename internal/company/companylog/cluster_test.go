@@ -532,8 +532,9 @@ func (c *cluster) isEngineMessage(sent packet, kind local.MessageKind) bool {
 func (c *cluster) applyChange(node *testNode, change Change) error {
 	c.t.Helper()
 	var err error
+	readSequence := node.core.RequestReadIndex()
 	c.waitUntil("the change is done", func() (isDone bool) {
-		isDone, err = node.core.RequestChange(change)
+		isDone, err = node.core.RequestConfirmedChange(change, readSequence)
 		return isDone || err != nil
 	})
 	return err

@@ -5,7 +5,8 @@
 // socket. Log drives a Core with goroutines. Core provides what engines share:
 //
 //   - pre-votes (election.go), heartbeats (heartbeat.go, follower.go) and leadership transfers (transfer.go);
-//   - read indexes (read_index.go), membership changes (change.go), trimming and restores (apply.go);
+//   - read indexes (read_index.go), membership changes (change.go, quorum_probe.go),
+//     trimming and restores (apply.go);
 //   - the rules under which a node with an old, empty or damaged disk may vote (recovery.go, repair.go,
 //     lost_tail.go);
 //   - the comparison of the nodes' logs and states (log_digest.go, state_digest.go).

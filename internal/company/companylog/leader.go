@@ -39,7 +39,7 @@ type leadership struct {
 	wasNamed bool
 	// changeFailureTime is when a Change began to fail.
 	changeFailureTime time.Time
-	removal           *pendingRemoval
+	probes            probeState
 
 	// pendingProposals lists the proposals that are uncommitted or unsynced.
 	pendingProposals []pendingProposal
@@ -97,6 +97,7 @@ func (c *Core) beginLeadership() {
 		wasNamed:   c.election.handover.isNamed && c.election.handover.successor == c.options.NodeName,
 		scheduler:  appendScheduler{heartbeatInterval: c.options.HeartbeatInterval},
 		comparison: stateComparison{isRequested: true},
+		probes:     probeState{overdueIndexes: map[local.ReplicaID]uint64{}},
 	}
 	heldAppends := c.election.heldAppends
 	c.election = electionState{challenge: c.election.challenge + 1}
@@ -181,8 +182,8 @@ func (c *Core) advanceLeadership() {
 	case c.saved.configuration.conflictsWith(c.conflicting) && c.canChangeConfiguration():
 		// The other node adopts a higher version.
 		c.proposeConfiguration(c.saved.configuration.buildSuccessor())
-	case l.removal != nil:
-		c.advanceRemoval()
+	case l.probes.current != nil:
+		c.advanceProbe()
 	}
 }
 

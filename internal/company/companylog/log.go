@@ -285,12 +285,13 @@ func (l *Log) TransferLeadership(ctx context.Context, name string) error {
 func (l *Log) waitForChange(ctx context.Context, change Change) error {
 	ticker := time.NewTicker(changePollInterval)
 	defer ticker.Stop()
-	for isFirstAttempt := true; ; isFirstAttempt = false {
+	l.mutex.Lock()
+	l.core.lastRefusal = changeRefusal{}
+	readSequence := l.core.RequestReadIndex()
+	l.unlockAfterStep()
+	for {
 		l.mutex.Lock()
-		if isFirstAttempt {
-			l.core.lastRefusal = changeRefusal{}
-		}
-		isDone, err := l.core.RequestChange(change)
+		isDone, err := l.core.RequestConfirmedChange(change, readSequence)
 		l.unlockAfterStep()
 		if isDone || err != nil {
 			return err

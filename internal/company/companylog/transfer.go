@@ -37,7 +37,7 @@ func (c *Core) sendReports() {
 // canLead reports whether follower is a healthy voter that stays a member.
 func (c *Core) canLead(follower *peer) bool {
 	return c.isActive(follower) && follower.diskState == diskVerified && follower.isServing &&
-		slices.Contains(c.membership.Voters, follower.replicaID)
+		slices.Contains(c.membership.Voters, follower.replicaID) && !c.isSyncOverdue(follower.replicaID)
 }
 
 // assessNodes returns the assessments of the leader and of the followers that can lead.
@@ -113,6 +113,9 @@ func (c *Core) beginTransfer(target handover) {
 func (c *Core) abortTransfer() {
 	l := c.leadership
 	c.logger.Warn("leadership transfer timed out", "successor", l.transfer.successor)
+	if successor := l.findPeer(l.transfer.successor); successor != nil {
+		l.probes.overdueIndexes[successor.replicaID] = c.log.GetLastIndex()
+	}
 	records := l.transfer.heldRecords
 	l.transfer = nil
 	for _, record := range records {
