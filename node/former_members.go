@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -12,28 +13,46 @@ import (
 // formerMemberRetryInterval follows a failed read of an earlier epoch's configuration.
 const formerMemberRetryInterval = 10 * time.Second
 
-// followFormerMembers lets each removed company connect with the CAs of its last epoch, and fetch up to the end of it.
+// followFormerMembers lets each removed or demoted company connect, and fetch up to the end of its last epoch.
 func (n *node) followFormerMembers() error {
-	var followed *consortium.Config
-	for delay := time.Duration(0); timing.WaitForTick(n.ctx, delay); {
-		delay = epochCheckInterval
+	var loaded, followed *consortium.Config
+	var members []consortium.Member
+	var retryTime time.Time
+	for delay := time.Duration(0); timing.WaitForTick(n.ctx, delay); delay = epochCheckInterval {
 		progress := n.service.GetProgress()
-		if config := progress.Keyring.Config; followed == nil || followed.Epoch != config.Epoch {
-			if err := n.loadFormerMembers(progress); err != nil {
+		config := progress.Keyring.Config
+		if (loaded == nil || loaded.Epoch != config.Epoch) && !time.Now().Before(retryTime) {
+			var err error
+			if members, err = n.loadFormerMembers(progress); err != nil {
 				n.Logger.Debug("cannot read the last epoch of a removed company", "error", err)
-				delay = formerMemberRetryInterval
+				retryTime = time.Now().Add(formerMemberRetryInterval)
 			} else {
-				followed = config
+				loaded = config
 			}
+			followed = nil
+		}
+		if followed != config {
+			n.link.SetFormerMembers(updateFormerAuthorities(members, config))
+			followed = config
 		}
 	}
 	return nil
 }
 
-// loadFormerMembers keeps the companies that it has found before an error.
-func (n *node) loadFormerMembers(progress *replica.Progress) (err error) {
+// updateFormerAuthorities returns members with the CAs of their participant rows, which change without an epoch.
+func updateFormerAuthorities(members []consortium.Member, config *consortium.Config) []consortium.Member {
+	members = slices.Clone(members)
+	for index, member := range members {
+		if row := config.Participants.Find(member.Name); row != nil && row.Status != consortium.ParticipantPromoted {
+			members[index].CACertificates = row.CACertificates
+		}
+	}
+	return members
+}
+
+// loadFormerMembers returns each former member as of its last epoch. After an error it returns those found so far.
+func (n *node) loadFormerMembers(progress *replica.Progress) (members []consortium.Member, err error) {
 	current, lastCheckpoints := progress.Keyring.Config, map[string]ledger.Checkpoint{}
-	var members []consortium.Member
 	for epoch := current.Epoch; epoch > 0 && len(members) < len(current.FormerMembers) && err == nil; epoch-- {
 		err = n.replica.Query(n.ctx, func(query *replica.Query) error {
 			config, err := query.GetEpochConfig(epoch - 1)
@@ -51,8 +70,7 @@ func (n *node) loadFormerMembers(progress *replica.Progress) (err error) {
 		})
 	}
 	n.lastCheckpoints.Store(&lastCheckpoints)
-	n.link.SetFormerMembers(members)
-	return err
+	return members, err
 }
 
 // findLastCheckpoint implements agent.Options.FindLastCheckpoint.

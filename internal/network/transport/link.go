@@ -178,7 +178,8 @@ func (l *Link) SetMembers(members []consortium.Member) {
 	}
 }
 
-// SetFormerMembers replaces the removed companies whose leaders may connect. They are not dialed, and get no stream.
+// SetFormerMembers replaces the removed companies whose leaders may connect, and closes connections that their CAs no
+// longer cover. They are not dialed, and get no stream.
 func (l *Link) SetFormerMembers(members []consortium.Member) {
 	anchors := map[string]*pki.TrustAnchors{}
 	for _, member := range members {
@@ -187,6 +188,9 @@ func (l *Link) SetFormerMembers(members []consortium.Member) {
 		}
 	}
 	l.formerAnchors.Store(&anchors)
+	if peers := l.pool.Load(); peers != nil {
+		peers.closeUntrustedConnections()
+	}
 }
 
 // Activate makes this node speak for its company in the given leadership term. It ends any previous activation.
