@@ -22,7 +22,12 @@ func (r *Replica) countCertificateStall() {
 		s.stall = certificateStall{markedSlot: markedSlot}
 		return
 	}
-	s.stall.tickCount++
+	if s.stall.tickCount++; r.listStalledUndoLogs() != nil {
+		// The receipts of the dropped requests make their nodes send them again, and those copies precede the slots.
+		for index := range s.unmarked {
+			s.unmarked[index].followingRecords, s.unmarked[index].followingMessageIDs = nil, nil
+		}
+	}
 }
 
 // listStalledUndoLogs returns the logs of the unmarked slots if requests are to precede those, and nil otherwise.

@@ -118,13 +118,14 @@ func TestHolderConditionOnAnUncertifiedChangeCommitsDuringAnOutage(t *testing.T)
 	require.Empty(t, h.resolveRequest(request).Requests, "the certificate is not overdue yet")
 
 	h.stallCertificate()
+	h.replica.VisitUnresolvedMessages(func(uint64) { t.Error("the node sends no other copy while the first is held") })
 	first := h.resolveRequest(request).Requests
 	requireCommitted(true, first)
 	firstState := first[0].RequestState
 	requireCommitted(false, h.resolveRequest(h.makeHolderPut("b", "company3")).Requests)
 
-	// The first copy of the request follows the markers, and does not run.
-	require.Equal(t, firstState, h.certify(executed).Requests[0].RequestState)
+	require.Empty(t, h.certify(executed).Requests)
+	require.Equal(t, firstState, h.resolveRequest(request).Requests[0].RequestState, "a later copy does not run")
 	requireCommitted(true, h.resolveRequest(h.makeHolderPut("c", "company3")).Requests)
 
 	h.weave(4, makeBatch("company3", 1, tariffCall, makeHandoff("company1")))
