@@ -38,6 +38,9 @@ func (f *StepFilter) FilterTime(monotonic time.Duration, wall, agreedTime time.T
 	if step < -maxTrustedStep {
 		f.previousOrigin = f.origin
 	}
+	if wall.Sub(agreedTime).Abs() <= confirmationTolerance {
+		f.previousOrigin = time.Time{} // The backward step was a correction, so its reversal would be none.
+	}
 	f.origin, f.step = origin, 0
 	return wall
 }

@@ -26,6 +26,9 @@ func TestStepFilter(t *testing.T) {
 		"a backward step and its reversal are followed": {
 			{0, 0, -2 * day, 0}, {time.Second, -day, -2 * day, -day}, {time.Minute, 0, -2 * day, 0},
 		},
+		"the reversal of a confirmed correction is hidden": {
+			{0, day, day, day}, {time.Second, 0, day, 0}, {time.Minute, 0, 0, 0}, {2 * time.Minute, day, 0, 0},
+		},
 		"a small step is followed": {{0, 0, -day, 0}, {time.Second, time.Second, -day, time.Second}},
 	} {
 		t.Run(name, func(t *testing.T) {
