@@ -123,7 +123,10 @@ func (e *endpoint) runListener(ctx context.Context, getAcceptor acceptorSelector
 		}
 		go func() {
 			c := &connection{endpoint: e, socket: newSocket(tcp, &e.sentBytes)}
-			chosen := e.accept(ctx, c, getAcceptor)
+			chosen := e.accept(ctx, c, func(protocol, host string) *acceptor {
+				e.handshakes.recordHello(tcp)
+				return getAcceptor(protocol, host)
+			})
 			e.handshakes.removeHandshake(tcp)
 			if chosen != nil {
 				chosen.serve(c)

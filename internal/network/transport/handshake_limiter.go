@@ -31,6 +31,8 @@ func getRemoteHost(tcp net.Conn) string {
 type pendingHandshake struct {
 	tcp  net.Conn
 	host string
+	// hasHello reports that its TLS ClientHello has arrived.
+	hasHello bool
 }
 
 // handshakeLimiter bounds the unauthenticated connections of a listener. At limit, a new one replaces the oldest one of
@@ -44,25 +46,47 @@ type handshakeLimiter struct {
 	countsByHost map[string]int
 }
 
-// addHandshake reports whether the host of tcp is below maxHandshakeCountPerHost.
+// addHandshake reports whether tcp may start a handshake. At maxHandshakeCountPerHost it replaces its host's oldest
+// connection without a ClientHello, because the members behind a proxy share their address with any other client.
 func (l *handshakeLimiter) addHandshake(tcp net.Conn) (isAdded bool) {
 	host := getRemoteHost(tcp)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.countsByHost[host] >= maxHandshakeCountPerHost {
-		return false
+		idle := slices.IndexFunc(l.pending, func(other pendingHandshake) bool { return other.host == host && !other.hasHello })
+		if idle < 0 {
+			return false
+		}
+		l.evictLocked(l.pending[idle].tcp)
 	}
 	if l.countsByHost == nil {
 		l.countsByHost = map[string]int{}
 	}
-	l.pending = append(l.pending, pendingHandshake{tcp, host})
+	l.pending = append(l.pending, pendingHandshake{tcp: tcp, host: host})
 	if l.countsByHost[host]++; len(l.pending) > l.limit {
 		evicted := slices.MaxFunc(l.pending,
 			func(a, b pendingHandshake) int { return l.countsByHost[a.host] - l.countsByHost[b.host] })
-		_ = evicted.tcp.Close()
-		l.removeHandshakeLocked(evicted.tcp)
+		l.evictLocked(evicted.tcp)
 	}
 	return true
+}
+
+func (l *handshakeLimiter) evictLocked(tcp net.Conn) {
+	_ = tcp.Close()
+	l.removeHandshakeLocked(tcp)
+}
+
+// recordHello reports the arrival of the ClientHello of tcp.
+func (l *handshakeLimiter) recordHello(tcp net.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := l.findHandshakeLocked(tcp); index >= 0 {
+		l.pending[index].hasHello = true
+	}
+}
+
+func (l *handshakeLimiter) findHandshakeLocked(tcp net.Conn) int {
+	return slices.IndexFunc(l.pending, func(candidate pendingHandshake) bool { return candidate.tcp == tcp })
 }
 
 func (l *handshakeLimiter) removeHandshake(tcp net.Conn) {
@@ -72,7 +96,7 @@ func (l *handshakeLimiter) removeHandshake(tcp net.Conn) {
 }
 
 func (l *handshakeLimiter) removeHandshakeLocked(tcp net.Conn) {
-	index := slices.IndexFunc(l.pending, func(candidate pendingHandshake) bool { return candidate.tcp == tcp })
+	index := l.findHandshakeLocked(tcp)
 	if index < 0 {
 		return
 	}

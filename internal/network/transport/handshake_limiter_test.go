@@ -42,3 +42,20 @@ func TestIdleConnectionsPreventNoHandshakeOfAnotherHost(t *testing.T) {
 		require.Empty(t, limiter.countsByHost)
 	}
 }
+
+func TestIdleConnectionsPreventNoHandshakeOfTheSameHost(t *testing.T) {
+	const proxy = "192.0.2.1"
+	limiter := handshakeLimiter{limit: maxHandshakeCount}
+	addIdleConnections := func() {
+		for range 2 * maxHandshakeCountPerHost {
+			limiter.addHandshake(&idleConnection{host: proxy})
+		}
+		require.Len(t, limiter.pending, maxHandshakeCountPerHost)
+	}
+	addIdleConnections()
+	voter := &idleConnection{host: proxy}
+	require.True(t, limiter.addHandshake(voter))
+	limiter.recordHello(voter)
+	addIdleConnections()
+	require.False(t, voter.isClosed)
+}
