@@ -91,7 +91,10 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	if message.Epoch != report.epoch {
 		resend.requestResend()
 	}
-	if heartbeat.ReplacementCount != report.ReplacementCount || heartbeat.CertifiedSlot != report.CertifiedSlot {
+	// A peer outside the view gets certificates too, but they bring it no nearer to a vote.
+	isInView := heartbeat.IsViewActive && heartbeat.ReplacementCount >= e.view.ReplacementCount || sender.isObserver
+	if heartbeat.ReplacementCount != report.ReplacementCount ||
+		isInView && heartbeat.CertifiedSlot != report.CertifiedSlot {
 		resend.stalledAt, resend.delay = e.now, 0
 	}
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
