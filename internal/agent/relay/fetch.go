@@ -26,6 +26,8 @@ const (
 	// maxClassExcessBytes limits the credit that a class gains while it has no fetch.
 	maxClassExcessBytes = 2 * wire.FullParticipantFetchBytes
 	fetchBurst          = 100 * time.Millisecond
+	// minFreeEntryCount is also the least charge of a free fetch, for its proof.
+	minFreeEntryCount = 128
 )
 
 var errSlotEnded = errors.New("the slot has ended")
@@ -42,8 +44,9 @@ type queuedFetch struct {
 	wire.FetchRequest
 	session *Session
 	epoch   uint64
-	// class is set by takeFetch.
-	class int
+	// class and isFree are set by takeFetch. A free fetch is charged to fetchState.freeEntryCount, and to no rate.
+	class  int
+	isFree bool
 }
 
 // fetchState holds the fetches of one company.
@@ -52,6 +55,22 @@ type fetchState struct {
 	isReading bool
 	// usage is the size of its responses in each class, but at least the Server's servedUsage when it was last served.
 	usage [fetchClassCount]int64
+	// freeEntryCount is the node's part of the entries that the company would have been delivered up to creditedSize.
+	// Without it, participants that fall behind together could fetch more slowly than the chain grows.
+	freeEntryCount float64
+	creditedSize   uint64
+}
+
+// accrueFreeEntries adds the growth of the chain, of which each of n - f voters serves an equal part.
+func (c *company) accrueFreeEntries(view View) {
+	if size := view.Certificate.Size; size > c.creditedSize {
+		part := float64(size-cmp.Or(c.creditedSize, size)) / float64(view.Keyring.Config.GetQuorum())
+		c.freeEntryCount, c.creditedSize = min(c.freeEntryCount+part, wire.MaxFetchEntryCount), size
+	}
+}
+
+func (c *company) hasFreeFetch() bool {
+	return !c.isReading && c.freeEntryCount >= minFreeEntryCount && c.getFetchClass() == advancingClass
 }
 
 // getFetchClass returns the class of the company's next fetch.
@@ -116,10 +135,22 @@ func (s *Server) enqueueFetch(fetch queuedFetch) (isQueued bool) {
 }
 
 func (s *Server) scheduleFetch() {
-	if len(s.fetching) > 0 {
-		now := s.options.Scheduler.GetTime()
+	if now := s.options.Scheduler.GetTime(); s.findFreeRequester() != nil {
+		s.fetchTimer.Arm(now)
+	} else if len(s.fetching) > 0 {
 		s.fetchTimer.Arm(now.Add(max(s.paidTime.Sub(now), fetchBurst) - fetchBurst))
 	}
+}
+
+// findFreeRequester returns a company whose next fetch is free, or nil.
+func (s *Server) findFreeRequester() *company {
+	view := s.options.GetView()
+	for _, requester := range s.fetching {
+		if requester.accrueFreeEntries(view); requester.hasFreeFetch() {
+			return requester
+		}
+	}
+	return nil
 }
 
 // selectRequester returns the company whose fetch is next, or nil.
@@ -142,22 +173,26 @@ func (s *Server) takeFetch(now time.Time) (fetch queuedFetch, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.fetchTimer.Disarm()
-	next := s.selectRequester()
+	free := s.findFreeRequester()
+	next := cmp.Or(free, s.selectRequester())
 	if next == nil || s.readCount == maxReadCount {
 		return queuedFetch{}, false
 	}
 	defer s.scheduleFetch()
-	if s.paidTime.Sub(now) > fetchBurst {
+	if free == nil && s.paidTime.Sub(now) > fetchBurst {
 		return queuedFetch{}, false
 	}
 	class := next.getFetchClass()
 	fetch = next.fetches[0]
-	fetch.class, next.usage[class] = class, max(next.usage[class], s.servedUsage[class])
+	fetch.class, fetch.isFree = class, free != nil
 	next.fetches, next.isReading = slices.Delete(next.fetches, 0, 1), true
-	s.servedUsage[class] = next.usage[class]
 	s.fetching = slices.DeleteFunc(s.fetching, func(requester *company) bool { return len(requester.fetches) == 0 })
 	s.readCount++
-	s.chargeRate(now, fetchOverheadBytes) // At the limit of the rate, fetches thus start one by one, in their order.
+	if !fetch.isFree {
+		next.usage[class] = max(next.usage[class], s.servedUsage[class])
+		s.servedUsage[class] = next.usage[class]
+		s.chargeRate(now, fetchOverheadBytes) // At the limit of the rate, fetches thus start one by one, in their order.
+	}
 	return fetch, true
 }
 
@@ -180,12 +215,16 @@ func (s *Server) serveFetch() {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.chargeRate(now, byteCount-fetchOverheadBytes)
 	requester := fetch.session.company
-	if requester.usage[fetch.class] += int64(byteCount); fetch.class == advancingClass {
-		byteCount = -byteCount
+	if fetch.isFree {
+		requester.freeEntryCount -= float64(max(len(response.Entries), minFreeEntryCount))
+	} else {
+		s.chargeRate(now, byteCount-fetchOverheadBytes)
+		if requester.usage[fetch.class] += int64(byteCount); fetch.class == advancingClass {
+			byteCount = -byteCount
+		}
+		s.repeatedExcessBytes = min(max(s.repeatedExcessBytes+byteCount, -maxClassExcessBytes), maxClassExcessBytes)
 	}
-	s.repeatedExcessBytes = min(max(s.repeatedExcessBytes+byteCount, -maxClassExcessBytes), maxClassExcessBytes)
 	requester.deliveredSize = max(requester.deliveredSize, fetch.Start+uint64(len(response.Entries)))
 	s.readCount, requester.isReading = s.readCount-1, false
 	s.scheduleFetch()

@@ -82,3 +82,52 @@ func TestRepeatedFetchesLeaveHalfOfTheRateToAParticipantThatCatchesUp(t *testing
 		require.InEpsilon(t, totalCount/2, counters[0].Load(), 0.1)
 	})
 }
+
+// smallEntryChain has entries of the size of a handoff.
+type smallEntryChain struct{ uniformChain }
+
+func (smallEntryChain) Read(_ context.Context, start, end uint64, visit func(uint64, []byte) error) (err error) {
+	for entry := make([]byte, 256); start < end && err == nil; start++ {
+		err = visit(start, entry)
+	}
+	return err
+}
+
+func TestParticipantsThatFellBehindTogetherFetchFasterThanTheChainGrows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const participantCount, entriesPerSecond, stepsPerSecond, seconds = 20, 4000, 20, 10
+		const responseEntryCount = wire.FullParticipantFetchBytes / 256
+		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
+		keyring := members.Keyring.WithParticipants(consortiumtest.NewParticipants(members.Config, participantCount))
+		var chainSize atomic.Uint64
+		chainSize.Store(1 << 20)
+		server := NewServer(Options{
+			Context: t.Context(), Chain: smallEntryChain{}, Scheduler: timing.SystemScheduler,
+			GetView: func() View {
+				last := ledger.Checkpoint{Size: chainSize.Load()}
+				return View{Keyring: keyring, Certificate: ledger.Certificate{Checkpoint: last}}
+			},
+		})
+		var counters [participantCount]responseCounter
+		var sessions []*Session
+		for index := range counters {
+			sessions = append(sessions, server.OpenSession(fmt.Sprint("participant", index+1), &counters[index]))
+		}
+		for range seconds * stepsPerSecond {
+			chainSize.Add(entriesPerSecond / stepsPerSecond)
+			for index, session := range sessions {
+				start := counters[index].Load() * responseEntryCount
+				body := wire.FetchRequest{Start: start, End: start + responseEntryCount, TreeSize: 1 << 20}.Encode()
+				session.Receive(wire.EncodeFrame([]wire.Message{{Kind: wire.KindFetchRequest, Body: body}}))
+				synctest.Wait()
+			}
+			time.Sleep(time.Second / stepsPerSecond)
+			synctest.Wait()
+		}
+		for index := range counters {
+			fetchedCount := int(counters[index].Load()) * responseEntryCount * members.Config.GetQuorum()
+			require.Greater(t, fetchedCount, entriesPerSecond*seconds, "from n - f such nodes")
+			require.Less(t, fetchedCount, 2*entriesPerSecond*seconds)
+		}
+	})
+}
