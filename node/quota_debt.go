@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
@@ -14,9 +15,9 @@ const quotaDebtResolution = 10 * time.Second
 
 // storedQuotaDebt carries the service's estimate over a restart, since the other companies do not forget the debt.
 type storedQuotaDebt struct {
-	Epoch uint64        `json:"epoch"`
-	Time  time.Time     `json:"time"`
-	Debt  time.Duration `json:"debt_nanoseconds"`
+	admission.QuotaTerms
+	Time time.Time     `json:"time"`
+	Debt time.Duration `json:"debt_nanoseconds"`
 }
 
 // getRemainder never exceeds Debt, even if the clock was set back.
@@ -32,15 +33,15 @@ func (n *node) getQuotaDebtFile() string {
 func (n *node) loadQuotaDebt() {
 	var stored storedQuotaDebt
 	if data, err := os.ReadFile(n.getQuotaDebtFile()); err == nil && json.Unmarshal(data, &stored) == nil {
-		n.service.Quota.RestoreDebt(stored.Epoch, time.Now().Add(stored.getRemainder()))
+		n.service.Quota.RestoreDebt(stored.QuotaTerms, time.Now().Add(stored.getRemainder()))
 	}
 }
 
 // storeQuotaDebt writes the debt if it has outgrown previous, and returns the argument of the next call.
 func (n *node) storeQuotaDebt(previous storedQuotaDebt) storedQuotaDebt {
 	now := time.Now()
-	current := storedQuotaDebt{n.service.GetProgress().Keyring.Config.Epoch, now, n.service.Quota.GetOrderedDebt(now)}
-	if current.Epoch != previous.Epoch {
+	current := storedQuotaDebt{admission.GetQuotaTerms(n.service.GetProgress()), now, n.service.Quota.GetOrderedDebt(now)}
+	if current.QuotaTerms != previous.QuotaTerms {
 		previous = storedQuotaDebt{}
 	}
 	if current.Debt <= previous.getRemainder()+quotaDebtResolution {

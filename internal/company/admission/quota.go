@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,9 +36,28 @@ type Quota struct {
 	// admittedDebt is that of this node's calls since windowStart.
 	admittedDebt time.Duration
 	windowStart  time.Time
-	// restoredPaidTime is the paidTime from before a restart. It holds in restoredEpoch only.
+	// costQuota is the rate at which the debts above accrue.
+	costQuota int64
+	// restoredPaidTime is the paidTime from before a restart. It holds under restoredTerms only.
 	restoredPaidTime time.Time
-	restoredEpoch    uint64
+	restoredTerms    QuotaTerms
+}
+
+// QuotaTerms are what a debt depends on. A participant's quota changes within an epoch.
+type QuotaTerms struct {
+	Epoch     uint64 `json:"epoch"`
+	CostQuota int64  `json:"cost_quota"`
+}
+
+// GetQuotaTerms returns the terms of the company. CostQuota is 0 if it has none.
+func GetQuotaTerms(progress *replica.Progress) QuotaTerms {
+	config := progress.Keyring.Config
+	terms := QuotaTerms{Epoch: config.Epoch}
+	member := config.GetActiveMember(progress.Company)
+	if member != nil && config.HasRuleVersion(consortium.RuleVersion2) {
+		terms.CostQuota = config.GetCostQuota(member)
+	}
+	return terms
 }
 
 type batchDebt struct {
@@ -50,21 +67,39 @@ type batchDebt struct {
 
 // NewQuota returns a Quota without debt. getAgentQuota may be nil.
 func NewQuota(contracts execution.Registry, getAgentQuota AgentQuotaFunc) *Quota {
-	return &Quota{model: contract.NewCostModel(slices.Collect(maps.Values(contracts))...), getAgentQuota: getAgentQuota}
+	return &Quota{model: contracts.NewCostModel(), getAgentQuota: getAgentQuota}
 }
 
 // getAccrualTime returns the time in which the company's quota covers cost, or 0 if it has no cost quota.
 func getAccrualTime(progress *replica.Progress, cost contract.Cost) time.Duration {
-	config := progress.Keyring.Config
-	member := config.GetActiveMember(progress.Company)
-	if member == nil || !config.HasRuleVersion(consortium.RuleVersion2) {
+	costQuota := GetQuotaTerms(progress).CostQuota
+	if costQuota == 0 {
 		return 0
 	}
-	return time.Duration(float64(cost.Ordinary) / float64(config.GetCostQuota(member)) * float64(time.Second))
+	return time.Duration(float64(cost.Ordinary) / float64(costQuota) * float64(time.Second))
+}
+
+// setCostQuota converts each debt to the time in which costQuota covers it.
+func (q *Quota) setCostQuota(now time.Time, costQuota int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if costQuota == q.costQuota || costQuota == 0 {
+		return
+	}
+	convertDebt := func(debt time.Duration) time.Duration {
+		return time.Duration(float64(max(debt, 0)) * float64(q.costQuota) / float64(costQuota))
+	}
+	q.paidTime, q.admittedDebt, q.unorderedDebt = now.Add(convertDebt(q.paidTime.Sub(now))), convertDebt(q.admittedDebt), 0
+	for index := range q.unordered {
+		q.unordered[index].debt = convertDebt(q.unordered[index].debt)
+		q.unorderedDebt += q.unordered[index].debt
+	}
+	q.costQuota = costQuota
 }
 
 // HandleApplied takes the output of each log entry, in order.
 func (q *Quota) HandleApplied(now time.Time, output *replica.Output) {
+	q.setCostQuota(now, GetQuotaTerms(&output.Progress).CostQuota)
 	for _, event := range output.Agent {
 		var debt time.Duration
 		if created, isCreated := event.(agentlog.BatchCreated); isCreated {
@@ -98,9 +133,9 @@ func (q *Quota) GetOrderedDebt(now time.Time) time.Duration {
 	return max(max(q.paidTime.Sub(now), 0)-q.unorderedDebt, 0)
 }
 
-// RestoreDebt sets when the debt of epoch from before a restart is covered. It is called before any request.
-func (q *Quota) RestoreDebt(epoch uint64, paidTime time.Time) {
-	q.restoredEpoch, q.restoredPaidTime = epoch, paidTime
+// RestoreDebt sets when the debt from before a restart is covered under terms. It is called before any request.
+func (q *Quota) RestoreDebt(terms QuotaTerms, paidTime time.Time) {
+	q.restoredTerms, q.restoredPaidTime = terms, paidTime
 }
 
 // GetDebt returns the debt of the applied batches: the highest of those that the log, the last run of the node and the
@@ -114,7 +149,7 @@ func (q *Quota) GetDebt(now time.Time, progress *replica.Progress) (debt time.Du
 			debt = max(debt, time.Duration(progress.OutboxBytes)*time.Second/time.Duration(config.GetByteQuota(member)))
 		}
 	}
-	if q.restoredEpoch == config.Epoch {
+	if q.restoredTerms == GetQuotaTerms(progress) {
 		debt = max(debt, q.restoredPaidTime.Sub(now))
 	}
 	q.mutex.Lock()

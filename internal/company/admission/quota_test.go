@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -29,4 +30,22 @@ func TestReplayOfOrderedBatchesLeavesNoQuotaDebt(t *testing.T) {
 	require.InDelta(t, 11, quota.GetDebt(now, &progress).Seconds(), 0.5, "10 s of quota still wait in the outbox")
 	applyEvent(agentlog.SlotApplied{Batches: headers[batchCount/2:]})
 	require.Less(t, quota.GetDebt(now, &progress), QuotaDebt.GetDuration())
+}
+
+func TestRaisedQuotaOfAParticipantCoversItsDebtSooner(t *testing.T) {
+	members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
+	rows := consortiumtest.NewParticipants(members.Config, 1)
+	row := *rows.Find("participant1")
+	progress := replica.Progress{Company: row.Name, Keyring: members.Keyring.WithParticipants(rows)}
+	batch := ledger.Batch{Body: ledger.AppendTransaction(nil, ledger.Transaction{Payload: make([]byte, 2_560_000)})}
+	quota, now := NewQuota(nil, nil), time.Now()
+	quota.RestoreDebt(GetQuotaTerms(&progress), now.Add(time.Minute))
+	events := []agentlog.Event{agentlog.BatchCreated{Batch: batch}}
+	quota.HandleApplied(now, &replica.Output{Progress: progress, Agent: events})
+	require.InDelta(t, 100, quota.GetDebt(now, &progress).Seconds(), 0.1)
+
+	row.Quota = 100 * consortium.DefaultParticipantQuota
+	progress.Keyring = members.Keyring.WithParticipants(rows.Update([]consortium.Participant{row}))
+	quota.HandleApplied(now, &replica.Output{Progress: progress})
+	require.InDelta(t, 1, quota.GetDebt(now, &progress).Seconds(), 0.1)
 }

@@ -2,7 +2,9 @@ package execution
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
@@ -35,6 +37,11 @@ func NewRegistry(contracts ...contract.Contract) (Registry, error) {
 		registry[name] = implementation
 	}
 	return registry, nil
+}
+
+// NewCostModel returns the cost model of the contracts.
+func (r Registry) NewCostModel() contract.CostModel {
+	return contract.NewCostModel(slices.Collect(maps.Values(r))...)
 }
 
 // GetKeyPrefix returns the prefix of the store keys of the contract called
