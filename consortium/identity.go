@@ -102,6 +102,11 @@ func (c *Config) visitIdentities(yield func(MemberID, string) bool) {
 	}
 }
 
+// HasFormerMember reports whether the company called name has been removed from the configuration, or demoted.
+func (c *Config) HasFormerMember(name string) bool {
+	return slices.ContainsFunc(c.FormerMembers, func(former FormerMember) bool { return former.Name == name })
+}
+
 // GetMemberID returns the ID of the current or former member called name, or 0.
 func (c *Config) GetMemberID(name string) MemberID {
 	if row := c.Participants.Find(name); row != nil {

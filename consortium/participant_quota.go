@@ -1,6 +1,9 @@
 package consortium
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Quotas of a participant. Limits does not apply to it; its own Quota and RegistrationLimit do.
 const (
@@ -13,8 +16,30 @@ const (
 	// ParticipantBurst is the time of each quota that a participant may use at once, before one further batch.
 	ParticipantBurst = 2 * time.Second
 
+	// attachmentQuotaSeconds is the most that one batch of a participant takes from its relay's cost quota. A voter may
+	// use one second in advance, so its own batches then wait for at most another.
+	attachmentQuotaSeconds = 2
+
 	millisecondsPerSecond = 1000
 )
+
+// GetAttachmentCostLimit returns the highest cost of a participant's batch that the voter relay attaches.
+func (c *Config) GetAttachmentCostLimit(relay *Member) int64 {
+	return attachmentQuotaSeconds * c.GetCostQuota(relay)
+}
+
+// GetRelayQuota returns the lowest quota with which a voter attaches a participant's batch of cost.
+func GetRelayQuota(cost int64) int64 { return (cost-1)/(attachmentQuotaSeconds*StandardCost) + 1 }
+
+// GetParticipantCostLimit returns the highest cost of a participant's batch that f + 1 voters attach.
+func (c *Config) GetParticipantCostLimit() int64 {
+	limits := make([]int64, len(c.Members))
+	for index := range c.Members {
+		limits[index] = c.GetAttachmentCostLimit(&c.Members[index])
+	}
+	slices.Sort(limits)
+	return limits[len(limits)-1-c.FaultCount]
+}
 
 // QuotaDebt is the state of a participant's two token buckets. The zero value has full buckets.
 type QuotaDebt struct {

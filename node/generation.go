@@ -33,8 +33,8 @@ func (m *stateMachine) runGeneration() error {
 			// The flush lets a restore start from this ledger, and a restart stop at once.
 			return errors.Join(err, m.flushUpTo(m.ctx, input.Progress.AppliedIndex))
 		}
-		if runner := m.agent.Load(); record != nil && runner != nil && m.pipeline.ProposeRecord(record) {
-			runner.ReloadKeys() // The key may have arrived after the start of its epoch.
+		if record != nil && m.agent.Load() != nil {
+			m.pipeline.ProposeRecord(record)
 		}
 	}
 	return nil

@@ -71,6 +71,7 @@ func (n *node) followEpochs() error {
 			n.setLinkMembers(config.ListAllMembers())
 			followed, wasParticipant = config, isParticipant
 		}
+		n.participation.listener.CloseConnectionsIfUnavailable()
 		if !timing.WaitForTick(n.ctx, epochCheckInterval) {
 			return nil
 		}

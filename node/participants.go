@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
@@ -15,11 +18,21 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
+// relayLeaderTimeout is how long a node without a leader keeps its participants. It exceeds an ordinary election.
+const relayLeaderTimeout = 2 * time.Second
+
 // participation holds both ends of the participants' protocol, because governance can change the company's role.
 type participation struct {
 	listener *transport.ParticipantListener
 	server   *relay.Server
 	dialer   *transport.RelayDialer
+
+	// mutex guards the next fields, and orders the activations of the link.
+	mutex sync.Mutex
+	// usesOnlyRelays reports that the link has no peers but those of listLinkCallers.
+	usesOnlyRelays bool
+	// activateLink is nil unless the node leads. It closes the connections of an earlier call.
+	activateLink func()
 }
 
 func (n *node) getConsortiumConfig() *consortium.Config {
@@ -37,6 +50,10 @@ func (n *node) openParticipation(options transport.Options) {
 			}
 			return session
 		})
+	n.participation.listener.CheckAvailable = func() error {
+		view := n.service.GetView()
+		return cmp.Or(view.CheckAvailable(), view.CheckLeader(time.Now(), relayLeaderTimeout))
+	}
 	n.mesh.Handle(channelAttachment, func(_ string, attachment []byte) { n.passAttachmentToAgent(attachment) })
 }
 
@@ -93,7 +110,7 @@ func (n *node) passAttachmentToAgent(encoded []byte) {
 	}
 }
 
-// connectToMembers gives members to the link, unless the company is a participant, and to the dialer, unless it is one
+// connectToMembers makes the link dial members, unless the company is a participant, and the dialer, unless it is one
 // of them. A company that the ledger does not name yet may become either, and so tries both.
 func (n *node) connectToMembers(members []consortium.Member) {
 	config := n.getConsortiumConfig()
@@ -105,16 +122,24 @@ func (n *node) connectToMembers(members []consortium.Member) {
 		}
 		voters = append(voters, member)
 	}
-	if n.participation.dialer.SetVoters(voters); voters != nil && agent.IsParticipant(config, n.Config.Company) {
-		members = nil
+	p := &n.participation
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dialer.SetVoters(voters)
+	usedOnlyRelays := p.usesOnlyRelays
+	if p.usesOnlyRelays = voters != nil && agent.IsParticipant(config, n.Config.Company); p.usesOnlyRelays {
+		members = listLinkCallers(config, n.Config.Company, voters)
 	}
-	n.link.SetMembers(members)
+	if n.link.SetMembers(members); p.usesOnlyRelays != usedOnlyRelays && p.activateLink != nil {
+		p.activateLink()
+	}
 }
 
 // sendToCompany implements agent.RunnerOptions.Send. A removed voter that returns as a participant has both
 // connections, and its link gets no entry after the removal.
-func (n *node) sendToCompany(company string, class link.Class, frame []byte) {
-	if !n.participation.dialer.Send(company, frame) {
+func (n *node) sendToCompany(peer string, class link.Class, frame []byte) {
+	company, isCaller := strings.CutSuffix(peer, linkCallerSuffix)
+	if isCaller || !n.participation.dialer.Send(company, frame) {
 		n.link.Send(company, class, frame)
 	}
 }
@@ -137,13 +162,27 @@ func (n *node) handleCompanyStream(service string, handler func(company string, 
 func (n *node) activateConnections(term uint64, runner *agent.Runner) {
 	var mutex sync.Mutex
 	linked, dialed := map[string]bool{}, map[string]bool{}
-	n.link.Activate(term, pathHandler{runner, &mutex, linked, dialed})
-	n.participation.dialer.SetHandler(pathHandler{runner, &mutex, dialed, linked})
+	p := &n.participation
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.activateLink = func() {
+		if p.usesOnlyRelays {
+			n.link.Activate(term, linkCallerHandler{runner})
+		} else {
+			n.link.Activate(term, pathHandler{runner, &mutex, linked, dialed})
+		}
+	}
+	p.activateLink()
+	p.dialer.SetHandler(pathHandler{runner, &mutex, dialed, linked})
 }
 
 func (n *node) deactivateConnections() {
+	p := &n.participation
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.activateLink = nil
 	n.link.Deactivate()
-	n.participation.dialer.SetHandler(nil)
+	p.dialer.SetHandler(nil)
 }
 
 // pathHandler handles one of two paths to the same companies. A company is disconnected only if both paths are.

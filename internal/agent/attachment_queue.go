@@ -21,6 +21,8 @@ const (
 	// Attachments take one part in relayQuotaDivisor of their relay's quotas, and at most relayQuotaBurst at once.
 	relayQuotaDivisor = 2
 	relayQuotaBurst   = 200 * time.Millisecond
+	// maxRelayDebt is just above the debt at which a voter refuses its own requests, so one at its quota serves both.
+	maxRelayDebt = voterCostQuotaBurst + relayQuotaBurst
 	// maxUnappliedAttachmentBytes limits what the relay's own batches can wait behind. One batch of any size may follow
 	// minUnappliedAttachmentBytes, because a busy relay would otherwise never have room for a large one.
 	maxUnappliedAttachmentBytes = ledger.MaxParticipantBatchBytes
@@ -160,6 +162,11 @@ func (q *attachmentQueue) addAttachment(attachment wire.Attachment) {
 	if row := q.config.GetParticipant(batch.Origin); row == nil || row.Version != attachment.RowVersion {
 		return
 	}
+	// A demoted voter's batch may be from before its demotion, and all its later ones would wait for it.
+	if computeTotalCost(q.costModel, &batch) > q.config.GetAttachmentCostLimit(&q.config.Members[q.self]) &&
+		!q.config.HasFormerMember(batch.Origin) {
+		return
+	}
 	origin := q.getOrigin(batch.Origin)
 	position, isQueued := slices.BinarySearchFunc(origin.queue, batch.Number,
 		func(queued queuedAttachment, number uint64) int { return cmp.Compare(queued.Number, number) })
@@ -266,9 +273,6 @@ func (q *attachmentQueue) takeAttachments(isByteQuotaBinding bool) (taken []ledg
 		origin.discardUpTo(next.Number)
 		q.removeIdleOrigins()
 		if isByteQuotaBinding {
-			if byteCount > ledger.MaxParticipantBatchBytes {
-				continue // A demoted voter's batch would delay the relay's own for many seconds.
-			}
 			q.byteBudget.charge(q.now, relayQuotaDivisor*next.cost.byteTime)
 		}
 		q.costBudget.charge(q.now, relayQuotaDivisor*next.cost.ordinaryTime)
@@ -291,8 +295,26 @@ func (e *epoch) relayAttachments() {
 	if len(q.waiting) == 0 || len(e.log.next.Attachments) > 0 || e.rollbackCheck != nil || !e.pollDeadline(dueAt) {
 		return
 	}
-	e.log.next.Attachments, q.attachedAt = q.takeAttachments(e.isByteQuotaBinding()), e.now
+	if q.attachedAt = e.now; e.hasQuotaForAttachments() {
+		e.log.next.Attachments = q.takeAttachments(e.isByteQuotaBinding())
+	}
 	if len(q.waiting) > 0 {
 		e.scheduleStep(e.now + interval)
 	}
+}
+
+// hasQuotaForAttachments reports whether a carrier would be ordered at once, or soon after the company's batches that
+// wait already. The company's governance would wait behind it.
+func (e *epoch) hasQuotaForAttachments() bool {
+	cursor := &e.sequence.getCursors()[e.group.self]
+	debt, maxDebt := max(0, cursor.ordinaryAt-e.now), costQuotaBurst
+	for _, batch := range e.batches.sender.own {
+		if batch.Number > cursor.number && batch.cost.ordinaryTime > 0 {
+			debt, maxDebt = debt+batch.cost.ordinaryTime, maxRelayDebt
+		}
+	}
+	if e.options.GetProposedCost != nil {
+		debt += getAccrualTime(e.options.GetProposedCost(), e.config.GetCostQuota(&e.config.Members[e.group.self]))
+	}
+	return len(e.batches.outbox) == 0 && debt <= maxDebt
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -93,4 +94,15 @@ func TestVotersChargeAttachmentsToTheRelayAndRefuseAStrippedCarrier(t *testing.T
 	carrier.Attachments = nil
 	_, err := wire.DecodeBatch(ledger.AppendBatch(nil, carrier))
 	require.ErrorContains(t, err, "no attachments")
+}
+
+func TestRelayAttachesACostlyBatchOnlyForADemotedVoter(t *testing.T) {
+	q := newTestAttachmentQueue()
+	costly := newTestAttachment(1, 1, 10)
+	costly.Batch.Body = bytes.Repeat(ledger.AppendTransaction(nil, ledger.Transaction{Contract: "governance"}), 8000)
+	q.addAttachment(costly)
+	require.Empty(t, q.takeAttachments(false))
+	q.config.FormerMembers = []consortium.FormerMember{{Name: costly.Batch.Origin}}
+	q.addAttachment(costly)
+	require.Len(t, q.takeAttachments(false), 1)
 }

@@ -60,8 +60,8 @@ const Window = 64
 type Options struct {
 	ID      consortium.ID
 	Company string
-	// GetKeys returns the signing keys that the company may use in the epoch of config, at its start. If
-	// config names none of them, the company follows without voting.
+	// GetKeys returns the signing keys that the company may use in the epoch of config. Until config
+	// names one of them, the company follows without voting.
 	GetKeys func(config *consortium.Config) []ed25519.PrivateKey
 	// GetCheckedSlot, unless nil, makes the Core withhold the company's signatures until it has ruled out a rollback
 	// of the company's disks. It returns the slot up to which the shared chain has no batch that the company has lost.
@@ -86,6 +86,9 @@ type Options struct {
 	GetEntryInterval func() time.Duration
 	// GetSaturation, unless nil, returns the fraction of saturatedBlockDelay that is added to that time.
 	GetSaturation func() float64
+	// GetProposedCost, unless nil, returns the cost of the company's requests that will precede its next record in the
+	// log, and are in no batch yet.
+	GetProposedCost func() int64
 	// Interceptor is nil except on a node with fault injection.
 	Interceptor Interceptor
 	// Logger may be nil.
@@ -154,6 +157,8 @@ type Core struct {
 	err             error
 	// rollbackCheck is nil once signatures may leave.
 	rollbackCheck *rollbackCheck
+	// missingKey is nil unless the company lacks the key with which it would sign in epoch.
+	missingKey *missingKey
 }
 
 // NewCore returns a Core whose first Step proposes a barrier.
@@ -297,6 +302,7 @@ func (c *Core) GetSuspension(company string) time.Duration {
 func (c *Core) Step(now time.Duration) (Output, error) {
 	c.advanceRollbackCheck(now)
 	c.clock = clock{now: now, deadline: never}
+	c.restartIfKeyArrived()
 	if c.restartIfRowChanged(); c.epoch == nil {
 		c.output.Record = c.log.takeBarrier(now)
 	} else {

@@ -65,7 +65,9 @@ func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
 	}
 	e := &epoch{Core: core, config: config, keyring: keyring, group: newPeerGroup(core, config)}
 	core.log.discardNext()
-	e.selectSigner()
+	if core.missingKey = nil; e.group.self >= 0 {
+		e.signer = core.findSigner(config, &config.Members[e.group.self])
+	}
 	e.createParts(snapshot)
 	if err := e.startEngine(snapshot); err != nil {
 		return nil, err
@@ -79,14 +81,6 @@ func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
 	core.options.Logger.Info("agent started",
 		"epoch", config.Epoch, "view", e.view.View, "slot", snapshot.Applied.Slot, "voting", e.signer != nil)
 	return e, nil
-}
-
-func (e *epoch) selectSigner() {
-	for _, key := range e.options.GetKeys(e.config) {
-		if self := e.group.self; self >= 0 && e.config.Members[self].SigningKey.Equal(key.Public()) {
-			e.signer = consortium.NewSigner(e.options.ID, key)
-		}
-	}
 }
 
 func (e *epoch) createParts(snapshot agentlog.Snapshot) {

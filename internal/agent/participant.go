@@ -27,16 +27,16 @@ type participant struct {
 }
 
 // IsParticipant reports whether the agent of company exchanges its frames with relay.Servers under config. That
-// includes a removed participant, and a promoted one before its first epoch as a voter.
+// includes a removed participant. A promoted one is a voter, or a removed voter.
 func IsParticipant(config *consortium.Config, company string) bool {
 	row := config.Participants.Find(company)
-	return row.IsActive() || row != nil && config.GetAnyMember(company) == nil
+	return row != nil && row.Status != consortium.ParticipantPromoted
 }
 
-// newParticipant returns nil unless IsParticipant holds after the last applied slot.
+// newParticipant returns nil unless IsParticipant holds after the last applied slot, or until a promotion in it.
 func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 	config := e.config.WithParticipants(snapshot.Participants)
-	if e.group.self >= 0 || !IsParticipant(config, e.options.Company) {
+	if e.group.self >= 0 || !IsParticipant(config, e.options.Company) && !IsParticipant(e.config, e.options.Company) {
 		return nil
 	}
 	p := &participant{
@@ -51,11 +51,7 @@ func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 		// The marker of a lost generation's batch can move requests between the batches of the outbox.
 		p.restartAt = e.now + markerDelay
 	case p.row.IsActive():
-		for _, key := range e.options.GetKeys(config) {
-			if p.row.SigningKey.Equal(key.Public()) {
-				p.sender.signer = consortium.NewSigner(e.options.ID, key)
-			}
-		}
+		p.sender.signer = e.findSigner(config, &p.row.Member)
 	}
 	return p
 }
@@ -70,10 +66,6 @@ func (p *participant) step() {
 	p.weaver.takeDecisions()
 	p.certifier.commitCertificate(&p.log, p.engine, p.weaver.wovenSlot)
 	p.output.CertifiedSize = p.certifier.takeCertifiedSize(p.weaver.isEnding)
-	if p.row.Status == consortium.ParticipantRemoved {
-		// Its last slot may have no certificate of its own, but a later certificate has proven each applied entry.
-		p.output.CertifiedSize = p.weaver.applied.Size
-	}
 	p.drainEngine()
 	p.subscription.pollVoters()
 	p.relays.replaceUnusablePrimary()

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -118,6 +119,9 @@ func (s *participantSender) sendBatches() {
 		s.waitingSince, s.timeoutCount = s.peers.now, s.timeoutCount+1
 		s.relays.reportTimeout("a batch timed out")
 		alternates, relayCount := s.relays.listAlternates(), 1<<min(s.timeoutCount, maxResendExponent)
+		if s.isFirstOversized() {
+			relayCount = 1
+		}
 		for _, index := range alternates[:min(len(alternates), relayCount-1)] {
 			for _, batch := range s.outbox[:s.signedCount] {
 				s.peers.send(s.relays.getPrimary(), wire.KindBatch, batch.encoded)
@@ -126,8 +130,12 @@ func (s *participantSender) sendBatches() {
 		}
 		s.recipient = nil
 	}
-	if primary := s.relays.getPrimary(); s.recipient != primary || primary.resend.hasLostBatches {
-		s.recipient, s.sentCount, primary.resend.hasLostBatches = primary, 0, false
+	next := s.relays.getPrimary()
+	if s.isFirstOversized() && s.sentCount > 0 && s.recipient != nil && s.relays.isUsable(s.recipient) {
+		next = s.recipient
+	}
+	if s.recipient != next || next.resend.hasLostBatches {
+		s.recipient, s.sentCount, next.resend.hasLostBatches = next, 0, false
 	}
 	for ; s.sentCount < s.signedCount; s.sentCount++ {
 		batch := &s.outbox[s.sentCount]
@@ -137,8 +145,19 @@ func (s *participantSender) sendBatches() {
 	s.peers.scheduleStep(s.getTimeoutAt())
 }
 
+// isFirstOversized reports whether the first batch is from before a demotion, and above the limit of a participant.
+// While a voter is down, it delays each relay that attaches it by its size, so it goes to one at a time.
+func (s *participantSender) isFirstOversized() bool {
+	return s.outbox[0].GetAttachedBytes() > ledger.MaxParticipantBatchBytes
+}
+
 func (s *participantSender) getTimeoutAt() time.Duration {
 	timeout := s.relays.getTimeout()
+	if s.isFirstOversized() {
+		relay := cmp.Or(s.recipient, s.relays.getPrimary())
+		byteTime := getAccrualTime(int64(len(s.outbox[0].encoded)), getByteQuota(s.peers.config, relay.index))
+		timeout += byteTime << min(s.timeoutCount, maxResendExponent)
+	}
 	return s.waitingSince + timeout + baseRelayTimeout*(1<<min(s.timeoutCount, maxResendExponent)-1)
 }
 
@@ -174,6 +193,9 @@ func (s *participantSender) describeBacklog() string {
 	case s.signedCount == 0 && s.getQuotaDebt() > consortium.ParticipantBurst:
 		return fmt.Sprintf("this company exceeds its quota of %d shared transactions a second",
 			s.costQuota/consortium.StandardCost)
+	case s.timeoutCount > 1 && s.outbox[0].cost > s.peers.config.GetParticipantCostLimit():
+		return fmt.Sprintf("this company's batch %d needs a relay with a quota of at least %d",
+			s.outbox[0].Number, consortium.GetRelayQuota(s.outbox[0].cost))
 	case s.timeoutCount > 1:
 		return fmt.Sprintf("the voters have not ordered this company's batch %d in %s, through any relay",
 			s.outbox[0].Number, (s.peers.now - s.outbox[0].signedAt).Round(time.Second))

@@ -1,14 +1,40 @@
 package agent
 
-import "time"
+import (
+	"time"
 
-// ReloadKeys restarts the agent if it lacks the signing key of its epoch, which Options.GetKeys may now return.
-func (c *Core) ReloadKeys() {
-	if e := c.epoch; e != nil &&
-		(e.signer == nil && e.group.self >= 0 || e.participant != nil && e.participant.sender.signer == nil) {
-		c.restart("a signing key has become usable")
+	"github.com/nerova-freight/ledger/consortium"
+)
+
+// keyCheckInterval is how often an agent that lacks its signing key asks Options.GetKeys again.
+const keyCheckInterval = time.Second
+
+// findSigner returns nil unless the company may use the signing key of member, which is in config.
+func (c *Core) findSigner(config *consortium.Config, member *consortium.Member) *consortium.Signer {
+	c.missingKey = nil
+	for _, key := range c.options.GetKeys(config) {
+		if member.SigningKey.Equal(key.Public()) {
+			return consortium.NewSigner(c.options.ID, key)
+		}
 	}
+	c.missingKey = &missingKey{config: config, member: member, checkAt: c.now + keyCheckInterval}
+	return nil
 }
 
-// ReloadKeys calls Core.ReloadKeys.
-func (r *Runner) ReloadKeys() { r.enqueueCall(func(time.Duration) { r.core.ReloadKeys() }) }
+// missingKey holds the arguments of a call of findSigner that has found none.
+type missingKey struct {
+	config  *consortium.Config
+	member  *consortium.Member
+	checkAt time.Duration
+}
+
+// restartIfKeyArrived discards an epoch that has started before its signing key was copied, or became usable.
+func (c *Core) restartIfKeyArrived() {
+	if missing := c.missingKey; c.epoch != nil && missing != nil && c.pollDeadline(missing.checkAt) {
+		if c.findSigner(missing.config, missing.member) != nil {
+			c.restart("a signing key has become usable")
+		} else {
+			c.scheduleStep(c.missingKey.checkAt)
+		}
+	}
+}

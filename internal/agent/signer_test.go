@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nerova-freight/ledger/internal/agent"
 )
 
 func TestAgentUsesAKeyThatBecomesUsableDuringAnEpoch(t *testing.T) {
@@ -20,7 +18,6 @@ func TestAgentUsesAKeyThatBecomesUsableDuringAnEpoch(t *testing.T) {
 		require.False(t, late.core.GetStatus().IsVoting)
 
 		late.keys = keys
-		late.callCore((*agent.Core).ReloadKeys)
 		n.requireSettled(10 * time.Second)
 		require.True(t, late.core.GetStatus().IsVoting)
 	})

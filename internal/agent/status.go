@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 // Status describes the consortium as one agent sees it. It holds no private data.
@@ -178,8 +176,7 @@ func (e *epoch) describeStall(status *Status) string {
 	case e.certifier.isFrozen && !e.certifier.hasRecovery():
 		return fmt.Sprintf(`this company has signed a plan that ends epoch %d, and waits for "nerova recovery apply"`,
 			status.Epoch)
-	case !isMember && len(unreachable) == len(status.Companies) && !slices.ContainsFunc(e.config.FormerMembers,
-		func(former consortium.FormerMember) bool { return former.Name == e.options.Company }):
+	case !isMember && len(unreachable) == len(status.Companies) && !e.config.HasFormerMember(e.options.Company):
 		return fmt.Sprintf("this company is not a member in epoch %d, and reaches no member of that epoch; "+
 			"if they have all left, a new company must bootstrap with --from-snapshot", status.Epoch)
 	case !isMember:

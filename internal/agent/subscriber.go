@@ -78,11 +78,14 @@ func (s *subscriber) subscribe(awaitedNumber uint64) {
 
 func (s *subscriber) receiveDelivery(sender *peer, body []byte) error {
 	delivery, err := wire.DecodeDelivery(body)
-	if err != nil || sender != s.source || delivery.ID != s.current.ID || !s.isCaughtUp() {
+	// On a slow link, each subscription is replaced before its delivery has arrived.
+	certificate, start := delivery.Certificate, s.current.Start
+	isCurrent := sender == s.source && delivery.ID == s.current.ID
+	isLate := len(delivery.Entries) > 0 && delivery.Start == start && start == s.getNextIndex()
+	if err != nil || !isCurrent && !isLate || !s.isCaughtUp() {
 		return err
 	}
 	s.source = nil
-	certificate, start := delivery.Certificate, s.current.Start
 	if err := certificate.Verify(s.keyring); err != nil {
 		return err
 	}

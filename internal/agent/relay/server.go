@@ -130,8 +130,7 @@ func (s *Session) Close() {
 
 // GetMaxFrameBytes returns the size above which the driver must refuse a frame without reading it.
 func (s *Session) GetMaxFrameBytes() int {
-	isOwn := func(former consortium.FormerMember) bool { return former.Name == s.company.name }
-	if slices.ContainsFunc(s.server.options.GetView().Keyring.Config.FormerMembers, isOwn) {
+	if s.server.options.GetView().Keyring.Config.HasFormerMember(s.company.name) {
 		return maxDemotedFrameBytes
 	}
 	return maxFrameBytes

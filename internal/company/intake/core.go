@@ -92,6 +92,8 @@ type Core struct {
 	FixedFragmentBytes int
 	// DrawNonce, unless nil, returns the replica.Stamp.Nonce of a new term.
 	DrawNonce func() uint64
+	// GetCostLimits may be nil.
+	GetCostLimits func() CostLimits
 
 	isLeader bool
 	// nonce and sequence are those of the term's last stamp.
@@ -105,6 +107,8 @@ type Core struct {
 	lane queue
 	// inFlight holds the entries that are proposed and not yet applied, oldest first.
 	inFlight []proposedEntry
+	// applyingCost is the batchCost of the entry between HandleApplied and FinishApply.
+	applyingCost int64
 	// commitLatency is the moving average of the time from proposal to apply.
 	commitLatency time.Duration
 	load          loadMeter
@@ -128,6 +132,7 @@ type proposedEntry struct {
 	// hasFragment and followsFragment report a fragment in this entry, and in flight before it.
 	hasFragment, followsFragment bool
 	hasOrdinaryBatch             bool
+	batchCost                    int64
 }
 
 // Proposal is a log entry that is not encoded yet.
@@ -149,6 +154,7 @@ func (c *Core) SetLeader(now time.Time, isLeader bool) {
 		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval, FixedFragmentBytes: c.FixedFragmentBytes,
 		DrawNonce: c.DrawNonce, isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
 		agent: agentQueue{baseLatency: c.agent.baseLatency, fixedLimit: c.FixedFragmentBytes}, load: c.load,
+		GetCostLimits: c.GetCostLimits,
 	}
 	if isLeader && c.DrawNonce != nil {
 		c.nonce = c.DrawNonce()
@@ -165,8 +171,8 @@ func (c *Core) AddRequest(messageID uint64, records []byte) bool {
 		return c.private.addWithinLimit(messageID, records)
 	}
 	control, ordinary := replica.SplitSharedRecords(records, (*replica.Request).IsControl)
-	isControlAdded := c.control.addWithinLimit(messageID, control)
-	return c.shared.addWithinLimit(messageID, ordinary) && isControlAdded
+	isControlAdded := c.addSharedRecords(&c.control, messageID, control)
+	return c.addSharedRecords(&c.shared, messageID, ordinary) && isControlAdded
 }
 
 // AddAgentRecord queues an encoded agentlog.Record, which is not paced: other
@@ -214,7 +220,7 @@ func (c *Core) HandleApplied(now time.Time) {
 		return
 	}
 	oldest := c.inFlight[0]
-	c.gate.isApplyingBatch = oldest.hasOrdinaryBatch
+	c.gate.isApplyingBatch, c.applyingCost = oldest.hasOrdinaryBatch, oldest.batchCost
 	c.commitLatency = updateAverage(c.commitLatency, now.Sub(oldest.time))
 	if !oldest.hasFragment && !oldest.followsFragment {
 		c.agent.observeBaseLatency(now.Sub(oldest.time))
@@ -342,7 +348,7 @@ func (c *Core) takeSharedRecords(now time.Time, interval time.Duration, entry *p
 		if entry.hasOrdinaryBatch = len(c.control.records) == 0; entry.hasOrdinaryBatch {
 			source = &c.shared
 		}
-		records, c.batchTime = source.take(records, maxClassBytes), now
+		records, c.batchTime = c.takeBatchRecords(source, records, entry), now
 	}
 	if c.hasVote {
 		c.hasVote = false

@@ -37,7 +37,7 @@ func (c *Core) SetExcessDebt(now time.Time, excess time.Duration) {
 }
 
 // FinishApply reports that the debt includes the entry of the last HandleApplied.
-func (c *Core) FinishApply() { c.gate.isApplyingBatch = false }
+func (c *Core) FinishApply() { c.gate.isApplyingBatch, c.applyingCost = false, 0 }
 
 // isDebtUnknown reports whether earlier ordinary requests are on their way through the log.
 func (c *Core) isDebtUnknown() bool {

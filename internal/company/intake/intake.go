@@ -23,9 +23,10 @@ type Options struct {
 	MinInterval time.Duration
 	// GetExcessDebt, unless nil, returns the argument of Core.SetExcessDebt. It must not call the Intake.
 	GetExcessDebt func() time.Duration
-	// FixedFragmentBytes and DrawNonce are those of the Core.
+	// FixedFragmentBytes, DrawNonce and GetCostLimits are those of the Core.
 	FixedFragmentBytes int
 	DrawNonce          func() uint64
+	GetCostLimits      func() CostLimits
 	// Scheduler defaults to timing.SystemScheduler.
 	Scheduler timing.Scheduler
 	Logger    *slog.Logger
@@ -54,6 +55,7 @@ func New(options Options) *Intake {
 	}
 	intake.timer = options.Scheduler.NewTimer(intake.handleDeadline)
 	intake.core.FixedFragmentBytes, intake.core.DrawNonce = options.FixedFragmentBytes, options.DrawNonce
+	intake.core.GetCostLimits = options.GetCostLimits
 	intake.RecordUtilization(0)
 	return intake
 }
@@ -79,6 +81,13 @@ func (i *Intake) GetSaturation() float64 { return math.Float64frombits(i.saturat
 
 // GetPacingInterval is Core.GetPacingInterval. It takes no lock.
 func (i *Intake) GetPacingInterval() time.Duration { return time.Duration(i.pacingInterval.Load()) }
+
+// GetProposedCost is Core.GetProposedCost.
+func (i *Intake) GetProposedCost() int64 {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.core.GetProposedCost()
+}
 
 // AddRequest queues request records.
 func (i *Intake) AddRequest(messageID uint64, records []byte) bool {

@@ -119,7 +119,8 @@ func New(options Options) *Pipeline {
 		Propose: options.Log.Propose, GetExcessDebt: p.service.GetExcessDebt, Scheduler: options.Scheduler,
 		RequestWindow: options.RequestWindow, MinInterval: options.MinCommitInterval,
 		FixedFragmentBytes: options.FixedFragmentBytes, Logger: options.Logger,
-		DrawNonce: func() uint64 { return options.Random.Uint64() | 1 },
+		DrawNonce:     func() uint64 { return options.Random.Uint64() | 1 },
+		GetCostLimits: newCostLimitReader(p.service, options.Contracts),
 	})
 	return p
 }

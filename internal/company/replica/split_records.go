@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"iter"
+
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/ledger"
@@ -30,6 +32,19 @@ func SplitSharedRecords(records []byte, isSelected func(*Request) bool) (selecte
 		return nil, records
 	}
 	return selected, others
+}
+
+// VisitSharedRecords yields each of the concatenated shared records, up to a malformed one, with its transaction list.
+func VisitSharedRecords(records []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(record, body []byte) bool) {
+		for reader := codec.NewReader(records); reader.Len() > 0; {
+			unread := reader.GetUnread()
+			parsed := readRecord(reader, reader)
+			if reader.Err() != nil || !yield(unread[:len(unread)-reader.Len()], parsed.request.Body) {
+				return
+			}
+		}
+	}
 }
 
 // IsControl reports whether the request calls control contracts, and no others.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
@@ -150,6 +151,11 @@ func (c *Core) addAnswer(answer Answer) {
 // getCertifiedSize returns how many shared entries of progress have a certificate, given that the agent
 // holds one for agentSize entries.
 func getCertifiedSize(progress *replica.Progress, agentSize uint64) uint64 {
+	row := progress.Keyring.Config.Participants.Find(progress.Company)
+	if row != nil && row.Status == consortium.ParticipantRemoved {
+		// Its last slot may have no certificate of its own, but a later certificate has proven each applied entry.
+		agentSize = progress.Applied.Size
+	}
 	return max(progress.Certificate.Size, min(agentSize, progress.Applied.Size))
 }
 

@@ -23,7 +23,8 @@ func validateLinkedRequest(
 ) (contract.Scope, error) {
 	parts := [][]ledger.Transaction{request.Transactions[:1], request.Transactions[1:]}
 	for index, expected := range []contract.Scope{contract.Shared, contract.Private} {
-		scope, err := validateRequest(contracts, progress, Request{ID: request.ID, Transactions: parts[index]})
+		part := Request{ID: request.ID, Transactions: parts[index], IsDeferred: request.IsDeferred}
+		scope, err := validateRequest(contracts, progress, part)
 		if err != nil {
 			return 0, err
 		}

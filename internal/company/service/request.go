@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
@@ -45,6 +46,8 @@ type Request struct {
 	IsStateClaim bool
 	// SurvivesRecovery keeps the request while the node recovers, unless it is logged. Others are answered as pending.
 	SurvivesRecovery bool
+	// IsDeferred means that the request has been accepted as a replica.DeferredRequest, perhaps before a demotion.
+	IsDeferred bool
 	// NeedsFinalRefusal makes AnswerRefused report ErrInvalid only once no earlier attempt can take effect.
 	NeedsFinalRefusal bool
 }
@@ -204,9 +207,12 @@ func validateRequest(
 	if scope == contract.Private && request.SentBytes > 0 && request.SentBytes <= requestLimit {
 		requestLimit = maxExpandedRequestBytes
 	}
-	if limit := replica.MaxParticipantRequestBytes; scope == contract.Shared && byteCount > limit &&
-		replica.NeedsRelay(progress.Keyring.Config, progress.Company) {
-		return 0, fmt.Errorf("request has %d bytes, limit %d for a shared request of a participant", byteCount, limit)
+	if config := progress.Keyring.Config; scope == contract.Shared && replica.NeedsRelay(config, progress.Company) &&
+		(!request.IsDeferred || !config.HasFormerMember(progress.Company)) {
+		cost := contracts.NewCostModel().ComputeTransactionCost(request.Transactions)
+		if err := checkRelayLimits(config, byteCount, cost); err != nil {
+			return 0, err
+		}
 	}
 	if scope == contract.Shared && byteCount > requestLimit && ledger.CountPayloadBytes(sent) <= requestLimit {
 		requestLimit += ledger.GetEncryptionAllowance(progress.Keyring.Config)
@@ -215,4 +221,16 @@ func validateRequest(
 		return 0, fmt.Errorf("request has %d bytes, limit %d", byteCount, requestLimit)
 	}
 	return scope, nil
+}
+
+// checkRelayLimits refuses a participant's shared request that the relays would not attach.
+func checkRelayLimits(config *consortium.Config, byteCount int, cost contract.Cost) error {
+	if limit := replica.MaxParticipantRequestBytes; byteCount > limit {
+		return fmt.Errorf("request has %d bytes, limit %d for a shared request of a participant", byteCount, limit)
+	}
+	if total, limit := cost.Ordinary+cost.Control, config.GetParticipantCostLimit(); total > limit {
+		return fmt.Errorf("request costs as much as %d handoffs, limit %d for a shared request of a participant; split it",
+			(total-1)/consortium.StandardCost+1, limit/consortium.StandardCost)
+	}
+	return nil
 }

@@ -222,7 +222,7 @@ func (p *Preparer) submitPrepared(hasVersion2 bool, r *backgroundRequest, items 
 	deliveryTimeout, answer := max(r.getRemainingTime(), minDeliveryTimeout), r.answer
 	timer := time.AfterFunc(deliveryTimeout, func() { answer(service.Response{IsPending: true}, nil) })
 	request := r.request
-	request.SurvivesRecovery = true
+	request.SurvivesRecovery, request.IsDeferred = true, r.deferral.hasBeenSent()
 	err := p.submitUnderVersion(hasVersion2, request, items, deliveryTimeout, func(response service.Response, err error) {
 		timer.Stop()
 		answer(response, err)

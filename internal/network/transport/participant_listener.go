@@ -74,6 +74,10 @@ type cachedAnchors struct {
 // ParticipantListener accepts participants on any node of a voter, whether it leads or not. It has its own CAs and
 // limits, and never dials. All methods are safe for concurrent use.
 type ParticipantListener struct {
+	// CheckAvailable, unless nil, returns why the node cannot relay. The participants must then dial another one. It is
+	// set before Link.Run.
+	CheckAvailable func() error
+
 	endpoint    *endpoint
 	getConfig   func() *consortium.Config
 	openSession func(company string, connection *ParticipantConnection) ParticipantSession
@@ -133,17 +137,25 @@ func (l *ParticipantListener) getTrustAnchors(company string) *pki.TrustAnchors 
 	return anchors
 }
 
-// getAcceptor returns nil unless the node's company votes, and a handshake with host may start now. l may be nil.
+// getAcceptor returns nil unless the node's company has voted in some epoch, which a participant may still be in, and a
+// handshake with host may start now. l may be nil.
 func (l *ParticipantListener) getAcceptor(ctx context.Context, host string) *acceptor {
 	if l == nil {
 		return nil
 	}
-	if config := l.getConfig(); config.Participants == nil || !config.IsVoter(l.endpoint.getOwnName()) ||
+	config, own := l.getConfig(), l.endpoint.getOwnName()
+	if config.Participants == nil || !config.IsVoter(own) && !config.HasFormerMember(own) ||
 		!l.handshakes.allowHandshake(host) {
 		return nil
 	}
 	return &acceptor{
 		endpoint: l.endpoint,
+		admit: func(c *connection) error {
+			if c.peerHello.service != "" || l.CheckAvailable == nil {
+				return nil
+			}
+			return l.CheckAvailable()
+		},
 		serve: func(c *connection) {
 			if c.peerHello.service == "" {
 				l.serveConnection(ctx, c)
@@ -210,14 +222,20 @@ func (l *ParticipantListener) closeConnections(cause error, isSelected func(*Par
 	})
 }
 
-// CloseOutdatedConnections closes those of each participant whose row has changed, and all after the node's demotion.
+// CloseOutdatedConnections closes those of each participant whose row has changed.
 func (l *ParticipantListener) CloseOutdatedConnections() {
 	config := l.getConfig()
-	isVoter := config.IsVoter(l.endpoint.getOwnName())
 	l.closeConnections(errRowChanged, func(candidate *ParticipantConnection) bool {
 		row := config.Participants.Find(candidate.connection.peer.Company)
-		return !isVoter || row == nil || row.Version > candidate.rowVersion
+		return row == nil || row.Version > candidate.rowVersion
 	})
+}
+
+// CloseConnectionsIfUnavailable closes all if CheckAvailable fails.
+func (l *ParticipantListener) CloseConnectionsIfUnavailable() {
+	if err := l.CheckAvailable(); err != nil {
+		l.closeConnections(err, func(*ParticipantConnection) bool { return true })
+	}
 }
 
 // limitQueuedBytes enforces maxParticipantQueuedBytes.
@@ -243,7 +261,7 @@ func (l *ParticipantListener) limitQueuedBytes() {
 
 // Send sends frame without blocking. A full queue closes the connection.
 func (c *ParticipantConnection) Send(frame []byte) {
-	c.connection.sendOrClose(frame)
+	c.connection.sendOrClose(frame, maxQueuedBytesPerConnection)
 	if unchecked := &c.listener.uncheckedBytes; unchecked.Add(int64(len(frame))) > maxParticipantQueuedBytes/8 {
 		unchecked.Store(0)
 		c.listener.limitQueuedBytes()
@@ -259,8 +277,8 @@ func (c *connection) getQueuedBytes() int {
 	return c.queueBytes
 }
 
-func (c *connection) sendOrClose(frame []byte) {
-	if c.getQueuedBytes()+len(frame) > maxQueuedBytesPerConnection || !c.send(0, nil, frame) {
+func (c *connection) sendOrClose(frame []byte, maxQueuedBytes int) {
+	if c.getQueuedBytes()+len(frame) > maxQueuedBytes || !c.send(0, nil, frame) {
 		c.close(errQueueFull)
 	}
 }

@@ -16,6 +16,8 @@ import (
 
 const (
 	maxRelayFrameBytes = 4 << 20
+	// maxDialerQueuedBytes has room for two copies of the largest batch, which a demoted voter may have to send.
+	maxDialerQueuedBytes = 16 << 20
 	// maxRelayRedialDelay is long because a thousand participants dial each voter that is down.
 	maxRelayRedialDelay = 4 * time.Second
 )
@@ -156,7 +158,7 @@ func (d *RelayDialer) SetHandler(handler LinkHandler) {
 func (d *RelayDialer) Send(company string, frame []byte) (isConnected bool) {
 	c := d.getVoter(company).current.Load()
 	if c != nil {
-		c.sendOrClose(frame)
+		c.sendOrClose(frame, maxDialerQueuedBytes)
 	}
 	return c != nil
 }

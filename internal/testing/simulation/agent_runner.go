@@ -40,6 +40,7 @@ func (p *process) startAgent() {
 		ID: w.genesis.ID, Company: p.company.name,
 		FindLastCheckpoint: p.findDemotionCheckpoint,
 		GetKeys:            p.listUsableKeys,
+		GetProposedCost:    p.pipeline.GetProposedCost,
 		Engines:            []global.Factory{w.GlobalEngine},
 		GetLinkStatus:      func(company string) link.Status { return p.agent.getLink(company).GetStatus() },
 		Nonce:              w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),

@@ -2,8 +2,6 @@ package simulation
 
 import (
 	"crypto/ed25519"
-	"time"
-
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/generation"
 	"github.com/nerova-freight/ledger/internal/config"
@@ -32,8 +30,8 @@ func (p *process) stepGeneration() {
 		w.schedule(0, p.killProcess)
 		return
 	}
-	if a := p.agent; record != nil && a != nil && p.pipeline.ProposeRecord(record) {
-		a.addInput(func(time.Duration) { a.core.ReloadKeys() })
+	if record != nil && p.agent != nil {
+		p.pipeline.ProposeRecord(record)
 	}
 	if p.isAvailable() && p.generation.CanServe(progress) && progress.Applied.Size < company.lostSharedSize {
 		w.fail("P6: restored %s serves linearizable reads at shared size %d, but the lost generation has acknowledged %d",

@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// lowQuota covers about 35 registrations a second.
+const lowQuota = 100
+
+func runLowQuotaScenario(t *testing.T, scenario func(*testing.T, *world, *company)) {
+	runWithEachCombination(t, func(t *testing.T, options Options) {
+		options.RuleVersion, options.Quota = consortium.RuleVersion4, lowQuota
+		runScenario(t, options, 4, 1, func(w *world) { scenario(t, w, w.admitParticipants(1)[0]) })
+	})
+}
+
+// newVoterCall returns a governance transaction, which costs as much as 64 handoffs.
+func (w *world) newVoterCall() ledger.Transaction {
+	w.idCount++
+	return w.newTransaction(governance.Name,
+		governance.Operation{Kind: governance.KindApprove, ID: governance.ProposalID{byte(w.idCount), byte(w.idCount >> 8)}})
+}
+
+func TestParticipantRefusesARequestThatWouldBlockItsRelay(t *testing.T) {
+	runLowQuotaScenario(t, func(t *testing.T, w *world, participant *company) {
+		for _, transactions := range [][]ledger.Transaction{
+			w.newRegistrations(1000), slices.Repeat([]ledger.Transaction{w.newVoterCall()}, 4),
+		} {
+			costly := service.Request{ID: "costly", Transactions: transactions}
+			err := participant.nodes[0].process.service.Submit(costly, callTimeout, func(service.Response, error) {})
+			require.ErrorIs(t, err, service.ErrInvalid)
+			require.ErrorContains(t, err, "limit 200 ")
+		}
+	})
+}
+
+func TestConcurrentRequestsOfAParticipantFormNoBatchThatRelaysRefuse(t *testing.T) {
+	runLowQuotaScenario(t, func(t *testing.T, w *world, participant *company) {
+		w.observeMessages(func(from, _ *company, message wire.Message) {
+			if from == participant && message.Kind == wire.KindBatch {
+				batch, err := wire.DecodeBatch(message.Body)
+				require.NoError(t, err)
+				require.LessOrEqual(t, batch.TransactionCount, 3)
+			}
+		})
+		for range 8 {
+			w.submitRequest(participant, w.newVoterCall())
+		}
+		w.waitUntil(time.Minute, "all requests have a result", func() bool { return w.unansweredCount == 0 })
+	})
+}
+
+func TestRelayedBatchDoesNotMakeGovernanceWaitForTheQuota(t *testing.T) {
+	// With a delay of 0, the attachment arrives while the log commits the costly request.
+	for _, delay := range []time.Duration{0, time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runLowQuotaScenario(t, func(t *testing.T, w *world, participant *company) {
+				voters := w.companies[:4]
+				w.leavingName = participant.name // Its request waits for the debts.
+				for _, voter := range voters {
+					for _, node := range voter.nodes {
+						node.diskDelay = 20 * time.Millisecond
+					}
+					w.submitRequest(voter, w.newRegistrations(1000)...)
+				}
+				w.runFor(delay)
+				relayed := w.submitRequest(participant, w.newRegistration())
+				w.runFor(2 * time.Second)
+				for _, voter := range voters {
+					w.submitRequest(voter, w.newVoterCall())
+				}
+				w.waitUntil(2*time.Second, "the approvals have a result", func() bool { return w.unansweredCount == 0 })
+				w.waitUntil(time.Minute, "the relayed request has a result", func() bool { return relayed.isAnswered })
+			})
+		})
+	}
+}
+
+func TestOneRelayTakesTheLargeBatchOfADemotedVoterWhileAVoterIsDown(t *testing.T) {
+	runParticipantScenario(t, 5, func(t *testing.T, w *world, _ *company) {
+		demoted := w.companies[4]
+		w.leavingName, demoted.isMuted = demoted.name, true
+		submitted := w.submitRequest(demoted, w.newRegistrations(10_000)...)
+		w.runFor(100 * time.Millisecond)
+		w.approveChange(w.genesis.Config.WithParticipants(w.participants), governance.Change{Demote: []string{demoted.name}})
+		w.submitReadiness(map[readinessKey]bool{})
+		w.waitUntil(settleTimeout, "the next epoch starts", func() bool { return len(w.configs) > 1 })
+		w.waitForResults()
+		w.companies[3].nodes[0].killProcess()
+		w.runFor(2 * time.Second)
+		relays := map[*company]bool{}
+		w.observeMessages(func(from, to *company, message wire.Message) {
+			if from == demoted && message.Kind == wire.KindBatch && !demoted.isMuted {
+				relays[to] = true
+			}
+		})
+		demoted.isMuted = false
+		w.waitUntil(time.Minute, "the large request has a result", func() bool { return submitted.isAnswered })
+		require.Len(t, relays, 1)
+	})
+}
+
+func TestEachNodeOfARemovedParticipantAnswersItsLastRequest(t *testing.T) {
+	runWithEachCombination(t, func(t *testing.T, options Options) {
+		options.RuleVersion = consortium.RuleVersion4
+		runScenario(t, options, 4, 1, func(w *world) {
+			participant := w.admitParticipants(3)[0]
+			w.commitRequest(participant, w.newRegistration())
+			isCutOff := true
+			w.frameFilters = append(w.frameFilters,
+				func(_, to *node, _ []wire.Message) bool { return !isCutOff || to.company != participant })
+			w.leavingName = participant.name
+			last := w.newRequest(participant, w.newRegistration())
+			participant.findLeader().submitRequest(last)
+			w.runFor(time.Second)
+			w.approveChange(w.genesis.Config.WithParticipants(w.participants), governance.Change{Remove: []string{w.leavingName}})
+			w.waitForResults()
+			w.commitRequest(w.companies[0], w.newRegistration())
+			isCutOff = false
+			w.runFor(settleTimeout)
+			for _, node := range participant.nodes {
+				progress := node.process.service.GetProgress()
+				require.Equal(t, consortium.ParticipantRemoved, progress.Keyring.Config.Participants.Find(participant.name).Status)
+				require.Equal(t, progress.Applied.Size, node.process.service.GetCertifiedSize(progress), node.name)
+			}
+		})
+	})
+}
