@@ -263,7 +263,9 @@ class Transport:
             if self._shared_position == position:
                 self._shared_position = ""
 
-    def send_long_request(self, attempt: Attempt, target: str, body: bytes) -> urllib3.BaseHTTPResponse:
+    def send_long_request(
+        self, attempt: Attempt, target: str, body: bytes, *, decision_id: str = ""
+    ) -> urllib3.BaseHTTPResponse:
         """Send one POST that may take the whole attempt.
 
         Abort it once the node neither answers a health check nor receives more of body for attempt.silence_seconds.
@@ -275,7 +277,7 @@ class Transport:
 
         def resolve_future() -> None:
             try:
-                future.set_result(self._send_http(attempt, target, body, pool=pool))
+                future.set_result(self._send_http(attempt, target, body, pool=pool, decision_id=decision_id))
             except Exception as error:
                 future.set_exception(error)
 
@@ -301,10 +303,13 @@ class Transport:
         minimum_position: str = "",
         stream_timeout_seconds: float = 0,
         pool: urllib3.HTTPConnectionPool | None = None,
+        decision_id: str = "",
     ) -> urllib3.BaseHTTPResponse:
         headers = {"Authorization": f"Bearer {attempt.profile.token}"} if attempt.profile.token else {}
         if minimum_position:
             headers["nerova-minimum-position"] = minimum_position
+        if decision_id:
+            headers["nerova-decision-id"] = decision_id
         try:
             response = (pool or self._get_pool(attempt.node_url)).urlopen(
                 "GET" if body is None else "POST",

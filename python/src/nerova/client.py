@@ -175,12 +175,16 @@ class Client:
             raise
 
     def import_file(self, request: messages.ImportRequest) -> messages.ImportResponse:
-        """Import a CSV or EDIFACT file. After any failure, the same request can safely be sent again."""
+        """Import a CSV or EDIFACT file. After any failure, the same file can safely be sent again.
+
+        A call with resolve stores its decision once, however often it fails over. A further call is a new decision.
+        """
         target = format_target("import", {**encode_value(request), "file": None})
+        decision_id = create_request_id() if request.resolve else ""
 
         def run_attempt(attempt: Attempt) -> messages.ImportResponse:
             try:
-                response = self._transport.send_long_request(attempt, target, request.file)
+                response = self._transport.send_long_request(attempt, target, request.file, decision_id=decision_id)
             except StatusError as error:
                 # A node of an earlier version also answers so if it stops after some rows have committed.
                 if error.code == StatusCode.UNAVAILABLE and not is_connection_failure(error):
