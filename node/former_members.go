@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -32,22 +31,11 @@ func (n *node) followFormerMembers() error {
 			followed = nil
 		}
 		if followed != config {
-			n.link.SetFormerMembers(updateFormerAuthorities(members, config))
+			n.link.SetFormerMembers(members) // This also closes the connections of a CA that a participant row has retired.
 			followed = config
 		}
 	}
 	return nil
-}
-
-// updateFormerAuthorities returns members with the CAs of their participant rows, which change without an epoch.
-func updateFormerAuthorities(members []consortium.Member, config *consortium.Config) []consortium.Member {
-	members = slices.Clone(members)
-	for index, member := range members {
-		if row := config.Participants.Find(member.Name); row != nil && row.Status != consortium.ParticipantPromoted {
-			members[index].CACertificates = row.CACertificates
-		}
-	}
-	return members
 }
 
 // loadFormerMembers returns each former member as of its last epoch. After an error it returns those found so far.

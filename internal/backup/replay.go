@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -28,10 +30,15 @@ func (s *settings) findSourceLog(source string) (string, error) {
 }
 
 // replaySourceLog applies the writes that followed the last flush of source to copied, which is its copy in directory.
-// With hasLostIDs, it stops before a request that may have run already.
+// With hasLostIDs, it skips the retries that the log has recorded, and stops before an unrecorded request that may have
+// run already. The copy then refuses the unknown UUIDv7 ids from the period of the lost ones.
 func (s *settings) replaySourceLog(
 	ctx context.Context, source, directory string, copied *replica.Replica, hasLostIDs bool,
 ) error {
+	if hasLostIDs {
+		// An id that was dated ahead must not make the company refuse new ones.
+		defer copied.ExpireUnknownIDs(slices.MinFunc([]time.Time{copied.GetLastIDTime(), time.Now()}, time.Time.Compare))
+	}
 	logDirectory, err := s.findSourceLog(source)
 	if err != nil {
 		return err
@@ -73,8 +80,9 @@ func (s *settings) replaySourceLog(
 	return nil
 }
 
-// stopBeforeRetries makes replay end at the first entry that may hold a retry of a lost id, unless the segments of
-// source cover its results, which compareReplayedEntries then checks.
+// stopBeforeRetries makes replay skip the retries that the log has recorded. Among the other entries, it ends at the
+// first that may hold a retry of a lost id, unless the segments of source cover its results, which
+// compareReplayedEntries then checks.
 func (s *settings) stopBeforeRetries(
 	ctx context.Context, source string, replay *companylog.Replay, copied *replica.Replica,
 ) error {
@@ -98,6 +106,10 @@ func (s *settings) stopBeforeRetries(
 	})
 	applyEntry := replay.Apply
 	replay.Apply = func(index uint64, data []byte) error {
+		if retryIndexes, isKnown := replay.FindRetries(index); isKnown {
+			_, err := copied.ApplyWithRetries(index, data, retryIndexes)
+			return cmp.Or(err, ctx.Err())
+		}
 		if entryCount, mayBeRetry := possibleRetries[index]; mayBeRetry {
 			progress, err := copied.GetProgress()
 			if err != nil {

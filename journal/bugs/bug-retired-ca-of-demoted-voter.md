@@ -8,7 +8,9 @@ the demotion, and decrypted their details.
 **Cause.** The voters' link accepts a former voter, so that it can fetch the end of its last epoch. It used the CAs of that epoch, and read them only when
 an epoch began. A participant changes its CAs in its row, without an epoch.
 
-**Fix.** A former voter that has a participant row gets the row's CAs, at each change of the configuration. That covers a removed voter that returns as
+**Fix.** A former voter that has a participant row gets the row's current CAs in each handshake. That covers a removed voter that returns as
 a participant, and one that is removed again. Connections that the new CAs do not cover are closed.
+
+**Failed attempt.** The first fix copied the row's CAs to the link at each poll of the configuration. The stolen copy connected between the change and the next poll.
 
 **Test.** `operations.TestRetiredAuthorityOfADemotedVoterIsRefused`.

@@ -205,6 +205,7 @@ func TestRestoreStopsBeforeARetryThatNoSegmentShows(t *testing.T) {
 			c.runAs(company, "record", "put", "repeated", "1") // Its id is dated after the lost ones.
 			c.runAs(company, "record", "put", key, "1", "--request-id", key)
 			c.runAs(company, arguments...)
+			c.overflowRetryHistory(company)
 		})
 		clustertest.RemoveStateFiles(t, member, "dn")
 		clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
@@ -240,6 +241,7 @@ func TestRestoreRefusesALogThatWouldRunARetryAgain(t *testing.T) {
 	putOnce()
 	c.killBeforeNextFlush(member, func() {
 		putOnce()
+		c.overflowRetryHistory(company)
 		results := c.putBookings(company, 0, 3000) // They fill segments.
 		c.waitUntilInSegment(member, results[0].Position)
 	})

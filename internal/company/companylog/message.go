@@ -7,7 +7,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
 
-// formatVersion starts every message, hard state and configuration.
+// formatVersion starts every message and configuration.
 const formatVersion = 2
 
 // maxMessageEntries limits the entries of one append message.

@@ -3,6 +3,7 @@ package companylog
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/network/identity"
@@ -147,8 +148,11 @@ func (c *Core) checkSyncCounter(isVouched bool) {
 		c.beginHistory()
 	case historyID == c.saved.historyID && c.log.GetSyncCount() >= syncCount:
 		c.diskState = diskVerified
-	case historyID == c.saved.historyID && c.log.GetEndMarker() >= syncCount:
-		// The lost tail describes all that the log lacks.
+	case historyID == c.saved.historyID && c.log.GetEndMarker() >= syncCount,
+		slices.ContainsFunc(c.saved.earlierHistories, func(end historyEnd) bool {
+			return end.historyID == historyID && end.syncCount >= syncCount
+		}):
+		// The lost tail describes all that the log lacks, or the log has since run under a path with another counter.
 		c.diskState = diskUnverified
 		c.beginHistory()
 	default:
@@ -160,6 +164,10 @@ func (c *Core) checkSyncCounter(isVouched bool) {
 // beginHistory detaches the log from every earlier copy of it. The sync counter
 // stays empty until a sync completes in state diskVerified.
 func (c *Core) beginHistory() {
+	if earlier := c.saved.earlierHistories; c.saved.historyID != 0 {
+		c.saved.earlierHistories = append(earlier[max(0, len(earlier)+1-maxEarlierHistories):],
+			historyEnd{c.saved.historyID, c.log.GetSyncCount()})
+	}
 	c.saved.historyID = c.generateNonce()
 	c.fail(c.options.SyncCounter.Store(0, 0))
 }

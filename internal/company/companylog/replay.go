@@ -26,6 +26,14 @@ type Replay struct {
 	AppliedIndex uint64
 	// Apply takes the next entry. data is empty for an entry of the log's own.
 	Apply func(index uint64, data []byte) error
+
+	retries retryHistory
+}
+
+// FindRetries returns the Entry.RetryIndexes with which the node has applied the entry at index, if the log has
+// recorded them. Apply can call it.
+func (r *Replay) FindRetries(index uint64) (retryIndexes []int, isKnown bool) {
+	return r.retries.findRetries(index)
 }
 
 // Run applies the entries of the retired log, and then those of the current one.
@@ -77,6 +85,7 @@ func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap) error {
 			ErrIncompleteReplay, firstIndex, r.AppliedIndex)
 	}
 	commitIndex := findKnownCommitIndex(log, &saved)
+	r.retries = saved.retries
 	for r.AppliedIndex < commitIndex {
 		entries, err := log.ReadEntries(r.AppliedIndex+1, commitIndex+1, maxBatchBytes)
 		if damaged, isDamaged := errors.AsType[wal.DamagedEntryError](err); isDamaged && damaged.Index > r.AppliedIndex+1 {

@@ -28,6 +28,14 @@ const (
 // ErrAlreadyBootstrapped is returned by Bootstrap for a directory that has a log.
 var ErrAlreadyBootstrapped = errors.New("the directory already has a company log")
 
+const (
+	savedStateVersion   = 3
+	maxEarlierHistories = 16
+)
+
+// historyEnd is the sync count with which a log has left a history.
+type historyEnd struct{ historyID, syncCount uint64 }
+
 // savedState is the write-ahead log's hard state record: a version byte, then
 // the fields in the order of visitFields.
 type savedState struct {
@@ -42,6 +50,10 @@ type savedState struct {
 	configuration configuration
 	// identity is zero after Bootstrap and in version 1.
 	identity identity.Identity
+	// retries and earlierHistories are zero before version 3.
+	retries retryHistory
+	// earlierHistories are the last histories that this log continues, oldest first.
+	earlierHistories []historyEnd
 }
 
 func (s *savedState) visitFields(c *fieldCoder, version uint8) {
@@ -53,18 +65,25 @@ func (s *savedState) visitFields(c *fieldCoder, version uint8) {
 		c.visitUints(&s.commit.term, &s.commit.digest)
 		c.visitIdentity(&s.identity)
 	}
+	if version >= 3 {
+		s.retries.visitFields(c)
+		visitLength(c, &s.earlierHistories, maxEarlierHistories)
+		for i := range s.earlierHistories {
+			c.visitUints(&s.earlierHistories[i].historyID, &s.earlierHistories[i].syncCount)
+		}
+	}
 }
 
 func encodeSavedState(state *savedState) []byte {
-	coder := fieldCoder{buffer: append(make([]byte, 0, 512), formatVersion)}
-	state.visitFields(&coder, formatVersion)
+	coder := fieldCoder{buffer: append(make([]byte, 0, 512), savedStateVersion)}
+	state.visitFields(&coder, savedStateVersion)
 	return coder.buffer
 }
 
 func decodeSavedState(data []byte) (savedState, error) {
 	var state savedState
 	reader := codec.NewReader(data)
-	state.visitFields(&fieldCoder{reader: reader}, readFormatVersion(reader, "company log hard state", formatVersion))
+	state.visitFields(&fieldCoder{reader: reader}, readFormatVersion(reader, "company log hard state", savedStateVersion))
 	return state, reader.Finish()
 }
 

@@ -211,10 +211,14 @@ func (c *Core) storeSyncCount(syncCount uint64) {
 	}
 }
 
+func (c *Core) scheduleSeal() {
+	syncDelay := c.monitor.GetSyncDelay(c.options.NodeName)
+	c.syncs.sealDeadline = c.now.Add(c.options.HeartbeatInterval + syncsPerSealDelay*syncDelay)
+}
+
 func (c *Core) sendHeldMessages(write *Write) {
 	if !write.isSeal {
-		syncDelay := c.monitor.GetSyncDelay(c.options.NodeName)
-		c.syncs.sealDeadline = c.now.Add(c.options.HeartbeatInterval + syncsPerSealDelay*syncDelay)
+		c.scheduleSeal()
 	}
 	c.syncs.syncedIndex = write.lastIndex
 	for _, held := range write.held {

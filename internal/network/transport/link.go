@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -65,16 +64,29 @@ func NewLink(options Options) *Link {
 	l.formerAnchors.Store(&map[string]*pki.TrustAnchors{})
 	own := identity.Identity{Consortium: options.Consortium, Company: options.Credentials.GetIdentity().Company}
 	l.endpoint = newEndpoint(options, own, endpointRole{
-		protocol:    linkProtocol,
-		getPeerName: func(peer pki.Identity) string { return peer.Company },
-		getTrustAnchors: func(company string) *pki.TrustAnchors {
-			return cmp.Or((*l.members.Load())[company].anchors, (*l.formerAnchors.Load())[company])
-		},
-		isFormerMember: func(company string) bool { return (*l.members.Load())[company].anchors == nil },
+		protocol:        linkProtocol,
+		getPeerName:     func(peer pki.Identity) string { return peer.Company },
+		getTrustAnchors: l.getTrustAnchors,
+		isFormerMember:  func(company string) bool { return (*l.members.Load())[company].anchors == nil },
 	})
 	l.prober = newProber(l)
 	l.HandleStream(probeService, l.prober.serveProbes)
 	return l
+}
+
+// getTrustAnchors prefers the participant row of a former member, whose CAs change there without an epoch.
+func (l *Link) getTrustAnchors(company string) *pki.TrustAnchors {
+	if anchors := (*l.members.Load())[company].anchors; anchors != nil {
+		return anchors
+	}
+	anchors := (*l.formerAnchors.Load())[company]
+	if anchors != nil && l.participants != nil {
+		row := l.participants.getConfig().Participants.Find(company)
+		if row != nil && row.Status != consortium.ParticipantPromoted {
+			return l.participants.getTrustAnchors(company)
+		}
+	}
+	return anchors
 }
 
 // Run accepts connections and probes the members until ctx ends, and then deactivates the link.

@@ -1,0 +1,23 @@
+# A restore without request ids dropped intact writes, and ran a retry twice
+
+**Found by** an independent model that tested the known bugs.
+
+**Symptom.** Every node had lost one file of request ids, in a company without an archive. The runbook's restore dropped five puts that every log held.
+A client's later retry of an increment ran again.
+
+**Cause.** The log holds a retry like any other request, and only the table of ids makes a node skip it. Without that table, the restore stopped at the first
+request whose payload was in the chain already, such as a second increment of one key. It then forgot the lost ids instead of refusing them.
+
+**Fix.** Whether a logged request was a retry cannot be derived afterwards, so each node now records it. The hard state of the log lists the last 128 records
+that were skipped, and the range of entries for which that list is complete. In that range, the restore skips exactly those and runs all others,
+so every write keeps its position. The restored company refuses the unknown UUIDv7 ids up to the date of the last lost one as expired.
+
+**Rejected.** Running or skipping a doubtful request on a guess shifts the positions and can change the outcomes of all later writes. A stored digest of the state
+would detect a wrong guess, but needs a rollback for each one.
+
+**Cost.** The hard state has format version 3, which 0.4.0 refuses. An idle follower can write one more frame after it has applied an entry.
+
+**Still open.** Outside the recorded range, the restore stops as before; `TestRestoreWithoutRequestIDsKeepsTheWritesBeforeManyRetries` shows that. A lost id that is no UUIDv7
+cannot be recognized, so its retry after the restore runs again.
+
+**Tests.** `e2e.TestRestoreWithoutRequestIDsKeepsEveryWriteAndRepeatsNone` and `companylog.TestRetryHistoryCoversOnlyTheEntriesWhoseRetriesItHas`.
