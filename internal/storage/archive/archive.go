@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -45,6 +46,20 @@ func (a *Archive) FindSegment(ctx context.Context, segment chain.Segment) error 
 		a.Cache.removeEdges(a.getKey(segment))
 	}
 	return err
+}
+
+// ListMissingSegments returns those of segments that the store does not list.
+func (a *Archive) ListMissingSegments(ctx context.Context, segments []chain.Segment) ([]chain.Segment, error) {
+	objects, err := a.store.List(ctx, KeyRange{Directory: a.prefix})
+	if err != nil {
+		return nil, err
+	}
+	isListed := map[string]bool{}
+	for _, object := range objects {
+		isListed[a.prefix+"/"+object.Name] = true
+	}
+	isStored := func(segment chain.Segment) bool { return isListed[a.getKey(segment)] }
+	return slices.DeleteFunc(slices.Clone(segments), isStored), nil
 }
 
 // OpenSegment implements chain.Archive. It sends no request if the segment's edges are cached.

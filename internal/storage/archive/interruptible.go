@@ -8,6 +8,7 @@ import (
 )
 
 const (
+	// A call fails after this long without progress. The last step of an upload, its sync, shows none.
 	readTimeout = 30 * time.Second
 	putTimeout  = 15 * time.Minute
 	// maxBlockedCallCount bounds the threads that a hung mount holds.
@@ -26,23 +27,26 @@ func NewInterruptibleStore(store Store) Store {
 }
 
 // runCall returns the result of call, which may outlive it after an error.
-func (s interruptibleStore) runCall(ctx context.Context, timeout time.Duration, call func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (s interruptibleStore) runCall(
+	ctx context.Context, timeout time.Duration, call func(context.Context) error,
+) error {
+	ctx, cancel := WithStallTimeout(ctx, timeout)
 	defer cancel()
 	result := make(chan error, 1)
 	select {
 	case s.slots <- struct{}{}:
 		go func() {
 			defer func() { <-s.slots }()
-			result <- call()
+			result <- call(ctx)
 		}()
 	case <-ctx.Done():
 	}
 	select {
 	case err := <-result:
+		reportProgress(ctx)
 		return err
 	case <-ctx.Done():
-		return fmt.Errorf("the archive directory has not answered: %w", ctx.Err())
+		return fmt.Errorf("the archive directory has not answered: %w", context.Cause(ctx))
 	}
 }
 
@@ -55,7 +59,9 @@ func (s interruptibleStore) Put(ctx context.Context, key string, source io.Reade
 		_, err := io.Copy(writer, source)
 		writer.CloseWithError(err)
 	}()
-	err := s.runCall(ctx, putTimeout, func() error { return s.store.Put(ctx, key, reader, size) })
+	err := s.runCall(ctx, putTimeout, func(ctx context.Context) error {
+		return s.store.Put(ctx, key, progressReader{reader, ctx}, size)
+	})
 	_ = reader.Close() // It ends the copy, and never fails.
 	<-copied
 	return err
@@ -63,7 +69,7 @@ func (s interruptibleStore) Put(ctx context.Context, key string, source io.Reade
 
 func (s interruptibleStore) GetSize(ctx context.Context, key string) (int64, error) {
 	var size int64
-	err := s.runCall(ctx, readTimeout, func() (err error) {
+	err := s.runCall(ctx, readTimeout, func(ctx context.Context) (err error) {
 		size, err = s.store.GetSize(ctx, key)
 		return err
 	})
@@ -74,12 +80,14 @@ func (s interruptibleStore) GetSize(ctx context.Context, key string) (int64, err
 }
 
 func (s interruptibleStore) SyncObject(ctx context.Context, key string) error {
-	return s.runCall(ctx, putTimeout, func() error { return s.store.SyncObject(ctx, key) })
+	return s.runCall(ctx, putTimeout, func(ctx context.Context) error { return s.store.SyncObject(ctx, key) })
 }
 
 func (s interruptibleStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
 	data := make([]byte, len(buffer))
-	err := s.runCall(ctx, readTimeout, func() error { return s.store.ReadRange(ctx, key, data, offset) })
+	err := s.runCall(ctx, readTimeout, func(ctx context.Context) error {
+		return s.store.ReadRange(ctx, key, data, offset)
+	})
 	if err == nil {
 		copy(buffer, data)
 	}

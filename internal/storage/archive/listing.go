@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path"
 	"slices"
@@ -11,9 +13,6 @@ import (
 
 	"github.com/minio/minio-go/v7"
 )
-
-// listTimeout allows for the log objects of several weeks.
-const listTimeout = 15 * time.Minute
 
 // KeyRange selects the objects below Directory whose names, relative to it, are above After and below Before.
 // An empty bound does not limit.
@@ -30,14 +29,21 @@ type ObjectInfo struct {
 }
 
 // List implements Store. It includes the temporary files of interrupted calls of Put.
-func (d DirectoryStore) List(_ context.Context, keys KeyRange) ([]ObjectInfo, error) {
+func (d DirectoryStore) List(ctx context.Context, keys KeyRange) ([]ObjectInfo, error) {
 	if err := d.checkRoot(keys.Directory); err != nil {
 		return nil, err
 	}
-	return d.appendObjects(nil, keys, "")
+	objects, err := d.appendObjects(ctx, nil, keys, "")
+	// The files of a volume that is unmounted meanwhile look deleted.
+	if err := cmp.Or(err, d.checkRoot(keys.Directory)); err != nil {
+		return nil, err
+	}
+	return objects, nil
 }
 
-func (d DirectoryStore) appendObjects(objects []ObjectInfo, keys KeyRange, subdirectory string) ([]ObjectInfo, error) {
+func (d DirectoryStore) appendObjects(
+	ctx context.Context, objects []ObjectInfo, keys KeyRange, subdirectory string,
+) ([]ObjectInfo, error) {
 	names, err := d.FS.List(d.FS.PathJoin(d.Root, keys.Directory, subdirectory))
 	if err != nil {
 		return objects, ignoreNotExist(err)
@@ -49,8 +55,8 @@ func (d DirectoryStore) appendObjects(objects []ObjectInfo, keys KeyRange, subdi
 			continue
 		}
 		info, err := d.FS.Stat(d.FS.PathJoin(d.Root, keys.Directory, name))
-		if err == nil && info.IsDir() {
-			objects, err = d.appendObjects(objects, keys, name)
+		if reportProgress(ctx); err == nil && info.IsDir() {
+			objects, err = d.appendObjects(ctx, objects, keys, name)
 		} else if err == nil && name > keys.After {
 			objects = append(objects, ObjectInfo{name, info.ModTime()})
 		}
@@ -78,29 +84,41 @@ func (d DirectoryStore) Delete(_ context.Context, key string) error {
 
 // List implements Store.
 func (s *S3Store) List(ctx context.Context, keys KeyRange) (objects []ObjectInfo, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
+	err := retryRead(ctx, func(ctx context.Context) (_ int, err error) {
+		objects, err = s.listPages(ctx, keys)
+		return 0, err
+	})
+	if err != nil {
+		return nil, s.wrapError("list", keys.Directory, err)
+	}
+	return objects, nil
+}
+
+func (s *S3Store) listPages(ctx context.Context, keys KeyRange) (objects []ObjectInfo, _ error) {
 	options := minio.ListObjectsOptions{Prefix: path.Join(s.options.Prefix, keys.Directory) + "/", Recursive: true}
 	if keys.After != "" {
 		options.StartAfter = options.Prefix + keys.After
 	}
 	for object := range s.client.ListObjectsIter(ctx, s.options.Bucket, options) {
 		if object.Err != nil {
-			return nil, s.wrapError("list", keys.Directory, object.Err)
+			return nil, object.Err
 		}
-		name := strings.TrimPrefix(object.Key, options.Prefix)
+		name, hasPrefix := strings.CutPrefix(object.Key, options.Prefix)
+		if !hasPrefix {
+			return nil, fmt.Errorf("the listing has the key %.200q, expected the prefix %s", object.Key, options.Prefix)
+		}
 		if keys.endsBefore(name) {
 			break
 		}
 		objects = append(objects, ObjectInfo{name, object.LastModified})
 	}
 	// The library's iterator ends without an error when ctx does.
-	return objects, s.wrapError("list", keys.Directory, ctx.Err())
+	return objects, context.Cause(ctx)
 }
 
 // Delete implements Store. A versioned bucket keeps the object as a noncurrent version.
 func (s *S3Store) Delete(ctx context.Context, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := WithStallTimeout(ctx, readTimeout)
 	defer cancel()
 	err := s.client.RemoveObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.RemoveObjectOptions{})
 	return s.wrapError("delete", key, err)
@@ -108,7 +126,7 @@ func (s *S3Store) Delete(ctx context.Context, key string) error {
 
 func (s interruptibleStore) List(ctx context.Context, keys KeyRange) ([]ObjectInfo, error) {
 	var objects []ObjectInfo
-	err := s.runCall(ctx, listTimeout, func() (err error) {
+	err := s.runCall(ctx, readTimeout, func(ctx context.Context) (err error) {
 		objects, err = s.store.List(ctx, keys)
 		return err
 	})
@@ -119,5 +137,5 @@ func (s interruptibleStore) List(ctx context.Context, keys KeyRange) ([]ObjectIn
 }
 
 func (s interruptibleStore) Delete(ctx context.Context, key string) error {
-	return s.runCall(ctx, readTimeout, func() error { return s.store.Delete(ctx, key) })
+	return s.runCall(ctx, readTimeout, func(ctx context.Context) error { return s.store.Delete(ctx, key) })
 }

@@ -51,6 +51,12 @@ func (a *Archive) ReadObject(ctx context.Context, name string) ([]byte, error) {
 	return data.Bytes(), nil
 }
 
+// FindObject returns an error that wraps chain.ErrNotArchived if the store lacks an object of WriteObject.
+func (a *Archive) FindObject(ctx context.Context, name string) error {
+	_, err := a.store.GetSize(ctx, path.Join(a.prefix, name))
+	return err
+}
+
 // ListObjects is Store.List for a directory that is relative to the archive's prefix.
 func (a *Archive) ListObjects(ctx context.Context, keys KeyRange) ([]ObjectInfo, error) {
 	keys.Directory = path.Join(a.prefix, keys.Directory)

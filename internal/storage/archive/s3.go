@@ -60,8 +60,14 @@ func NewS3Store(options S3Options) (*S3Store, error) {
 		return nil, errors.New("no S3 credentials: set archive.credentials_file, " +
 			"or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
+	isSecure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: provider, Secure: endpoint.Scheme == "https", Region: options.Region, MaxRetries: s3AttemptCount,
+		Creds: provider, Secure: isSecure, Region: options.Region, MaxRetries: s3AttemptCount,
+		Transport: s3Transport{transport},
 	})
 	if err != nil {
 		return nil, err
@@ -90,7 +96,7 @@ func (f credentialsFile) RetrieveWithCredContext(ctx *credentials.CredContext) (
 // replacing a copy that another node has verified. The library buffers the
 // object to compute it.
 func (s *S3Store) Put(ctx context.Context, key string, source io.Reader, size int64) error {
-	ctx, cancel := context.WithTimeout(ctx, putTimeout)
+	ctx, cancel := WithStallTimeout(ctx, putTimeout)
 	defer cancel()
 	_, err := s.client.Client.PutObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), source, size,
 		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ContentType: "application/octet-stream"})
@@ -99,12 +105,18 @@ func (s *S3Store) Put(ctx context.Context, key string, source io.Reader, size in
 
 // GetSize implements Store.
 func (s *S3Store) GetSize(ctx context.Context, key string) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	info, err := s.client.StatObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		// A response to HEAD has no body, so the library gives this code for a missing bucket too.
-		err = cmp.Or(s.requestRange(ctx, key, make([]byte, 1), 0), err)
+	var info minio.ObjectInfo
+	err := retryRead(ctx, func(ctx context.Context) (_ int, err error) {
+		info, err = s.client.StatObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.StatObjectOptions{})
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			// A response to HEAD has no body, so the library gives this code for a missing bucket too.
+			_, getErr := s.requestRange(ctx, key, make([]byte, 1), 0)
+			err = cmp.Or(getErr, err)
+		}
+		return 0, err
+	})
+	if err == nil && info.Size < 0 {
+		return 0, s.wrapError("find", key, errors.New("the response to HEAD lacks Content-Length"))
 	}
 	return info.Size, s.wrapError("find", key, err)
 }
@@ -133,28 +145,50 @@ func (s *S3Store) wrapError(action, key string, err error) error {
 	return fmt.Errorf("%s %s in archive bucket %s: %w", action, key, s.options.Bucket, cause)
 }
 
-// ReadRange implements Store.
+// ReadRange implements Store. It resumes an interrupted download.
 func (s *S3Store) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	return s.wrapError("read", key, s.requestRange(ctx, key, buffer, offset))
+	return s.wrapError("read", key, retryRead(ctx, func(ctx context.Context) (int, error) {
+		byteCount, err := s.requestRange(ctx, key, buffer, offset)
+		buffer, offset = buffer[byteCount:], offset+int64(byteCount)
+		return byteCount, err
+	}))
 }
 
-func (s *S3Store) requestRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+var errInterruptedBody = errors.New("the download was interrupted")
+
+// retryRead repeats read after a stall or an interrupted body, which the library does not. Either closes the
+// connection. It gives up after s3AttemptCount attempts in a row that have read no byte.
+func retryRead(ctx context.Context, read func(context.Context) (byteCount int, _ error)) error {
+	for failureCount := 1; ; failureCount++ {
+		attemptCtx, cancel := WithStallTimeout(ctx, readTimeout)
+		byteCount, err := read(attemptCtx)
+		canRetry := hasStalled(attemptCtx) || errors.Is(err, errInterruptedBody)
+		if cancel(); byteCount > 0 {
+			failureCount = 0
+		}
+		if err == nil || !canRetry || ctx.Err() != nil || failureCount == s3AttemptCount {
+			return err
+		}
+	}
+}
+
+func (s *S3Store) requestRange(ctx context.Context, key string, buffer []byte, offset int64) (byteCount int, _ error) {
 	var options minio.GetObjectOptions
 	lastOffset := offset + int64(len(buffer)) - 1
 	if err := options.SetRange(offset, lastOffset); err != nil {
-		return err
+		return 0, err
 	}
 	body, _, header, err := s.client.GetObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), options)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	defer body.Close()
 	// HTTP lets a server or proxy answer with the whole object, and the library does not check.
 	if served := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(served, fmt.Sprintf("bytes %d-", offset)) {
-		err = fmt.Errorf("the response has Content-Range %.80q, expected bytes %d-%d", served, offset, lastOffset)
-	} else {
-		_, err = io.ReadFull(body, buffer)
+		return 0, fmt.Errorf("the response has Content-Range %.80q, expected bytes %d-%d", served, offset, lastOffset)
 	}
-	return errors.Join(err, body.Close())
+	if byteCount, err = io.ReadFull(body, buffer); err != nil {
+		err = fmt.Errorf("%w: %w", errInterruptedBody, err)
+	}
+	return byteCount, err
 }
