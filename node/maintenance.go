@@ -56,6 +56,7 @@ func (n *node) openMaintenance() storage.Options {
 }
 
 func (n *node) startMaintenance() {
+	n.maintenance.repairer.OtherCompanies = n.NewJoinSources(n.dialCompanyStream, n.getConsortiumConfig)
 	n.group.Go(func() error {
 		return n.maintenance.repairer.Run(n.ctx, n.stateMachine, n.maintenance.client, n.listRepairSources)
 	})

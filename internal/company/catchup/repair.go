@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -22,6 +23,9 @@ const (
 
 // Repairer repairs damaged segments with other nodes' blocks while the node runs.
 type Repairer struct {
+	// OtherCompanies, unless nil, supplies a sealed shared segment that no node and no archive has. Set it before Run.
+	OtherCompanies chain.EntrySource
+
 	wakeup  chan struct{}
 	mutex   sync.Mutex
 	damaged map[segmentID]error
@@ -81,7 +85,15 @@ func (r *Repairer) repairSegments(ctx context.Context, node Source, client *Clie
 	r.mutex.Unlock()
 	for id, cause := range damaged {
 		err := node.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
-			return client.repairSegment(ctx, opened, id, listSources())
+			err := client.repairSegment(ctx, opened, id, listSources())
+			if errors.Is(err, storage.ErrDamaged) && id.chainID == storage.SharedChain && r.OtherCompanies != nil &&
+				id.number < opened.Shared.GetDurableSegmentCount() {
+				if fetchErr := opened.Shared.FetchSegment(ctx, id.number, r.OtherCompanies); fetchErr != nil {
+					return fmt.Errorf("%w; from other companies: %s", err, fetchErr.Error())
+				}
+				return nil
+			}
+			return err
 		})
 		if ctx.Err() != nil {
 			return

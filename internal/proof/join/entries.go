@@ -6,6 +6,15 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
+// FetchProof returns the verified proof of a range that begins at start, in the shared chain with the given size and
+// root.
+func (s Sources) FetchProof(ctx context.Context, start, size uint64, root chain.Hash) ([]chain.Hash, error) {
+	reader := session{sources: s}
+	defer reader.closeStream()
+	fetched, err := reader.fetchRange(ctx, start, start+1, size, root)
+	return fetched.Proof, err
+}
+
 // FetchEntries calls visit for the verified entries from start on of the shared chain with the given size and root.
 func (s Sources) FetchEntries(
 	ctx context.Context, start, size uint64, root chain.Hash, visit func(index uint64, entry []byte) error,

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -145,22 +144,7 @@ func (c *Copy) GetFetchedCopy(
 		} else if !hasHeader {
 			tree = frontier{}
 		}
-		var encoder blockEncoder
-		encoded, hasher, next := encodeSegmentHeader(&tree), &treeHasher{salt: c.salt}, block{start: segment.Start}
-		err := fetch(ctx, segment.Start, segment.End, segment.Root, func(index uint64, entry []byte) error {
-			next.data = append(next.data, entry...)
-			next.ends = append(next.ends, len(next.data))
-			if next.getWeight() >= c.mark.blockBytes || index+1 == blocksEnd {
-				leaves := hasher.hashLeaves(next.start, index+1, next.getEntry)
-				next.spanning = tree.appendLeaves(leaves, hasher, next.start, nil)
-				encoded, next = encoder.appendBlock(encoded, &next, storedSource{}, CodecZstd), block{start: index + 1}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		return io.NopCloser(bytes.NewReader(encoded)), nil
+		return segmentEncoding{segment, tree, blocksEnd, c.mark.blockBytes, c.salt}.fetchCopy(ctx, fetch)
 	}
 }
 
