@@ -190,10 +190,10 @@ func (c *Core) startPromotion(name string) error {
 	return nil
 }
 
-// getRemovalTime returns the time before which a removed node's certificates are revoked. A company's certificates are
-// issued together, so it is after the issue of this node's own even if the wall clock is behind the issuer's.
+// getRemovalTime returns the time before which a removed node's certificates are revoked. No single wrong clock decides
+// it, and it is after the issue of every certificate that this node knows.
 func (c *Core) getRemovalTime() time.Time {
-	now := c.options.GetWallTime()
+	now := c.monitor.EstimateWallTime(c.now, c.options.GetWallTime())
 	if c.options.GetCertificateTime != nil {
 		if issueTime := c.options.GetCertificateTime(); now.Before(issueTime) {
 			return issueTime.Add(time.Second)

@@ -243,6 +243,22 @@ func (m *Monitor) HandleReport(now, wallTime time.Time, from string, report Repo
 	p.isClockDifferent = (time.Duration(wallTime.UnixNano()) - report.WallTime).Abs() > clockTolerance+roundTrip
 }
 
+// EstimateWallTime returns wallTime, or the median of all nodes' clocks if it differs from that. A silent node counts
+// with its last report. Of two middle clocks, the later one is the median.
+func (m *Monitor) EstimateWallTime(now, wallTime time.Time) time.Time {
+	times := []time.Time{wallTime}
+	for _, p := range m.peers {
+		if !p.receiveTime.IsZero() {
+			times = append(times, time.Unix(0, int64(p.report.WallTime)).Add(now.Sub(p.receiveTime)))
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	if median := times[len(times)/2]; median.Sub(wallTime).Abs() > clockTolerance {
+		return median
+	}
+	return wallTime
+}
+
 // EstimateReplyDelay returns the time within which a majority of the responsive nodes usually answers this one.
 func (m *Monitor) EstimateReplyDelay(now time.Time) time.Duration {
 	var delays []time.Duration

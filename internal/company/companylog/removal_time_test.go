@@ -1,0 +1,26 @@
+package companylog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+)
+
+func TestRemovalIsNotDatedByAWrongLeaderClock(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, offset := range []time.Duration{-time.Hour, 100 * 24 * time.Hour} {
+			c := startCluster(t, engine, 3)
+			removed := c.listFollowers()[0]
+			c.runFor(2 * time.Second)
+			removed.kill()
+			c.runFor(2 * time.Second)
+			leader := c.findLeader()
+			leader.clockOffset = offset
+			require.NoError(t, c.applyChange(leader, Change{ChangeRemoveNode, Member{Name: removed.name}}))
+			require.WithinDuration(t, c.now, leader.core.GetStatus().RemovalTimes[removed.name], time.Minute)
+		}
+	})
+}
