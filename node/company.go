@@ -37,7 +37,7 @@ func (n *node) openCompanyLog() (err error) {
 		Network: logNetwork{n.mesh}, StateMachine: logStateMachine{n.pipeline, n.stateMachine},
 		OnStatusChange: n.handleStatusChange, Logger: n.Logger,
 		Identity: identity.New(n.Genesis.ComputeID(), n.Config.Company, n.Secret), IsConfiguredAlone: n.isConfiguredAlone,
-		OnAppend: n.pipeline.PrepareEntries, GetCertificateTime: n.mesh.GetCertificateTime,
+		OnAppend: n.pipeline.PrepareEntries, GetCertificateTime: n.getLastCertificateTime,
 		StateDirectory: n.GetStorageDirectory(), GetRetention: n.getLogRetention,
 		UsesSingleSync: n.Config.Storage.SingleSync,
 	})

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -79,7 +80,9 @@ type node struct {
 
 	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
 	revocations atomic.Pointer[revocation.List]
-	generation  *generation.Core
+	// certificateTimes has the issue time of the last certificate of each peer name.
+	certificateTimes sync.Map
+	generation       *generation.Core
 	// storedRestoreID is the result of config.ReadRestoreID.
 	storedRestoreID atomic.Uint64
 	// storedMinimumEpoch is the value in getMinimumEpochFile.

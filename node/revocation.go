@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/generation"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -62,6 +63,9 @@ func (n *node) maintainRevocations() error {
 
 // checkRevocation implements transport.Options.CheckRevocation.
 func (n *node) checkRevocation(name string, issueTime time.Time, isStream bool) error {
+	if !isStream { // A backup's stream can have an older certificate of the same name.
+		n.certificateTimes.Store(name, issueTime)
+	}
 	status := n.log.Status()
 	list := n.getRevocations(status)
 	status.RemovalTimes = list.RemovalTimes
@@ -72,6 +76,16 @@ func (n *node) checkRevocation(name string, issueTime time.Time, isStream bool) 
 		return nil
 	}
 	return checkRestoreRemoval(status, list.RestoreTime, name, issueTime, isStream)
+}
+
+// getLastCertificateTime returns the latest issue time of this node's certificate, and of those that its peers have
+// presented.
+func (n *node) getLastCertificateTime() time.Time {
+	lastTime := n.mesh.GetCertificateTime()
+	for _, issueTime := range n.certificateTimes.Range {
+		lastTime = slices.MaxFunc([]time.Time{lastTime, issueTime.(time.Time)}, time.Time.Compare)
+	}
+	return lastTime
 }
 
 // checkRemoval refuses, for good, the certificates that a node had when it was removed. A later certificate may
@@ -113,7 +127,8 @@ func isMember(status companylog.Status, name string) bool {
 func (n *node) serveRevocations(_ string, stream net.Conn) {
 	status := n.log.Status()
 	answer := revocation.Response{
-		List: n.getRevocations(status), Members: map[string]string{},
+		List: n.getRevocations(status), Members: map[string]string{}, LogGeneration: status.Generation,
+		IsSuperseded: n.generation.GetStatus().State == generation.StateSuperseded,
 	}
 	for _, member := range status.Members {
 		answer.Members[member.Name] = member.Address

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,8 +13,8 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
-	"github.com/nerova-freight/ledger/internal/company/revocation"
-	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -115,12 +114,16 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous *
 	if err != nil {
 		return catchup.Progress{}, err
 	}
-	names, err := s.updateBackupNodes(ctx, mesh, directory)
+	names, minGeneration, err := s.updateBackupNodes(ctx, mesh, directory, previous.Generation)
 	if err != nil {
 		return catchup.Progress{}, err
 	}
 	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true, MustKeepAllIntactBlocks: true,
 		CheckManifest: func(manifest *storage.Manifest) error {
+			if generation := companylog.GetLogGeneration(replica.GetFlushedIndex(manifest)); generation < minGeneration {
+				return fmt.Errorf("the node is of generation %d, but the company was restored as generation %d; "+
+					"if that restore was abandoned, stop its nodes and use another directory", generation, minGeneration)
+			}
 			if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {
 				return fmt.Errorf("the company's private chain has %d entries, but the backup in %s has %d; use another directory",
 					size, directory, previous.PrivateSize)
@@ -145,33 +148,6 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous *
 			return progress, err
 		}
 	}
-}
-
-// updateBackupNodes asks the configured peers, and the members that the previous backup in directory found, for the
-// revocations and the current members. It stores both there, gives mesh the members, and returns all names.
-func (s *settings) updateBackupNodes(ctx context.Context, mesh *transport.Mesh, directory string) ([]string, error) {
-	nodesFile := filepath.Join(directory, backupNodesFileName)
-	addresses, members := map[string]string{}, map[string]string{}
-	if data, err := os.ReadFile(nodesFile); err == nil {
-		_ = json.Unmarshal(data, &addresses) // The configured peers remain.
-	}
-	maps.Copy(addresses, s.Config.GetPeerAddresses())
-	mesh.SetPeers(addresses)
-	list, _ := revocation.ReadList(directory) // The nodes' lists replace a damaged one.
-	for _, answer := range revocation.FetchResponses(ctx, mesh, slices.Collect(maps.Keys(addresses))) {
-		list = list.Merge(answer.List)
-		maps.Copy(members, answer.Members)
-	}
-	err := revocation.WriteList(s.FS, directory, list)
-	if len(members) > 0 {
-		data, _ := json.Marshal(members) // Strings cannot fail.
-		err = errors.Join(err, durable.WriteBytes(s.FS, nodesFile, data))
-	}
-	// A configured address may be the one that is reachable from this machine.
-	maps.Copy(addresses, members)
-	maps.Copy(addresses, s.Config.GetPeerAddresses())
-	mesh.SetPeers(addresses)
-	return slices.Sorted(maps.Keys(addresses)), err
 }
 
 // lockBackupContents keeps a reader of the backup in directory and a run that replaces it apart. It waits for the lock,

@@ -8,16 +8,14 @@ import (
 	"maps"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/config"
-	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
@@ -58,11 +56,16 @@ func Restore(ctx context.Context, options RestoreOptions) (id consortium.Restore
 	if err := options.checkForNode(s.Config.Name, firstNode); err != nil {
 		return 0, err
 	}
-	job := restoreJob{s, options, s.GetStorageDirectory() + durable.TemporarySuffix}
+	job := restoreJob{settings: s, options: options}
 	if err := job.prepareDataDirectory(); err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, s.FS.RemoveAll(job.stagingDirectory)) }()
+	workDirectory, lock, err := s.createWorkDirectory(s.Config.DataDirectory, options.Directory)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, removeWorkDirectory(workDirectory), lock.Close()) }()
+	job.stagingDirectory = filepath.Join(workDirectory, workDataDirectoryName, "ledger")
 	if s.Config.Name == firstNode {
 		id, err = job.stageBackup(ctx)
 	} else {
@@ -100,8 +103,12 @@ type restoreJob struct {
 	stagingDirectory string
 }
 
-// prepareDataDirectory deletes the remains of an interrupted restore, and refuses any other data.
+// prepareDataDirectory moves the remains of an interrupted restore aside, and refuses any other data.
 func (j *restoreJob) prepareDataDirectory() error {
+	if j.options.Directory != "" && containsPath(j.GetStorageDirectory(), j.options.Directory) {
+		return fmt.Errorf("%s must not exist: move the data directory aside, and pass the new path of %s",
+			j.GetStorageDirectory(), j.options.Directory)
+	}
 	if _, err := j.DiscardInterruptedSetup(); err != nil {
 		return err
 	}
@@ -111,7 +118,7 @@ func (j *restoreJob) prepareDataDirectory() error {
 				directory, j.describeCompleteRestore()), err)
 		}
 	}
-	return j.FS.RemoveAll(j.stagingDirectory)
+	return durable.CreateDirectory(j.FS, j.Config.DataDirectory)
 }
 
 // describeCompleteRestore repeats the ID that a restore has not printed, if it was killed after its last step.
@@ -125,53 +132,22 @@ func (j *restoreJob) describeCompleteRestore() string {
 
 // stageBackup returns the ID that it has drawn.
 func (j *restoreJob) stageBackup(ctx context.Context) (consortium.RestoreID, error) {
-	backupDirectory := j.options.Directory
-	restored, backup, err := j.openStagedLedger(ctx, backupDirectory)
+	restored, backup, err := j.openStagedLedger(ctx, j.options.Directory)
 	if err == nil {
 		restored, err = j.removeAbandonedEntries(ctx, restored, j.stagingDirectory)
 	}
 	if err != nil {
 		return 0, err
 	}
-	id, err := j.startGeneration(restored, backup.Generation)
+	var id consortium.RestoreID
+	summary, err := j.readSummary(ctx)
+	if err == nil {
+		id, err = j.startGeneration(restored, backup.Generation, summary.LastGeneration)
+	}
 	if err := errors.Join(err, restored.Close()); err != nil {
 		return 0, err
 	}
-	var list revocation.List
-	if j.options.Archive != nil {
-		backupDirectory = j.stagingDirectory
-	}
-	if backupDirectory != "" {
-		if list, err = revocation.ReadList(backupDirectory); err != nil {
-			return 0, err
-		}
-	}
-	if err := j.checkRemovedPeers(list); err != nil {
-		return 0, err
-	}
-	list.Generation, list.RestoreTime, list.RetiredKeys = id.GetGeneration(), time.Now().UTC(), nil
-	return id, revocation.WriteList(j.FS, j.stagingDirectory, list)
-}
-
-// checkRemovedPeers fails if list revokes this node's certificate, because no other node would then copy its ledger.
-// It only warns of another removed peer, whose certificate may be a later one.
-func (j *restoreJob) checkRemovedPeers(list revocation.List) error {
-	for name := range j.Config.GetPeerAddresses() {
-		if _, wasRemoved := list.RemovalTimes[name]; wasRemoved && name != j.Config.Name {
-			j.Logger.Warn("peers lists a removed node, which is refused unless its certificate was renewed since", "peer", name)
-		}
-	}
-	removalTime, wasRemoved := list.RemovalTimes[j.Config.Name]
-	if !wasRemoved {
-		return nil
-	}
-	credentials, err := j.Config.LoadCredentials(j.Logger)
-	if err == nil && pki.GetIssueTime(credentials.GetCertificate().Leaf).Before(removalTime) {
-		err = fmt.Errorf("node %s was removed at %s, which revoked its certificate; delete it from peers in every "+
-			`node.toml and restore the node that then sorts first, or else run "nerova company renew"`,
-			j.Config.Name, removalTime.UTC().Format(time.RFC3339))
-	}
-	return err
+	return id, j.stageRevocations(summary.Revocations, id, backup.Time)
 }
 
 // openStagedLedger opens a copy of the backup, or a new ledger if backupDirectory is "".
@@ -195,10 +171,13 @@ func (j *restoreJob) openStagedLedger(
 	return j.openBackup(j.stagingDirectory, j.GetStorageOptions(), Description{})
 }
 
-// startGeneration gives restored, which is of backupGeneration, a new ID and a later generation.
-func (j *restoreJob) startGeneration(restored *replica.Replica, backupGeneration uint64) (consortium.RestoreID, error) {
+// startGeneration gives restored, which is of backupGeneration, a new ID and a later generation. By default that also
+// exceeds archivedGeneration, so that the generations order the archive's timelines.
+func (j *restoreJob) startGeneration(
+	restored *replica.Replica, backupGeneration, archivedGeneration uint64,
+) (consortium.RestoreID, error) {
 	minGeneration := j.options.Generation
-	generation := max(minGeneration, backupGeneration+1)
+	generation := max(cmp.Or(minGeneration, min(archivedGeneration+1, math.MaxUint16)), backupGeneration+1)
 	switch {
 	case generation > math.MaxUint16:
 		return 0, fmt.Errorf("the backup is of generation %d, which is the last one", backupGeneration)

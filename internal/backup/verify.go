@@ -11,7 +11,6 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/proof/join"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -121,7 +120,7 @@ func (s *settings) openBackupCopy(
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, listed, err
 	}
-	if _, err := revocation.ReadList(source); err != nil {
+	if _, err := readRevocations(source); err != nil {
 		return nil, listed, err
 	}
 	hasLostRows, err := s.cloneLedger(ctx, source, directory, listed)
@@ -139,6 +138,9 @@ func (s *settings) openBackupCopy(
 			backup.PrivateSize, backup.SharedSize, backupFileName, listed.PrivateSize, listed.SharedSize)
 	} else if listed.Version == 0 {
 		err = s.replaySourceLog(ctx, source, directory, copied, hasLostRows)
+	}
+	if progress, progressErr := copied.GetProgress(); cmp.Or(err, progressErr) == nil && progress.AppliedIndex == 0 {
+		err = fmt.Errorf("%s has no flush, and no log beside it supplies its entries", source)
 	}
 	if err == nil && storage.IsDiscarded(s.FS, source) {
 		err = s.completeSpool(ctx, copied)

@@ -9,7 +9,8 @@ import (
 	"syscall"
 )
 
-// A work directory of Verify holds a marker file, whose content is the directory's name, and a data directory.
+// A work directory of Verify or Restore holds a marker file, whose content is the directory's name, and a data
+// directory.
 const (
 	workDirectoryPrefix   = "nerova-verify-"
 	workMarkerFileName    = "nerova-verify.marker"
@@ -50,7 +51,8 @@ func containsPath(directory, path string) bool {
 		resolved, _ := filepath.EvalSymlinks(absolute) // The caller's next access reports an invalid path.
 		return resolved + string(filepath.Separator)
 	}
-	return strings.HasPrefix(resolvePath(path), resolvePath(directory))
+	resolved := resolvePath(directory)
+	return resolved != string(filepath.Separator) && strings.HasPrefix(resolvePath(path), resolved)
 }
 
 func (s *settings) removeUnusedWorkDirectory(directory string) {
@@ -68,11 +70,11 @@ func (s *settings) removeUnusedWorkDirectory(directory string) {
 		return
 	}
 	if err := removeWorkDirectory(directory); err != nil {
-		s.Logger.Warn("cannot delete the copy that an interrupted verification has left", "error", err)
+		s.Logger.Warn("cannot delete the copy that an interrupted command has left", "error", err)
 	}
 }
 
-// removeWorkDirectory deletes only what Verify has created. It deletes the marker after the data, so that the
+// removeWorkDirectory deletes only what the command has created. It deletes the marker after the data, so that the
 // next run completes an interrupted deletion.
 func removeWorkDirectory(directory string) error {
 	if err := os.RemoveAll(filepath.Join(directory, workDataDirectoryName)); err != nil {

@@ -45,6 +45,8 @@ func (f *archiveFlags) parseSource(command *cobra.Command) (_ *backup.ArchiveSou
 	if command.Flags().Changed("until") {
 		if f.source.Target.Until, err = timetext.ParseWithOffset(f.until); err != nil {
 			return nil, fmt.Errorf("--until: %w", err)
+		} else if f.source.Target.Until.IsZero() { // Target takes it for no limit.
+			return nil, fmt.Errorf("--until is %s, which precedes the first base backup", f.until)
 		}
 	}
 	return &f.source, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,10 +38,14 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if err != nil {
 		return err
 	}
+	// Release 0.1.0 writes no manifest before its first flush. The migration checks that its state has no tables.
+	_, pebbleErr := fs.Stat(to.getPebblePath(currentName))
 	if err := to.runMigrations(stored, options); err != nil {
 		return err
 	}
-	if _, err := lsm.ReadManifest(fs, to.getStatePath(currentName)); err != nil {
+	_, stateErr := fs.Stat(to.getStatePath(currentName))
+	isUnflushed := stored.version == 1 && pebbleErr == nil && errors.Is(stateErr, os.ErrNotExist)
+	if _, err := lsm.ReadManifest(fs, to.getStatePath(currentName)); err != nil && !isUnflushed {
 		return err
 	}
 	opened, err := openDirectory(to, currentName, options)

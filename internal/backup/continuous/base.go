@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -26,26 +27,32 @@ const (
 // baseBackup is the ledger at a point.
 type baseBackup struct {
 	point point
-	// time is the leader's clock after the snapshot, which therefore holds no later write.
+	// time is the leader's clock after the snapshot, which therefore holds no later write unless that clock was wrong.
 	time time.Time
+	// storeTime is the store's clock at the upload. Only a listing sets it.
+	storeTime time.Time
 }
 
 func (b baseBackup) getName() string {
 	return fmt.Sprintf(baseNameFormat, b.point.index, b.point.tag, b.time.UnixMilli())
 }
 
-func parseBaseName(name string) (base baseBackup, isValid bool) {
+func parseBaseName(info archive.ObjectInfo) (base baseBackup, isValid bool) {
 	var milliseconds int64
-	_, err := fmt.Sscanf(name, baseNameFormat, &base.point.index, &base.point.tag, &milliseconds)
-	base.time = time.UnixMilli(milliseconds).UTC()
-	return base, err == nil && base.getName() == name
+	_, err := fmt.Sscanf(info.Name, baseNameFormat, &base.point.index, &base.point.tag, &milliseconds)
+	base.time, base.storeTime = time.UnixMilli(milliseconds).UTC(), info.ModificationTime
+	return base, err == nil && base.getName() == info.Name
+}
+
+func (r *Repository) listBases(ctx context.Context) (listing[baseBackup], error) {
+	return listDirectory(ctx, r, archive.KeyRange{Directory: baseDirectory}, parseBaseName)
 }
 
 // HasBaseBackup reports whether the repository lists a base backup, which may be incomplete.
 func (r *Repository) HasBaseBackup(ctx context.Context) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := archive.WithStallTimeout(ctx, requestTimeout)
 	defer cancel()
-	bases, err := listDirectory(ctx, r, archive.KeyRange{Directory: baseDirectory}, parseBaseName)
+	bases, err := r.listBases(ctx)
 	return len(bases.objects) > 0, err
 }
 
@@ -92,29 +99,52 @@ func (r *Repository) listFiles(manifest *baseManifest) (files []storedFile) {
 	return append(files, manifest.activeSegments[:]...)
 }
 
-// uploadBase stores snapshot, which is of source, as base. It uploads only the files that the archive lacks.
-func (r *Repository) uploadBase(
-	ctx context.Context, base baseBackup, source catchup.Source, snapshot *storage.Snapshot, revocations []byte,
-) error {
-	manifest := baseManifest{inventory: &snapshot.Inventory, revocations: revocations}
-	parts, err := r.listIntactParts(ctx, r.listFiles(&manifest))
+// uploadStateFiles uploads the state files of snapshot that the archive lacks. A file that an earlier base backup has
+// stored gets a duplicate, so that no single object is needed by two base backups.
+func (r *Repository) uploadStateFiles(ctx context.Context, snapshot *storage.Snapshot, corruptNames []string) error {
+	descriptors := snapshot.Manifest.State.ListFiles()
+	var files []storedFile
+	for _, descriptor := range descriptors {
+		file := r.getStateFile(descriptor)
+		files = append(files, file, file.getDuplicate())
+	}
+	parts, err := r.listParts(ctx)
 	if err != nil {
 		return err
 	}
-	for _, descriptor := range snapshot.Manifest.State.ListFiles() {
-		if file := r.getStateFile(descriptor); !parts.containsFiles(file) {
+	// Every later base backup would share a corrupt part.
+	names := slices.DeleteFunc(listPartNames(files...), func(name string) bool { return !parts.containsName(name) })
+	sampledNames, err := r.listCorruptObjects(ctx, names, len(names), maxSampleBytes)
+	if err != nil {
+		return err
+	}
+	corruptNames = slices.Concat(corruptNames, sampledNames)
+	isCorrupt := func(name string) bool { return slices.Contains(corruptNames, name) }
+	for index, file := range files {
+		isRequired := index%2 == 0 || slices.ContainsFunc(listPartNames(files[index-1]), parts.containsName)
+		if isRequired && !parts.containsFiles(file) || slices.ContainsFunc(listPartNames(file), isCorrupt) {
+			descriptor := descriptors[index/2]
 			copyFile := func(output io.Writer) error { return snapshot.CopyStateFile(descriptor, output) }
 			if _, err := r.uploadFile(ctx, file.id, copyFile); err != nil {
 				return fmt.Errorf("state file %s: %w", descriptor.GetName(), err)
 			}
 		}
 	}
+	return nil
+}
+
+// uploadBase stores the chains of source, and then manifest, whose active segments it sets.
+func (r *Repository) uploadBase(
+	ctx context.Context, base baseBackup, source catchup.Source, manifest *baseManifest,
+) error {
 	for _, id := range storage.ChainIDs {
 		err := source.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) (err error) {
-			manifest.activeSegments[id], err = r.uploadChain(ctx, id, opened.GetChain(id), snapshot.Segments[id])
+			manifest.activeSegments[id], err = r.uploadChain(ctx, id, opened.GetChain(id), manifest.inventory.Segments[id])
 			return err
 		})
 		if err != nil {
+			// No retry reuses these parts. Pruning deletes them if this fails.
+			_ = r.deleteObjects(ctx, listPartNames(manifest.activeSegments[:]...))
 			return fmt.Errorf("%s chain: %w", id, err)
 		}
 	}

@@ -11,10 +11,8 @@ import (
 
 // catalog is the graph of a repository: the points that can be restored, and the log objects between them.
 type catalog struct {
-	// bases is sorted by index, and then by time.
-	bases []baseBackup
-	// addedBase, unless zero, was taken after the listing. It ends bases, and is not in the graph.
-	addedBase  baseBackup
+	// bases is sorted by index, and then by upload. One that is appended after the listing is not in the graph.
+	bases      []baseBackup
 	logObjects []logObject
 	unparsed   []archive.ObjectInfo
 	// storeTime is the store's clock at the last upload.
@@ -22,8 +20,9 @@ type catalog struct {
 
 	// outgoing has a key for each point that can be restored.
 	outgoing, incoming map[point][]edge
-	// timelines is sorted by End.
-	timelines []Timeline
+	// corruptSuccessors has the unreadable objects that span a point, and may therefore continue it.
+	corruptSuccessors map[point][]logObject
+	timelines         []Timeline
 }
 
 // edge is the entries of object after start, which is the object's start or a point within it.
@@ -33,7 +32,7 @@ type edge struct {
 }
 
 func (r *Repository) loadCatalog(ctx context.Context) (*catalog, error) {
-	bases, err := listDirectory(ctx, r, archive.KeyRange{Directory: baseDirectory}, parseBaseName)
+	bases, err := r.listBases(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -44,10 +43,10 @@ func (r *Repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	c := &catalog{
 		bases: bases.objects, logObjects: log.objects, unparsed: slices.Concat(bases.unparsed, log.unparsed),
 		storeTime: getLaterTime(bases.lastModificationTime, log.lastModificationTime),
-		outgoing:  map[point][]edge{}, incoming: map[point][]edge{},
+		outgoing:  map[point][]edge{}, incoming: map[point][]edge{}, corruptSuccessors: map[point][]logObject{},
 	}
 	slices.SortFunc(c.bases, func(a, b baseBackup) int {
-		return cmp.Or(cmp.Compare(a.point.index, b.point.index), a.time.Compare(b.time))
+		return cmp.Or(cmp.Compare(a.point.index, b.point.index), a.storeTime.Compare(b.storeTime), a.time.Compare(b.time))
 	})
 	if err := r.linkPoints(ctx, c); err != nil {
 		return nil, err
@@ -65,7 +64,7 @@ func (r *Repository) linkPoints(ctx context.Context, c *catalog) (err error) {
 	visitPoints(listPoints(c.bases), func(current point) (next []point) {
 		edges := namedEdges[current]
 		if len(edges) == 0 && err == nil {
-			edges, err = r.findEnclosingObjects(ctx, c.logObjects, current)
+			edges, err = r.findEnclosingObjects(ctx, c, current)
 		}
 		c.outgoing[current] = edges
 		for _, found := range edges {
@@ -79,9 +78,9 @@ func (r *Repository) linkPoints(ctx context.Context, c *catalog) (err error) {
 
 // findEnclosingObjects reads the objects that span the index of start. Such a point is that of a base backup, or the
 // end of what a deposed leader has uploaded.
-func (r *Repository) findEnclosingObjects(ctx context.Context, objects []logObject, start point) ([]edge, error) {
+func (r *Repository) findEnclosingObjects(ctx context.Context, c *catalog, start point) ([]edge, error) {
 	var edges []edge
-	for _, object := range objects {
+	for _, object := range c.logObjects {
 		if start.index <= object.start.index || object.end.index <= start.index {
 			continue
 		}
@@ -89,7 +88,9 @@ func (r *Repository) findEnclosingObjects(ctx context.Context, objects []logObje
 		if ignoreCorruption(err) != nil {
 			return nil, err
 		}
-		if err == nil && r.makePoint(start.index, contents.entries[start.index-object.start.index-1].Digest) == start {
+		if err != nil {
+			c.corruptSuccessors[start] = append(c.corruptSuccessors[start], object)
+		} else if r.makePoint(start.index, contents.entries[start.index-object.start.index-1].Digest) == start {
 			edges = append(edges, edge{start, object})
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
+	"slices"
 
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/blob"
 )
@@ -37,9 +39,14 @@ func (f storedFile) getPartName(offset int64) string {
 	return fmt.Sprintf("%s/%s-%d", fileDirectory, f.id, offset/partBytes)
 }
 
-func (f storedFile) listPartNames() (names []string) {
-	for offset := int64(0); offset < f.size; offset += partBytes {
-		names = append(names, f.getPartName(offset))
+// getDuplicate returns the second copy that a state file has once base backups share it.
+func (f storedFile) getDuplicate() storedFile { return storedFile{f.id + ".duplicate", f.size} }
+
+func listPartNames(files ...storedFile) (names []string) {
+	for _, file := range files {
+		for offset := int64(0); offset < file.size; offset += partBytes {
+			names = append(names, file.getPartName(offset))
+		}
 	}
 	return names
 }
@@ -56,15 +63,13 @@ func (r *Repository) listParts(ctx context.Context) (partSet, error) {
 	return parts, err
 }
 
+func (p partSet) containsName(name string) bool {
+	_, isStored := p[name]
+	return isStored
+}
+
 func (p partSet) containsFiles(files ...storedFile) bool {
-	for _, file := range files {
-		for _, name := range file.listPartNames() {
-			if _, isStored := p[name]; !isStored {
-				return false
-			}
-		}
-	}
-	return true
+	return !slices.ContainsFunc(listPartNames(files...), func(name string) bool { return !p.containsName(name) })
 }
 
 // uploadFile stores what copyFile writes. It stores the last part only if copyFile succeeds, so a file that turns out
@@ -102,59 +107,41 @@ func (w *partWriter) flushPart() error {
 }
 
 // readFile passes file to consume. A failed download takes precedence over the error of consume, which takes it for
-// corruption.
+// corruption. A missing or corrupt part is read from the duplicate.
 func (r *Repository) readFile(ctx context.Context, file storedFile, consume func(open func() io.Reader) error) error {
 	var downloadErr error
-	readObject := func(name string) ([]byte, error) {
-		data, err := r.objects.ReadObject(ctx, name)
+	readPart := func(offset int64) ([]byte, error) {
+		data, err := r.objects.ReadObject(ctx, file.getPartName(offset))
+		if errors.Is(err, storage.ErrDamaged) {
+			duplicate, duplicateErr := r.objects.ReadObject(ctx, file.getDuplicate().getPartName(offset))
+			if !errors.Is(duplicateErr, storage.ErrDamaged) {
+				data, err = duplicate, duplicateErr
+			}
+		}
 		downloadErr = cmp.Or(downloadErr, err)
 		return data, err
 	}
-	open := func() io.Reader { return &partReader{names: file.listPartNames(), readObject: readObject} }
+	open := func() io.Reader { return &partReader{size: file.size, readPart: readPart} }
 	if err := consume(open); err != nil {
 		return cmp.Or(downloadErr, err)
 	}
 	return nil
 }
 
-// listIntactParts is listParts, without the corrupt ones among a random sample of the parts of files. Every later base
-// backup would otherwise share such a part.
-func (r *Repository) listIntactParts(ctx context.Context, files []storedFile) (partSet, error) {
-	parts, err := r.listParts(ctx)
-	var names []string
-	for _, file := range files {
-		if parts.containsFiles(file) {
-			names = append(names, file.listPartNames()...)
-		}
-	}
-	byteCount := 0
-	for _, index := range rand.Perm(len(names)) {
-		if err != nil || byteCount >= maxSampleBytes {
-			break
-		}
-		data, readErr := r.objects.ReadObject(ctx, names[index])
-		if readErr != nil {
-			delete(parts, names[index])
-		}
-		byteCount, err = byteCount+len(data), ignoreCorruption(readErr)
-	}
-	return parts, err
-}
-
 type partReader struct {
-	names      []string
-	readObject func(name string) ([]byte, error)
-	part       bytes.Reader
+	offset, size int64
+	readPart     func(offset int64) ([]byte, error)
+	part         bytes.Reader
 }
 
 func (r *partReader) Read(buffer []byte) (int, error) {
-	if r.part.Len() == 0 && len(r.names) > 0 {
-		data, err := r.readObject(r.names[0])
+	if r.part.Len() == 0 && r.offset < r.size {
+		data, err := r.readPart(r.offset)
 		if err != nil {
 			return 0, err
 		}
 		r.part.Reset(data)
-		r.names = r.names[1:]
+		r.offset += partBytes
 	}
 	return r.part.Read(buffer)
 }

@@ -181,10 +181,16 @@ func (c *testCompany) startNode(role companylog.Role, log ...write) *testNode {
 	return node
 }
 
-func (c *testCompany) newNode(role companylog.Role, log []write) *testNode {
+// newUnactivatedNode returns a leader with the rules of the first release.
+func (c *testCompany) newUnactivatedNode() *testNode {
 	node := &testNode{replica: c.openReplica(c.newDestination()), store: &faultyStore{Store: c.store}, fs: vfs.NewMem()}
-	require.NoError(c, node.replica.ActivateLatestRules())
 	node.Node = continuoustest.NewNode(node.replica)
+	return node
+}
+
+func (c *testCompany) newNode(role companylog.Role, log []write) *testNode {
+	node := c.newUnactivatedNode()
+	require.NoError(c, node.replica.ActivateLatestRules())
 	node.SetRole(role, "leader")
 	for _, written := range log {
 		require.NoError(c, node.CommitEntry(written.data))

@@ -70,12 +70,12 @@ func (u *Uploader) datePendingEntries(trimIndex, lastIndex uint64) {
 
 // getGapTime returns since when no write can be restored, given that no base backup leads to the archived point.
 func (c *catalog) getGapTime() time.Time {
-	if len(c.timelines) > 0 {
-		return c.timelines[len(c.timelines)-1].End
-	}
 	gapTime := time.Now()
+	if len(c.timelines) > 0 {
+		return getEarlierTime(gapTime, c.timelines[len(c.timelines)-1].End)
+	}
 	for _, object := range c.logObjects {
-		if object.time.UnixMilli() > 0 && object.time.Before(gapTime) {
+		if object.hasStamp() && object.time.Before(gapTime) {
 			gapTime = object.time
 		}
 	}

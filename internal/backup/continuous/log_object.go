@@ -8,6 +8,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage/archive"
 )
 
 // A log object is the version byte, the digest and the length-prefixed data of each entry, and the revocations.
@@ -26,7 +27,11 @@ type logObject struct {
 	start, end point
 	// time is the latest stamp of its entries, or the Unix epoch if none has one.
 	time time.Time
+	// storeTime is the store's clock at the upload. Only a listing sets it.
+	storeTime time.Time
 }
+
+func (o logObject) hasStamp() bool { return o.time.UnixMilli() > 0 }
 
 func (o logObject) getName() string {
 	return fmt.Sprintf(logNameFormat, o.end.index>>logShardBits, o.end.index%(1<<logShardBits), o.end.tag,
@@ -38,14 +43,14 @@ func formatLogBound(index uint64) string {
 	return fmt.Sprintf(logIndexFormat, index>>logShardBits, index%(1<<logShardBits))
 }
 
-func parseLogName(name string) (object logObject, isValid bool) {
+func parseLogName(info archive.ObjectInfo) (object logObject, isValid bool) {
 	var shard uint64
 	var milliseconds int64
-	_, err := fmt.Sscanf(name, logNameFormat,
+	_, err := fmt.Sscanf(info.Name, logNameFormat,
 		&shard, &object.end.index, &object.end.tag, &object.start.index, &object.start.tag, &milliseconds)
 	object.end.index |= shard << logShardBits
-	object.time = time.UnixMilli(milliseconds).UTC()
-	return object, err == nil && object.getName() == name && object.start.index < object.end.index
+	object.time, object.storeTime = time.UnixMilli(milliseconds).UTC(), info.ModificationTime
+	return object, err == nil && object.getName() == info.Name && object.start.index < object.end.index
 }
 
 // logContents is the body of a log object.

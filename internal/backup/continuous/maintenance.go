@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 const (
@@ -23,25 +25,36 @@ const (
 	minLogBytesPerBase = 4 << 30
 )
 
-// maintainBases takes base backups and prunes while this node leads.
+// maintainBases checks the repository, takes base backups and prunes while this node leads.
 func (u *Uploader) maintainBases(ctx context.Context) {
-	var checkedTerm uint64
 	var checkedGapCount int
-	var nextTime time.Time
-	for retryInterval := uploadInterval; timing.Sleep(ctx, tickInterval); {
+	var checkedTerm uint64
+	var nextTime, probeTime time.Time
+	for retryInterval, hadOutage := uploadInterval, false; timing.Sleep(ctx, tickInterval); {
 		status, state := u.Log.Status(), u.getState()
-		if state.logErr != nil && state.baseErr != nil {
-			nextTime, retryInterval = time.Time{}, uploadInterval // The end of an outage also ends the back-off.
+		if hadOutage && state.logErr == nil { // The end of an outage also ends the back-off.
+			probeTime = time.Time{}
+			if state.baseErr != nil {
+				nextTime, retryInterval = time.Time{}, uploadInterval
+			}
+		}
+		hadOutage = state.logErr != nil
+		if status.Role != companylog.RoleLeader || !state.isUploading || state.archived.index == 0 {
+			continue
 		}
 		isDue := status.Term != checkedTerm || state.gapCount != checkedGapCount || !time.Now().Before(nextTime)
-		if !isDue || status.Role != companylog.RoleLeader || !state.isUploading || state.logErr != nil ||
-			state.archived.index == 0 {
+		if !isDue && state.baseErr == nil && time.Since(probeTime) >= probeInterval {
+			// A full store refuses uploads until something is pruned.
+			isDue, probeTime = u.probeRepository(ctx, state) || hadOutage, time.Now()
+			u.replaceMissingSegments(ctx, state.missingSegments, false)
+		}
+		if !isDue {
 			continue
 		}
 		checkedTerm, checkedGapCount = status.Term, state.gapCount
 		err := u.maintainRepository(ctx, state)
 		u.updateState(func(s *uploaderState) { s.baseErr = err })
-		if err == nil {
+		if probeTime = time.Now(); err == nil {
 			nextTime, retryInterval = time.Now().Add(min(u.BaseInterval, maxCheckInterval)), uploadInterval
 		} else if ctx.Err() == nil {
 			u.Logger.Warn("a base backup has failed", "error", err, "retry_seconds", retryInterval.Seconds())
@@ -50,83 +63,134 @@ func (u *Uploader) maintainBases(ctx context.Context) {
 	}
 }
 
-// maintainRepository takes a base backup if one is due, and then prunes. A base backup outlasts the leadership, so
-// that frequent elections cannot prevent it.
+// maintainRepository takes a base backup if one is due, and prunes even if that fails. A base backup outlasts the
+// leadership, so that frequent elections cannot prevent it.
 func (u *Uploader) maintainRepository(ctx context.Context, state uploaderState) error {
 	c, err := u.Repository.loadCatalog(ctx)
 	if err != nil {
 		return err
 	}
 	current := c.getTimeline(state.archived)
-	base, baseBytes, err := u.findCompleteBase(ctx, current)
+	required, err := u.Repository.findCompleteBase(ctx, current)
 	if err != nil {
 		return err
 	}
-	recordBase := func(s *uploaderState) {
-		if base.time.IsZero() {
-			s.baseTime, s.gapTime = time.Time{}, cmp.Or(s.gapTime, c.getGapTime())
-		} else if s.gapCount == state.gapCount {
-			s.baseTime, s.gapTime = base.time, time.Time{}
+	isDue := required.base.point != state.archived && (time.Since(required.base.time).Abs() >= u.BaseInterval ||
+		u.logByteCount.Load() >= max(minLogBytesPerBase, required.getFileBytes()))
+	var corruptNames []string
+	if !isDue {
+		names := slices.Concat(listPartNames(required.files...), listLogNames(current.objects, required.base))
+		corruptNames, err = u.Repository.listCorruptObjects(ctx, names, maxCheckedObjectCount, maxCheckedBytes)
+		if err != nil {
+			return err
+		} else if len(corruptNames) > 0 {
+			u.Logger.Warn("the newest backup has corrupt objects; taking a base backup", "objects", corruptNames)
+			required, isDue = requirements{}, true
 		}
 	}
-	u.updateState(recordBase)
-	if base.point != state.archived &&
-		(time.Since(base.time).Abs() >= u.BaseInterval || u.logByteCount.Load() >= max(minLogBytesPerBase, baseBytes)) {
-		if base, err = u.createBase(ctx); err != nil {
-			return fmt.Errorf("take a base backup: %w", err)
+	u.updateState(func(s *uploaderState) {
+		isEarlier := func(object logObject) bool { return object.end.index <= state.archived.index }
+		s.requiredLog = slices.Concat(current.objects, slices.DeleteFunc(slices.Clone(s.requiredLog), isEarlier))
+	})
+	if err = u.recordBase(ctx, c, required, state.gapCount); err == nil && state.logErr != nil {
+		err = state.logErr
+	} else if err == nil && isDue {
+		if required, err = u.createBase(ctx, corruptNames); err != nil {
+			err = fmt.Errorf("take a base backup: %w", err)
+		} else {
+			c.bases = append(c.bases, required.base) // It may share a file with an expired one.
+			err = u.recordBase(ctx, c, required, state.gapCount)
 		}
-		u.updateState(recordBase)
-		c.bases, c.addedBase = append(c.bases, base), base // It may share a file with an expired one.
-		defer u.scrubSegments(ctx, base.time)              // After the pruning, whose catalog would otherwise be stale.
 	}
 	if u.Log.Status().Role == companylog.RoleLeader {
-		if err = u.Repository.pruneObjects(ctx, c, current, u.Retention); err != nil && ctx.Err() == nil {
-			err = fmt.Errorf("delete expired backups: %w", err)
-			u.Logger.Warn("the archive keeps expired backups", "error", err)
-		}
-		u.updateState(func(s *uploaderState) { s.pruneErr = err })
+		u.pruneRepository(ctx, c, current)
 	}
+	if err == nil && (isDue || time.Since(required.base.time) >= u.BaseInterval) {
+		u.scrubSegments(ctx) // After the pruning, whose catalog would otherwise be stale.
+	}
+	return err
+}
+
+// recordBase gives the status the newest complete base backup, which can be zero, and replaces its missing segments.
+// gapCount is that from before c was listed.
+func (u *Uploader) recordBase(ctx context.Context, c *catalog, required requirements, gapCount int) error {
+	missing, err := u.Repository.listMissingSegments(ctx, required)
+	if err != nil {
+		return err
+	}
+	u.replaceMissingSegments(ctx, missing, true)
+	u.updateState(func(s *uploaderState) {
+		if required.base.time.IsZero() {
+			s.required, s.gapTime = required, cmp.Or(s.gapTime, c.getGapTime())
+		} else if s.gapCount == gapCount {
+			s.required, s.gapTime = required, time.Time{}
+			s.requiredLog = slices.DeleteFunc(slices.Clone(s.requiredLog),
+				func(object logObject) bool { return object.end.index <= required.base.point.index })
+		}
+	})
 	return nil
 }
 
-// findCompleteBase returns the newest base backup of timeline and the size of its files, or zero values if there is
-// none or it lacks an object.
-func (u *Uploader) findCompleteBase(ctx context.Context, timeline Timeline) (_ baseBackup, byteCount int64, _ error) {
-	if len(timeline.bases) == 0 {
-		return baseBackup{}, 0, nil
+func (u *Uploader) pruneRepository(ctx context.Context, c *catalog, current Timeline) {
+	own, err := u.findOwnTimeline(ctx, c, current)
+	if err == nil && len(own.bases) > 0 {
+		err = u.Repository.pruneObjects(ctx, c, own, u.retentionClock.getTime(c, own, u.BaseInterval).Add(-u.Retention))
 	}
-	base := timeline.bases[len(timeline.bases)-1]
-	manifest, err := u.Repository.readManifest(ctx, base)
-	if err != nil {
-		return baseBackup{}, 0, ignoreCorruption(err)
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("delete expired backups: %w", err)
+		u.Logger.Warn("the archive keeps expired backups", "error", err)
 	}
-	files := u.Repository.listFiles(manifest)
-	if parts, err := u.Repository.listParts(ctx); err != nil || !parts.containsFiles(files...) {
-		return baseBackup{}, 0, err
-	}
-	for _, file := range files {
-		byteCount += file.size
-	}
-	return base, byteCount, nil
+	u.updateState(func(s *uploaderState) { s.pruneErr = err })
 }
 
-func (u *Uploader) createBase(ctx context.Context) (baseBackup, error) {
+// findOwnTimeline returns current with its ancestry. If that has no base backup, as after a gap, it returns the last
+// timeline that this node's ledger continues, or else a zero one.
+func (u *Uploader) findOwnTimeline(ctx context.Context, c *catalog, current Timeline) (own Timeline, err error) {
+	if len(current.bases) > 0 {
+		current.ancestry, err = u.Repository.readAncestry(ctx, current.bases)
+		current.setOriginStoreTime(c.timelines)
+		return current, err
+	}
+	err = u.Source.UseStorage(ctx, func(_ context.Context, opened *storage.Storage) error {
+		snapshot, err := opened.CreateSnapshot()
+		if err == nil {
+			defer snapshot.Close()
+			current.ancestry = newAncestry(snapshot.Manifest)
+		}
+		return err
+	})
+	for _, earlier := range c.timelines {
+		if earlier.isIdentified() && current.isDescendantOf(earlier.ancestry) && own.end.index < earlier.end.index &&
+			earlier.end.index <= current.end.index {
+			own = earlier
+		}
+	}
+	return own, err
+}
+
+// createBase reuses no part among corruptNames.
+func (u *Uploader) createBase(ctx context.Context, corruptNames []string) (requirements, error) {
 	snapshot, err := u.Source.CreateSnapshot(ctx, 0, true)
 	if err != nil {
-		return baseBackup{}, err
+		return requirements{}, err
 	}
 	defer snapshot.Close()
 	flushed, isKnown := u.getCommittedPoint(replica.GetFlushedIndex(snapshot.Manifest))
 	if !isKnown {
-		return baseBackup{}, errors.New("the log was trimmed beyond the snapshot")
+		return requirements{}, errors.New("the log was trimmed beyond the snapshot")
 	}
-	base, logByteCount := baseBackup{flushed, time.Now().UTC().Truncate(time.Millisecond)}, u.logByteCount.Load()
-	err = u.Repository.uploadBase(ctx, base, u.Source, snapshot, u.EncodeRevocations())
+	base := baseBackup{point: flushed, time: time.Now().UTC().Truncate(time.Millisecond)}
+	logByteCount := u.logByteCount.Load()
+	manifest := &baseManifest{inventory: &snapshot.Inventory, revocations: u.EncodeRevocations()}
+	err = u.Repository.uploadStateFiles(ctx, snapshot, corruptNames)
+	if err == nil {
+		err = u.Repository.uploadBase(ctx, base, u.Source, manifest)
+	}
 	u.Repository.reportAccess(catchup.Access{Operation: "UploadBaseBackup", Resource: base.getName()}, err)
 	if err != nil {
-		return baseBackup{}, err
+		return requirements{}, err
 	}
 	u.logByteCount.Add(-logByteCount)
 	u.Logger.Info("took a base backup", "index", flushed.index, "seconds", time.Since(base.time).Seconds())
-	return base, nil
+	return u.Repository.listRequirements(base, manifest), nil
 }

@@ -15,26 +15,44 @@ import (
 // minBaseCount base backups outlast the retention, so that one corrupt object does not prevent a restore.
 const minBaseCount = 2
 
-// pruneObjects deletes what no restore to a time within retention needs. current is the company's own timeline.
-// Base backups go first, so an interrupted call leaves only objects that nothing refers to.
-func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timeline, retention time.Duration) error {
-	var err error
-	if current.ancestry, err = r.readAncestry(ctx, current); err != nil {
+// retentionClock gives a present time that no single wrong clock can move ahead.
+type retentionClock struct {
+	// reading is the earliest time that the archive gives for its last upload. It was first seen at readingTime.
+	reading, readingTime time.Time
+}
+
+// getTime takes the newest base backup for one that a fast clock has caused, since a directory can have the same clock.
+func (k *retentionClock) getTime(c *catalog, current Timeline, baseInterval time.Duration) time.Time {
+	var baseTime time.Time
+	for _, base := range current.bases[:max(1, len(current.bases)-1)] {
+		baseTime = getLaterTime(baseTime, base.time)
+	}
+	if reading := getEarlierTime(c.storeTime, baseTime.Add(2*baseInterval)); !reading.Equal(k.reading) {
+		k.reading, k.readingTime = reading, time.Now()
+	}
+	// The monotonic clock lets objects expire while a full store takes no upload.
+	return getEarlierTime(time.Now(), k.reading.Add(time.Since(k.readingTime)))
+}
+
+// pruneObjects deletes what no restore to a time after cutoff needs. current is the company's own timeline, and has a
+// base backup. An object has expired only if the clocks of both its node and the store say so. Base backups go first,
+// so an interrupted call leaves only objects that nothing refers to.
+func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timeline, cutoff time.Time) error {
+	parts, err := r.listParts(ctx)
+	if err != nil {
 		return err
 	}
-	// Either clock may be ahead.
-	cutoff := slices.MinFunc([]time.Time{time.Now(), c.storeTime}, time.Time.Compare).Add(-retention)
-	retained, horizon := c.selectRetainedBases(current, cutoff)
-	var expiredBases, unreferenced []string
-	for _, base := range c.bases {
-		if !slices.Contains(retained, base) {
-			expiredBases = append(expiredBases, base.getName())
-		}
+	horizon, err := r.findHorizon(ctx, current, parts, cutoff)
+	if err != nil {
+		return err
 	}
-	for _, object := range c.listUnreachableObjects(retained) {
-		if object.time.Before(horizon) {
-			unreferenced = append(unreferenced, object.getName())
-		}
+	var expiredBases []baseBackup
+	var expiredNames, unreferenced []string
+	if horizon >= 0 {
+		expiredBases, unreferenced = c.selectExpiredObjects(current, horizon)
+	}
+	for _, base := range expiredBases {
+		expiredNames = append(expiredNames, base.getName())
 	}
 	for _, info := range c.unparsed {
 		isTemporary := strings.Contains(info.Name, ".log.") || strings.Contains(info.Name, ".base.")
@@ -42,8 +60,7 @@ func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timel
 			unreferenced = append(unreferenced, info.Name)
 		}
 	}
-	parts, err := r.listUnreferencedParts(ctx, retained)
-	if err != nil {
+	if err := r.excludeReferencedParts(ctx, c, expiredNames, parts); err != nil {
 		return err
 	}
 	for name, info := range parts {
@@ -51,60 +68,105 @@ func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timel
 			unreferenced = append(unreferenced, name)
 		}
 	}
-	if err := r.deleteObjects(ctx, expiredBases); err != nil {
+	if err := r.deleteObjects(ctx, expiredNames); err != nil {
 		return err
 	}
 	return r.deleteObjects(ctx, unreferenced)
 }
 
-// selectRetainedBases keeps the bases of current from the last one before cutoff on, whose time is horizon. Another
-// timeline may hold the only copy of some writes. It stays whole until it ends before horizon, and thus for at least
-// the retention after a restore or a rollback. One that current cannot supersede never expires.
-func (c *catalog) selectRetainedBases(current Timeline, cutoff time.Time) (retained []baseBackup, horizon time.Time) {
-	retained = slices.Clone(current.bases)
-	if len(retained) == 0 {
-		return c.bases, horizon
-	}
-	for index := 1; index+minBaseCount <= len(current.bases); index++ {
-		if current.bases[index].time.Before(cutoff) {
-			retained = slices.Clone(current.bases[index:])
+// findHorizon returns the index of the last base backup of current that precedes cutoff and can replace all earlier
+// ones, or -1. It cannot if it lacks a file, or a segment that a restore from an earlier one would rebuild.
+func (r *Repository) findHorizon(ctx context.Context, current Timeline, parts partSet, cutoff time.Time) (int, error) {
+	horizon := -1
+	var oldest requirements
+	for index, base := range current.bases[:max(1, len(current.bases)+1-minBaseCount)] {
+		isExpired := base.time.Before(cutoff) && base.storeTime.Before(cutoff)
+		if !isExpired && !oldest.base.time.IsZero() {
+			continue
+		}
+		required, err := r.readRequirements(ctx, base)
+		if ignoreCorruption(err) != nil {
+			return 0, err
+		} else if err != nil || !parts.containsFiles(required.files...) {
+			continue
+		}
+		var missing segmentLists
+		if oldest.base.time.IsZero() {
+			oldest = required
+		} else if missing, err = r.listMissingSegments(ctx, required); err != nil {
+			return 0, err
+		}
+		if isExpired && !oldest.omitsAnyOf(missing) {
+			horizon = index
 		}
 	}
-	if !retained[0].time.Before(cutoff) {
-		return c.bases, horizon
+	return horizon, nil
+}
+
+// selectExpiredObjects keeps current from its base backup at horizonIndex on. Another timeline may hold the only copy
+// of some writes. It stays whole until it ends before that base backup, and thus for at least the retention after a
+// restore or a rollback. One that current cannot supersede never expires.
+func (c *catalog) selectExpiredObjects(current Timeline, horizonIndex int) (bases []baseBackup, logNames []string) {
+	horizon := current.bases[horizonIndex]
+	precedesHorizon := func(nodeTime, storeTime time.Time) bool {
+		return nodeTime.Before(horizon.time) && !storeTime.After(horizon.storeTime)
 	}
-	horizon = retained[0].time
+	expired, retained := slices.Clone(current.bases[:horizonIndex]), slices.Clone(current.bases[horizonIndex:])
+	var retainedTimelines []Timeline
 	for _, other := range c.timelines {
-		_, extendsCurrent := other.nextEdges[current.end]
-		if !extendsCurrent && other.end != current.end && (!other.End.Before(horizon) || !current.canSupersede(other)) {
-			retained = append(retained, other.bases...)
+		switch {
+		case other.hasPoint[current.end]:
+		case precedesHorizon(other.End, other.lastStoreTime) && current.canSupersede(other):
+			expired = append(expired, other.bases...)
+		default:
+			retained, retainedTimelines = append(retained, other.bases...), append(retainedTimelines, other)
 		}
 	}
 	for _, base := range c.bases {
-		if !slices.Contains(current.bases, base) && (base.time.After(horizon) || base == c.addedBase) {
+		if slices.Contains(expired, base) && !slices.Contains(retained, base) {
+			bases = append(bases, base)
+		} else {
 			retained = append(retained, base)
 		}
 	}
-	return retained, horizon
+	for _, object := range c.listUnreachableObjects(retained) {
+		// An object after a missing one shows that its timeline is incomplete.
+		isEvidence := object.end.getGeneration() != current.end.getGeneration() &&
+			slices.ContainsFunc(retainedTimelines, func(other Timeline) bool { return other.lacksObject(object) })
+		if !isEvidence && precedesHorizon(object.time, object.storeTime) {
+			logNames = append(logNames, object.getName())
+		}
+	}
+	return bases, logNames
 }
 
-func (r *Repository) listUnreferencedParts(ctx context.Context, retained []baseBackup) (partSet, error) {
-	parts, err := r.listParts(ctx)
+// excludeReferencedParts removes from parts those of every base backup but expiredNames. It lists the base backups
+// again, because one may have been added since c, and may reuse a part.
+func (r *Repository) excludeReferencedParts(
+	ctx context.Context, c *catalog, expiredNames []string, parts partSet,
+) error {
+	listed, err := r.listBases(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, base := range retained {
-		manifest, err := r.readManifest(ctx, base)
-		if err != nil {
-			return nil, ignoreCorruption(err) // An operator may yet recover that object, so no part is known to be unused.
+	skippedNames := slices.Clone(expiredNames)
+	for _, base := range slices.Concat(c.bases, listed.objects) {
+		if slices.Contains(skippedNames, base.getName()) {
+			continue
 		}
-		for _, file := range r.listFiles(manifest) {
-			for _, name := range file.listPartNames() {
+		skippedNames = append(skippedNames, base.getName())
+		required, err := r.readRequirements(ctx, base)
+		if err != nil {
+			clear(parts) // An operator may yet recover that object, so no part is known to be unused.
+			return ignoreCorruption(err)
+		}
+		for _, file := range required.files {
+			for _, name := range listPartNames(file, file.getDuplicate()) {
 				delete(parts, name)
 			}
 		}
 	}
-	return parts, nil
+	return nil
 }
 
 func (r *Repository) deleteObjects(ctx context.Context, names []string) error {

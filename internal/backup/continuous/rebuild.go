@@ -50,7 +50,8 @@ func (b *Rebuilder) rebuildFromTimeline(ctx context.Context, target *storage.Reb
 	var flushed storage.Manifest
 	flushed.Metadata[storage.PrivateChain] = target.GetLane(storage.PrivateChain).GetMetadata()
 	job := restoreJob{Repository: b.Repository, Destination: b.Destination, maxIndex: replica.GetFlushedIndex(&flushed)}
-	job.Storage.OnLostSegment = func(storage.ChainID, uint64, error) {} // Only the state is needed.
+	// Only the state is needed.
+	job.Storage.OnLostSegment, job.ignoresLostSegments = func(storage.ChainID, uint64, error) {}, true
 	job.Logger.Warn("no node has some rows of the state; computing them from the archive", "timeline", timeline.ID)
 	if err := job.restoreTimeline(ctx, timeline); err != nil {
 		return err

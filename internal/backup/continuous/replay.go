@@ -5,45 +5,48 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // prefetchCount log objects are downloaded at once, because a day has up to 86,400.
 const prefetchCount = 16
 
 // replayLog applies the entries of timeline to the downloaded base, and flushes them.
-func (j *restoreJob) replayLog(ctx context.Context, timeline Timeline, base baseBackup) error {
-	options := j.Replica
+func (j *restoreJob) replayLog(ctx context.Context, timeline Timeline, attempt *restoreAttempt) error {
+	base, options := attempt.base, j.Replica
 	options.OpenStorage = j.openStorage
 	restored, err := replica.Open(options)
 	if err != nil {
 		return err
 	}
-	j.lastTime = base.time
-	if err = j.applyEntries(restored, j.readLog(ctx, timeline, base.point)); err == nil {
+	// The log shows the times of what a later base backup holds.
+	if base.point == timeline.bases[0].point && !j.target.includesTime(base.storeTime) {
+		err = checkBaseTime(ctx, restored, newAncestry(attempt.manifest.inventory.Manifest), j.target)
+	}
+	if err == nil {
+		err = j.applyEntries(ctx, restored, timeline, base.point.index)
+	}
+	if err == nil {
 		err = restored.BeginFlush()()
 	}
 	return errors.Join(err, restored.Close())
 }
 
-func (j *restoreJob) applyEntries(restored *replica.Replica, entries iter.Seq2[companylog.Entry, error]) error {
-	for entry, err := range entries {
-		entryTime := replica.GetLogEntryTime(entry.Data)
-		switch {
-		case errors.Is(err, storage.ErrDamaged) && j.target.includesTime(j.lastTime.Add(time.Millisecond)):
-			return fmt.Errorf("%w; %s", err, adviseUntil(j.lastTime))
-		case err != nil || entry.Index > j.maxIndex || !j.target.includesTime(entryTime):
-			return ignoreCorruption(err)
+func (j *restoreJob) applyEntries(
+	ctx context.Context, restored *replica.Replica, timeline Timeline, appliedIndex uint64,
+) error {
+	for entry, err := range j.readLog(ctx, timeline, appliedIndex, min(j.maxIndex, timeline.end.index)) {
+		if err != nil {
+			return ignoreCorruptionAfter(timeline.getTimeAt(appliedIndex, j.target), j.target, err)
 		}
 		if _, err := restored.Apply(entry.Index, entry.Data); err != nil {
-			return fmt.Errorf("archived entry of %s: %w", FormatTime(entryTime), err)
+			return fmt.Errorf("archived entry of %s: %w", FormatTime(replica.GetLogEntryTime(entry.Data)), err)
 		}
-		j.lastTime = getLaterTime(j.lastTime, entryTime)
+		appliedIndex = entry.Index
 		_ = restored.DrainSharedLane() // A paused lane keeps its blocks, and the next step repeats any other error.
 		logDemand, sharedDemand := restored.GetFlushDemand()
 		if logDemand >= 1 && restored.CanFlush() || sharedDemand >= 1 && restored.CanFlushSharedLane() {
@@ -55,31 +58,43 @@ func (j *restoreJob) applyEntries(restored *replica.Replica, entries iter.Seq2[c
 	return nil
 }
 
-// readLog returns the entries of timeline after start. An error ends the sequence.
-func (r *Repository) readLog(ctx context.Context, timeline Timeline, start point) iter.Seq2[companylog.Entry, error] {
+// readLog returns the entries of timeline after lastIndex, up to endIndex. An error ends the sequence. It skips a
+// corrupt object whose entries others have.
+func (r *Repository) readLog(
+	ctx context.Context, timeline Timeline, lastIndex, endIndex uint64,
+) iter.Seq2[companylog.Entry, error] {
 	return func(yield func(companylog.Entry, error) bool) {
+		objects := slices.DeleteFunc(slices.Clone(timeline.objects),
+			func(object logObject) bool { return object.end.index <= lastIndex || object.start.index >= endIndex })
 		var downloads sync.WaitGroup
 		defer downloads.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var queue []func() (logContents, error)
-		for requested, lastIndex := start, start.index; lastIndex < timeline.end.index; queue = queue[1:] {
-			for requested != timeline.end && len(queue) < prefetchCount {
-				object := timeline.nextEdges[requested].object
+		var failure error
+		for ; len(objects) > 0 && objects[0].start.index <= lastIndex; objects, queue = objects[1:], queue[1:] {
+			for _, object := range objects[len(queue):min(len(objects), prefetchCount)] {
 				download := sync.OnceValues(func() (logContents, error) { return r.readLogObject(ctx, object) })
 				downloads.Go(func() { _, _ = download() }) // The second call returns the result.
-				queue, requested = append(queue, download), object.end
+				queue = append(queue, download)
 			}
 			contents, err := queue[0]()
 			if err != nil {
-				yield(companylog.Entry{}, err)
-				return
+				failure = err
 			}
-			for _, entry := range contents.entries[lastIndex+1-contents.entries[0].Index:] {
-				if lastIndex = entry.Index; !yield(entry, nil) {
-					return
+			if ignoreCorruption(err) != nil {
+				break
+			}
+			for _, entry := range contents.entries {
+				if entry.Index == lastIndex+1 && entry.Index <= endIndex {
+					if lastIndex++; !yield(entry, nil) {
+						return
+					}
 				}
 			}
+		}
+		if lastIndex < endIndex {
+			yield(companylog.Entry{}, fmt.Errorf("log entry %d: %w", lastIndex+1, failure))
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/ledger"
@@ -28,7 +29,8 @@ const (
 const (
 	// maxConcurrentRequests applies to deletions and to checks of segments.
 	maxConcurrentRequests = 8
-	// An upload fails after requestTimeout, plus the time of its bytes at minBytesPerSecond.
+	// A call fails after requestTimeout without progress. An upload has the time of its bytes at minBytesPerSecond in
+	// addition, because those in a send buffer show no progress.
 	requestTimeout    = 10 * time.Second
 	minBytesPerSecond = 32 << 10
 )
@@ -55,13 +57,16 @@ func (r *Repository) reportAccess(access catchup.Access, err error) {
 }
 
 func (r *Repository) writeObject(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data)/minBytesPerSecond)*time.Second)
+	timeout := requestTimeout + time.Duration(len(data)/minBytesPerSecond)*time.Second
+	ctx, cancel := archive.WithStallTimeout(ctx, timeout)
 	defer cancel()
 	return r.objects.WriteObject(ctx, name, data)
 }
 
 // point names the company log up to index. tag is keyed, so that the store cannot test a guess of an entry against it.
 type point struct{ index, tag uint64 }
+
+func (p point) getGeneration() uint64 { return companylog.GetLogGeneration(p.index) }
 
 func (r *Repository) makePoint(index, digest uint64) point {
 	key := r.secret.DeriveKey("backup point v1", index, digest)
@@ -80,19 +85,26 @@ type listing[T any] struct {
 }
 
 func listDirectory[T any](
-	ctx context.Context, r *Repository, keys archive.KeyRange, parseName func(string) (T, bool),
+	ctx context.Context, r *Repository, keys archive.KeyRange, parseName func(archive.ObjectInfo) (T, bool),
 ) (listed listing[T], _ error) {
 	infos, err := r.objects.ListObjects(ctx, keys)
 	for _, info := range infos {
 		info.Name = path.Join(keys.Directory, info.Name)
 		listed.lastModificationTime = getLaterTime(listed.lastModificationTime, info.ModificationTime)
-		if object, isValid := parseName(info.Name); isValid {
+		if object, isValid := parseName(info); isValid {
 			listed.objects = append(listed.objects, object)
 		} else {
 			listed.unparsed = append(listed.unparsed, info)
 		}
 	}
 	return listed, err
+}
+
+func getEarlierTime(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }
 
 func getLaterTime(a, b time.Time) time.Time {

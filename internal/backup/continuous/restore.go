@@ -1,14 +1,13 @@
 package continuous
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +34,7 @@ type Result struct {
 	TimelineID string
 	// LastTime is that of the last restored log entry, or of the base backup if that is later.
 	LastTime time.Time
+	Summary
 }
 
 // Restore creates a closed ledger that holds a prefix of the committed log. It fails if that prefix would end before
@@ -48,15 +48,19 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 	if err != nil {
 		return Result{}, err
 	}
-	revocations, err := r.readRevocations(ctx, contents.Timelines)
+	end, err := r.findRestoreEnd(ctx, contents, timeline, target)
+	if err != nil {
+		return Result{}, err
+	}
+	summary, err := r.readSummary(ctx, contents)
 	if err != nil {
 		return Result{}, fmt.Errorf("read the archived revocations: %w", err)
 	}
-	job := restoreJob{Repository: r, Destination: destination, target: target, maxIndex: math.MaxUint64}
+	job := restoreJob{Repository: r, Destination: destination, target: target, maxIndex: end.index}
 	if err = job.restoreTimeline(ctx, timeline); err == nil {
-		err = revocation.WriteList(job.FS, job.Directory, revocations)
+		err = revocation.WriteList(job.FS, job.Directory, summary.Revocations)
 	}
-	return Result{timeline.ID, job.lastTime}, err
+	return Result{timeline.ID, end.time, summary}, err
 }
 
 type restoreJob struct {
@@ -65,28 +69,78 @@ type restoreJob struct {
 	target Target
 	// maxIndex is the last log index to apply.
 	maxIndex uint64
-	lastTime time.Time
+	// ignoresLostSegments keeps a base backup although an earlier one would rebuild a segment that it lacks.
+	ignoresLostSegments bool
 }
 
-// restoreTimeline starts from the newest intact base backup within the job's limits.
+// restoreAttempt is a restore from one base backup.
+type restoreAttempt struct {
+	base         baseBackup
+	manifest     *baseManifest
+	lostSegments segmentLists
+	// reportLosses calls Storage.OnLostSegment for each of lostSegments.
+	reportLosses []func()
+}
+
+// restoreTimeline starts from the newest intact base backup up to maxIndex. It accepts the loss of a segment only if
+// no earlier base backup rebuilds that from the log.
 func (j *restoreJob) restoreTimeline(ctx context.Context, timeline Timeline) error {
 	failures := []error{errors.New("no base backup is usable")}
+	var best, last *restoreAttempt
 	for _, base := range slices.Backward(timeline.bases) {
-		if !j.target.includesTime(base.time) || base.point.index > j.maxIndex {
+		if base.point.index > j.maxIndex {
 			continue
 		}
-		err := j.downloadBase(ctx, base)
-		if err == nil {
-			return j.replayLog(ctx, timeline, base)
+		manifest, err := j.readManifest(ctx, base)
+		if err == nil && best != nil && !j.listRequirements(base, manifest).omitsAnyOf(best.lostSegments) {
+			continue
+		} else if err == nil {
+			last = &restoreAttempt{base: base, manifest: manifest}
+			err = j.downloadBase(ctx, last)
 		}
-		err = fmt.Errorf("base backup of %s: %w", FormatTime(base.time), err)
-		if !errors.Is(err, storage.ErrDamaged) {
+		if err != nil {
+			if err = fmt.Errorf("base backup of %s: %w", FormatTime(base.time), err); ignoreCorruption(err) != nil {
+				return err
+			}
+			j.Logger.Warn("a base backup is corrupt; trying an earlier one", "error", err)
+			failures = append(failures, err)
+			continue
+		}
+		// Every earlier base backup needs the same log.
+		if err := j.replayLog(ctx, timeline, last); best != nil && errors.Is(err, storage.ErrDamaged) {
+			break
+		} else if err != nil {
 			return err
 		}
-		j.Logger.Warn("a base backup is corrupt; trying an earlier one", "error", err)
-		failures = append(failures, err)
+		if best = last; len(best.reportLosses) == 0 || j.ignoresLostSegments {
+			break
+		}
 	}
-	return errors.Join(failures...)
+	if best == nil && len(failures) == 1 {
+		return fmt.Errorf("--until precedes the first base backup of timeline %s", timeline.ID)
+	} else if best == nil {
+		return errors.Join(failures...)
+	}
+	return j.finishRestore(ctx, timeline, best, best != last)
+}
+
+// finishRestore reports the losses of best. It first repeats best if a later attempt has overwritten its ledger.
+func (j *restoreJob) finishRestore(
+	ctx context.Context, timeline Timeline, best *restoreAttempt, isOverwritten bool,
+) error {
+	if isOverwritten {
+		best = &restoreAttempt{base: best.base, manifest: best.manifest}
+		if err := j.downloadBase(ctx, best); err != nil {
+			return err
+		}
+		if err := j.replayLog(ctx, timeline, best); err != nil {
+			return err
+		}
+	}
+	for _, reportLoss := range best.reportLosses {
+		reportLoss()
+	}
+	return nil
 }
 
 // completeArchive claims every segment, so that a download leaves all sealed segments in the archive.
@@ -94,11 +148,11 @@ type completeArchive struct{ chain.Archive }
 
 func (completeArchive) FindSegment(context.Context, chain.Segment) error { return nil }
 
-func (j *restoreJob) downloadBase(ctx context.Context, base baseBackup) error {
-	manifest, err := j.readManifest(ctx, base)
-	if err := cmp.Or(err, j.FS.RemoveAll(j.Directory)); err != nil {
+func (j *restoreJob) downloadBase(ctx context.Context, attempt *restoreAttempt) error {
+	if err := j.FS.RemoveAll(j.Directory); err != nil {
 		return err
 	}
+	manifest := attempt.manifest
 	inventory, options := manifest.inventory, j.Storage
 	for _, id := range storage.ChainIDs {
 		options.Archives[id] = completeArchive{j.segments[id]}
@@ -131,7 +185,21 @@ func (j *restoreJob) downloadBase(ctx context.Context, base baseBackup) error {
 	if err := storage.Install(j.FS, j.Directory); err != nil {
 		return err
 	}
-	return storage.CheckArchivedSegments(ctx, j.FS, j.Directory, j.Storage)
+	return j.checkSegments(ctx, attempt)
+}
+
+func (j *restoreJob) checkSegments(ctx context.Context, attempt *restoreAttempt) error {
+	options := j.Storage
+	var mutex sync.Mutex
+	if options.OnLostSegment != nil {
+		options.OnLostSegment = func(id storage.ChainID, number uint64, cause error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			attempt.lostSegments[id] = append(attempt.lostSegments[id], attempt.manifest.inventory.Segments[id][number].Segment)
+			attempt.reportLosses = append(attempt.reportLosses, func() { j.Storage.OnLostSegment(id, number, cause) })
+		}
+	}
+	return storage.CheckArchivedSegments(ctx, j.FS, j.Directory, options)
 }
 
 func (j *restoreJob) openStorage() (*storage.Storage, error) {

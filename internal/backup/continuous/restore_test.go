@@ -150,9 +150,8 @@ func TestLossOfAnyObjectShortensNoRestoreSilently(t *testing.T) {
 					lostIndex := slices.IndexFunc(writes, func(w write) bool { return w.time.After(until) })
 					require.Contains(c, path, formatLogBound(uint64(lostIndex+1)))
 					c.requireRestoreEndsWith(writes[lostIndex-1], Target{Until: until})
-				default: // Both base backups have this state file.
-					require.Contains(c, path, fileDirectory)
-					require.ErrorContains(c, err, strings.TrimPrefix(path, c.store.Root+"/"))
+				default:
+					require.NoError(c, err, path)
 				}
 				require.NoError(c, durable.WriteBytes(c.store.FS, path, original))
 			}

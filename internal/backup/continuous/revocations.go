@@ -3,55 +3,75 @@ package continuous
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"maps"
 	"slices"
 
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 )
 
-// readRevocations merges the newest list of each timeline. A revocation is permanent, so it also applies to a restore
-// of an earlier time or of another timeline.
-func (r *Repository) readRevocations(ctx context.Context, timelines []Timeline) (merged revocation.List, _ error) {
-	for _, timeline := range timelines {
-		var list revocation.List
-		data, err := r.readLastRevocations(ctx, timeline)
-		if len(data) > 0 {
-			err = json.Unmarshal(data, &list)
-		}
-		if err != nil {
-			return merged, err
-		}
-		merged = merged.Merge(list)
-	}
-	return merged, nil
+// Summary is what every restore takes from a repository, whatever its source.
+type Summary struct {
+	// Revocations merges all archived lists. A revocation is permanent, so it also applies to a restore of an earlier
+	// time or of another timeline.
+	Revocations revocation.List
+	// LastGeneration is the highest generation of any object, or 0 if there is none.
+	LastGeneration uint64
 }
 
-// readLastRevocations returns the encoded list in the last intact object of timeline, or nil if there is none.
-func (r *Repository) readLastRevocations(ctx context.Context, timeline Timeline) ([]byte, error) {
-	edges := slices.SortedFunc(maps.Values(timeline.nextEdges), func(a, b edge) int {
-		return cmp.Compare(b.object.end.index, a.object.end.index)
-	})
-	bases := slices.Clone(timeline.bases)
-	slices.Reverse(bases)
-	for len(bases) > 0 {
+// ReadSummary lists the repository, and reads its newest objects.
+func (r *Repository) ReadSummary(ctx context.Context) (Summary, error) {
+	contents, err := r.ListContents(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	return r.readSummary(ctx, contents)
+}
+
+func (r *Repository) readSummary(ctx context.Context, contents Contents) (summary Summary, _ error) {
+	for _, history := range slices.Concat(contents.Timelines, listFragments(contents.unreachable)) {
+		list, err := r.readLastRevocations(ctx, history)
+		if err != nil {
+			return summary, err
+		}
+		summary = Summary{summary.Revocations.Merge(list), max(summary.LastGeneration, history.end.getGeneration())}
+	}
+	return summary, nil
+}
+
+// listFragments returns each unbroken sequence among objects as a timeline without a base backup.
+func listFragments(objects []logObject) (fragments []Timeline) {
+	byEnd := map[point][]logObject{}
+	slices.SortFunc(objects, func(a, b logObject) int { return cmp.Compare(a.start.index, b.start.index) })
+	for _, object := range objects {
+		byEnd[object.end] = append(byEnd[object.start], object)
+		delete(byEnd, object.start)
+	}
+	for end, sequence := range byEnd {
+		fragments = append(fragments, Timeline{end: end, objects: sequence})
+	}
+	return fragments
+}
+
+// readLastRevocations returns the list in the last intact object of timeline, or an empty one if there is none.
+func (r *Repository) readLastRevocations(ctx context.Context, timeline Timeline) (revocation.List, error) {
+	for objects, bases := timeline.objects, timeline.bases; len(objects)+len(bases) > 0; {
 		var err error
-		if len(edges) > 0 && edges[0].object.end.index > bases[0].point.index {
+		lastObject, lastBase := len(objects)-1, len(bases)-1
+		if lastBase < 0 || lastObject >= 0 && objects[lastObject].end.index > bases[lastBase].point.index {
 			var contents logContents
-			if contents, err = r.readLogObject(ctx, edges[0].object); err == nil {
-				return contents.revocations, nil
+			if contents, err = r.readLogObject(ctx, objects[lastObject]); err == nil {
+				return revocation.DecodeList(contents.revocations)
 			}
-			edges = edges[1:]
+			objects = objects[:lastObject]
 		} else {
 			var manifest *baseManifest
-			if manifest, err = r.readManifest(ctx, bases[0]); err == nil {
-				return manifest.revocations, nil
+			if manifest, err = r.readManifest(ctx, bases[lastBase]); err == nil {
+				return revocation.DecodeList(manifest.revocations)
 			}
-			bases = bases[1:]
+			bases = bases[:lastBase]
 		}
 		if ignoreCorruption(err) != nil {
-			return nil, err
+			return revocation.List{}, err
 		}
 	}
-	return nil, nil
+	return revocation.List{}, nil
 }

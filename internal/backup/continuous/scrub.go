@@ -16,10 +16,11 @@ import (
 // sampledSegmentCount is how many of a chain's older local segments a scrub selects at random.
 const sampledSegmentCount = 16
 
-// scrubSegments replaces corrupt archived copies of local segments, which every later base backup would share. It
-// follows the base backup of baseTime, at most once in each BaseInterval.
-func (u *Uploader) scrubSegments(ctx context.Context, baseTime time.Time) {
-	if baseTime.Sub(u.getState().scrubTime).Abs() < u.BaseInterval {
+// scrubSegments replaces corrupt archived copies of local segments, which every later base backup would share. It runs
+// about once in each BaseInterval.
+func (u *Uploader) scrubSegments(ctx context.Context) {
+	startTime := time.Now()
+	if startTime.Sub(u.getState().scrubTime) < u.BaseInterval*9/10 { // Base backups take different times.
 		return
 	}
 	err := u.Source.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) (err error) {
@@ -31,7 +32,7 @@ func (u *Uploader) scrubSegments(ctx context.Context, baseTime time.Time) {
 	if err != nil && ctx.Err() == nil {
 		u.Logger.Warn("an archived segment could not be verified or replaced", "error", err)
 	}
-	u.updateState(func(s *uploaderState) { s.scrubTime = baseTime })
+	u.updateState(func(s *uploaderState) { s.scrubTime = startTime })
 }
 
 // scrubChain covers the segments that a restore reads, and a sample of the others. It returns the first failure.

@@ -19,7 +19,7 @@ import (
 
 const (
 	// uploadInterval is how often the leader uploads the log, and pollInterval how often a follower looks up how far
-	// the leader has come. Neither sends a request while the archive is current.
+	// the leader has come. Neither sends a request while the log is archived.
 	uploadInterval = time.Second
 	pollInterval   = 10 * time.Second
 	// tickInterval is how soon a node acts on a change of its role.
@@ -57,6 +57,8 @@ type Uploader struct {
 	logByteCount atomic.Int64
 	// uploadMutex serializes the calls of advanceLog.
 	uploadMutex sync.Mutex
+	// retentionClock belongs to maintainBases.
+	retentionClock retentionClock
 
 	mutex sync.Mutex
 	state uploaderState
@@ -71,9 +73,13 @@ type uploaderState struct {
 	pendingIndex uint64
 	pendingTime  time.Time
 	// gapTime, unless zero, is since when no base backup is known to lead to archived. gapCount counts such gaps.
-	gapTime                   time.Time
-	gapCount                  int
-	baseTime, scrubTime       time.Time
+	gapTime  time.Time
+	gapCount int
+	// required and requiredLog are what a restore of archived needs. required is zero while it has no base backup.
+	required                  requirements
+	requiredLog               []logObject
+	missingSegments           segmentLists
+	scrubTime                 time.Time
 	logErr, baseErr, pruneErr error
 	// stored is what ProgressFile holds.
 	stored progress
@@ -99,7 +105,7 @@ type Status struct {
 	Lag time.Duration
 	// BaseTime is that of the newest base backup. It is zero on a follower, and while there is none.
 	BaseTime time.Time
-	// Err is why the last upload, base backup or deletion has failed.
+	// Err is why the last upload, base backup or deletion has failed, or names a segment that the archive lacks.
 	Err error
 }
 
@@ -109,8 +115,8 @@ func (u *Uploader) GetStatus() Status {
 	state, logStatus := u.getState(), u.Log.Status()
 	status := Status{Lag: getAge(state.pendingTime), Err: state.logErr}
 	if logStatus.Role == companylog.RoleLeader {
-		status.Lag, status.BaseTime = max(status.Lag, getAge(state.gapTime)), state.baseTime
-		status.Err = cmp.Or(state.logErr, state.baseErr, state.pruneErr)
+		status.Lag, status.BaseTime = max(status.Lag, getAge(state.gapTime)), state.required.base.time
+		status.Err = cmp.Or(state.logErr, state.baseErr, state.missingSegments.getMissingError(), state.pruneErr)
 	} else if !shouldUpload(logStatus) && status.Lag < 2*pollInterval {
 		status.Lag = 0
 	}
@@ -226,7 +232,7 @@ func (u *Uploader) isCommitted(archived point) bool {
 
 // findArchivedPoint looks up the last point of this node's log at which an object ends.
 func (u *Uploader) findArchivedPoint(ctx context.Context, trimIndex, lastIndex uint64, isUploading bool) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := archive.WithStallTimeout(ctx, requestTimeout)
 	defer cancel()
 	var found point
 	selectPoint := func(candidate point) {
@@ -243,7 +249,7 @@ func (u *Uploader) findArchivedPoint(ctx context.Context, trimIndex, lastIndex u
 	}
 	if err == nil && found.index == 0 {
 		var bases listing[baseBackup]
-		bases, err = listDirectory(ctx, u.Repository, archive.KeyRange{Directory: baseDirectory}, parseBaseName)
+		bases, err = u.Repository.listBases(ctx)
 		for _, base := range bases.objects {
 			selectPoint(base.point)
 		}
@@ -277,7 +283,9 @@ func (u *Uploader) uploadEntries(ctx context.Context, lastIndex uint64) error {
 			return err
 		}
 		u.logByteCount.Add(int64(len(data)))
-		start = u.updateState(func(s *uploaderState) { s.archived = object.end }).archived
+		start = u.updateState(func(s *uploaderState) {
+			s.archived, s.requiredLog = object.end, append(s.requiredLog, object)
+		}).archived
 	}
 	return nil
 }
@@ -291,7 +299,7 @@ func (u *Uploader) skipEntries(lastIndex uint64) {
 	}
 	u.Logger.Info("the log continues no archived object; starting a timeline with a new base backup", "index", lastIndex)
 	u.updateState(func(s *uploaderState) {
-		s.archived, s.gapTime, s.baseTime = start, cmp.Or(s.gapTime, s.pendingTime, time.Now()), time.Time{}
+		s.archived, s.gapTime, s.required = start, cmp.Or(s.gapTime, s.pendingTime, time.Now()), requirements{}
 		s.gapCount++
 	})
 }

@@ -24,14 +24,12 @@ func GetFlushedLineages(manifest *storage.Manifest) ledger.Lineages {
 	return stored.lineages
 }
 
-// GetOriginTime returns a time just before the first random one of lineages was opened, or the zero time if there is
-// none. Every copy and restore of a ledger has the same.
-func GetOriginTime(lineages ledger.Lineages) time.Time {
-	for _, lineage := range lineages {
-		if !lineage.IsNumbered() {
-			clockValue := int64(lineage.Generation) - 1<<generationRange.clockBits
-			return time.UnixMilli(lineageEpoch + clockValue/generationsPerMillisecond).UTC()
-		}
+// GetOpeningTime returns a time just before lineage was opened, or the zero time if it is a numbered one. Under a clock
+// that was behind the previous lineage's time, it returns about that time.
+func GetOpeningTime(lineage ledger.Lineage) time.Time {
+	if lineage.IsNumbered() {
+		return time.Time{}
 	}
-	return time.Time{}
+	clockValue := int64(lineage.Generation) - 1<<generationRange.clockBits
+	return time.UnixMilli(lineageEpoch + clockValue/generationsPerMillisecond).UTC()
 }

@@ -2,11 +2,13 @@
 package revocation
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"os"
@@ -39,7 +41,7 @@ type List struct {
 	RemovalTimes map[string]time.Time `json:"removal_times,omitempty"`
 	// RetiredKeys are the signing keys that some node had at a restore that drew no ID.
 	RetiredKeys []ed25519.PublicKey `json:"retired_keys,omitempty"`
-	// RestoreTime is when the first node was restored as Generation. Both are zero if no restore is known.
+	// RestoreTime is not before the first node was restored as Generation. Both are zero if no restore is known.
 	Generation  uint64    `json:"generation,omitempty"`
 	RestoreTime time.Time `json:"restore_time,omitzero"`
 }
@@ -49,6 +51,10 @@ type Response struct {
 	List
 	// Members holds the address of each node in the membership.
 	Members map[string]string `json:"members,omitempty"`
+	// LogGeneration is that of the node's log. It is 0 if the node has no data, or runs an earlier release.
+	LogGeneration uint64 `json:"log_generation,omitempty"`
+	// IsSuperseded reports that governance has approved another restore of the company.
+	IsSuperseded bool `json:"superseded,omitempty"`
 }
 
 // Merge returns the union of both lists.
@@ -71,10 +77,35 @@ func (l List) Merge(other List) List {
 	return merged
 }
 
+// An encoded List is a JSON object whose first member is the CRC-32 of the bytes after it. Earlier releases wrote none.
+const (
+	checksumPrefix = `{"checksum":"`
+	checksumFormat = checksumPrefix + `%08x"`
+	checksumBytes  = len(checksumPrefix) + len(`01234567"`)
+)
+
 // Encode returns the contents of FileName.
 func (l List) Encode() []byte {
-	data, _ := json.Marshal(l) // No field can fail.
-	return append(data, '\n')
+	members, _ := json.Marshal(l) // No field can fail.
+	if members[0] = ','; len(members) == len("{}") {
+		members = members[1:]
+	}
+	members = append(members, '\n')
+	return append(fmt.Appendf(nil, checksumFormat, crc32.ChecksumIEEE(members)), members...)
+}
+
+// DecodeList is the inverse of Encode.
+func DecodeList(data []byte) (list List, _ error) {
+	if bytes.HasPrefix(data, []byte(checksumPrefix)) {
+		members := data[min(checksumBytes, len(data)):]
+		if !bytes.HasPrefix(data, fmt.Appendf(nil, checksumFormat, crc32.ChecksumIEEE(members))) {
+			return list, errors.New("its checksum does not match")
+		}
+	}
+	if err := json.Unmarshal(data, &list); err != nil {
+		return List{}, err
+	}
+	return list, nil
 }
 
 // ContainsKey reports whether key is among keys.
@@ -94,7 +125,7 @@ func ReadList(directory string) (list List, err error) {
 	} else if err != nil {
 		return list, err
 	}
-	if err := json.Unmarshal(data, &list); err != nil {
+	if list, err = DecodeList(data); err != nil {
 		return List{}, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return list, nil

@@ -1,0 +1,135 @@
+package continuous
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// initialPrivateSize is the number of private entries of an empty ledger.
+const initialPrivateSize = 2
+
+// ancestry describes the private chain in a timeline's newest intact base backup. It is zero if there is none.
+type ancestry struct {
+	lineages    ledger.Lineages
+	privateSize uint64
+}
+
+func newAncestry(flushed *storage.Manifest) ancestry {
+	return ancestry{replica.GetFlushedLineages(flushed), flushed.Marks[storage.PrivateChain].GetSize()}
+}
+
+func (r *Repository) readAncestry(ctx context.Context, bases []baseBackup) (ancestry, error) {
+	for _, base := range slices.Backward(bases) {
+		if manifest, err := r.readManifest(ctx, base); err == nil {
+			return newAncestry(manifest.inventory.Manifest), nil
+		} else if ignoreCorruption(err) != nil {
+			return ancestry{}, err
+		}
+	}
+	return ancestry{}, nil
+}
+
+// isIdentified reports whether a shows which ledger it is of.
+func (a ancestry) isIdentified() bool { return a.privateSize > initialPrivateSize }
+
+// getOrigin returns the lineage that was opened on the empty ledger, which every copy and restore of it has. It is zero
+// for a ledger that is older than lineages, and thus than every continuous backup.
+func (a ancestry) getOrigin() ledger.Lineage {
+	if len(a.lineages) > 1 && a.lineages[1].Start <= initialPrivateSize {
+		return a.lineages[1]
+	}
+	return ledger.Lineage{}
+}
+
+func (a ancestry) hasAllEntriesOf(other ancestry) bool {
+	return other.privateSize == 0 || a.privateSize >= other.privateSize &&
+		a.lineages.FindByIndex(other.privateSize-1).Generation == other.lineages.GetLast().Generation
+}
+
+// listRestoresMissingIn returns the lineages that a restore has opened in a, and that other lacks.
+func (a ancestry) listRestoresMissingIn(other ancestry) ledger.Lineages {
+	return slices.DeleteFunc(slices.Clone(a.lineages), func(lineage ledger.Lineage) bool {
+		return !lineage.IsRestore || other.lineages.FindByIndex(lineage.Start) == lineage
+	})
+}
+
+// isDescendantOf reports whether a has all entries of other, and no restore lies between them.
+func (a ancestry) isDescendantOf(other ancestry) bool {
+	return a.hasAllEntriesOf(other) && (other.privateSize == 0 || len(a.listRestoresMissingIn(other)) == 0)
+}
+
+// canSupersede reports whether t can replace other as the default, and expire it. A ledger that has started empty after
+// that of other, as at a second bootstrap, holds none of its writes.
+func (t Timeline) canSupersede(other Timeline) bool {
+	switch origin, otherOrigin := t.getOrigin(), other.getOrigin(); {
+	case !t.isIdentified():
+		return false
+	case origin.Generation == 0 || origin == otherOrigin:
+		return true
+	case !other.isIdentified():
+		return !origin.IsRestore && !replica.GetOpeningTime(origin).After(other.End)
+	default:
+		// The ledgers are unrelated. An operator must have returned to that of t, and no evidence may show it as the later.
+		wasRestored := slices.ContainsFunc(t.lineages,
+			func(lineage ledger.Lineage) bool { return lineage.IsRestore && lineage != origin })
+		return wasRestored && (otherOrigin.IsRestore || !origin.IsRestore) && origin.Generation < otherOrigin.Generation &&
+			!t.originStoreTime.After(other.originStoreTime)
+	}
+}
+
+// followsGapAfter reports whether t continues the log of other, after entries that the archive lacks.
+func (t Timeline) followsGapAfter(other Timeline) bool {
+	return t.end.getGeneration() == other.end.getGeneration() && t.bases[0].point.index > other.end.index &&
+		(t.privateSize == 0 || t.isDescendantOf(other.ancestry))
+}
+
+// supersedes reports whether the company has gone on from other to t. Lineages and log positions decide that. A clock
+// can only make it ambiguous, except between restores that have the same generation.
+func (t Timeline) supersedes(other Timeline) bool {
+	overlapsForNodes, overlapsForStore := !other.End.Before(t.Start), other.lastStoreTime.After(t.firstStoreTime)
+	switch {
+	case !t.canSupersede(other):
+		return false
+	case t.passesCorruptObjectAfter(other):
+		return true
+	case len(t.listRestoresMissingIn(other.ancestry)) == 0:
+		return t.followsGapAfter(other)
+	case other.privateSize > 0 && len(other.listRestoresMissingIn(t.ancestry)) == 0:
+		return !overlapsForNodes || !overlapsForStore
+	case t.lastStoreTime.Before(other.firstStoreTime):
+		return false
+	case t.end.getGeneration() > other.end.getGeneration():
+		return !overlapsForNodes || !overlapsForStore
+	}
+	return t.end.getGeneration() == other.end.getGeneration() && !overlapsForNodes
+}
+
+// spansEndOf reports whether other ends within a corrupt object of t, which may be all that separates them.
+func (t Timeline) spansEndOf(other Timeline) bool {
+	return slices.ContainsFunc(other.corruptSuccessors, func(object logObject) bool { return t.hasPoint[object.end] })
+}
+
+// passesCorruptObjectAfter reports whether a restore of t beyond the end of other fails, and names that object.
+func (t Timeline) passesCorruptObjectAfter(other Timeline) bool {
+	return t.spansEndOf(other) && t.bases[len(t.bases)-1].point.index < other.end.index
+}
+
+// isPrefixOf reports whether t is only the part of other up to a base backup within a corrupt object.
+func (t Timeline) isPrefixOf(other Timeline) bool {
+	return other.spansEndOf(t) && t.bases[len(t.bases)-1].point == t.end && other.isDescendantOf(t.ancestry)
+}
+
+// getDivergenceTime returns when the company went on from other to t, or an earlier time. That precedes t.Start.
+func (t Timeline) getDivergenceTime(other Timeline) time.Time {
+	for _, lineage := range slices.Concat(t.listRestoresMissingIn(other.ancestry), t.lineages) {
+		if other.lineages.FindByIndex(lineage.Start) != lineage {
+			return getEarlierTime(replica.GetOpeningTime(lineage), t.firstStoreTime)
+		}
+	}
+	return time.Time{}
+}
