@@ -213,42 +213,6 @@ func (f *Forecast) AppendRecipients(readers []string, number string, index uint6
 	return readers, nil
 }
 
-// ReadEventSources returns the entries whose operations form the event of the entry at index: itself, the offer or
-// request that it includes, and its corrections. It returns none unless that entry is in the history of container.
-func (r *HistoryReader) ReadEventSources(container *Container, index uint64) ([]HistoryEntry, error) {
-	if index > container.LastIndex {
-		return nil, nil
-	}
-	projection, err := r.ReadSubjectProjection(container.Number, container.LastIndex, index)
-	if err != nil || projection.FindRecord(index) == nil {
-		return nil, err
-	}
-	// The corrections of an offer's own event refer to its acceptance.
-	isAcceptance := func(later Record) bool {
-		return later.Output.Action == ActionAccepted && later.Output.Reference == index
-	}
-	if position := slices.IndexFunc(projection.Records, isAcceptance); position >= 0 {
-		acceptanceIndex := projection.Records[position].Index
-		if projection, err = r.ReadSubjectProjection(container.Number, container.LastIndex, acceptanceIndex); err != nil {
-			return nil, err
-		}
-	}
-	record := projection.getRecord(index)
-	sources := []HistoryEntry{record.HistoryEntry}
-	if offer := projection.getRecord(record.Output.Reference); record.Output.Action == ActionAccepted &&
-		!areSeparateEvents(offer.Operation.Event.Type, record.Operation.Event.Type) {
-		sources = append(sources, offer.HistoryEntry)
-	}
-	for _, correctionIndex := range record.CorrectedBy {
-		correction := projection.getRecord(correctionIndex)
-		if correction.Operation.Kind == KindConfirmCorrection {
-			correction = projection.getRecord(correction.Operation.Reference)
-		}
-		sources = append(sources, correction.HistoryEntry)
-	}
-	return sources, nil
-}
-
 // addDisclosedRecords adds the events that reporter makes count to disclosures. That of an offer or a request counts
 // from its acceptance on.
 func (p *Projection) addDisclosedRecords(reporter *Record) {

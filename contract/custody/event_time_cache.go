@@ -1,11 +1,9 @@
 package custody
 
 import (
-	"slices"
+	"math"
 	"strings"
 	"sync"
-
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 const (
@@ -44,16 +42,30 @@ func (c *EventTimeCache) setBound(number string, bound eventTimeBound) {
 	c.bounds[strings.Clone(number)] = bound
 }
 
+// newEventTimeSearch returns an isOldest function that stops at an entry before which no event time reaches eventTime.
+func (f *Forecast) newEventTimeSearch(eventTime int64) func(*HistoryEntry) bool {
+	isBeforeReturn, coversReturn := newTenureSearch(math.MaxInt64, 2), f.EventTimes != nil
+	return func(entry *HistoryEntry) bool {
+		// Rule version 1 did not limit event times, so a ledger with such entries is searched through a return at least.
+		coversReturn = coversReturn || isBeforeReturn(entry)
+		return coversReturn && f.getMaxEarlierTime(entry) < eventTime
+	}
+}
+
+// getMaxEarlierTime returns an upper bound of the event times before entry. The entries before a time correction can
+// have later commit times than those after it.
+func (f *Forecast) getMaxEarlierTime(entry *HistoryEntry) int64 {
+	commitTime := entry.Time
+	for _, correction := range f.Clock.Config.TimeCorrections {
+		if correction.Index < entry.Index {
+			commitTime = max(commitTime, correction.From)
+		}
+	}
+	return commitTime + MaxClockSkew.Milliseconds()
+}
+
 // isLatestEventTime reports whether eventTime is known to follow every event time in the history of container.
 func (f *Forecast) isLatestEventTime(container *Container, eventTime int64) (bool, error) {
-	// Earlier entries can have later commit times than those after a time correction.
-	mayPrecede := func(correction consortium.TimeCorrection) bool {
-		return eventTime <= correction.From+MaxClockSkew.Milliseconds()
-	}
-	if f.EventTimes == nil || IsForecastIndex(container.LastIndex) ||
-		slices.ContainsFunc(f.Clock.Config.TimeCorrections, mayPrecede) {
-		return false, nil
-	}
 	bound, err := f.findEventTimeBound(container, eventTime)
 	return err == nil && bound < eventTime, err
 }
@@ -61,30 +73,39 @@ func (f *Forecast) isLatestEventTime(container *Container, eventTime int64) (boo
 // findEventTimeBound returns an upper bound of the event times in the history of container. It decrypts nothing, and
 // stops at an entry that committed too early for eventTime.
 func (f *Forecast) findEventTimeBound(container *Container, eventTime int64) (int64, error) {
-	cached, bound := f.EventTimes.getBound(container.Number), eventTimeBound{lastIndex: container.LastIndex}
+	cached, isCached := f.cache.eventTimeBounds[container.Number]
+	if !isCached && f.EventTimes != nil {
+		cached = f.EventTimes.getBound(container.Number)
+	}
+	bound := eventTimeBound{lastIndex: container.LastIndex}
 	if cached.lastIndex == bound.lastIndex {
 		return cached.unixMilli, nil
 	}
-	readCount := 0
+	readCount, isOldest := 0, f.newEventTimeSearch(eventTime)
 	err := HistoryAll.Walk(f.ReadEntry, container.Number, container.LastIndex, func(entry HistoryEntry) bool {
 		bound.unixMilli = max(bound.unixMilli, entry.Operation.Event.Time.UnixMilli)
 		readCount++
-		switch maxEarlierTime := entry.Time + MaxClockSkew.Milliseconds(); {
+		switch {
 		case entry.Output.PreviousIndex == cached.lastIndex:
 			bound.unixMilli = max(bound.unixMilli, cached.unixMilli)
-		case maxEarlierTime < eventTime || readCount == maxBoundReadCount:
-			bound.unixMilli = max(bound.unixMilli, maxEarlierTime)
+		case isOldest(&entry) || readCount == maxBoundReadCount:
+			bound.unixMilli = max(bound.unixMilli, f.getMaxEarlierTime(&entry))
 		default:
 			return true
 		}
 		return false
 	})
+	if err != nil {
+		return 0, err
+	}
+	f.cache.eventTimeBounds[container.Number] = bound
 	// Containers with few recent entries would displace the busy ones.
 	const minCachedReadCount = 4
-	if err == nil && (cached.lastIndex > 0 || readCount >= minCachedReadCount) {
+	if f.EventTimes != nil && !IsForecastIndex(bound.lastIndex) &&
+		(cached.lastIndex > 0 || readCount >= minCachedReadCount) {
 		f.EventTimes.setBound(container.Number, bound)
 	}
-	return bound.unixMilli, err
+	return bound.unixMilli, nil
 }
 
 // hasDatedCustody reports whether the present custody began with an entry that has an event time. FindEarliestTime

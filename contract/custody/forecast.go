@@ -19,7 +19,7 @@ func IsForecastIndex(index uint64) bool { return index >= firstForecastIndex }
 type Forecast struct {
 	// HistoryReader also reads the operations that Apply has committed.
 	HistoryReader
-	// EventTimes, unless nil, spares FindStaleBound the search for a report that is later than all recorded ones.
+	// EventTimes, unless nil, spares FindStaleBound the entries that an earlier Forecast has read.
 	EventTimes *EventTimeCache
 	state      bufferedState
 	entries    map[uint64]ledger.Entry
@@ -32,7 +32,7 @@ type Forecast struct {
 func (r *HistoryReader) StartForecast(state contract.Reader) *Forecast {
 	f := &Forecast{HistoryReader: *r, state: bufferedState{state, map[string][]byte{}}}
 	f.entries, f.nextIndex = map[uint64]ledger.Entry{}, firstForecastIndex
-	f.cache.earliestTimes = map[string]cachedEarliestTime{}
+	f.cache.earliestTimes, f.cache.eventTimeBounds = map[string]cachedEarliestTime{}, map[string]eventTimeBound{}
 	readCount := 0
 	f.ReadEntry = func(index uint64) (ledger.Entry, error) {
 		if readCount++; readCount > MaxForecastReadCount {

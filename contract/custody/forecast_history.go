@@ -16,6 +16,8 @@ var ErrForecastTooLong = errors.New("the request depends on too many entries of 
 type historyCache struct {
 	// earliestTimes holds the results of HistoryReader.FindEarliestTime by container.
 	earliestTimes map[string]cachedEarliestTime
+	// eventTimeBounds holds the results of findEventTimeBound by container, which later entries only extend.
+	eventTimeBounds map[string]eventTimeBound
 	// Only the last projection is kept, which bounds the memory.
 	lastProjection cachedProjection
 }
@@ -26,8 +28,7 @@ type cachedEarliestTime struct {
 }
 
 type cachedProjection struct {
-	number    string
-	skipCount int
+	number string
 	// coveredTime is the earliest unixMilli for which projectTenures would read no older entry.
 	coveredTime int64
 	projection  *Projection
@@ -58,23 +59,22 @@ func (f *Forecast) FindEarliestTime(container *Container, isReversal bool) (int6
 	return cached.unixMilli, cached.err
 }
 
-// projectTenures returns a Projection of the present custody, the skipCount before it, and all that can include the
-// event time unixMilli. It may lack the forecast's remarks, and its movements in the present custody.
-func (f *Forecast) projectTenures(container *Container, skipCount int, unixMilli int64) (*Projection, error) {
+// projectTenures returns a Projection of the present custody, and of all that can include the event time unixMilli. It
+// may lack the forecast's remarks, and its movements in the present custody.
+func (f *Forecast) projectTenures(container *Container, unixMilli int64) (*Projection, error) {
 	unixMilli -= MaxClockSkew.Milliseconds()
 	cached := &f.cache.lastProjection
-	if cached.number == container.Number && cached.skipCount == skipCount && cached.coveredTime <= unixMilli {
+	if cached.number == container.Number && cached.coveredTime <= unixMilli {
 		return cached.projection, cached.err
 	}
-	*cached = cachedProjection{number: container.Number, skipCount: skipCount, coveredTime: math.MinInt64}
-	coversCount, coversTime := newTenureSearch(math.MaxInt64, skipCount), newTenureSearch(unixMilli, 0)
-	var hasCount, hasTime bool
+	*cached = cachedProjection{number: container.Number, coveredTime: math.MinInt64}
+	coversTime := newTenureSearch(unixMilli, 0)
 	isOldest := func(entry *HistoryEntry) bool {
-		hasCount, hasTime = coversCount(entry) || hasCount, coversTime(entry) || hasTime
-		if hasCount && hasTime {
-			cached.coveredTime = min(entry.Time, unixMilli)
+		isCovered := coversTime(entry)
+		if isCovered {
+			cached.coveredTime = entry.Time
 		}
-		return hasCount && hasTime
+		return isCovered
 	}
 	cached.projection, cached.err = f.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
 	return cached.projection, cached.err

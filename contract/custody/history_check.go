@@ -1,8 +1,8 @@
 package custody
 
 import (
-	"bytes"
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -17,15 +17,9 @@ func (c *Container) mayAdmitStaleEvent(eventTime int64) bool {
 	return c.IsAfterReversal() || c.earliestSecond > c.latestSecond || convertToSecond(eventTime) <= c.latestSecond
 }
 
-// mayHaveTransferAt reports whether a recorded transfer can have eventTime although the row's latest move is earlier.
-// The clocks of a round can lag behind that transfer's, and an edit or a claimed future time lowers the row's time.
-func (c *Container) mayHaveTransferAt(config *consortium.Config, eventTime int64) bool {
-	return c.HasMoved(config) && (c.flags.has(flagAmended) || c.latestSecond == 0 ||
-		eventTime <= convertToMilli(c.latestSecond+1)+liveReportSpan.Milliseconds())
-}
-
 // FindStaleBound returns an Operation.EarliestTime that rejects the dated move operation of origin, if it happened
-// before the holder received the container or repeats a recorded transfer. Otherwise it returns 0.
+// before the holder received the container or repeats a recorded transfer. Otherwise it returns 0. It returns
+// ErrHistoryTooLong only if it cannot exclude a repetition.
 func (f *Forecast) FindStaleBound(container *Container, origin string, operation *Operation) (int64, error) {
 	eventTime := operation.Event.Time.UnixMilli
 	mayBeOutOfOrder := container.mayAdmitStaleEvent(eventTime)
@@ -44,97 +38,22 @@ func (f *Forecast) FindStaleBound(container *Container, origin string, operation
 		return 0, err
 	}
 	if mayBeOutOfOrder && !isDated {
+		// In a history that is too long, the row's bound applies.
 		earliestTime, err := f.FindEarliestTime(container, false)
-		if bound := convertToMilli(convertToSecond(earliestTime)); err != nil || eventTime < bound {
-			return bound, err
+		if err != nil && !errors.Is(err, ErrHistoryTooLong) {
+			return 0, err
+		}
+		if bound := convertToMilli(convertToSecond(earliestTime)); eventTime < bound {
+			return bound, nil
 		}
 	}
-	var projection *Projection
-	switch {
-	case isLatest || !mayBeRepeated:
+	if isLatest || !mayBeRepeated {
 		return 0, nil
-	case mayBeOutOfOrder:
-		// A return is recognised by the two custodies before it.
-		projection, err = f.projectTenures(container, 2, eventTime)
-	default:
-		projection, err = f.project(container.Number, container.LastIndex, math.MaxInt64, newRoundSearch(eventTime))
 	}
-	if err != nil || len(projection.tenures) == 0 {
+	if isRepeated, err := f.isRepeatedTransfer(container, origin, operation); err != nil || !isRepeated {
 		return 0, err
 	}
-	giver, receiver := container.Holder, origin
-	if origin == giver {
-		receiver = operation.Company
-	}
-	present := &projection.tenures[len(projection.tenures)-1]
-	latestSecond := max(container.latestSecond, convertToSecond(present.findLastTime()))
-	comparesReplacedTimes := convertToSecond(eventTime) <= latestSecond
-	if projection.hasTransfer(giver, receiver, &operation.Event, comparesReplacedTimes) {
-		return eventTime + 1, nil
-	}
-	return 0, nil
-}
-
-// newRoundSearch returns the isOldest function that ends the search for a transfer at an eventTime after the row's
-// latest move. It covers at most liveReportSpan and maxLiveReportCount dated transfers. An undated transfer sets no
-// bound on eventTime, so it counts only if it committed before any transfer at eventTime can have.
-func newRoundSearch(eventTime int64) func(*HistoryEntry) bool {
-	isStandingChange := newTenureSearch(math.MaxInt64, 0)
-	// offerIndex is the offer or the request whose time an undated acceptance inherits.
-	var offerIndex uint64
-	transferCount := 0
-	return func(entry *HistoryEntry) bool {
-		reportedTime := entry.Operation.Event.Time
-		switch {
-		case !isStandingChange(entry) && entry.Index != offerIndex:
-		case !reportedTime.IsZero() || entry.Time < eventTime-MaxClockSkew.Milliseconds():
-			transferCount++
-		case entry.Output.Action == ActionAccepted:
-			offerIndex = entry.Output.Reference
-		}
-		return transferCount > maxLiveReportCount || (entry.Output.Action.IsHolderChange() && !reportedTime.IsZero() &&
-			reportedTime.UnixMilli < eventTime-liveReportSpan.Milliseconds())
-	}
-}
-
-// findLastTime returns the effective time of the tenure's last standing move.
-func (t *tenure) findLastTime() int64 {
-	lastTime := t.start
-	for _, movement := range t.movements {
-		if movement.IsEffective {
-			lastTime = max(lastTime, movement.GetEffectiveTime())
-		}
-	}
-	return lastTime
-}
-
-// hasTransfer reports whether a standing transfer from giver to receiver was reported at the time of event. Unless the
-// present custody began after that time, the report must also have had the type and the details of event. A report
-// whose time a correction has replaced counts only with comparesReplacedTimes.
-func (p *Projection) hasTransfer(giver, receiver string, event *Event, comparesReplacedTimes bool) bool {
-	isSame := func(other *Event) bool {
-		isBeforeCustody := event.Time.UnixMilli < p.getClaimedTime(p.tenures[len(p.tenures)-1].holderChange)
-		return other.Time.UnixMilli == event.Time.UnixMilli && (isBeforeCustody ||
-			other.Type == event.Type && bytes.Equal(appendDetails(nil, other), appendDetails(nil, event)))
-	}
-	// isSameReport compares report, whose time is that of corrected.
-	isSameReport := func(report *Event, corrected *Record) bool {
-		return isSame(report) && (comparesReplacedTimes || corrected.Event.Time.UnixMilli == report.Time.UnixMilli)
-	}
-	return slices.ContainsFunc(p.tenures, func(current tenure) bool {
-		transfer := current.holderChange
-		if from, to := transfer.GetParties(); from != giver || to != receiver {
-			return false
-		}
-		offer := p.getRecord(transfer.Output.Reference)
-		// A correction of the transfer replaces the offer's time only if that was the transfer's.
-		correctedOffer, acceptanceTime := offer, transfer.Operation.Event.Time
-		if !offer.IsEffective && (acceptanceTime.IsZero() || acceptanceTime.UnixMilli == event.Time.UnixMilli) {
-			correctedOffer = transfer
-		}
-		return isSame(&transfer.Event) || isSameReport(&transfer.Operation.Event, transfer) ||
-			isSameReport(&offer.Operation.Event, correctedOffer)
-	})
+	return eventTime + 1, nil
 }
 
 // AcceptsSeparateRequest reports whether transfer, of the container number, accepts a request that is an event of its

@@ -154,7 +154,7 @@ func (f *Forecast) FindEndedCustody(container *Container, company string, operat
 	if event.Time.IsZero() || (container.Holder == company && event.Time.UnixMilli >= earliestTime) {
 		return EndedCustody{}, nil
 	}
-	projection, err := f.projectTenures(container, 0, event.Time.UnixMilli)
+	projection, err := f.projectTenures(container, event.Time.UnixMilli)
 	if err != nil {
 		return EndedCustody{}, err
 	}

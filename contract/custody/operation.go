@@ -170,6 +170,9 @@ func (k Kind) GetFirstRuleVersion() int {
 
 func (k Kind) isValid() bool { return k >= KindRegister && int(k) < len(kindSpecs) }
 
+// TakesEvent reports whether an operation of this kind can have an Event, and so also IsRejectionExpected.
+func (k Kind) TakesEvent() bool { return kindSpecs[k].optional&hasEvent != 0 }
+
 // concernsOffer reports whether an operation of this kind can depend on the container's offer, or end it.
 func (k Kind) concernsOffer() bool {
 	return (k >= KindHandoff && k <= KindCancel) || k == KindConfirmCorrection || k == KindAnnul || k == KindReceive

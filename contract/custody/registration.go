@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -88,7 +89,8 @@ func (e *execution) addToTable() contract.Outcome {
 	var registrant string
 	if e.output.Action == ActionRegistered {
 		registrant = e.Origin
-		limit := e.Config.GetRegistrationLimit(e.Config.GetActiveMember(registrant))
+		// The forecast of a removed company has no active member.
+		limit := e.Config.GetRegistrationLimit(cmp.Or(e.Config.GetActiveMember(registrant), &consortium.Member{}))
 		if e.incrementCounter(registrant) > uint64(limit) {
 			return contract.Reject(CodeRegistrationLimit,
 				"%s has registered %d containers, which is its registration_limit", registrant, limit)

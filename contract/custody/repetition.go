@@ -34,6 +34,11 @@ type liveReport struct {
 // hasMilliseconds reports whether eventTime identifies a transfer. Several true ones can share a whole second.
 func hasMilliseconds(eventTime int64) bool { return eventTime%time.Second.Milliseconds() != 0 }
 
+// identifiesOneTransfer reports whether two reports with equal parties, eventTime and these types are of one transfer.
+func identifiesOneTransfer(eventTime int64, eventType, otherType string) bool {
+	return hasMilliseconds(eventTime) || eventType == otherType
+}
+
 // hasComparableReport reports whether the public fields of the operation suffice to recognize its repetition.
 func (o *Operation) hasComparableReport(isVersion4 bool) bool {
 	return !o.Event.Time.IsZero() && (isVersion4 || !o.HasDetailsInWholeSecond())
@@ -130,7 +135,7 @@ func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 	var report liveReportCursor
 	for e.openLiveReports(&report, event.time); report.readNext(); {
 		if report.giver == e.container.Holder && report.receiver == receiver && report.eventTime == event.time &&
-			(hasMilliseconds(event.time) || report.eventType == event.eventType) &&
+			identifiesOneTransfer(event.time, event.eventType, report.eventType) &&
 			e.checkNotWithdrawn(report.transferIndex).IsCommitted() {
 			return contract.Reject(CodeStaleEvent,
 				"%s has recorded the transfer of %s to %s at %s already; a new transfer needs another event time or "+

@@ -14,6 +14,18 @@ import (
 
 const groupKeyLabel = "nerova group key v1"
 
+// MaxReaderCount limits the readers of a new grant. Nodes of release 0.4.0 decode no longer one.
+const MaxReaderCount = 100
+
+// CheckReaderCount returns an error if details cannot be encrypted for readerCount companies.
+func CheckReaderCount(readerCount int) error {
+	if readerCount > MaxReaderCount {
+		return fmt.Errorf("the details have %d readers, including the sender and those that the visibility selects, "+
+			"limit is %d; name fewer readers, or use the visibility parties or public", readerCount, MaxReaderCount)
+	}
+	return nil
+}
+
 // wrappedKey is one element of a grant, which is a list of the reader's name and custody.WrappedKeyBytes bytes.
 type wrappedKey struct {
 	reader string
@@ -43,6 +55,9 @@ func wrapKey(config *consortium.Config, reader string, info, key []byte) ([]byte
 func encodeGrant(
 	config *consortium.Config, sender custody.Sender, readers []string, key *custody.GroupKey,
 ) ([]byte, error) {
+	if err := CheckReaderCount(len(readers)); err != nil {
+		return nil, err
+	}
 	grant := codec.AppendCount(nil, len(readers))
 	for _, reader := range readers {
 		data, err := wrapKey(config, reader, encodeInfo(groupKeyLabel, sender, reader), key[:])
@@ -54,10 +69,11 @@ func encodeGrant(
 	return grant, nil
 }
 
-// decodeGrant returns nothing for a malformed grant, which any member can commit.
+// decodeGrant returns nothing for a malformed grant, which any member can commit. Release 0.4.0 wrote grants for
+// more than MaxReaderCount readers, so only the length of grant limits them.
 func decodeGrant(grant []byte) []wrappedKey {
 	reader := codec.NewReader(grant)
-	wrapped := codec.ReadList(reader, consortium.MaxMemberCount, func(reader *codec.Reader) wrappedKey {
+	wrapped := codec.ReadList(reader, len(grant)/custody.WrappedKeyBytes, func(reader *codec.Reader) wrappedKey {
 		element := wrappedKey{reader.ReadString(), reader.ReadFixed(custody.WrappedKeyBytes)}
 		if err := consortium.ValidateCompanyName(element.reader); err != nil {
 			reader.Fail("%v", err)

@@ -1,7 +1,6 @@
 package preparation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -24,20 +23,41 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 		return fmt.Errorf("%w: transaction %d: disclose needs rule version 4, but the consortium runs rule version %d; "+
 			"send the recipient a receipt that discloses the entry", service.ErrInvalid, next.offset, keyring.Config.Version)
 	}
+	if operation.Atomic.IsValid() {
+		return fmt.Errorf("%w: transaction %d: an atomic request cannot include disclose, whose recipient could read the "+
+			"key even after an abort; send it once the request has committed", service.ErrInvalid, next.offset)
+	}
 	if len(operation.DisclosedKeys) > 0 || operation.ReaderRole != 0 ||
 		keyring.Config.GetAnyMember(operation.Company) == nil {
 		return nil
 	}
 	sources, err := p.forecast.ReadEventSources(container, operation.Reference)
-	if errors.Is(err, custody.ErrHistoryTooLong) {
-		return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
+	if err == nil {
+		operation.DisclosedKeys, err = p.wrapEntryKeys(next, sources.Entries)
 	}
-	if err != nil {
+	if err != nil || len(operation.DisclosedKeys) == 0 {
 		return err
 	}
-	for _, source := range sources {
+	if _, err := operation.Encode(); err != nil {
+		return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
+	}
+	if err := p.limitRecipients(next, container, sources.Entries); err != nil || len(operation.DisclosedKeys) == 0 {
+		return err
+	}
+	prediction, err := p.forecast.Predict(p.Opener.Company, operation)
+	if !prediction.IsCommitted() && prediction.Code != custody.CodeAlreadyDisclosed {
+		withholdKeys(operation)
+	}
+	return err
+}
+
+// wrapEntryKeys returns the company's keys of sources, for the recipient of next. It returns none if the company
+// cannot read the first.
+func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys []custody.DisclosedKey, _ error) {
+	keyring := p.query.GetProgress().Keyring
+	for position, source := range sources {
 		if custody.IsForecastIndex(source.Index) && needsSealing(&source.Operation) {
-			return fmt.Errorf("%w: transaction %d discloses an entry that its request corrects; split the request",
+			return nil, fmt.Errorf("%w: transaction %d discloses an entry that its request corrects; split the request",
 				service.ErrInvalid, next.offset)
 		}
 		if !source.Operation.Envelope.IsPresent() {
@@ -45,86 +65,39 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 		}
 		key, err := p.source.OpenDetails(&source)
 		switch {
-		case err != nil || (key == nil && source.Index == operation.Reference):
-			return err
+		case err != nil || (key == nil && position == 0):
+			return nil, err
 		case source.Access == custody.AccessUnavailable:
-			return fmt.Errorf("%w: transaction %d: the key of an entry that forms the event cannot be read at present",
+			return nil, fmt.Errorf("%w: transaction %d: the key of an entry that forms the event cannot be read at present",
 				service.ErrUnavailable, next.offset)
 		case key == nil:
 			continue
 		}
-		wrapped, err := groupkey.WrapEntryKey(keyring, p.Opener.Company, operation.Company, source.Index, key)
+		wrapped, err := groupkey.WrapEntryKey(keyring, p.Opener.Company, next.operation.Company, source.Index, key)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		operation.DisclosedKeys = append(operation.DisclosedKeys, wrapped)
+		keys = append(keys, wrapped)
 	}
-	if _, err := operation.Encode(); err != nil {
-		return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
-	}
-	return nil
+	return keys, nil
 }
 
-// mayAddReaders reports whether operation is a correction that names readers, or is public and has no details.
-func mayAddReaders(operation *custody.Operation) bool {
-	return operation.Kind == custody.KindCorrect &&
-		(len(operation.Readers) > 0 || operation.Visibility == custody.VisibilityPublic && !operation.Event.HasDetails())
-}
-
-// checkCorrectionReaders refuses next, which mayAddReaders, if it changes nothing or has a reader that
-// cannot read target. Its sender would believe that it has added a reader.
-func (p *pass) checkCorrectionReaders(next *item, container *custody.Container, target *custody.HistoryEntry) error {
-	operation := &next.operation
-	versionHint := ""
-	if !p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion4) {
-		versionHint = ", which needs rule version 4"
-	}
-	refusal := fmt.Errorf("%w: transaction %d: readers and visibility apply only to a correction's own details; "+
-		"add a reader of the corrected entry with disclose%s, or send it a receipt",
-		service.ErrInvalid, next.offset, versionHint)
-	if operation.Event.Type == "" && operation.Event.Time.IsZero() && !operation.Event.HasDetails() &&
-		operation.ClearedFields == 0 && !operation.Reverse {
-		return refusal
-	}
-	sources, err := p.listEventSources(operation, target)
-	isSealed := func(source custody.HistoryEntry) bool { return hasSealedDetails(&source) }
-	if err != nil || !slices.ContainsFunc(sources, isSealed) {
+// limitRecipients stops the disclosure next if its recipient would give the event of sources more readers than a
+// correction can have. It refuses a request of only next. In a longer one it removes the keys, so that the contract
+// rejects next alone.
+func (p *pass) limitRecipients(next *item, container *custody.Container, sources []custody.HistoryEntry) error {
+	config, recipient := p.forecast.Clock.Config, next.operation.Company
+	readers, _, err := p.listEventReaders(container, sources)
+	if err != nil || slices.Contains(readers, recipient) {
 		return err
 	}
-	inherited := item{operation: *operation}
-	inherited.operation.Visibility = custody.VisibilityInvolved
-	if err := p.chooseCorrectionReaders(&inherited, container, target); err != nil {
-		return err
-	}
-	for _, source := range sources {
-		if source.Operation.DisclosesToInvolved { // That disclosure can still be pending.
-			inherited.readers = append(inherited.readers, custody.FindPrefixOwner(p.forecast.Clock.Config, container.Number))
-		}
-	}
-	isNew := func(reader string) bool { return !slices.Contains(inherited.readers, reader) }
-	if operation.Visibility == custody.VisibilityPublic || slices.ContainsFunc(operation.Readers, isNew) {
-		return refusal
-	}
-	return nil
-}
-
-// addDisclosureRecipients adds, to the readers of the correction next, the companies that read source by a disclosure.
-// Only a reader's disclosure counts, because any member can record one with a wrong key.
-func (p *pass) addDisclosureRecipients(next *item, container *custody.Container, source *custody.HistoryEntry) error {
-	config := p.forecast.Clock.Config
-	if !config.HasRuleVersion(consortium.RuleVersion4) {
+	readers = append(readers, recipient, custody.FindPrefixOwner(config, container.Number))
+	if len(normalizeReaders(readers, config)) <= groupkey.MaxReaderCount {
 		return nil
 	}
-	if source.Operation.DisclosesToInvolved && source.Origin == source.Output.Holder {
-		// The disclosure to the giver can still be pending.
-		holderChange, err := p.forecast.FindHolderChange(container, source.Index)
-		if err != nil {
-			return err
-		}
-		giver, _ := holderChange.GetParties()
-		next.readers = append(next.readers, giver)
+	if next.operation.DisclosedKeys = nil; len(p.items) > 1 {
+		return nil
 	}
-	var err error
-	next.readers, err = p.forecast.AppendRecipients(next.readers, container.Number, source.Index)
-	return err
+	return fmt.Errorf("%w: transaction %d: the event has %d readers, which is the limit; send %s a receipt that "+
+		"discloses the entry", service.ErrInvalid, next.offset, groupkey.MaxReaderCount, recipient)
 }

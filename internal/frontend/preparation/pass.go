@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
 
@@ -23,6 +24,7 @@ type pass struct {
 	source   *custodyquery.Source
 	forecast *custody.Forecast
 	now      time.Time
+	items    []item
 	// unflaggedDepartures caches ListUnflaggedDepartures by the container's HolderIndex.
 	unflaggedDepartures map[uint64][]uint64
 }
@@ -31,21 +33,29 @@ func (p *pass) hasRuleVersion3() bool {
 	return p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion3)
 }
 
-func (p *pass) completeItems(ctx context.Context, items []item) error {
+func (p *pass) completeItems(ctx context.Context) error {
+	config, items := p.forecast.Clock.Config, p.items
 	// readEnds holds, for each container, the index after its last item that needs the state. Agreements have none.
 	readEnds := map[string]int{}
+	// The readers of one operation of an atomic request depend on the outcomes of all.
+	predictsAll := false
 	for index := range items {
 		operation := &items[index].operation
-		if config := p.forecast.Clock.Config; dependsOnCustody(operation, config) || mayBeStale(&items[index], p.now) ||
+		if dependsOnCustody(operation, p.Opener.Company, config) || mayBeStale(&items[index], p.now) ||
 			p.mayAcceptVersion1Offer(operation, config) || p.mayConfirmAcrossUpgrade(operation) {
 			readEnds[operation.Container], readEnds[""] = index+1, index+1
 		}
+		predictsAll = predictsAll || (operation.Atomic.IsValid() && readersDependOnOutcome(operation, p.Opener.Company, config))
 	}
 	proofBytes := 0
 	for index := range items {
 		next := &items[index]
-		if end := readEnds[next.operation.Container]; index < end {
-			if err := cmp.Or(p.completeItem(ctx, next, index+1 < end), ctx.Err()); err != nil {
+		if end := readEnds[next.operation.Container]; index < end || predictsAll {
+			err := cmp.Or(p.completeItem(ctx, next, index+1 < end || predictsAll), ctx.Err())
+			if errors.Is(err, custody.ErrHistoryTooLong) {
+				return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -54,11 +64,14 @@ func (p *pass) completeItems(ctx context.Context, items []item) error {
 				service.ErrInvalid, next.offset, service.MaxSharedRequestBytes)
 		}
 	}
+	if predictsAll {
+		pinAbort(items)
+	}
 	return nil
 }
 
-// completeItem completes next. hasSuccessor means that a later item depends on its effects.
-func (p *pass) completeItem(ctx context.Context, next *item, hasSuccessor bool) (err error) {
+// completeItem completes next. hasDependent means that another item depends on its effects or its outcome.
+func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) (err error) {
 	operation, config := &next.operation, p.forecast.Clock.Config
 	p.forecast.SkipTo(next.offset)
 	var container custody.Container
@@ -73,21 +86,24 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasSuccessor bool) 
 	case container.Holder != "":
 		err = p.readHistory(ctx, next, &container)
 	}
-	if concernsEntry(operation) && needsSealing(operation) && dependsOnCustody(operation, config) && next.readers == nil {
-		p.pinCorrection(next)
-	}
-	needsReaders := hasUnnamedReaders(operation, config) && !concernsEntry(operation)
-	if err != nil || (!hasSuccessor && !needsReaders) {
+	needsOutcome := readersDependOnOutcome(operation, p.Opener.Company, config)
+	if err != nil || (!hasDependent && !needsOutcome) {
 		return err
 	}
-	// A later correction finds the readers of next in the forecast's entry.
 	predicted := *operation
 	prediction, err := p.forecast.Predict(p.Opener.Company, &predicted)
-	if err == nil && needsReaders {
-		err = p.chooseReaders(next, &container, &prediction)
+	if next.predictedCode = prediction.Code; err == nil && needsOutcome {
+		err = p.followPrediction(next, &container, prediction)
 	}
-	if err == nil && hasSuccessor && prediction.IsCommitted() && needsSealing(operation) {
+	if err != nil || !hasDependent || operation.IsRejectionExpected {
+		return err
+	}
+	if prediction.IsCommitted() && needsSealing(operation) {
+		// A later correction finds the readers of next in the forecast's entry.
 		predicted.Readers = listReaders(nil, p.Opener.Company, config, next)
+		if err := groupkey.CheckReaderCount(len(predicted.Readers)); err != nil {
+			return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
+		}
 		prediction, err = p.forecast.Predict(p.Opener.Company, &predicted)
 	}
 	p.forecast.Apply(&prediction)
@@ -106,7 +122,7 @@ func ignoreLongHistory(err error) error {
 func (p *pass) readHistory(ctx context.Context, next *item, container *custody.Container) error {
 	operation := &next.operation
 	p.blockAcceptanceDuringOffer(operation, container)
-	if err := ignoreLongHistory(p.setEarliestTime(next, container)); err != nil {
+	if err := p.setEarliestTime(next, container); err != nil {
 		return err
 	}
 	switch {
@@ -152,6 +168,7 @@ func (p *pass) setEarliestTime(next *item, container *custody.Container) (err er
 	isNewTime := isDropped && operation.Kind == custody.KindCorrect && !eventTime.IsZero()
 	if operation.Reverse || ((isMove || isNewTime) && mayLackBound && !container.HasEarliestTime(clock)) {
 		operation.EarliestTime, err = p.forecast.FindEarliestTime(container, operation.Reverse)
+		err = ignoreLongHistory(err)
 	}
 	if err == nil && isMove {
 		var bound int64

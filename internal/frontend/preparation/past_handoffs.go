@@ -138,7 +138,8 @@ func (p *Preparer) prepareWithoutConfirmation(r *backgroundRequest) (items []ite
 // needsConfirmation reports whether exclusive custody and a lease do not settle the completed item.
 func (i *item) needsConfirmation(config *consortium.Config) bool {
 	// A former holder can lower the bound alone, so a rejection or a late movement needs the confirmed state.
-	if i.operation.EarliestTime > i.operation.Event.Time.UnixMilli || i.operation.IsLateMovement() {
+	if i.isRejectionExpected || i.operation.EarliestTime > i.operation.Event.Time.UnixMilli ||
+		i.operation.IsLateMovement() {
 		return true
 	}
 	// The giver reads a movement, and may have left the consortium since.

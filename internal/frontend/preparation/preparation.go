@@ -57,6 +57,10 @@ type item struct {
 	operation custody.Operation
 	// readers are those that the state or the history adds.
 	readers []string
+	// predictedCode is that of the rejection that the node has predicted, or empty.
+	predictedCode string
+	// isRejectionExpected means that the operation cannot commit, and so has only the readers that it names.
+	isRejectionExpected bool
 	// mayBeRepeated means that the node has received an equal live report; see recentReports.
 	mayBeRepeated bool
 	// isHolderMove means that the operation needs a confirmation unless the company has exclusive custody.

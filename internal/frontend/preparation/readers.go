@@ -2,7 +2,6 @@ package preparation
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -52,6 +51,15 @@ func addsPrefixOwner(operation *custody.Operation, sender string, config *consor
 		!slices.Contains(operation.Readers, custody.FindPrefixOwner(config, operation.Container))
 }
 
+// readersDependOnOutcome reports whether the details of operation, which sender sends, need other readers if it commits
+// than if it is rejected. A rejected entry is on the chain too, so the node must predict the outcome.
+func readersDependOnOutcome(operation *custody.Operation, sender string, config *consortium.Config) bool {
+	// The other party can be admitted before the commit.
+	namesNonMember := operation.Company != "" && config.GetAnyMember(operation.Company) == nil
+	return needsSealing(operation) && (namesNonMember || isCorrection(operation) ||
+		hasUnnamedReaders(operation, config) || addsPrefixOwner(operation, sender, config))
+}
+
 // addContractChecks lets the contract of rule version 3 check what no confirmation has shown about operation, which is
 // about to be encrypted for readerCount members.
 func (p *Preparer) addContractChecks(operation *custody.Operation, config *consortium.Config, readerCount int) {
@@ -80,69 +88,25 @@ func (p *Preparer) addContractChecks(operation *custody.Operation, config *conso
 func listReaders(readers []string, sender string, config *consortium.Config, next *item) []string {
 	operation := &next.operation
 	readers = append(append(readers, sender, operation.Company), operation.Readers...)
-	if !isDisclosedAfterCommit(operation, config) {
+	if !isDisclosedAfterCommit(operation, config) && !next.isRejectionExpected {
 		readers = append(readers, next.readers...)
 		if operation.Visibility == custody.VisibilityInvolved {
 			readers = append(readers, custody.FindPrefixOwner(config, operation.Container))
 		}
 	}
+	return normalizeReaders(readers, config)
+}
+
+// normalizeReaders sorts readers, and removes repetitions and the names of no member.
+func normalizeReaders(readers []string, config *consortium.Config) []string {
 	slices.Sort(readers)
 	return slices.DeleteFunc(slices.Compact(readers), func(name string) bool { return config.GetAnyMember(name) == nil })
 }
 
-// transientCodes reject an operation that does concern the holder, for a cause that can end while the container keeps
-// its version. No condition can keep such an operation from committing.
-var transientCodes = []string{
-	custody.CodeOnHold, custody.CodeOfferOpen, custody.CodeNoAgreement, custody.CodeTooManyEntries,
-	custody.CodeTooManyHolds, custody.CodeAlreadyApproved,
-}
-
-// pinRejection adds the conditions under which operation, which container rejects with code, stays rejected if another
-// entry overtakes it. It must not commit, because its other party is no reader.
-func (p *pass) pinRejection(operation *custody.Operation, container *custody.Container, code string) {
-	if p.hasRuleVersion3() {
-		operation.IsRejectionExpected = true
-		return
-	}
-	kind := operation.Kind
-	if kind == custody.KindHold || kind == custody.KindRelease || kind == custody.KindRemark {
-		return // These take no condition.
-	}
-	operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, container.Version)
-	if container.Holder == "" {
-		// A new container has version 0, which would mean no condition.
-		operation.ExpectedVersion = math.MaxUint32
-	}
-	if code == custody.CodeStaleEvent && kind != custody.KindMovement {
-		operation.EarliestTime = max(operation.EarliestTime, container.GetEarliestTime(p.forecast.Clock))
-	}
-}
-
-// pinCorrection is pinRejection for next, which concerns no entry of which the sender is a party.
-func (p *pass) pinCorrection(next *item) {
-	switch operation := &next.operation; {
-	case p.hasRuleVersion3():
-		operation.IsRejectionExpected = true
-	case operation.Reference == 0:
-		// A correction takes no version, but no transfer has the sender as its other party.
-		next.readers, operation.Company = []string{operation.Company}, p.Opener.Company
-	}
-}
-
-// chooseReaders adds the other party of an operation that names none. The readers can decrypt a rejected entry too, so
-// a company is added only if the operation is going to concern it. container is the state before the operation.
+// chooseReaders adds the other party of an operation that names none, and that is expected to commit or is only
+// blocked. container is the state before the operation.
 func (p *pass) chooseReaders(next *item, container *custody.Container, prediction *custody.Prediction) error {
 	operation := &next.operation
-	if prediction.Code == custody.CodeFutureEvent {
-		// The event time may be admissible by the commit.
-		undated := *operation
-		undated.Event.Time = custody.EventTime{}
-		later, err := p.forecast.Predict(p.Opener.Company, &undated)
-		if err != nil {
-			return err
-		}
-		prediction = &later
-	}
 	isHolder := container.Holder == p.Opener.Company
 	switch kind := operation.Kind; {
 	case operation.IsLateMovement():
@@ -152,79 +116,24 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 			next.readers = []string{giver}
 			return err
 		}
-	case !prediction.IsCommitted() && !slices.Contains(transientCodes, prediction.Code):
-		p.pinRejection(operation, container, prediction.Code)
-	case kind == custody.KindReceive:
-		// The report must not take the container from a later holder, which could not read it.
-		operation.Company = container.Holder
-	case (kind == custody.KindAccept || kind == custody.KindDecline) && p.hasRuleVersion3():
-		// The same holds for an answer. Without AnswersOffer, Company could select a later request instead.
-		operation.Company, operation.AnswersOffer = container.Holder, true
+	case kind == custody.KindReceive, kind == custody.KindAccept, kind == custody.KindDecline:
+		if !p.pinGiver(operation, container.Holder) {
+			next.readers = []string{cmp.Or(prediction.Output.Counterparty, container.Holder)}
+		}
 	case kind != custody.KindMovement:
 		next.readers = []string{cmp.Or(prediction.Output.Counterparty, container.Holder)}
 	}
 	return nil
 }
 
-// chooseCorrectionReaders adds the parties of target, and by default also those who can read it.
-func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container, target *custody.HistoryEntry) error {
-	operation := &next.operation
-	next.readers = []string{target.Origin, target.GetOtherParty()}
-	if target.Output.Action == custody.ActionRemarked {
-		next.readers = append(next.readers, target.Output.Holder)
+// pinGiver makes the report of a receipt, or the answer to an offer, concern only giver, because a later holder could
+// not read it. It returns false if the rule version has no such condition.
+func (p *pass) pinGiver(operation *custody.Operation, giver string) bool {
+	isAnswer := operation.Kind != custody.KindReceive
+	if isAnswer && !p.hasRuleVersion3() {
+		return false
 	}
-	if operation.Visibility != custody.VisibilityInvolved {
-		return nil
-	}
-	sources, err := p.listEventSources(operation, target)
-	if err != nil {
-		return err
-	}
-	hasPublicDetails, hasSealedSource := false, false
-	for _, source := range sources {
-		next.readers = append(next.readers, source.Operation.Readers...)
-		if hasSealedDetails(&source) {
-			hasSealedSource = true
-			if err := p.addDisclosureRecipients(next, container, &source); err != nil {
-				return err
-			}
-		} else if source.Operation.Event.HasDetails() {
-			// Under rule version 1 the sender had no choice, so that entry does not publish later details.
-			config, err := p.forecast.GetConfig(source.Index)
-			if err != nil {
-				return err
-			}
-			hasPublicDetails = hasPublicDetails || config.HasRuleVersion(consortium.RuleVersion2)
-		}
-	}
-	switch {
-	case hasSealedSource:
-	case hasPublicDetails && operation.Kind == custody.KindCorrect && !operation.Reverse:
-		operation.Visibility = custody.VisibilityPublic
-	case target.Output.Action == custody.ActionMoved:
-		// The movement has no readers of its own, so they are those that it would have had with details.
-		holderChange, err := p.forecast.FindHolderChange(container, cmp.Or(target.GetEndingTransferIndex(), target.Index))
-		giver, _ := holderChange.GetParties()
-		next.readers = append(next.readers, giver)
-		return err
-	}
-	return nil
-}
-
-// listEventSources returns, with their readers, the entries that form the event of target which operation concerns.
-func (p *pass) listEventSources(
-	operation *custody.Operation, target *custody.HistoryEntry,
-) ([]custody.HistoryEntry, error) {
-	opened, err := p.forecast.GetEntry(operation.Container, target.Index)
-	if err != nil || target.Output.Action != custody.ActionAccepted {
-		return []custody.HistoryEntry{opened}, err
-	}
-	offer, err := p.forecast.GetEntry(operation.Container, target.Output.Reference)
-	switch offerType, acceptedType := offer.Operation.Event.Type, opened.Operation.Event.Type; {
-	case offerType == "" || acceptedType == "" || offerType == acceptedType:
-		return []custody.HistoryEntry{opened, offer}, err
-	case offerType == operation.Event.Type:
-		return []custody.HistoryEntry{offer}, err
-	}
-	return []custody.HistoryEntry{opened}, err
+	// Without AnswersOffer, Company could select a later request instead.
+	operation.Company, operation.AnswersOffer = giver, isAnswer
+	return true
 }

@@ -42,12 +42,13 @@ type requirements struct {
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
 func (p *Preparer) findRequirements(requestID string, items []item, now time.Time) (found requirements) {
 	config, hasDetails := p.Service.GetProgress().Keyring.Config, false
+	presentTime := p.advanceToSharedTime(now)
 	if !config.HasRuleVersion(consortium.RuleVersion4) {
-		p.recentReports.markRepetitions(requestID, items, now)
+		p.recentReports.markRepetitions(requestID, items, presentTime)
 	}
 	for index := range items {
 		operation := &items[index].operation
-		needsState := mayBeStale(&items[index], now) || dependsOnCustody(operation, config)
+		needsState := mayBeStale(&items[index], presentTime) || dependsOnCustody(operation, p.Opener.Company, config)
 		isHolderMove := needsState && mayBeHolderMove(operation, config)
 		items[index].isHolderMove, found.hasHolderMoves = isHolderMove, found.hasHolderMoves || isHolderMove
 		found.needsPresentState = found.needsPresentState || (needsState && !isHolderMove) ||
@@ -63,15 +64,20 @@ func (p *Preparer) findRequirements(requestID string, items []item, now time.Tim
 	return found
 }
 
+// advanceToSharedTime returns now, or the shared time if that is later, as it is on a node whose clock is behind.
+func (p *Preparer) advanceToSharedTime(now time.Time) time.Time {
+	return time.UnixMilli(max(now.UnixMilli(), p.Service.GetProgress().GetPresentSharedTime()))
+}
+
 func isCorrection(operation *custody.Operation) bool {
 	return operation.Kind == custody.KindCorrect || operation.Kind == custody.KindRetract
 }
 
-// dependsOnCustody reports whether the readers, the reference, the proof or the keys of operation depend on its
-// container.
-func dependsOnCustody(operation *custody.Operation, config *consortium.Config) bool {
+// dependsOnCustody reports whether the readers, the reference, the proof or the keys of operation, which sender sends,
+// depend on its container.
+func dependsOnCustody(operation *custody.Operation, sender string, config *consortium.Config) bool {
 	mayBeLate := operation.Kind == custody.KindMovement && !operation.Event.Time.IsZero()
-	return isCorrection(operation) || hasUnnamedReaders(operation, config) || mayBeLate ||
+	return isCorrection(operation) || readersDependOnOutcome(operation, sender, config) || mayBeLate ||
 		mayPassOpenOffer(operation, config) || operation.Kind == custody.KindDisclose
 }
 
@@ -98,7 +104,9 @@ func (p *Preparer) mayConfirmAcrossUpgrade(operation *custody.Operation) bool {
 func mayBeStale(next *item, now time.Time) bool {
 	switch eventTime := next.operation.Event.Time; next.operation.Kind {
 	case custody.KindHandoff, custody.KindReceive, custody.KindAccept, custody.KindMovement:
-		return next.mayBeRepeated || (!eventTime.IsZero() && eventTime.UnixMilli < now.Add(-liveEventAge).UnixMilli())
+		// An event beyond the clock skew can be old, if both the node's clock and its state are behind.
+		age := now.Sub(eventTime.ToTime())
+		return next.mayBeRepeated || (!eventTime.IsZero() && (age > liveEventAge || age < -custody.MaxClockSkew))
 	default:
 		return false
 	}
@@ -120,7 +128,8 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *sl
 				// The confirmation has just shown the shared time, which the node's own clock may miss.
 				forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
 			}
-			err := (&pass{p, query, source, forecast, r.arrivalTime, map[uint64][]uint64{}}).completeItems(ctx, items)
+			now := p.advanceToSharedTime(r.arrivalTime)
+			err := (&pass{p, query, source, forecast, now, items, map[uint64][]uint64{}}).completeItems(ctx)
 			requiredSize = query.GetProgress().Applied.Size
 			return err
 		})

@@ -1,0 +1,154 @@
+package preparation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/service"
+)
+
+// chooseCorrectionReaders adds the parties of target, and by default also those who can read the corrected event.
+func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container, target *custody.HistoryEntry) error {
+	operation := &next.operation
+	next.readers = listParties(target)
+	if operation.Visibility != custody.VisibilityInvolved {
+		return nil
+	}
+	sources, err := p.forecast.ReadCorrectedSources(container, target, operation)
+	if err != nil {
+		return err
+	}
+	readers, isSealed, err := p.listEventReaders(container, sources.Entries)
+	if next.readers = append(next.readers, readers...); isSealed || err != nil {
+		return err
+	}
+	isPublic, err := p.hasOnlyPublicDetails(sources)
+	switch {
+	case err != nil:
+	case isPublic && operation.Kind == custody.KindCorrect && !operation.Reverse:
+		operation.Visibility = custody.VisibilityPublic
+	case target.Output.Action == custody.ActionMoved:
+		// The movement has no readers of its own, so they are those that it would have had with details.
+		giver, err := p.findGiver(container, cmp.Or(target.GetEndingTransferIndex(), target.Index))
+		next.readers = append(next.readers, giver)
+		return err
+	}
+	return err
+}
+
+// listParties returns the companies that read every correction of entry.
+func listParties(entry *custody.HistoryEntry) []string {
+	if entry.Output.Action == custody.ActionRemarked {
+		return []string{entry.Origin, entry.Output.Holder}
+	}
+	return []string{entry.Origin, entry.GetOtherParty()}
+}
+
+// findGiver returns the company that handed container to its holder of just before the entry at endIndex, or "".
+func (p *pass) findGiver(container *custody.Container, endIndex uint64) (string, error) {
+	holderChange, err := p.forecast.FindHolderChange(container, endIndex)
+	giver, _ := holderChange.GetParties()
+	return giver, err
+}
+
+// hasOnlyPublicDetails reports whether a sender has published details of an event that has no encrypted source, and no
+// open proposal would add encrypted ones.
+func (p *pass) hasOnlyPublicDetails(sources custody.EventSources) (bool, error) {
+	if slices.ContainsFunc(sources.Proposals, func(entry custody.HistoryEntry) bool { return hasSealedDetails(&entry) }) {
+		return false, nil
+	}
+	for _, source := range sources.Entries {
+		if source.Operation.Event.HasDetails() {
+			// Under rule version 1 the sender had no choice, so that entry does not publish later details.
+			config, err := p.forecast.GetConfig(source.Index)
+			if err != nil || config.HasRuleVersion(consortium.RuleVersion2) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// listEventReaders returns the members that read each of sources that is encrypted. isSealed is false if none is.
+func (p *pass) listEventReaders(
+	container *custody.Container, sources []custody.HistoryEntry,
+) (readers []string, isSealed bool, err error) {
+	for index := range sources {
+		if !hasSealedDetails(&sources[index]) {
+			continue
+		}
+		sourceReaders, err := p.listEntryReaders(container, &sources[index])
+		if err != nil {
+			return nil, true, err
+		}
+		if !isSealed {
+			readers, isSealed = sourceReaders, true
+			continue
+		}
+		readers = slices.DeleteFunc(readers, func(name string) bool { return !slices.Contains(sourceReaders, name) })
+	}
+	return readers, isSealed, nil
+}
+
+// listEntryReaders returns the members that read the encrypted entry by its grant or by a disclosure, which can still
+// be pending. Only a reader's disclosure counts, because any member can record one with a wrong key.
+func (p *pass) listEntryReaders(container *custody.Container, entry *custody.HistoryEntry) (_ []string, err error) {
+	config, operation := p.forecast.Clock.Config, &entry.Operation
+	if entry.Access == custody.AccessUnavailable && len(operation.Readers) == 0 {
+		return nil, fmt.Errorf("%w: the readers of an entry that forms the event cannot be read at present",
+			service.ErrUnavailable)
+	}
+	readers := append(listParties(entry), operation.Readers...)
+	if operation.DisclosesToInvolved {
+		readers = append(readers, custody.FindPrefixOwner(config, container.Number))
+		if entry.Origin == entry.Output.Holder {
+			giver, err := p.findGiver(container, entry.Index)
+			if err != nil {
+				return nil, err
+			}
+			readers = append(readers, giver)
+		}
+	}
+	if config.HasRuleVersion(consortium.RuleVersion4) {
+		readers, err = p.forecast.AppendRecipients(readers, container.Number, entry.Index)
+	}
+	return normalizeReaders(readers, config), err
+}
+
+// mayAddReaders reports whether operation is a correction that names readers, or is public and has no details.
+func mayAddReaders(operation *custody.Operation) bool {
+	return operation.Kind == custody.KindCorrect &&
+		(len(operation.Readers) > 0 || operation.Visibility == custody.VisibilityPublic && !operation.Event.HasDetails())
+}
+
+// checkCorrectionReaders refuses next, which mayAddReaders, if it changes nothing or has a reader that
+// cannot read target. Its sender would believe that it has added a reader.
+func (p *pass) checkCorrectionReaders(next *item, container *custody.Container, target *custody.HistoryEntry) error {
+	operation := &next.operation
+	versionHint := ""
+	if !p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion4) {
+		versionHint = ", which needs rule version 4"
+	}
+	refusal := fmt.Errorf("%w: transaction %d: readers and visibility apply only to a correction's own details; "+
+		"add a reader of the corrected entry with disclose%s, or send it a receipt",
+		service.ErrInvalid, next.offset, versionHint)
+	if operation.Event.Type == "" && operation.Event.Time.IsZero() && !operation.Event.HasDetails() &&
+		operation.ClearedFields == 0 && !operation.Reverse {
+		return refusal
+	}
+	sources, err := p.forecast.ReadCorrectedSources(container, target, operation)
+	if err != nil {
+		return err
+	}
+	readers, isSealed, err := p.listEventReaders(container, sources.Entries)
+	readers = append(readers, listParties(target)...)
+	isNew := func(reader string) bool { return !slices.Contains(readers, reader) }
+	if err == nil && isSealed &&
+		(operation.Visibility == custody.VisibilityPublic || slices.ContainsFunc(operation.Readers, isNew)) {
+		return refusal
+	}
+	return err
+}
