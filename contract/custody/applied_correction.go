@@ -26,8 +26,12 @@ func (c *Custody) ListCorrections() (corrections []AppliedCorrection) {
 		move := &p.Records[position]
 		applied := p.listAppliedCorrections(move)
 		earliestTime, latestTime, wasUndated := move.GetEffectiveTime(), move.GetEffectiveTime(), move.Event.Time.IsZero()
+		timeSource := move
 		for _, correction := range applied {
-			previousTime := move.limitTime(correction.PreviousTime.UnixMilli)
+			previousTime := timeSource.limitTime(correction.PreviousTime.UnixMilli)
+			if !correction.Time.IsZero() {
+				timeSource = correction.Entry
+			}
 			earliestTime, latestTime = min(earliestTime, previousTime), max(latestTime, previousTime)
 			wasUndated = wasUndated || correction.PreviousTime.IsZero()
 		}

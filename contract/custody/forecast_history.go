@@ -68,11 +68,14 @@ func (f *Forecast) projectTenures(container *Container, unixMilli int64) (*Proje
 		return cached.projection, cached.err
 	}
 	*cached = cachedProjection{number: container.Number, coveredTime: math.MinInt64}
-	coversTime := newTenureSearch(unixMilli, 0)
+	coversTime, maxCorrectedTime := newTenureSearch(unixMilli, 0), int64(0)
 	isOldest := func(entry *HistoryEntry) bool {
+		if entry.Operation.Kind == KindCorrect {
+			maxCorrectedTime = max(maxCorrectedTime, entry.Operation.Event.Time.UnixMilli)
+		}
 		isCovered := coversTime(entry)
 		if isCovered {
-			cached.coveredTime = entry.Time
+			cached.coveredTime = min(max(entry.Time, maxCorrectedTime), unixMilli)
 		}
 		return isCovered
 	}

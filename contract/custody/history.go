@@ -348,15 +348,17 @@ func (r *HistoryReader) projectWithReferences(meter *projectionMeter, entries []
 	return projection, nil
 }
 
-// newTenureSearch returns an isOldest function that stops at a holder change which committed by unixMilli and was not
-// reversed, after passing skipCount of them. No older entry affects the custody from unixMilli on.
+// newTenureSearch returns an isOldest function that stops at a holder change which committed by unixMilli, was not
+// reversed and has no correction to a later time, after passing skipCount of them. No older entry affects the custody
+// from unixMilli on.
 func newTenureSearch(unixMilli int64, skipCount int) func(*HistoryEntry) bool {
-	isReversed := map[uint64]bool{}
+	isSkipped := map[uint64]bool{}
 	return func(entry *HistoryEntry) bool {
 		switch action := entry.Output.Action; {
-		case action == ActionReversed:
-			isReversed[entry.Output.Reference] = true
-		case action.IsHolderChange() && !isReversed[entry.Index] && entry.Time <= unixMilli:
+		case action == ActionReversed,
+			entry.Operation.Kind == KindCorrect && entry.Operation.Event.Time.UnixMilli > unixMilli:
+			isSkipped[entry.Output.Reference] = true
+		case action.IsHolderChange() && !isSkipped[entry.Index] && entry.Time <= unixMilli:
 			skipCount--
 			return skipCount < 0
 		}

@@ -28,7 +28,7 @@ func (f *Forecast) FindStaleBound(container *Container, origin string, operation
 		(mayBeOutOfOrder || container.mayHaveTransferAt(f.Clock.Config, eventTime))
 	var isLatest, isDated bool
 	var err error
-	if mayBeOutOfOrder || mayBeRepeated {
+	if mayBeRepeated || (mayBeOutOfOrder && f.EventTimes != nil) {
 		isLatest, err = f.isLatestEventTime(container, eventTime)
 	}
 	if isLatest && mayBeOutOfOrder {

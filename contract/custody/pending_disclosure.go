@@ -84,6 +84,20 @@ func decodePendingDisclosure(index uint64, role ReaderRole, value []byte) (Pendi
 	return pending, reader.Finish()
 }
 
+// LoadPendingDisclosures returns the disclosures of entry that its sender has yet to send.
+func LoadPendingDisclosures(state contract.Reader, entry *HistoryEntry) (queued []PendingDisclosure, _ error) {
+	for _, role := range []ReaderRole{RoleParty, RolePrefixOwner} {
+		if value, isPending := state.Get(EncodePendingDisclosureKey(entry.Origin, entry.Index, role)); isPending {
+			pending, err := decodePendingDisclosure(entry.Index, role, value)
+			if err != nil {
+				return nil, err
+			}
+			queued = append(queued, pending)
+		}
+	}
+	return queued, nil
+}
+
 // completePendingDisclosure executes a disclosure with a ReaderRole. It uses no allowance, because its entry has used
 // one. It has no key if the recipient is no member any more, or if there is none.
 func (e *execution) completePendingDisclosure() contract.Outcome {

@@ -54,6 +54,8 @@ type Record struct {
 	latestTime int64
 	// correctedTime limits an event's time that exceeds latestTime, or is within MaxClockSkew of the commit time.
 	correctedTime int64
+	// timeCorrection is the entry that last made a correction change the time of Event, or nil.
+	timeCorrection *Record
 }
 
 func (r *Record) setState(state State, cause *Record) { r.State, r.ChangedBy = state, cause.Index }
@@ -302,6 +304,9 @@ func (p *Projection) applyCorrection(record, corrected *Record) {
 	// Of an offer's and an acceptance's events, a correction concerns the latter unless its type names the former.
 	if offer := p.findSeparateOffer(corrected); offer != nil && offer.Event.Type == source.Event.Type {
 		corrected = offer
+	}
+	if newTime := source.Operation.Event.Time; !newTime.IsZero() && newTime.UnixMilli != corrected.Event.Time.UnixMilli {
+		corrected.timeCorrection = record
 	}
 	corrected.overlay(&source.HistoryEntry)
 	corrected.CorrectedBy = append(corrected.CorrectedBy, record.Index)

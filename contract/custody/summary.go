@@ -169,11 +169,11 @@ func (r *HistoryReader) ReadSummary(number string, lastIndex uint64) (Summary, e
 	}
 	// Each tenure that committed after the claimed start of this one can limit that start.
 	current := &projection.tenures[len(projection.tenures)-1]
-	claimedTime := projection.getClaimedTime(current.holderChange)
-	if first := current.findFirstMovement(); claimedTime == 0 && first != nil {
-		claimedTime = first.Event.Time.UnixMilli
+	claimedTime := projection.getClaimedStart(current.holderChange)
+	if first := current.findFirstMovement(); !summary.IsDated && first != nil {
+		claimedTime = current.holderChange.limitTime(first.Event.Time.UnixMilli)
 	}
-	if claimedTime = current.holderChange.limitTime(claimedTime); claimedTime == current.holderChange.Time {
+	if claimedTime == current.holderChange.Time {
 		return summary, nil
 	}
 	if projection, err = r.project(number, lastIndex, math.MaxInt64, newTenureSearch(claimedTime, 0)); err != nil {

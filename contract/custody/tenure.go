@@ -36,10 +36,15 @@ type tenure struct {
 	start int64
 	// isDated means that start is set. Until setTenureStarts, that is so if holderChange has an event time.
 	isDated bool
+	// reportedStart is start before any correction, or 0 if holderChange had no event time.
+	reportedStart int64
 }
 
-// GetEffectiveTime returns when the event counts as having happened, in Unix milliseconds.
-func (r *Record) GetEffectiveTime() int64 { return r.limitTime(r.Event.Time.UnixMilli) }
+// GetEffectiveTime returns when the event counts as having happened, in Unix milliseconds. That is never after the
+// commit of the entry that stated its time.
+func (r *Record) GetEffectiveTime() int64 {
+	return cmp.Or(r.timeCorrection, r).limitTime(r.Event.Time.UnixMilli)
+}
 
 // limitTime returns the effective time for claimedTime, which may be 0. It agrees with execution.forgetFutureTimes.
 func (r *Record) limitTime(claimedTime int64) int64 {
@@ -56,6 +61,7 @@ func (p *Projection) startTenure(holderChange *Record) {
 	p.tenures = append(p.tenures, tenure{holderChange: holderChange})
 	p.claimMoves = append(p.claimMoves, holderChange)
 	p.dateTenure(len(p.tenures) - 1)
+	p.tenures[len(p.tenures)-1].reportedStart = p.tenures[len(p.tenures)-1].start
 }
 
 // findTenure returns the index of the tenure that began with the entry at holderIndex.

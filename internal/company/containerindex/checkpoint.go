@@ -22,7 +22,7 @@ import (
 // an empty block. Raise checkpointVersion when the layout or the meaning of a custody.Summary changes. A node then
 // rebuilds its index.
 const (
-	checkpointVersion  = 1
+	checkpointVersion  = 2
 	checkpointFileName = "checkpoint"
 	maxBlockBytes      = 16 << 20
 )

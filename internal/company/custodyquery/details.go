@@ -1,6 +1,8 @@
 package custodyquery
 
 import (
+	"cmp"
+
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/ledger"
@@ -24,23 +26,50 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 		return nil, nil
 	}
 	key, err = s.openWithReceivedKeys(entry)
-	if err != nil || entry.Access != custody.AccessConfidential || entry.Output.Holder != s.opener.Company ||
-		!entry.Operation.Kind.IsDisclosedAfterCommit() {
+	isHolder := cmp.Or(entry.Output.Holder, entry.Output.Counterparty) == s.opener.Company
+	if err != nil || entry.Access != custody.AccessConfidential || !entry.Operation.Kind.IsDisclosedAfterCommit() ||
+		(!isHolder && !entry.Operation.DisclosesToInvolved) {
 		return key, err
 	}
 	config, err := s.GetConfig(entry.Index)
 	if err != nil || !config.HasRuleVersion(consortium.RuleVersion4) {
 		return nil, err
 	}
-	if _, isPending := s.state.Get(
-		custody.EncodePendingDisclosureKey(entry.Origin, entry.Index, custody.RoleParty)); isPending {
+	if isPending, err := s.isDisclosurePending(entry); isPending || err != nil {
 		entry.Access = custody.AccessUnavailable
-		return nil, nil
+		return nil, err
 	}
 	// The disclosure can have completed since receivedKeys was read. It has no key if its recipient was no member then.
 	s.resetReceivedKeys()
-	entry.Access = custody.AccessUndecryptable
+	if isHolder {
+		entry.Access = custody.AccessUndecryptable
+	}
 	return s.openWithReceivedKeys(entry)
+}
+
+// isDisclosurePending reports whether the sender of entry has yet to disclose it to the company.
+func (s *Source) isDisclosurePending(entry *custody.HistoryEntry) (bool, error) {
+	queued, err := custody.LoadPendingDisclosures(s.state, entry)
+	for _, pending := range queued {
+		if recipient, err := s.FindRecipient(pending); err != nil || recipient == s.opener.Company {
+			return err == nil, err
+		}
+	}
+	return false, err
+}
+
+// FindRecipient returns the recipient of pending, or "" if it has none.
+func (s *Source) FindRecipient(pending custody.PendingDisclosure) (string, error) {
+	if pending.Recipient != "" {
+		return pending.Recipient, nil
+	}
+	container, _, err := s.GetContainer(pending.Container)
+	if err != nil {
+		return "", err
+	}
+	holderChange, err := s.FindHolderChange(&container, pending.Index)
+	giver, _ := holderChange.GetParties()
+	return giver, err
 }
 
 func (s *Source) openWithReceivedKeys(entry *custody.HistoryEntry) (*custody.EntryKey, error) {

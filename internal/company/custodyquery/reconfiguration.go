@@ -108,7 +108,7 @@ func (s *Source) findReconfiguredRow(
 	if holder := last.Output.Holder; err != nil || holder == "" || cmp.Or(filter.Party, holder) != holder {
 		return nil, err
 	}
-	summary, err := s.ReadContainerSummary(number, lastIndex)
+	summary, err := s.readFinalSummary(number, lastIndex)
 	if err != nil || (!hasNewOwner && !summary.DependsOnClock) {
 		return nil, err
 	}

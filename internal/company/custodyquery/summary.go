@@ -2,6 +2,7 @@ package custodyquery
 
 import (
 	"errors"
+	"math"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/ledger"
@@ -42,4 +43,12 @@ func (s *Source) ReadContainerSummary(number string, lastIndex uint64) (custody.
 	}
 	summary.CloneStrings()
 	return summary, err
+}
+
+// readFinalSummary is ReadContainerSummary as it holds once the shared time has passed every commit time. A feed needs
+// that, because no entry marks when the shared time reaches an event time again after governance has set it back.
+func (s *Source) readFinalSummary(number string, lastIndex uint64) (custody.Summary, error) {
+	final := Source{HistoryReader: s.HistoryReader}
+	final.Clock.Time = math.MaxInt64
+	return final.ReadContainerSummary(number, lastIndex)
 }

@@ -65,7 +65,7 @@ func (c *SummaryCache) getSummary(source *Source, entry *custody.HistoryEntry) (
 		err = source.Open(entry)
 	}
 	if err == nil && (!canApply || !summary.ApplyEntry(entry, source.Clock)) {
-		*summary, err = source.ReadContainerSummary(entry.Operation.Container, entry.Index)
+		*summary, err = source.readFinalSummary(entry.Operation.Container, entry.Index)
 	}
 	// Any less access can end without an entry, when a key is installed or the archive returns.
 	if err == nil && source.Query.Err() == nil && summary.Access <= custody.AccessConfidential && !summary.DependsOnClock {

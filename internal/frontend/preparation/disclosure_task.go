@@ -3,8 +3,11 @@ package preparation
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -35,7 +38,10 @@ func (p *Preparer) RunDisclosures(logger *slog.Logger) {
 		if !p.maySendDisclosures() {
 			continue
 		}
-		if err := p.sendDisclosuresAsLeader(logger); err != nil {
+		if err := p.sendDisclosuresAsLeader(logger); errors.Is(err, service.ErrInvalid) {
+			logger.Warn("the node refuses its request of pending disclosures", "error", err)
+			timing.Sleep(p.Lifetime, disclosureRetryInterval)
+		} else if err != nil {
 			logger.Debug("the pending disclosures are delayed", "error", err)
 		}
 	}
@@ -97,14 +103,14 @@ func (p *Preparer) waitForSharedEntries(size uint64) {
 	_, _ = p.Service.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.Applied.Size != size })
 }
 
-// sendDisclosures submits one request for pending, and waits for its outcome.
+// sendDisclosures submits pending, in requests that a participant can send too, and waits for their outcomes.
 func (p *Preparer) sendDisclosures(pending []custody.PendingDisclosure, logger *slog.Logger) error {
 	if now := time.Now(); !p.useLease(now) {
 		if err := p.ConfirmState(p.Lifetime, now); err != nil {
 			return err
 		}
 	}
-	request := service.Request{ID: p.Service.NewRequestID()}
+	var transactions []ledger.Transaction
 	var lastFailure error
 	err := p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) error {
 		source := custodyquery.NewSource(query, p.Opener)
@@ -114,28 +120,40 @@ func (p *Preparer) sendDisclosures(pending []custody.PendingDisclosure, logger *
 				lastFailure = err
 				continue
 			}
-			request.Transactions = append(request.Transactions, ledger.Transaction{Contract: custody.Name, Payload: payload})
+			transactions = append(transactions, ledger.Transaction{Contract: custody.Name, Payload: payload})
 		}
 		return nil
 	})
-	if err == nil && lastFailure != nil {
-		logger.Warn("the node cannot prepare some pending disclosures",
-			"count", len(pending)-len(request.Transactions), "error", lastFailure)
-	}
-	if err != nil || len(request.Transactions) == 0 {
+	if err != nil {
 		return err
 	}
-	response, err := p.Service.SubmitAndWait(p.Lifetime, request, minDeliveryTimeout)
-	if err == nil && response.IsPending {
-		return errNoOutcome
+	if lastFailure != nil {
+		logger.Warn("the node cannot prepare some pending disclosures",
+			"count", len(pending)-len(transactions), "error", lastFailure)
 	}
-	return err
+	for chunk := range slices.Chunk(transactions, getDisclosureChunkLength(transactions)) {
+		request := service.Request{ID: p.Service.NewRequestID(), Transactions: chunk}
+		response, err := p.Service.SubmitAndWait(p.Lifetime, request, minDeliveryTimeout)
+		if err != nil || response.IsPending {
+			return cmp.Or(err, errNoOutcome)
+		}
+	}
+	return nil
+}
+
+// getDisclosureChunkLength returns how many of transactions fit into the request of a participant.
+func getDisclosureChunkLength(transactions []ledger.Transaction) int {
+	maxPayloadBytes := 0
+	for _, transaction := range transactions {
+		maxPayloadBytes = max(maxPayloadBytes, len(transaction.Payload))
+	}
+	return replica.MaxParticipantRequestBytes / (len(custody.Name) + maxPayloadBytes + binary.MaxVarintLen32)
 }
 
 func (p *Preparer) encodePendingDisclosure(
 	source *custodyquery.Source, pending custody.PendingDisclosure,
 ) ([]byte, error) {
-	recipient, err := findRecipient(source, pending)
+	recipient, err := source.FindRecipient(pending)
 	if err != nil {
 		return nil, err
 	}
@@ -162,18 +180,4 @@ func (p *Preparer) encodePendingDisclosure(
 	}
 	operation.DisclosedKeys = []custody.DisclosedKey{wrapped}
 	return operation.Encode()
-}
-
-// findRecipient returns "" if pending has no recipient.
-func findRecipient(source *custodyquery.Source, pending custody.PendingDisclosure) (string, error) {
-	if pending.Recipient != "" {
-		return pending.Recipient, nil
-	}
-	container, _, err := source.GetContainer(pending.Container)
-	if err != nil {
-		return "", err
-	}
-	holderChange, err := source.FindHolderChange(&container, pending.Index)
-	giver, _ := holderChange.GetParties()
-	return giver, err
 }

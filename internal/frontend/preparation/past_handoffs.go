@@ -41,11 +41,15 @@ func (s *submittedContainers) addCounts(hashes []uint64, delta int) {
 	}
 }
 
-func (s *submittedContainers) containsAny(numbers map[string]bool) bool {
+func (s *submittedContainers) contains(number string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.counts[hashContainer(number)] > 0
+}
+
+func (s *submittedContainers) containsAny(numbers map[string]bool) bool {
 	for number := range numbers {
-		if s.counts[hashContainer(number)] > 0 {
+		if s.contains(number) {
 			return true
 		}
 	}

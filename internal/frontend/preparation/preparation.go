@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,8 @@ type Preparer struct {
 
 	reportAgreements atomic.Pointer[custody.ReportAgreementCache]
 
+	// awaitedRequests holds the ids for which waitForOutcome runs.
+	awaitedRequests   sync.Map
 	disclosureBacklog atomic.Pointer[DisclosureBacklog]
 }
 
@@ -61,6 +64,8 @@ type item struct {
 	predictedCode string
 	// isRejectionExpected means that the operation cannot commit, and so has only the readers that it names.
 	isRejectionExpected bool
+	// hasPinnedVersion means that the node has set the ExpectedVersion of a movement.
+	hasPinnedVersion bool
 	// mayBeRepeated means that the node has received an equal live report; see recentReports.
 	mayBeRepeated bool
 	// isHolderMove means that the operation needs a confirmation unless the company has exclusive custody.
@@ -76,6 +81,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		return p.Service.Submit(request, timeout, done)
 	}
 	now, hasVersion2 := time.Now(), p.hasRuleVersion2()
+	done = p.addMissedDisclosures(request.ID, items, now.Add(timeout), done)
 	var required requirements
 	if hasVersion2 {
 		required = p.findRequirements(request.ID, items, now)

@@ -113,7 +113,9 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 	case isHolder && (kind == custody.KindMovement || kind == custody.KindRemark):
 		if operation.Visibility == custody.VisibilityInvolved && next.readers == nil {
 			giver, err := p.forecast.FindPreviousHolder(container)
-			next.readers = []string{giver}
+			if next.readers = []string{giver}; kind == custody.KindMovement && p.hasRuleVersion3() {
+				p.pinCustody(next, container)
+			}
 			return err
 		}
 	case kind == custody.KindReceive, kind == custody.KindAccept, kind == custody.KindDecline:
@@ -124,6 +126,24 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 		next.readers = []string{cmp.Or(prediction.Output.Counterparty, container.Holder)}
 	}
 	return nil
+}
+
+// pinCustody keeps the holder's movement next out of a custody with another giver. The contract has no condition on
+// the giver, so this covers the two cases in which other companies alone can start such a custody: a receipt in the
+// same request, and an open offer. A version on every movement would reject the holder's concurrent ones.
+func (p *pass) pinCustody(next *item, container *custody.Container) {
+	if custody.IsForecastIndex(container.HolderIndex) {
+		offset := next.offset - int(p.forecast.GetDistance(container.HolderIndex))
+		index, _ := slices.BinarySearchFunc(p.items, offset, func(other item, offset int) int { return other.offset - offset })
+		if transfer := &p.items[index].operation; transfer.Company == "" &&
+			(transfer.Kind == custody.KindReceive || transfer.Kind == custody.KindAccept) {
+			p.pinGiver(transfer, container.GetGiver())
+		}
+	}
+	if offer := container.Offer; offer.IsOpen(p.forecast.Clock) && !custody.IsForecastIndex(offer.Index) &&
+		next.operation.ExpectedVersion == 0 {
+		next.operation.ExpectedVersion, next.hasPinnedVersion = container.Version, true
+	}
 }
 
 // pinGiver makes the report of a receipt, or the answer to an offer, concern only giver, because a later holder could

@@ -59,6 +59,9 @@ func (p *pass) pinRejection(next *item, container *custody.Container, code strin
 				[]string{operation.Company}, p.forecast.Clock.Config)...)
 			operation.Company = p.Opener.Company
 		}
+	case kind == custody.KindMovement && !operation.IsLateMovement() && next.readers != nil:
+		// It is only blocked, by the lack of a proof, and prepareLateMovement has chosen the giver of its own custody.
+		next.isRejectionExpected = false
 	case kind == custody.KindHold, kind == custody.KindRelease, kind == custody.KindRemark, kind == custody.KindRegister:
 		// These take no condition.
 	case container.Holder == "":

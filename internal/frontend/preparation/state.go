@@ -42,7 +42,7 @@ type requirements struct {
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
 func (p *Preparer) findRequirements(requestID string, items []item, now time.Time) (found requirements) {
 	config, hasDetails := p.Service.GetProgress().Keyring.Config, false
-	presentTime := p.advanceToSharedTime(now)
+	presentTime := advanceTime(now, p.Service.GetProgress().GetPresentSharedTime())
 	if !config.HasRuleVersion(consortium.RuleVersion4) {
 		p.recentReports.markRepetitions(requestID, items, presentTime)
 	}
@@ -64,9 +64,9 @@ func (p *Preparer) findRequirements(requestID string, items []item, now time.Tim
 	return found
 }
 
-// advanceToSharedTime returns now, or the shared time if that is later, as it is on a node whose clock is behind.
-func (p *Preparer) advanceToSharedTime(now time.Time) time.Time {
-	return time.UnixMilli(max(now.UnixMilli(), p.Service.GetProgress().GetPresentSharedTime()))
+// advanceTime returns now, or sharedTime if that is later, as it is on a node whose clock is behind.
+func advanceTime(now time.Time, sharedTime int64) time.Time {
+	return time.UnixMilli(max(now.UnixMilli(), sharedTime))
 }
 
 func isCorrection(operation *custody.Operation) bool {
@@ -112,8 +112,28 @@ func mayBeStale(next *item, now time.Time) bool {
 	}
 }
 
-// readState returns the completed items of r. If a proof lacks a certificate, it obtains one and starts again.
+// readState returns the completed items of r. A pinned version must include the node's earlier movements, for which a
+// request of reports does not wait otherwise.
 func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
+	readTime := time.Now()
+	hasPredecessor := slices.ContainsFunc(r.items, func(next item) bool {
+		return p.submitted.contains(next.operation.Container)
+	})
+	items, err := p.runPass(ctx, r, held)
+	if err != nil || !hasPredecessor || !slices.ContainsFunc(items, func(next item) bool { return next.hasPinnedVersion }) {
+		return items, err
+	}
+	held.Unlock()
+	err = p.ConfirmState(ctx, readTime)
+	held.Lock()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", err, prover.ErrNotCertified)
+	}
+	return p.runPass(ctx, r, held)
+}
+
+// runPass completes a copy of the items of r. If a proof lacks a certificate, it obtains one and starts again.
+func (p *Preparer) runPass(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
 	for {
 		items := slices.Clone(r.items)
 		var requiredSize uint64
@@ -128,7 +148,7 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *sl
 				// The confirmation has just shown the shared time, which the node's own clock may miss.
 				forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
 			}
-			now := p.advanceToSharedTime(r.arrivalTime)
+			now := advanceTime(r.arrivalTime, p.Service.GetProgress().GetPresentSharedTime())
 			err := (&pass{p, query, source, forecast, now, items, map[uint64][]uint64{}}).completeItems(ctx)
 			requiredSize = query.GetProgress().Applied.Size
 			return err

@@ -120,8 +120,6 @@ func (t *Timeline) JudgeMove(move *Move, unwritten []*Move) Verdict {
 		}
 		if found != nil {
 			move.Readers = append(move.Readers, found.arrival.GetGiver())
-		} else if last.arrival.Receiver == move.Sender {
-			move.Readers = append(move.Readers, last.arrival.GetGiver())
 		}
 	}
 	switch {

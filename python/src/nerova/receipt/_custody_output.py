@@ -10,7 +10,7 @@ _ACTIONS = (
     "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed",
 )  # fmt: skip
 _HOLDER_CHANGES = {"registered", "transferred", "accepted", "reversed", "annulled", "received"}
-_ACTION_MASK = 63
+_ACTION_MASK = 31
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -21,6 +21,8 @@ class CustodyOutput:
     is_excess_remark: bool
     # Whether a correction of the shared time keeps the expiry of this offer or request.
     has_explicit_expiry: bool = False
+    # From rule version 4 on, whether this annulment only freed the container of a removed company.
+    is_holder_removed: bool = False
     # The container's version afterwards.
     version: int
     # The container's previous entry.
@@ -41,6 +43,7 @@ def decode_custody_output(data: bytes) -> CustodyOutput:
         action=get_enum_name("action", _ACTIONS, action_byte & _ACTION_MASK),
         is_excess_remark=has_bit(action_byte, 7),
         has_explicit_expiry=has_bit(action_byte, 6),
+        is_holder_removed=has_bit(action_byte, 5),
         version=reader.read_uint(),
         previous_index=reader.read_uint(),
         holder=reader.read_string(),

@@ -13,6 +13,7 @@ from nerova.receipt._entry import VerifiedEntry
 _TRANSFERS = {"transferred", "accepted", "reversed", "received"}
 _EVENTS = {"registered", "transferred", "accepted", "received", "moved", "remarked"}
 _WITHDRAWN_STATES = {"retracted", "reversed", "annulled"}
+_PARTICIPANT_RULE_VERSION = 4
 _LIFETIMES = {"offered": timedelta(days=7), "requested": timedelta(days=7), "correction_proposed": timedelta(days=30)}
 
 
@@ -118,6 +119,12 @@ class _Projection:
     def _get_configuration(self, record: _Record) -> Configuration:
         return self._configurations[max(start for start in self._configurations if start <= record.index)]
 
+    def _is_holder_removed(self, annulment: _Record) -> bool:
+        configuration = self._get_configuration(annulment)
+        if configuration.rule_version >= _PARTICIPANT_RULE_VERSION:  # A participant has no signing key there.
+            return annulment.output.is_holder_removed
+        return annulment.output.other_party not in configuration.signing_keys
+
     def _resolve_target(self, target: _Record, cause: _Record) -> None:
         match action := cause.output.action:
             case "declined" | "cancelled" | "released":
@@ -154,7 +161,7 @@ class _Projection:
         elif action == "annulled":
             record.status.with_outside_party = False
             # The annulment of a removed company's container only frees it.
-            if record.output.other_party in self._get_configuration(record).signing_keys:
+            if not self._is_holder_removed(record):
                 for move in self._claim_moves:
                     self._withdraw(move, action, record)
             self._claim_moves, self._custodies[record.index] = [], []

@@ -1,0 +1,200 @@
+package preparation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// A disclosure and a default correction of its event can overtake each other, and the contract has no condition for
+// either. The sender of the later one then discloses the correction to the recipient, before it answers its client.
+
+// mayMissRecipient reports whether operation is a disclosure, or a correction for the readers of its event.
+func mayMissRecipient(operation *custody.Operation) bool {
+	return (operation.Kind == custody.KindDisclose && operation.ReaderRole == 0 && len(operation.DisclosedKeys) == 0) ||
+		(operation.Kind == custody.KindCorrect && needsSealing(operation) && !operation.Reverse &&
+			operation.Visibility == custody.VisibilityInvolved)
+}
+
+// addMissedDisclosures returns a function that calls done once the request with id, which has items, needs no further
+// disclosure, or at deadline. It keeps following a request that is answered as pending.
+func (p *Preparer) addMissedDisclosures(
+	id string, items []item, deadline time.Time, done func(service.Response, error),
+) func(service.Response, error) {
+	var offsets []int
+	for index := range items {
+		if mayMissRecipient(&items[index].operation) {
+			offsets = append(offsets, items[index].offset)
+		}
+	}
+	if len(offsets) == 0 || !p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion4) {
+		return done
+	}
+	return func(response service.Response, err error) {
+		client := &responder{done: done}
+		answer := func() { client.answer(response, err) }
+		if err != nil || response.IsPending {
+			answer()
+		}
+		if err != nil {
+			return
+		}
+		go func() {
+			defer answer()
+			defer time.AfterFunc(time.Until(deadline), answer).Stop()
+			if final, isFinal := p.waitForOutcome(id, response); isFinal {
+				p.sendMissedDisclosures(final, offsets)
+			}
+		}()
+	}
+}
+
+// waitForOutcome returns response or, if that is pending, the later outcome of the request with id. It gives up if the
+// request is refused, or if another attempt waits for it already.
+func (p *Preparer) waitForOutcome(id string, response service.Response) (_ service.Response, isFinal bool) {
+	if !response.IsPending {
+		return response, true
+	}
+	if _, isAwaited := p.awaitedRequests.LoadOrStore(id, true); isAwaited {
+		return response, false
+	}
+	defer p.awaitedRequests.Delete(id)
+	// A batch that is sent after the request has left the node follows it, however long an outage lasts.
+	for p.IsPreparing(id) {
+		if !timing.Sleep(p.Lifetime, retryInterval) {
+			return response, false
+		}
+	}
+	err := p.ConfirmState(p.Lifetime, time.Now())
+	if err == nil {
+		response, err = p.Service.GetRequest(p.Lifetime, id, service.Consistency{})
+	}
+	return response, err == nil && !response.IsPending
+}
+
+// sendMissedDisclosures sends the disclosures that the transactions at offsets of the final response have missed. It
+// tries again after a transient failure, for at most maxReadRetryDuration.
+func (p *Preparer) sendMissedDisclosures(response service.Response, offsets []int) {
+	ctx, cancel := context.WithTimeout(p.Lifetime, maxReadRetryDuration)
+	defer cancel()
+	for {
+		transactions, err := p.listMissedDisclosures(ctx, response, offsets)
+		if err == nil && len(transactions) > 0 {
+			result := make(chan error, 1)
+			request := service.Request{ID: p.Service.NewRequestID(), Transactions: transactions}
+			err = p.Submit(request, minDeliveryTimeout, func(_ service.Response, err error) { result <- err })
+			if err == nil {
+				err = <-result
+			}
+		}
+		isPermanent := errors.Is(err, service.ErrInvalid) || errors.Is(err, custody.ErrForecastTooLong) ||
+			errors.Is(err, custody.ErrHistoryTooLong)
+		if err == nil || isPermanent || !timing.Sleep(ctx, retryInterval) {
+			return
+		}
+	}
+}
+
+func (p *Preparer) listMissedDisclosures(
+	ctx context.Context, response service.Response, offsets []int,
+) (transactions []ledger.Transaction, err error) {
+	if err := p.Service.WaitForCertifiedSize(ctx, response.First.Index+uint64(offsets[len(offsets)-1])+1); err != nil {
+		return nil, err
+	}
+	held := p.acquireSlot()
+	defer held.Unlock()
+	err = p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+		query.ReleaseDuringWaits(held)
+		source := custodyquery.NewSource(query, p.Opener)
+		reader := &pass{Preparer: p, query: query, source: source, forecast: source.NewForecast()}
+		for _, offset := range offsets {
+			if !response.Outcomes[offset].IsCommitted() {
+				continue
+			}
+			missed, err := reader.findMissedDisclosures(response.First.Index + uint64(offset))
+			if err != nil {
+				return err
+			}
+			for _, disclosure := range missed {
+				payload, err := disclosure.Encode()
+				if err != nil {
+					return err
+				}
+				transactions = append(transactions, ledger.Transaction{Contract: custody.Name, Payload: payload})
+			}
+		}
+		return nil
+	})
+	return transactions, err
+}
+
+// findMissedDisclosures returns the disclosures that the company's committed correction or disclosure at index lacks,
+// because of the entries before it.
+func (p *pass) findMissedDisclosures(index uint64) (missed []custody.Operation, _ error) {
+	stored, err := p.forecast.ReadEntry(index)
+	if err != nil {
+		return nil, err
+	}
+	own, err := custody.DecodeHistoryEntry(index, &stored)
+	if err != nil {
+		return nil, err
+	}
+	container, _, err := p.source.GetContainer(own.Operation.Container)
+	if err != nil {
+		return nil, err
+	}
+	entries, recipients, err := p.listExpectedReaders(&container, &own)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if entry.Access != custody.AccessDecrypted {
+			continue
+		}
+		readers, err := p.listEntryReaders(&container, &entry)
+		if err != nil {
+			return nil, err
+		}
+		for _, recipient := range recipients {
+			if !slices.Contains(readers, recipient) {
+				disclosure := custody.Operation{Kind: custody.KindDisclose, Container: container.Number, Company: recipient}
+				disclosure.SetDefaultReference(p.forecast.Clock.Config, entry.Index)
+				missed = append(missed, disclosure)
+			}
+		}
+	}
+	return missed, nil
+}
+
+// listExpectedReaders returns entries that each of readers must be able to read after the correction or disclosure own.
+func (p *pass) listExpectedReaders(
+	container *custody.Container, own *custody.HistoryEntry,
+) (entries []custody.HistoryEntry, readers []string, _ error) {
+	isLater := func(source custody.HistoryEntry) bool { return source.Index >= own.Index }
+	if own.Operation.Kind == custody.KindDisclose {
+		sources, err := p.forecast.ReadEventSources(container, own.Operation.Reference)
+		return slices.DeleteFunc(sources.Entries, isLater), []string{own.Operation.Company}, err
+	}
+	target, err := p.forecast.GetEntry(container.Number, own.Output.Reference)
+	if err != nil {
+		return nil, nil, err
+	}
+	sources, err := p.forecast.ReadCorrectedSources(container, &target, &own.Operation)
+	if err != nil {
+		return nil, nil, err
+	}
+	if readers, _, err = p.listEventReaders(container, slices.DeleteFunc(sources.Entries, isLater)); err != nil {
+		return nil, nil, err
+	}
+	correction, err := p.forecast.GetEntry(container.Number, own.Index)
+	return []custody.HistoryEntry{correction}, readers, err
+}

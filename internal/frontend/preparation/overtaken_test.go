@@ -1,0 +1,60 @@
+package preparation_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+func TestMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T) {
+	newScenario := startConsortium(t, consortium.RuleVersion4)
+	t.Run("open offer", func(t *testing.T) {
+		s := newScenario(t)
+		s.startAtPort()
+		s.commit(port, newHandoff(rival, 0))
+		// The version that the node adds must not reject the holder's own concurrent movements.
+		s.submitPipelined(port, newMovement("INSP", 0), client.Movement(&client.Custody{}), newMovement("INSP", 0),
+			newMovement("INSP", 0))
+		movement := s.prepareBlocked(port, newMovement("GTOT", 0))[0]
+		s.commit(rival, client.Accept(&client.Custody{}), newHandoff(port, 0))
+		require.Equal(t, custody.CodeVersionMismatch, s.resubmitPayload(port, movement))
+	})
+	t.Run("receive in the same request", func(t *testing.T) {
+		s := newScenario(t)
+		s.commit(carrier, client.Register(&client.Custody{}))
+		results := s.submit(port, client.Receive(&client.Custody{}), newMovement("GTOT", 0))
+		s.requireReaders(results[1], port, carrier)
+		s.commit(port, newHandoff(customs, 0))
+		require.Equal(t, custody.CodeNotHolder, s.resubmitPayload(port, results[0]))
+	})
+}
+
+func TestMovementOvertakenByAReceiversReportHasItsPresentGiver(t *testing.T) {
+	s := startConsortium(t, consortium.RuleVersion4)(t)
+	s.startAtPort()
+	s.setAgreement(port, client.Agree(&client.Custody{Company: customs, ReceiverReports: true}))
+	movement := s.prepareBlocked(port, newMovement("GTOT", 0))[0]
+	s.commit(customs, client.Receive(&client.Custody{}), newHandoff(port, 0))
+	code := s.resubmitPayload(port, movement)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, code, "it is encrypted for carrier") })
+}
+
+func TestFormerPrefixOwnerReadsNoOvertakenHandoff(t *testing.T) {
+	s := startConsortium(t, consortium.RuleVersion4)(t)
+	s.commit(carrier, client.Register(&client.Custody{}))
+	s.setPrefix(rival, true)
+	handoff := s.prepareBlocked(carrier, newSealedHandoff(port))[0]
+	s.setPrefix(rival, false)
+	call := &nerovav1.ContractCall{Contract: custody.Name, Shared: true, Payload: s.readPayload(handoff)}
+	response, err := s.clients[carrier].Submit(t.Context(),
+		&nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}})
+	require.NoError(t, err)
+	readers := s.listReaders(response.Results[0])
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, readers, rival) })
+}

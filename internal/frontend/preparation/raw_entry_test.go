@@ -1,0 +1,245 @@
+package preparation_test
+
+import (
+	"crypto/ecdh"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// listRawReaders tries each company's private key on each raw custody entry, with all keys that any committed or
+// rejected entry holds for that company. It returns the companies that succeed, by the position of the entry.
+func (s *scenario) listRawReaders() map[string][]string {
+	entries, disclosed := map[uint64]ledger.Entry{}, map[string][]custody.ReceivedKey{}
+	request := &nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, IncludeRaw: true, PageSize: nerovav1.MaxPageSize}
+	for hasMore := true; hasMore; {
+		page, err := s.clients[carrier].ListEntries(s.t.Context(), request)
+		require.NoError(s.t, err)
+		for _, listed := range page.Entries {
+			position, err := ledger.ParsePosition(listed.Position)
+			require.NoError(s.t, err)
+			entry, err := ledger.DecodeEntry(listed.Raw)
+			require.NoError(s.t, err)
+			entries[position.Index] = entry
+			decoded, _ := custody.DecodeEntry(position.Index, &entry) // Any other entry has no keys.
+			for _, key := range decoded.Operation.DisclosedKeys {
+				name := fmt.Sprint(decoded.Operation.Company, " ", key.Index)
+				disclosed[name] = append(disclosed[name], custody.ReceivedKey{Discloser: entry.Origin, Wrapped: key.Wrapped})
+			}
+		}
+		request.After, hasMore = page.Cursor, len(page.Entries) > 0
+	}
+	genesis, err := consortium.ParseConfig(s.readGenesis())
+	require.NoError(s.t, err)
+	readEntry, readers := func(index uint64) (ledger.Entry, error) { return entries[index], nil }, map[string][]string{}
+	for _, company := range companies {
+		nodeConfig, err := config.Load(s.getCompany(company).Nodes[0].ConfigFile)
+		require.NoError(s.t, err)
+		privateKeys, err := nodeConfig.LoadEncryptionKeys()
+		require.NoError(s.t, err)
+		opener := &groupkey.Opener{
+			Consortium: genesis.ComputeID(), Company: company, LoadKeys: func() []*ecdh.PrivateKey { return privateKeys },
+		}
+		for index, entry := range entries {
+			if decoded, _ := custody.DecodeEntry(index, &entry); decoded.Operation.Envelope.IsPresent() {
+				key, err := opener.Open(readEntry, &decoded)
+				require.NoError(s.t, err)
+				if key != nil || opener.OpenDisclosed(&decoded, disclosed[fmt.Sprint(company, " ", index)]) != nil {
+					position := fmt.Sprint("shared:", index)
+					readers[position] = append(readers[position], company)
+				}
+			}
+		}
+	}
+	return readers
+}
+
+// modelledEvent is a committed movement, with the positions of its entry and its corrections.
+type modelledEvent struct {
+	sender    string
+	positions []string
+}
+
+// readerRun sends random operations on a container whose prefix rival owns, and models who can decrypt each entry.
+type readerRun struct {
+	*scenario
+	random        *rand.Rand
+	holder, giver string
+	events        []*modelledEvent
+	// expected holds the readers by position.
+	expected map[string][]string
+}
+
+// expectReaders records that the entry of result is for named, and also for derived if it has committed.
+func (r *readerRun) expectReaders(result *nerovav1.Result, named []string, derived ...string) {
+	r.t.Log(result.Position, result.Code, named, derived)
+	if result.Code != "" {
+		derived = nil
+	}
+	r.expected[result.Position] = append(append(r.expected[result.Position], named...), derived...)
+}
+
+func (r *readerRun) drawSender() string {
+	return drawItem(r.random, r.holder, r.holder, drawItem(r.random, companies...))
+}
+
+// drawReceiver returns a company that has agreed to the handoffs of all others, and is not excluded.
+func (r *readerRun) drawReceiver(excluded string) string {
+	isExcluded := func(company string) bool { return company == excluded }
+	return drawItem(r.random, slices.DeleteFunc([]string{carrier, port, customs}, isExcluded)...)
+}
+
+// sendMoves sends a movement and a handoff, possibly in an atomic request that a mistyped number aborts.
+func (r *readerRun) sendMoves() {
+	sender, named := r.drawSender(), drawItem(r.random, companies...)
+	receiver := r.drawReceiver(sender)
+	transactions := []*nerovav1.Transaction{
+		client.Movement(&client.Custody{Remark: "dent", Readers: []string{named}}), newSealedHandoff(receiver),
+	}
+	var results []*nerovav1.Result
+	if r.random.IntN(3) > 0 {
+		results = r.submit(sender, transactions...)
+	} else {
+		mistyped := client.Movement(&client.Custody{Container: r.number[:4] + "0", Remark: "dent"})
+		var err error
+		results, err = r.trySubmitAtomic(sender, append(transactions, mistyped)...)
+		require.NoError(r.t, err)
+		r.expectReaders(results[2], []string{sender})
+	}
+	r.expectReaders(results[0], []string{sender, named}, r.giver, rival)
+	r.expectReaders(results[1], []string{sender, receiver}, rival)
+	if results[1].Code == "" {
+		r.events = append(r.events, &modelledEvent{sender, []string{results[0].Position}})
+		r.holder, r.giver = receiver, sender
+	}
+}
+
+func (r *readerRun) listEventReaders(event *modelledEvent) []string {
+	return slices.DeleteFunc(slices.Clone(companies), func(company string) bool {
+		return slices.ContainsFunc(event.positions, func(position string) bool {
+			return !slices.Contains(r.expected[position], company)
+		})
+	})
+}
+
+func (r *readerRun) editEvent(event *modelledEvent) {
+	sender := drawItem(r.random, event.sender, event.sender, drawItem(r.random, companies...))
+	fields := &client.Custody{Reference: event.positions[0]}
+	switch r.random.IntN(8) {
+	case 0:
+		r.submit(sender, client.Retract(fields))
+	case 1, 2, 3:
+		fields.To = drawItem(r.random, companies...)
+		if r.submit(sender, client.Disclose(fields))[0].Code == "" {
+			for _, position := range event.positions {
+				if slices.Contains(r.expected[position], sender) {
+					r.expected[position] = append(r.expected[position], fields.To)
+				}
+			}
+		}
+	default:
+		derived := append(r.listEventReaders(event), rival)
+		if fields.Remark = "hole"; r.random.IntN(4) == 0 {
+			fields.Visibility, derived = "parties", nil
+		}
+		result := r.submit(sender, client.Correct(fields))[0]
+		if r.expectReaders(result, []string{sender}, derived...); result.Code == "" {
+			event.positions = append(event.positions, result.Position)
+		}
+	}
+}
+
+// prepareBlocked returns the results of transactions that a hold has blocked. Their payloads are as prepared for the
+// present state, and have not run.
+func (s *scenario) prepareBlocked(sender string, transactions ...*nerovav1.Transaction) []*nerovav1.Result {
+	s.commit(customs, client.Hold(&client.Custody{HoldScope: "all"}))
+	results := s.submit(sender, transactions...)
+	s.commit(customs, client.Release(&client.Custody{}))
+	require.Equal(s.t, custody.CodeOnHold, results[0].Code)
+	return results
+}
+
+// overtakeMovement lets the receiver of an open offer act between the preparation and the execution of a movement.
+func (r *readerRun) overtakeMovement() {
+	sender, receiver := r.holder, r.drawReceiver(r.holder)
+	r.setAgreement(receiver, client.Revoke(&client.Custody{Company: sender}))
+	r.commit(sender, newHandoff(receiver, 0))
+	blocked, preparedReaders := r.prepareBlocked(sender, newMovement("INSP", 0))[0], []string{sender, r.giver, rival}
+	r.expectReaders(blocked, preparedReaders)
+	choice := r.random.IntN(3)
+	if choice > 0 {
+		r.commit(receiver, client.Accept(&client.Custody{}))
+		r.holder, r.giver = receiver, sender
+	}
+	if choice > 1 && sender != rival {
+		r.commit(receiver, newHandoff(sender, 0))
+		r.holder, r.giver = sender, receiver
+	}
+	call := &nerovav1.ContractCall{Contract: custody.Name, Shared: true, Payload: r.readPayload(blocked)}
+	response, err := r.clients[sender].Submit(r.t.Context(),
+		&nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}})
+	require.NoError(r.t, err)
+	if result := response.Results[0]; result.Code == "" {
+		r.expectReaders(result, []string{sender, r.giver, rival})
+	} else {
+		require.Positive(r.t, choice, "nothing has overtaken the movement")
+		r.expectReaders(result, preparedReaders)
+	}
+	if choice == 0 {
+		r.commit(sender, client.Cancel(&client.Custody{}))
+	}
+	r.setAgreement(receiver, client.Agree(&client.Custody{Company: sender}))
+}
+
+// setAgreement commits transaction, and returns once every company has it.
+func (s *scenario) setAgreement(sender string, transaction *nerovav1.Transaction) {
+	s.listReaders(clustertest.Commit(s.t, s.clients[sender], transaction))
+}
+
+func (r *readerRun) runStep() {
+	switch choice := r.random.IntN(10); {
+	case choice == 0:
+		r.overtakeMovement()
+	case choice == 1:
+		sender, party := r.drawSender(), r.holder
+		if sender == r.holder {
+			party = r.giver
+		}
+		r.expectReaders(r.commit(sender, client.Remark(&client.Custody{Remark: "dent"})), []string{sender}, party, rival)
+	case choice < 5 || len(r.events) == 0:
+		r.sendMoves()
+	default:
+		r.editEvent(r.events[max(0, len(r.events)-1-r.random.IntN(3))])
+	}
+}
+
+func TestOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T) {
+	newScenario, expected := startConsortium(t, consortium.RuleVersion4), map[string][]string{}
+	s := newScenario(t)
+	s.setPrefix(rival, true)
+	for seed := range uint64(4) {
+		run := &readerRun{scenario: newScenario(t), random: rand.New(rand.NewPCG(seed, 0)), holder: rival, expected: expected}
+		run.commit(rival, client.Register(&client.Custody{}))
+		for range modelStepCount {
+			run.runStep()
+		}
+		run.commit(carrier, client.Remark(&client.Custody{Remark: "follows all entries", Visibility: "public"}))
+	}
+	for position, readers := range expected {
+		isOmitted := func(company string) bool { return !slices.Contains(readers, company) }
+		expected[position] = slices.DeleteFunc(slices.Clone(companies), isOmitted)
+	}
+	require.Equal(t, expected, s.listRawReaders())
+}

@@ -1,0 +1,165 @@
+package preparation_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+func newSealedHandoff(receiver string) *nerovav1.Transaction {
+	return client.Handoff(&client.Custody{To: receiver, Seals: []string{"S1"}})
+}
+
+// trySubmitAtomic sends an atomic request. A transaction without a container gets that of the scenario.
+func (s *scenario) trySubmitAtomic(sender string, transactions ...*nerovav1.Transaction) ([]*nerovav1.Result, error) {
+	for _, transaction := range transactions {
+		if _, arguments := transaction.GetCustody(); arguments.Container == "" {
+			arguments.Container = s.number
+		}
+	}
+	response, err := s.clients[sender].SubmitAtomic(s.t.Context(), transactions...)
+	return response.GetResults(), err
+}
+
+// In these cases rival owns the container's prefix.
+var rejectionCases = map[string]func(s *scenario){
+	"mistyped number reaches no prefix owner": func(s *scenario) {
+		reject := func(code string) {
+			s.requireReaders(s.reject(code, port, newMovement("GTOT", 0)), port)
+			s.requireReaders(s.reject(code, port, newSealedHandoff(customs)), port, customs)
+		}
+		reject(custody.CodeUnknownContainer)
+		s.requireReaders(s.reject(custody.CodeReservedPrefix, port, newLeasingRegistration()), port)
+		s.commit(rival, client.Register(&client.Custody{}), newHandoff(carrier, 1))
+		reject(custody.CodeNotHolder)
+		receive := client.Receive(&client.Custody{Company: customs, Seals: []string{"S1"}})
+		s.requireReaders(s.reject(custody.CodeNotHolder, port, receive), port, customs)
+		s.requireReaders(s.commit(carrier, newSealedHandoff(port)), carrier, port, rival)
+	},
+	"second handoff behind one in flight reaches no prefix owner": func(s *scenario) {
+		s.commit(rival, client.Register(&client.Custody{}), newHandoff(carrier, 1))
+		result := s.sendPipelined(carrier, newHandoff(port, 0), newSealedHandoff(customs))[1]
+		require.Equal(s.t, custody.CodeNotHolder, result.Code)
+		s.requireReaders(result, carrier, customs)
+	},
+	"repeated movement of an earlier custody reaches no giver": func(s *scenario) {
+		s.commit(rival, client.Register(&client.Custody{}), newHandoff(port, 1))
+		s.commit(port, newMovement("GTOT", 2), newHandoff(carrier, 3))
+		s.commit(carrier, newHandoff(port, 4))
+		s.requireReaders(s.reject(custody.CodeStaleEvent, port, newMovement("GTOT", 2)), port)
+	},
+	"correction of a declined offer or a retracted movement reaches no other party": func(s *scenario) {
+		s.commit(rival, client.Register(&client.Custody{}), newHandoff(port, 1))
+		offer := s.commit(port, newHandoff(rival, 0))
+		s.commit(rival, client.Decline(&client.Custody{}))
+		movement := s.commit(port, newMovement("GTIN", 2))
+		s.commit(port, client.Retract(&client.Custody{Reference: movement.Position}))
+		for _, target := range []*nerovav1.Result{offer, movement} {
+			s.requireReaders(s.reject(custody.CodeNotCorrectable, port, newSealCorrection(target.Position)), port)
+		}
+	},
+	"handoff to no member cannot commit after its admission": func(s *scenario) {
+		s.commit(rival, client.Register(&client.Custody{}))
+		result := s.reject(custody.CodeUnknownCompany, rival, newSealedHandoff("newcomer"))
+		require.Equal(s.t, s.ruleVersion >= consortium.RuleVersion3, s.readOperation(result).IsRejectionExpected)
+	},
+}
+
+var version4RejectionCases = map[string]func(s *scenario){
+	"aborted request reaches only the companies that it names": func(s *scenario) {
+		s.commit(rival, client.Register(&client.Custody{}), newHandoff(carrier, 1))
+		s.commit(carrier, newHandoff(port, 2))
+		s.commit(customs, client.Hold(&client.Custody{}))
+		for code, obstacle := range map[string]*nerovav1.Transaction{
+			custody.CodeOnHold:           newHandoff(customs, 0),
+			custody.CodeUnknownContainer: client.Movement(&client.Custody{Container: "MISTYPED"}),
+		} {
+			results, err := s.trySubmitAtomic(port, newMovement("INSP", 0), obstacle, newMovement("INSP", 0))
+			require.NoError(s.t, err)
+			require.Equal(s.t, []string{contract.CodeAtomicAborted, code, contract.CodeAtomicAborted},
+				[]string{results[0].Code, results[1].Code, results[2].Code})
+			s.requireReaders(results[0], port)
+			s.requireReaders(results[2], port)
+			require.True(s.t, s.readOperation(results[1]).IsRejectionExpected)
+		}
+	},
+	"atomic request takes no disclosure": func(s *scenario) {
+		movement := s.commit(rival, client.Register(&client.Custody{}), newMovement("GTIN", 0))
+		_, err := s.trySubmitAtomic(rival, newHandoff(port, 0), newDisclosure(movement, port))
+		require.ErrorContains(s.t, err, "an atomic request cannot include disclose")
+	},
+	"disclosure beyond the allowance has no key and never commits": func(s *scenario) {
+		s.commit(rival, client.Register(&client.Custody{}))
+		var transactions []*nerovav1.Transaction
+		for range custody.DisclosureAllowance + 1 {
+			transactions = append(transactions, newMovement("INSP", 0))
+		}
+		movements := s.submit(rival, transactions...)
+		s.commit(rival, newHandoff(carrier, 0))
+		for index, movement := range movements {
+			transactions[index] = newDisclosure(movement, customs)
+		}
+		rejected := s.submit(rival, transactions...)[custody.DisclosureAllowance]
+		require.Equal(s.t, custody.CodeTooManyEntries, rejected.Code)
+		require.Zero(s.t, s.readOperation(rejected).DisclosedKeys[0].Wrapped)
+		s.commit(carrier, newHandoff(rival, 0))
+		require.Equal(s.t, contract.CodeAtomicAborted, s.resubmitPayload(rival, rejected))
+	},
+}
+
+func TestRejectedOperationReachesOnlyTheCompaniesThatItNames(t *testing.T) {
+	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+		newScenario := startConsortium(t, ruleVersion)
+		newScenario(t).setPrefix(rival, true)
+		for name, run := range rejectionCases {
+			t.Run(name, func(t *testing.T) { run(newScenario(t)) })
+		}
+		for name, run := range version4RejectionCases {
+			if ruleVersion >= consortium.RuleVersion4 {
+				t.Run(name, func(t *testing.T) { run(newScenario(t)) })
+			}
+		}
+	})
+}
+
+func TestReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T) {
+	s := startConsortium(t, consortium.RuleVersion4)(t)
+	names := s.admitParticipants(groupkey.MaxReaderCount)
+	s.startAtPort()
+	s.requireRefusal("limit is 100", port, client.Handoff(&client.Custody{To: carrier, Remark: "x", Readers: names[1:]}))
+
+	movement := s.commit(port, newMovement("GTIN", 2))
+	var disclosures []*nerovav1.Transaction
+	for _, name := range names {
+		disclosures = append(disclosures, newDisclosure(movement, name))
+	}
+	for index, result := range s.submit(port, disclosures...) {
+		require.Equal(t, index < groupkey.MaxReaderCount-2, result.Code == "", result)
+	}
+	s.requireRefusal("100 readers, which is the limit", port, newDisclosure(movement, customs))
+	s.requireReaders(s.commit(port, newSealCorrection(movement.Position)), port, carrier)
+}
+
+// admitParticipants admits count participants, whose nodes never start, and returns their names.
+func (s *scenario) admitParticipants(count int) (names []string) {
+	arguments := []string{"governance", "add-company", "--participant"}
+	for index := range count {
+		name, directory := fmt.Sprint("trucker", index), filepath.Join(s.t.TempDir(), "company")
+		clustertest.RunCommand(s.t, s.Cluster, "company", "init", name, "--dir", directory, "--node", "node1=127.0.0.1")
+		names, arguments = append(names, name), append(arguments, filepath.Join(directory, "member.json"))
+	}
+	for _, voter := range s.Companies[:3] {
+		clustertest.RunCommand(s.t, s.Cluster, append(arguments, "--profile", voter.ProfileFile)...)
+	}
+	return names
+}
