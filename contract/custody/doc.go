@@ -13,9 +13,11 @@
 //
 // # Repeated transfers
 //
-// The sender's node rejects a report that has the parties and the event time of a recorded transfer, and either its
-// type and details or a time before the present custody. It checks an event that is over 3 s old and has no expected
-// version. A time that a correction has replaced is free for a transfer after the container's latest move.
+// The sender's node rejects a report that has the parties and the event time of a recorded transfer, and either a time
+// before the present custody or the identity that the contract compares. Where the contract compares none, the type
+// and the details must be equal. A receiver's report that names no giver matches any giver. The node checks an event
+// that is over 3 s old by its clock or by the shared time, has no expected version, and is at most 3 hours after the
+// container's latest move. A time that a correction has replaced is free for a transfer after that move.
 //
 // The contract also compares such a report of any age with the container's last 16 that were within 10 minutes of
 // their transfer's commit. It cannot read details. A time with milliseconds therefore identifies a transfer between
@@ -27,9 +29,10 @@
 // # Order of events
 //
 // A registration or a transfer without an event time may have happened at any time since the last dated move. The
-// first movement of such a custody dates it, within the times of the neighbouring transfers. If an acceptance and its
-// offer or request have different event types, the receiver's event is the latest move, unless it is a request that
-// is dated before the giver's event.
+// first movement of such a custody dates it, within the times of the neighbouring transfers. It limits a neighbour's
+// corrected time, as a dated transfer does. A corrected time counts up to the commit time of its correction. If an
+// acceptance and its offer or request have different event types, the receiver's event is the latest move, unless it
+// is a request that is dated before the giver's event.
 //
 // For a late movement, the sender's node attaches the transfer that ended that custody as the reference, with an
 // inclusion proof, as it does for a correction. The movement is rejected if a recorded move has its event type and

@@ -45,7 +45,8 @@ func (p *pass) completeItems(ctx context.Context) error {
 			p.mayAcceptVersion1Offer(operation, config) || p.mayConfirmAcrossUpgrade(operation) {
 			readEnds[operation.Container], readEnds[""] = index+1, index+1
 		}
-		predictsAll = predictsAll || (operation.Atomic.IsValid() && readersDependOnOutcome(operation, p.Opener.Company, config))
+		predictsAll = predictsAll ||
+			(operation.Atomic.IsValid() && readersDependOnOutcome(operation, p.Opener.Company, config))
 	}
 	proofBytes := 0
 	for index := range items {

@@ -47,7 +47,8 @@ func TestPendingDisclosureIsUnavailableForEachRecipient(t *testing.T) {
 }
 
 func TestParticipantSendsMoreDisclosuresThanFitIntoOneRequest(t *testing.T) {
-	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1, ParticipantQuota: 10_000})
+	started := clustertest.Start(t,
+		cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1, ParticipantQuota: 10_000})
 	holder := clustertest.NewClient(t, started.Companies[0])
 	participant := clustertest.NewClient(t, started.Companies[len(started.Companies)-1])
 	var registrations, remarks []*nerovav1.Transaction

@@ -3,6 +3,7 @@ package preparation
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -134,7 +135,7 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 func (p *pass) pinCustody(next *item, container *custody.Container) {
 	if custody.IsForecastIndex(container.HolderIndex) {
 		offset := next.offset - int(p.forecast.GetDistance(container.HolderIndex))
-		index, _ := slices.BinarySearchFunc(p.items, offset, func(other item, offset int) int { return other.offset - offset })
+		index := sort.Search(len(p.items), func(index int) bool { return p.items[index].offset >= offset })
 		if transfer := &p.items[index].operation; transfer.Company == "" &&
 			(transfer.Kind == custody.KindReceive || transfer.Kind == custody.KindAccept) {
 			p.pinGiver(transfer, container.GetGiver())

@@ -120,7 +120,8 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *sl
 		return p.submitted.contains(next.operation.Container)
 	})
 	items, err := p.runPass(ctx, r, held)
-	if err != nil || !hasPredecessor || !slices.ContainsFunc(items, func(next item) bool { return next.hasPinnedVersion }) {
+	hasPinnedVersion := func(next item) bool { return next.hasPinnedVersion }
+	if err != nil || !hasPredecessor || !slices.ContainsFunc(items, hasPinnedVersion) {
 		return items, err
 	}
 	held.Unlock()
