@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // tryAddStaleBound returns report with the bound that the node of origin attaches in the present state.
@@ -122,4 +123,15 @@ func TestLongHistoryAdmitsNewTransfersButNoCopy(t *testing.T) {
 	report.ExpectedVersion = s.getContainer().Version
 	require.Zero(t, s.addStaleBound(carrier, report).EarliestTime)
 	s.commit(carrier, s.addStaleBound(carrier, newReport(port, 63*time.Minute)))
+}
+
+func TestCopyMovesNothingIfAllLaterMovesAreDatedHoursBeforeIt(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	report := newHandoff(port, s.newDatedEvent(5))
+	s.commit(carrier, report)
+	index, _ := s.commit(port, newHandoff(customs, s.newDatedEvent(4)))
+	s.agreeOn(port, customs, s.newCorrection(index, s.newDatedEvent(8)))
+	s.commit(customs, newHandoff(carrier, s.newDatedEvent(7)))
+	_, outcome := s.execute(carrier, s.addStaleBound(carrier, report))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, CodeStaleEvent, outcome.Code) })
 }

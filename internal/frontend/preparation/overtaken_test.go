@@ -58,3 +58,16 @@ func TestFormerPrefixOwnerReadsNoOvertakenHandoff(t *testing.T) {
 	readers := s.listReaders(response.Results[0])
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, readers, rival) })
 }
+
+// The node sends no further disclosure for a payload that is already encrypted, as if it had stopped after the commit.
+func TestOvertakenCorrectionReachesTheRecipientIfItsNodeStops(t *testing.T) {
+	s := startConsortium(t, consortium.RuleVersion4)(t)
+	s.startAtPort()
+	movement := s.commit(port, newMovement("GTOT", 2))
+	correction := s.commit(port, newSealCorrection(movement.Position))
+	s.commit(carrier, newDisclosure(movement, customs))
+	require.Empty(t, s.resubmitPayload(port, correction))
+	s.commit(customs, client.Remark(&client.Custody{Remark: "follows the correction", Visibility: "public"}))
+	seals := s.getEvent(customs, movement).Seals
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"S2"}, seals) })
+}
