@@ -17,6 +17,8 @@ was pending in an outage and then proved invalid became unknown, and its reason 
 The first plan stored a refusal as a row among the request ids. But a rebuild of those rows proves their completeness from the chains, where
 a refusal has no entry. Refusals are therefore part of the metadata, and expire by the same buckets. A full table drops the new refusal,
 whose request stays pending or unknown. Dropping the oldest would let a late copy run after the client has sent its transactions under other ids.
+Apply rules 6 replace that table by [permanent rows](bugs/bug-final-refusal-expires.md), and give the refusal of a deferred request
+[a shared entry](bugs/bug-restore-runs-finally-refused-request.md).
 
 A request whose reads keep failing is not invalid. Its refusal only keeps the reason, and the request may be repeated under its id.
 

@@ -17,7 +17,8 @@ import (
 // version 1, and adds tables. Version 3 appends the requestCounts. It is used from ruleVersion3 on, which shows that
 // every node can open a copy with it. Version 4 likewise appends the deferredRequests and the withheldSenders from
 // ruleVersion4 on, and version 5 the lineageState, the Restore and the restoredWrites from ruleVersion5 on.
-// Version 6 appends the Skip, and is used only after one.
+// Version 6 appends the Skip, and is used only after one. Version 7 is used from ruleVersion6 on. It puts a bool before
+// the Skip, which is optional, and appends the count of the refusal rows and the refusals in the outbox.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
@@ -25,11 +26,13 @@ const (
 	metadataVersion4 = 4
 	metadataVersion5 = 5
 	metadataVersion6 = 6
+	metadataVersion7 = 7
 )
 
 // First bytes of the log lane's store keys. Package execution owns 'p' there, and 'l' and 's' in the shared lane.
 const (
 	tableDatedRequests   byte = 'd'
+	tableRefusals        byte = 'f'
 	tableRetiredKeys     byte = 'k'
 	tableUndatedRequests byte = 'n'
 	tableSpooledBlocks   byte = 'w'
@@ -52,6 +55,7 @@ type metadata struct {
 	outbox           outbox
 	deferred         deferredRequests
 	refusals         refusalTable
+	refusalRowCount  uint64
 	withheldSenders  withheldSenders
 	restore          Restore
 	restoredWrites   restoredWrites
@@ -128,16 +132,23 @@ func (r *Replica) encodeMetadata() []byte {
 		buffer = appendRestoredWrites(appendRestore(buffer, r.restore), &r.restoredWrites)
 		buffer = appendRefusalTable(buffer, &r.refusals)
 	}
+	if r.rules.Version >= ruleVersion6 {
+		buffer = codec.AppendBool(buffer, r.skip != nil)
+	}
 	if r.skip != nil {
 		buffer[0] = metadataVersion6
 		buffer = appendSkip(buffer, r.skip)
+	}
+	if r.rules.Version >= ruleVersion6 {
+		buffer[0] = metadataVersion7
+		buffer = r.outbox.appendRefusals(codec.AppendUint(buffer, r.refusalRowCount))
 	}
 	return buffer
 }
 
 func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	reader, stored := codec.NewReader(data), &storedMetadata{}
-	version := min(max(data[0], metadataVersion1), metadataVersion6)
+	version := min(max(data[0], metadataVersion1), metadataVersion7)
 	reader.ReadVersion("replica metadata", version)
 	var id consortium.ID
 	reader.ReadInto(id[:])
@@ -161,8 +172,12 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 		stored.restore, stored.restoredWrites = readRestore(reader), readRestoredWrites(reader)
 		stored.refusals = readRefusalTable(reader)
 	}
-	if version >= metadataVersion6 {
+	if version == metadataVersion6 || version >= metadataVersion7 && reader.ReadBool() {
 		stored.skip = readSkip(reader)
+	}
+	if version >= metadataVersion7 {
+		stored.refusalRowCount = reader.ReadUint()
+		stored.outbox.readRefusals(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

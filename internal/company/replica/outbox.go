@@ -18,6 +18,8 @@ type outbox struct {
 	// linked holds the linked writes of the requests in batches, by RequestKey.
 	linked       map[string]linkedWrites
 	markedLinked []linkedRequest
+	// refusals holds the refusals whose entries are in batches, by RequestKey.
+	refusals map[string]*Refusal
 	// byteCount is the size of the bodies of batches and linked.
 	byteCount int
 	// forming collects the shared requests of the log entry that is being applied.
@@ -163,6 +165,7 @@ func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
 		events = r.recoverRequests(&executed)
 	}
 	for _, event := range events {
+		r.settleRefusal(&event)
 		if r.outbox.deferLinkedRequest(event, &executed) {
 			continue
 		}

@@ -27,7 +27,7 @@ func (o Options) RebuildState(ctx context.Context, target *storage.Rebuild) erro
 }
 
 // RebuildStateForRestore is RebuildState for a ledger that then starts a new generation. Like a backup, it may lack
-// request ids and retired keys.
+// request ids, refusals and retired keys.
 func (o Options) RebuildStateForRestore(ctx context.Context, target *storage.Rebuild) error {
 	return (&rebuilder{Rebuild: target, acceptsLoss: true}).run(ctx, o)
 }
@@ -77,6 +77,7 @@ func (b *rebuilder) run(ctx context.Context, options Options) error {
 	// The steps that can lack rows precede the slow one. The history index is built again in the background.
 	steps := []rebuildStep{
 		{[]byte{tableRetiredKeys}, b.salvageRetiredKeys, true},
+		{[]byte{tableRefusals}, b.salvageRefusals, true},
 		{[]byte{tableExpiry, tableNamedRequests, tableUUIDRequests}, b.salvageVersion1Requests, true},
 		{[]byte{tableDatedRequests, tableUndatedRequests}, b.salvageRequests, true},
 		{[]byte{tableSpooledBlocks}, b.salvageSpooledBlocks, false},

@@ -150,7 +150,7 @@ func (b *rebuilder) listRequestIndexes(
 	addRequest := func(key, value []byte) {
 		request := decodeRequestRow(key, value)
 		switch {
-		case request.Phase != PhaseApplied:
+		case request.Phase != PhaseApplied && request.Phase != PhaseRefused:
 		case request.Scope == contract.Private:
 			private.addRange(request.FirstIndex, request.Count, start.private, end.private)
 		default:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// maxRefusalCount bounds the metadata. Beyond it, a refusal is not stored until an earlier one has expired.
+	// maxRefusalCount bounds the refusalTable. Beyond it, a refusal is not added until an earlier one has expired.
 	maxRefusalCount = 4096
 	maxReasonBytes  = 300
 )
@@ -20,14 +21,13 @@ type Refusal struct {
 	Key    RequestKey
 	Digest RequestDigest
 	Reason string
-	// IsFinal means that no copy of the request can run, for as long as its id would be remembered.
+	// IsFinal means that no copy of the request can run. Before ruleVersion6, that ends with the request window.
 	IsFinal bool
 	// bucket is the expiry bucket that a row of Key would have.
 	bucket uint64
 }
 
-// refusalTable is part of the metadata. A refusal has no entry in a chain, so a rebuild could not prove that it has
-// all their rows.
+// refusalTable is part of the metadata. From ruleVersion6 on it holds only the refusals that are not final.
 type refusalTable struct {
 	// Both are in the order of the log.
 	all   []*Refusal
@@ -67,10 +67,13 @@ func (t *refusalTable) addRefusal(refusal *Refusal) {
 }
 
 func (t *refusalTable) dropExpiredRefusals(clock *expiryClock) {
-	isExpired := func(refusal *Refusal) bool { return refusal.isExpired(clock) }
-	if all := t.all; slices.ContainsFunc(all, isExpired) {
+	t.dropRefusals(func(refusal *Refusal) bool { return refusal.isExpired(clock) })
+}
+
+func (t *refusalTable) dropRefusals(isDropped func(*Refusal) bool) {
+	if all := t.all; slices.ContainsFunc(all, isDropped) {
 		*t = refusalTable{}
-		for _, refusal := range slices.DeleteFunc(all, isExpired) {
+		for _, refusal := range slices.DeleteFunc(all, isDropped) {
 			t.addRefusal(refusal)
 		}
 	}
@@ -78,6 +81,11 @@ func (t *refusalTable) dropExpiredRefusals(clock *expiryClock) {
 
 // findFinalRefusal returns the state of a request that must not run, or the zero state.
 func (r *Replica) findFinalRefusal(key RequestKey, digest RequestDigest) RequestState {
+	if r.refusalRowCount > 0 {
+		if refusal, _ := findRefusalRow(r.writer.State, key, digest); refusal != nil {
+			return RequestState{Phase: PhaseRefused, Digest: digest, Refusal: refusal}
+		}
+	}
 	for _, refusal := range r.refusals.byKey[key] {
 		if refusal.IsFinal && refusal.Digest == digest && !refusal.isExpired(&r.requests.clock) {
 			return RequestState{Phase: PhaseRefused, Digest: digest, Refusal: refusal}
@@ -93,13 +101,28 @@ func (r *Replica) applyRefusalRecord(data []byte) error {
 		return err
 	}
 	request := &Request{Key: refusal.Key, Digest: refusal.Digest, ExpiryBucket: math.MaxUint64}
+	deferred := r.deferred.byKey[refusal.Key]
 	if !r.admitRequest(request) {
 		return nil
 	}
 	r.restoredWrites.removeRequest(refusal.Key)
+	switch {
+	case !refusal.IsFinal || r.rules.Version < ruleVersion6:
+		r.addExpiringRefusal(refusal)
+	case r.needsRefusalEntry(refusal, deferred != nil):
+		r.queueRefusalEntry(refusal, cmp.Or(deferred, &DeferredRequest{}).Credential)
+		return nil
+	default:
+		r.storeRefusalRow(refusal)
+	}
+	r.admitRequest(request) // This reports a final refusal to the waiting clients.
+	return nil
+}
+
+func (r *Replica) addExpiringRefusal(refusal *Refusal) {
 	clock := &r.requests.clock
 	if r.refusals.dropExpiredRefusals(clock); len(r.refusals.all) >= maxRefusalCount {
-		return nil
+		return
 	}
 	if idTime := refusal.Key.GetTime(); idTime != 0 {
 		refusal.bucket = clock.assignDatedBucket(idTime, r.requests.stamp.window)
@@ -107,8 +130,6 @@ func (r *Replica) applyRefusalRecord(data []byte) error {
 		refusal.bucket = clock.assignUndatedBucket()
 	}
 	r.refusals.addRefusal(refusal)
-	r.admitRequest(request) // This reports a final refusal to the waiting clients.
-	return nil
 }
 
 func appendRefusalTable(buffer []byte, table *refusalTable) []byte {
@@ -126,8 +147,15 @@ func readRefusalTable(reader *codec.Reader) (table refusalTable) {
 	return table
 }
 
-// FindRefusal returns the last refusal of a request id, or nil.
+// FindRefusal returns a refusal of a request id, or nil. A refusal in the refusalTable is later than any row of its id.
 func (q *Query) FindRefusal(key RequestKey) *Refusal {
+	if refusal := q.findExpiringRefusal(key); refusal != nil {
+		return refusal
+	}
+	return readRefusalRow(rowReader{q, contract.Private}, makeRefusalRowKey(key))
+}
+
+func (q *Query) findExpiringRefusal(key RequestKey) *Refusal {
 	defer q.finishRead()
 	if !q.lockLane(contract.Private) {
 		return nil

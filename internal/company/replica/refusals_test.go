@@ -26,7 +26,7 @@ func encodeRefusal(id string, isFinal bool, transactions ...ledger.Transaction) 
 }
 
 func TestFinalRefusalStopsEveryLaterCopy(t *testing.T) {
-	h := newDeferringHarness(t, consortium.RuleVersion3)
+	h := newHarnessWithApplyRules5(t)
 	registration := h.makeRegistration()
 	ids := []string{makeUUIDv7(h.stamp.Time), "undated"}
 	for _, id := range ids {
@@ -69,7 +69,7 @@ func TestRefusalStopsNoEarlierCopyAndNoOtherContents(t *testing.T) {
 }
 
 func TestFullRefusalTableForgetsNoLiveRefusal(t *testing.T) {
-	h := newDeferringHarness(t, consortium.RuleVersion3)
+	h := newHarnessWithApplyRules5(t)
 	var records [][]byte
 	for index := range 4096 {
 		records = append(records, encodeRefusal(strconv.Itoa(index), true))

@@ -23,7 +23,8 @@ const (
 	PhaseOversized
 	// PhaseDeferred is that of a DeferredRequest, which has no row.
 	PhaseDeferred
-	// PhaseRefused is that of a request with a final Refusal, which has no row either.
+	// PhaseRefused is that of a request with a final Refusal. It has a row only if the refusal has a shared entry, which
+	// Count and FirstIndex then describe.
 	PhaseRefused
 )
 
@@ -44,6 +45,10 @@ type RequestState struct {
 	// Refusal is set in PhaseRefused.
 	Refusal *Refusal
 }
+
+// IsTransferAbandoned reports whether an offline recovery has abandoned the shared entry of a request whose linked
+// writes have run. FirstIndex is then the size of the shared chain at that recovery.
+func (s RequestState) IsTransferAbandoned() bool { return s.Count == 0 && s.LinkedCount > 0 }
 
 // RequestEvent reports the state of a request id that Options.IsAwaited named.
 type RequestEvent struct {
@@ -166,7 +171,11 @@ func findRequest(rows contract.Reader, key RequestKey, scratch []byte, hasVersio
 	if row, found := rows.Get(appendRowKey(scratch, key)); found {
 		reader := codec.NewReader(row)
 		reader.ReadUint()
-		return readRequestState(reader), true
+		request := readRequestState(reader)
+		if request.Phase == PhaseRefused {
+			request.Refusal = newLostRefusal(key, request.Digest) // The row of the refusal has the reason.
+		}
+		return request, true
 	}
 	if hasVersion1Rows {
 		if row, found := rows.Get([]byte(key)); found {

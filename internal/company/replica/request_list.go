@@ -10,7 +10,7 @@ import (
 )
 
 // The plaintext of a batch's request list has, for each request with transactions, its queuedRequest and the count of
-// its linked writes. A key is never empty, so the padding ends the list.
+// its linked writes, or refusalLinkedCount. A key is never empty, so the padding ends the list.
 
 // maxListedFieldBytes bounds the size of a request in that plaintext, without its key.
 const maxListedFieldBytes = len(RequestDigest{}) + 6
@@ -39,7 +39,7 @@ func (r *Replica) setRequestList(batch *outboxBatch) {
 	for _, request := range batch.requests {
 		if request.count > 0 {
 			plaintext = appendQueuedRequest(plaintext, request)
-			plaintext = codec.AppendCount(plaintext, r.outbox.linked[string(request.key)].count)
+			plaintext = codec.AppendCount(plaintext, r.outbox.getListedLinkedCount(request.key))
 		}
 	}
 	batch.RequestList = ""
@@ -93,6 +93,7 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 				r.outbox.takeLinkedWrites(event.Key)
 			}
 		}
+		r.recoverRefusal(&event)
 		recovered = append(recovered, event)
 	}
 	if len(isRetried) > 0 {

@@ -199,7 +199,8 @@ func (r *Replica) rewindCertificates() {
 }
 
 // dropSharedRequests forgets the shared requests whose entries are after marked, so that their ids name no other entry.
-// It also drops the pending ones, which can refer to abandoned entries or be encrypted under their keys.
+// It also drops the pending ones, which can refer to abandoned entries or be encrypted under their keys. A request
+// whose linked writes have run keeps its id, since the private chain keeps those writes.
 func (r *Replica) dropSharedRequests() (err error) {
 	size, lastNumber := r.marked.Checkpoint.Size, r.marked.LastBatchNumbers[r.options.Company]
 	r.outbox, r.withheldSenders, r.restoredWrites = outbox{lastNumber: lastNumber}, withheldSenders{}, restoredWrites{}
@@ -213,9 +214,15 @@ func (r *Replica) dropSharedRequests() (err error) {
 			if request.Scope != contract.Shared || request.Phase != PhaseQueued && request.FirstIndex < size {
 				continue
 			}
+			bucket := codec.NewReader(rows.Value()).ReadUint()
+			if request.FirstLinkedIndex != 0 {
+				request.Count, request.FirstIndex = 0, size
+				r.writer.State.Put(rows.Key(), appendRequestState(codec.AppendUint(nil, bucket), request))
+				continue
+			}
 			r.writer.State.Delete(rows.Key())
 			if counts := &r.requests.counts; request.Phase != PhaseQueued && !counts.start.includesRequest(request) {
-				counts.removeSharedID(keyspace, codec.NewReader(rows.Value()).ReadUint())
+				counts.removeSharedID(keyspace, bucket)
 			}
 		}
 		err = errors.Join(err, rows.Close())

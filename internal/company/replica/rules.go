@@ -25,7 +25,8 @@ const (
 	// ruleVersion5 adds lineages, restore IDs, rewinds and logged refusals, and lets a later write supersede a
 	// backup's pending linked write. Like ruleVersion2, it is activated by the first log entry of its format.
 	ruleVersion5 = 5
-	// ruleVersion6 has the log entry format of ruleVersion5, so an activation record activates it.
+	// ruleVersion6 keeps final refusals for good, and gives that of a deferred request a shared entry. It has the log
+	// entry format of ruleVersion5, so an activation record activates it.
 	ruleVersion6 = 6
 	// LatestRuleVersion is the newest version that this executable supports.
 	LatestRuleVersion = ruleVersion6
@@ -72,7 +73,7 @@ func (r *Replica) applyActivationRecord(data []byte) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	r.rules = raised
+	r.setRules(raised)
 	for _, name := range slices.Sorted(maps.Keys(raised.Contracts)) {
 		// An audit starts each contract at version 1.
 		if version := raised.Contracts[name]; version > max(1, previous.Contracts[name]) {
@@ -97,12 +98,20 @@ func (r *Replica) raiseRuleVersion(version int) error {
 		return nil
 	}
 	previousVersion := r.rules.Version
-	r.rules, _ = r.rules.Raise(Rules{Version: version})
+	raised, _ := r.rules.Raise(Rules{Version: version})
+	r.setRules(raised)
 	if previousVersion < ruleVersion2 {
 		r.mixHash(r.writer.Chain.GetRoot())
 		r.requests.startBuckets(r.outbox.listQueuedKeys())
 	}
 	return r.passRulesToExecutor()
+}
+
+func (r *Replica) setRules(raised Rules) {
+	if r.rules.Version < ruleVersion6 && raised.Version >= ruleVersion6 {
+		r.moveFinalRefusalsToRows()
+	}
+	r.rules = raised
 }
 
 // passRulesToExecutor fails if the node lacks an active version.

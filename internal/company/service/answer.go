@@ -73,8 +73,9 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 		c.handleOversizedCopy(call, event)
 		return
 	}
+	// A refusal reserves its id against other contents only if it has an entry.
 	if event.Phase == replica.PhaseDeferred && event.Digest == call.digest ||
-		event.Phase == replica.PhaseRefused && event.Digest != call.digest {
+		event.Phase == replica.PhaseRefused && event.Digest != call.digest && event.Count == 0 {
 		return // The log has refused another call with this id, and still awaits this one.
 	}
 	c.dispatcher.setDelivery(call, nil)
@@ -88,7 +89,7 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 		c.addAnswer(Answer{call: call, response: Response{IsPending: true, PendingReason: ErrRequestExpired.Error()}})
 	case event.Phase == replica.PhaseExpired:
 		c.addAnswer(Answer{call: call, err: ExpiredError{getMinIDTime(c.progress, c.requestWindow)}})
-	case event.Phase == replica.PhaseRefused:
+	case event.Phase == replica.PhaseRefused && event.Digest == call.digest:
 		c.addAnswer(Answer{call: call, err: convertRefusal(event.Refusal)})
 	case event.Digest != call.digest && (!event.IsVersion1 || !replica.HasVersion1Digest(call.record, event.Digest)):
 		c.addAnswer(Answer{call: call, err: ErrRequestConflict})

@@ -59,6 +59,11 @@ func (s *Service) readRequest(
 		switch progress, idTime := query.GetProgress(), key.GetTime(); {
 		case found && isFinal(state, s.GetCertifiedSize(&progress)):
 			response, err = readResponse(query, state)
+		case found && state.Phase == replica.PhaseRefused:
+			if refusal == nil || refusal.Digest != state.Digest {
+				refusal = state.Refusal
+			}
+			err = convertRefusal(refusal)
 		case found && state.Phase == replica.PhaseExpired:
 			err = ErrRequestExpired
 		case found || wasAwaited:
@@ -89,6 +94,9 @@ func readResponse(query *replica.Query, state replica.RequestState) (Response, e
 		defer release()
 	}
 	outcomes, err := readOutcomes(query, state.Scope, state.FirstIndex, state.Count)
+	if state.IsTransferAbandoned() {
+		outcomes = []ledger.Outcome{lostTransferOutcome}
+	}
 	response := makeResponse(state, outcomes, new(query.GetProgress()))
 	if err == nil && state.LinkedCount > 0 {
 		err = addLinkedOutcomes(query, state, &response)

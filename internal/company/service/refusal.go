@@ -81,7 +81,7 @@ func newRefusal(key replica.RequestKey, digest replica.RequestDigest, cause erro
 
 func convertRefusal(refusal *replica.Refusal) error {
 	if refusal.IsFinal {
-		return fmt.Errorf("%w: %s", ErrInvalid, refusal.Reason)
+		return fmt.Errorf("%w: %s; this refusal is final, so these contents need a new id", ErrInvalid, refusal.Reason)
 	}
 	return fmt.Errorf("%w; the pending request was dropped, so repeat it under its id: %s",
 		ErrRequestNotFound, refusal.Reason)

@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // advanceLeaderTime commits a private write for each hour, which is the request window.
@@ -119,6 +120,8 @@ func TestFreshIDIsAcceptedAfterClocksWereAheadForManyWindows(t *testing.T) {
 	advanceClock(1)
 	h.leaderClockOffset -= offset
 	var expired service.ExpiredError
-	require.ErrorAs(t, submitPut(getClock()).err, &expired)
+	fresh := submitPut(getClock())
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, fresh.err) })
+	require.ErrorAs(t, fresh.err, &expired)
 	require.Len(t, submitPut(time.UnixMilli(expired.MinIDTime)).Outcomes, 1)
 }

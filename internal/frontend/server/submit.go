@@ -428,6 +428,9 @@ func describeResponse(
 			described.RejectedCount++
 		}
 	}
+	if response.IsTransferLost() {
+		results[0].Position = ""
+	}
 	if described.Status = nerovav1.Status_COMMITTED; described.RejectedCount > 0 {
 		described.Status = nerovav1.Status_REJECTED
 		if len(results) > 1 {
@@ -532,8 +535,11 @@ func (a *ledgerAPI) GetRequest(
 			if err != nil {
 				return nil, err
 			}
-			contractNames, err := readContractNames(query, grant, response.First,
-				len(response.Outcomes)-response.LinkedCount)
+			contractNames := []string{custody.Name}
+			if !response.IsTransferLost() {
+				contractNames, err = readContractNames(query, grant, response.First,
+					len(response.Outcomes)-response.LinkedCount)
+			}
 			if err == nil && response.FirstLinked.Index > 0 {
 				_, err = readContractNames(query, grant, response.FirstLinked, response.LinkedCount)
 			}
@@ -542,7 +548,7 @@ func (a *ledgerAPI) GetRequest(
 			}
 			contractNames = append(contractNames, slices.Repeat([]string{records.Name}, response.LinkedCount)...)
 			described := describeResponse(request.RequestId, response, contractNames, new(resultStorage))
-			if len(contractNames) > 0 && contractNames[0] == custody.Name {
+			if len(contractNames) > 0 && contractNames[0] == custody.Name && !response.IsTransferLost() {
 				err = addCustodyTimes(query, response.First.Index, described)
 			}
 			return described, err

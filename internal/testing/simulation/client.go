@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type request struct {
 	isAnswered bool
 	// mayBeRefused is set by planRefusal.
 	mayBeRefused bool
+	// refusalIndex is a log index by which its final refusal was applied, or 0 before.
+	refusalIndex uint64
 }
 
 // pendingRead is a linearizable read.
@@ -174,6 +177,7 @@ func (n *node) submitRequest(submitted *request) {
 func (p *process) newResponder(submitted *request) func(service.Response, error) {
 	return func(response service.Response, err error) {
 		if submitted.mayBeRefused && errors.Is(err, service.ErrInvalid) {
+			submitted.refusalIndex = cmp.Or(submitted.refusalIndex, p.service.GetProgress().AppliedIndex)
 			p.world.handleRefusal(submitted)
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -55,7 +56,7 @@ func runRestores(options Options, isParticipant bool) error {
 	return runWorld(options, faultCount, nodeCounts, func(w *world) {
 		w.linkLatency = drawItem(w, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 40 * time.Millisecond})
 		w.submitReadiness(map[readinessKey]bool{})
-		run := restoreRun{world: w, target: w.companies[w.random.IntN(4)]}
+		run := restoreRun{world: w, target: w.companies[w.random.IntN(4)], earlierRefusals: map[*vfs.MemFS][]*request{}}
 		if isParticipant {
 			run.target = w.admitParticipants(1 + 2*w.random.IntN(2))[0]
 		}
@@ -81,6 +82,12 @@ type restoreRun struct {
 	target    *company
 	restoreID consortium.RestoreID
 	backups   []*vfs.MemFS
+	// lastDeferredRequest is that of the last submitTargetRequests.
+	lastDeferredRequest *request
+	// latestBackup is the last of backups, until any restore.
+	latestBackup *vfs.MemFS
+	// earlierRefusals holds, for each of backups, the requests that had their final refusal when it was taken.
+	earlierRefusals map[*vfs.MemFS][]*request
 }
 
 // settleRequests is requireProgress, and waits for its vouchForIntactDisks, which needs all nodes running.
@@ -101,7 +108,7 @@ func (r *restoreRun) runWorkload() {
 func (r *restoreRun) submitTargetRequests() {
 	r.submitRequest(r.target, r.newPut())
 	r.submitRequest(r.target, r.newRegistration())
-	r.submitDeferredRequest(r.target, r.newRegistration())
+	r.lastDeferredRequest = r.submitDeferredRequest(r.target, r.newRegistration())
 	r.runFor(r.drawDuration(0, 10*time.Millisecond+6*r.linkLatency))
 }
 
@@ -129,7 +136,12 @@ func (r *restoreRun) loseAndRestore() {
 	r.submitTargetRequests()
 	source := drawItem(r.world, r.target.nodes)
 	source.process.flushState()
-	r.backups = append(r.backups, source.copyDisk())
+	r.latestBackup = source.copyDisk()
+	r.backups = append(r.backups, r.latestBackup)
+	r.earlierRefusals[r.latestBackup] = slices.Clone(r.refusedRequests)
+	if r.drawChance(50) {
+		r.planRefusal(r.lastDeferredRequest)
+	}
 	if r.drawChance(40) {
 		r.rotateKey()
 	}
@@ -184,26 +196,43 @@ func (r *restoreRun) restoreBackup(backup *vfs.MemFS) {
 	start := companylog.GetGenerationStart(r.restoreID.GetGeneration())
 	seed := replica.LineageSeed{Nonce: r.random.Uint64(), Time: r.getTime()}
 	r.requireSuccess(errors.Join(restored.DrainSharedLane(), restored.BeginRestore(r.restoreID),
-		restored.StartGeneration(start.Index, seed), r.reopenLostRefusals(restored), restored.Close()), "restore a backup")
+		restored.StartGeneration(start.Index, seed), r.reopenLostRefusals(restored, backup, progress), restored.Close()),
+		"restore a backup")
 	for _, node := range target.nodes {
 		r.requireSuccess(companylog.BootstrapAt(node.disk, logDirectory, node.name, target.listMembers(), start), "bootstrap")
 		node.startProcess()
 	}
 }
 
-// reopenLostRefusals requires a new result for each request whose final refusal followed the backup. That refusal is
-// lost like a private write, so a deferred copy, which a real leader would prepare, can remain or still arrive.
-func (r *restoreRun) reopenLostRefusals(restored *replica.Replica) error {
+// reopenLostRefusals requires a new result for each request whose final refusal a restore may lose, like a private
+// write. That is never one from before the backup, nor one that has replaced a deferred request of the backup.
+func (r *restoreRun) reopenLostRefusals(restored *replica.Replica, backup *vfs.MemFS, progress replica.Progress) error {
+	// An earlier backup can be of a generation that another restore has abandoned.
+	isLatest := backup == r.latestBackup
+	r.latestBackup = nil
 	return restored.Query(context.Background(), func(query *replica.Query) error {
 		r.refusedRequests = slices.DeleteFunc(r.refusedRequests, func(refused *request) bool {
-			kept := query.FindRefusal(replica.NewRequestKey(refused.ID))
-			isLost := refused.company == r.target && (kept == nil || !kept.IsFinal)
-			if isLost && refused.isAnswered {
+			key := replica.NewRequestKey(refused.ID)
+			if kept := query.FindRefusal(key); refused.company != r.target || kept != nil && kept.IsFinal {
+				return false
+			}
+			state, isFound := query.FindRequestOrDeferral(key)
+			if isLatest && isFound && progress.Rules.Version == replica.LatestRuleVersion {
+				// Its shared entry must end the copy that a real leader would prepare.
+				r.logger.Info("a restored request has a final refusal", "id", refused.ID, "phase", state.Phase)
+				refused.refusalIndex = math.MaxUint64
+				r.schedule(retryInterval, func() { drawItem(r.world, r.target.nodes).submitRequest(refused) })
+				return false
+			}
+			if refused.refusalIndex <= progress.AppliedIndex && slices.Contains(r.earlierRefusals[backup], refused) {
+				r.fail("P9: the restore has lost the final refusal of %s, which precedes the backup", refused.ID)
+			}
+			if refused.refusalIndex = 0; refused.isAnswered {
 				refused.isAnswered = false
 				r.unansweredCount++
 				r.retryRequest(refused)
 			}
-			return isLost
+			return true
 		})
 		return nil
 	})

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// A backup can hold a deferred request and lack its later refusal, so a restore would run the request. From
+// ruleVersion6 on, that refusal therefore enters the outbox under the request's id, as one transaction that every
+// company rejects. It is final once that entry is marked. A restored company learns of it from the request list.
+
+// refusalLinkedCount marks a refusal in a request list. No request has so many linked writes.
+const refusalLinkedCount = ledger.MaxBatchTransactionCount
+
+// lostRefusalReason replaces Refusal.Reason, which a request list omits.
+const lostRefusalReason = "the company refused this request before its restore from a backup, which lost the cause"
+
+// needsRefusalEntry reports whether a backup can hold a deferred request with the key and the digest of refusal, and a
+// batch can make the refusal known after its restore. wasDeferred means that refusal has just replaced that request.
+func (r *Replica) needsRefusalEntry(refusal *Refusal, wasDeferred bool) bool {
+	isDroppedCopy := func(listed *Refusal) bool { return listed.Digest == refusal.Digest }
+	return (wasDeferred || slices.ContainsFunc(r.refusals.byKey[refusal.Key], isDroppedCopy)) &&
+		r.usesRequestLists() && r.keyring.Config.IsActiveMember(r.options.Company)
+}
+
+// queueRefusalEntry adds the entry of refusal to the forming batch, in the name of credential.
+func (r *Replica) queueRefusalEntry(refusal *Refusal, credential string) {
+	r.outbox.addRefusal(refusal)
+	r.queueSharedRequest(&Request{
+		Scope: contract.Shared, Key: refusal.Key, Digest: refusal.Digest, Count: 1, Credential: credential,
+		Body: ledger.AppendTransaction(nil, ledger.Transaction{Contract: custody.Name}),
+	})
+}
+
+func (o *outbox) addRefusal(refusal *Refusal) {
+	if o.refusals == nil {
+		o.refusals = map[string]*Refusal{}
+	}
+	o.refusals[string(refusal.Key)] = refusal
+}
+
+// getListedLinkedCount returns the count of linked writes that a request list has for key.
+func (o *outbox) getListedLinkedCount(key RequestKey) int {
+	if o.refusals[string(key)] != nil {
+		return refusalLinkedCount
+	}
+	return o.linked[string(key)].count
+}
+
+// recoverRefusal makes the outbox agree with event, which comes from the request list of a lost generation.
+func (r *Replica) recoverRefusal(event *RequestEvent) {
+	if r.rules.Version < ruleVersion6 || event.LinkedCount != refusalLinkedCount {
+		delete(r.outbox.refusals, string(event.Key))
+		return
+	}
+	event.LinkedCount = 0
+	r.outbox.takeLinkedWrites(event.Key)
+	if own := r.outbox.refusals[string(event.Key)]; own == nil || own.Digest != event.Digest {
+		r.outbox.addRefusal(newLostRefusal(event.Key, event.Digest))
+	}
+}
+
+func newLostRefusal(key RequestKey, digest RequestDigest) *Refusal {
+	return &Refusal{Key: key, Digest: digest, Reason: lostRefusalReason, IsFinal: true}
+}
+
+// settleRefusal makes the refusal final whose entry event describes, if there is one.
+func (r *Replica) settleRefusal(event *RequestEvent) {
+	if refusal := r.outbox.refusals[string(event.Key)]; refusal != nil {
+		delete(r.outbox.refusals, string(event.Key))
+		r.storeRefusalRow(refusal)
+		event.Phase, event.Refusal = PhaseRefused, refusal
+	}
+}
+
+func (o *outbox) appendRefusals(buffer []byte) []byte {
+	return codec.AppendList(buffer, slices.Sorted(maps.Keys(o.refusals)), func(buffer []byte, key string) []byte {
+		return appendRefusal(buffer, o.refusals[key])
+	})
+}
+
+func (o *outbox) readRefusals(reader *codec.Reader) {
+	for _, refusal := range codec.ReadList(reader, math.MaxInt, readRefusal) {
+		o.addRefusal(refusal)
+	}
+}
