@@ -42,9 +42,9 @@ type batch struct {
 	encoded   []byte
 	callbacks []Callback
 	deadline  time.Time
-	// isolationKey and newReaders are the results of getIsolationKeyLocked for its transactions.
+	// isolationKey and newNames are the results of getIsolationKeyLocked for its transactions.
 	isolationKey string
-	newReaders   []string
+	newNames     []string
 }
 
 // Enqueue adds transaction to the next automatic batch. If it returns nil, callback is called exactly
@@ -102,11 +102,11 @@ func (c *Client) enqueue(
 	kind, fieldBytes := getLane(transaction), getFieldBytes(encodedBytes)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.reserveLocked(ctx, kind, fieldBytes+itemOverheadBytes, canWait); err != nil {
+	if err := c.reserveLocked(ctx, time.Time{}, kind, fieldBytes+itemOverheadBytes, canWait); err != nil {
 		return err
 	}
 	queue := &c.lanes[kind]
-	isolationKey, newReaders := c.getIsolationKeyLocked(transaction)
+	isolationKey, newNames := c.getIsolationKeyLocked(transaction)
 	if open := queue.openBatch; open != nil && (open.isolationKey != isolationKey ||
 		len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > maxBatchBytes) {
 		c.sealBatchLocked(queue)
@@ -114,7 +114,7 @@ func (c *Client) enqueue(
 	if queue.openBatch == nil {
 		queue.openBatch = queue.takeEmptyBatch()
 		queue.openBatch.lane, queue.openBatch.deadline = kind, time.Now().Add(c.options.RequestTimeout)
-		queue.openBatch.isolationKey, queue.openBatch.newReaders = isolationKey, newReaders
+		queue.openBatch.isolationKey, queue.openBatch.newNames = isolationKey, newNames
 	}
 	open := queue.openBatch
 	reservedLength := len(open.encoded) + fieldBytes
@@ -182,7 +182,7 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 			c.failBatch(sealed, err)
 			return
 		}
-		c.acceptReaders(sealed.newReaders)
+		c.acceptNames(sealed.newNames)
 		for index, callback := range sealed.callbacks {
 			callback(Result{Result: response.Results[index], RequestID: requestID, Index: index}, nil)
 		}

@@ -13,6 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apiwire"
+	"github.com/nerova-freight/ledger/internal/api/requestid"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -50,7 +51,7 @@ type lane struct {
 	pendingBytes int
 	throttle
 	window       window
-	released     chan struct{} // Non-nil if a caller waits for room.
+	reservations []*reservation
 	openBatch    *batch
 	spareBatches []*batch
 	// lastBatchLength and lastBatchBytes size the buffers of a new batch.
@@ -71,6 +72,8 @@ type call struct {
 	// precedingBytes were pending in the lane at queueTime, with the call's own.
 	queueTime      time.Time
 	precedingBytes int
+	// hasCallerID means that an earlier call may have sent the same request.
+	hasCallerID bool
 	// batchLength is the number of transactions in an automatic batch, and 0 in any other call.
 	batchLength int
 	// complete is called exactly once, without the mutex. Either reply or err is nil.
@@ -83,7 +86,7 @@ type call struct {
 	sendTime          time.Time
 	// connection is set while an attempt is in flight on it.
 	connection *connection
-	// mayBeWritten is set once an attempt of a submit has ended without a refusal.
+	// mayBeWritten is set once an attempt of a submit has ended without a refusal, or needsFinalRefusal is set.
 	mayBeWritten bool
 	// isAdmitted is set once a node has answered PENDING. unansweredNodes names those that have received an attempt,
 	// and have neither answered it nor refused a later one as UNIMPLEMENTED.
@@ -119,44 +122,11 @@ func addJitter(limit time.Duration) time.Duration {
 	return limit/2 + rand.N(limit/2) //nolint:gosec // Jitter needs no cryptographic randomness.
 }
 
-// reserveLocked charges byteCount to a lane. If the lane is full it waits, without the mutex, unless
-// canWait is false.
-func (c *Client) reserveLocked(ctx context.Context, kind laneKind, byteCount int, canWait bool) error {
-	for budget := &c.lanes[kind]; ; {
-		switch {
-		case c.isClosed:
-			return ErrClosed
-		case !c.isPaused && budget.hasRoom(byteCount, c.options.MaxPendingBytes):
-			budget.pendingBytes += byteCount
-			return nil
-		case !canWait:
-			return ErrQueueFull
-		case ctx.Err() != nil:
-			return errors.Join(ErrQueueFull, ctx.Err())
-		}
-		if budget.released == nil {
-			budget.released = make(chan struct{})
-		}
-		released := budget.released
-		c.mutex.Unlock()
-		select {
-		case <-released:
-		case <-ctx.Done():
-		}
-		c.mutex.Lock()
-	}
-}
-
-func (l *lane) hasRoom(byteCount, limitBytes int) bool {
-	limitBytes = cmp.Or(l.window.limitBytes, limitBytes)
-	return l.pendingBytes == 0 || len(l.refusedCalls) == 0 && l.pendingBytes+byteCount <= limitBytes
-}
-
 // startCall queues a call, after waiting for room in its lane if canWait is set.
 func (c *Client) startCall(ctx context.Context, started *call, canWait bool) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.reserveLocked(ctx, started.lane, started.chargedBytes, canWait); err != nil {
+	if err := c.reserveLocked(ctx, started.deadline, started.lane, started.chargedBytes, canWait); err != nil {
 		return err
 	}
 	if started.lane == laneShared {
@@ -218,14 +188,7 @@ func (c *Client) removeCallLocked(finished *call) {
 	delete(c.calls, finished.id)
 	budget := &c.lanes[finished.lane]
 	budget.pendingBytes -= finished.chargedBytes
-	budget.wakeCallers()
-}
-
-func (l *lane) wakeCallers() {
-	if l.released != nil && len(l.refusedCalls) == 0 {
-		close(l.released)
-		l.released = nil
-	}
+	c.grantReservationsLocked(budget)
 }
 
 // abandonCallLocked removes a call that has no final reply, and returns its failure.
@@ -435,8 +398,10 @@ func (c *Client) handleReplyLocked(
 	// So can a denial, since the nodes' tokens files can differ. With final_refusal, it names transactions only if final.
 	isStateRefusal = isStateRefusal ||
 		code == codes.PermissionDenied && namedCount > 0 && answered.requestID != "" && !answered.isAdmitted
-	if isStateRefusal && answered.mayBeWritten && !answered.needsFinalRefusal {
-		answered.needsFinalRefusal = true
+	// A node makes a denial final only for a UUIDv7.
+	mayHaveEarlierCall := answered.hasCallerID && (code == codes.InvalidArgument || requestid.IsDated(answered.requestID))
+	if isStateRefusal && (answered.mayBeWritten || mayHaveEarlierCall) && !answered.needsFinalRefusal {
+		answered.needsFinalRefusal, answered.mayBeWritten = true, true
 		field := protowire.AppendVarint(protowire.AppendTag(nil, apiwire.FinalRefusalField, protowire.VarintType), 1)
 		answered.encoded = slices.Concat(answered.encoded, field)
 		c.scheduleRetryLocked(answered)

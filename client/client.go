@@ -22,7 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -79,7 +78,7 @@ type Client struct {
 	options Options
 	// initialProfile is the argument of New. failover.profile follows its file.
 	initialProfile   Profile
-	credentialSource *configfile.Reloader[string]
+	credentialSource *credentialSource
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -94,8 +93,8 @@ type Client struct {
 	lastCallID uint64
 	hasUnsent  bool // The sender has been told about readyCalls or an open batch.
 	unaryCount int  // Unary calls and watches in progress.
-	// acceptedReaders has the readers of the batches that have run.
-	acceptedReaders map[string]bool
+	// acceptedNames has the readers and the called contracts of the batches that have run.
+	acceptedNames map[string]bool
 	// minRequestIDTime is the highest min_request_id_time_ms of any error. It is read without the mutex.
 	minRequestIDTime atomic.Int64
 
@@ -126,7 +125,7 @@ func New(profile *Profile, options Options) (*Client, error) {
 		calls:            make(map[uint64]*call),
 		credentialSource: credentialSource,
 		failover: failover{
-			profile: &initialProfile, credential: *credentialSource.Get(), connectionChanged: make(chan struct{}),
+			profile: &initialProfile, credential: credentialSource.getIdentity(), connectionChanged: make(chan struct{}),
 		},
 	}, nil
 }

@@ -43,7 +43,8 @@ type connection struct {
 func (c *Client) openConnection(ctx context.Context, profile *Profile, nodeIndex int) (*connection, error) {
 	node := profile.Nodes[nodeIndex]
 	opened := &connection{nodeIndex: nodeIndex, address: node.GRPCAddress, wakeup: make(chan struct{}, 1)}
-	transport, err := dialNode(profile, node, &opened.sockets)
+	c.credentialSource.token.Refresh()
+	transport, err := dialNode(profile.Company, node, c.credentialSource, &opened.sockets)
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, err)
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
@@ -24,9 +23,14 @@ var handshakeKeepalive = net.KeepAliveConfig{Enable: true, Idle: time.Second, In
 
 // Dial returns an authenticated gRPC connection to one node, without retries or failover. It is for
 // calls that address a particular node, such as operator calls. The connection reads the CA file and
-// the certificate file for each handshake, and the token file at most once a second.
+// the certificate file for each handshake, and the token file at most once a second. While a file is
+// invalid, its last valid contents stay in use.
 func Dial(profile *Profile, node Node) (*grpc.ClientConn, error) {
-	return dialNode(profile, node, new(socketState))
+	source, err := profile.openFixedCredentialSource()
+	if err != nil {
+		return nil, err
+	}
+	return dialNode(profile.Company, node, source, new(socketState))
 }
 
 // socketState is what gRPC does not report about the sockets of a connection.
@@ -48,22 +52,11 @@ func (s countingSocket) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func dialNode(profile *Profile, node Node, sockets *socketState) (*grpc.ClientConn, error) {
-	tlsConfig, err := profile.LoadTLSConfig()
-	if err != nil {
-		return nil, err
-	}
-	profile = new(*profile)
-	token, err := configfile.NewReloader(func() (*string, error) {
-		token, err := profile.LoadToken()
-		return &token, err
-	}, slog.Default())
-	if err != nil {
-		return nil, err
-	}
+func dialNode(company string, node Node, source *credentialSource, sockets *socketState) (*grpc.ClientConn, error) {
+	secured := credentials.NewTLS(source.tlsConfig.Get())
 	return grpc.NewClient("passthrough:///"+node.GRPCAddress,
-		grpc.WithTransportCredentials(transportCredentials{credentials.NewTLS(tlsConfig), profile, sockets}),
-		grpc.WithPerRPCCredentials(callCredentials{token: token, company: profile.Company}),
+		grpc.WithTransportCredentials(transportCredentials{secured, source, sockets}),
+		grpc.WithPerRPCCredentials(callCredentials{token: source.token, company: company}),
 		grpc.WithReadBufferSize(0), // TLS buffers already.
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
 		grpc.WithStaticConnWindowSize(2*flowControlWindowBytes),
@@ -78,7 +71,7 @@ func dialNode(profile *Profile, node Node, sockets *socketState) (*grpc.ClientCo
 // reconnects by itself and can outlast a CA.
 type transportCredentials struct {
 	credentials.TransportCredentials
-	profile *Profile
+	source  *credentialSource
 	sockets *socketState
 }
 
@@ -87,10 +80,7 @@ func (t transportCredentials) ClientHandshake(
 	authority string,
 	socket net.Conn,
 ) (net.Conn, credentials.AuthInfo, error) {
-	tlsConfig, err := t.profile.LoadTLSConfig()
-	if err != nil {
-		return nil, nil, err
-	}
+	tlsConfig := t.source.tlsConfig.Refresh()
 	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
 		// Without keepalives the handshake merely waits for its timeout, so their errors are ignored.
 		_ = tcp.SetKeepAliveConfig(handshakeKeepalive)
@@ -103,7 +93,7 @@ func (t transportCredentials) ClientHandshake(
 }
 
 func (t transportCredentials) Clone() credentials.TransportCredentials {
-	return transportCredentials{t.TransportCredentials.Clone(), t.profile, t.sockets}
+	return transportCredentials{t.TransportCredentials.Clone(), t.source, t.sockets}
 }
 
 // callCredentials implements credentials.PerRPCCredentials. An empty token or company is not sent.

@@ -23,7 +23,9 @@ func TestHandshakeProbesASilentNodeEverySecond(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	secure := transportCredentials{profile: &Profile{}, sockets: new(socketState)}
+	source, err := new(Profile).openFixedCredentialSource()
+	require.NoError(t, err)
+	secure := transportCredentials{source: source, sockets: new(socketState)}
 	go func() { _, _, _ = secure.ClientHandshake(ctx, "node", socket) }()
 	require.Eventually(t, func() bool {
 		var idleSeconds int

@@ -41,7 +41,7 @@ const (
 // failover is the part of a Client's state that selects the node. The Client's mutex guards it.
 type failover struct {
 	profile    *Profile // The latest contents of the profile. Node indexes refer to it.
-	credential string   // The latest result of its loadCredential.
+	credential string   // The latest result of credentialSource.getIdentity.
 
 	connection        *connection   // Nil while disconnected.
 	connectionChanged chan struct{} // Closed and replaced with connection, and after a fatal error.
@@ -107,7 +107,7 @@ func (c *Client) ensureProgressLocked() {
 		}
 		// An idle Client has no monitor, so its profile can be old.
 		if time.Since(c.lastTickTime) >= configfile.ReloadInterval {
-			c.setProfileLocked(c.initialProfile.GetLatest(), *c.credentialSource.Get())
+			c.setProfileLocked(c.initialProfile.GetLatest(), c.credentialSource.getIdentity())
 		}
 	}
 	if c.connection == nil && c.search == nil {
@@ -151,7 +151,7 @@ func (c *Client) listNodeIndexes(firstIndex int) []int {
 
 // refreshProfile follows the profile's files as they were at most a second ago.
 func (c *Client) refreshProfile() {
-	latest, credential := c.initialProfile.GetLatest(), *c.credentialSource.Get()
+	latest, credential := c.initialProfile.GetLatest(), c.credentialSource.getIdentity()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.setProfileLocked(latest, credential)
@@ -162,7 +162,7 @@ func (c *Client) refreshProfile() {
 func (c *Client) refreshRefusedCredential(err error) {
 	if status.Code(err) == codes.Unauthenticated {
 		c.initialProfile.Refresh()
-		c.credentialSource.Refresh()
+		c.credentialSource.reloadFiles()
 		c.refreshProfile()
 	}
 }

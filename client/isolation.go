@@ -11,18 +11,21 @@ import (
 // deepValueKey is the isolation key of a transaction with a value that is nested too deeply.
 const deepValueKey = "depth"
 
-// getIsolationKeyLocked returns a key that all transactions of a batch share. A refusal of a reader or a deep value
-// does not prove that an unanswered attempt was refused too, so after a failover the batch could not be divided. The
-// key of a transaction with readers lists those that no node has accepted yet.
-func (c *Client) getIsolationKeyLocked(transaction *nerovav1.Transaction) (key string, newReaders []string) {
+// getIsolationKeyLocked returns a key that all transactions of a batch share. A refusal of a reader, a contract or
+// a deep value does not prove that an unanswered attempt was refused too, so after a failover the batch could not be
+// divided. The key lists the readers or the contract of the transaction that no node has accepted yet.
+func (c *Client) getIsolationKeyLocked(transaction *nerovav1.Transaction) (key string, newNames []string) {
 	_, custody := transaction.GetCustody()
 	for _, reader := range custody.GetReaders() {
-		if !c.acceptedReaders[reader] {
-			newReaders = append(newReaders, reader)
+		if name := "reader " + reader; !c.acceptedNames[name] {
+			newNames = append(newNames, name)
 		}
 	}
-	if len(newReaders) > 0 {
-		return "readers " + strings.Join(newReaders, "\x00"), newReaders
+	if call := transaction.GetCall(); call != nil && !c.acceptedNames["contract "+call.Contract] {
+		newNames = append(newNames, "contract "+call.Contract)
+	}
+	if len(newNames) > 0 {
+		return strings.Join(newNames, "\x00"), newNames
 	}
 	if hasDeepValue(transaction.GetPut()) || slices.ContainsFunc(transaction.GetUpdate().GetPuts(), hasDeepValue) {
 		return deepValueKey, nil
@@ -34,17 +37,17 @@ func hasDeepValue(put *nerovav1.Put) bool {
 	return put.GetValueEncoding() == "" && apijson.IsNestedTooDeeply(put.GetValue())
 }
 
-// acceptReaders notes the readers of a request that has run.
-func (c *Client) acceptReaders(readers []string) {
-	if len(readers) == 0 {
+// acceptNames notes the new names of a batch that has run.
+func (c *Client) acceptNames(names []string) {
+	if len(names) == 0 {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.acceptedReaders == nil {
-		c.acceptedReaders = map[string]bool{}
+	if c.acceptedNames == nil {
+		c.acceptedNames = map[string]bool{}
 	}
-	for _, reader := range readers {
-		c.acceptedReaders[reader] = true
+	for _, name := range names {
+		c.acceptedNames[name] = true
 	}
 }

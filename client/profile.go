@@ -56,7 +56,7 @@ type profileFile struct {
 	initial *Profile
 	latest  *configfile.Reloader[Profile]
 	// credential is nil until the first Client is created.
-	credential atomic.Pointer[configfile.Reloader[string]]
+	credential atomic.Pointer[credentialSource]
 }
 
 // Node is one node's client endpoints.
@@ -90,7 +90,7 @@ func LoadProfile(path string) (*Profile, error) {
 			)
 		}
 		if err == nil && !changed.Equal(initial) {
-			_, err = changed.loadCredential()
+			_, err = changed.openFixedCredentialSource()
 		}
 		return changed, err
 	}, slog.Default())
@@ -114,21 +114,26 @@ func (p *Profile) GetLatest() *Profile {
 
 func (p *Profile) isFollowingFile() bool { return p.file != nil && p.Equal(p.file.initial) }
 
-// openCredentialSource returns a current cache of loadCredential. The Clients of one loaded profile share it, or
+// openCredentialSource returns a current credentialSource. The Clients of one loaded profile share it, or
 // thousands of them would each parse the CA file once a second.
-func (p *Profile) openCredentialSource() (*configfile.Reloader[string], error) {
+func (p *Profile) openCredentialSource() (*credentialSource, error) {
 	if !p.isFollowingFile() {
-		return configfile.NewReloader(p.loadCredential, slog.Default())
+		return p.openFixedCredentialSource()
 	}
 	file := p.file
-	source, err := configfile.NewReloader(
-		func() (*string, error) { return file.latest.Get().loadCredential() }, slog.Default())
+	source, err := newCredentialSource(file.latest.Get)
 	if err != nil || file.credential.CompareAndSwap(nil, source) {
 		return source, err
 	}
 	source = file.credential.Load()
-	source.Refresh()
+	source.reloadFiles()
 	return source, nil
+}
+
+// openFixedCredentialSource follows the files that p names now.
+func (p *Profile) openFixedCredentialSource() (*credentialSource, error) {
+	fixed := *p
+	return newCredentialSource(func() *Profile { return &fixed })
 }
 
 // Refresh reads the profile's file, if it has one, so that GetLatest returns nothing older than this call.
@@ -217,19 +222,6 @@ func (p *Profile) LoadToken() (string, error) {
 		return "", fmt.Errorf("token_file: %s is empty", p.TokenFile)
 	}
 	return token, nil
-}
-
-// loadCredential reads every file that the profile names. The result changes with the token or the certificate.
-func (p *Profile) loadCredential() (*string, error) {
-	config, err := p.LoadTLSConfig()
-	if err != nil {
-		return nil, err
-	}
-	credential, err := p.LoadToken()
-	for _, certificate := range config.Certificates {
-		credential += string(certificate.Certificate[0])
-	}
-	return &credential, err
 }
 
 // LoadTLSConfig returns the TLS configuration for connections to the profile's nodes.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apiwire"
@@ -41,17 +43,30 @@ func (c *Client) SubmitAtomic(
 func (c *Client) SubmitAtomicWithID(
 	ctx context.Context, requestID string, transactions ...*nerovav1.Transaction,
 ) (*nerovav1.SubmitResponse, error) {
-	return c.submitRequest(ctx, &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions, Atomic: true})
+	request := &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions, Atomic: true}
+	return c.submitRequest(ctx, request, true)
+}
+
+// SubmitRequest sends request with all of its fields. It is SubmitWithID if request has an id, and otherwise Submit.
+// timeout_ms applies to each attempt.
+func (c *Client) SubmitRequest(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
+	if request.GetRequestId() == "" {
+		return c.submitWithNewID(ctx, proto.CloneOf(cmp.Or(request, &nerovav1.SubmitRequest{})))
+	}
+	return c.submitRequest(ctx, request, true)
 }
 
 func (c *Client) submitWithNewID(
 	ctx context.Context, request *nerovav1.SubmitRequest,
 ) (*nerovav1.SubmitResponse, error) {
+	deadline := c.getDeadline(ctx)
 	request.RequestId = c.newRequestID()
-	response, err := c.submitRequest(ctx, request)
+	response, err := c.submitRequest(ctx, request, false)
 	if isUnusedIDExpired(err) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
 		request.RequestId = c.newRequestID()
-		return c.submitRequest(ctx, request)
+		return c.submitRequest(ctx, request, false)
 	}
 	return response, err
 }
@@ -61,6 +76,9 @@ func (c *Client) submitWithNewID(
 // not mean that they committed: check the response's Status. If the outcome is unknown when ctx or
 // Options.RequestTimeout ends, the error is a *PendingError.
 //
+// An earlier call may have sent the same request, so a refusal that depends on the ledger's state or on the credential
+// is made final before it is returned. Those transactions then need a new id.
+//
 // One Handoff or Receive may also be followed by Put and Delete transactions. It then transfers at once or is
 // rejected, and they run exactly if it commits. An expected version is checked then, and rejects only its own write.
 func (c *Client) SubmitWithID(
@@ -68,11 +86,13 @@ func (c *Client) SubmitWithID(
 	requestID string,
 	transactions ...*nerovav1.Transaction,
 ) (*nerovav1.SubmitResponse, error) {
-	return c.submitRequest(ctx, &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions})
+	return c.submitRequest(ctx, &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions}, true)
 }
 
-func (c *Client) submitRequest(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
-	submitCall, err := newExplicitCall(request)
+func (c *Client) submitRequest(
+	ctx context.Context, request *nerovav1.SubmitRequest, hasCallerID bool,
+) (*nerovav1.SubmitResponse, error) {
+	submitCall, err := newExplicitCall(request, hasCallerID)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +110,7 @@ func (c *Client) SubmitAsync(
 	transactions []*nerovav1.Transaction,
 	callback func(*nerovav1.SubmitResponse, error),
 ) error {
-	submitCall, err := newExplicitCall(&nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions})
+	submitCall, err := newExplicitCall(&nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions}, true)
 	if err != nil {
 		return err
 	}
@@ -105,7 +125,7 @@ func (c *Client) SubmitAsync(
 }
 
 // newExplicitCall checks what would make a node close the stream instead of refusing one request.
-func newExplicitCall(request *nerovav1.SubmitRequest) (*call, error) {
+func newExplicitCall(request *nerovav1.SubmitRequest, hasCallerID bool) (*call, error) {
 	if request.RequestId == "" {
 		return nil, newInvalidArgument("request id is empty")
 	}
@@ -127,10 +147,15 @@ func newExplicitCall(request *nerovav1.SubmitRequest) (*call, error) {
 	for _, transaction := range request.Transactions {
 		encoded = appendTransaction(encoded, transaction, transaction.SizeVT())
 	}
-	if request.Atomic {
-		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, apiwire.AtomicField, protowire.VarintType), 1)
+	options := nerovav1.SubmitRequest{
+		TimeoutMs: request.TimeoutMs, FinalRefusal: request.FinalRefusal, Atomic: request.Atomic,
 	}
-	return newSubmitCall(request.RequestId, getLane(request.Transactions[0]), encoded, len(request.Transactions)), nil
+	encodedOptions, _ := options.MarshalVT() // It has no field whose encoding can fail.
+	created := newSubmitCall(request.RequestId, getLane(request.Transactions[0]), append(encoded, encodedOptions...),
+		len(request.Transactions))
+	created.hasCallerID, created.needsFinalRefusal = hasCallerID, request.FinalRefusal
+	created.mayBeWritten = hasCallerID && request.FinalRefusal
+	return created, nil
 }
 
 // getFieldBytes returns the most that appendTransaction appends for a transaction of encodedBytes.

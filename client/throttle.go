@@ -34,7 +34,7 @@ func (c *Client) throttleCallLocked(refused *call) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.readyCalls, throttled.refusedCalls = append(throttled.refusedCalls, c.readyCalls...), nil
-		throttled.wakeCallers()
+		c.grantReservationsLocked(throttled)
 		c.markUnsentLocked()
 	})
 }
@@ -50,7 +50,7 @@ func (c *Client) pauseLocked(duration time.Duration) {
 		defer c.mutex.Unlock()
 		c.isPaused = false
 		for kind := range c.lanes {
-			c.lanes[kind].wakeCallers()
+			c.grantReservationsLocked(&c.lanes[kind])
 		}
 	})
 }

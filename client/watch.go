@@ -57,5 +57,9 @@ func (c *Client) receivePages(
 	if errors.Is(err, io.EOF) {
 		err = status.Error(codes.Unavailable, "the node ended the watch")
 	}
+	// A node stays at its limit of watches for as long as they last, so the Client must try another.
+	if refusal := status.Convert(err); refusal.Code() == codes.ResourceExhausted {
+		err = status.Error(codes.Unavailable, refusal.Message())
+	}
 	return hasProgress, err
 }

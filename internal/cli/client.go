@@ -13,6 +13,8 @@ import (
 	"unicode"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -117,16 +119,16 @@ func (c *clientCall) submit(ctx context.Context, transactions ...*nerovav1.Trans
 // sendRequest returns the response to one request, which may be PENDING.
 func (c *clientCall) sendRequest(
 	ctx context.Context, transactions ...*nerovav1.Transaction,
-) (response *nerovav1.SubmitResponse, err error) {
-	submit, submitWithID := c.Submit, c.SubmitWithID
-	if c.isAtomic {
-		submit, submitWithID = c.SubmitAtomic, c.SubmitAtomicWithID
-	}
-	if c.requestID == "" {
-		response, err = submit(ctx, transactions...)
-	} else {
-		response, err = submitWithID(ctx, c.requestID, transactions...)
-	}
+) (*nerovav1.SubmitResponse, error) {
+	return c.sendWholeRequest(ctx, &nerovav1.SubmitRequest{Transactions: transactions})
+}
+
+// sendWholeRequest is sendRequest for a request with fields of its own, to which it adds the command's flags.
+func (c *clientCall) sendWholeRequest(
+	ctx context.Context, request *nerovav1.SubmitRequest,
+) (*nerovav1.SubmitResponse, error) {
+	request.RequestId, request.Atomic = cmp.Or(c.requestID, request.RequestId), c.isAtomic || request.Atomic
+	response, err := c.SubmitRequest(ctx, request)
 	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
 		response = &nerovav1.SubmitResponse{
 			RequestId: pending.RequestID, Status: nerovav1.Status_PENDING, Reason: pending.Cause.Error(),
@@ -245,18 +247,25 @@ func escapeText(text string) string {
 	return text
 }
 
+const maxListRestartCount = 5
+
 // collectPages calls readPage until the last page, or until it has limit items if limit is positive.
-// It returns the items and the token that continues after them.
+// It returns the items and the token that continues after them. A list that it has begun itself starts again if its
+// node loses it, up to maxListRestartCount times.
 func collectPages[Item any](
 	paging *pagingFlags, readPage func(pageSize uint32, pageToken string) ([]Item, string, error),
 ) ([]Item, string, error) {
 	var items []Item
-	for pageToken := paging.pageToken; ; {
+	for pageToken, restartCount := paging.pageToken, 0; ; {
 		pageSize := nerovav1.MaxPageSize
 		if paging.limit > 0 {
 			pageSize = min(pageSize, paging.limit-len(items))
 		}
 		page, nextToken, err := readPage(uint32(pageSize), pageToken)
+		if status.Code(err) == codes.Aborted && paging.pageToken == "" && restartCount < maxListRestartCount {
+			items, pageToken, restartCount = nil, "", restartCount+1
+			continue
+		}
 		items, pageToken = append(items, page...), nextToken
 		if err != nil || pageToken == "" || paging.limit > 0 && len(items) >= paging.limit {
 			return items, pageToken, err

@@ -105,7 +105,9 @@ func (f *containerListFlags) printContainers(
 	request.MinimumPosition, request.Linearizable = call.minimumPosition, !call.isLocal
 	list := &nerovav1.ListContainersResponse{}
 	readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Container, string, error) {
-		request.PageSize, request.PageToken = pageSize, pageToken
+		if request.PageSize, request.PageToken = pageSize, pageToken; pageToken == "" {
+			list.UnreadableCount = 0 // The list may be starting again.
+		}
 		page, err := call.ListContainers(ctx, request)
 		list.Position, list.IndexPosition = page.GetPosition(), page.GetIndexPosition()
 		list.UnreadableCount += page.GetUnreadableCount()

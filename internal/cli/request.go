@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -46,9 +45,12 @@ func newRequestCommand(flags *globalFlags) *cobra.Command {
 		if err := apijson.Unmarshal(data, request); err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
-		call.requestID = cmp.Or(call.requestID, request.RequestId)
 		call.isAtomic = isAtomic || request.Atomic
-		return call.submit(ctx, request.Transactions...)
+		response, err := call.sendWholeRequest(ctx, request)
+		if err != nil {
+			return err
+		}
+		return call.printResponse(response, request.Transactions)
 	})
 	addAtomicFlag(submit, &isAtomic)
 	newID := &cobra.Command{

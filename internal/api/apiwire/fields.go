@@ -19,7 +19,6 @@ var (
 	GetContainerField    = getFieldNumber(&nerovav1.Call{}, "get_container")
 	RequestIDField       = getFieldNumber(&nerovav1.SubmitRequest{}, "request_id")
 	FinalRefusalField    = getFieldNumber(&nerovav1.SubmitRequest{}, "final_refusal")
-	AtomicField          = getFieldNumber(&nerovav1.SubmitRequest{}, "atomic")
 	TransactionsField    = getFieldNumber(&nerovav1.SubmitRequest{}, "transactions")
 	PutField             = getFieldNumber(&nerovav1.Transaction{}, "put")
 )

@@ -18,3 +18,9 @@ func New(idTime time.Time) string {
 	id[6] = 0x70 | id[6]&0x0f
 	return id.String()
 }
+
+// IsDated reports whether id is a UUIDv7 in its usual form.
+func IsDated(id string) bool {
+	parsed, err := uuid.Parse(id)
+	return err == nil && len(id) == len(parsed.String()) && parsed.Version() == 7 && parsed.Variant() == uuid.RFC4122
+}

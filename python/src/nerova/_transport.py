@@ -163,20 +163,25 @@ class Transport:
             else:
                 self._private_position = max(position, self._private_position or position, key=_parse_position)
 
+    def compute_deadline(self) -> float:
+        """Return the time.monotonic() at which a call that starts now ends."""
+        return time.monotonic() + self._timeout_seconds
+
     def run_with_failover(
         self,
         run_attempt: Callable[[Attempt], Response],
         attempt_seconds: float = _INITIAL_ATTEMPT_SECONDS,
         *,
         seeks_later_version: bool = True,
+        deadline: float | None = None,
     ) -> Response:
         """Repeat run_attempt until it succeeds, fails permanently, or the timeout has passed.
 
         Once an attempt has had an unknown outcome, the call cannot end with StatusError, because a later refusal
         says nothing about that attempt. UNIMPLEMENTED is permanent after a round over all nodes, or at once if
-        seeks_later_version is false.
+        seeks_later_version is false. A deadline from compute_deadline lets several runs share one timeout.
         """
-        deadline = time.monotonic() + self._timeout_seconds
+        deadline = deadline or self.compute_deadline()
         backoff_seconds = _INITIAL_BACKOFF_SECONDS
         silence_seconds = _INITIAL_ATTEMPT_SECONDS
         has_unknown_outcome = False

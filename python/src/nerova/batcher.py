@@ -19,7 +19,7 @@ _MAX_QUEUE_LENGTH = 20_000
 _MAX_QUEUE_BYTES = 32 << 20
 # A node refuses a value with more levels of nesting.
 _MAX_VALUE_DEPTH = 9900
-_NO_READERS: frozenset[str] = frozenset()
+_NO_NAMES: frozenset[str] = frozenset()
 # One transaction can cause these refusals of a whole request.
 _TRANSACTION_ERROR_CODES = {StatusCode.INVALID_ARGUMENT, StatusCode.PERMISSION_DENIED, StatusCode.UNIMPLEMENTED}
 
@@ -27,7 +27,8 @@ _TRANSACTION_ERROR_CODES = {StatusCode.INVALID_ARGUMENT, StatusCode.PERMISSION_D
 @dataclasses.dataclass(slots=True)
 class _QueuedTransaction:
     text: bytes
-    readers: frozenset[str]
+    # The readers or the contract that a node may not know.
+    names: frozenset[str]
     may_be_too_deep: bool
     future: Future[Result] = dataclasses.field(default_factory=Future)
 
@@ -57,11 +58,13 @@ class Batcher:
         text = format_json(fields).encode()
         may_be_too_deep = len(text) > _MAX_VALUE_DEPTH and text.count(b"[") + text.count(b"{") > _MAX_VALUE_DEPTH
         queue, shared_queue = self._get_queues()
-        readers = _NO_READERS
+        names = _NO_NAMES
         if _is_shared(transaction, fields):
             queue = shared_queue
-            readers = frozenset(str(reader) for values in fields.values() for reader in values.get("readers") or ())
-        queued = _QueuedTransaction(text, readers, may_be_too_deep)
+            names = frozenset(f"reader {name}" for values in fields.values() for name in values.get("readers") or ())
+        if transaction.call is not None:
+            names = frozenset([f"contract {transaction.call.contract}"])
+        queued = _QueuedTransaction(text, names, may_be_too_deep)
         queue.append(queued)
         return queued.future
 
@@ -100,8 +103,8 @@ class _SubmitQueue:
         self._condition = threading.Condition(self._lock)
         self._queue: collections.deque[_QueuedTransaction] = collections.deque()
         self._byte_count = 0
-        # The readers of the requests that have run.
-        self._accepted_readers: set[str] = set()
+        # The names of the requests that have run.
+        self._accepted_names: set[str] = set()
         self._is_closed = False
         self._thread = threading.Thread(target=self._submit_until_closed, name="nerova-batcher", daemon=True)
         self._thread.start()
@@ -139,15 +142,13 @@ class _SubmitQueue:
         return batch
 
     def _can_share_batch(self, first: _QueuedTransaction, second: _QueuedTransaction) -> bool:
-        """Keep a transaction with an unknown reader or too deep a value apart from the others.
+        """Keep a transaction with an unknown reader, an unknown contract or too deep a value apart from the others.
 
         Its refusal does not prove that an unanswered attempt was refused too, so after a failover the batch could not
         be divided.
         """
-        has_same_new_readers = (
-            first.readers is second.readers or first.readers ^ second.readers <= self._accepted_readers
-        )
-        return has_same_new_readers and not first.may_be_too_deep and not second.may_be_too_deep
+        has_same_new_names = first.names is second.names or first.names ^ second.names <= self._accepted_names
+        return has_same_new_names and not first.may_be_too_deep and not second.may_be_too_deep
 
     def _submit_until_closed(self) -> None:
         while batch := self._take_batch():
@@ -173,6 +174,6 @@ class _SubmitQueue:
             if remainder := [queued for index, queued in enumerate(batch) if index not in failed_indexes]:
                 self._submit_batch(remainder)
             return
-        self._accepted_readers.update(*(queued.readers for queued in batch))
+        self._accepted_names.update(*(queued.names for queued in batch))
         for queued, result in zip(batch, response.results, strict=True):
             queued.future.set_result(result)

@@ -15,7 +15,7 @@ from nerova.document import format_json, parse_json
 from nerova.errors import NerovaError, PendingError, StatusCode, StatusError
 from nerova.feed import Feed
 from nerova.profile import Profile, ProfileSource
-from nerova.request_id import create_request_id
+from nerova.request_id import AtomicRequestID, create_request_id, is_dated_id
 
 View = Literal["ledger", "shared", "private", "events"]
 
@@ -120,28 +120,42 @@ class Client:
         StatusError that this call wrote nothing. To survive a crash of the caller, store a request_id from
         create_request_id first. With atomic, custody operations commit together or not at all: each obstacle has its
         own code, and the other results have "atomic_aborted".
+
+        An earlier call may have used request_id, so a refusal that depends on the ledger's state or on the credential
+        is made final before it is raised. Those transactions then need a new id.
         """
-        encoded = EncodedTransactions(list(map(format_message, transactions)), lambda: transactions, atomic)
-        if request_id:
-            return self._submit_request(encoded, request_id, is_batch=False)
-        return self._submit_new_request(encoded, is_batch=False)
+        is_atomic = atomic or isinstance(request_id, AtomicRequestID)
+        encoded = EncodedTransactions(list(map(format_message, transactions)), lambda: transactions, is_atomic)
+        if not request_id:
+            return self._submit_new_request(encoded, is_batch=False)
+        deadline = self._transport.compute_deadline()
+        return self._submit_request(encoded, str(request_id), deadline, is_batch=False, has_caller_id=True)
 
     def _submit_new_request(self, encoded: EncodedTransactions, *, is_batch: bool) -> messages.SubmitResponse:
         """Submit under a new id, which is dated later if the company refuses the date of the local clock."""
+        deadline = self._transport.compute_deadline()
         try:
-            return self._submit_request(encoded, create_request_id(self._min_id_time_ms), is_batch=is_batch)
+            return self._submit_request(encoded, create_request_id(self._min_id_time_ms), deadline, is_batch=is_batch)
         except StatusError as error:
             if not error.min_request_id_time_ms:
                 raise
             self._min_id_time_ms = error.min_request_id_time_ms
-        return self._submit_request(encoded, create_request_id(self._min_id_time_ms), is_batch=is_batch)
+        return self._submit_request(encoded, create_request_id(self._min_id_time_ms), deadline, is_batch=is_batch)
 
     def _submit_request(
-        self, encoded: EncodedTransactions, request_id: str, *, is_batch: bool, is_final: bool = False
+        self,
+        encoded: EncodedTransactions,
+        request_id: str,
+        deadline: float,
+        *,
+        is_batch: bool,
+        has_caller_id: bool = False,
+        is_final: bool = False,
     ) -> messages.SubmitResponse:
         """Submit transactions. is_batch means that they have several callers and one scope, and can be divided."""
         request = messages.SubmitRequest(request_id=request_id, final_refusal=is_final, atomic=encoded.is_atomic)
         fields = encode_value(request)
+        pending_id = AtomicRequestID(request_id) if encoded.is_atomic else request_id
         is_admitted = False
 
         def run_attempt(attempt: Attempt) -> messages.SubmitResponse:
@@ -159,7 +173,7 @@ class Client:
 
         try:
             # A batch seeks no node of a later version, since a silent one would leave all of it pending.
-            return self._transport.run_with_failover(run_attempt, seeks_later_version=not is_batch)
+            return self._transport.run_with_failover(run_attempt, seeks_later_version=not is_batch, deadline=deadline)
         except UnknownOutcomeError as error:
             refusal = error.__cause__
             if is_batch and not is_admitted and isinstance(refusal, StatusError) and _is_refused_everywhere(refusal):
@@ -167,11 +181,14 @@ class Client:
             if _is_state_refusal(refusal, includes_denial=not is_admitted):
                 if is_final:
                     raise refusal from None
-                return self._submit_request(encoded, request_id, is_batch=is_batch, is_final=True)
-            raise PendingError(request_id, str(error), encoded.list_messages()) from error
+                return self._submit_request(encoded, request_id, deadline, is_batch=is_batch, is_final=True)
+            raise PendingError(pending_id, str(error), encoded.list_messages()) from error
         except StatusError as error:
             if is_final and not _is_state_refusal(error, includes_denial=not is_admitted):
-                raise PendingError(request_id, str(error), encoded.list_messages()) from error
+                raise PendingError(pending_id, str(error), encoded.list_messages()) from error
+            # A node makes a denial final only for a UUIDv7.
+            if has_caller_id and _is_state_refusal(error, includes_denial=is_dated_id(request_id)):
+                return self._submit_request(encoded, request_id, deadline, is_batch=is_batch, is_final=True)
             raise
 
     def import_file(self, request: messages.ImportRequest) -> messages.ImportResponse:

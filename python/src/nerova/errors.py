@@ -4,6 +4,7 @@ import enum
 from collections.abc import Sequence
 
 from nerova.messages import InvalidTransaction, Transaction
+from nerova.request_id import AtomicRequestID
 
 
 class StatusCode(enum.IntEnum):
@@ -51,13 +52,17 @@ class NotFoundError(StatusError):
 
 
 class PendingError(NerovaError):
-    """A write has no known outcome, and may still commit. Submit the same transactions with request_id again."""
+    """A write has no known outcome, and may still commit. Submit the same transactions with request_id again.
+
+    That request is atomic if this one was. A program that stores request_id as text must store atomic too.
+    """
 
     def __init__(self, request_id: str, reason: str, transactions: Sequence[Transaction]) -> None:
         super().__init__(request_id, reason, transactions)
         self.request_id = request_id
         self.reason = reason
         self.transactions = transactions
+        self.atomic = isinstance(request_id, AtomicRequestID)
 
     def __str__(self) -> str:
         return f"request {self.request_id} may still commit: {self.reason}"
