@@ -19,10 +19,11 @@ const (
 
 var errMajorityDisconnected = errors.New("no majority of the voters is connected")
 
-// drain stops taking requests, hands leadership over, and lets the requests in
+// drain lets the open lists finish. It then stops taking requests, hands leadership over, and lets the requests in
 // flight finish. Both need a majority, so it ends when the whole company stops.
 func (n *node) drain() {
 	defer n.uploadLastEntries()
+	n.server.DrainLists(n.ctx)
 	n.leadership.isStopping.Store(true)
 	n.service.Stop("it is stopping")
 	ctx, cancelTimeout := context.WithTimeout(n.ctx, drainTimeout)

@@ -31,6 +31,7 @@ type listView struct {
 	id                string
 	openTime, useTime time.Time
 	pinnedBytes       int
+	hasNextPage       bool
 	// referenceCount counts the readers, and the listViews while it has the view.
 	referenceCount int
 	queue          *list.List
@@ -44,12 +45,18 @@ type listViews struct {
 	// active holds the views of lists past their first page and before their last. The others are in spare, and
 	// are evicted first, since many clients read only one page. Both have the least recently used in front.
 	active, spare list.List
+	// isDraining is set once the node starts no further list.
+	isDraining bool
 }
 
-// addView takes over opened, and returns its id.
+// addView takes over opened, and returns its id. It returns "" if the node is stopping.
 func (v *listViews) addView(now time.Time, opened *replica.View) (id string) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.isDraining {
+		opened.Close()
+		return ""
+	}
 	if v.byID == nil {
 		v.byID = map[string]*listView{}
 	}
@@ -62,7 +69,7 @@ func (v *listViews) addView(now time.Time, opened *replica.View) (id string) {
 	}
 	view := &listView{View: opened, id: rand.Text(), openTime: now, useTime: now, referenceCount: 1, queue: &v.spare}
 	view.pinnedBytes = opened.GetPinnedBytes() + viewOverheadBytes
-	view.element = v.spare.PushBack(view)
+	view.element, view.hasNextPage = v.spare.PushBack(view), true
 	v.byID[view.id] = view
 	return view.id
 }
@@ -84,7 +91,7 @@ func (v *listViews) releaseView(now time.Time, view *listView, isActive bool) {
 	defer v.mutex.Unlock()
 	if v.byID[view.id] != nil {
 		view.queue.Remove(view.element)
-		view.queue, view.useTime = &v.spare, now
+		view.queue, view.useTime, view.hasNextPage = &v.spare, now, isActive
 		if isActive {
 			view.queue = &v.active
 		}

@@ -31,6 +31,9 @@ func forwardPage[Response any](ctx context.Context, a *ledgerAPI, list *snapshot
 	}
 	page, isPage := message.(Response)
 	if err != nil || !isPage {
+		if err := a.service.CheckAvailable(); err != nil { // Another node may still reach the owner.
+			return page, convertError(err)
+		}
 		return page, status.Errorf(codes.Aborted, "page_token: node %.64q holds the position that the list shows, and "+
 			"does not answer (%v); read the list again from its first page", list.owner, err)
 	}

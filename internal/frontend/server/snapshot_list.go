@@ -92,7 +92,11 @@ func (a *ledgerAPI) readListPage(
 			opened.Close()
 			return err
 		}
-		a.addViewToToken(page, a.views.addView(time.Now(), opened))
+		viewID := a.views.addView(time.Now(), opened)
+		if viewID == "" {
+			return errShuttingDown
+		}
+		a.addViewToToken(page, viewID)
 		return nil
 	}
 	view := a.views.acquireView(list.viewID)

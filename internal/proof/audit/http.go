@@ -32,7 +32,7 @@ const (
 	maxErrorBytes    = 1 << 10
 	writeTimeout     = 2 * time.Minute
 	probeTimeout     = time.Minute
-	// A node that is busy, or is repairing a block, is asked again after retryInterval, for up to retryTimeout.
+	// A node that is busy, restarts or repairs a block is asked again after retryInterval, for up to retryTimeout.
 	retryInterval = 500 * time.Millisecond
 	retryTimeout  = 30 * time.Second
 )
@@ -103,11 +103,16 @@ func formatPageResource(id storage.ChainID, start, end uint64) string {
 // RetryableError is a response with status 429 or 503.
 type RetryableError struct{ error }
 
+// connectionError is a missing or incomplete response.
+type connectionError struct{ error }
+
+func (e connectionError) Unwrap() error { return e.error }
+
 func (s *HTTPSource) getWithRetry(ctx context.Context, resource string) ([]byte, error) {
-	deadline := time.Now().Add(retryTimeout)
-	for {
+	for deadline := (time.Time{}); ; {
 		body, err := s.getResource(ctx, resource)
-		_, isRetryable := errors.AsType[RetryableError](err)
+		deadline = cmp.Or(deadline, time.Now().Add(retryTimeout))
+		isRetryable := errors.As(err, new(RetryableError)) || errors.As(err, new(connectionError))
 		if !isRetryable || time.Now().After(deadline) || !timing.Sleep(ctx, retryInterval) {
 			return body, err
 		}
@@ -124,7 +129,7 @@ func (s *HTTPSource) getResource(ctx context.Context, resource string) ([]byte, 
 	}
 	response, err := s.Client.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, connectionError{err}
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
@@ -136,8 +141,10 @@ func (s *HTTPSource) getResource(ctx context.Context, resource string) ([]byte, 
 		return nil, err
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, maxResponseBytes)+bytes.MinRead))
-	_, err = body.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
-	return body.Bytes(), err
+	if _, err := body.ReadFrom(io.LimitReader(response.Body, maxResponseBytes)); err != nil {
+		return nil, connectionError{err}
+	}
+	return body.Bytes(), nil
 }
 
 // CheckAvailable returns an error unless the node accepts the token and serves. It does not retry.
