@@ -8,7 +8,6 @@
 package receipt
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -107,17 +106,21 @@ func Parse(document []byte) (*Receipt, error) {
 	if len(document) > MaxBytes {
 		return nil, fmt.Errorf("receipt has %d bytes, limit %d", len(document), MaxBytes)
 	}
-	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
+	var given, canonical any
+	if err := strict.DecodeJSON(document, &given); err != nil {
+		return nil, fmt.Errorf("receipt is not valid JSON, or is ambiguous: %w", err)
+	}
+	// tlog.Hash resolves no escape in a string, so it gets the values encoded again.
 	parsed := &Receipt{}
-	if err := json.Unmarshal(document, parsed); err != nil {
+	unescaped, err := json.Marshal(given)
+	if err == nil {
+		err = json.Unmarshal(unescaped, parsed)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("receipt is not valid JSON of the expected form: %w", err)
 	}
 	if parsed.Format != Format {
 		return nil, fmt.Errorf("receipt has format %.40q, expected %q", parsed.Format, Format)
-	}
-	var given, canonical any
-	if err := strict.DecodeJSON(document, &given); err != nil {
-		return nil, fmt.Errorf("receipt is ambiguous: %w", err)
 	}
 	if strict.DecodeJSON(parsed.Encode(), &canonical) != nil || !reflect.DeepEqual(given, canonical) {
 		return nil, errors.New("receipt has an unknown, missing or misspelled field, " +

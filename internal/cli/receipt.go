@@ -16,6 +16,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
@@ -35,7 +36,8 @@ func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 		Use:   "get {POSITION | --index INDEX | --container ID}",
 		Short: "Write the receipt of an entry, or of a container's history",
 		Long: "Write a receipt as JSON. The receipt of a private position discloses that entry, and the size of the\n" +
-			"private chain, to whoever receives it. A custody entry's details stay encrypted without --disclose.",
+			"private chain, to whoever receives it. A custody entry's details stay encrypted without --disclose.\n" +
+			"The receipt of an increment of a field reveals the whole record, and so needs --disclose all.",
 		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
 		arguments, err := index.resolveArguments(ctx, call, arguments)
@@ -112,6 +114,13 @@ type receiptSummary struct {
 	Entries          []json.RawMessage `json:"entries"`
 	// FutureTime replaces CompleteUntil if the certified time is ahead of the verifier's clock.
 	FutureTime string `json:"future_time,omitempty"`
+	// RevealedRecords are the values that a private entry holds beside its transaction.
+	RevealedRecords []revealedRecord `json:"revealed_records,omitempty"`
+}
+
+type revealedRecord struct {
+	Key   string `json:"key"`
+	Value string `json:"value"`
 }
 
 func (s *receiptSummary) setCompleteness(completeness *receipt.Completeness, now time.Time) {
@@ -155,6 +164,11 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 	if completeness := verified.Completeness; completeness != nil {
 		result.setCompleteness(completeness, time.Now())
 	}
+	if verified.Private != nil {
+		for _, copied := range records.ListCopiedValues(&verified.Private.Entry) {
+			result.RevealedRecords = append(result.RevealedRecords, revealedRecord{copied.Key, string(copied.Value)})
+		}
+	}
 	entries := server.DescribeReceiptEntries(verified)
 	for _, entry := range entries {
 		result.Entries = append(result.Entries, apijson.Marshal(entry))
@@ -179,6 +193,9 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 		}
 		if verified.Private != nil && last.Transaction != nil {
 			fmt.Fprintf(output, "%s\n", apijson.Marshal(last.Transaction))
+		}
+		for _, revealed := range result.RevealedRecords {
+			fmt.Fprintf(output, "It also reveals a value of %s: %s\n", escapeText(revealed.Key), escapeText(revealed.Value))
 		}
 	})
 }

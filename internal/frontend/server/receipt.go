@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
@@ -92,6 +93,9 @@ func (a *ledgerAPI) readReceipt(
 		if err != nil {
 			return nil, convertProverError(err)
 		}
+		if err := checkCopiedValues(built, request.Disclose); err != nil {
+			return nil, err
+		}
 		if err := a.discloseDetails(query, built, request.Disclose); err != nil {
 			return nil, err
 		}
@@ -121,6 +125,20 @@ func convertProverError(err error) error {
 	}
 	if errors.Is(err, prover.ErrTooLong) {
 		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return err
+}
+
+// checkCopiedValues refuses the receipt of a private entry that holds more of a record than its transaction, unless
+// positions has discloseAll. The proof needs all bytes of the entry.
+func checkCopiedValues(built *receipt.Receipt, positions []string) error {
+	if built.Private == nil || slices.Contains(positions, discloseAll) {
+		return nil
+	}
+	entry, err := ledger.DecodeEntry(built.Private.Entry.Data)
+	if copied := records.ListCopiedValues(&entry); len(copied) > 0 {
+		return status.Errorf(codes.FailedPrecondition, "the entry increments the record %+q, so its receipt reveals that "+
+			"record's whole value; set disclose to %q (--disclose all) to accept that", copied[0].Key, discloseAll)
 	}
 	return err
 }
