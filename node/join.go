@@ -149,10 +149,17 @@ func (n *node) addOwnNodes(companies join.Sources) join.Sources {
 	}
 }
 
+// serveJoined is serveFounded for a bootstrap from a snapshot, whose log starts in a later term than another new one.
+func (n *node) serveJoined(_ string, stream net.Conn) {
+	answer := answerFounded
+	if n.log.Status().Term == companylog.GetGenerationStart(1).Term {
+		answer = answerNew
+	}
+	_ = writeFoundedAnswer(stream, answer) // The peer repeats its query after a failure.
+}
+
 func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.SnapshotFiles) {
-	n.mesh.HandleStream(joinedService, func(_ string, stream net.Conn) {
-		_ = writeFoundedAnswer(stream, answerFounded) // The peer repeats its query after a failure.
-	})
+	n.mesh.HandleStream(joinedService, n.serveJoined)
 	server := &join.Server{Replica: source, Files: files, LogAccess: n.logLedgerCopy}
 	n.handleCompanyStream(join.Service,
 		func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })

@@ -99,6 +99,12 @@ func (n *node) listLeadershipWarnings(status companylog.Status) (warnings []stri
 	if isReadReplica {
 		return nil
 	}
+	for _, name := range n.Config.PreferredLeaders {
+		if len(voters) > 0 && !slices.Contains(voters, name) {
+			warnings = append(warnings, fmt.Sprintf("preferred_leaders of node %s has %q, expected one of the voters %q",
+				n.Config.Name, name, voters))
+		}
+	}
 	if status.LeaderDisadvantage != "" {
 		warnings = append(warnings, fmt.Sprintf("leader %s %s", n.Config.Name, status.LeaderDisadvantage))
 	} else if slices.Contains(n.log.ListSlowNodes(), n.Config.Name) {

@@ -40,7 +40,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	}
 	sink.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", n.checkDiskSpace() != nil)
 	sink.AddGauge("damaged_segments", "Segment files that await repair from another node.",
-		float64(n.maintenance.repairer.GetDamagedCount()))
+		float64(n.countDamagedSegments()))
 	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment failed.",
 		n.maintenance.archiver.Err() != nil)
 	sink.AddGauge("diverged_ledgers", "Diverged ledgers that await an operator.", float64(len(n.listDivergedLedgers())))
@@ -95,7 +95,7 @@ func (n *node) collectStallMetrics(sink monitor.Sink, logStatus companylog.Statu
 	runner := n.agent.Load()
 	isSharedStalled := n.stalls.describeStall(contract.Shared) != "" || n.service.GetProgress().SharedPause != nil ||
 		runner != nil && (isPrivateStalled || runner.GetStatus().StallCause != "")
-	sink.AddFlag("ready", "Whether the node has caught up and commits writes.", n.describeLocalStall(logStatus) == "")
+	sink.AddFlag("ready", "Whether the node has caught up and commits writes.", n.describeUnreadiness(logStatus) == "")
 	sink.AddFlag("private_stalled", "Whether the pending private writes make no progress.", isPrivateStalled)
 	sink.AddFlag("shared_stalled", "Whether shared writes are stalled.", isSharedStalled)
 }

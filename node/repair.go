@@ -19,7 +19,7 @@ func (n *node) bindStorage() error {
 
 // listStorageProblems describes what needs an operator's attention, but does not stop the node.
 func (n *node) listStorageProblems() (problems []string) {
-	if count := n.maintenance.repairer.GetDamagedCount() + n.history.GetDamagedCount(); count > 0 {
+	if count := n.countDamagedSegments(); count > 0 {
 		problems = append(problems, fmt.Sprintf("damaged segments that await repair: %d", count))
 	}
 	if err := n.maintenance.client.Err(); err != nil {
@@ -36,6 +36,10 @@ func (n *node) listStorageProblems() (problems []string) {
 		problems[index] = strings.ToValidUTF8(strings.ReplaceAll(problem, "\n", "; "), "?")
 	}
 	return problems
+}
+
+func (n *node) countDamagedSegments() int {
+	return n.maintenance.repairer.GetDamagedCount() + n.history.GetDamagedCount()
 }
 
 func (n *node) listDivergedLedgers() []string {

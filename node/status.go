@@ -47,9 +47,18 @@ type statusReporter struct {
 
 func (n *node) getReadiness() monitor.Readiness {
 	logStatus := n.log.Status()
-	readiness := monitor.Readiness{Role: string(logStatus.Role), Detail: n.describeLocalStall(logStatus)}
+	readiness := monitor.Readiness{Role: string(logStatus.Role), Detail: n.describeUnreadiness(logStatus)}
 	readiness.IsReady = readiness.Detail == ""
 	return readiness
+}
+
+// describeUnreadiness adds full disks to describeLocalStall. It gives no size, because readiness needs no credential.
+func (n *node) describeUnreadiness(logStatus companylog.Status) string {
+	stall := n.describeLocalStall(logStatus)
+	if stall == "" && n.checkDiskSpace() != nil {
+		return monitor.DiskFullDetail
+	}
+	return stall
 }
 
 // describeLocalStall says why this node cannot take writes, or returns "".

@@ -5,7 +5,6 @@ package assembly
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,8 +41,7 @@ func LoadSettings(configFile string, extensions Extensions) (*Settings, error) {
 		return nil, err
 	}
 	s := &Settings{Config: nodeConfig, Extensions: extensions, FS: vfs.Default}
-	s.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: nodeConfig.LogLevel})).
-		With("company", nodeConfig.Company, "node", nodeConfig.Name)
+	s.Logger = nodeConfig.NewLogger()
 	if s.LocalEngine, err = extensions.FindLocalEngine(nodeConfig.LocalEngine); err != nil {
 		return nil, fmt.Errorf("%s: %w", configFile, err)
 	}

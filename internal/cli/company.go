@@ -58,6 +58,7 @@ func newCompanyCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	command := newGroupCommand("company", "Create and maintain a company's keys and node configurations",
 		newCompanyInitCommand(flags), newCompanyJoinCommand(flags), newCompanyAddNodeCommand(flags),
+		newCompanyPromoteNodeCommand(flags),
 		newCompanyRemoveNodeCommand(flags),
 		newRotateCommand(flags),
 		newCompanyRenewCommand(flags), newRotateKeyCommand(flags), newAddKeysCommand(flags), newRotateAuthorityCommand(flags))
@@ -151,6 +152,14 @@ func newCompanyAddNodeCommand(flags *companyFlags) *cobra.Command {
 		})
 	command.Flags().BoolVar(&isReadOnly, "read-only", false, "the node will be a read replica")
 	return command
+}
+
+func newCompanyPromoteNodeCommand(flags *companyFlags) *cobra.Command {
+	return flags.newEditCommand("promote-node NAME", "Record in the company's files that a read replica will vote", 1,
+		func(company *founding.Company, arguments []string) (string, error) {
+			return fmt.Sprintf("Recorded %[1]s as a voter. Now run: nerova node promote %[1]s", arguments[0]),
+				company.PromoteNode(arguments[0])
+		})
 }
 
 func newCompanyRemoveNodeCommand(flags *companyFlags) *cobra.Command {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerova-freight/ledger/internal/company/injection"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/tuning"
@@ -49,7 +50,7 @@ func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
 				}()
 			}
 			tuning.PrepareHeap()
-			return node.Run(injection.WithStarter(ctx, startNodeFaults), options)
+			return runNode(injection.WithStarter(ctx, startNodeFaults), options)
 		},
 	}
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "node configuration `FILE`")
@@ -59,6 +60,24 @@ func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
 		"stop when standard input closes, so that the node ends with its parent")
 	requireFlags(command, "config")
 	return command
+}
+
+// loggedError is an error that is already in a node's log.
+type loggedError struct{ error }
+
+func (e loggedError) Unwrap() error { return e.error }
+
+// runNode writes the error that stops the node as one more line of its log.
+func runNode(ctx context.Context, options node.Options) error {
+	nodeConfig, err := config.Load(options.ConfigFile)
+	if err != nil {
+		return err
+	}
+	if err := node.Run(ctx, options); err != nil {
+		nodeConfig.NewLogger().Error("the node has stopped", "error", err)
+		return loggedError{err}
+	}
+	return nil
 }
 
 func newNodeBootstrapCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {

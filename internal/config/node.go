@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -160,9 +161,7 @@ func (n *Node) Validate() error {
 		checkField("min_commit_interval", fmt.Errorf("is %s, expected 0 to %s", interval, maxCommitInterval))
 	}
 	for index, name := range n.PreferredLeaders {
-		if _, isPeer := n.GetPeerAddresses()[name]; !isPeer {
-			checkField(fmt.Sprintf("preferred_leaders[%d]", index), fmt.Errorf("is %q, expected the name of a peer", name))
-		}
+		checkField(fmt.Sprintf("preferred_leaders[%d]", index), CheckName(name))
 	}
 	if n.CacheSize < 0 {
 		checkField("cache_size", fmt.Errorf("is %d, expected a positive size", n.CacheSize))
@@ -198,6 +197,12 @@ func (n *Node) Validate() error {
 		checkField("peers", fmt.Errorf("has no entry for this node, %q", n.Name))
 	}
 	return errors.Join(problems...)
+}
+
+// NewLogger returns the logger that writes the node's JSON lines to standard error.
+func (n *Node) NewLogger() *slog.Logger {
+	return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: n.LogLevel})).
+		With("company", n.Company, "node", n.Name)
 }
 
 // GetPeerAddresses returns the company listener address of each configured node, this one included, by name.

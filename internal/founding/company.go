@@ -66,7 +66,9 @@ type Settings struct {
 	DataRoot string `toml:"data_root,omitempty"`
 	// CertificateHosts are DNS names or IP addresses that every node's certificate has beside the node's own.
 	CertificateHosts []string `toml:"certificate_hosts,omitempty"`
-	Nodes            []Node   `toml:"nodes"`
+	// ReadReplicas names the Nodes that do not vote.
+	ReadReplicas []string `toml:"read_replicas,omitempty"`
+	Nodes        []Node   `toml:"nodes"`
 }
 
 // Company is a company directory.
@@ -166,6 +168,11 @@ func (c *Company) validate() error {
 	for index, host := range c.CertificateHosts {
 		if !isHost(host) {
 			return fmt.Errorf("certificate_hosts[%d] is %q, expected a DNS name or IP address without a port", index, host)
+		}
+	}
+	for index, name := range c.ReadReplicas {
+		if _, err := c.FindNode(name); err != nil {
+			return fmt.Errorf("read_replicas[%d]: %w", index, err)
 		}
 	}
 	for index, node := range c.Nodes {

@@ -210,16 +210,48 @@ func (c *Company) writeNode(authority *pki.KeyPair, node Node) error {
 // AddNode generates the directory of a new node, and adds the node to the admin profile and the member file. It does
 // not change the membership of the running company. It replaces the configuration and certificate of a removed node.
 func (c *Company) AddNode(node Node) error {
-	if err := c.AddReadReplica(node); err != nil || len(c.Nodes) != 2 {
+	if err := c.addNode(node, c.ReadReplicas); err != nil {
 		return err
 	}
-	return c.updatePeers(c.Nodes[0])
+	return c.updatePeersOfFormerSoleVoter(node.Name)
 }
 
 // AddReadReplica is AddNode, but keeps the peers of a sole voter.
 func (c *Company) AddReadReplica(node Node) error {
+	return c.addNode(node, append(slices.Clone(c.ReadReplicas), node.Name))
+}
+
+// PromoteNode records that a read replica will vote. It does not change the membership of the running company.
+func (c *Company) PromoteNode(name string) error {
+	if !slices.Contains(c.ReadReplicas, name) {
+		return fmt.Errorf("node is %q, expected one of the read replicas %q", name, c.ReadReplicas)
+	}
+	c.removeReadReplica(name)
+	return errors.Join(c.updatePeersOfFormerSoleVoter(name), c.writeSettings())
+}
+
+func (c *Company) removeReadReplica(name string) {
+	c.ReadReplicas = slices.DeleteFunc(slices.Clone(c.ReadReplicas), func(other string) bool { return other == name })
+}
+
+func (c *Company) listVoters() []Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool {
+		return slices.Contains(c.ReadReplicas, node.Name)
+	})
+}
+
+// updatePeersOfFormerSoleVoter is called after addedName has become a voter.
+func (c *Company) updatePeersOfFormerSoleVoter(addedName string) error {
+	others := slices.DeleteFunc(c.listVoters(), func(node Node) bool { return node.Name == addedName })
+	if len(others) != 1 {
+		return nil
+	}
+	return c.updatePeers(others[0])
+}
+
+func (c *Company) addNode(node Node, readReplicas []string) error {
 	updated := *c
-	updated.Nodes = append(slices.Clone(c.Nodes), node)
+	updated.Nodes, updated.ReadReplicas = append(slices.Clone(c.Nodes), node), readReplicas
 	if err := updated.validate(); err != nil {
 		return err
 	}
@@ -241,8 +273,8 @@ func (c *Company) AddReadReplica(node Node) error {
 	return c.writeNodeList()
 }
 
-// updatePeers rewrites the peers in the configuration of node, if that is still in the company's directory. A sole
-// voter takes from them whether it is the only node.
+// updatePeers lists the voters as the peers in the configuration of node, if that is still in the company's directory.
+// A sole voter takes from them whether it is the only one.
 func (c *Company) updatePeers(node Node) error {
 	path := c.GetConfigFile(node.Name)
 	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
@@ -252,7 +284,9 @@ func (c *Company) updatePeers(node Node) error {
 	if err := strict.DecodeTOMLFile(path, nodeConfig); err != nil {
 		return err
 	}
-	nodeConfig.Peers = c.buildNodeConfig(node).Peers
+	nodeConfig.Peers = slices.DeleteFunc(c.buildNodeConfig(node).Peers, func(peer config.Peer) bool {
+		return slices.Contains(c.ReadReplicas, peer.Name)
+	})
 	nodeConfig.PreferredLeaders = slices.DeleteFunc(nodeConfig.PreferredLeaders, func(name string) bool {
 		return name != node.Name
 	})
@@ -297,12 +331,14 @@ func (c *Company) RemoveNode(name string) error {
 	if _, err := c.FindNode(name); err != nil {
 		return err
 	}
-	if len(c.Nodes) == 1 {
-		return fmt.Errorf("node %q is the last node of %s", name, c.Name)
+	isVoter := !slices.Contains(c.ReadReplicas, name)
+	if isVoter && len(c.listVoters()) == 1 {
+		return fmt.Errorf("node %q is the last node of %s that votes", name, c.Name)
 	}
 	c.Nodes = slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return node.Name == name })
-	if len(c.Nodes) == 1 {
-		return errors.Join(c.updatePeers(c.Nodes[0]), c.writeNodeList())
+	c.removeReadReplica(name)
+	if voters := c.listVoters(); len(voters) == 1 {
+		return errors.Join(c.updatePeers(voters[0]), c.writeNodeList())
 	}
 	return c.writeNodeList()
 }

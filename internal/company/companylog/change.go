@@ -112,7 +112,7 @@ func (c *Core) handleChangeRequest(from string, request *changeRequest) {
 // progress. It refuses a change only after that has failed for a few heartbeat
 // intervals, because it learns of a follower's recovery from heartbeat replies.
 func (c *Core) startChange(change Change) error {
-	if !c.canChangeConfiguration() || c.membership.IsJoint() {
+	if !c.canChangeConfiguration() || c.membership.IsJoint() || c.saved.configuration.hasLeavingMember() {
 		return nil
 	}
 	var err error
@@ -256,7 +256,7 @@ func (c *Core) proposeConfiguration(next configuration) {
 func (c *Core) reconcileMember(follower *peer) {
 	current := c.saved.configuration
 	index := current.findMember(follower.name)
-	if index < 0 || !c.canChangeConfiguration() || c.membership.IsJoint() {
+	if index < 0 || !c.canChangeConfiguration() || c.membership.IsJoint() || current.hasLeavingMember() {
 		return
 	}
 	switch member := current.members[index]; {

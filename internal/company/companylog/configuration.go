@@ -40,7 +40,7 @@ type removal struct {
 type memberRecord struct {
 	Member
 	voterID, outgoingID, learnerID local.ReplicaID
-	// isLeaving marks a node that the current joint change removes.
+	// isLeaving marks a node that the current joint change removes, or has made a learner before its removal.
 	isLeaving bool
 	// isReadOnly marks a read replica, whose learner is not promoted.
 	isReadOnly bool
@@ -162,15 +162,30 @@ func (c configuration) enterJoint() configuration {
 	return next
 }
 
-func (c configuration) leaveJoint(wallTime time.Time) configuration {
+// leaveJoint keeps a leaving voter as a learner. A node stores that this configuration is committed only with a later
+// entry, so the one that removes the learner shows that a majority needs it in no election.
+func (c configuration) leaveJoint() configuration {
+	next := c.buildSuccessor()
+	for i := range next.members {
+		member := &next.members[i]
+		if member.isLeaving {
+			member.learnerID = member.outgoingID
+		}
+		member.outgoingID = 0
+	}
+	return next
+}
+
+func (c configuration) hasLeavingMember() bool {
+	return slices.ContainsFunc(c.members, func(member memberRecord) bool { return member.isLeaving })
+}
+
+func (c configuration) removeLeavingMembers(wallTime time.Time) configuration {
 	next := c.buildSuccessor()
 	for _, member := range c.members {
 		if member.isLeaving {
 			next.removeMember(member.Name, wallTime)
 		}
-	}
-	for i := range next.members {
-		next.members[i].outgoingID = 0
 	}
 	return next
 }

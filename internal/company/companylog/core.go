@@ -259,6 +259,8 @@ func (c *Core) finishInterval() {
 	}
 	if c.leadership != nil {
 		c.finishLeaderInterval()
+	} else {
+		c.checkAwaitedNodes()
 	}
 }
 

@@ -34,6 +34,11 @@ type electionState struct {
 	campaign     *campaign
 	// hasYielded and hasWaitedAfterPause each allow one postponement per campaign.
 	hasYielded, hasWaitedAfterPause bool
+	// cancellingNodes are the candidates for which this node has abandoned a pre-vote since it last heard a leader. One
+	// that receives no replies would otherwise cancel every pre-vote.
+	cancellingNodes []string
+	// awaitedCandidate, unless empty, is the node for whose campaign the timer was last extended.
+	awaitedCandidate string
 	// postponed holds the last pre-vote request of each candidate that arrived
 	// while the leader looked alive. A failure reaches each node at its own time.
 	postponed []postponedPreVote
@@ -113,12 +118,33 @@ func (c *Core) shortenElectionTimeout() {
 	}
 }
 
+// checkAwaitedNodes ends the wait for a candidate or an elector that has fallen silent. That wait allows for its syncs,
+// which may have been slow, whereas its reports depend on no sync.
+func (c *Core) checkAwaitedNodes() {
+	e := &c.election
+	if e.leader != "" || c.now.Before(e.voteEndTime) {
+		return
+	}
+	timeout := silenceTimeoutFactor*c.options.ElectionTimeout + c.timer.getVoteTimeout(c.monitor.EstimateReplyDelay(c.now))
+	isSilent := c.monitor.GetSilence(c.now, e.awaitedCandidate) > timeout
+	if e.campaign != nil && e.campaign.isVoting {
+		for id := range e.campaign.preVotes {
+			_, hasVoted := e.campaign.votes[id]
+			isSilent = isSilent || !hasVoted && c.monitor.GetSilence(c.now, c.saved.configuration.findNode(id)) > timeout
+		}
+	}
+	if isSilent {
+		e.awaitedCandidate = ""
+		c.shortenElectionTimeout()
+	}
+}
+
 func (c *Core) recordLeaderContact(leader string) {
 	e := &c.election
 	e.leader, e.lastContactTime, e.voteEndTime = leader, c.now, time.Time{}
 	e.challenge++
 	e.campaign, e.handover = nil, handover{}
-	e.hasYielded, e.hasWaitedAfterPause = false, false
+	e.hasYielded, e.hasWaitedAfterPause, e.cancellingNodes, e.awaitedCandidate = false, false, nil, ""
 	c.timer.resetBackoff()
 	c.scheduleElection(c.getLeaderTimeout() + c.getStaggerDelay(leader))
 }
@@ -178,7 +204,7 @@ func (c *Core) handleElectionTimeout() {
 		campaignID = e.campaign.id // A reply waits for its elector's sync, which can outlast several attempts.
 	}
 	e.clearLeader()
-	e.campaign, e.hasYielded = nil, false
+	e.campaign, e.hasYielded, e.awaitedCandidate = nil, false, ""
 	c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now))
 	c.timer.preVoteCount++
 	if c.engine == nil || !c.membership.IsVoter(c.saved.replicaID) {
@@ -242,7 +268,7 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 		return
 	}
 	ownPosition := c.getLogPosition()
-	if request.term < c.saved.Term || request.position.isBefore(ownPosition) {
+	if request.term < c.saved.Term || request.position.isBefore(ownPosition) && !c.acceptsShorterLog() {
 		c.sendMessage(from, reply)
 		if e.leader == "" && c.timer.preVoteCount == 0 && !e.hasYielded && !c.hasOutdatedState() {
 			c.scheduleElection(0) // the candidate ahead in the stagger cannot win
@@ -253,8 +279,12 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 	syncDelay := c.monitor.GetSyncDelay(c.options.NodeName)
 	isBetter := ownPosition.isBefore(request.position) || from < c.options.NodeName ||
 		syncDelay > c.monitor.GetSyncDelay(from)+c.options.HeartbeatInterval
+	isBetter = isBetter && !slices.Contains(e.cancellingNodes, from)
 	if from != c.options.NodeName && !e.hasYielded && (e.campaign == nil || c.isPreVoting() && isBetter) {
-		e.campaign, e.hasYielded = nil, true
+		if e.campaign != nil {
+			e.cancellingNodes = append(e.cancellingNodes, from)
+		}
+		e.campaign, e.hasYielded, e.awaitedCandidate = nil, true, from
 		c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now)+2*syncDelay)
 	}
 	// Waiting for the disk keeps a node with a stuck sync out of the electorate.
@@ -302,6 +332,9 @@ func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
 		return
 	}
 	if reply.challenge == 0 {
+		if reply.isVerified && from != c.options.NodeName && c.needsLongerLog() {
+			c.sendMessage(from, &entryRequest{c.commitIndex + 1})
+		}
 		return
 	}
 	if !c.lacksEntry(reply.uncertainTail) {
@@ -333,7 +366,7 @@ func (c *Core) acceptVoteRequest(from string, request *engineMessage) bool {
 		return false
 	}
 	if from != c.options.NodeName && request.Term > c.saved.Term {
-		c.election.campaign, c.election.hasYielded = nil, true
+		c.election.campaign, c.election.hasYielded, c.election.awaitedCandidate = nil, true, from
 		syncDelay := max(c.monitor.GetSyncDelay(from), c.monitor.GetSyncDelay(c.options.NodeName))
 		c.timer.waitForVote(c.now, c.monitor.EstimateReplyDelay(c.now)+syncsPerVote*syncDelay)
 	}

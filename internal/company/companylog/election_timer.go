@@ -11,6 +11,8 @@ const (
 	maxPreVoteShift = 3
 	// maxVoteShift caps the doubling of a vote's timeout, at 100 s by default.
 	maxVoteShift = 10
+	// silenceTimeoutFactor is the least number of election timeouts after which checkAwaitedNodes ends a wait.
+	silenceTimeoutFactor = 4
 )
 
 // electionTimer holds the deadline of a node that does not lead. Its timeouts grow until an election ends.
@@ -33,7 +35,11 @@ func (t *electionTimer) waitForPreVote(now time.Time, expectedDuration time.Dura
 // waitForVote sets the deadline of a vote that is expected to take expectedDuration, and doubles the next one's.
 func (t *electionTimer) waitForVote(now time.Time, expectedDuration time.Duration) {
 	t.voteCount++
-	t.setRandomDeadline(now, t.heartbeatInterval<<min(t.voteCount, maxVoteShift)+expectedDuration*3/2)
+	t.setRandomDeadline(now, t.getVoteTimeout(expectedDuration))
+}
+
+func (t *electionTimer) getVoteTimeout(expectedDuration time.Duration) time.Duration {
+	return t.heartbeatInterval<<min(t.voteCount, maxVoteShift) + expectedDuration*3/2
 }
 
 func (t *electionTimer) setRandomDeadline(now time.Time, timeout time.Duration) {

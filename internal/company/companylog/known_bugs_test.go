@@ -71,6 +71,26 @@ func TestDiskRestoredWithItsSyncCounterCannotElect(t *testing.T) {
 	})
 }
 
+func TestCompanyWhoseDisksAreAllRolledBackElectsNoLeader(t *testing.T) {
+	c := startCluster(t, engines[0], 3)
+	var oldDisks []diskImage
+	for _, node := range c.nodes {
+		oldDisks = append(oldDisks, node.copyDisk())
+	}
+	c.commitRecords(1)
+	for index, node := range c.nodes {
+		node.cutPower()
+		node.disk, node.isApplyStalled = oldDisks[index], true
+		node.start()
+	}
+	c.runFor(5 * time.Second)
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		for _, node := range c.nodes {
+			require.Nil(t, node.core.leadership)
+		}
+	})
+}
+
 func TestRebootedBareMajorityElectsALeader(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)

@@ -24,6 +24,8 @@ type leadership struct {
 	readRoundDeadline time.Time
 
 	startTime time.Time
+	// startIndex is the last index of the log at startTime.
+	startIndex uint64
 	// electionTimeout is Options.ElectionTimeout plus the measured delays. The heartbeats announce it.
 	electionTimeout time.Duration
 	// wasQuorumSilent reports that no quorum had answered by the previous interval. The leader waits for one more
@@ -92,7 +94,7 @@ func (l *leadership) findPeer(name string) *peer {
 
 func (c *Core) beginLeadership() {
 	c.leadership = &leadership{
-		term: c.saved.Term, startTime: c.now, electionTimeout: c.computeElectionTimeout(),
+		term: c.saved.Term, startTime: c.now, startIndex: c.log.GetLastIndex(), electionTimeout: c.computeElectionTimeout(),
 		selector:   placement.Selector{FutileCount: c.election.handover.futileCount},
 		wasNamed:   c.election.handover.isNamed && c.election.handover.successor == c.options.NodeName,
 		scheduler:  appendScheduler{heartbeatInterval: c.options.HeartbeatInterval},
@@ -178,7 +180,9 @@ func (c *Core) advanceLeadership() {
 	case !c.membership.IsVoter(c.saved.replicaID), c.isSuccessorCaughtUp():
 		c.resignLeadership()
 	case c.membership.IsJoint() && c.canChangeConfiguration():
-		c.proposeConfiguration(c.saved.configuration.leaveJoint(c.getRemovalTime()))
+		c.proposeConfiguration(c.saved.configuration.leaveJoint())
+	case c.saved.configuration.hasLeavingMember() && c.canChangeConfiguration():
+		c.proposeConfiguration(c.saved.configuration.removeLeavingMembers(c.getRemovalTime()))
 	case c.saved.configuration.conflictsWith(c.conflicting) && c.canChangeConfiguration():
 		// The other node adopts a higher version.
 		c.proposeConfiguration(c.saved.configuration.buildSuccessor())

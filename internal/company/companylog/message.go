@@ -133,7 +133,7 @@ type placementReport struct{ placement.Report }
 type entryRequest struct{ index uint64 }
 
 // entryReply has the entry at point. Without one, point is the sender's trim point, which configuration covers.
-// With a zero point, it has entries that the sender does not know to be committed.
+// Entries that the sender does not know to be committed follow point, which release 0.4.0 leaves zero.
 type entryReply struct {
 	point         logPoint
 	entries       []local.Entry

@@ -135,6 +135,38 @@ func TestFollowerThatIsCutOffConfirmsNoChange(t *testing.T) {
 	})
 }
 
+func TestConfirmedRemovalOutlastsAnImmediateCrashOfAllNodes(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, nodeCount := range []int{2, 4} {
+			for _, isLeaderRemoved := range []bool{false, true} {
+				c := startCluster(t, engine, nodeCount)
+				caller, removed := c.findLeader(), c.listFollowers()[0]
+				if isLeaderRemoved {
+					caller, removed = removed, caller
+				}
+				for _, node := range c.nodes {
+					node.syncDuration = 50 * time.Millisecond
+				}
+				require.NoError(t, c.applyChange(caller, Change{ChangeRemoveNode, Member{Name: removed.name}}))
+				for _, node := range c.nodes {
+					node.isConfiguredAlone = nodeCount == 2
+					node.cutPower()
+				}
+				c.packets = nil
+				for _, node := range c.nodes {
+					if node != removed {
+						node.start()
+					}
+				}
+				c.commitRecords(1)
+				c.waitUntil("the node is no member", func() bool {
+					return caller.core.saved.configuration.findMember(removed.name) < 0
+				})
+			}
+		}
+	})
+}
+
 func TestLearnerWithASlowDiskBecomesAVoter(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)

@@ -156,7 +156,7 @@ func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 		)
 	case index > c.commitIndex:
 		entries, _ := engineHost{c}.ReadEntries(index, c.log.GetLastIndex()+1, maxInflightBytes) // an error sets c.err
-		c.sendMessage(from, &entryReply{entries: entries})
+		c.sendMessage(from, &entryReply{point: c.getLogPoint(index - 1), entries: entries})
 	default:
 		entries, _ := engineHost{c}.ReadEntries(index, index+1, maxBatchBytes) // an error sets c.err
 		c.sendMessage(from, &entryReply{point: c.getLogPoint(index), entries: entries})
@@ -165,6 +165,8 @@ func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 
 func (c *Core) handleEntryReply(from string, reply *entryReply) {
 	switch {
+	case !c.repair.isActive() && c.needsLongerLog():
+		c.adoptLongerLog(from, reply)
 	case !c.repair.isActive():
 		c.extendTailCopy(from, reply.entries)
 	case len(reply.entries) > 0:

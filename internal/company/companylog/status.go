@@ -142,7 +142,9 @@ func (c *Core) GetStatus() Status {
 				memberStatus.Role = c.deriveRole(member.Name, follower.replicaID, follower.diskState, follower.isServing)
 			}
 			memberStatus.MatchIndex = c.engine.GetMatchIndex(follower.replicaID)
-			memberStatus.AppliedIndex = follower.appliedIndex
+			if memberStatus.AppliedIndex = follower.appliedIndex; follower.round == 0 {
+				memberStatus.AppliedIndex = min(c.leadership.startIndex, c.commitIndex)
+			}
 		}
 		status.Members = append(status.Members, memberStatus)
 	}

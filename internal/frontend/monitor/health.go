@@ -21,6 +21,9 @@ type Readiness struct {
 	Detail string `json:"detail,omitempty"`
 }
 
+// DiskFullDetail is the Detail of a node that serves reads, and refuses writes for lack of disk space.
+const DiskFullDetail = "writes are refused for lack of disk space"
+
 // NewReadinessHandler returns the handler of ReadinessPath.
 func NewReadinessHandler(getReadiness func() Readiness) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {

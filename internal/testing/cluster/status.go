@@ -101,12 +101,13 @@ func (n *Node) fetchReadiness(ctx context.Context) (monitor.Readiness, error) {
 	return readiness, err
 }
 
-// WaitUntilReady waits until the node serves. It fails at once if the node has no process.
+// WaitUntilReady waits until the node serves, if only reads from a full disk. It fails at once if the node has
+// no process.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	detail := "no answer"
 	for {
 		status := n.GetStatus(ctx)
-		if status.IsReady {
+		if status.IsReady || status.Detail == monitor.DiskFullDetail {
 			return nil
 		}
 		if status.PID == 0 {

@@ -261,7 +261,7 @@ func (m *Monitor) EstimateWallTime(now, wallTime time.Time) time.Time {
 
 // EstimateReplyDelay returns the time within which a majority of the responsive nodes usually answers this one.
 func (m *Monitor) EstimateReplyDelay(now time.Time) time.Duration {
-	var delays []time.Duration
+	var delays, twoWayDelays []time.Duration
 	voterCount := 1
 	for _, p := range m.peers {
 		if m.isReadReplica(p.name) {
@@ -269,7 +269,14 @@ func (m *Monitor) EstimateReplyDelay(now time.Time) time.Duration {
 		}
 		if voterCount++; p.isCurrent(now) {
 			delays = append(delays, slices.Min(p.roundTrips)+wakeUpsPerSample*p.report.TimerDelay)
+			if slices.ContainsFunc(p.report.RoundTrips, func(roundTrip RoundTrip) bool { return roundTrip.Node == m.name }) {
+				twoWayDelays = append(twoWayDelays, delays[len(delays)-1])
+			}
 		}
+	}
+	// A node that no longer receives this one's reports goes on echoing the last, and thus its earlier round trip.
+	if len(twoWayDelays) >= voterCount/2 {
+		delays = twoWayDelays
 	}
 	slices.Sort(delays)
 	delay := wakeUpsPerSample * m.timerDelay
@@ -293,6 +300,14 @@ func (m *Monitor) GetSyncDelay(name string) time.Duration {
 		return p.report.SyncDelay
 	}
 	return m.own.SyncDelay
+}
+
+// GetSilence returns the time since the last report of the named peer, or 0 without one.
+func (m *Monitor) GetSilence(now time.Time, name string) time.Duration {
+	if p := m.findPeer(name); p != nil && !p.receiveTime.IsZero() {
+		return now.Sub(p.receiveTime)
+	}
+	return 0
 }
 
 // findReport returns the current report of the named node, or nil.

@@ -1,0 +1,53 @@
+package companylog
+
+import (
+	"slices"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+)
+
+// An elector refuses a candidate with a shorter log. That candidate may be the only node that reaches a majority, so
+// after several failed pre-votes the electors of an engine with independent slots accept it: its election recovers
+// their entries. Under any other engine, the candidate copies a longer log from an elector.
+
+// maxStrictPreVoteCount is the number of pre-votes in which the nodes with the longest logs have had their chance.
+const maxStrictPreVoteCount = 4
+
+func (c *Core) hasElectionStalled() bool {
+	return c.timer.preVoteCount > maxStrictPreVoteCount && c.election.leader == "" && c.leadership == nil
+}
+
+func (c *Core) acceptsShorterLog() bool {
+	return c.options.Engine.HasIndependentSlots && c.diskState == diskVerified && c.hasElectionStalled()
+}
+
+func (c *Core) needsLongerLog() bool {
+	isVoting := c.election.campaign != nil && c.election.campaign.isVoting
+	return !c.options.Engine.HasIndependentSlots && c.diskState == diskVerified && c.hasElectionStalled() && !isVoting
+}
+
+// adoptLongerLog takes the entries of reply if they continue the committed log, and are committed or end after this
+// log. A log that ends later holds every entry of this one that can have been committed.
+func (c *Core) adoptLongerLog(source string, reply *entryReply) {
+	entries, committed := reply.entries, c.getLogPoint(c.commitIndex)
+	if len(entries) == 0 || entries[0].Index != committed.index+1 ||
+		slices.ContainsFunc(entries, func(entry local.Entry) bool { return entry.Term > c.saved.Term }) {
+		return
+	}
+	last := entries[len(entries)-1]
+	lastPosition := position{last.Term, last.Index}
+	switch reply.point {
+	case logPoint{lastPosition, computeDigest(committed.digest, last)}:
+		if !c.hasEntry(lastPosition) {
+			engineHost{c}.Append(entries)
+		}
+		c.advanceCommitIndex(last.Index)
+		c.restartEngine()
+		c.sendMessage(source, &entryRequest{last.Index + 1})
+	case committed:
+		if c.getLogPosition().isBefore(lastPosition) {
+			engineHost{c}.Append(entries)
+			c.restartEngine()
+		}
+	}
+}
