@@ -59,6 +59,8 @@ type multiplexer struct {
 	writeCounter *streamWriteCounter
 	// pauseMilliseconds is for the next response frame.
 	pauseMilliseconds atomic.Uint32
+	// isReceiving is set while the receiver waits for a frame.
+	isReceiving atomic.Bool
 
 	mutex       sync.Mutex
 	replies     []queuedReply
@@ -68,6 +70,7 @@ type multiplexer struct {
 	readProgress    replica.Progress
 	unansweredCount int
 	isPinged        bool
+	hasPinged       bool
 	isInputClosed   bool
 	// isEnded reports that the sender has returned.
 	isEnded bool
@@ -89,6 +92,8 @@ func (a *ledgerAPI) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	m.writeCounter = &streamWriteCounter{abandoned: &m.call.policy.AbandonedWrites}
 	defer m.writeCounter.markEnded()
 	defer m.discardReplies()
+	m.call.connection.streams.upload.addListener(m)
+	defer m.call.connection.streams.upload.removeListener(m)
 	go func() {
 		defer m.call.releaseRequest()
 		if err := m.receiveFrames(); err != nil {
@@ -117,7 +122,9 @@ func (m *multiplexer) receiveFrames() error {
 			return err
 		}
 		frame := new(requestFrame)
+		m.isReceiving.Store(true)
 		err := m.stream.RecvMsg(frame)
+		m.isReceiving.Store(false)
 		if errors.Is(err, io.EOF) {
 			m.update(func() { m.isInputClosed = true })
 			return nil
@@ -142,7 +149,7 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 		return err
 	}
 	if len(frame.calls) == 0 {
-		m.update(func() { m.isPinged = true })
+		m.update(func() { m.isPinged, m.hasPinged = true, true })
 		return nil
 	}
 	m.mutex.Lock()

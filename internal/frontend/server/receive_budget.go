@@ -81,6 +81,7 @@ type streamMeter struct {
 	// bytesByID has an element for each call with streamReferences. gRPC discards the data of other streams.
 	bytesByID  map[uint32]int
 	totalBytes int
+	upload     uploadProgress
 }
 
 // openStream starts counting for the call whose headers were read last. gRPC calls a tap handle on the
@@ -181,6 +182,10 @@ func (r *frameReader) handleHeader() {
 	r.payloadBytes = int(header.Length)
 	switch meter := &r.connection.streams; header.Type {
 	case http2.FrameData:
+		meter.mutex.Lock()
+		hasUnreadBytes := meter.totalBytes > 0
+		meter.mutex.Unlock()
+		meter.upload.recordData(time.Now(), hasUnreadBytes)
 		r.connection.addStreamBytes(header.StreamID, r.payloadBytes, false)
 	case http2.FrameHeaders, http2.FrameContinuation:
 		r.endsHeaderBlock = header.Flags.Has(http2.FlagHeadersEndHeaders)
