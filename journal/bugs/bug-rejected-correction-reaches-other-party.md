@@ -9,4 +9,7 @@
 **Fix.** [They are now](bug-mistyped-number-reaches-prefix-owner.md). Rule version 2 has no condition for them, so there they lose
 their readers only for a permanent cause.
 
+A review of that fix found a second case: the default correction of a public event was published even if it was rejected or
+aborted. It now stays encrypted for its sender.
+
 **Tests.** `TestRejectedOperationReachesOnlyTheCompaniesThatItNames`, `TestOnlyTheModelledReadersDecryptAnyRawEntry`.

@@ -29,7 +29,7 @@ func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container,
 	switch {
 	case err != nil:
 	case isPublic && operation.Kind == custody.KindCorrect && !operation.Reverse:
-		operation.Visibility = custody.VisibilityPublic
+		operation.Visibility, next.isPublicByDefault = custody.VisibilityPublic, true
 	case target.Output.Action == custody.ActionMoved:
 		// The movement has no readers of its own, so they are those that it would have had with details.
 		giver, err := p.findGiver(container, cmp.Or(target.GetEndingTransferIndex(), target.Index))

@@ -98,6 +98,7 @@ func (d *deferredRequests) addTurn(r *backgroundRequest) *turn {
 		submitted: make(chan struct{}),
 		byteCount: requestBytes + itemBytes*len(r.items) + 2*ledger.CountPayloadBytes(r.request.Transactions),
 	}
+	r.hasPredecessors = len(entered.predecessors) > 0
 	if d.lastTurns == nil {
 		d.lastTurns, d.turnsByKey = map[string]*turn{}, map[replica.RequestKey]*turn{}
 	}

@@ -68,12 +68,18 @@ func (p *pass) completeItems(ctx context.Context) error {
 	if predictsAll {
 		pinAbort(items)
 	}
+	for index := range items {
+		if next := &items[index]; next.isPublicByDefault && next.isRejectionExpected {
+			next.operation.Visibility = custody.VisibilityInvolved
+		}
+	}
 	return nil
 }
 
 // completeItem completes next. hasDependent means that another item depends on its effects or its outcome.
 func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) (err error) {
 	operation, config := &next.operation, p.forecast.Clock.Config
+	needsOutcome := readersDependOnOutcome(operation, p.Opener.Company, config)
 	p.forecast.SkipTo(next.offset)
 	var container custody.Container
 	if operation.Container != "" {
@@ -87,7 +93,6 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) 
 	case container.Holder != "":
 		err = p.readHistory(ctx, next, &container)
 	}
-	needsOutcome := readersDependOnOutcome(operation, p.Opener.Company, config)
 	if err != nil || (!hasDependent && !needsOutcome) {
 		return err
 	}

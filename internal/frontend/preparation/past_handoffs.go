@@ -41,15 +41,11 @@ func (s *submittedContainers) addCounts(hashes []uint64, delta int) {
 	}
 }
 
-func (s *submittedContainers) contains(number string) bool {
+func (s *submittedContainers) containsAny(numbers map[string]bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.counts[hashContainer(number)] > 0
-}
-
-func (s *submittedContainers) containsAny(numbers map[string]bool) bool {
 	for number := range numbers {
-		if s.contains(number) {
+		if s.counts[hashContainer(number)] > 0 {
 			return true
 		}
 	}

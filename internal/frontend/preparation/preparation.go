@@ -64,6 +64,8 @@ type item struct {
 	predictedCode string
 	// isRejectionExpected means that the operation cannot commit, and so has only the readers that it names.
 	isRejectionExpected bool
+	// isPublicByDefault means that the node has made the correction public, because its event is.
+	isPublicByDefault bool
 	// hasPinnedVersion means that the node has set the ExpectedVersion of a movement.
 	hasPinnedVersion bool
 	// mayBeRepeated means that the node has received an equal live report; see recentReports.

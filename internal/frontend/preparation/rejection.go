@@ -84,7 +84,9 @@ func pinAbort(items []item) {
 	for index := range items {
 		next := &items[index]
 		next.isRejectionExpected = true
-		if next.operation.Kind.TakesEvent() && (pinned == nil || pinned.predictedCode == "") {
+		// The contract checks the registration limit after the condition, which would hide that code.
+		takesCondition := next.operation.Kind.TakesEvent() && next.predictedCode != custody.CodeRegistrationLimit
+		if takesCondition && (pinned == nil || pinned.predictedCode == "") {
 			pinned = next
 		}
 	}

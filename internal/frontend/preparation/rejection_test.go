@@ -68,6 +68,12 @@ var rejectionCases = map[string]func(s *scenario){
 			s.requireReaders(s.reject(custody.CodeNotCorrectable, port, newSealCorrection(target.Position)), port)
 		}
 	},
+	"rejected correction of a public event is not public": func(s *scenario) {
+		movement := s.commit(rival, client.Register(&client.Custody{}),
+			client.Movement(&client.Custody{Location: "NLRTM", Visibility: "public"}))
+		s.commit(rival, client.Retract(&client.Custody{Reference: movement.Position}))
+		s.requireReaders(s.reject(custody.CodeNotCorrectable, rival, newSealCorrection(movement.Position)), rival)
+	},
 	"handoff to no member cannot commit after its admission": func(s *scenario) {
 		s.commit(rival, client.Register(&client.Custody{}))
 		result := s.reject(custody.CodeUnknownCompany, rival, newSealedHandoff("newcomer"))
@@ -92,6 +98,13 @@ var version4RejectionCases = map[string]func(s *scenario){
 			s.requireReaders(results[2], port)
 			require.True(s.t, s.readOperation(results[1]).IsRejectionExpected)
 		}
+	},
+	"aborted correction of a public event is not public": func(s *scenario) {
+		movement := s.commit(rival, client.Register(&client.Custody{}),
+			client.Movement(&client.Custody{Location: "NLRTM", Visibility: "public"}))
+		results, err := s.trySubmitAtomic(rival, newSealCorrection(movement.Position), client.Cancel(&client.Custody{}))
+		require.NoError(s.t, err)
+		s.requireReaders(results[0], rival)
 	},
 	"atomic request takes no disclosure": func(s *scenario) {
 		movement := s.commit(rival, client.Register(&client.Custody{}), newMovement("GTIN", 0))

@@ -37,6 +37,8 @@ type requirements struct {
 	needsKnownState bool
 	// hasHolderMoves counts as needsPresentState unless prepareWithoutConfirmation succeeds.
 	hasHolderMoves bool
+	// hasPredecessors means that the request took its turn behind another one for its containers.
+	hasPredecessors bool
 }
 
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
@@ -112,16 +114,13 @@ func mayBeStale(next *item, now time.Time) bool {
 	}
 }
 
-// readState returns the completed items of r. A pinned version must include the node's earlier movements, for which a
-// request of reports does not wait otherwise.
+// readState returns the completed items of r. A pinned version must include the movements of its predecessors,
+// which the confirmation of a request of reports need not cover.
 func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
 	readTime := time.Now()
-	hasPredecessor := slices.ContainsFunc(r.items, func(next item) bool {
-		return p.submitted.contains(next.operation.Container)
-	})
 	items, err := p.runPass(ctx, r, held)
 	hasPinnedVersion := func(next item) bool { return next.hasPinnedVersion }
-	if err != nil || !hasPredecessor || !slices.ContainsFunc(items, hasPinnedVersion) {
+	if err != nil || !r.hasPredecessors || !slices.ContainsFunc(items, hasPinnedVersion) {
 		return items, err
 	}
 	held.Unlock()
