@@ -98,7 +98,7 @@ func (c *Core) isApplyDeferred() bool {
 // getApplyEnd returns the first index that is uncommitted or damaged.
 func (c *Core) getApplyEnd() uint64 {
 	if c.repair.isActive() {
-		return c.repair.indexes[0]
+		return min(c.repair.indexes[0], c.commitIndex+1)
 	}
 	return c.commitIndex + 1
 }

@@ -34,6 +34,7 @@ type Core struct {
 
 	log           *wal.Log
 	hasRetiredLog bool
+	unreadable    unreadableLog
 	saved         savedState
 	membership    local.Membership // derived from saved.configuration
 	diskState     diskState
@@ -85,7 +86,7 @@ type Core struct {
 	nextWarningTime time.Time
 }
 
-// OpenCore opens the log in options.Directory. An empty, damaged or stale log
+// OpenCore opens the log in options.Directory. An empty, damaged, unreadable or stale log
 // is not an error: the node then waits for a leader to add it as a learner.
 func OpenCore(options Options) (*Core, error) {
 	if options.FS == nil || options.Directory == "" || options.NodeName == "" ||
@@ -252,9 +253,12 @@ func (c *Core) finishInterval() {
 	c.applies.lagTimeout = c.options.ElectionTimeout + lagDelayFactor*c.monitor.EstimateReplyDelay(c.now)
 	c.sendReports()
 	c.slowNodes = c.monitor.UpdateSlowNodes(c.now)
-	if c.repair.isActive() {
+	switch {
+	case c.unreadable.err != nil:
+		c.retryUnreadableLog()
+	case c.repair.isActive():
 		c.retryRepair()
-	} else {
+	default:
 		c.requestLostTail()
 	}
 	if c.leadership != nil {
@@ -306,8 +310,10 @@ func (c *Core) handleMessage(from string, received message) {
 	case *placementReport:
 		c.monitor.HandleReport(c.now, c.options.GetWallTime(), from, m.Report)
 	default:
-		if !c.repair.isActive() {
+		if !c.repair.isActive() && c.unreadable.err == nil {
 			c.handleProtocolMessage(from, received)
+		} else if m, isHeartbeat := received.(*heartbeat); isHeartbeat && m.isEstablished && m.term >= c.saved.Term {
+			c.abandonUnusableLog()
 		}
 	}
 }

@@ -51,6 +51,14 @@ var errStaleLog = errors.New("the log is older than what this node has acknowled
 
 // loadLog opens the current log and determines diskState.
 func (c *Core) loadLog(isVouched bool) {
+	c.resetLogState()
+	if c.openCurrentLog(isVouched); errors.Is(c.err, wal.ErrUnreadable) {
+		c.waitForUnreadableLog()
+	}
+}
+
+func (c *Core) resetLogState() {
+	c.unreadable = unreadableLog{}
 	c.incarnation = c.generateNonce()
 	c.saved = savedState{replicaID: local.ReplicaID(c.generateNonce())}
 	c.membership, c.diskState = local.Membership{}, diskEmpty
@@ -64,7 +72,9 @@ func (c *Core) loadLog(isVouched bool) {
 	c.scheduleElection(c.getStaggerDelay(""))
 	c.reads.requireStartupRead(c.applies.appliedIndex)
 	c.hasRetiredLog = c.store.hasRetiredLog()
+}
 
+func (c *Core) openCurrentLog(isVouched bool) {
 	log, gaps, err := c.store.salvageLog(c.options.WAL)
 	c.log = log
 	c.fail(err)
@@ -78,8 +88,9 @@ func (c *Core) loadLog(isVouched bool) {
 		return
 	}
 	c.commitIndex = max(c.saved.commit.index, log.GetFirstIndex()-1)
-	c.recordGaps(gaps)
-	c.loadUncommittedConfigurations()
+	if c.recordGaps(gaps); !c.hasUncommittedDamage() {
+		c.loadUncommittedConfigurations()
+	}
 	c.checkSyncCounter(isVouched)
 	if c.err != nil {
 		if readErr := log.GetReadError(); readErr != nil { // The log is not retired, since the error may be temporary.
@@ -316,7 +327,12 @@ func (c *Core) Vouch() error {
 		return ErrStopped
 	}
 	defer c.finishStep()
+	if c.hasUncommittedDamage() {
+		c.dropUncommittedDamage()
+	}
 	switch {
+	case c.unreadable.err != nil:
+		return fmt.Errorf("the log of node %s is unusable: %w", c.options.NodeName, c.unreadable.err)
 	case c.diskState == diskVerified:
 		c.states.isVouched = c.states.isDisputed
 	case c.diskState != diskEmpty && c.leadership == nil:
@@ -335,6 +351,9 @@ func (c *Core) Vouch() error {
 		}
 		if c.err == nil {
 			c.loadLog(true)
+		}
+		if c.hasUncommittedDamage() {
+			c.dropUncommittedDamage()
 		}
 		if errors.Is(c.err, wal.ErrDamaged) {
 			return fmt.Errorf("the retired log of node %s is unusable: %w", c.options.NodeName, c.err)

@@ -2,7 +2,6 @@ package companylog
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
-// A log that cannot read some committed entries keeps its replica id and its other entries, so damage on several
+// A log that cannot read some entries keeps its replica id and its other entries, so damage on several
 // nodes costs no quorum. It trims the entries that its state has made durable, and copies the others from any node
 // that has them, even one that is repairing too. Until then it has no engine, and handles no other message.
 //
@@ -58,17 +57,26 @@ func getGapRange(log *wal.Log, gap wal.Gap) (start, end uint64) {
 	if earlier, err := decodeSavedState(gap.HardState); err == nil {
 		start = max(start, earlier.commit.index+1)
 	}
-	return start, min(gap.EndIndex, log.GetLastIndex()+1)
+	end = min(gap.EndIndex, log.GetLastIndex()+1)
+	// A leader overwrites nothing before its own entries, so an entry with the term of the one after the gap is current.
+	if nextTerm, err := log.GetTerm(end); err == nil && nextTerm != 0 {
+		for index := start; index < end && !log.IsReplaced(index); index++ {
+			term, _ := log.GetTerm(index)
+			if term == 0 { // The gap has added the other entries.
+				break
+			}
+			if term == nextTerm {
+				start = index + 1
+			}
+		}
+	}
+	return start, end
 }
 
 // recordGaps marks every entry that the gaps can have written.
 func (c *Core) recordGaps(gaps []wal.Gap) {
 	for _, gap := range gaps {
 		start, end := getGapRange(c.log, gap)
-		if start < end && end > c.commitIndex+1 {
-			c.fail(fmt.Errorf("%w: entry %d is lost and not known to be committed", wal.ErrDamaged, end-1))
-			return
-		}
 		c.repair.addRange(start, end)
 	}
 	c.repair.indexes = slices.DeleteFunc(c.repair.indexes, c.log.IsReplaced)
@@ -117,6 +125,8 @@ func (c *Core) continueRepair(repairedIndex uint64) {
 		return
 	}
 	c.logger.Info("repaired the company log")
+	c.uncommittedConfigurations = nil
+	c.loadUncommittedConfigurations()
 	c.restartEngine()
 	c.shortenElectionTimeout()
 }
@@ -155,7 +165,11 @@ func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 			&entryReply{point: c.getLogPoint(c.log.GetFirstIndex() - 1), configuration: c.saved.configuration},
 		)
 	case index > c.commitIndex:
-		entries, _ := engineHost{c}.ReadEntries(index, c.log.GetLastIndex()+1, maxInflightBytes) // an error sets c.err
+		end := c.log.GetLastIndex() + 1
+		if count, _ := slices.BinarySearch(c.repair.indexes, index); count < len(c.repair.indexes) {
+			end = c.repair.indexes[count]
+		}
+		entries, _ := engineHost{c}.ReadEntries(index, end, maxInflightBytes) // an error sets c.err
 		c.sendMessage(from, &entryReply{point: c.getLogPoint(index - 1), entries: entries})
 	default:
 		entries, _ := engineHost{c}.ReadEntries(index, index+1, maxBatchBytes) // an error sets c.err
@@ -171,7 +185,7 @@ func (c *Core) handleEntryReply(from string, reply *entryReply) {
 		c.extendTailCopy(from, reply.entries)
 	case len(reply.entries) > 0:
 		c.replaceDamagedEntries(reply)
-	case reply.point.index < c.repair.indexes[0]:
+	case reply.point.index < c.repair.indexes[0], c.hasUncommittedDamage():
 	case c.now.Sub(c.repair.progressTime) < c.options.ElectionTimeout:
 		// Skipping to a trim point costs a copy of the state, and another node may have the entry.
 	case c.repair.trimReply == nil || reply.point.index < c.repair.trimReply.point.index:
@@ -180,7 +194,8 @@ func (c *Core) handleEntryReply(from string, reply *entryReply) {
 	}
 }
 
-// replaceDamagedEntries stores the entries of reply up to the first one whose digest proves that it is committed.
+// replaceDamagedEntries stores the entries of reply up to the first one whose digest proves that it is committed, or
+// that this log had it.
 func (c *Core) replaceDamagedEntries(reply *entryReply) {
 	if reply.entries[0].Index != c.repair.indexes[0] {
 		return
@@ -191,7 +206,7 @@ func (c *Core) replaceDamagedEntries(reply *entryReply) {
 		digest = computeDigest(digest, entry)
 		verified = append(verified, convertToStoredEntry(entry, digest))
 		point := logPoint{position{entry.Term, entry.Index}, digest}
-		if point != reply.point && !c.hasCommittedDigest(point) {
+		if !c.isVerifiedCopy(point, point == reply.point) {
 			continue
 		}
 		for _, replacement := range verified {
@@ -202,6 +217,19 @@ func (c *Core) replaceDamagedEntries(reply *entryReply) {
 		c.syncs.isNeeded = true
 		c.continueRepair(entry.Index)
 		return
+	}
+}
+
+// isVerifiedCopy reports whether a copy that ends at point can replace the damaged entries. The last of consecutive
+// uncommitted ones must lead to the entry that follows it in this log.
+func (c *Core) isVerifiedCopy(point logPoint, isCommitted bool) bool {
+	switch next := point.index + 1; {
+	case point.index <= c.commitIndex:
+		return isCommitted || c.hasCommittedDigest(point)
+	case next > c.log.GetLastIndex(), c.repair.isDamaged(next):
+		return isCommitted
+	default:
+		return (isCommitted || point.term == c.getTerm(next)) && c.precedesNextEntry(point)
 	}
 }
 
@@ -218,8 +246,14 @@ func (c *Core) hasCommittedDigest(point logPoint) bool {
 	case point.index == c.commitIndex || c.repair.isDamaged(point.index+1):
 		return false
 	}
+	return c.precedesNextEntry(point)
+}
+
+// precedesNextEntry reports whether the digest of the intact entry after point covers that of point.
+func (c *Core) precedesNextEntry(point logPoint) bool {
 	next, _ := engineHost{c}.ReadEntries(point.index+1, point.index+2, maxBatchBytes) // an error sets c.err
-	return len(next) > 0 && computeDigest(point.digest, next[0]) == c.getLogPoint(point.index+1).digest
+	return len(next) > 0 && point.digest != 0 &&
+		computeDigest(point.digest, next[0]) == c.getLogPoint(point.index+1).digest
 }
 
 // trimRestoredEntries skips to the trim point of repair.trimReply, once the durable state covers it.

@@ -70,6 +70,12 @@ func (c *Core) getReason() string {
 		return c.err.Error()
 	case c.getLeaderName() == "" && c.now.Sub(c.peerRefusalTime) < peerRefusalLifetime:
 		return "no leader; " + c.peerRefusal
+	case c.unreadable.err != nil:
+		return fmt.Sprintf("the log is unreadable; waiting for the error to pass, or for a leader to add this node as a "+
+			"learner: %v", c.unreadable.err)
+	case c.hasUncommittedDamage():
+		return fmt.Sprintf("log entry %d, which may hold acknowledged writes, is damaged; waiting for a node that has a "+
+			"copy, or for an operator to accept the loss from there on by vouching for the log", c.repair.indexes[0])
 	case c.repair.isActive():
 		return fmt.Sprintf("log entry %d is damaged; waiting for a node that has a copy", c.repair.indexes[0])
 	case c.states.isDisputed:

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
-	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -91,10 +90,8 @@ func TestLogWithAnUnreadableFileIsNotRetiredAtStart(t *testing.T) {
 	historyID, syncCount := node.counter.Load()
 	require.NoError(t, node.counter.Store(historyID, syncCount+100))
 	node.failReads(new(true))
-	_, err := OpenCore(Options{
-		FS: node.wrapFS(node.disk.fs), Directory: logDirectory, NodeName: node.name, Engine: c.engine,
-		StateMachine: node, SyncCounter: node.counter, Identity: identity.Identity{Company: "carrier1"},
-	})
-	require.ErrorIs(t, err, wal.ErrUnreadable)
+	node.start()
+	c.runFor(3 * rereadInterval)
+	require.ErrorIs(t, node.core.unreadable.err, wal.ErrUnreadable)
 	require.False(t, store{node.disk.fs, logDirectory}.hasRetiredLog())
 }

@@ -18,6 +18,6 @@
 //   - Damaged or missing last frames that the marker covers: the node copies their entries, and votes for no candidate
 //     that lacks them. If they changed its term, vote or membership, it replaces its log.
 //   - Earlier damage, or a read error in an older segment of committed entries: the node copies the lost entries.
-//   - A read error in any other file in use: the node exits and changes nothing. Replace the disk if the error
-//     persists.
+//   - A read error in any other file in use: the node changes nothing and opens the log again from time to time. It
+//     replaces the log once it hears a leader.
 package wal

@@ -126,7 +126,10 @@ func (r *recovery) readEndMarker() (last storedMarker, err error) {
 	}
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, endMarkerBlockCount*blockBytes))
 	if err := errors.Join(err, file.Close()); err != nil {
-		return last, fmt.Errorf("read %s: %w", path, err)
+		if err = fmt.Errorf("read %s: %w", path, err); isMediumError(err) {
+			err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+		return last, err
 	}
 	var validCount uint64
 	for block := range slices.Chunk(data, blockBytes) {

@@ -267,6 +267,9 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 	} else {
 		r.firstIndex, r.locations = frame.firstIndex, r.locations[:0]
 	}
+	for i := range r.gaps {
+		r.gaps[i].EndIndex = min(r.gaps[i].EndIndex, frame.firstIndex)
+	}
 	offset += frame.getHeaderBytes()
 	for _, record := range frame.records {
 		recordBytes := getRecordBytes(record.Entry)

@@ -12,7 +12,7 @@ import (
 // the last frame that a reply can depend on. The error may be temporary, so that file is neither recycled nor deleted,
 // and a later Open replays it.
 
-// ErrUnreadable is wrapped by the error of a read from a bad sector of a segment file. It is never ErrDamaged.
+// ErrUnreadable is wrapped by the error of a read from a bad sector of one of the files. It is never ErrDamaged.
 var ErrUnreadable = errors.New("write-ahead log segment is unreadable")
 
 // unreadableFile is the ErrUnreadable of one file.
@@ -26,10 +26,14 @@ func (e unreadableFile) Unwrap() []error { return []error{ErrUnreadable, e.cause
 
 // classifyReadError returns err, as an unreadableFile if it comes from the medium.
 func classifyReadError(fileNumber uint64, err error) error {
-	if errors.Is(damage.ClassifyReadError(err), damage.ErrDamaged) {
+	if isMediumError(err) {
 		return unreadableFile{fileNumber, err}
 	}
 	return err
+}
+
+func isMediumError(err error) bool {
+	return errors.Is(damage.ClassifyReadError(err), damage.ErrDamaged)
 }
 
 // GetReadError returns the error of the first file that Salvage has skipped, or nil. While there is one, a missing

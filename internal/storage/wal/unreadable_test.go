@@ -10,8 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // failReads makes each read of the file at path return EIO if it starts below endOffset.
@@ -117,16 +115,6 @@ func TestSkippedFrameAfterTheEndMarkerNeverReplacesALaterOne(t *testing.T) {
 	for range 2 {
 		require.Equal(t, contents, recoverContents(t, memory))
 	}
-}
-
-func TestUnreadableNewestSegmentIsRepaired(t *testing.T) {
-	memory, log, _ := createMarkedLog(t)
-	failing := failReads(memory, log.getSegmentPath(log.segments[len(log.segments)-1].fileNumber), math.MaxInt64)
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		salvaged, _, err := Salvage(failing, testDirectory, testOptions)
-		require.NoError(t, err)
-		require.NoError(t, salvaged.Close())
-	})
 }
 
 func TestRandomReadErrorsLoseNoMarkedEntry(t *testing.T) {
