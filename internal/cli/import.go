@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -136,6 +137,7 @@ func runImport(ctx context.Context, call *clientCall, request *nerovav1.ImportRe
 	}
 	var response *nerovav1.ImportResponse
 	if request.Waiting {
+		reportUnusedFileFlags(call.command)
 		response, err = importAllPages(ctx, call.Client, request)
 	} else {
 		if !call.flags.isJSON {
@@ -146,6 +148,15 @@ func runImport(ctx context.Context, call *clientCall, request *nerovav1.ImportRe
 	report := newImportReport(file.Layout, response, request.DryRun)
 	printErr := call.flags.printResult(call.command, report, report.printText)
 	return errors.Join(err, printErr, writeReport(report.listCSVRows), report.checkRows())
+}
+
+// reportUnusedFileFlags names each flag of command that says how to read a file, since --waiting reads none.
+func reportUnusedFileFlags(command *cobra.Command) {
+	command.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed && !slices.Contains([]string{"waiting", "dry-run", "report", "timeout", "node"}, flag.Name) {
+			command.PrintErrf("--%s has no effect with --waiting; import the file again with it.\n", flag.Name)
+		}
+	})
 }
 
 // openReportFile creates the file of --report, unless path is empty. A report must neither replace the input nor fail

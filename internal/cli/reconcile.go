@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -53,9 +54,12 @@ type entrySummary struct {
 
 // reconcileReport is the JSON output of nerova reconcile.
 type reconcileReport struct {
-	Holder      string           `json:"holder"`
-	RowCount    int              `json:"row_count"`
-	Differences []yardDifference `json:"differences"`
+	Holder   string `json:"holder"`
+	RowCount int    `json:"row_count"`
+	// ComparedColumns maps each compared field to its header, and IgnoredColumns has the other headers.
+	ComparedColumns map[string]string `json:"compared_columns"`
+	IgnoredColumns  []string          `json:"ignored_columns"`
+	Differences     []yardDifference  `json:"differences"`
 }
 
 // yardReconciler compares one yard list with the ledger.
@@ -90,6 +94,8 @@ Nothing is written. The exit code is 0 only if there is no difference.`,
 		if err != nil {
 			return err
 		}
+		columns := newImportReport(file.Layout, &nerovav1.ImportResponse{}, false)
+		report.ComparedColumns, report.IgnoredColumns = columns.SharedColumns, columns.PrivateColumns
 		writeReport, err := openReportFile(reportPath, arguments[0])
 		if err == nil {
 			err = writeReport(report.listCSVRows)
@@ -121,8 +127,11 @@ func (r *yardReconciler) compareList(ctx context.Context, rows []*nerovav1.Impor
 			return err
 		})
 	}
-	firstLines := map[string]uint32{}
+	firstLines, isListed := map[string]uint32{}, map[string]bool{}
 	for index, row := range rows {
+		if number, err := custody.NormalizeMarking(row.Shared.Container); err == nil {
+			isListed[number] = true
+		}
 		switch number := row.Shared.Container; {
 		case row.Error != "":
 			found[index] = []yardDifference{{Line: row.Line, Container: number, Code: "invalid_row", Reason: row.Error}}
@@ -135,7 +144,7 @@ func (r *yardReconciler) compareList(ctx context.Context, rows []*nerovav1.Impor
 		}
 	}
 	for index, container := range held {
-		if firstLines[container.Container] == 0 && !container.WithOutsideParty {
+		if !isListed[container.Container] && !container.WithOutsideParty {
 			startComparison(len(rows)+index, container.Container, nil)
 		}
 	}
@@ -150,7 +159,7 @@ func (r *yardReconciler) listHeldContainers(ctx context.Context) ([]*nerovav1.Co
 	if err != nil {
 		return nil, fmt.Errorf("--location: %w", err)
 	}
-	r.location, r.holder = location, strings.ToLower(r.holder)
+	r.location, r.facility, r.holder = location, strings.TrimSpace(r.facility), strings.ToLower(r.holder)
 	if r.holder == "" {
 		if r.holder, err = r.getCompany(ctx); err != nil {
 			return nil, err
@@ -200,11 +209,15 @@ func (r *yardReconciler) compareContainer(
 	case code != "":
 		addDifference(code, "%s", reason)
 	default:
-		for _, field := range []struct{ name, listed, recorded string }{
-			{"seals", resolver.FormatSeals(row.Shared.Seals), resolver.FormatSeals(present.Event.GetSeals())},
-			{"load", row.Shared.Load, present.Event.GetLoad()},
+		listedSeals, seals, load := row.Shared.Seals, present.Event.GetSeals(), present.Event.GetLoad()
+		for _, field := range []struct {
+			name, listed, recorded string
+			isEqual                bool
+		}{
+			{"seals", resolver.FormatSeals(listedSeals), resolver.FormatSeals(seals), hasSameSeals(listedSeals, seals)},
+			{"load", row.Shared.Load, load, row.Shared.Load == load},
 		} {
-			if field.listed != "" && field.recorded != "" && field.listed != field.recorded {
+			if field.listed != "" && field.recorded != "" && !field.isEqual {
 				addDifference("other_"+field.name, "the list has %q, and the ledger %q", field.listed, field.recorded)
 			}
 		}
@@ -217,6 +230,22 @@ func (r *yardReconciler) compareContainer(
 		differences[index].LastEntry = lastEntry
 	}
 	return differences, err
+}
+
+// hasSameSeals compares two lists of seals in any order and letter case. A slash can be part of a seal, so it separates
+// seals only if that makes one list the other.
+func hasSameSeals(left, right []string) bool {
+	format := func(seals []string, separator string) string {
+		var parts []string
+		for _, seal := range seals {
+			for part := range strings.SplitSeq(seal, separator) {
+				parts = append(parts, strings.ToUpper(strings.TrimSpace(part)))
+			}
+		}
+		return resolver.FormatSeals(parts)
+	}
+	wholeLeft, wholeRight := format(left, "\n"), format(right, "\n")
+	return wholeLeft == wholeRight || format(left, "/") == wholeRight || wholeLeft == format(right, "/")
 }
 
 // hasUnreadableDetails reports whether the latest move has details that are encrypted for others. Only its entry in the
@@ -248,6 +277,7 @@ func (r *yardReconciler) hasUnreadableDetails(ctx context.Context, present *nero
 func (r *yardReconciler) explainAbsence(present *nerovav1.Holder) (code, reason string) {
 	event := present.Event
 	isOther := func(recorded, selected string) bool {
+		recorded = strings.TrimSpace(recorded)
 		return recorded != "" && selected != "" && !strings.EqualFold(recorded, selected)
 	}
 	switch {
@@ -277,6 +307,15 @@ func (r *yardReconciler) summarizeLastEntry(ctx context.Context, number string) 
 }
 
 func (r *reconcileReport) printText(output io.Writer) {
+	var compared []string
+	for _, field := range slices.Sorted(maps.Keys(r.ComparedColumns)) {
+		compared = append(compared, fmt.Sprintf("%s=%q", field, r.ComparedColumns[field]))
+	}
+	fmt.Fprintf(output, "Compared columns: %s\n", strings.Join(compared, ", "))
+	if len(r.IgnoredColumns) > 0 {
+		fmt.Fprintf(output, "Not compared: %s. Name a column with --column seal=HEADER or --column load=HEADER.\n",
+			escapeText(strings.Join(r.IgnoredColumns, ", ")))
+	}
 	for _, difference := range r.Differences {
 		var lastEntry []string
 		if entry := difference.LastEntry; entry != nil {

@@ -56,6 +56,9 @@ var (
 	}
 
 	timeOfDayPattern = regexp.MustCompile(`^(\d\d?:\d\d|\d{3,4}$)`)
+	// clockPattern finds a time of day in a cell with a date, and midnightPattern one that a spreadsheet adds to a date.
+	clockPattern    = regexp.MustCompile(`\d:\d\d|^\d{12}|[-./]\d+[T ](\d{4}|\d{6})$`)
+	midnightPattern = regexp.MustCompile(`(?i)[T ]+(00?:00(:00)?|12:00(:00)? ?AM)$`)
 	// valueTests tell a field's column from another with the same synonym.
 	valueTests = map[string]func(cell string) bool{
 		fieldEventType: func(cell string) bool { return eventTypes[normalizeName(cell)] != "" },
@@ -161,7 +164,7 @@ func (c *columns) findUndecidedColumns(names ...string) []int {
 
 // findSynonymColumns returns the undecided columns with a header and a value that fit field, unless that has a column.
 func (c *columns) findSynonymColumns(field string) []int {
-	if c.hasField(field) {
+	if c.hasField(field) || (field == fieldTimeOfDay && !c.hasDatesWithoutTimes()) {
 		return nil
 	}
 	indexes, isValue := c.findUndecidedColumns(headerSynonyms[field]...), valueTests[field]
@@ -173,6 +176,25 @@ func (c *columns) findSynonymColumns(field string) []int {
 			return index < len(row.cells) && row.cells[index] != "" && isValue(row.cells[index])
 		})
 	})
+}
+
+// hasDatesWithoutTimes reports whether a column fills event_time, or is suggested for it, and has no time of day.
+func (c *columns) hasDatesWithoutTimes() bool {
+	indexes := c.findSynonymColumns(fieldEventTime)
+	if c.hasField(fieldEventTime) {
+		indexes = []int{c.fieldIndexes[fieldEventTime]}
+	}
+	return len(indexes) > 0 && !slices.ContainsFunc(c.rows, func(row record) bool {
+		return row.kind == dataRow && clockPattern.MatchString(midnightPattern.ReplaceAllString(row.getCell(indexes[0]), ""))
+	})
+}
+
+// getHeader returns the header of the field's column, or "".
+func (c *columns) getHeader(field string) string {
+	if !c.hasField(field) {
+		return ""
+	}
+	return c.header.cells[c.fieldIndexes[field]]
 }
 
 // assignSynonyms lets the columns with a synonym fill fields.

@@ -19,6 +19,8 @@ var (
 	// moveHeaderPattern matches a header that suggests a list of moves rather than of a fleet.
 	moveHeaderPattern = regexp.MustCompile(
 		`(?i)(^|[^a-z])((in|out)?gate|truck|haul|driver|plate|discharg|vessel|voyage|move|event|date|time)`)
+	// truckerHeaderPattern matches the header of a column that names who brings a container, as well as who takes it.
+	truckerHeaderPattern = regexp.MustCompile(`(?i)truck|haul|driver|plate|transport`)
 )
 
 // csvParser converts the records of one table.
@@ -50,7 +52,26 @@ func parseCSV(text []byte, options *parsedOptions) (*File, error) {
 		file.Layout.Notes = append(file.Layout.Notes,
 			"The DCSA feed omits events without laden or empty; share that with --column load=HEADER.")
 	}
+	if p.hasTruckerColumn() && p.hasEventType() {
+		file.Layout.Notes = append(file.Layout.Notes, fmt.Sprintf("%q stays private in an arrival, after which no "+
+			"trucker has the container.", p.getHeader(fieldOutsideParty)))
+	}
+	file.Layout.Notes = append(file.Layout.Notes, describeUnusedFlags(p.listUnusedFlags())...)
 	return file, nil
+}
+
+// listUnusedFlags returns the request's flags that have no effect on the table.
+func (p *csvParser) listUnusedFlags() map[string]bool {
+	request := p.request
+	isUnused := map[string]bool{
+		"--party": len(request.Party) > 0, "--location-code": len(request.LocationCode) > 0 && !p.hasField(fieldLocation),
+		"--timezone":   request.Timezone != "" && !p.hasField(fieldEventTime),
+		"--date-order": request.DateOrder != "" && !p.hasField(fieldEventTime),
+	}
+	for field := range NewSource(request).Patterns {
+		isUnused["--pattern "+field] = !p.hasField(field)
+	}
+	return isUnused
 }
 
 // ParseYardList reads a CSV list of containers. Of their shared fields, the rows have only seals and load.
@@ -69,10 +90,14 @@ func ParseYardList(request *nerovav1.ImportRequest) (*File, error) {
 	if err := found.assignSynonyms(fieldSeal, fieldLoad); err != nil {
 		return nil, err
 	}
-	for field := range found.fieldIndexes {
-		if !slices.Contains([]string{fieldContainer, fieldSeal, fieldLoad}, field) {
-			delete(found.fieldIndexes, field)
+	for _, field := range allFields {
+		if slices.Contains([]string{fieldContainer, fieldSeal, fieldLoad}, field) {
+			continue
 		}
+		if options.source.Columns[field] != "" {
+			return nil, fmt.Errorf("--column names the field %s, but only container, seal and load are compared", field)
+		}
+		delete(found.fieldIndexes, field)
 	}
 	return (&csvParser{columns: found, parsedOptions: options}).parseRows(), nil
 }
@@ -173,6 +198,10 @@ func (p *csvParser) parseRows() *File {
 func (p *csvParser) parseRow(source record) *nerovav1.ImportRow {
 	cells, cellErr := p.listPrivateCells(source.cells)
 	shared, sharedErr := p.parseSharedFields(source.cells)
+	if p.hasTruckerColumn() && shared.OutsideParty != "" && (&custody.Event{Type: shared.EventType}).IsArrival() {
+		cells = append(cells, &nerovav1.ImportCell{Name: p.getHeader(fieldOutsideParty), Value: shared.OutsideParty})
+		shared.OutsideParty = ""
+	}
 	row := &nerovav1.ImportRow{Line: uint32(source.line), Mode: p.mode, Shared: shared, PrivateCells: cells}
 	// One row can hold a gate-in and a gate-out, which two imports read with different options.
 	subject := shared.To
@@ -200,7 +229,29 @@ func (p *csvParser) listPrivateCells(cells []string) (private []*nerovav1.Import
 }
 
 func (p *csvParser) getTimeText(cells []string) string {
-	return strings.TrimSpace(p.getCell(cells, fieldEventTime) + " " + p.getCell(cells, fieldTimeOfDay))
+	date, timeOfDay := p.getCell(cells, fieldEventTime), p.getCell(cells, fieldTimeOfDay)
+	if timeOfDay == "" {
+		return date
+	}
+	return strings.TrimSpace(midnightPattern.ReplaceAllString(date, "") + " " + timeOfDay)
+}
+
+func (p *csvParser) hasTruckerColumn() bool {
+	return truckerHeaderPattern.MatchString(p.getHeader(fieldOutsideParty))
+}
+
+// checkMoveIsStated fails if the row's time is empty, and no other cell says that its move has happened. A list of
+// visits has a column of times for each move, and leaves it empty until that move.
+func (p *csvParser) checkMoveIsStated(cells []string) error {
+	header := p.getHeader(fieldEventTime)
+	isMoveList := normalizeName(header) == normalizeName(fieldEventTime) && p.request.EventType == "" &&
+		(p.request.To == "" || p.getCell(cells, fieldTo) != "")
+	if header == "" || p.mode == ModeRegister || p.getTimeText(cells)+p.getCell(cells, fieldEventType) != "" ||
+		isMoveList {
+		return nil
+	}
+	return fmt.Errorf("the column %.40q is empty, so the move may not have happened; remove the row, or give it a time",
+		header)
 }
 
 // parseSharedFields is the only path from a cell to a shared entry.
@@ -223,7 +274,7 @@ func (p *csvParser) parseSharedFields(cells []string) (*nerovav1.CustodyOperatio
 		}
 	}
 	return shared, cmp.Or(p.checkContainerAndReceiver(shared), timeErr, typeErr, loadErr, locationErr,
-		p.checkFreeText(cells))
+		p.checkFreeText(cells), p.checkMoveIsStated(cells))
 }
 
 func checkCodeIsText(field, text string) error {

@@ -9,6 +9,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -109,6 +111,15 @@ func Parse(
 		err = reserveMemory(byteCount + recordBytes)
 	}
 	return file, err
+}
+
+// describeUnusedFlags returns a note about the flags that isUnused marks, if there are any.
+func describeUnusedFlags(isUnused map[string]bool) []string {
+	flags := slices.DeleteFunc(slices.Sorted(maps.Keys(isUnused)), func(flag string) bool { return !isUnused[flag] })
+	if len(flags) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("These flags have no effect on this file: %s.", strings.Join(flags, ", "))}
 }
 
 // decodeText returns data as UTF-8 with "\n" line ends. A byte order mark overrides encodingName.

@@ -76,6 +76,10 @@ func parseEDIFACT(
 	} else if len(file.Rows) == 0 {
 		return nil, errors.New("the file has no EDIFACT message")
 	}
+	file.Layout.Notes = append(file.Layout.Notes, describeUnusedFlags(map[string]bool{
+		"--pattern": len(request.Pattern) > 0, "--ignore-rows": len(request.IgnoreRows) > 0,
+		"--date-order": request.DateOrder != "",
+	})...)
 	return file, nil
 }
 
@@ -202,7 +206,7 @@ func (p *messageParser) parseHeader(message edifact.Message, segments group) (*m
 	}
 	var err error
 	header.defaults, err = segments.readValues(header.eventType, p.locations)
-	return header, cmp.Or(err, segments.checkSingleValues())
+	return header, cmp.Or(err, segments.checkSingleValues(singleValueSources...))
 }
 
 // getIssueTime returns the time of DTM+137 or else of UNB as the value of ImportReport.IssueTime, or "".

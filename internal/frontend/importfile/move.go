@@ -35,16 +35,21 @@ var (
 		"304": regexp.MustCompile(`^\d{14}([+-]\d\d(\d\d)?|[A-Z]{1,4})$`),
 	}
 	// singleValueSources locate a move's time, location, voyage and operator.
-	singleValueSources = []struct {
-		tag, qualifier     string
-		element, component int
-	}{
+	singleValueSources = []valueSource{
 		{"DTM", "7", 1, 1}, {"DTM", "203", 1, 1}, {"LOC", "165", 2, 0}, {"LOC", "175", 2, 0}, {"TDT", "20", 2, 0},
 		{"NAD", "CF", 2, 0},
 	}
-	referenceNames   = map[string]string{"BN": "booking", "BM": "bill_of_lading"}
+	referenceNames = map[string]string{"BN": "booking", "BM": "bill_of_lading"}
+	// landModePattern matches rail and road in data element 8067, whose second digit only refines the mode.
+	landModePattern  = regexp.MustCompile(`^[23]\d?$`)
 	imoNumberPattern = regexp.MustCompile(`^\d{7}$`)
 )
+
+// valueSource locates a value in the segments with one tag and qualifier.
+type valueSource struct {
+	tag, qualifier     string
+	element, component int
+}
 
 // group is a message's header, or an EQD with the segments that follow it.
 type group []edifact.Segment
@@ -71,9 +76,9 @@ func (g group) findSegment(tag string, qualifiers ...string) edifact.Segment {
 	return edifact.Segment{}
 }
 
-// checkSingleValues fails if two segments state different values for a field that has only one.
-func (g group) checkSingleValues() error {
-	for _, source := range singleValueSources {
+// checkSingleValues fails if two segments state different values for one of sources.
+func (g group) checkSingleValues(sources ...valueSource) error {
+	for _, source := range sources {
 		first := g.findSegment(source.tag, source.qualifier).GetValue(source.element, source.component)
 		for segment := range g.listSegments(source.tag) {
 			value := segment.GetValue(source.element, source.component)
@@ -96,11 +101,33 @@ type groupValues struct {
 	operatorCode, carrierCode            string
 	inlandCarrier, inlandVehicle         string
 	references                           []*nerovav1.ImportCell
+	// portErr and carrierErr report two values for port and carrierCode. Each counts only if a move uses that field.
+	portErr, carrierErr error
+}
+
+// checkFallbacks fails if a move takes its location or its operator from segments that contradict each other.
+func checkFallbacks(header, equipment *groupValues) (err error) {
+	if cmp.Or(equipment.activityLocation, header.activityLocation) == (moveLocation{}) {
+		err = cmp.Or(equipment.portErr, header.portErr)
+	}
+	switch {
+	case equipment.operatorCode+header.operatorCode != "":
+		return err
+	case equipment.carrierCode != "":
+		return cmp.Or(err, equipment.carrierErr)
+	}
+	return cmp.Or(err, header.carrierErr)
 }
 
 func (g group) readValues(eventType string, locations locationCodes) (groupValues, error) {
 	readLocation := locations.readLocation
 	mainCarriage, inland := g.findSegment("TDT", "20"), g.findSegment("TDT", "1", "30", "10")
+	if landModePattern.MatchString(mainCarriage.GetValue(3, 0)) {
+		if inland.Number == 0 {
+			inland = mainCarriage
+		}
+		mainCarriage = edifact.Segment{}
+	}
 	roadCarrier := g.findSegment("NAD", "GA")
 	values := groupValues{
 		activityLocation: readLocation(g.findSegment("LOC", "165", "175")),
@@ -110,6 +137,7 @@ func (g group) readValues(eventType string, locations locationCodes) (groupValue
 		inlandCarrier: cmp.Or(inland.GetValue(5, 3), inland.GetValue(5, 0),
 			roadCarrier.GetValue(4, 0), roadCarrier.GetValue(3, 0), roadCarrier.GetValue(2, 0)),
 		inlandVehicle: cmp.Or(inland.GetValue(8, 3), inland.GetValue(8, 0)),
+		carrierErr:    g.checkSingleValues(valueSource{"NAD", "CA", 2, 0}),
 	}
 	if !imoNumberPattern.MatchString(values.vessel) {
 		values.vessel = cmp.Or(mainCarriage.GetValue(8, 3), values.vessel)
@@ -119,8 +147,10 @@ func (g group) readValues(eventType string, locations locationCodes) (groupValue
 	switch eventType {
 	case "DISC":
 		values.port, values.oppositePort = dischargePort, loadingPort
+		values.portErr = g.checkSingleValues(valueSource{"LOC", "11", 2, 0})
 	case "LOAD":
 		values.port, values.oppositePort = loadingPort, dischargePort
+		values.portErr = g.checkSingleValues(valueSource{"LOC", "9", 2, 0})
 	default:
 		timeSegment = g.findSegment("DTM", "7", "203")
 	}
@@ -286,6 +316,7 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	if _, numberErr := custody.ParseNumber(shared.Container); !p.request.AsMarked {
 		err = cmp.Or(numberErr, err)
 	}
-	setError(row, cmp.Or(normalizeContainer(shared), err, location.err, equipment.checkSingleValues()))
+	setError(row, cmp.Or(normalizeContainer(shared), err, location.err, equipment.checkSingleValues(singleValueSources...),
+		checkFallbacks(defaults, &values)))
 	return row, nil
 }

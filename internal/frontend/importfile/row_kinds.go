@@ -73,8 +73,16 @@ func (t *table) classifyRow(row record, acceptsMarkings bool, ignorePatterns []*
 // selectRows reduces t.rows to the data rows and the unrecognized ones, and sets their kind.
 func (t *table) selectRows(acceptsMarkings bool, ignorePatterns []*regexp.Regexp) {
 	selected, isTitle := t.rows[:0], map[string]bool{}
+	// isSeparated means that an empty or ignored row has followed a data row since the last header.
+	hasDataRow, isSeparated := false, false
 	for _, row := range t.rows {
-		switch row.kind = t.classifyRow(row, acceptsMarkings, ignorePatterns); row.kind {
+		row.kind = t.classifyRow(row, acceptsMarkings, ignorePatterns)
+		isSeparated = hasDataRow && row.kind != headerRow && (isSeparated || row.followsEmptyRow || row.kind == ignoredRow)
+		hasDataRow = row.kind == dataRow || (hasDataRow && row.kind != headerRow)
+		if isSeparated && row.kind == dataRow && row.err == nil {
+			row.err = t.checkCellCount(row)
+		}
+		switch row.kind {
 		case titleRow:
 			isTitle[row.joinValues()] = true
 		case ignoredRow:
@@ -103,6 +111,17 @@ func (t *table) selectRows(acceptsMarkings bool, ignorePatterns []*regexp.Regexp
 	}
 	slices.Sort(t.ignoredLines)
 	t.rows = slices.DeleteFunc(selected, func(row record) bool { return row.kind == ignoredRow })
+}
+
+// checkCellCount fails if row, which is separated from the header's first rows, lacks a named column.
+func (t *table) checkCellCount(row record) error {
+	missing := t.header.cells[min(len(row.cells), len(t.header.cells)):]
+	if !slices.ContainsFunc(missing, func(name string) bool { return name != "" }) {
+		return nil
+	}
+	return fmt.Errorf("the row has %d cells, but the header in line %d has %d, and an empty or ignored line precedes it, "+
+		"so it can belong to another table; add the missing cells, or put each table in its own file",
+		len(row.cells), t.header.line, len(t.header.cells))
 }
 
 // namesContainerColumn reports whether row has the header's name for that column, and is no count of containers.

@@ -172,6 +172,9 @@ func checkPlainOptions(request *nerovav1.ImportRequest, source *Source) error {
 	case max(len(source.PrivateColumns), len(source.Parties), len(source.LocationCodes)) > maxColumnCount:
 		return fmt.Errorf("--private-column, --party or --location-code occurs more than %d times", maxColumnCount)
 	}
+	if err := checkRepeatedMappings(request); err != nil {
+		return err
+	}
 	for code, member := range source.Parties {
 		if code == "" || member == "" || len(code)+len(member) >= maxOptionBytes {
 			return fmt.Errorf("--party is %.80q, expected CODE=MEMBER in at most %d bytes", code+"="+member, maxOptionBytes)
@@ -181,6 +184,38 @@ func checkPlainOptions(request *nerovav1.ImportRequest, source *Source) error {
 		if header == "" || !slices.Contains(allFields, field) {
 			return fmt.Errorf("--column is %.80q, expected FIELD=HEADER with FIELD one of %v", field+"="+header, allFields)
 		}
+	}
+	return nil
+}
+
+// checkRepeatedMappings fails if a flag gives one key two values, of which NewSource keeps only one.
+func checkRepeatedMappings(request *nerovav1.ImportRequest) error {
+	return cmp.Or(checkSingleValues("--column", request.Column), checkSingleValues("--pattern", request.Pattern),
+		checkSingleValues("--party", request.Party), checkSingleValues("--location-code", request.LocationCode))
+}
+
+// CheckCodes fails if two codes of s differ only in their letter case, so that NormalizeOptions would drop a value.
+func (s *Source) CheckCodes() error {
+	listMappings := func(values map[string]string) (mappings []string) {
+		for _, key := range slices.Sorted(maps.Keys(values)) {
+			mappings = append(mappings, key+"="+values[key])
+		}
+		return mappings
+	}
+	return cmp.Or(checkSingleValues("parties", listMappings(s.Parties)),
+		checkSingleValues("location_codes", listMappings(s.LocationCodes)))
+}
+
+// checkSingleValues fails if two of mappings, the KEY=VALUE texts of the option called name, differ for one key.
+func checkSingleValues(name string, mappings []string) error {
+	values := map[string]string{}
+	for _, mapping := range mappings {
+		key, value, _ := strings.Cut(mapping, "=")
+		if first, isRepeated := values[strings.ToUpper(key)]; isRepeated && first != value {
+			return fmt.Errorf("%s gives %.40s both %.80q and %.80q, but it takes one value",
+				name, key, first, value)
+		}
+		values[strings.ToUpper(key)] = value
 	}
 	return nil
 }

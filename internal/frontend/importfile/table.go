@@ -36,6 +36,8 @@ type record struct {
 	// continuationLines holds the text after the first line, if a quoted cell has line breaks.
 	continuationLines []string
 	kind              rowKind
+	// followsEmptyRow means that the previous record has no value.
+	followsEmptyRow bool
 }
 
 // getCell returns "" if the record has no cell at index.
@@ -50,13 +52,15 @@ func (r record) getCell(index int) string {
 // resumes on the next line, so that an unclosed quote costs one row.
 func readRecords(text []byte, delimiter rune, maxCount int) []record {
 	var records []record
+	followsEmptyRow := false
 	for line := 1; len(text) > 0 && len(records) < maxCount; {
 		cells, length, err := readRecord(text, delimiter)
 		for index, cell := range cells {
 			cells[index] = strings.TrimFunc(cell, isPadding)
 		}
-		if err != nil || slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
-			parsed := record{line: line, cells: cells, err: err}
+		hasValue := err != nil || slices.ContainsFunc(cells, func(cell string) bool { return cell != "" })
+		if hasValue {
+			parsed := record{line: line, cells: cells, err: err, followsEmptyRow: followsEmptyRow}
 			recordText := bytes.TrimSuffix(text[:length], []byte("\n"))
 			if _, continuation, isMultiline := bytes.Cut(recordText, []byte("\n")); isMultiline {
 				parsed.continuationLines = strings.Split(string(continuation), "\n")
@@ -68,6 +72,7 @@ func readRecords(text []byte, delimiter rune, maxCount int) []record {
 			}
 			records = append(records, parsed)
 		}
+		followsEmptyRow = !hasValue
 		line, text = line+bytes.Count(text[:length], []byte("\n")), text[length:]
 	}
 	return records
@@ -216,7 +221,9 @@ func (t *table) isHeader(cells []string) bool {
 func (t *table) checkEnclosedRows(row record) error {
 	for offset, line := range row.continuationLines {
 		cells := strings.Split(line, string(t.delimiter))
-		if len(cells) == len(t.header.cells) && hasNumberShape(cells[t.containerIndex]) {
+		// A row can omit empty cells at its end, or have further ones.
+		if len(cells) >= max(t.containerIndex+1, min(len(t.header.cells), 2)) &&
+			hasNumberShape(unquoteCode(strings.TrimFunc(cells[t.containerIndex], isPadding))) {
 			return fmt.Errorf(`a cell starts with " and ends on line %d, but line %d looks like another row, `+
 				`so none of these lines is imported; remove the quotes`,
 				row.line+len(row.continuationLines), row.line+1+offset)

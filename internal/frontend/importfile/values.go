@@ -85,14 +85,15 @@ func parseEventTime(parser timetext.Parser, text string) (string, error) {
 	return parsed.Format(time.RFC3339Nano), nil
 }
 
-var timeRangePattern = regexp.MustCompile(` \d\d?:\d\d *-\d\d?:\d\d$`)
+var timeRangePattern = regexp.MustCompile(` \d\d?:?\d\d *-\d\d?(:?\d\d)?$`)
 
-// mayBeTimeRange reports whether text, as in "2026-07-01 10:00-12:00", ends with a later time of day that is not the
-// offset of location or, without one, of any port.
+// mayBeTimeRange reports whether text, as in "2026-07-01 10:00-12:00", ends with a later time of day, or the end of a
+// night shift, that is not the offset of location or, without one, of any port.
 func mayBeTimeRange(text string, parsed time.Time, location *time.Location) bool {
-	const minPortOffsetSeconds = -11 * 3600
+	const minPortOffsetSeconds, maxShiftSeconds, daySeconds = -11 * 3600, 12 * 3600, 24 * 3600
 	_, offsetSeconds := parsed.Zone()
-	if -offsetSeconds <= parsed.Hour()*3600+parsed.Minute()*60 || !timeRangePattern.MatchString(text) {
+	durationSeconds := -offsetSeconds - parsed.Hour()*3600 - parsed.Minute()*60
+	if (durationSeconds <= 0 && durationSeconds+daySeconds > maxShiftSeconds) || !timeRangePattern.MatchString(text) {
 		return false
 	}
 	if location == nil {

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
 // zoneOffsets maps the abbreviation of a zone to the offsets that it has somewhere, in hours.
@@ -92,9 +94,11 @@ const issueTimeLayout = "200601021504"
 // IssueTime is a parsed ImportReport.IssueTime.
 type IssueTime struct {
 	// Time is zero if the report has none.
-	Time       time.Time
-	HasSeconds bool
-	hasOffset  bool
+	Time time.Time
+	// Uncertainty is the distance to the second instant of a clock time that occurs twice, or 0.
+	Uncertainty time.Duration
+	HasSeconds  bool
+	hasOffset   bool
 }
 
 // ParseIssueTime reads text, which is in location unless it has an offset.
@@ -109,6 +113,11 @@ func ParseIssueTime(text string, location *time.Location) IssueTime {
 		layout += "-0700"
 	}
 	parsed.Time, _ = time.ParseInLocation(layout, text, location) // An unreadable time orders nothing.
+	if wallClock, err := time.Parse(layout, text); err == nil && !parsed.hasOffset {
+		if instants := timetext.ListInstants(wallClock, location); len(instants) == 2 {
+			parsed.Time, parsed.Uncertainty = instants[0], instants[1].Sub(instants[0])
+		}
+	}
 	return parsed
 }
 
@@ -126,6 +135,9 @@ func (t IssueTime) Compare(other IssueTime) int {
 	}
 	if !t.HasSeconds || !other.HasSeconds {
 		left, right = left.Truncate(time.Minute), right.Truncate(time.Minute)
+	}
+	if !left.Add(t.Uncertainty).Before(right) && !right.Add(other.Uncertainty).Before(left) {
+		return 0
 	}
 	return left.Compare(right)
 }

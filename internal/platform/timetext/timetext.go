@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,6 +44,8 @@ var (
 	// compactPattern matches a time of day without colons. It has the groups of clockPattern.
 	compactPattern = regexp.MustCompile(
 		`(?i)^((?:19|20)\d\d-?\d\d-?\d\d)[T ]?(\d\d)(\d\d)(\d\d)?()()` + zoneExpression)
+	// compactClockPattern matches a time of day without colons after any date. It has the groups of clockPattern.
+	compactClockPattern = regexp.MustCompile(`(?i)^(.+?),? (\d\d)(\d\d)(\d\d)?()()` + zoneExpression)
 	// numericDatePattern and shortYearPattern match the dates whose order is in doubt.
 	numericDatePattern = regexp.MustCompile(`^(\d{1,2})[./-] ?(\d{1,2})[./-] ?(\d{4}|\d\d)$`)
 	shortYearPattern   = regexp.MustCompile(`^(\d{1,2})[ ./-]*([A-Za-z]{3})[ ./-]*(\d\d)$`)
@@ -109,7 +112,13 @@ func (p Parser) parse(text string) (time.Time, error) {
 	if match == nil {
 		match = []string{1: text, 7: ""}
 	}
-	date, err := p.parseDate(weekdayPattern.ReplaceAllString(match[1], ""))
+	date, err := p.parseDate(match[1])
+	// Four final digits are a time of day only if they are not the date's year.
+	if errors.Is(err, errSyntax) && match[1] == text {
+		if match = compactClockPattern.FindStringSubmatch(text); match != nil {
+			date, err = p.parseDate(match[1])
+		}
+	}
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -137,27 +146,31 @@ func (p Parser) parse(text string) (time.Time, error) {
 	return ResolveWallClock(wallClock, location)
 }
 
-// ResolveWallClock returns the only instant at which clocks in location show what wallClock shows in UTC.
-func ResolveWallClock(wallClock time.Time, location *time.Location) (time.Time, error) {
-	var found time.Time
+// ListInstants returns the instants at which clocks in location show what wallClock shows in UTC, earliest first.
+func ListInstants(wallClock time.Time, location *time.Location) (instants []time.Time) {
 	for _, probe := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wallClock.Add(probe).In(location).Zone()
 		candidate := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
-		if _, actualOffset := candidate.Zone(); actualOffset != offset {
-			continue
+		if _, actualOffset := candidate.Zone(); actualOffset == offset {
+			instants = append(instants, candidate)
 		}
-		if !found.IsZero() && !found.Equal(candidate) {
-			return time.Time{}, fmt.Errorf("occurs twice in %s, where the clocks go back; add its UTC offset", location)
-		}
-		found = candidate
 	}
-	if found.IsZero() {
+	return slices.CompactFunc(instants, time.Time.Equal)
+}
+
+// ResolveWallClock returns the only result of ListInstants.
+func ResolveWallClock(wallClock time.Time, location *time.Location) (time.Time, error) {
+	switch instants := ListInstants(wallClock, location); len(instants) {
+	case 0:
 		return time.Time{}, fmt.Errorf("does not exist in %s, where the clocks go forward", location)
+	case 1:
+		return instants[0], nil
 	}
-	return found, nil
+	return time.Time{}, fmt.Errorf("occurs twice in %s, where the clocks go back; add its UTC offset", location)
 }
 
 func (p Parser) parseDate(text string) (time.Time, error) {
+	text = weekdayPattern.ReplaceAllString(text, "")
 	if match := numericDatePattern.FindStringSubmatch(text); match != nil {
 		return p.parseNumericDate(match[1], match[2], match[3])
 	}
