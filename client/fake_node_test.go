@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,6 +45,8 @@ type fakeNode struct {
 	revokedToken atomic.Pointer[string]
 	importErrors chan error
 	importCount  atomic.Int32
+	// decisionIDs has those of the calls of Import, which must not overlap.
+	decisionIDs atomic.Pointer[[]string]
 	// watchStatus, if set, is the error of Watch.
 	watchStatus atomic.Pointer[status.Status]
 	watchCount  atomic.Int32
@@ -91,6 +94,8 @@ func getToken(ctx context.Context) string {
 // Import returns the next of importErrors. For nil, it reports that the node became unavailable after it had written.
 func (n *fakeNode) Import(ctx context.Context, _ *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
 	n.importCount.Add(1)
+	n.decisionIDs.Store(new(slices.Concat(*cmp.Or(n.decisionIDs.Load(), new([]string)),
+		metadata.ValueFromIncomingContext(ctx, nerovav1.DecisionIDHeader))))
 	if err := <-n.importErrors; err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 
 	"google.golang.org/grpc"
@@ -14,13 +15,16 @@ import (
 
 // Import records the moves in a CSV or EDIFACT file. A nil error does not mean that every row is in the ledger: check
 // the response's Status. After an error that matches ErrPending, some rows may have committed. Repeating the call moves
-// nothing twice.
+// nothing twice, except that each call with Resolve is a decision of its own.
 func (c *Client) Import(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
 	if byteCount := request.SizeVT(); byteCount > nerovav1.MaxRequestBytes {
 		return nil, newInvalidArgument("request has %d bytes, limit %d", byteCount, nerovav1.MaxRequestBytes)
 	}
 	c.addImportCount(1)
 	defer c.addImportCount(-1)
+	if request.GetResolve() != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, nerovav1.DecisionIDHeader, rand.Text())
+	}
 	mayBeWritten := false
 	runAttempt := func(
 		stub nerovav1.LedgerClient, ctx context.Context, request *nerovav1.ImportRequest, options ...grpc.CallOption,

@@ -99,7 +99,7 @@ func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
 	case !container.NeedsProof(index):
 		found := target{index: index, action: ActionMoved, giver: container.Holder, receiver: container.Holder}
 		return found, contract.Outcome{}
-	case e.isVersion3 && e.operation.Reverse && len(e.operation.Proof) == 0:
+	case e.isVersion3 && e.operation.Reverse && len(e.operation.Proof) == 0 && !e.predictsReversalProof(index):
 		return target{}, e.rejectSupersededReversal()
 	}
 	entry, outcome := e.readProvedEntry(index)

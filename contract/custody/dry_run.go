@@ -71,7 +71,7 @@ func (d *DryRun) Apply(origin string, payload []byte) (Action, contract.Outcome,
 	readEntry := func(index uint64) HistoryEntry { return d.Projection.getRecord(index).HistoryEntry }
 	outcome, changes, err := d.state.runPayload(&contract.Context{
 		Origin: origin, Index: d.nextIndex, Time: d.clock.Time, Config: d.clock.Config,
-		Host: dryRunHost{readEntry: readEntry},
+		Host: dryRunHost{readEntry: readEntry, projection: d.Projection},
 	}, payload)
 	if err != nil || !outcome.IsCommitted() {
 		return 0, outcome, err
@@ -98,6 +98,19 @@ func (p *Projection) addEntry(entry HistoryEntry, clock Clock) *Projection {
 type dryRunHost struct {
 	contract.Host
 	readEntry func(index uint64) HistoryEntry
+	// projection is set only by a DryRun.
+	projection *Projection
+}
+
+// predictsReversalProof reports whether a DryRun reverses the transfer at index that began the present custody. A node
+// attaches a proof to that reversal only.
+func (e *execution) predictsReversalProof(index uint64) bool {
+	host, _ := e.Host.(dryRunHost)
+	if host.projection == nil {
+		return false
+	}
+	present, found := host.projection.FindCustody(maxTime)
+	return found && present.HolderChange.Index == index
 }
 
 // bufferedState keeps its reads and writes in values, where nil marks an absent key.

@@ -96,7 +96,9 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	// An older row that is imported again after a newer one undoes nothing without a decision.
 	older := requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S1"), "WAITING unordered")
 	requireImport(&nerovav1.ImportRequest{Resolve: older.Fact, Apply: true}, "", "COMMITTED ")
-	requireImport(&nerovav1.ImportRequest{}, formatGateIn("S2"), "COMMITTED ")
+	// A row whose values the entry has never had can be an older one that was rejected before the restore.
+	newer := requireImport(&nerovav1.ImportRequest{}, formatGateIn("S2"), "WAITING unordered")
+	requireImport(&nerovav1.ImportRequest{Resolve: newer.Fact, Apply: true}, "", "COMMITTED ")
 	older = requireImport(&nerovav1.ImportRequest{}, formatGateIn("S1"), "WAITING unordered")
 	requireImport(&nerovav1.ImportRequest{Resolve: older.Fact, Discard: true}, "", "SKIPPED discarded")
 	requireImport(&nerovav1.ImportRequest{}, formatGateIn("S2"), "SKIPPED ")

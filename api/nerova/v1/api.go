@@ -45,6 +45,10 @@ const (
 // had written. Another node can complete the import.
 const RetryHeader = "retry-after"
 
+// DecisionIDHeader is the gRPC metadata key and HTTP header with an id that is equal in all attempts of one
+// ImportRequest with Resolve. A node stores the decision only for the first of them.
+const DecisionIDHeader = "nerova-decision-id"
+
 // CompanyHeader is the gRPC metadata key with the company that the client expects. A node of another
 // company refuses the call. The suffix allows any bytes in the value.
 const CompanyHeader = "nerova-company-bin"

@@ -9,7 +9,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
@@ -88,6 +87,7 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 		return err
 	}
 	fact := &next.fact
+	c.inheritColumns(next, source)
 	if formatLabelRule(fact, source) != "" {
 		setLabels(fact, source, next.PrivateCells)
 	}
@@ -95,6 +95,11 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 		return nil
 	}
 	entry, identity := cmp.Or(c.index.findEntry(fact.ID), c.adoptWaitingReports(next)), fact.Options.Identity
+	if entry == nil {
+		if entry, err = c.findEqualMessage(ledger, next); err != nil {
+			return err
+		}
+	}
 	if entry != nil {
 		fact.ID, identity = entry.Fact.ID, cmp.Or(identity, entry.Fact.Options.Identity)
 	}
@@ -112,6 +117,13 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 	}, func(other *resolver.Fact) { other.Options.Identity = identity }); err != nil {
 		return err
 	}
+	// So does a revision column.
+	if err := c.updateFacts(func(other *resolver.Fact) bool {
+		return fact.Options.RevisionColumn != "" && source.RevisionColumn+other.Options.RevisionColumn == "" &&
+			other.Mode == fact.Mode && mayUpdateFact(fact, other)
+	}, func(other *resolver.Fact) { other.Options.RevisionColumn = fact.Options.RevisionColumn }); err != nil {
+		return err
+	}
 	if entry == nil {
 		if entry, err = c.addFact(next, c.request.FileName); err != nil {
 			next.setInvalid(err)
@@ -121,7 +133,25 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 		entry.Fact.Baseline, err = c.findBaseline(ledger, next)
 	}
 	c.updateReading(&entry.Fact, fact, source)
-	return err
+	return cmp.Or(err, c.findKeyOriginal(ledger, entry, next, source))
+}
+
+// findEqualMessage returns the entry of the message that has the text of next, or nil. The ID of a fact covers its
+// values, which another release can have read differently from the same text.
+func (c *containerImport) findEqualMessage(ledger reader, next *row) (*reconciler.Entry, error) {
+	fact := &next.fact
+	for _, entry := range c.index.entries {
+		other := &entry.Fact
+		if !fact.IsMessage() || len(next.Text) == 0 || other.Function != fact.Function || other.Source != fact.Source ||
+			other.Document != fact.Document || other.IssueTime != fact.IssueTime || other.Sequence == c.sequence ||
+			other.Values.EventTime != fact.Values.EventTime || other.Options.Batch != fact.Options.Batch {
+			continue
+		}
+		if stored, err := c.readRow(ledger, other.ID); err != nil || slices.Equal(stored.GetText(), next.Text) {
+			return entry, err
+		}
+	}
+	return nil, nil
 }
 
 // checkRow returns the result of a row that must not become a fact, or nil.
@@ -232,47 +262,4 @@ func (c *containerImport) updateReading(stored, imported *resolver.Fact, source 
 			other.Options.Timezone = options.Timezone
 		}
 	}
-}
-
-// addDecision returns the row of the fact that the request's decision concerns.
-func (r *runner) addDecision() ([]*row, error) {
-	request := r.request
-	flags := []bool{request.SameAs != "", request.NewMove, request.After != "", request.Discard, request.Apply}
-	if len(slices.DeleteFunc(flags, func(isSet bool) bool { return !isSet })) != 1 {
-		return nil, newInvalidArgument(errors.New("expected one of --same-as, --new-move, --after, --discard and --apply"))
-	}
-	number, digest, _ := strings.Cut(request.Resolve, "/")
-	if normalized, err := custody.NormalizeMarking(number); err != nil || normalized != number || digest == "" {
-		return nil, newInvalidArgument(fmt.Errorf("the fact is %.80q, expected CONTAINER/DIGEST", request.Resolve))
-	}
-	container := r.addContainer(number)
-	container.rows = []*row{{ImportRow: &nerovav1.ImportRow{}, container: number,
-		fact: resolver.Fact{ID: request.Resolve}}}
-	return container.rows, r.checkFullScope()
-}
-
-func (c *containerImport) admitDecision(subject *row) error {
-	request, otherID := c.request, c.request.SameAs+c.request.After
-	for _, id := range []string{subject.fact.ID, cmp.Or(otherID, subject.fact.ID)} {
-		if c.index.findEntry(id) == nil {
-			return fmt.Errorf(`container %s has no fact %.80q; "nerova import --waiting" lists the held facts`, c.number, id)
-		}
-	}
-	if otherID == subject.fact.ID {
-		return errors.New("--same-as and --after must name another fact")
-	}
-	entry := c.index.findEntry(subject.fact.ID)
-	subject.Line, subject.Segment = entry.Line, entry.Segment
-	decision := &entry.Fact.Decision
-	switch {
-	case request.SameAs != "" || request.NewMove:
-		decision.SameAs, decision.IsNewMove = request.SameAs, request.NewMove
-	case request.After != "":
-		decision.After = request.After
-	case request.Apply:
-		decision.ApplySequence = c.sequence
-	}
-	decision.Sequence, decision.IsDiscarded, entry.Fact.Operations = c.sequence, request.Discard, ""
-	c.index.sequence = c.sequence
-	return nil
 }

@@ -48,6 +48,8 @@ type containerImport struct {
 	sequence int
 	// admittedRowCount rows are in index, and storedRowCount of them in its stored pages.
 	admittedRowCount, storedRowCount int
+	// columnKeys caches the values of the id column in facts whose labels lack it, by header and ID.
+	columnKeys map[[2]string]string
 	// update, unless nil, is the round's private write. After it, operation is sent, unless it is the last.
 	update       *nerovav1.Update
 	operation    *reconciler.Operation
@@ -138,9 +140,15 @@ func (c *containerImport) finishUpdate(source reader) error {
 
 // readCells returns the private cells of the fact with id.
 func (c *containerImport) readCells(source reader, id string) ([]*nerovav1.ImportCell, error) {
+	stored, err := c.readRow(source, id)
+	return stored.GetPrivateCells(), err
+}
+
+// readRow returns the row of the fact with id, or nil if it is from a record of format 1 or 2.
+func (c *containerImport) readRow(source reader, id string) (*nerovav1.ImportRow, error) {
 	index := slices.IndexFunc(c.rows, func(next *row) bool { return next.fact.ID == id && next.Shared != nil })
 	if index >= 0 {
-		return c.rows[index].PrivateCells, nil
+		return c.rows[index].ImportRow, nil
 	}
 	stored, err := source.Query.GetRecord(FactPrefix + id)
 	for _, put := range c.update.Puts {
@@ -152,7 +160,7 @@ func (c *containerImport) readCells(source reader, id string) ([]*nerovav1.Impor
 	if err == nil && stored.Value != nil {
 		err = decodeRecord(stored.Key, stored.Value, &record, &record.Format, factFormat)
 	}
-	return record.Row.GetPrivateCells(), err
+	return record.Row, err
 }
 
 // resolveFacts sets input.
@@ -229,7 +237,7 @@ func (c *containerImport) planOperation(source reader) (err error) {
 		}
 		if !c.request.DryRun {
 			c.operation = operation
-			if operation.Kind == custody.KindCorrect && operation.RequestID == "" {
+			if operation.NeedsRequestID && operation.RequestID == "" {
 				operation.RequestID = importfile.ComputeDigest(c.index.version, string(encodeJSON(operation)))
 			}
 			return nil
@@ -263,6 +271,21 @@ func (c *containerImport) getRequestID() string {
 	config := c.input.Config
 	return CommonPrefix + "-" +
 		importfile.ComputeDigest(c.operation.RequestID, len(config.Recoveries), config.GetRecoveryID(math.MaxUint64))
+}
+
+// deferOperation lets update store the facts without a new operation, so that no later import sends that if this one
+// stops first.
+func (c *containerImport) deferOperation() {
+	if c.update != nil && c.operation != c.index.storedPending {
+		c.index.pending = nil
+		c.update.Puts[len(c.update.Puts)-1] = c.index.newHeadPut()
+	}
+}
+
+// resumeOperation sets update to the write that deferOperation has omitted, if there is any.
+func (c *containerImport) resumeOperation() {
+	c.index.pending = c.operation
+	c.update = c.index.completeUpdate(&nerovav1.Update{})
 }
 
 // getNextWrite returns update, or once that is stored, operation.
@@ -315,6 +338,9 @@ func (c *containerImport) handleOperationResult(result *nerovav1.Result) {
 func (c *containerImport) handleConflict() {
 	c.index, c.input, c.outcomes, c.update, c.operation, c.resumedResults = nil, nil, nil, nil, nil, nil
 	c.admittedRowCount, c.isLastUpdate = c.storedRowCount, false
+	for _, next := range c.rows {
+		next.plannedResult = nil
+	}
 	if c.request.DryRun {
 		clear(c.sentResults)
 	}

@@ -39,6 +39,8 @@ type Node interface {
 	AuthorizeWrite(transaction *nerovav1.Transaction) error
 	// GetAllowedOperations returns the operations of the credential's scope, or nothing if it has no such limit.
 	GetAllowedOperations() []string
+	// GetDecisionID returns the id that the client gives to each attempt of one decision, or "".
+	GetDecisionID() string
 	EncodeOperation(kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error)
 	// ReserveMemory adds byteCount to what the request holds until it ends.
 	ReserveMemory(byteCount int) error
@@ -87,7 +89,7 @@ func Run(
 	response.StopReason = status.Convert(err).Message()
 	for _, container := range r.containers {
 		if !container.isFinished {
-			container.failRows(reconciler.StatusFailed, "not submitted, because the import stopped: "+response.StopReason)
+			container.failRows(reconciler.StatusFailed, stopPrefix+response.StopReason)
 		}
 		response.ResumedRows = append(response.ResumedRows, container.resumedResults...)
 	}

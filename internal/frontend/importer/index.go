@@ -123,7 +123,8 @@ func (i *containerIndex) listChangedPages() (pageNumbers []int) {
 	return pageNumbers
 }
 
-// completeUpdate adds the writes that store the index to update. It returns nil if nothing has changed.
+// completeUpdate adds the writes that store the index to update, the head last. It returns nil if nothing has
+// changed.
 func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Update {
 	switch isWaiting := i.hasWaitingEntry(); {
 	case isWaiting && !i.isListed:
@@ -140,11 +141,14 @@ func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Updat
 		page := &indexPage{Format: indexFormat, Entries: i.entries[(number-1)*pageEntryCount:][:pageEntryCount]}
 		update.Puts = append(update.Puts, &nerovav1.Put{Key: getPageKey(i.number, number), Value: encodeJSON(page)})
 	}
+	update.Puts = append(update.Puts, i.newHeadPut())
+	return update
+}
+
+func (i *containerIndex) newHeadPut() *nerovav1.Put {
 	fullPageCount := (len(i.entries) - 1) / pageEntryCount
 	head := &indexPage{
 		indexFormat, i.sequence, fullPageCount, i.pending, i.entries[fullPageCount*pageEntryCount:], i.nextLegacyID,
 	}
-	update.Puts = append(update.Puts,
-		&nerovav1.Put{Key: getPageKey(i.number, 0), Value: encodeJSON(head), ExpectedVersion: new(i.version)})
-	return update
+	return &nerovav1.Put{Key: getPageKey(i.number, 0), Value: encodeJSON(head), ExpectedVersion: new(i.version)}
 }

@@ -134,9 +134,15 @@ func (c *containerImport) convertLegacyRecords(source reader) (err error) {
 				return record.id == move.id || (record.File == move.File && record.Segment == move.Segment)
 			})
 	})
+	namedPositions := map[string]bool{}
+	for _, move := range moves {
+		if move.hasCommittedEntry() {
+			namedPositions[move.Position] = true
+		}
+	}
 	moves = slices.DeleteFunc(moves, func(move *legacyRecord) bool { return move.id < c.index.nextLegacyID })
 	if c.index.nextLegacyID = ""; len(moves) > 0 {
-		if err := c.convertMoveRecords(source, moves); err != nil {
+		if err := c.convertMoveRecords(source, moves, namedPositions); err != nil {
 			return err
 		}
 	}
@@ -151,7 +157,10 @@ func (c *containerImport) convertLegacyRecords(source reader) (err error) {
 	return nil
 }
 
-func (c *containerImport) convertMoveRecords(source reader, moves []*legacyRecord) (err error) {
+// convertMoveRecords takes the positions that any of the container's records names.
+func (c *containerImport) convertMoveRecords(
+	source reader, moves []*legacyRecord, namedPositions map[string]bool,
+) (err error) {
 	history := &reconciler.Input{Company: c.company, Config: source.Clock.Config}
 	history.DryRun, err = source.NewDryRun(c.number, func(entry *custody.HistoryEntry) bool {
 		return !slices.ContainsFunc(moves, func(move *legacyRecord) bool {
@@ -161,12 +170,18 @@ func (c *containerImport) convertMoveRecords(source reader, moves []*legacyRecor
 			return entry.Output.Version > move.ContainerVersion
 		})
 	})
+	isNamed := map[*custody.Record]bool{}
+	for position := range namedPositions {
+		if err == nil {
+			isNamed[history.FindMove(position)] = true
+		}
+	}
 	for _, move := range moves {
 		if err != nil || c.isUpdateFull() {
 			c.index.nextLegacyID = move.id
 			return cmp.Or(err, errUpdateFull)
 		}
-		if move.Shared == nil || c.convertMoveRecord(history, move) != nil {
+		if move.Shared == nil || c.convertMoveRecord(history, move, c.findLegacyEntry(history, move, isNamed)) != nil {
 			return newRecordError(KeyPrefix + move.id)
 		}
 	}
@@ -174,8 +189,11 @@ func (c *containerImport) convertMoveRecords(source reader, moves []*legacyRecor
 }
 
 // findLegacyEntry returns the entry that the record's import made or found, or nil. Even a rejected row can have one,
-// because an attempt of another import may have been in flight.
-func (c *containerImport) findLegacyEntry(history *reconciler.Input, move *legacyRecord) *custody.Record {
+// because an attempt of another import may have been in flight. It is none of isNamed, which other records have. A
+// cancelled move without a position has sent nothing, and so has no entry that stands.
+func (c *containerImport) findLegacyEntry(
+	history *reconciler.Input, move *legacyRecord, isNamed map[*custody.Record]bool,
+) *custody.Record {
 	if move.hasCommittedEntry() {
 		return history.FindMove(move.Position)
 	}
@@ -184,7 +202,10 @@ func (c *containerImport) findLegacyEntry(history *reconciler.Input, move *legac
 		isCreation := slices.Contains([]custody.Kind{
 			custody.KindRegister, custody.KindHandoff, custody.KindReceive, custody.KindMovement,
 		}, sent.Kind)
-		return isCreation && record.Origin == c.company &&
+		entry := history.FollowAcceptance(record)
+		return isCreation && record.Origin == c.company && !isNamed[entry] &&
+			(move.Report.GetFunction() != importfile.FunctionCancellation || move.Status == reconciler.StatusPending ||
+				(entry != nil && entry.IsWithdrawn())) &&
 			custody.CountVersionChanges(move.ContainerVersion, record.Output.Version) == 1 &&
 			(move.Report != nil || strings.EqualFold(move.Shared.To, sent.Company) || sent.Kind == custody.KindReceive) &&
 			slices.ContainsFunc(append(move.Reports, legacyReport{Shared: move.Shared}), func(report legacyReport) bool {
@@ -214,8 +235,10 @@ func getLegacyMode(move *legacyRecord, record *custody.Record) string {
 	return importfile.ModeMovement
 }
 
-func (c *containerImport) convertMoveRecord(history *reconciler.Input, move *legacyRecord) error {
-	record := c.findLegacyEntry(history, move)
+// convertMoveRecord takes the entry of move, or nil.
+func (c *containerImport) convertMoveRecord(
+	history *reconciler.Input, move *legacyRecord, record *custody.Record,
+) error {
 	mode := getLegacyMode(move, record)
 	state, err := c.convertReport(mode, legacyReport{move.Report, move.Shared})
 	if err != nil {
@@ -235,7 +258,7 @@ func (c *containerImport) convertMoveRecord(history *reconciler.Input, move *leg
 	entry.Fact.ID, entry.Fact.Legacy = move.id, resolver.LegacyState
 	switch {
 	case record != nil:
-		isUnsettled := move.Action == custody.ActionCorrectionProposed.String() || move.Status == reconciler.StatusPending
+		isUnsettled := move.Action == custody.ActionCorrectionProposed.String() || !IsSuccess(move.Status)
 		history.BindLegacyEntry(entry, record, isUnsettled)
 		for _, values := range history.ListVersions(record) {
 			if values != entry.Fact.Values {

@@ -16,7 +16,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 // Statuses lists the values of ImportResult.Status.
@@ -29,6 +28,7 @@ const (
 	// actionUpdated is the action of a row of which only private cells were new.
 	actionUpdated = "updated"
 	codeDiscarded = "discarded"
+	stopPrefix    = "not submitted, because the import stopped: "
 )
 
 // IsSuccess reports whether the move of a row with status is reconciled, or would be after a real run.
@@ -56,8 +56,20 @@ func (c *containerImport) findSentResult(move *resolver.Move) (sent *nerovav1.Im
 	return sent
 }
 
-// failRows finishes the container with status, except for the rows whose transactions have been sent.
+// failRows finishes the container with status, except for the rows whose operations have been sent or stored. Such a
+// row is a success only if a plan has found its move reconciled, since a move can need several transactions.
 func (c *containerImport) failRows(status, reason string) {
+	cause := strings.TrimPrefix(reason, stopPrefix)
+	if c.index != nil && c.operation != nil && c.operation == c.index.storedPending {
+		c.setSentResult(c.operation, reconciler.NewResult(reconciler.StatusPending, "",
+			"the next import of the container completes its stored operation; the import stopped: %s", cause))
+	}
+	isReconciled := map[string]bool{}
+	for _, outcome := range c.outcomes {
+		for _, fact := range outcome.Move.Facts {
+			isReconciled[fact.ID] = IsSuccess(outcome.Result.Status)
+		}
+	}
 	for _, move := range c.moves {
 		for _, fact := range move.Facts {
 			c.sentResults[fact.ID] = c.findSentResult(move)
@@ -66,10 +78,13 @@ func (c *containerImport) failRows(status, reason string) {
 	failure := &nerovav1.ImportResult{Container: c.number, Status: status, Reason: reason}
 	for _, next := range c.rows {
 		sent := c.sentResults[next.fact.ID]
-		// A withdrawal can be the first of two transactions.
-		if action := sent.GetAction(); (action == custody.ActionRetracted.String() ||
-			action == custody.ActionCancelled.String()) && next.Report.GetFunction() != importfile.FunctionCancellation {
+		switch {
+		case !IsSuccess(sent.GetStatus()) || isReconciled[next.fact.ID] || IsSuccess(next.plannedResult.GetStatus()):
+		case c.request.DryRun:
 			sent = nil
+		default:
+			sent = reconciler.NewResult(reconciler.StatusPending, "",
+				"%s has committed, but the row can need a further operation; the import stopped: %s", sent.Position, cause)
 		}
 		next.plannedResult = proto.CloneOf(cmp.Or(sent, failure))
 	}
@@ -100,7 +115,7 @@ func (c *containerImport) storeOutcomes(source reader) error {
 			return err
 		}
 		move, result := outcome.Move, c.describeOutcome(outcome)
-		wasWaiting, latest := updateProgress(outcome, entries), entries[move.Latest.ID]
+		wasWaiting, latest := updateProgress(outcome, entries, rowIndexes), entries[move.Latest.ID]
 		if latest.Progress == reconciler.ProgressWaiting && result.Code != "" && move.Hold == nil &&
 			!strings.Contains(result.Reason, "nerova import resolve") {
 			result.Reason += "; if the row is wrong, run " + resolver.FormatCommand(move.Latest, "--discard")
@@ -132,7 +147,10 @@ func (c *containerImport) describeOutcome(outcome *reconciler.Outcome) *nerovav1
 
 // updateProgress stores whether the move of outcome must be planned again. A move stays listed until it is reconciled.
 // A rejected CSV row is not listed, because its sender can correct it, and must not have it run unexpectedly.
-func updateProgress(outcome *reconciler.Outcome, entries map[string]*reconciler.Entry) (wasWaiting bool) {
+// So it stays rejected whatever becomes of the other facts of its move, until a request has it.
+func updateProgress(
+	outcome *reconciler.Outcome, entries map[string]*reconciler.Entry, rowIndexes map[string][]int,
+) (wasWaiting bool) {
 	move, status := outcome.Move, outcome.Result.Status
 	wasWaiting = slices.ContainsFunc(move.Facts, func(fact *resolver.Fact) bool {
 		return entries[fact.ID].Progress == reconciler.ProgressWaiting
@@ -146,7 +164,14 @@ func updateProgress(outcome *reconciler.Outcome, entries map[string]*reconciler.
 		progress = reconciler.ProgressWaiting
 	}
 	for _, fact := range move.Facts {
-		entries[fact.ID].Progress = progress
+		entry := entries[fact.ID]
+		isUnrepeatedRow := !fact.IsMessage() && fact.Legacy == "" && rowIndexes[fact.ID] == nil
+		switch {
+		case isUnrepeatedRow && entry.Progress == reconciler.ProgressRejected && (fact != move.Latest || !IsSuccess(status)):
+		case isUnrepeatedRow && entry.Progress == reconciler.ProgressDone && fact != move.Latest:
+		default:
+			entry.Progress = progress
+		}
 	}
 	return wasWaiting
 }

@@ -28,10 +28,15 @@ const (
 )
 
 // runRounds finishes containers. Each round plans all of them, stores their indexes, and then sends their operations.
+// Any import sends a stored operation, so a group's operations are stored only once the previous group has its results.
 func (r *runner) runRounds(ctx context.Context, containers []*containerImport) error {
 	for len(containers) > 0 {
 		if err := r.planContainers(ctx, containers); err != nil {
 			return err
+		}
+		groups := groupOperations(containers)
+		for _, container := range slices.Concat(groups[min(len(groups), 1):]...) {
+			container.deferOperation()
 		}
 		err := r.writeUpdates(ctx, containers)
 		for _, container := range containers {
@@ -40,8 +45,10 @@ func (r *runner) runRounds(ctx context.Context, containers []*containerImport) e
 			}
 		}
 		containers = slices.DeleteFunc(containers, func(container *containerImport) bool { return container.isFinished })
-		if err == nil {
-			err = r.sendOperations(ctx, containers)
+		for _, group := range groups {
+			if err == nil {
+				err = r.sendOperations(ctx, group)
+			}
 		}
 		if err != nil {
 			return err
@@ -90,7 +97,9 @@ func (r *runner) writeUpdates(ctx context.Context, containers []*containerImport
 	})
 }
 
-func (r *runner) sendOperations(ctx context.Context, containers []*containerImport) error {
+// groupOperations returns the containers whose operations are in flight at once: those that can share a request, and
+// then the others, maxSingleRequestCount at a time.
+func groupOperations(containers []*containerImport) (groups [][]*containerImport) {
 	var together, separate []*containerImport
 	for _, container := range containers {
 		if container.operation != nil && container.operation.RequestID != "" {
@@ -99,11 +108,32 @@ func (r *runner) sendOperations(ctx context.Context, containers []*containerImpo
 			together = append(together, container)
 		}
 	}
-	sendPart := func(part []*containerImport) error { return r.submitWrites(ctx, part[0].getRequestID(), part) }
-	if err := runConcurrently(ctx, together, maxActiveContainerCount, 1, sendPart); err != nil {
+	if together != nil {
+		groups = append(groups, together)
+	}
+	return slices.AppendSeq(groups, slices.Chunk(separate, maxSingleRequestCount))
+}
+
+// sendOperations stores the deferred operations of group, and sends all that no conflict has outdated.
+func (r *runner) sendOperations(ctx context.Context, group []*containerImport) error {
+	isOutdated := func(container *containerImport) bool { return container.operation == nil }
+	group = slices.DeleteFunc(group, isOutdated)
+	for _, container := range group {
+		if container.index.pending == nil {
+			container.resumeOperation()
+		}
+	}
+	err := r.writeUpdates(ctx, group)
+	if group = slices.DeleteFunc(group, isOutdated); err != nil || len(group) == 0 {
 		return err
 	}
-	return runConcurrently(ctx, separate, 1, maxSingleRequestCount, sendPart)
+	chunkSize := len(group)
+	if group[0].operation.RequestID != "" {
+		chunkSize = 1
+	}
+	return runConcurrently(ctx, group, chunkSize, maxSingleRequestCount, func(part []*containerImport) error {
+		return r.submitWrites(ctx, part[0].getRequestID(), part)
+	})
 }
 
 // submitWrites submits the next write of each of containers, in one request unless that is too large.
@@ -130,7 +160,7 @@ func (r *runner) submitWrites(ctx context.Context, requestID string, containers 
 		return err
 	case response.Status == nerovav1.Status_PENDING:
 		for _, c := range containers {
-			if c.update == nil {
+			if c.operation != nil && c.index.pending != nil {
 				c.setSentResult(c.operation, reconciler.NewResult(reconciler.StatusPending, "", "%s", response.Reason))
 			}
 		}

@@ -174,10 +174,7 @@ func formatLabelRule(fact *resolver.Fact, source *importfile.Source) string {
 func setLabels(fact *resolver.Fact, source *importfile.Source, cells []*nerovav1.ImportCell) {
 	keyName, revisionName := getLabelRule(fact, source)
 	labels := &fact.Labels
-	labels.Rule, labels.Key = formatLabelRule(fact, source), ""
-	if key, _ := importfile.ParseKey(keyName, importfile.FindCell(cells, keyName)); key != "" {
-		labels.Key = importfile.ComputeDigest(key)
-	}
+	labels.Rule, labels.Key = formatLabelRule(fact, source), computeKey(cells, keyName)
 	labels.Revision = parseRevision(importfile.FindCell(cells, revisionName))
 }
 

@@ -49,7 +49,8 @@ func parseRequestSource(request *nerovav1.ImportRequest) (*importfile.Source, er
 			return nil, fmt.Errorf("the source has %d bytes, limit %d", len(request.File), maxSourceBytes)
 		}
 		var declared importfile.Source
-		if err := strict.ParseTOML(cmp.Or(request.FileName, "file"), request.File, &declared); err != nil {
+		err := strict.ParseTOML(cmp.Or(request.FileName, "file"), request.File, &declared)
+		if err = cmp.Or(err, declared.CheckCodes()); err != nil {
 			return nil, err
 		}
 		source = declared.NormalizeOptions()

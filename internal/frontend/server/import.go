@@ -59,7 +59,7 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	if err := cmp.Or(err, checkImportRequest(request), refusal); err != nil {
 		return nil, convertError(err)
 	}
-	node := &importNode{api: a, call: current, grant: grant}
+	node := &importNode{api: a, call: current, grant: grant, decisionID: getMetadata(ctx, nerovav1.DecisionIDHeader)}
 	waitForConsistency := sync.OnceValue(func() error {
 		consistency, err := a.parseConsistency(linearizableRead, getMetadata(ctx, nerovav1.MinimumPositionHeader))
 		if err != nil {
@@ -149,7 +149,10 @@ func (s *Server) importBody(request *http.Request) (*nerovav1.ImportResponse, er
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return s.api.Import(request.Context(), importRequest)
+	incoming, _ := metadata.FromIncomingContext(request.Context())
+	incoming = metadata.Join(incoming,
+		metadata.Pairs(nerovav1.DecisionIDHeader, request.Header.Get(nerovav1.DecisionIDHeader)))
+	return s.api.Import(metadata.NewIncomingContext(request.Context(), incoming), importRequest)
 }
 
 // authorizeImport checks the access that every import needs. Each custody operation is checked for its own row.
@@ -250,8 +253,9 @@ func (c *call) reserveImport(ctx context.Context, byteCount int, request *nerova
 
 // importNode implements importer.Node for one call.
 type importNode struct {
-	api   *ledgerAPI
-	grant *token.Grant
+	api        *ledgerAPI
+	grant      *token.Grant
+	decisionID string
 	// mayHaveWritten is set once a request has been admitted.
 	mayHaveWritten atomic.Bool
 	// mutex guards the reservation of call.
@@ -317,6 +321,8 @@ func (n *importNode) AuthorizeWrite(transaction *nerovav1.Transaction) error {
 }
 
 func (n *importNode) GetAllowedOperations() []string { return n.grant.Operations }
+
+func (n *importNode) GetDecisionID() string { return n.decisionID }
 
 func (*importNode) EncodeOperation(kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error) {
 	return appendCustody(nil, kind, arguments)

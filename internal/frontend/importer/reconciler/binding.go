@@ -11,36 +11,63 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// bindRecords finds the shared entry of each move. Desired moves adopt entries before cancelled ones do.
+// bindRecords gives each shared entry to at most one move. Stored positions come before adoptions, and in each of the
+// two, desired moves before cancelled ones.
 func (p *planner) bindRecords() {
-	for _, t := range p.tasks {
-		for _, entry := range t.entries {
-			for position := range strings.FieldsSeq(entry.WithdrawnPositions) {
-				if record := p.FindMove(position); record != nil {
-					p.owners[record.Index] = t
+	for _, bindMove := range []func(*task){(*task).bindStoredPositions, (*task).adoptRecord} {
+		for _, isCancelled := range []bool{false, true} {
+			for _, t := range p.tasks {
+				if t.IsCancelled == isCancelled {
+					bindMove(t)
 				}
 			}
-			record := p.FindMove(entry.Binding.Position)
-			if record != nil {
-				p.owners[record.Index] = t
-				p.updateBinding(&entry.Binding, record)
-			} else if t.isActive && entry.Binding.Position != "" {
-				entry.Binding = Binding{ApplySequence: entry.Binding.ApplySequence} // A recovery has lost the entry.
+		}
+	}
+}
+
+func (t *task) bindStoredPositions() {
+	for _, entry := range t.entries {
+		for position := range strings.FieldsSeq(entry.WithdrawnPositions) {
+			if record := t.FindMove(position); record != nil {
+				t.owners[record.Index] = t
 			}
-			if record != nil && (t.record == nil || (!isStanding(t.record) && isStanding(record))) {
+		}
+		record := t.FindMove(entry.Binding.Position)
+		if replacement := t.findRepeatedRequest(record); replacement != nil {
+			record, entry.Binding.Position = t.FollowAcceptance(replacement), t.formatPosition(replacement.Index)
+		}
+		switch {
+		case record == nil && (!t.isActive || entry.Binding.Position == ""):
+		case record == nil, // A recovery has lost the entry.
+			t.IsCancelled && isStanding(record) && t.owners[record.Index] != nil && !t.owners[record.Index].IsCancelled:
+			entry.Binding = Binding{ApplySequence: entry.Binding.ApplySequence}
+		default:
+			t.owners[record.Index] = t
+			t.updateBinding(&entry.Binding, record)
+			if t.record == nil || (!isStanding(t.record) && isStanding(record)) {
 				t.anchor, t.record = entry, record
 			}
 		}
-		// The reversal of a transfer also withdraws the receiver's movements, which their sender has not cancelled.
-		t.isActive = t.isActive || (t.isReversedMovement() && !t.IsCancelled)
 	}
-	for _, isCancelled := range []bool{false, true} {
-		for _, t := range p.tasks {
-			if t.isActive && t.Hold == nil && t.IsCancelled == isCancelled && !isStanding(t.record) {
-				t.adoptRecord()
-			}
+	if t.isActive && t.MayLackFact != nil && isStanding(t.record) {
+		t.adoptProposal(&t.anchor.Binding, t.record)
+	}
+	// The reversal of a transfer also withdraws the receiver's movements, which their sender has not cancelled.
+	t.isActive = t.isActive || (t.isReversedMovement() && !t.IsCancelled)
+}
+
+// findRepeatedRequest returns the equal request that has replaced record, or nil. Concurrent imports of release 0.4.0
+// could both send a stored request.
+func (input *Input) findRepeatedRequest(record *custody.Record) (repeated *custody.Record) {
+	for record != nil && record.Output.Action == custody.ActionRequested && record.State == custody.StateExpired {
+		next := input.DryRun.Projection.FindRecord(record.ChangedBy)
+		if next == nil || next.Origin != record.Origin ||
+			!isEntryOf(next, &record.Operation, new(resolver.NewValues(&record.Operation.Event))) {
+			break
 		}
+		record, repeated = next, next
 	}
+	return repeated
 }
 
 func (t *task) isReversedMovement() bool {
@@ -65,15 +92,18 @@ func (p *planner) updateBinding(binding *Binding, record *custody.Record) {
 	}
 }
 
-// adoptRecord binds the move to an entry with its type, instant and parties, which its facts have not caused.
-func (t *task) adoptRecord() {
-	// A cancellation that has had its effect does not concern an entry that an operator has sent since.
-	if t.IsCancelled && (t.record != nil || t.getEntry(t.Latest).Progress == ProgressDone) {
-		return
+// findAdoptableRecord returns an entry with the move's type, instant and parties, or nil.
+func (t *task) findAdoptableRecord() *custody.Record {
+	if lost := t.findLostRecord(); lost != nil {
+		if t.mayAdoptLostRecord(lost) {
+			return lost
+		}
+		return nil
 	}
-	record := cmp.Or(t.findRecordWithLostCancellation(), t.findRecord(func(record *custody.Record) bool {
-		return isStanding(record) && t.isSameMove(record) && (t.isOwn(record) || !t.IsCancelled)
-	}))
+	record := t.findRecord(func(record *custody.Record) bool {
+		return isStanding(record) && t.isSameMove(record) && (t.isOwn(record) || !t.IsCancelled) &&
+			!t.hasUnknownOperatorOtherThan(t.owners[record.Index])
+	})
 	if record == nil && !t.IsCancelled {
 		record = t.findRecord(func(record *custody.Record) bool { return isStanding(record) && t.isCopyOf(record) })
 	}
@@ -82,6 +112,24 @@ func (t *task) adoptRecord() {
 			return t.owners[record.Index] == nil && t.isOwn(record) && t.isSameMove(record)
 		}))
 	}
+	return record
+}
+
+// hasUnknownOperatorOtherThan reports whether the move is a load whose operator is no known member, and differs from
+// that of other, which may be nil.
+func (t *task) hasUnknownOperatorOtherThan(other *task) bool {
+	return other != nil && t.isReportOf("LOAD") && t.findReceiver() == "" && t.OperatorCode != "" &&
+		other.OperatorCode != "" && other.OperatorCode != t.OperatorCode
+}
+
+// adoptRecord binds a move without a standing entry to one that its stored facts have not caused.
+func (t *task) adoptRecord() {
+	// A cancellation that has had its effect does not concern an entry that an operator has sent since.
+	if !t.isActive || t.Hold != nil || t.result != nil || isStanding(t.record) ||
+		(t.IsCancelled && (t.record != nil || t.getEntry(t.Latest).Progress == ProgressDone)) {
+		return
+	}
+	record := t.findAdoptableRecord()
 	if record == nil {
 		return
 	}
@@ -91,13 +139,20 @@ func (t *task) adoptRecord() {
 	}
 	if owner := t.owners[record.Index]; owner != nil && owner.record == record {
 		binding, owner.anchor.Binding, owner.record = owner.anchor.Binding, Binding{}, nil
-	} else if proposal := t.findProposal(record); proposal != nil && proposal.State == custody.StateOpen &&
-		proposal.Operation.Reverse == t.IsCancelled && t.includesCorrection(proposal) {
-		binding.Amendment, binding.IsProposed = t.formatPosition(proposal.Index), true
+	} else {
+		t.adoptProposal(&binding, record)
 	}
 	binding.ApplySequence = t.anchor.Binding.ApplySequence
 	t.anchor.replaceBinding(binding)
 	t.record, t.owners[record.Index] = record, t
+}
+
+// adoptProposal adds the company's open proposal about record to binding, if the move calls for it.
+func (t *task) adoptProposal(binding *Binding, record *custody.Record) {
+	if proposal := t.findProposal(record); isOpenEntry(proposal) && !binding.IsProposed &&
+		proposal.Operation.Reverse == t.IsCancelled && t.includesCorrection(proposal) {
+		binding.Amendment, binding.IsProposed = t.formatPosition(proposal.Index), true
+	}
 }
 
 // listMinutes returns the minutes of the instant and of the clock time of eventTime.
@@ -106,9 +161,8 @@ func listMinutes(eventTime custody.EventTime) [2]int64 {
 	return [2]int64{minute, minute + int64(eventTime.OffsetMinutes)}
 }
 
-// findRecord returns an entry within the minute of one of the move's times for which isMatch is true, or nil. It
-// prefers the company's own and then the newest, and skips those of other desired moves.
-func (t *task) findRecord(isMatch func(*custody.Record) bool) (found *custody.Record) {
+// listRecords returns the entries within the minute of one of the move's times that can be the move, oldest first.
+func (t *task) listRecords() (records []*custody.Record) {
 	if t.recordsByMinute == nil {
 		t.recordsByMinute = map[int64][]*custody.Record{}
 		for index := range t.DryRun.Projection.Records {
@@ -124,13 +178,21 @@ func (t *task) findRecord(isMatch func(*custody.Record) bool) (found *custody.Re
 	}
 	for _, eventTime := range t.Times {
 		for _, minute := range listMinutes(eventTime) {
-			for _, record := range t.recordsByMinute[minute] {
-				owner := t.owners[record.Index]
-				if (owner == nil || (owner.IsCancelled && owner != t)) && t.canBeMove(record) && isMatch(record) &&
-					(found == nil || t.isOwn(record) || !t.isOwn(found)) {
-					found = record
-				}
-			}
+			records = append(records, t.recordsByMinute[minute]...)
+		}
+	}
+	slices.SortFunc(records, func(left, right *custody.Record) int { return cmp.Compare(left.Index, right.Index) })
+	return slices.DeleteFunc(slices.Compact(records), func(record *custody.Record) bool { return !t.canBeMove(record) })
+}
+
+// findRecord returns an element of listRecords for which isMatch is true, or nil. It prefers the company's own and then
+// the newest, and skips those of other desired moves.
+func (t *task) findRecord(isMatch func(*custody.Record) bool) (found *custody.Record) {
+	for _, record := range t.listRecords() {
+		owner := t.owners[record.Index]
+		if (owner == nil || (owner.IsCancelled && owner != t)) && isMatch(record) &&
+			(found == nil || t.isOwn(record) || !t.isOwn(found)) {
+			found = record
 		}
 	}
 	return found
@@ -167,53 +229,6 @@ func (t *task) isSameMove(record *custody.Record) bool {
 		(t.Creator.Mode == importfile.ModeHandoff || !t.event.IsArrival() || resolver.HasTimeOfDay(t.Time)))
 	return isParty && record.Event.Type == t.event.Type &&
 		t.hasTime(record, func(left, right custody.EventTime) bool { return left.UnixMilli == right.UnixMilli })
-}
-
-// findRecordWithLostCancellation returns a withdrawn entry whose cancellation a restore can have lost, or nil.
-// A standing entry with the same time is then that of a reissue, which the move must not correct.
-func (t *task) findRecordWithLostCancellation() *custody.Record {
-	if t.MayLackFact == nil || t.record != nil || slices.ContainsFunc(t.Entries, func(entry *Entry) bool {
-		return entry.Fact.Function == importfile.FunctionCancellation && entry.Fact.Values.EventType == t.event.Type
-	}) {
-		return nil
-	}
-	return t.findRecord(func(record *custody.Record) bool {
-		return record.IsWithdrawn() && t.owners[record.Index] == nil && t.isOwn(record) && t.isSameMove(record) &&
-			t.MayLackFact(record)
-	})
-}
-
-// findRecordWithoutFact returns the newest unbound entry that equals an undated move, and whose fact a restore can have
-// lost, or nil. No entry shows a batch or a key, so a row with one adopts none.
-func (t *task) findRecordWithoutFact() *custody.Record {
-	if t.MayLackFact == nil || t.Latest.Options.Batch != "" || t.HasKey {
-		return nil
-	}
-	return t.FollowAcceptance(t.FindNewest(func(sent *custody.Record) bool {
-		return t.isEqualUndatedMove(sent) && t.owners[t.FollowAcceptance(sent).Index] == nil && t.MayLackFact(sent)
-	}))
-}
-
-// checkLostFact holds a row with a batch or a key if a restore can have lost the fact of the newest equal entry.
-func (t *task) checkLostFact() {
-	if t.MayLackFact == nil || (t.Latest.Options.Batch == "" && !t.HasKey) {
-		return
-	}
-	if sent := t.FindNewest(t.isEqualUndatedMove); sent != nil && t.MayLackFact(sent) {
-		t.holdUntilApplied(CodeAmbiguousRow, "the row equals the move %s, whose fact a restore may have lost; "+
-			"if it is that move, use --discard", t.formatPosition(sent.Index))
-	}
-}
-
-// isEqualUndatedMove reports whether the company's entry sent has had the values of the move, and neither has a time.
-func (t *task) isEqualUndatedMove(sent *custody.Record) bool {
-	return t.Time.IsZero() && !t.IsCancelled && sent.Origin == t.Company && t.canBeMove(sent) &&
-		(sent.Output.Action == custody.ActionRegistered) == (t.Creator.Mode == importfile.ModeRegister) &&
-		slices.ContainsFunc(t.ListVersions(t.FollowAcceptance(sent)), func(values resolver.Values) bool {
-			merged := values
-			merged.MergeFields(&t.Values, nil)
-			return values.EventTime == "" && values.EventType == t.event.Type && merged.ListDifferences(&values) == nil
-		})
 }
 
 // ListVersions returns the values that record has had, or would have had by a closed proposal, oldest first.
@@ -256,7 +271,7 @@ func (input *Input) findBase(desired *resolver.Values, record *custody.Record) r
 // lack the state's last correction or withdrawal.
 func (input *Input) BindLegacyEntry(entry *Entry, record *custody.Record, isUnsettled bool) {
 	fact, present := &entry.Fact, resolver.NewValues(&record.Event)
-	isCancelled := fact.Function == importfile.FunctionCancellation
+	isCancelled := fact.IsCancellation()
 	if fact.Function == importfile.FunctionChange {
 		values := present
 		values.MergeFields(&fact.Values, strings.Fields(fact.ClearedFields))

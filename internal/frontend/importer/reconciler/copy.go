@@ -15,8 +15,16 @@ import (
 func (t *task) isCopyOf(record *custody.Record) bool {
 	giver, receiver := record.GetParties()
 	return !t.isOwn(record) && !t.IsNewMove && record.Event.Type == t.event.Type && resolver.HasTimeOfDay(t.Time) &&
-		t.hasTime(record, resolver.IsSameInstant) &&
+		t.hasTime(record, resolver.IsSameInstant) && !t.isOriginalOf(record) &&
 		(!t.event.IsArrival() || giver == t.Company || receiver == t.Company || t.isCarrierOf(record))
+}
+
+// isOriginalOf reports whether record, another company's entry, is at most a copy of the move: a movement of the
+// operator that the row names, or one from before the custody that the company had at the move's time.
+func (t *task) isOriginalOf(record *custody.Record) bool {
+	actual, _ := t.DryRun.Projection.FindCustody(t.Time.UnixMilli)
+	return record.Output.Action == custody.ActionMoved &&
+		(t.findOperator() == record.Origin || (actual.Holder == t.Company && record.Index < actual.HolderChange.Index))
 }
 
 // hasDelivered reports whether the sender of record received the container from the company, with an arrival.
@@ -84,7 +92,13 @@ func (t *task) checkRecordedInstants() {
 		}
 		appliedTime := resolver.ParseTime(other.anchor.Binding.Applied.EventTime)
 		isStatedSeparately := t.sharesFileWith(other) && appliedTime == record.Event.Time
-		if appliedTime.UnixMilli != t.Time.UnixMilli && !isStatedSeparately {
+		// The arrival can be a copy of the receiver's report of the handoff, and would take the container back.
+		isDelivered := other.Creator.Mode == importfile.ModeHandoff && t.Creator.Mode == importfile.ModeMovement &&
+			t.event.IsArrival() && t.DryRun.Container.Holder != t.Company
+		if isDelivered {
+			t.holdUntilApplied(resolver.CodeConflict, "the handoff %s has the row's event type and time; if the row is that "+
+				"move, run %s", t.formatPosition(record.Index), resolver.FormatCommand(t.Latest, "--discard"))
+		} else if appliedTime.UnixMilli != t.Time.UnixMilli && !isStatedSeparately {
 			t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s has the row's event type and time; "+
 				"if the row is that move, run %s, or else use --new-move", t.formatPosition(record.Index),
 				resolver.FormatCommand(t.Creator, "--same-as "+other.Latest.ID))
@@ -96,9 +110,9 @@ func (t *task) checkRecordedInstants() {
 func (t *task) sharesFileWith(other *task) bool { return t.isRequested && other.isRequested }
 
 // checkRepeatedEvent holds a CSV row that may be an imported row with an edited time or location. A key rules that out,
-// unless a restore has lost the fact with that key.
+// unless a restore has lost the fact with that key. A message can likewise precede a lost change of its time.
 func (t *task) checkRepeatedEvent() {
-	if t.Creator.IsMessage() {
+	if t.Creator.IsMessage() && t.MayLackFact == nil {
 		return
 	}
 	for _, record := range t.listPossibleOriginals() {
@@ -106,8 +120,8 @@ func (t *task) checkRepeatedEvent() {
 		case !t.isOwn(record) || !t.canBeMove(record):
 		case owner != nil && !t.sharesFileWith(owner) && t.MayBeCopyOf(owner.Move):
 			t.setHold(resolver.NewCopyHold(t.Move, owner.Latest, "because the container cannot make that move twice in a row"))
-		case owner == nil && !t.Time.IsZero() && t.MayLackFact != nil && t.MayLackFact(record):
-			t.holdUntilApplied(resolver.CodeRepeatedEvent, "the row may be an edited copy of the move %s, whose fact a "+
+		case owner == nil && !t.Time.IsZero() && t.mayLackFact(record):
+			t.holdUntilApplied(resolver.CodeRepeatedEvent, "the row may be another version of the move %s, whose fact a "+
 				"restore may have lost; import the files that followed the backup again", t.formatPosition(record.Index))
 		}
 	}

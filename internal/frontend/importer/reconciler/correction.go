@@ -28,6 +28,10 @@ func (t *task) planWithdrawal() {
 		entry.Binding.IsWithdrawn = true
 	}
 	switch {
+	case t.hasOtherOperatorThanRow():
+		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the handoff row %s and a message about the same load "+
+			"name different receivers; run %s, or use it on the message", t.Creator.ID,
+			resolver.FormatCommand(t.Creator, "--discard"))
 	case isStanding(t.record) && t.IsCancelled && t.anchor.Binding.Adopted != nil && t.Latest.Decision.IsDiscarded:
 		t.releaseAdoptedRecord()
 	case isStanding(t.record) && t.IsCancelled:
@@ -47,6 +51,12 @@ func (t *task) planWithdrawal() {
 // releaseAdoptedRecord undoes the import's corrections of an entry that it has not sent, and then unbinds that.
 func (t *task) releaseAdoptedRecord() {
 	binding := &t.anchor.Binding
+	if t.mayBeSentByLostImport(t.record) {
+		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the row is discarded, but its entry %s stands, because "+
+			"a restore has lost whether an import or an operator sent it; retract or reverse it, or keep it with %s",
+			t.formatPosition(t.record.Index), resolver.FormatCommand(t.Latest, "--apply"))
+		return
+	}
 	if binding.Amendment != "" {
 		t.Move, t.isRequested = new(*t.Move), false
 		t.Values = *binding.Adopted
@@ -131,20 +141,35 @@ func (t *task) planCorrection() {
 	binding.IsWithdrawn = false
 	actual, proposal := resolver.NewValues(&record.Event), t.findOwnProposal(binding)
 	changed, conflicting, overridden := t.classifyDifferences(&actual)
+	foreignProposal := t.findForeignProposal(changed)
 	switch {
+	case t.holdForDetachedAmendment(func(amendment *resolver.Fact) bool {
+		return !amendment.IsCancellation() && slices.ContainsFunc(changed, func(field resolver.Field) bool {
+			return statesValue(amendment, &actual, field)
+		})
+	}):
+	case isOpenEntry(proposal) && t.holdForDetachedAmendment(func(amendment *resolver.Fact) bool {
+		return amendment.IsCancellation() == proposal.Operation.Reverse &&
+			(proposal.Operation.Reverse || !t.includesCorrection(proposal))
+	}):
 	case isOpenEntry(proposal) && (proposal.Operation.Reverse || !t.includesCorrection(proposal) ||
 		countStatedFields(proposal, changed...) < max(len(changed), 1)):
 		t.closeProposal(t.anchor, proposal)
 	case isOpenEntry(proposal):
 		t.awaitAnswer(proposal)
-	case changed == nil && t.maySupersedeUnsentTime():
-		t.holdUntilApplied(resolver.CodeUnordered, "%s has the row's time, but a row with another time was imported since a "+
+	case foreignProposal != nil:
+		t.awaitAnswer(foreignProposal)
+		t.result.Reason = foreignProposal.Origin + " has proposed the same correction, which this company must confirm"
+	case changed == nil && t.maySupersedeUnsentRow():
+		t.holdUntilApplied(resolver.CodeUnordered, "%s has the row's values, but a row with others was imported since a "+
 			"restore lost their order; if this row is the older one, run %s", t.formatPosition(record.Index),
 			resolver.FormatCommand(t.Latest, "--discard"))
 	case changed == nil && conflicting == nil:
 		t.acceptRecord(overridden)
-	case t.Creator.Mode == importfile.ModeMovement && !t.isOwn(record) && t.DryRun.Container.Holder == t.Company:
-		// The holder's own findings, such as damage at a discharge, become a movement, which needs no consent.
+	case t.Creator.Mode == importfile.ModeMovement && !t.isOwn(record) && t.DryRun.Container.Holder == t.Company &&
+		t.event.Type != "LOAD":
+		// The holder's own findings, such as damage at a discharge, become a movement, which needs no consent. The report of
+		// a load is the terminal's, and so has none.
 	case !record.EventAccess.IsReadable():
 		t.result = NewResult(StatusRejected, CodeDiffers, "this company cannot read the details of %s to compare them",
 			t.formatPosition(record.Index))
@@ -188,50 +213,26 @@ func (t *task) classifyDifferences(actual *resolver.Values) (changed, conflictin
 	return changed, conflicting, overridden
 }
 
-// checkEditedRow holds a correction from a CSV row that may be another move, outdated, or damaged by a spreadsheet.
+// checkEditedRow holds a correction that may be outdated, or from a CSV row that may be another move or damaged by a
+// spreadsheet.
 func (t *task) checkEditedRow(actual *resolver.Values, changed []resolver.Field) {
 	seals := t.Values.ListSeals()
 	hasLostZeros := slices.ContainsFunc(actual.ListSeals(), func(seal string) bool {
 		return !slices.Contains(seals, seal) && slices.Contains(seals, strings.TrimLeft(seal, "0"))
 	})
 	switch {
-	case t.Latest.IsMessage() || t.isForced():
+	case t.isForced():
+	case slices.ContainsFunc(changed, func(field resolver.Field) bool { return t.mayUndoLostFact(actual, field) }):
+		t.holdUntilApplied(resolver.CodeUnordered, "%s, and a restore has lost the order of its rows; if the row is the "+
+			"older one, run %s", t.describeFields(changed), resolver.FormatCommand(t.Latest, "--discard"))
+	case t.Latest.IsMessage():
 	case hasLostZeros:
 		t.holdUntilApplied(CodeDiffers, "%s, so a spreadsheet may have dropped leading zeros", t.describeFields(changed))
-	case t.mayRepeatLostFact(changed):
-		t.holdUntilApplied(resolver.CodeUnordered, "%s, and had the row's value before a restore, which lost the order of "+
-			"its rows; if the row is the older one, run %s", t.describeFields(changed),
-			resolver.FormatCommand(t.Latest, "--discard"))
 	case !t.HasKey && !resolver.HasTimeOfDay(t.Time) && t.Latest != t.Creator && t.hasMovedSince():
 		t.result = NewResult(StatusWaiting, resolver.CodeMissingKey, "%s, but the container has moved since, and the "+
 			"row has no key and no time of day; to correct that entry run %s, and for another move use --new-move",
 			t.describeFields(changed), resolver.FormatCommand(t.Latest, "--apply"))
 	}
-}
-
-// mayRepeatLostFact reports whether an entry whose fact a restore can have lost gave one of fields its desired value.
-// Only its first import orders a row without a revision, so the row may precede the present values.
-func (t *task) mayRepeatLostFact(fields []resolver.Field) bool {
-	if t.MayLackFact == nil || t.Latest.Labels.Revision != 0 {
-		return false
-	}
-	target := t.findCorrectionTarget(t.record)
-	return t.FindNewest(func(sent *custody.Record) bool {
-		return sent.Origin == t.Company && (t.FollowAcceptance(sent) == t.record || isProposalFor(sent, target)) &&
-			t.repeatsProposal(sent, fields) && t.MayLackFact(sent)
-	}) != nil
-}
-
-// maySupersedeUnsentTime reports whether the latest CSV row may repeat a lost fact, and so precede another row of the
-// move whose time the entry has never had.
-func (t *task) maySupersedeUnsentTime() bool {
-	isUnsent := func(eventTime custody.EventTime) bool {
-		return !slices.ContainsFunc(t.ListVersions(t.record), func(values resolver.Values) bool {
-			return resolver.IsSameInstant(resolver.ParseTime(values.EventTime), eventTime)
-		})
-	}
-	return !t.Latest.IsMessage() && !t.isForced() && t.getEntry(t.Latest).Progress != ProgressDone &&
-		t.mayRepeatLostFact([]resolver.Field{resolver.FieldEventTime}) && slices.ContainsFunc(t.Times, isUnsent)
 }
 
 // acceptRecord finishes a move that needs no correction. Corrections outside the import have replaced overridden.
@@ -317,6 +318,21 @@ func (input *Input) findProposal(record *custody.Record) *custody.Record {
 	return input.FindNewest(func(next *custody.Record) bool {
 		return next.Origin == input.Company && next.Output.Action == custody.ActionCorrectionProposed &&
 			isProposalFor(next, target)
+	})
+}
+
+// findForeignProposal returns another company's open proposal that gives the move's entry the desired values of all of
+// fields, or nil.
+func (t *task) findForeignProposal(fields []resolver.Field) *custody.Record {
+	if fields == nil {
+		return nil
+	}
+	target := t.findCorrectionTarget(t.record)
+	return t.FindNewest(func(next *custody.Record) bool {
+		return next.Origin != t.Company && isOpenEntry(next) && isProposalFor(next, target) && !next.Operation.Reverse &&
+			!slices.ContainsFunc(fields, func(field resolver.Field) bool {
+				return !t.repeatsProposal(next, []resolver.Field{field})
+			})
 	})
 }
 

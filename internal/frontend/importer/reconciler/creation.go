@@ -3,7 +3,6 @@ package reconciler
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
@@ -46,16 +45,7 @@ func (t *task) createEntry() {
 	if !t.isForced() && !t.runChecks((*task).checkWithdrawnEntry, (*task).checkIdentity, (*task).checkStaleRow) {
 		return
 	}
-	if fields := t.listManualCorrections(); len(fields) > 0 && (!t.anchor.Binding.IsWithdrawn || t.hasOtherReceiver()) {
-		values, actual := t.Values, resolver.NewValues(&t.record.Event)
-		for _, field := range fields {
-			if t.Values.HasEqualField(&t.anchor.Binding.Applied, field) {
-				values.SetField(field, actual.GetField(field))
-			}
-		}
-		t.senderValues = new(t.Values)
-		t.setValues(values)
-	}
+	t.keepManualCorrections()
 	arguments := NewArguments(t.DryRun.Container.Number, &t.Values)
 	if transfer := t.findLaterTransfer(); transfer != nil {
 		arguments.Reference = t.formatPosition(transfer.Index)
@@ -82,7 +72,7 @@ func (t *task) createEntry() {
 	t.planOperation(t.anchor, purposeCreate, kind, arguments)
 	switch result := t.result; {
 	case result == nil:
-	case t.Creator.IsMessage() && slices.Contains(waitingCodes, result.Code):
+	case (t.Creator.IsMessage() || t.Latest.IsMessage()) && slices.Contains(waitingCodes, result.Code):
 		result.Status = StatusWaiting
 	case t.Creator.Mode == importfile.ModeMovement && result.Code == custody.CodeUnknownContainer:
 		result.Reason += "; its owner registers it, as with --mode register"
@@ -124,7 +114,8 @@ func (t *task) rejectWithdrawnMove(record *custody.Record, state string) {
 func (t *task) checkIdentity() {
 	isOriginal := func(other *task) bool { return t.sharesFileWith(other) && other.Latest == t.CreationHold.Original }
 	switch {
-	case t.record != nil:
+	case t.record != nil && t.anchor.Binding.IsWithdrawn && t.holdForDetachedAmendment((*resolver.Fact).IsCancellation):
+	case t.record != nil && (t.CreationHold == nil || t.CreationHold.Original != nil || isStanding(t.record)):
 	case t.CreationHold != nil && !slices.ContainsFunc(t.tasks, isOriginal):
 		if t.setHold(t.CreationHold); t.Latest.Legacy == resolver.LegacyRejected {
 			t.result.Status, t.isFinal = StatusRejected, true
@@ -134,6 +125,25 @@ func (t *task) checkIdentity() {
 		t.runChecks((*task).checkLostFact, (*task).checkSimilarEntries, (*task).checkRepeatedEvent,
 			(*task).checkRecordedInstants)
 	}
+}
+
+// holdForDetachedAmendment holds a move without a new fact, and reports true, if isCause is true of a held amendment of
+// its sender and type. Under an earlier identity rule, that amendment can have had the effect that the move would undo.
+func (t *task) holdForDetachedAmendment(isCause func(amendment *resolver.Fact) bool) bool {
+	if !t.Latest.IsMessage() || t.isForced() || t.getEntry(t.Latest).Progress == "" {
+		return false
+	}
+	for _, other := range t.tasks {
+		for _, fact := range other.Facts {
+			if other.Hold != nil && fact.IsAmendment() && !fact.Decision.IsDiscarded && fact.Source == t.Latest.Source &&
+				fact.Values.EventType == t.event.Type && isCause(fact) {
+				t.holdUntilApplied(other.Hold.Code, "the row would undo the held %s %s; restore the source's identity, or run %s",
+					fact.Function, fact.ID, resolver.FormatCommand(fact, "--same-as "+t.Latest.ID))
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkStaleRow holds an undated row of an earlier import, for which no event time shows that it is outdated.
@@ -149,6 +159,9 @@ func (t *task) checkStaleRow() {
 func (t *task) isReportOf(eventType string) bool {
 	return t.Creator.IsMessage() && t.event.Type == eventType
 }
+
+// isOwnLoad reports whether the move is a message about a load for which the company is the operator.
+func (t *task) isOwnLoad() bool { return t.isReportOf("LOAD") && t.findOperator() == t.Company }
 
 // canRunNow reports whether the present holder allows the move to be a new one.
 func (t *task) canRunNow() bool {
@@ -196,7 +209,7 @@ func (t *task) chooseOperation(arguments *nerovav1.CustodyOperation) custody.Kin
 		return custody.KindHandoff
 	case t.isReportOf("LOAD") && isHolder && operator != t.Company:
 		return t.chooseLoadOperation(arguments)
-	case !isHolder && (t.event.IsArrival() || (t.isReportOf("LOAD") && operator == t.Company)):
+	case !isHolder && (t.event.IsArrival() || t.isOwnLoad()):
 		if t.isReportOf("DISC") && !t.isForced() {
 			arguments.Company = operator
 		}
@@ -221,70 +234,4 @@ func (t *task) chooseLoadOperation(arguments *nerovav1.CustodyOperation) custody
 	}
 	arguments.To = receiver
 	return custody.KindHandoff
-}
-
-// findOperator returns the member that the move names as the container's operator, or "".
-func (t *task) findOperator() string {
-	if code := strings.ToLower(t.OperatorCode); t.Operator == "" && t.Config.IsActiveMember(code) {
-		return code
-	}
-	return t.Operator
-}
-
-// findReceiver returns the member to which a handoff row or a load gives the container, or "".
-func (t *task) findReceiver() string {
-	switch {
-	case t.Creator.Mode == importfile.ModeHandoff:
-		return t.Receiver
-	case t.isReportOf("LOAD"):
-		return cmp.Or(t.findOperator(), t.Receiver)
-	}
-	return ""
-}
-
-func (t *task) rejectUnknownOperator() {
-	t.result = NewResult(StatusRejected, custody.CodeUnknownCompany,
-		"no member is known for the operator %.40q; name it with --party CODE=MEMBER or --to MEMBER", t.OperatorCode)
-}
-
-// hasOtherReceiver reports whether the move has a new receiver, which its entry lacks.
-func (t *task) hasOtherReceiver() bool {
-	receiver := t.findReceiver()
-	_, actual := t.record.GetParties()
-	return receiver != "" && receiver != t.anchor.Binding.Receiver && receiver != cmp.Or(actual, t.record.Origin)
-}
-
-// checkReceiver withdraws a standing entry with the wrong receiver, after which the move is a new one.
-func (t *task) checkReceiver() {
-	switch isAdopted := t.anchor.Binding.Receiver == "" && t.Latest == t.Creator; {
-	case t.isReportOf("LOAD") && t.findReceiver() == "" && t.anchor.Fact.OperatorCode != "" &&
-		t.OperatorCode != "" && !strings.EqualFold(t.OperatorCode, t.anchor.Fact.OperatorCode):
-		t.rejectUnknownOperator()
-	case !t.hasOtherReceiver():
-	case isAdopted && !t.isForced() && !t.anchor.Binding.IsProposed:
-		t.holdUntilApplied(CodeDiffers, "the load %s has another receiver", t.formatPosition(t.record.Index))
-	case t.runChecks((*task).checkManualCorrections):
-		t.withdrawRecord(t.anchor, t.record)
-	}
-}
-
-// listManualCorrections returns the fields of the company's entry that were set outside the import. An entry that
-// replaces it keeps those that the sender has not changed since.
-func (t *task) listManualCorrections() []resolver.Field {
-	if t.record == nil || !t.isOwn(t.record) || !t.record.EventAccess.IsReadable() {
-		return nil
-	}
-	actual := resolver.NewValues(&t.record.Event)
-	return slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
-		return actual.HasEqualField(&t.anchor.Binding.Applied, field)
-	})
-}
-
-// checkManualCorrections holds a new receiver, which would read a correction that was agreed with the former one.
-func (t *task) checkManualCorrections() {
-	fields, proposal := t.listManualCorrections(), t.findOwnProposal(&t.anchor.Binding)
-	if len(fields) > 0 && !t.isForced() && (proposal == nil || !proposal.Operation.Reverse) {
-		t.holdUntilApplied(CodeLedgerChanged, "%s from a correction outside the import, which the handoff to %s would keep",
-			t.describeFields(fields), t.findReceiver())
-	}
 }

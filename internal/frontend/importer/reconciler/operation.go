@@ -23,7 +23,8 @@ const (
 // Operation is a custody transaction that is stored before it is sent. Its JSON is a stored format.
 //
 // Any import of the container sends it again until the history shows its outcome, so it must commit at most once. A
-// new move expects the container's version, a withdrawal cannot be repeated, and a correction has a RequestID.
+// new move expects the container's version, and a withdrawal cannot be repeated. A correction and a request to the
+// holder change no version, and so have a RequestID.
 type Operation struct {
 	// Fact is the ID of the entry with the move's binding.
 	Fact      string                     `json:"fact"`
@@ -37,8 +38,9 @@ type Operation struct {
 	ApplySequence int    `json:"apply_sequence,omitempty"`
 	// SenderValues is set if Arguments include manual corrections, which must not count as applied.
 	SenderValues *resolver.Values `json:"sender_values,omitempty"`
-	// RequestID is set by the caller if Kind is custody.KindCorrect.
-	RequestID string `json:"request_id,omitempty"`
+	// RequestID is set by the caller if NeedsRequestID is.
+	RequestID      string `json:"request_id,omitempty"`
+	NeedsRequestID bool   `json:"-"`
 }
 
 // IsPreliminary reports whether the operation changes no move.
@@ -53,10 +55,41 @@ func NewArguments(container string, values *resolver.Values) *nerovav1.CustodyOp
 	}
 }
 
+// wouldRunRejectedRow reports whether an operation would come from a rejected CSV row that the request neither repeats
+// nor orders. Discarding another row does not do so.
+func (t *task) wouldRunRejectedRow(purpose string) bool {
+	latest := t.Latest
+	if latest.IsMessage() || latest.Legacy != "" || latest.Decision.IsDiscarded ||
+		t.getEntry(latest).Progress != ProgressRejected || slices.Contains(t.Requested, latest.ID) {
+		return false
+	}
+	return t.IsFile || (purpose != purposeClose && slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool {
+		return fact.Decision.IsDiscarded && slices.Contains(t.Requested, fact.ID)
+	}))
+}
+
+// listCauses returns the facts whose credentials must allow an operation with arguments. Some are nil.
+func (t *task) listCauses(purpose string, arguments *nerovav1.CustodyOperation) []*resolver.Fact {
+	causes, values := []*resolver.Fact{t.Latest}, convertArguments(arguments)
+	if purpose == purposeCreate {
+		causes = append(causes, t.Creator)
+	}
+	if arguments.To != "" || (purpose == purposeCreate && arguments.Company != "") ||
+		(purpose == purposeWithdraw && !t.IsCancelled) {
+		causes = append(causes, t.Providers.Receiver)
+	}
+	for field := range resolver.FieldCount {
+		isSent := values.GetField(field) != "" || slices.Contains(arguments.ClearFields, field.String())
+		if isSent || purpose == purposeCreate {
+			causes = append(causes, t.Providers.Fields[field])
+		}
+	}
+	return causes
+}
+
 // planOperation predicts an operation for the binding of entry. It sets the planner's operation, or else the result.
 func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, arguments *nerovav1.CustodyOperation) {
-	if t.IsFile && !t.Latest.IsMessage() && t.Latest.Legacy == "" && t.getEntry(t.Latest).Progress == ProgressRejected &&
-		!slices.Contains(t.Requested, t.Latest.ID) {
+	if t.wouldRunRejectedRow(purpose) {
 		t.result = NewResult(StatusRejected, CodeSuperseded, "the row is superseded by the rejected row %s; import that "+
 			"again, or run %s", t.Latest.ID, resolver.FormatCommand(t.Latest, "--discard"))
 		return
@@ -74,12 +107,8 @@ func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, ar
 		t.result = NewResult(StatusFailed, "", "%v", err)
 		return
 	}
-	causes := []*resolver.Fact{t.Latest}
-	if purpose == purposeCreate {
-		causes = append(causes, t.Creator)
-	}
-	for _, cause := range causes {
-		if !cause.AllowsOperation(kind) {
+	for _, cause := range t.listCauses(purpose, arguments) {
+		if cause != nil && !cause.AllowsOperation(kind) {
 			t.result = NewResult(StatusFailed, "", "permission denied: the credential that imported %s lacks the "+
 				"operation %s; run %s", cause.ID, kind, resolver.FormatCommand(cause, "--apply"))
 			return
@@ -89,8 +118,9 @@ func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, ar
 		Fact: entry.Fact.ID, Purpose: purpose, Kind: kind, Arguments: arguments, LastIndex: t.DryRun.Container.LastIndex,
 		Receiver: t.findReceiver(), ApplySequence: t.ApplySequence, SenderValues: t.senderValues,
 	}
-	_, outcome, err := t.DryRun.Apply(t.Company, payload)
+	action, outcome, err := t.DryRun.Apply(t.Company, payload)
 	if t.err = err; outcome.IsCommitted() {
+		operation.NeedsRequestID = kind == custody.KindCorrect || action == custody.ActionRequested
 		t.operation = operation
 	} else {
 		t.result = NewResult(StatusRejected, outcome.Code, "%s", outcome.Reason)
@@ -167,7 +197,10 @@ func (input *Input) CompleteOperation(isProposed bool, position string) {
 	if !pending.IsPreliminary() {
 		binding.ApplySequence = pending.ApplySequence
 	}
-	if entry.Progress != ProgressWaiting {
+	// The facts of another report can have caused the operation, which then has not run a rejected row.
+	if entry.Progress != ProgressWaiting &&
+		(entry.Progress != ProgressRejected || entry.Fact.IsMessage() || entry.Fact.Legacy != "" ||
+			slices.Contains(input.Requested, entry.Fact.ID)) {
 		entry.Progress = ""
 	}
 }

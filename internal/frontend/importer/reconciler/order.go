@@ -42,7 +42,7 @@ func (t *task) formatPlan(index uint64, isMatch func(*custody.Record) bool) stri
 		strings.Join(commands, "") + "; otherwise run " + resolver.FormatCommand(t.Latest, "--discard")
 }
 
-// awaitEntry holds the move until open, the company's own offer, request or proposal, has its answer.
+// awaitEntry holds the move until open, an offer, a request or a proposal, has its answer.
 func (t *task) awaitEntry(open *custody.Record) {
 	t.result = NewResult(StatusWaiting, CodeMissingMove, "the row follows %s, which has no answer yet",
 		t.formatPosition(open.Index))
@@ -75,22 +75,26 @@ func (t *task) checkEarliestTime() {
 
 // checkEarlierMoves holds a move that must wait for an earlier one.
 func (t *task) checkEarlierMoves() {
-	if t.Creator.Mode != importfile.ModeMovement || !t.canRunNow() {
+	if t.Creator.Mode != importfile.ModeMovement || (!t.canRunNow() && !t.isOwnLoad()) {
 		return
 	}
 	open := t.FindNewest(func(record *custody.Record) bool {
-		if record.State != custody.StateOpen || record.Origin != t.Company {
+		if record.State != custody.StateOpen {
 			return false
 		}
-		// A second request would replace the first.
+		// A second request would replace the company's first. After another company's request, of which a file has a
+		// copy, the move is that company's too.
 		isEarlierRequest := record.Output.Action == custody.ActionRequested &&
 			(t.Time.IsZero() || record.Event.Time.UnixMilli <= t.Time.UnixMilli)
+		if record.Origin != t.Company {
+			return isEarlierRequest && t.owners[record.Index] != nil && t.record != record && !t.isForced()
+		}
 		return isEarlierRequest || (record.Operation.Reverse && t.isOpenProposal(record)) || t.isLoadBefore(record, &t.event)
 	})
 	switch {
 	case open != nil:
 		t.awaitEntry(open)
-	case t.isForced() || !t.Creator.IsMessage():
+	case t.isForced() || !t.Creator.IsMessage() || !t.canRunNow():
 	case t.waitingTransfer != nil:
 		t.holdUntilApplied(CodeMissingMove, "the earlier report %s is waiting", t.waitingTransfer.Latest.ID)
 	case t.isReportOf("DISC"):

@@ -83,6 +83,8 @@ type Binding struct {
 	IsWithdrawn bool `json:"withdrawn,omitempty"`
 	// ApplySequence is that of the last --apply decision that has had its effect.
 	ApplySequence int `json:"apply_sequence,omitempty"`
+	// ApprovedReader is the new receiver to which a decision has shown the entry's manual corrections.
+	ApprovedReader string `json:"approved_reader,omitempty"`
 }
 
 // Input is one container's desired moves and history. PlanNextOperation changes Entries, Pending and DryRun.
@@ -179,6 +181,7 @@ func (input *Input) newPlanner() *planner {
 	}
 	for _, t := range p.tasks {
 		t.anchor = t.chooseAnchor()
+		t.omitUnrepeatedRows()
 		t.keepAppliedCells()
 		t.isActive = t.isRequested || t.needsPlan()
 	}
@@ -199,6 +202,22 @@ func (t *task) chooseAnchor() *Entry {
 		return t.getEntry(t.Creator)
 	}
 	return t.entries[index]
+}
+
+// omitUnrepeatedRows removes the values that only another report's CSV row states, if an import has finished with that
+// row and the request does not repeat it. A value that was never sent can be a private one in the wrong column.
+func (t *task) omitUnrepeatedRows() {
+	values := t.Values
+	for field, provider := range t.Providers.Fields {
+		if provider == nil || provider.IsMessage() || provider == t.Latest || slices.Contains(t.Requested, provider.ID) ||
+			t.Latest.Values.GetField(resolver.Field(field)) != "" {
+			continue
+		}
+		if progress := t.getEntry(provider).Progress; progress == ProgressDone || progress == ProgressRejected {
+			values.SetField(resolver.Field(field), "")
+		}
+	}
+	t.setValues(values)
 }
 
 // keepAppliedCells adds the values that earlier CSV rows have sent to the desired ones, since an empty cell changes

@@ -66,14 +66,14 @@ func hasKnownValues(fact, alias *node) bool {
 	if fact.IsMessage() {
 		values.Location, values.Facility = "", ""
 	}
-	return values.isSubsetOf(&alias.state.Values)
+	return values.IsSubsetOf(&alias.state.Values)
 }
 
 func isSameReport(fact, alias *node) bool {
 	return fact.IsMessage() && fact.IsAmendment() == alias.IsAmendment() && fact.Document == alias.Document &&
-		fact.isCancellation() == alias.isCancellation() && alias.IsMessage() &&
+		fact.IsCancellation() == alias.IsCancellation() && alias.IsMessage() &&
 		fact.Values.EventType == alias.Values.EventType && fact.issueTime.Compare(alias.issueTime) == 0 &&
-		(fact.isCancellation() || hasKnownValues(fact, alias))
+		(fact.IsCancellation() || hasKnownValues(fact, alias))
 }
 
 func hasSameEvent(fact, alias *node) bool {
@@ -101,7 +101,7 @@ func (b *baseline) includesFact(fact *node) bool {
 	case fact.Decision.Sequence != 0:
 		return false
 	case !fact.IsMessage() || !b.state.IsMessage():
-		return !fact.isCancellation() && b.hasAlias(fact, hasKnownValues)
+		return !fact.IsCancellation() && b.hasAlias(fact, hasKnownValues)
 	case b.precedesFact(fact):
 		return false
 	case b.hasAlias(fact, isSameReport):
@@ -109,8 +109,8 @@ func (b *baseline) includesFact(fact *node) bool {
 	case fact.issueTime.Compare(b.state.issueTime) < 0 && b.state.Function != importfile.FunctionChange:
 		return true
 	}
-	return b.state.IsAmendment() && !fact.isCancellation() &&
-		(b.hasAlias(fact, hasKnownValues) || (!fact.IsAmendment() && !b.state.isCancellation()))
+	return b.state.IsAmendment() && !fact.IsCancellation() &&
+		(b.hasAlias(fact, hasKnownValues) || (!fact.IsAmendment() && !b.state.IsCancellation()))
 }
 
 // markObsoleteFacts finds the facts that an earlier release has imported. That needs no identity rule.

@@ -97,6 +97,15 @@ type Labels struct {
 	TextDigest string `json:"text_digest,omitempty"`
 	// LineDigest covers the file name, the line and the private cells of a CSV row, if those have a digit.
 	LineDigest string `json:"line_digest,omitempty"`
+	// KeyOriginal is the ID of an earlier CSV row with the same value in the id column, to which Key does not join this
+	// one, because that row has another source or an earlier release has imported it.
+	KeyOriginal string `json:"key_original,omitempty"`
+}
+
+// getRevisionColumn returns the column from which Revision was read.
+func (l *Labels) getRevisionColumn() string {
+	_, column, _ := strings.Cut(l.Rule, "\n")
+	return column
 }
 
 // Decision is the sum of an operator's decisions about a fact.
@@ -108,6 +117,8 @@ type Decision struct {
 	After         string `json:"after,omitempty"`
 	IsNewMove     bool   `json:"new_move,omitempty"`
 	IsDiscarded   bool   `json:"discarded,omitempty"`
+	// RequestDigests has those of the ids of the latest decisions, newest first, separated by spaces.
+	RequestDigests string `json:"request_digests,omitempty"`
 }
 
 // IsMessage reports whether the fact is from an EDIFACT message.
@@ -118,9 +129,18 @@ func (f *Fact) IsAmendment() bool {
 	return f.IsMessage() && f.Function != importfile.FunctionOriginal && f.Function != importfile.FunctionDuplicate
 }
 
-func (f *Fact) isCancellation() bool { return f.Function == importfile.FunctionCancellation }
+// IsCancellation reports whether the fact cancels another message.
+func (f *Fact) IsCancellation() bool { return f.Function == importfile.FunctionCancellation }
 
 func (f *Fact) isLegacyState() bool { return f.Legacy == LegacyState || f.Legacy == LegacyRejected }
+
+// IsReadingOf reports whether the fact and other are one event of one CSV row, under any options. A row can hold two.
+func (f *Fact) IsReadingOf(other *Fact) bool {
+	eventType, otherType := f.Values.EventType, other.Values.EventType
+	return f.Labels.TextDigest != "" && f.Labels.TextDigest == other.Labels.TextDigest && f.Mode == other.Mode &&
+		f.Receiver == other.Receiver && f.Options.Batch == other.Options.Batch &&
+		(eventType == otherType || eventType == "" || otherType == "")
+}
 
 // isAssigned reports whether a decision replaces the identity rule.
 func (f *Fact) isAssigned() bool { return f.Decision.IsNewMove || f.Decision.SameAs != "" }

@@ -19,6 +19,30 @@ type version struct {
 	creator, latest *node
 	// repetitionCount counts the facts that only repeat an earlier one. An order without them is preferred.
 	repetitionCount int
+	// providers has only facts of credentials with a list of operations, so that others add no orders to evaluate.
+	providers Providers
+	// isRemoved marks the fields that an amendment has emptied.
+	isRemoved [FieldCount]bool
+}
+
+// setState replaces the state by the result of next, and records which values next has provided or removed.
+func (v *version) setState(state State, next *node) {
+	var provider *Fact
+	if next.Operations != "" {
+		provider = next.Fact
+	}
+	for field := range FieldCount {
+		isChanged := !state.Values.HasEqualField(&v.state.Values, field)
+		if isChanged || (next.Values.GetField(field) != "" && v.providers.Fields[field] != nil) {
+			v.providers.Fields[field] = provider
+		}
+		v.isRemoved[field] = next.IsAmendment() && state.Values.GetField(field) == "" &&
+			(isChanged || v.isRemoved[field] || slices.Contains(strings.Fields(next.ClearedFields), field.String()))
+	}
+	if !state.hasSameParties(&v.state) || (next.state.hasSameParties(&state) && v.providers.Receiver != nil) {
+		v.providers.Receiver = provider
+	}
+	v.state = state
 }
 
 func mergeStates(base, change State, clearedNames []string) State {
@@ -41,22 +65,24 @@ func isSameState(left, right *State) bool {
 func (v version) applyFact(next *node) (version, bool) {
 	switch {
 	case next.isLegacyState():
-		return version{state: next.state, isLive: !next.isCancellation(), creator: next, latest: next}, true
+		return version{state: next.state, isLive: !next.IsCancellation(), creator: next, latest: next}, true
 	case v.isRepeatedBy(next):
 		v.repetitionCount++
 		return v, true
-	case !v.isLive && (!next.IsAmendment() || (next.Decision.IsNewMove && !next.isCancellation())):
-		v.state, v.isLive, v.creator = next.state, true, next
+	case !v.isLive && (!next.IsAmendment() || (next.Decision.IsNewMove && !next.IsCancellation())):
+		v = version{isLive: true, creator: next, repetitionCount: v.repetitionCount}
+		v.setState(next.state, next)
 	case !v.isLive:
 		return v, false
-	case next.isCancellation():
+	case next.IsCancellation():
 		v.isLive = false
 	case next.Function == importfile.FunctionChange:
-		v.state = mergeStates(v.state, next.state, strings.Fields(next.ClearedFields))
+		v.setState(mergeStates(v.state, next.state, strings.Fields(next.ClearedFields)), next)
 	case next.Function == importfile.FunctionReplacement || next.Decision.SameAs != "" || v.isEditedBy(next):
 		// A replacement without an operator does not hand the container to another one.
-		v.state = mergeStates(v.state, next.state, nil)
-		v.state.Values = next.state.Values
+		state := mergeStates(v.state, next.state, nil)
+		state.Values = next.state.Values
+		v.setState(state, next)
 	default:
 		return v, false
 	}
@@ -78,7 +104,7 @@ func (v version) isRepeatedBy(next *node) bool {
 	case v.creator == nil || !next.IsMessage() || next.Decision.SameAs != "":
 		return false
 	case next.IsAmendment():
-		return next.isCancellation() && !v.isLive
+		return next.IsCancellation() && !v.isLive
 	case !v.isLive && next.Function != importfile.FunctionDuplicate:
 		return false
 	case !HasTimeOfDay(next.time) && !next.hasDeclaredKey() && next.Document != v.creator.Document:

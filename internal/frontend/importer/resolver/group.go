@@ -317,7 +317,7 @@ func holdCopiesOfDiscardedFacts(group []*node) {
 
 // getAmendmentKind returns the operation with which the fact would amend a recorded move.
 func (n *node) getAmendmentKind() custody.Kind {
-	if eventType := n.Values.EventType; n.isCancellation() && eventType != "DISC" && eventType != "LOAD" {
+	if eventType := n.Values.EventType; n.IsCancellation() && eventType != "DISC" && eventType != "LOAD" {
 		return custody.KindRetract
 	}
 	return custody.KindCorrect

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 )
 
-// precedence maps a fact to those that a decision or an RFF+ACW puts before it. It has no cycle.
+// precedence maps a fact to its earlier readings, and to those that a decision or an RFF+ACW puts before it. It has no
+// cycle.
 type precedence map[*node][]*node
 
 // hasPath reports whether earlier is later, or precedes it.
@@ -45,11 +47,21 @@ func listPredecessors(group []*node) precedence {
 			}
 		}
 	}
-	documents := map[string][]*node{}
+	documents, readings := map[string][]*node{}, map[string][]*node{}
 	for _, next := range group {
 		documents[next.Document] = append(documents[next.Document], next)
+		readings[next.Labels.TextDigest] = append(readings[next.Labels.TextDigest], next)
 	}
+	delete(readings, "")
 	for _, next := range group {
+		// The readings of one row have one revision, and so need an order of their own.
+		if rows := readings[next.Labels.TextDigest]; slices.ContainsFunc(rows, (*node).hasRevision) {
+			for _, earlier := range rows {
+				if earlier.Sequence < next.Sequence {
+					addEdge(earlier, next)
+				}
+			}
+		}
 		if named := documents[next.PreviousDocument]; next.IsAmendment() && next.PreviousDocument != "" && len(named) == 1 {
 			addEdge(named[0], next)
 		}
@@ -92,35 +104,79 @@ func listTies(group []*node, predecessors precedence) (ties [][]*node) {
 	return ties
 }
 
-// newRankFunction orders messages by their issue times, at the precision that all have. It orders CSV rows by their
-// revisions, and those without one before them, by their first import.
+// newRankFunction orders the facts of a move with a CSV row as rankRows does, and any others as rankMessages does.
+// Facts whose order is unknown have one rank.
 func newRankFunction(group []*node) func(*node) int64 {
-	hasRow, hasIssueTimes, unitSeconds := false, true, int64(1)
-	// An old row that is read with other options does not overtake the rows that have followed it.
-	textSequences := map[string]int{}
-	for _, next := range group {
-		if text := next.Labels.TextDigest; text != "" {
-			textSequences[text] = min(cmp.Or(textSequences[text], next.Sequence), next.Sequence)
-		}
-		if !next.isLegacyState() {
-			hasRow, hasIssueTimes = hasRow || !next.IsMessage(), hasIssueTimes && !next.issueTime.Time.IsZero()
-			if !next.issueTime.HasSeconds {
-				unitSeconds = 60
-			}
-		}
+	group = slices.DeleteFunc(slices.Clone(group), (*node).isLegacyState)
+	rankFacts := rankMessages
+	if slices.ContainsFunc(group, func(next *node) bool { return !next.IsMessage() }) {
+		rankFacts = rankRows
 	}
+	ranks := rankFacts(group)
 	return func(next *node) int64 {
-		switch {
-		case next.isLegacyState():
+		if next.isLegacyState() {
 			return math.MinInt64
-		case hasRow && next.Labels.Revision != 0:
-			return 1<<60 + next.Labels.Revision
-		case hasRow:
-			sequence := cmp.Or(next.Decision.ApplySequence, textSequences[next.Labels.TextDigest], next.Sequence)
-			return int64(sequence)<<30 + int64(next.Sequence)
-		case hasIssueTimes:
-			return next.issueTime.Time.Unix() / unitSeconds
 		}
-		return 0
+		return ranks[next]
 	}
+}
+
+// rankMessages orders messages by their issue times, at the precision that all have. Those whose possible instants
+// overlap, as in the hour that repeats in autumn, have one rank. It sorts messages.
+func rankMessages(messages []*node) map[*node]int64 {
+	ranks, unitSeconds := map[*node]int64{}, int64(1)
+	for _, next := range messages {
+		if next.issueTime.Time.IsZero() {
+			return nil
+		}
+		if !next.issueTime.HasSeconds {
+			unitSeconds = 60
+		}
+	}
+	slices.SortFunc(messages, func(left, right *node) int { return left.issueTime.Time.Compare(right.issueTime.Time) })
+	rank, end := int64(0), int64(math.MinInt64)
+	for _, next := range messages {
+		if start := next.issueTime.Time.Unix() / unitSeconds; start > end {
+			rank = start
+		}
+		ranks[next], end = rank, max(end, next.issueTime.Time.Add(next.issueTime.Uncertainty).Unix()/unitSeconds)
+	}
+	return ranks
+}
+
+func (n *node) hasRevision() bool { return n.Labels.Revision != 0 }
+
+// rankRows orders rows by their revisions, and those without one by their first import. A row without a comparable
+// revision that was imported after rows with one has the highest rank of those. It sorts rows.
+func rankRows(rows []*node) map[*node]int64 {
+	const revisionOffset = 1 << 60
+	slices.SortStableFunc(rows, func(left, right *node) int { return left.Sequence - right.Sequence })
+	// An old row that is read with other options does not overtake the rows that have followed it.
+	textSequences, textRevisions, column := map[string]int{}, map[string]int64{}, ""
+	getRevision := func(row *node) int64 {
+		if !strings.EqualFold(row.Labels.getRevisionColumn(), column) {
+			return 0
+		}
+		return row.Labels.Revision
+	}
+	for _, next := range rows {
+		if next.hasRevision() {
+			column = cmp.Or(column, next.Labels.getRevisionColumn())
+		}
+		if text := next.Labels.TextDigest; text != "" {
+			textSequences[text] = cmp.Or(textSequences[text], next.Sequence)
+			textRevisions[text] = max(textRevisions[text], getRevision(next))
+		}
+	}
+	getSequence := func(row *node) int { return cmp.Or(textSequences[row.Labels.TextDigest], row.Sequence) }
+	slices.SortStableFunc(rows, func(left, right *node) int { return getSequence(left) - getSequence(right) })
+	ranks, maxRevision := map[*node]int64{}, int64(0)
+	for _, next := range rows {
+		revision := cmp.Or(getRevision(next), textRevisions[next.Labels.TextDigest], maxRevision)
+		maxRevision = max(maxRevision, revision)
+		if ranks[next] = revisionOffset + revision; revision == 0 {
+			ranks[next] = int64(cmp.Or(next.Decision.ApplySequence, getSequence(next)))<<30 + int64(next.Sequence)
+		}
+	}
+	return ranks
 }

@@ -18,6 +18,18 @@ type State struct {
 	OperatorCode, Operator string
 }
 
+func (s *State) hasSameParties(other *State) bool {
+	return s.Receiver == other.Receiver && s.OperatorCode == other.OperatorCode && s.Operator == other.Operator
+}
+
+// Providers has the facts that gave a move its values, where those may be sent only on a condition: the fact's
+// credential has a list of operations, or the fact is a CSV row of another report of the move. The others are nil.
+type Providers struct {
+	Fields [FieldCount]*Fact
+	// Receiver gave the move its receiver or its operator.
+	Receiver *Fact
+}
+
 // Move is a group of facts about one move.
 type Move struct {
 	State
@@ -27,6 +39,7 @@ type Move struct {
 	Superseded []*Fact
 	// Creator began the move's present version, and Latest is the last fact with an effect. Neither is nil.
 	Creator, Latest *Fact
+	Providers       Providers
 	// IsCancelled means that the ledger must not have the move.
 	IsCancelled bool
 	// Hold, unless nil, means that State is unknown, so nothing may be sent.
@@ -45,6 +58,8 @@ type Move struct {
 
 	// issueTime is that of Latest.
 	issueTime importfile.IssueTime
+	// isRemoved marks the fields that an amendment has emptied.
+	isRemoved [FieldCount]bool
 }
 
 // ResolveMoves partitions the facts of one container into moves, which are sorted by their first facts.
@@ -89,12 +104,13 @@ func resolveGroup(group []*node) *Move {
 		var result version
 		result, move.Hold = foldGroup(effective)
 		move.State, move.IsCancelled = result.state, !result.isLive
+		move.Providers, move.isRemoved = result.providers, result.isRemoved
 		move.Creator, move.Latest = cmp.Or(result.creator, result.latest).Fact, result.latest.Fact
 		move.CreationHold, move.issueTime = findCreationHold(move, result.latest), result.latest.issueTime
 	}
 	move.IsCancelled = move.IsCancelled && move.Hold == nil
 	for _, member := range group {
-		if member.Fact != move.Latest && (member.isCancellation() != move.IsCancelled ||
+		if member.Fact != move.Latest && (member.IsCancellation() != move.IsCancelled ||
 			(!move.IsCancelled && !isSameState(new(mergeStates(move.State, member.state, nil)), &move.State))) {
 			move.Superseded = append(move.Superseded, member.Fact)
 		}
@@ -117,91 +133,28 @@ func findCreationHold(move *Move, latest *node) *Hold {
 
 func (m *Move) isLive() bool { return m.Hold == nil && !m.IsCancelled }
 
-// mergeEqualMoves joins the moves with one type and instant, and holds them if their values contradict each other.
-func mergeEqualMoves(moves []*Move) (merged []*Move) {
-	type eventKey struct {
-		mode, eventType, receiver string
-		unixMilli                 int64
-	}
-	firstMoves := map[eventKey]*Move{}
-	for _, move := range moves {
-		key := eventKey{move.Creator.Mode, move.Values.EventType, move.Creator.Receiver, move.Time.UnixMilli}
-		switch first := firstMoves[key]; {
-		case !move.isLive() || move.IsNewMove || !HasTimeOfDay(move.Time) || move.Latest.Legacy != "":
-		case first == nil:
-			firstMoves[key] = move
-		default:
-			first.mergeMove(move)
-			continue
-		}
-		merged = append(merged, move)
-	}
-	return merged
-}
-
-func (m *Move) mergeMove(other *Move) {
-	earlier, later := *m, *other
-	if earlier.Latest.Sequence > later.Latest.Sequence {
-		earlier, later = later, earlier
-	}
-	m.State, m.Creator, m.Latest = mergeStates(earlier.State, later.State, nil), earlier.Creator, later.Latest
-	if !earlier.Values.isSubsetOf(&m.Values) || cmp.Or(earlier.OperatorCode, m.OperatorCode) != m.OperatorCode {
-		m.Hold = newHold(CodeConflict, "%s and %s have one event type and time, but different keys and values; "+
-			"run %s, or use --new-move or --discard", earlier.Latest.ID, later.Latest.ID,
-			FormatCommand(later.Creator, "--same-as "+earlier.Latest.ID))
-	}
-	if !earlier.Latest.IsMessage() {
-		m.Values = later.Values
-	}
-	m.addFacts(other)
-}
-
-// holdDivergedMoves joins and holds two moves if one still has the type and the instant that an amendment has taken
-// from the other. They were one move until then, so the amendment may concern both.
-func holdDivergedMoves(moves []*Move) []*Move {
-	for index := 0; index < len(moves); index++ {
-		move := moves[index]
-		if !move.isLive() || move.IsNewMove || !HasTimeOfDay(move.Time) || move.Latest.Legacy != "" {
-			continue
-		}
-		isItsTime := func(next custody.EventTime) bool { return next.UnixMilli == move.Time.UnixMilli }
-		amendedIndex := slices.IndexFunc(moves, func(other *Move) bool {
-			return (other.IsCancelled || other.Time.UnixMilli != move.Time.UnixMilli) &&
-				(other.Hold == nil || other.Hold.Code == CodeConflict) &&
-				slices.ContainsFunc(other.Times, isItsTime) &&
-				other.Values.EventType == move.Values.EventType && other.Creator.Mode == move.Creator.Mode &&
-				!other.IsNewMove && other.Latest.Legacy == "" &&
-				(!move.Latest.IsMessage() || !other.Latest.IsMessage() || move.issueTime.Compare(other.issueTime) < 0 ||
-					move.Creator.Function == importfile.FunctionDuplicate)
-		})
-		if amendedIndex < 0 {
-			continue
-		}
-		amended := moves[amendedIndex]
-		amended.IsCancelled, amended.Hold = false, newHold(CodeConflict, "%s amends a move that %s also states; "+
-			"if that is a copy, run %s, or else use --new-move", amended.Latest.ID, move.Latest.ID,
-			FormatCommand(move.Creator, "--discard"))
-		amended.addFacts(move)
-		moves = slices.Delete(moves, index, index+1)
-		index--
-	}
-	return moves
-}
-
-func (m *Move) addFacts(other *Move) {
-	m.Facts = slices.SortedFunc(slices.Values(slices.Concat(m.Facts, other.Facts)), compareIDs)
-	m.Times, m.Superseded = append(m.Times, other.Times...), append(m.Superseded, other.Superseded...)
-	m.HasKey, m.ApplySequence = m.HasKey || other.HasKey, max(m.ApplySequence, other.ApplySequence)
-	if other.CreationHold == nil {
-		m.CreationHold = nil
-	}
-}
-
 // MayBeCopyOf reports whether nothing but its values tells the move from an edited copy of the row of other.
 func (m *Move) MayBeCopyOf(other *Move) bool {
 	batch := m.Latest.Options.Batch
-	return m != other && !m.HasKey && !m.Latest.IsMessage() && !m.Creator.IsMessage() && !other.IsCancelled &&
+	return m != other && !m.hasOtherKey(other) && !m.Latest.IsMessage() && !m.Creator.IsMessage() && !other.IsCancelled &&
 		m.Creator.Mode != importfile.ModeRegister && (batch == "" || batch == other.Latest.Options.Batch)
+}
+
+// hasOtherKey reports whether a decision, or a key that both have from one source, tells the move from other.
+func (m *Move) hasOtherKey(other *Move) bool {
+	return m.HasKey && slices.ContainsFunc(m.Facts, func(fact *Fact) bool {
+		return fact.isAssigned() || (fact.Labels.Key != "" && slices.ContainsFunc(other.Facts, func(next *Fact) bool {
+			return next.Labels.Key != "" && next.Source == fact.Source
+		}))
+	})
+}
+
+// hasKeyOf reports whether the move has the value of other in its id column, and no decision separates the two.
+func (m *Move) hasKeyOf(other *Move) bool {
+	return m != other && !m.IsNewMove && !other.IsCancelled && slices.ContainsFunc(m.Facts, func(fact *Fact) bool {
+		return fact.Labels.KeyOriginal != "" &&
+			slices.ContainsFunc(other.Facts, func(next *Fact) bool { return next.ID == fact.Labels.KeyOriginal })
+	})
 }
 
 // NewCopyHold returns the hold of a CSV row that may be an edited copy of the fact original. relation says why.
@@ -212,14 +165,17 @@ func NewCopyHold(move *Move, original *Fact, relation string) *Hold {
 	return hold
 }
 
-// holdPossibleCopies holds the CSV rows without a key that have a unique value of a row in an earlier file. It never
-// assigns a row to a move.
+// holdPossibleCopies holds the CSV rows that have a unique value of a row in an earlier file, from which no key tells
+// them. It never assigns a row to a move.
 func holdPossibleCopies(moves []*Move) {
 	for _, move := range moves {
 		if !move.isLive() {
 			continue
 		}
 		for _, other := range moves {
+			if move.hasKeyOf(other) {
+				move.CreationHold = NewCopyHold(move, other.Latest, "which has the same value in the id column")
+			}
 			if move.CreationHold != nil || !other.isLive() || other.Creator.Sequence >= move.Creator.Sequence ||
 				other.Creator.Mode != move.Creator.Mode || other.Creator.Receiver != move.Creator.Receiver ||
 				!move.MayBeCopyOf(other) {

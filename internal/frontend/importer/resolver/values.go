@@ -80,8 +80,8 @@ func (v *Values) ListDifferences(other *Values) (fields []Field) {
 	return fields
 }
 
-// isSubsetOf reports whether other has every value of v.
-func (v *Values) isSubsetOf(other *Values) bool {
+// IsSubsetOf reports whether other has every value of v.
+func (v *Values) IsSubsetOf(other *Values) bool {
 	return !slices.ContainsFunc(v.ListDifferences(other), func(field Field) bool { return v.GetField(field) != "" })
 }
 

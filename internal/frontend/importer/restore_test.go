@@ -1,0 +1,136 @@
+package importer_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/testing/history"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// restorePort restores the port from a backup that precedes write, and has the others approve its new key.
+func (m *members) restorePort(t *testing.T, write func()) {
+	company, backupDirectory := m.Companies[2], filepath.Join(t.TempDir(), "backup")
+	node := company.Nodes[0]
+	// A private write shows how much of the shared chain the backup has.
+	clustertest.Commit(t, m.port, client.Put("backup", nil))
+	clustertest.RunCommand(t, m.Cluster, "backup", "create", "--config", node.ConfigFile, backupDirectory)
+	write()
+	require.NoError(t, m.Wipe(t.Context(), node))
+	clustertest.RunCommand(t, m.Cluster, "backup", "restore", "--config", node.ConfigFile, "--from", backupDirectory)
+	require.NoError(t, m.Start(t.Context(), node))
+	require.NoError(t, history.WaitUntilVoting(t.Context(), node))
+	_, err := company.Files.AddSigningKey()
+	require.NoError(t, err)
+	for _, index := range []int{0, 1, 3} {
+		clustertest.RunCommand(t, m.Cluster, "governance", "update-company", company.Files.GetPath(founding.MemberFileName),
+			"--profile", m.Companies[index].ProfileFile)
+	}
+	m.port = clustertest.NewClient(t, company)
+	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1"}))
+}
+
+// restoreCase has what happens to a container at the port before the backup, in the lost period, and after the restore.
+type restoreCase struct {
+	name                 string
+	before, lost, repeat func(*trip)
+}
+
+// newHistoryCase imports the files of lost after those of before. Their repetition must write no shared entry, and
+// must leave no row waiting.
+func newHistoryCase(before, lost string) restoreCase {
+	importHistory := func(history string) func(*trip) {
+		return func(r *trip) {
+			if history != "" {
+				r.importAll(r.formatFiles(history)...)
+			}
+		}
+	}
+	return restoreCase{before + " / " + lost, importHistory(before), importHistory(lost), func(r *trip) {
+		r.requireNoNewEntry(r.formatFiles(lost)...)
+		r.requireWaitingCount(0)
+	}}
+}
+
+func listRowCases() []restoreCase {
+	oldRow, newRow := formatMovements("GTOT,2026-07-02 08:00,1"), formatMovements("GTOT,2026-07-02 08:00,2")
+	importAfterRejectedRow := func(r *trip) {
+		r.runWithoutCustody(func() { r.requireImport(r.port, oldRow, "REJECTED not_holder") })
+		r.requireImport(r.port, newRow, "COMMITTED")
+	}
+	return []restoreCase{
+		{name: "an old row that was never sent follows the new one", lost: importAfterRejectedRow, repeat: func(r *trip) {
+			r.requireImport(r.port, newRow, "SKIPPED")
+			r.requireImport(r.port, oldRow, "WAITING unordered")
+			r.requireDecision(r.port, oldRow, &options{Discard: true}, "SKIPPED discarded")
+			require.Equal(r.t, []string{"08[2]"}, r.listGateOuts())
+		}},
+		{name: "an old row that was never sent precedes the new one", lost: importAfterRejectedRow, repeat: func(r *trip) {
+			r.requireImport(r.port, oldRow, "WAITING unordered")
+			r.requireImport(r.port, newRow, "WAITING unordered")
+			r.requireDecision(r.port, oldRow, &options{Discard: true}, "SKIPPED discarded")
+			require.Equal(r.t, []string{"08[2]"}, r.listGateOuts())
+			r.requireWaitingCount(0)
+		}},
+		{name: "a discarded row's entry stands", lost: func(r *trip) { r.importAll(oldRow) }, repeat: func(r *trip) {
+			r.requireImport(r.port, oldRow, "SKIPPED")
+			r.requireDecision(r.port, oldRow, &options{Discard: true}, "WAITING conflict")
+			r.answerCorrection(r.port, client.Retract)
+			r.requireImport(r.port, oldRow, "SKIPPED discarded")
+		}},
+		{name: "discarding a row keeps a manual entry", lost: func(r *trip) {
+			r.commit(r.port, client.Movement,
+				&client.Custody{EventType: "GTOT", EventTime: "2026-07-02T08:00Z", Seals: []string{"1"}})
+		}, repeat: func(r *trip) {
+			r.requireImport(r.port, oldRow, "SKIPPED")
+			r.requireDecision(r.port, oldRow, &options{Discard: true}, "SKIPPED discarded")
+			require.Equal(r.t, []string{"08[1]"}, r.listGateOuts())
+		}},
+	}
+}
+
+func TestRepeatedFilesChangeNoEntryOfTheLostPeriod(t *testing.T) {
+	cases := append(listRowCases(),
+		newHistoryCase("", "O1@8:A | C2@8:A | X3@8:A | O4@8:B"),
+		newHistoryCase("O1@8:A", "C2@8:A | X3@8:A | O4@8:B"),
+		newHistoryCase("", "O1@8:A X2@8:A | O3@8:B"),
+		newHistoryCase("", "O1@8:A X2@8:A | O3@8:B:1"),
+		newHistoryCase("", "O1@8:A | X2@8:A | O3@8:B:1 | X4@8:B | O5@8:C:1"),
+		newHistoryCase("", "O1@8:A | X2@8:A | O3@8:A | X4@8:A | O5@8:A"),
+		newHistoryCase("", "O1@8:A | C2@8:A | C3@8:A:1"),
+		newHistoryCase("", "O1@8:A | C2@9:A:1 | C3@10:A:1"),
+		restoreCase{name: "a proposal is open", lost: func(r *trip) {
+			r.importAll(formatLoad(1, "L1+9", "1", "CARRIER1"), formatLoad(2, "L1+4", "2", "CARRIER1"))
+		}, repeat: func(r *trip) {
+			r.requireNoNewEntry(formatLoad(1, "L1+9", "1", "CARRIER1"), formatLoad(2, "L1+4", "2", "CARRIER1"))
+		}},
+		restoreCase{name: "new amendments run", lost: func(r *trip) { r.importAll(r.formatFiles("O1@8:A")...) },
+			repeat: func(r *trip) {
+				for index, file := range r.formatFiles("O1@8:A | X2@8:A O3@8:B | C4@9:B | X5@9:B") {
+					r.requireImport(r.port, file, []string{"SKIPPED", "SKIPPED, COMMITTED", "COMMITTED", "COMMITTED"}[index])
+				}
+			}})
+	m := startMembers(t, consortium.LatestRuleVersion)
+	numbers := make([]string, len(cases))
+	for index, test := range cases {
+		m.runTripAtPort(t, "before the backup", func(r *trip) {
+			if numbers[index] = r.number; test.before != nil {
+				test.before(r)
+			}
+		})
+	}
+	m.restorePort(t, func() {
+		for index, test := range cases {
+			test.lost(&trip{m, t, numbers[index]})
+		}
+	})
+	for index, test := range cases {
+		t.Run(strings.TrimPrefix(test.name, " / "), func(t *testing.T) { test.repeat(&trip{m, t, numbers[index]}) })
+	}
+}
