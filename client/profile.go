@@ -97,9 +97,14 @@ func LoadProfile(path string) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	profile := *initial
-	profile.Nodes, profile.file = slices.Clone(initial.Nodes), &profileFile{initial: initial, latest: latest}
-	return &profile, nil
+	return initial.attachFile(latest), nil
+}
+
+// attachFile returns a copy of p that follows latest until its caller changes a field.
+func (p *Profile) attachFile(latest *configfile.Reloader[Profile]) *Profile {
+	profile := *p
+	profile.Nodes, profile.file = slices.Clone(p.Nodes), &profileFile{initial: p, latest: latest}
+	return &profile
 }
 
 // GetLatest returns what the profile's file held at most a second ago. If the file has become
@@ -196,8 +201,22 @@ func (p *Profile) Validate() error {
 }
 
 // SelectNode returns a copy of the profile that lists only the named node, so that a client made
-// from it never fails over.
+// from it never fails over. The copy follows the profile's file, as long as that lists the node.
 func (p *Profile) SelectNode(name string) (*Profile, error) {
+	initial, err := p.copyWithNode(name)
+	if err != nil || !p.isFollowingFile() {
+		return initial, err
+	}
+	source := p.file.latest
+	latest, err := configfile.NewReloader(
+		func() (*Profile, error) { return source.Refresh().copyWithNode(name) }, slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	return initial.attachFile(latest), nil
+}
+
+func (p *Profile) copyWithNode(name string) (*Profile, error) {
 	for _, node := range p.Nodes {
 		if node.Name == name {
 			selected := *p

@@ -58,14 +58,18 @@ func TestGetLatestKeepsTheCallersChangesAndTheCompany(t *testing.T) {
 	require.NoError(t, err)
 
 	profile.Token = "second"
+	profile.Nodes = append(profile.Nodes, client.Node{Name: "node2", GRPCAddress: "127.0.0.1:2"})
 	require.NoError(t, profile.Save(path))
 	profile.Company = "port1"
 	require.NoError(t, profile.Save(renamedPath))
 	require.NoError(t, os.WriteFile(invalidPath, nil, 0o600))
 	// loaded was read last, so the other two are due for a reload as well.
 	require.Eventually(t, func() bool { return loaded.GetLatest().Token == "second" }, testTimeout, 20*time.Millisecond)
+	selected.Refresh()
+	require.Equal(t, "second", selected.GetLatest().Token)
+	require.Equal(t, profile.Nodes[:1], selected.GetLatest().Nodes)
 	require.Equal(t, "caller", changed.GetLatest().Token)
-	for _, unchanged := range []*client.Profile{selected, renamed, invalid} {
+	for _, unchanged := range []*client.Profile{renamed, invalid} {
 		require.Equal(t, "first", unchanged.GetLatest().Token)
 	}
 }
