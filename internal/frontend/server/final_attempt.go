@@ -11,6 +11,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // checkFinalAttempt returns the error of a REST submit with body, which is parameterErr unless it has final_refusal.
@@ -35,5 +36,15 @@ func checkFinalAttempt(body []byte, parameterErr error) error {
 		return parameterErr
 	}
 	return status.Errorf(codes.Aborted, "%s; this refusal is not final, so correct the attempt and repeat it under its id",
+		status.Convert(err).Message())
+}
+
+// weakenPositionError gives the code ABORTED to the refusal of a well-formed minimum position of GetRequest, such as
+// one that a restore has lost. A client would take INVALID_ARGUMENT for the final refusal of its request.
+func weakenPositionError(minimumPosition string, err error) error {
+	if _, parseErr := ledger.ParsePosition(minimumPosition); parseErr != nil || status.Code(err) != codes.InvalidArgument {
+		return err
+	}
+	return status.Errorf(codes.Aborted, "%s; this says nothing about the request, so ask without minimum_position",
 		status.Convert(err).Message())
 }

@@ -43,6 +43,13 @@ func TestErrorsOfOneAttempt(t *testing.T) {
 		requireHTTP(t, node, http.StatusBadRequest, "/v1/submit", `{"final_refusal":true,"transactions":[{"putt":{}}]}`)
 	})
 
+	t.Run("a position that the ledger lacks is no final refusal", func(t *testing.T) {
+		requireHTTP(t, node, http.StatusOK, "/v1/submit", formatRequest("known", `{"put":{"key":"a","value":1}}`))
+		lostPosition := company.Name + ".2:1"
+		requireHTTP(t, node, http.StatusBadRequest, "/v1/records/a?minimum_position="+lostPosition, "")
+		requireHTTP(t, node, http.StatusConflict, "/v1/requests/known?minimum_position="+lostPosition, "")
+	})
+
 	t.Run("a malformed minimum position fails only the reads of its frame", func(t *testing.T) {
 		connection, err := client.Dial(company.Profile, company.Profile.Nodes[0])
 		require.NoError(t, err)

@@ -514,7 +514,7 @@ func (a *ledgerAPI) GetRequest(
 	defer setHeader()
 	// The first query applies the limits and waits for the consistency.
 	if _, err := runQuery(ctx, a, request, func(*replica.Query) (bool, error) { return true, nil }); err != nil {
-		return nil, err
+		return nil, weakenPositionError(request.MinimumPosition, err)
 	}
 	lookupContext, cancel := context.WithTimeout(ctx, consistencyTimeout+2*service.CertificateTimeout)
 	defer cancel()
