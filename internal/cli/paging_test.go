@@ -10,7 +10,8 @@ import (
 
 func TestListStartsAgainIfItsNodeLosesIt(t *testing.T) {
 	listItems := func(firstToken string, lossCount int) ([]int, error) {
-		items, _, err := collectPages(&pagingFlags{pageToken: firstToken}, func(_ uint32, token string) ([]int, string, error) {
+		paging := &pagingFlags{pageToken: firstToken}
+		items, _, err := collectPages(paging, func(_ uint32, token string) ([]int, string, error) {
 			if token == "" {
 				return []int{1}, "next", nil
 			}

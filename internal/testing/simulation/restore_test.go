@@ -62,6 +62,7 @@ func runRestores(options Options, isParticipant bool) error {
 		}
 		run.target.damagedNode = &node{} // damageDisk could return a disk from before a restore.
 		run.target.losesDisks = true
+		run.planEarlyRefusal()
 		run.settleRequests()
 		for range 1 + w.random.IntN(2) {
 			if w.drawChance(30) {
@@ -88,6 +89,14 @@ type restoreRun struct {
 	latestBackup *vfs.MemFS
 	// earlierRefusals holds, for each of backups, the requests that had their final refusal when it was taken.
 	earlierRefusals map[*vfs.MemFS][]*request
+}
+
+// planEarlyRefusal lets a final refusal, which every backup must then keep, precede the attempts of a request.
+func (r *restoreRun) planEarlyRefusal() {
+	r.settleRequests()
+	refused := r.newRequest(r.target, r.newPut())
+	r.planRefusal(refused)
+	r.schedule(2*retryInterval, func() { r.retryRequest(refused) })
 }
 
 // settleRequests is requireProgress, and waits for its vouchForIntactDisks, which needs all nodes running.
