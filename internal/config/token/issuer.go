@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
+
+	"github.com/nerova-freight/ledger/internal/platform/httpclient"
 )
 
 const (
@@ -111,8 +113,7 @@ func fetchJSON(ctx context.Context, address string, document any) error {
 	if err = errors.Join(err, checkURL(address)); err != nil {
 		return err
 	}
-	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	response, err := client.Do(request)
+	response, err := httpclient.New(fetchTimeout).Do(request)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,39 @@
+package httpclient
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRetryLeavesSilentHTTP2Connection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestTimeout = 3 * time.Second
+		var dialCount atomic.Int32
+		piped := newTransport()
+		piped.Proxy, piped.Protocols = nil, new(http.Protocols)
+		piped.Protocols.SetUnencryptedHTTP2(true)
+		piped.DialContext = func(context.Context, string, string) (net.Conn, error) {
+			dialCount.Add(1)
+			local, remote := net.Pipe()
+			t.Cleanup(func() { _ = remote.Close() })
+			go io.Copy(io.Discard, remote)
+			go remote.Write([]byte{0, 0, 0, 4, 0, 0, 0, 0, 0}) // An empty SETTINGS frame is the server's last one.
+			return local, nil
+		}
+		client := New(requestTimeout)
+		client.Transport = piped
+		for range 2*pingTimeout/requestTimeout + 2 {
+			_, err := client.Get("http://localhost/")
+			require.Error(t, err)
+		}
+		require.EqualValues(t, 2, dialCount.Load())
+	})
+}
