@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/sha256"
 	"sync"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 
 const (
 	maxPageCacheBytes = 16 << 20
-	// cachedPageOverheadBytes is charged for each page's bookkeeping.
+	// cachedPageOverheadBytes is charged for each page's bookkeeping and key.
 	cachedPageOverheadBytes = 512
 )
 
@@ -19,7 +20,8 @@ type pageKey struct {
 	privateIndex, sharedIndex              uint64
 	isTransactionsOnly, includeRaw, isJSON bool
 	offset                                 changeOffset
-	changeFilter                           [len(changeFilterFields)]string
+	// filterDigest has a fixed size, so that cachedPageOverheadBytes covers the key.
+	filterDigest [sha256.Size]byte
 }
 
 // encodedPage is an immutable page of a watch.

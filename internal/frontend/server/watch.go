@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"runtime"
 	"time"
 
@@ -30,6 +32,8 @@ const (
 	watchHeartbeatInterval = 15 * time.Second
 	// watchLeaderlessTimeout ends a watch that has caught up on a node that may be cut off from its company.
 	watchLeaderlessTimeout = 3 * time.Second
+	// maxWatchFilterBytes limits each filter, which a watch keeps without a charge and parses for each page.
+	maxWatchFilterBytes = 1024
 )
 
 type sendFunc func(parts mem.BufferSlice, memory *admission.Reservation) error
@@ -43,6 +47,8 @@ type watcher struct {
 	send      sendFunc
 	startTime time.Time
 	cursor    viewCursor
+	// filterDigest identifies the filters of request.
+	filterDigest [sha256.Size]byte
 }
 
 // Watch implements nerovav1.LedgerServer.
@@ -67,7 +73,9 @@ func (a *ledgerAPI) watchEntries(
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()
 	w := &watcher{api: a, request: request, isJSON: isJSON, send: send, startTime: time.Now()}
-	w.cursor, err = a.startWatch(ctx, request)
+	if w.cursor, err = a.startWatch(ctx, request); err == nil {
+		w.filterDigest = sha256.Sum256(fmt.Appendf(nil, "%q", getChangeFilterTexts(request)))
+	}
 	for err == nil {
 		err = w.sendNextPage(ctx)
 	}
@@ -80,6 +88,12 @@ func (a *ledgerAPI) watchEntries(
 func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchRequest) (viewCursor, error) {
 	if err := a.checkRead(ctx, request); err != nil {
 		return viewCursor{}, err
+	}
+	for index, text := range getChangeFilterTexts(request) {
+		if len(text) > maxWatchFilterBytes {
+			return viewCursor{}, newInvalidArgument(changeFilterFields[index],
+				fmt.Errorf("has %d bytes, limit %d", len(text), maxWatchFilterBytes))
+		}
 	}
 	session, err := a.parseConsistency(
 		(*nerovav1.GetRecordRequest)(nil),
@@ -206,7 +220,7 @@ func (w *watcher) getPageKey() pageKey {
 		includeRaw:         w.request.IncludeRaw,
 		isJSON:             w.isJSON,
 		offset:             w.cursor.offset,
-		changeFilter:       getChangeFilterTexts(w.request),
+		filterDigest:       w.filterDigest,
 	}
 	if !isSharedView(key.view) {
 		key.privateIndex = w.cursor.privateIndex
