@@ -4,16 +4,16 @@ import json
 import random
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
-from sandbox import COMMAND_TIMEOUT_SECONDS, Sandbox
+from sandbox import COMMAND_TIMEOUT_SECONDS, REPOSITORY, Sandbox
 
 from nerova import Client, CustodyOperation, Transaction
-from nerova.receipt import verify_receipt
+from nerova.receipt import InvalidReceiptError, verify_receipt
 
 VOTERS = ("carrier1", "carrier2", "port1", "customs1")
 REMOVED_VOTER, PARTICIPANT, REMOVED_PARTICIPANT = "carrier3", "participant1", "participant2"
@@ -142,3 +142,19 @@ def test_both_verifiers_agree_on_random_histories(sandbox: Sandbox) -> None:
             document = clients["carrier2"].get_receipt(container=history.container, disclose=["all"])
             labels |= compare_verifiers(sandbox, document)
     assert labels >= {"annulled", "reversed", "retracted", "corrected", "accepted", "received", "disclosed", "released"}
+
+
+def test_both_verifiers_agree_on_other_encodings_of_a_receipt(binary: Path, tmp_path: Path) -> None:
+    genesis_file, receipt_file = REPOSITORY / "receipt/testdata/genesis.json", tmp_path / "receipt.json"
+    text = genesis_file.with_name("old.json").read_text()
+    valid = [text.encode("utf-8-sig"), text.replace("/", "\\/").encode()]
+    invalid = [text.encode(encoding) for encoding in ("utf-16", "utf-16-le", "utf-32")]
+    empty_fields: list[tuple[str, object]] = [("epochs", []), ("epochs", None), ("holders_of", ""), ("container", "")]
+    invalid += [json.dumps(json.loads(text) | {name: value}).encode() for name, value in empty_fields]
+    for document in valid + invalid:
+        receipt_file.write_bytes(document)
+        command: list[str | Path] = [binary, "receipt", "verify", "--genesis", genesis_file, receipt_file]
+        process = subprocess.run(command, check=False, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS)
+        assert (process.returncode == 0) == (document in valid)
+        with nullcontext() if document in valid else pytest.raises(InvalidReceiptError):
+            verify_receipt(genesis_file.read_bytes(), document)

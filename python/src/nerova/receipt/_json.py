@@ -63,7 +63,7 @@ def parse_object(name: str, document: bytes) -> dict[str, Any]:
     """Parse the JSON object in document, refusing repeated fields."""
     require_valid(len(document) <= _MAX_DOCUMENT_BYTES, f"{name} has more than {_MAX_DOCUMENT_BYTES} bytes")
     try:
-        fields = json.loads(document, object_pairs_hook=_create_object)
+        fields = json.loads(document.decode("utf-8-sig"), object_pairs_hook=_create_object)
     except (ValueError, RecursionError) as error:
         raise InvalidReceiptError(f"{name} is not valid JSON: {error}") from error
     if not isinstance(fields, dict):
@@ -106,7 +106,10 @@ def _decode_fields(path: str, fields: tuple[dataclasses.Field[Any], ...], values
     unknown_names = values.keys() - {field.name for field in fields}
     require_valid(not unknown_names, f"{path} has the unknown fields {sorted(unknown_names)!a:.200}")
     for field in fields:
-        require_valid(field.name in values or field.default is not dataclasses.MISSING, f"{path} lacks {field.name}")
+        if field.default is dataclasses.MISSING:
+            require_valid(field.name in values, f"{path} lacks {field.name}")
+        elif field.name in values:
+            require_valid(values[field.name], f"{path}.{field.name} is empty, expected it to be omitted")
     return {
         field.name: _decode_value(f"{path}.{field.name}", field.type, values[field.name])
         for field in fields
