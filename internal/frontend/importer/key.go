@@ -15,7 +15,7 @@ import (
 // different sources, or by an earlier release. Their cells still relate them.
 
 // inheritColumns gives next the id and revision columns of its sender's earlier rows, if it has a value in them and
-// neither a flag nor its source names any.
+// neither a flag nor its source names any. The flags of a credential with fewer operations do not apply to it.
 func (c *containerImport) inheritColumns(next *row, source *importfile.Source) {
 	fact, options := &next.fact, &next.fact.Options
 	if fact.IsMessage() {
@@ -23,7 +23,7 @@ func (c *containerImport) inheritColumns(next *row, source *importfile.Source) {
 	}
 	for _, entry := range c.index.entries {
 		other := &entry.Fact
-		if other.Source != fact.Source || other.Mode != fact.Mode {
+		if other.Source != fact.Source || other.Mode != fact.Mode || !includesScope(other, fact) {
 			continue
 		}
 		header, isColumn := strings.CutPrefix(other.Options.Identity, resolver.IdentityColumnPrefix)

@@ -99,6 +99,12 @@ func testLoadsInTwoFormats(t *testing.T, m *members) {
 		r.requireImport(r.port, formatInterchange(3, "44+D2+9", "091000", "NAD+CF+CARRIER1"), "COMMITTED")
 		r.requireImport(r.port, formatLoad(4, "L1+1", "1", "CARRIER1"), "WAITING conflict")
 	})
+	m.runTripAtPort(t, "a message follows a movement row and a handoff row", func(r *trip) {
+		r.requireImport(r.port, movement, "COMMITTED")
+		importHandoff(r, handoff, "COMMITTED")
+		r.requireNoNewEntry(load)
+		r.requireImport(r.port, load, "SKIPPED")
+	})
 	m.runTripAtPort(t, "a handoff row follows a message", func(r *trip) {
 		r.requireImport(r.port, load, "COMMITTED")
 		importHandoff(r, handoff, "SKIPPED")
@@ -157,6 +163,14 @@ func testDeniedValues(t *testing.T, m *members) {
 		r.requireImport(r.port, formatInterchange(3, "46+L1+4", "031000", "SEL+2"), "FAILED")
 		r.requireDecision(r.port, denied, &options{Discard: true}, "COMMITTED")
 		require.Equal(r.t, "carrier1", r.getContainer().Holder)
+	})
+	m.runTripAtPort(t, "a token without operations chooses no id column for later rows", func(r *trip) {
+		const header = "container,event_type,event_time,booking\n#,INSP,2026-07-02 "
+		reader := r.issuePortToken("reader", token.Scope{Operations: operations})
+		require.Contains(r.t, r.postToPort(reader, "/v1/import?timezone=UTC&identity=column:booking", header+"07:00,B0").Body,
+			"permission denied")
+		r.importAll(header+"08:00,B1", header+"09:00,B1")
+		require.Len(r.t, r.listEvents(), 3)
 	})
 	m.runTripAtPort(t, "a token without operations adds no remark as another sender", func(r *trip) {
 		yard := r.issuePortToken("yard", token.Scope{Operations: operations})

@@ -41,6 +41,20 @@ func TestReportsOfTwoSendersKeepEveryValue(t *testing.T) {
 			require.Equal(r.t, []string{"08[1]"}, r.listGateOuts())
 		})
 	}
+	for _, isRowFirst := range []bool{true, false} {
+		m.runTripAtPort(t, "one report becomes unordered", func(r *trip) {
+			if isRowFirst {
+				importRow(r, "COMMITTED")
+			}
+			r.requireImport(r.port, message, "COMMITTED")
+			importRow(r, map[bool]string{true: "SKIPPED", false: "COMMITTED"}[isRowFirst])
+			position := r.getContainer().Position
+			r.requireImport(r.port, formatGateOut(2, "4", "SEL+2")+formatGateOut(2, "4", "SEL+3"),
+				"WAITING unordered, WAITING unordered")
+			importRow(r, "WAITING unordered")
+			require.Equal(r.t, position, r.getContainer().Position)
+		})
+	}
 	m.runTripAtPort(t, "a replacement removes a value that another sender states", func(r *trip) {
 		r.requireImport(r.port, message, "COMMITTED")
 		r.requireImport(r.port, strings.Replace(message, "DELTA", "GATE1", 1), "SKIPPED")

@@ -44,6 +44,10 @@ func parseCSV(text []byte, options *parsedOptions) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	// An outside party of an arrival keeps the container outside the yard, which no suggestion may cause.
+	for _, index := range p.findSynonymColumns(fieldOutsideParty) {
+		p.isDecided[index] = !truckerHeaderPattern.MatchString(p.header.cells[index]) && p.hasArrivalWithValue(index)
+	}
 	file := p.parseRows()
 	if p.mode == ModeRegister && len(file.Layout.PrivateColumns) > 0 {
 		file.Layout.Notes = append(file.Layout.Notes, "If a column names the receiver, add --column to=HEADER.")
@@ -55,6 +59,9 @@ func parseCSV(text []byte, options *parsedOptions) (*File, error) {
 	if p.hasTruckerColumn() && p.hasEventType() {
 		file.Layout.Notes = append(file.Layout.Notes, fmt.Sprintf("%q stays private in an arrival, after which no "+
 			"trucker has the container.", p.getHeader(fieldOutsideParty)))
+	} else if p.hasField(fieldOutsideParty) && p.hasArrivalWithValue(p.fieldIndexes[fieldOutsideParty]) {
+		file.Layout.Notes = append(file.Layout.Notes, fmt.Sprintf("An arrival with a value in %q leaves the container "+
+			"with that party, and not in the yard.", p.getHeader(fieldOutsideParty)))
 	}
 	file.Layout.Notes = append(file.Layout.Notes, describeUnusedFlags(p.listUnusedFlags())...)
 	return file, nil
@@ -238,6 +245,14 @@ func (p *csvParser) getTimeText(cells []string) string {
 
 func (p *csvParser) hasTruckerColumn() bool {
 	return truckerHeaderPattern.MatchString(p.getHeader(fieldOutsideParty))
+}
+
+// hasArrivalWithValue reports whether the row of an arrival has a value in the column at index.
+func (p *csvParser) hasArrivalWithValue(index int) bool {
+	return slices.ContainsFunc(p.rows, func(row record) bool {
+		eventType, _ := parseEventType(cmp.Or(p.getCell(row.cells, fieldEventType), p.request.EventType))
+		return row.getCell(index) != "" && (&custody.Event{Type: eventType}).IsArrival()
+	})
 }
 
 // checkMoveIsStated fails if the row's time is empty, and no other cell says that its move has happened. A list of

@@ -38,6 +38,17 @@ func TestTruckerOfAnArrivalStaysPrivate(t *testing.T) {
 	}
 }
 
+func TestOutsidePartyOfAnArrivalIsNotSuggested(t *testing.T) {
+	for eventType, isSuggested := range map[string]bool{"GTOT": true, "GTIN": false} {
+		text := "container,event_type,Outside Party\nNRVU0000002," + eventType + ",Smit"
+		notes := strings.Join(parseText(t, text, &options{}).Layout.Notes, "\n")
+		require.Equal(t, isSuggested, strings.Contains(notes, "--column 'outside_party"), notes)
+		request := &options{Column: []string{"outside_party=Outside Party"}, Pattern: []string{"outside_party=any"}}
+		notes = strings.Join(parseText(t, text, request).Layout.Notes, "\n")
+		require.Equal(t, !isSuggested, strings.Contains(notes, "not in the yard"), notes)
+	}
+}
+
 func TestSuggestedMappingReadsTheTime(t *testing.T) {
 	for _, table := range []string{
 		"Date Time,Time\nNRVU0000002,2026-07-01 01:05 PM,01:05 PM", "Date Time,Time\nNRVU0000002,202607011305,1305",

@@ -44,7 +44,7 @@ func (t *task) bindStoredPositions() {
 		default:
 			t.owners[record.Index] = t
 			t.updateBinding(&entry.Binding, record)
-			if t.record == nil || (!isStanding(t.record) && isStanding(record)) {
+			if !t.hasOwnMovement(entry) && (t.record == nil || (!isStanding(t.record) && isStanding(record))) {
 				t.anchor, t.record = entry, record
 			}
 		}

@@ -82,7 +82,8 @@ func (t *task) checkSimilarEntries() {
 }
 
 // checkRecordedInstants holds a new move if another move's entry has its type and instant. The resolver has merged
-// the moves whose facts have equal times, but a correction can have set the entry's, or one time can lack its seconds.
+// the moves whose facts have equal times, but a correction can have set the entry's, one time can lack its seconds, or
+// the other move can be held.
 func (t *task) checkRecordedInstants() {
 	for _, other := range t.tasks {
 		record := other.record
@@ -98,7 +99,7 @@ func (t *task) checkRecordedInstants() {
 		if isDelivered {
 			t.holdUntilApplied(resolver.CodeConflict, "the handoff %s has the row's event type and time; if the row is that "+
 				"move, run %s", t.formatPosition(record.Index), resolver.FormatCommand(t.Latest, "--discard"))
-		} else if appliedTime.UnixMilli != t.Time.UnixMilli && !isStatedSeparately {
+		} else if other.Hold != nil || (appliedTime.UnixMilli != t.Time.UnixMilli && !isStatedSeparately) {
 			t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s has the row's event type and time; "+
 				"if the row is that move, run %s, or else use --new-move", t.formatPosition(record.Index),
 				resolver.FormatCommand(t.Creator, "--same-as "+other.Latest.ID))

@@ -18,7 +18,7 @@ func (t *task) planWithdrawal() {
 		return
 	}
 	for _, entry := range t.entries {
-		if entry == t.anchor || !entry.isBound() {
+		if entry == t.anchor || !entry.isBound() || t.hasOwnMovement(entry) {
 			continue
 		}
 		if record := t.FindMove(entry.Binding.Position); isStanding(record) && record != t.record && t.isOwn(record) {

@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -194,7 +195,7 @@ func (t *task) getEntry(fact *resolver.Fact) *Entry {
 
 // chooseAnchor returns the first entry with a standing binding, or else with any, or else that of the move's creator.
 func (t *task) chooseAnchor() *Entry {
-	index := slices.IndexFunc(t.entries, (*Entry).isBound)
+	index := slices.IndexFunc(t.entries, func(entry *Entry) bool { return entry.isBound() && !t.hasOwnMovement(entry) })
 	if index < 0 {
 		index = slices.IndexFunc(t.entries, func(entry *Entry) bool { return entry.Binding.Position != "" })
 	}
@@ -202,6 +203,15 @@ func (t *task) chooseAnchor() *Entry {
 		return t.getEntry(t.Creator)
 	}
 	return t.entries[index]
+}
+
+// hasOwnMovement reports whether entry has recorded a load as a movement, and another row of the move as a handoff.
+// Both were recorded before a message showed that they are one load, and both stay.
+func (t *task) hasOwnMovement(entry *Entry) bool {
+	return entry.isBound() && entry.Fact.Mode == importfile.ModeMovement && entry.Binding.Receiver == "" &&
+		t.Creator.Mode == importfile.ModeHandoff && slices.ContainsFunc(t.entries, func(other *Entry) bool {
+		return other.isBound() && other.Fact.Mode == importfile.ModeHandoff
+	})
 }
 
 // omitUnrepeatedRows removes the values that only another report's CSV row states, if an import has finished with that
@@ -265,13 +275,14 @@ func (e *Entry) replaceBinding(binding Binding) {
 // needsPlan reports whether a move that the request does not state must be compared with the ledger.
 func (t *task) needsPlan() bool {
 	for _, entry := range t.entries {
-		if entry.Progress == "" || entry.Progress == ProgressWaiting || (entry != t.anchor && entry.isBound()) ||
+		if entry.Progress == "" || entry.Progress == ProgressWaiting ||
+			(entry != t.anchor && entry.isBound() && !t.hasOwnMovement(entry)) ||
 			(t.Pending != nil && t.Pending.Fact == entry.Fact.ID) {
 			return true
 		}
 	}
 	switch binding := &t.anchor.Binding; {
-	case t.getEntry(t.Latest).Progress == ProgressRejected:
+	case t.getEntry(t.Latest).Progress == ProgressRejected || slices.ContainsFunc(t.entries, t.hasOwnMovement):
 		return false
 	case t.Hold != nil || t.IsCancelled:
 		return t.Hold != nil || t.anchor.isBound()

@@ -92,10 +92,12 @@ func (m *Move) mergeMove(later *Move) {
 		m.Providers.Receiver = later.Providers.Receiver
 	}
 	if isContradicted {
+		m.isContradictory = true
 		m.Hold = newHold(CodeConflict, "%s and %s have one event type and time, but different keys and values; "+
 			"run %s, or use --new-move or --discard", earlier.Latest.ID, later.Latest.ID,
 			FormatCommand(later.Creator, "--same-as "+earlier.Latest.ID))
 	}
+	m.creators = slices.Concat(earlier.creators, later.creators)
 	m.addFacts(later)
 }
 
@@ -104,17 +106,13 @@ func (m *Move) mergeMove(later *Move) {
 func holdDivergedMoves(moves []*Move) []*Move {
 	for index := 0; index < len(moves); index++ {
 		move := moves[index]
-		if !move.canMerge() {
+		if !move.canMerge() && (!move.isContradictory || move.IsNewMove || !HasTimeOfDay(move.Time)) {
 			continue
 		}
-		isItsTime := func(next custody.EventTime) bool { return next.UnixMilli == move.Time.UnixMilli }
 		amendedIndex := slices.IndexFunc(moves, func(other *Move) bool {
 			return (other.IsCancelled || other.Time.UnixMilli != move.Time.UnixMilli) &&
 				(other.Hold == nil || other.Hold.Code == CodeConflict) &&
-				slices.ContainsFunc(other.Times, isItsTime) &&
-				((other.Values.EventType == move.Values.EventType && other.Creator.Mode == move.Creator.Mode) ||
-					(other.isLoadReport() && move.mayBeLoadHandoff())) &&
-				!other.IsNewMove && other.Latest.Legacy == "" &&
+				other.hasHadEventOf(move) && !other.IsNewMove && other.Latest.Legacy == "" &&
 				(!move.Latest.IsMessage() || !other.Latest.IsMessage() || move.issueTime.Compare(other.issueTime) < 0 ||
 					move.Creator.Function == importfile.FunctionDuplicate)
 		})
@@ -125,11 +123,35 @@ func holdDivergedMoves(moves []*Move) []*Move {
 		amended.IsCancelled, amended.Hold = false, newHold(CodeConflict, "%s amends a move that %s also states; "+
 			"if that is a copy, run %s, or else use --new-move", amended.Latest.ID, move.Latest.ID,
 			FormatCommand(move.Creator, "--discard"))
+		amended.isContradictory = amended.isContradictory || move.isContradictory
 		amended.addFacts(move)
 		moves = slices.Delete(moves, index, index+1)
 		index--
 	}
 	return moves
+}
+
+// holdReportsOfHeldMoves joins a move to a held one that may have its type and instant. Alone, it would be recorded
+// again, or lose the values of the other's facts.
+func holdReportsOfHeldMoves(moves []*Move) []*Move {
+	held := slices.DeleteFunc(slices.Clone(moves), func(move *Move) bool {
+		return !move.isContradictory || move.IsNewMove
+	})
+	return slices.DeleteFunc(moves, func(move *Move) bool {
+		index := slices.IndexFunc(held, func(other *Move) bool { return move.canMerge() && other.hasHadEventOf(move) })
+		if index >= 0 {
+			held[index].addFacts(move)
+		}
+		return index >= 0
+	})
+}
+
+// hasHadEventOf reports whether one of the facts of m has the instant of other, and both are moves of one kind.
+func (m *Move) hasHadEventOf(other *Move) bool {
+	isSameKind := (m.Values.EventType == other.Values.EventType && m.Creator.Mode == other.Creator.Mode) ||
+		(m.isLoadReport() && other.mayBeLoadHandoff()) || (m.mayBeLoadHandoff() && other.isLoadReport())
+	return isSameKind &&
+		slices.ContainsFunc(m.Times, func(next custody.EventTime) bool { return next.UnixMilli == other.Time.UnixMilli })
 }
 
 func (m *Move) addFacts(other *Move) {

@@ -55,11 +55,9 @@ func listPredecessors(group []*node) precedence {
 	delete(readings, "")
 	for _, next := range group {
 		// The readings of one row have one revision, and so need an order of their own.
-		if rows := readings[next.Labels.TextDigest]; slices.ContainsFunc(rows, (*node).hasRevision) {
-			for _, earlier := range rows {
-				if earlier.Sequence < next.Sequence {
-					addEdge(earlier, next)
-				}
+		for _, earlier := range readings[next.Labels.TextDigest] {
+			if earlier.hasRevision() && next.hasRevision() && earlier.Sequence < next.Sequence {
+				addEdge(earlier, next)
 			}
 		}
 		if named := documents[next.PreviousDocument]; next.IsAmendment() && next.PreviousDocument != "" && len(named) == 1 {
@@ -152,7 +150,7 @@ func rankRows(rows []*node) map[*node]int64 {
 	const revisionOffset = 1 << 60
 	slices.SortStableFunc(rows, func(left, right *node) int { return left.Sequence - right.Sequence })
 	// An old row that is read with other options does not overtake the rows that have followed it.
-	textSequences, textRevisions, column := map[string]int{}, map[string]int64{}, ""
+	textSequences, column := map[string]int{}, ""
 	getRevision := func(row *node) int64 {
 		if !strings.EqualFold(row.Labels.getRevisionColumn(), column) {
 			return 0
@@ -165,14 +163,13 @@ func rankRows(rows []*node) map[*node]int64 {
 		}
 		if text := next.Labels.TextDigest; text != "" {
 			textSequences[text] = cmp.Or(textSequences[text], next.Sequence)
-			textRevisions[text] = max(textRevisions[text], getRevision(next))
 		}
 	}
 	getSequence := func(row *node) int { return cmp.Or(textSequences[row.Labels.TextDigest], row.Sequence) }
 	slices.SortStableFunc(rows, func(left, right *node) int { return getSequence(left) - getSequence(right) })
 	ranks, maxRevision := map[*node]int64{}, int64(0)
 	for _, next := range rows {
-		revision := cmp.Or(getRevision(next), textRevisions[next.Labels.TextDigest], maxRevision)
+		revision := cmp.Or(getRevision(next), maxRevision)
 		maxRevision = max(maxRevision, revision)
 		if ranks[next] = revisionOffset + revision; revision == 0 {
 			ranks[next] = int64(cmp.Or(next.Decision.ApplySequence, getSequence(next)))<<30 + int64(next.Sequence)

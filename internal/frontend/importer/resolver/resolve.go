@@ -60,6 +60,10 @@ type Move struct {
 	issueTime importfile.IssueTime
 	// isRemoved marks the fields that an amendment has emptied.
 	isRemoved [FieldCount]bool
+	// isContradictory means that Hold is set because the facts state the move, but not in one way.
+	isContradictory bool
+	// creators has the Creator of each report that the move joins.
+	creators []*Fact
 }
 
 // ResolveMoves partitions the facts of one container into moves, which are sorted by their first facts.
@@ -75,7 +79,7 @@ func ResolveMoves(facts []*Fact, sources map[string]*importfile.Source) []*Move 
 		moves = append(moves, resolveGroup(group))
 	}
 	if len(moves) > 1 {
-		moves = holdDivergedMoves(mergeEqualMoves(moves))
+		moves = holdReportsOfHeldMoves(holdDivergedMoves(mergeEqualMoves(moves)))
 		holdPossibleCopies(moves)
 		holdPossiblyAmendedMoves(moves, nodes)
 	}
@@ -103,6 +107,7 @@ func resolveGroup(group []*node) *Move {
 	if len(effective) > 0 && move.Hold == nil {
 		var result version
 		result, move.Hold = foldGroup(effective)
+		move.isContradictory = move.Hold != nil && move.Hold.Code != CodeMissingOriginal
 		move.State, move.IsCancelled = result.state, !result.isLive
 		move.Providers, move.isRemoved = result.providers, result.isRemoved
 		move.Creator, move.Latest = cmp.Or(result.creator, result.latest).Fact, result.latest.Fact
@@ -115,7 +120,7 @@ func resolveGroup(group []*node) *Move {
 			move.Superseded = append(move.Superseded, member.Fact)
 		}
 	}
-	move.Time = ParseTime(move.Values.EventTime)
+	move.Time, move.creators = ParseTime(move.Values.EventTime), []*Fact{move.Creator}
 	return move
 }
 
@@ -172,12 +177,15 @@ func holdPossibleCopies(moves []*Move) {
 		if !move.isLive() {
 			continue
 		}
+		isEarlierOfSameKind := func(other *Fact) bool {
+			own := move.Creator
+			return other.Sequence < own.Sequence && other.Mode == own.Mode && other.Receiver == own.Receiver
+		}
 		for _, other := range moves {
 			if move.hasKeyOf(other) {
 				move.CreationHold = NewCopyHold(move, other.Latest, "which has the same value in the id column")
 			}
-			if move.CreationHold != nil || !other.isLive() || other.Creator.Sequence >= move.Creator.Sequence ||
-				other.Creator.Mode != move.Creator.Mode || other.Creator.Receiver != move.Creator.Receiver ||
+			if move.CreationHold != nil || !other.isLive() || !slices.ContainsFunc(other.creators, isEarlierOfSameKind) ||
 				!move.MayBeCopyOf(other) {
 				continue
 			}
