@@ -79,6 +79,7 @@ func (s *Session) receiveSubscription(message wire.Message) error {
 		server.subscribers = append(server.subscribers, s)
 	}
 	s.subscription, s.epoch, s.isSubscribed = subscription, message.Epoch, true
+	s.window.recordSubscription(server.options.Scheduler.GetTime(), subscription.Start)
 	server.deliveryTimer.Arm(server.options.Scheduler.GetTime())
 	return nil
 }
@@ -141,7 +142,7 @@ func (s *Server) isDeliveryDue(now time.Time, session *Session) bool {
 	company, awaitedNumber := session.company, session.subscription.AwaitedNumber
 	isAwaited := awaitedNumber > company.expeditedNumber && awaitedNumber <= s.tail.batchNumbers[company.name]
 	// A subscriber that lacks several deliveries must not get only one for each interval.
-	segments, _ := s.tail.selectSegments(session.subscription.Start, session.epoch)
+	segments, _ := s.tail.selectSegments(session.subscription.Start, session.epoch, session.window.maxBytes)
 	isFull := len(segments) > 0 && segments[len(segments)-1].certificate.Size < s.tail.end &&
 		session.subscription.Start >= company.deliveredSize
 	if !isAwaited && !isFull && company.deliveries.TokensAt(now) < 1 ||
@@ -158,12 +159,14 @@ func (s *Server) isDeliveryDue(now time.Time, session *Session) bool {
 // only a fetch ends at its last slot.
 func (s *Server) takeSegments(now time.Time, view View, session *Session) []*segment {
 	company, start := session.company, session.subscription.Start
-	segments, byteCount := s.tail.selectSegments(start, session.epoch)
+	segments, byteCount := s.tail.selectSegments(start, session.epoch, session.window.maxBytes)
 	if len(segments) == 0 || view.Keyring.Config.Participants.Find(company.name).Status == consortium.ParticipantRemoved ||
 		start < company.deliveredSize && !company.repeatedBytes.AllowN(now, byteCount) {
 		return nil
 	}
-	company.deliveredSize = max(company.deliveredSize, segments[len(segments)-1].certificate.Size)
+	end := segments[len(segments)-1].certificate.Size
+	company.deliveredSize = max(company.deliveredSize, end)
+	session.window.recordDelivery(now, end, byteCount)
 	return segments
 }
 

@@ -83,6 +83,7 @@ type Session struct {
 	subscription wire.Subscription
 	epoch        uint64
 	isSubscribed bool
+	window       deliveryWindow
 }
 
 // Server serves the participants that are connected to one node. It is safe for concurrent use.
@@ -117,7 +118,7 @@ func (s *Server) OpenSession(name string, connection Connection) *Session {
 			name: name, units: rate.NewLimiter(companyUnitRate, companyUnitBurst), deliveryState: newDeliveryState(),
 		}
 	}
-	return &Session{server: s, company: s.companies[name], connection: connection}
+	return &Session{server: s, company: s.companies[name], connection: connection, window: newDeliveryWindow()}
 }
 
 // Close reports the end of the connection.

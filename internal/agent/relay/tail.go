@@ -82,8 +82,8 @@ func (t *tail) recordBatchNumbers(entry []byte) error {
 	return err
 }
 
-// selectSegments returns the segments of the largest delivery from start on within epoch, and their size.
-func (t *tail) selectSegments(start, epoch uint64) (selected []*segment, byteCount int) {
+// selectSegments returns the largest delivery from start on within epoch and maxBytes, and their size.
+func (t *tail) selectSegments(start, epoch uint64, maxBytes int) (selected []*segment, byteCount int) {
 	first, found := slices.BinarySearchFunc(t.segments, start, func(candidate *segment, index uint64) int {
 		if candidate.certificate.Size <= index {
 			return -1
@@ -96,7 +96,7 @@ func (t *tail) selectSegments(start, epoch uint64) (selected []*segment, byteCou
 	end := first
 	for ; found && end < len(t.segments); end++ {
 		next := t.segments[end]
-		if next.certificate.Epoch != epoch || byteCount+next.byteCount > maxDeliveryBytes ||
+		if next.certificate.Epoch != epoch || byteCount+next.byteCount > maxBytes ||
 			next.certificate.Size-start > wire.MaxFetchEntryCount {
 			break
 		}
