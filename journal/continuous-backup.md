@@ -61,6 +61,8 @@ A restore replayed 481,000 private and 291,000 shared entries in 3.7 s. Killing 
   backup. The test that damages each object in turn found that the error named no object.
 - Sharing state files means that one corrupt object breaks every base backup, also future ones. Each base backup now reads back a
   sample of what it reuses.
+- Times were taken to order timelines and base backups, and absent objects to end the log. `bugs/bug-wrong-clock-breaks-until.md`,
+  `bugs/bug-wrong-clock-expires-backups.md` and `bugs/bug-restore-infers-history-from-absence.md` give the rules that replaced those above.
 
 ## Limits
 

@@ -14,3 +14,6 @@ timeline that had begun by then. A restored timeline begins at the restore's lin
 
 **Test:** `TestMissingLogObjectFailsARestoreOfAnEarlierTimeline`,
 `TestTimeBetweenARestoreAndItsFirstBaseBackupIsRefused`, `TestRestoreAfterRandomFaultsGivesTheLedgerOfItsTimeOrFails`.
+
+**Sibling:** The loss of a timeline's newest objects shows if a later timeline was restored from more entries
+(`TestLaterRestoreShowsThatTheNewestLogObjectIsMissing`).

@@ -16,3 +16,8 @@ store's times was rejected, because a copy of an archive loses them.
 
 **Test:** `TestFastLeaderShortensNoRestore`, `TestSlowLeaderChangesNeitherRetentionNorRestores`,
 `TestMisdatedFirstBaseBackupRestoresNoLaterWrite`.
+
+**Failed attempts:** The seeded test, run with 600 seeds, found two. A fast entry at the end of a timeline had no later
+entry to contradict it, and hid the gap after it; later uploads now count too (`TestFastEntryHidesNoGapAfterIt`). Counting
+every later upload made a store clock that steps back its own second witness, so only higher indexes count
+(`TestStoreClockThatStepsChangesNoRestore`).

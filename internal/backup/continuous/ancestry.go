@@ -23,6 +23,15 @@ func newAncestry(flushed *storage.Manifest) ancestry {
 	return ancestry{replica.GetFlushedLineages(flushed), flushed.Marks[storage.PrivateChain].GetSize()}
 }
 
+func readFlushedAncestry(opened *storage.Storage) (ancestry, error) {
+	snapshot, err := opened.CreateSnapshot()
+	if err != nil {
+		return ancestry{}, err
+	}
+	defer snapshot.Close()
+	return newAncestry(snapshot.Manifest), nil
+}
+
 func (r *Repository) readAncestry(ctx context.Context, bases []baseBackup) (ancestry, error) {
 	for _, base := range slices.Backward(bases) {
 		if manifest, err := r.readManifest(ctx, base); err == nil {
@@ -103,10 +112,12 @@ func (t Timeline) supersedes(other Timeline) bool {
 		return !overlapsForNodes || !overlapsForStore
 	case t.lastStoreTime.Before(other.firstStoreTime):
 		return false
-	case t.end.getGeneration() > other.end.getGeneration():
+	case t.end.getGeneration() < other.end.getGeneration():
+		return false
+	case t.end.getGeneration() > other.end.getGeneration() || other.privateSize == 0:
 		return !overlapsForNodes || !overlapsForStore
 	}
-	return t.end.getGeneration() == other.end.getGeneration() && !overlapsForNodes
+	return !overlapsForNodes
 }
 
 // spansEndOf reports whether other ends within a corrupt object of t, which may be all that separates them.

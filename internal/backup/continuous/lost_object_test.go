@@ -74,7 +74,9 @@ func TestCorruptLogObjectAroundABaseBackupIsNoBranch(t *testing.T) {
 			node := c.startNode(leader)
 			before := getLast(c.commitWrites(3, 2*time.Second, node))
 			c.commitWrites(1, time.Millisecond, node)
+			node.SetRole(follower, "other") // A leader would end a log object at the base backup.
 			c.takeMisdatedBase(node, 0)
+			node.SetRole(leader, "self")
 			last := getLast(c.commitWrites(2, 2*time.Second, node))
 			if hasLaterBase {
 				c.takeMisdatedBase(node, 0)
@@ -178,9 +180,10 @@ func TestPruningKeepsTheBaseBackupThatRebuildsALostSegment(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {
 		node := c.startNode(leader)
 		c.commitWrites(20, testBaseInterval/10, node)
-		lostPath := c.listPaths("private")[0]
-		node.store.setInterceptor(failKeys(lostPath[strings.LastIndex(lostPath, "/"):]))
-		c.removeFiles(lostPath)
+		require.NoError(c, node.replica.UseStorage(func(opened *storage.Storage) error {
+			return opened.Private.RemoveLocalSegment(0)
+		}))
+		c.removeFiles(c.listPaths("private")[0])
 		c.requireRestoreEndsWith(getLast(c.commitWrites(20, testRetention/10, node)), Target{})
 	})
 }
@@ -224,4 +227,19 @@ func TestFullArchiveIsPruned(t *testing.T) {
 			c.requireRestoreEndsWith(last, Target{})
 		})
 	}
+}
+
+func TestLaterRestoreShowsThatTheNewestLogObjectIsMissing(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		writes := c.commitWrites(4, 2*time.Second, node)
+		node.stop()
+		until, newestPath := time.Now(), getLast(c.listPaths("backup/log"))
+		time.Sleep(time.Minute)
+		c.commitWrites(3, time.Second, c.startRestoredNode(writes...))
+		c.requireRestoreEndsWith(getLast(writes), Target{Until: until})
+		c.removeFiles(newestPath)
+		_, _, err := c.restoreLedger(Target{Until: until})
+		require.ErrorContains(c, err, "--until "+FormatTime(writes[2].time))
+	})
 }

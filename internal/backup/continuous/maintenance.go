@@ -151,12 +151,8 @@ func (u *Uploader) findOwnTimeline(ctx context.Context, c *catalog, current Time
 		current.setOriginStoreTime(c.timelines)
 		return current, err
 	}
-	err = u.Source.UseStorage(ctx, func(_ context.Context, opened *storage.Storage) error {
-		snapshot, err := opened.CreateSnapshot()
-		if err == nil {
-			defer snapshot.Close()
-			current.ancestry = newAncestry(snapshot.Manifest)
-		}
+	err = u.Source.UseStorage(ctx, func(_ context.Context, opened *storage.Storage) (err error) {
+		current.ancestry, err = readFlushedAncestry(opened)
 		return err
 	})
 	for _, earlier := range c.timelines {
@@ -180,6 +176,10 @@ func (u *Uploader) createBase(ctx context.Context, corruptNames []string) (requi
 		return requirements{}, errors.New("the log was trimmed beyond the snapshot")
 	}
 	base := baseBackup{point: flushed, time: time.Now().UTC().Truncate(time.Millisecond)}
+	// Until the log leads to it, the base backup would be a timeline of its own.
+	if u.GetArchivedIndex() < flushed.index && u.Log.Status().Role == companylog.RoleLeader {
+		u.advanceLog(ctx, true)
+	}
 	logByteCount := u.logByteCount.Load()
 	manifest := &baseManifest{inventory: &snapshot.Inventory, revocations: u.EncodeRevocations()}
 	err = u.Repository.uploadStateFiles(ctx, snapshot, corruptNames)

@@ -20,6 +20,10 @@ type faultRun struct {
 	log, history []write
 	// misdatedTimes are the real times of the writes that a wrong clock has dated.
 	misdatedTimes []time.Time
+	// abandonedPaths are the newest objects of the ledger before the restore.
+	abandonedPaths []string
+	// isDamaged allows a restore to fail.
+	isDamaged bool
 }
 
 func (r *faultRun) commitModelledWrites(count int) {
@@ -37,10 +41,15 @@ func (r *faultRun) injectWrongClock() {
 	time.Sleep(2 * time.Second)
 }
 
-// damageObject spares the newest log object and base backup, because nothing shows that they have existed.
+// listNewestPaths returns a log object and a base backup whose loss nothing can show.
+func (r *faultRun) listNewestPaths() []string {
+	return []string{getLast(r.listPaths("backup/log")), getLast(r.listPaths("backup/bases"))}
+}
+
 func (r *faultRun) damageObject() {
-	newest := []string{getLast(r.listPaths("backup/log")), getLast(r.listPaths("backup/bases"))}
+	newest := slices.Concat(r.abandonedPaths, r.listNewestPaths())
 	paths := r.listPaths("")
+	r.isDamaged = true
 	if path := paths[r.random.IntN(len(paths))]; r.random.IntN(2) == 0 && !strings.HasSuffix(path, ".segment") {
 		r.flipBit(path)
 	} else if !slices.Contains(newest, path) {
@@ -50,18 +59,19 @@ func (r *faultRun) damageObject() {
 
 func (r *faultRun) restoreSite() {
 	r.node.stop()
+	r.abandonedPaths = r.listNewestPaths()
 	r.log = slices.Clone(r.log[:1+r.random.IntN(len(r.log))])
 	r.node = r.startMisdatedRestore(uint64(len(r.history)+2), 0, r.log...)
 }
 
-// checkRestores requires the model's ledger or an error for the time of each write, and counts the successes.
-func (r *faultRun) checkRestores() (successCount int) {
+// checkRestores requires the model's ledger, or after damage an error, for the time of each write.
+func (r *faultRun) checkRestores() {
 	for index, expected := range r.history {
 		stateDigest, _, err := r.restoreLedger(Target{Until: expected.time.Add(time.Second)})
 		if err != nil {
+			require.True(r, r.isDamaged || time.Since(expected.time) > testRetention, "write %d: %v", index, err)
 			continue
 		}
-		successCount++
 		accepted := []uint64{expected.stateDigest}
 		// A misdated write may count from its false time on, if no other write lies in between.
 		for other := index + 1; other < len(r.history) && slices.Contains(r.misdatedTimes, r.history[other].time); other++ {
@@ -72,7 +82,6 @@ func (r *faultRun) checkRestores() (successCount int) {
 		}
 		require.Contains(r, accepted, stateDigest, "write %d", index)
 	}
-	return successCount
 }
 
 func TestRestoreAfterRandomFaultsGivesTheLedgerOfItsTimeOrFails(t *testing.T) {
@@ -81,14 +90,14 @@ func TestRestoreAfterRandomFaultsGivesTheLedgerOfItsTimeOrFails(t *testing.T) {
 			runWithCompany(t, func(c *testCompany) {
 				r := &faultRun{testCompany: c, random: rand.New(rand.NewPCG(seed, 0)), node: c.startNode(leader)}
 				r.commitModelledWrites(4)
-				faults := []func(){r.injectWrongClock, r.damageObject, r.damageObject}
+				faults := []func(){r.injectWrongClock, r.damageObject, r.damageObject}[:1+seed%3]
 				for step := range 6 {
 					if faults[r.random.IntN(len(faults))](); step == 2 && seed%2 == 1 {
 						r.restoreSite()
 					}
 					r.commitModelledWrites(2 + r.random.IntN(3))
 				}
-				require.Positive(c, r.checkRestores())
+				r.checkRestores()
 
 				time.Sleep(2 * testBaseInterval) // The leader checks the archive, and repairs it.
 				status := r.node.uploader.GetStatus()

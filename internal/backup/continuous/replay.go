@@ -33,6 +33,13 @@ func (j *restoreJob) replayLog(ctx context.Context, timeline Timeline, attempt *
 	if err == nil {
 		err = restored.BeginFlush()()
 	}
+	if err != nil {
+		return errors.Join(err, restored.Close())
+	}
+	progress, err := restored.GetProgress()
+	if err == nil {
+		j.restored = ancestry{progress.Lineages, progress.PrivateSize}
+	}
 	return errors.Join(err, restored.Close())
 }
 

@@ -57,7 +57,10 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 		return Result{}, fmt.Errorf("read the archived revocations: %w", err)
 	}
 	job := restoreJob{Repository: r, Destination: destination, target: target, maxIndex: end.index}
-	if err = job.restoreTimeline(ctx, timeline); err == nil {
+	if err = job.restoreTimeline(ctx, timeline); err == nil && end.isInferred {
+		err = contents.checkNoRestoreHasMore(timeline, job.restored)
+	}
+	if err == nil {
 		err = revocation.WriteList(job.FS, job.Directory, summary.Revocations)
 	}
 	return Result{timeline.ID, end.time, summary}, err
@@ -71,6 +74,8 @@ type restoreJob struct {
 	maxIndex uint64
 	// ignoresLostSegments keeps a base backup although an earlier one would rebuild a segment that it lacks.
 	ignoresLostSegments bool
+	// restored describes the ledger after the replay.
+	restored ancestry
 }
 
 // restoreAttempt is a restore from one base backup.

@@ -19,6 +19,8 @@ const checkedEntryCount = 1000
 type restoreEnd struct {
 	index uint64
 	time  time.Time
+	// isInferred reports that the target lies beyond index, and that only the absence of later objects ends the restore.
+	isInferred bool
 }
 
 // findRestoreEnd translates target to a position in the log of t. The times of base backups have no part in that.
@@ -26,20 +28,20 @@ func (r *Repository) findRestoreEnd(ctx context.Context, c Contents, t Timeline,
 	next := slices.IndexFunc(t.objects,
 		func(object logObject) bool { return !target.includesTime(t.correctTime(object.end, object.time)) })
 	if next < 0 {
-		end := restoreEnd{t.end.index, t.getTimeAt(t.end.index, target)}
-		if target.exceedsTime(end.time) && !t.endsWithUnchangedBase(target) {
+		end := restoreEnd{index: t.end.index, time: t.getTimeAt(t.end.index, target)}
+		if end.isInferred = target.exceedsTime(end.time) && !t.endsWithUnchangedBase(target); end.isInferred {
 			return end, c.checkNoWriteFollows(t, target)
 		}
 		return end, nil
 	}
 	object := t.objects[next]
-	end := restoreEnd{object.start.index, t.getTimeAt(object.start.index, target)}
+	end := restoreEnd{index: object.start.index, time: t.getTimeAt(object.start.index, target)}
 	entries, err := r.readEntries(ctx, t, object)
 	if err := ignoreCorruptionAfter(end.time, target, err); err != nil {
 		return end, err
 	}
 	for ; len(entries) > 0 && target.includesTime(replica.GetLogEntryTime(entries[0].Data)); entries = entries[1:] {
-		end = restoreEnd{entries[0].Index, getLaterTime(end.time, replica.GetLogEntryTime(entries[0].Data))}
+		end.index, end.time = entries[0].Index, getLaterTime(end.time, replica.GetLogEntryTime(entries[0].Data))
 	}
 	laterTimes, err := r.listTimesAfter(ctx, t, next)
 	if err != nil {

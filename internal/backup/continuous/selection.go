@@ -112,6 +112,20 @@ func (c Contents) checkNoWriteFollows(selected Timeline, target Target) error {
 	return nil
 }
 
+// checkNoRestoreHasMore returns an error if a timeline was restored from a later state of the ledger than restored,
+// which is that at the end of selected.
+func (c Contents) checkNoRestoreHasMore(selected Timeline, restored ancestry) error {
+	for _, later := range c.Timelines {
+		restores := later.listRestoresMissingIn(restored)
+		if len(restores) > 0 && restores[0].Start > restored.privateSize && later.hasAllEntriesOf(restored) &&
+			restored.isIdentified() {
+			return fmt.Errorf("timeline %s lacks its last %d private entries, which the restore of timeline %s had; %s",
+				selected.ID, restores[0].Start-restored.privateSize, later.ID, adviseUntil(selected.End))
+		}
+	}
+	return nil
+}
+
 func adviseUntil(lastTime time.Time) string {
 	return "to restore without the later writes, pass --until " + FormatTime(lastTime)
 }

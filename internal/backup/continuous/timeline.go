@@ -83,7 +83,7 @@ func (c *catalog) getTimeline(end point) Timeline {
 	})
 	t.bases = slices.DeleteFunc(slices.Clone(c.bases), func(base baseBackup) bool { return !t.hasPoint[base.point] })
 	if t.corruptSuccessors = c.corruptSuccessors[end]; len(t.bases) > 0 {
-		t.setTimes()
+		t.setTimes(c)
 	}
 	return t
 }
@@ -95,31 +95,43 @@ type datedPoint struct {
 }
 
 // listDatedPoints is sorted by index.
-func (t Timeline) listDatedPoints() (points []datedPoint) {
-	for _, object := range t.objects {
+func listDatedPoints(objects []logObject, bases []baseBackup) (points []datedPoint) {
+	for _, object := range objects {
 		if object.hasStamp() {
 			points = append(points, datedPoint{object.end, object.time, object.storeTime})
 		}
 	}
-	for _, base := range t.bases {
+	for _, base := range bases {
 		points = append(points, datedPoint(base))
 	}
 	slices.SortStableFunc(points, func(a, b datedPoint) int { return cmp.Compare(a.point.index, b.point.index) })
 	return points
 }
 
-// setTimes takes a time for that of a fast clock only if two others contradict it: the store's, and a later entry's.
-func (t *Timeline) setTimes() {
-	points := t.listDatedPoints()
-	t.correctedTimes, t.firstStoreTime = map[point]time.Time{}, t.bases[0].storeTime
-	minLaterTime := points[len(points)-1].time
+// setTimes takes a time for that of a fast clock only if two others contradict it: the store's, and that of a later
+// point of the timeline, or of a later upload to c with a higher index.
+func (t *Timeline) setTimes(c *catalog) {
+	points := listDatedPoints(t.objects, t.bases)
+	// An object that was stored again, or late, is not newer than those after it.
+	for index := len(points) - 2; index >= 0; index-- {
+		points[index].storeTime = getEarlierTime(points[index].storeTime, points[index+1].storeTime)
+	}
+	minLaterTime, endIndex := points[len(points)-1].time, points[len(points)-1].point.index
+	last := points[slices.IndexFunc(points, func(dated datedPoint) bool { return dated.point.index == endIndex })]
+	t.correctedTimes, t.firstStoreTime, t.lastStoreTime = map[point]time.Time{}, points[0].storeTime, last.storeTime
+	for _, dated := range listDatedPoints(c.logObjects, c.bases) {
+		if dated.point.index > t.end.index && dated.storeTime.After(t.lastStoreTime) {
+			minLaterTime = getEarlierTime(minLaterTime, dated.time)
+		}
+	}
 	for _, dated := range slices.Backward(points) {
 		if dated.time.Sub(getLaterTime(minLaterTime, dated.storeTime)) > maxClockSkew {
 			t.correctedTimes[dated.point] = dated.storeTime
 		}
 		minLaterTime = getEarlierTime(minLaterTime, dated.time)
+	}
+	for _, dated := range points {
 		t.End = getLaterTime(t.End, t.correctTime(dated.point, dated.time))
-		t.lastStoreTime = getLaterTime(t.lastStoreTime, dated.storeTime)
 	}
 	for _, base := range t.bases {
 		t.BaseTimes = append(t.BaseTimes, t.correctTime(base.point, base.time))
@@ -138,7 +150,7 @@ func (t Timeline) correctTime(dated point, nameTime time.Time) time.Time {
 // getTimeAt returns the latest time within target of the objects that end at or before index.
 func (t Timeline) getTimeAt(index uint64, target Target) time.Time {
 	lastTime := t.Start
-	for _, dated := range t.listDatedPoints() {
+	for _, dated := range listDatedPoints(t.objects, t.bases) {
 		if value := t.correctTime(dated.point, dated.time); dated.point.index <= index && target.includesTime(value) {
 			lastTime = getLaterTime(lastTime, value)
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
-	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -230,50 +229,29 @@ func (u *Uploader) isCommitted(archived point) bool {
 	return isKnown && committed == archived
 }
 
-// findArchivedPoint looks up the last point of this node's log at which an object ends.
-func (u *Uploader) findArchivedPoint(ctx context.Context, trimIndex, lastIndex uint64, isUploading bool) error {
-	ctx, cancel := archive.WithStallTimeout(ctx, requestTimeout)
-	defer cancel()
-	var found point
-	selectPoint := func(candidate point) {
-		if candidate.index > found.index && u.isCommitted(candidate) {
-			found = candidate
-		}
-	}
-	selectPoint(u.getState().archived)
-	log, err := listDirectory(ctx, u.Repository, archive.KeyRange{
-		Directory: logDirectory, After: formatLogBound(max(trimIndex, found.index)), Before: formatLogBound(lastIndex + 1),
-	}, parseLogName)
-	for _, object := range log.objects {
-		selectPoint(object.end)
-	}
-	if err == nil && found.index == 0 {
-		var bases listing[baseBackup]
-		bases, err = u.Repository.listBases(ctx)
-		for _, base := range bases.objects {
-			selectPoint(base.point)
-		}
-	}
-	u.updateState(func(s *uploaderState) {
-		if s.isUploading = isUploading && err == nil; err == nil {
-			s.archived = found
-		}
-	})
-	return err
-}
-
 func (u *Uploader) uploadEntries(ctx context.Context, lastIndex uint64) error {
 	start := u.getState().archived
 	if start.index == 0 {
 		u.skipEntries(lastIndex)
 		return nil
 	}
+	err := u.uploadRange(ctx, start, lastIndex)
+	if isLogUnreadable(err) {
+		u.skipEntries(lastIndex)
+		return nil
+	}
+	return err
+}
+
+func isLogUnreadable(err error) bool {
+	return errors.Is(err, wal.ErrCompacted) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrUnreadable)
+}
+
+// uploadRange uploads the entries after start up to lastIndex, and advances the archived point with each object.
+func (u *Uploader) uploadRange(ctx context.Context, start point, lastIndex uint64) error {
 	for start.index < lastIndex {
 		entries, err := u.Log.ReadCommitted(start.index+1, lastIndex+1, maxLogObjectBytes)
-		if errors.Is(err, wal.ErrCompacted) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrUnreadable) {
-			u.skipEntries(lastIndex)
-			return nil
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		object, data := u.Repository.encodeLogObject(start, logContents{entries, u.EncodeRevocations()})
@@ -291,7 +269,7 @@ func (u *Uploader) uploadEntries(ctx context.Context, lastIndex uint64) error {
 }
 
 // skipEntries continues the archived log after lastIndex, and requests the base backup that it then needs. It does
-// nothing unless this node leads, because another node may have the entries.
+// nothing unless this node leads, because another node may have the entries. Such a node fills the gap later.
 func (u *Uploader) skipEntries(lastIndex uint64) {
 	start, isKnown := u.getCommittedPoint(lastIndex)
 	if !isKnown || u.Log.Status().Role != companylog.RoleLeader {

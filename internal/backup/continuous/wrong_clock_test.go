@@ -134,9 +134,7 @@ func TestAbandonedRestoreWithAFastClockIsNotTheDefault(t *testing.T) {
 		node.stop()
 		time.Sleep(time.Minute)
 		last := getLast(c.commitWrites(3, time.Second, c.startMisdatedRestore(3, 0, writes...)))
-		_, _, err := c.restoreLedger(Target{})
-		require.ErrorContains(c, err, "--timeline")
-		c.requireRestoreEndsWith(last, Target{TimelineID: c.listTimelines()[1].ID})
+		c.requireRestoreEndsWith(last, Target{})
 	})
 }
 
@@ -170,6 +168,23 @@ func TestWrongStoreClockExpiresNoRetainedObject(t *testing.T) {
 	}
 }
 
+func TestStoreClockThatStepsChangesNoRestore(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		writes := c.commitWrites(6, 20*time.Second, c.startNode(leader))
+		for _, offset := range []time.Duration{-day, day} {
+			c.repository = c.newRepository(rewrittenStore{c.store, func(storeTime time.Time) time.Time {
+				if storeTime.After(writes[3].time) {
+					return storeTime.Add(offset)
+				}
+				return storeTime
+			}})
+			for _, expected := range writes {
+				c.requireRestoreEndsWith(expected, Target{Until: expected.time.Add(time.Second)})
+			}
+		}
+	})
+}
+
 func TestRestoredLedgerFromBeforeLineagesSupersedesItsUpgrade(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {
 		startNode := func(isRestore bool) *testNode {
@@ -191,5 +206,19 @@ func TestRestoredLedgerFromBeforeLineagesSupersedesItsUpgrade(t *testing.T) {
 		c.requireRestoreEndsWith(getLast(c.commitWrites(3, time.Second, restored)), Target{})
 		c.commitWrites(20, testRetention/10, restored)
 		require.Len(c, c.listTimelines(), 1)
+	})
+}
+
+func TestFastEntryHidesNoGapAfterIt(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		c.commitWrites(2, 2*time.Second, node)
+		c.commitMisdatedWrite(node, time.Hour)
+		time.Sleep(2 * time.Second)
+		writes := c.commitWrites(2, 2*time.Second, node)
+		node.stop()
+		c.removeFiles(c.listPaths("backup/log")[2])
+		_, _, err := c.restoreLedger(Target{Until: writes[0].time})
+		require.ErrorContains(c, err, "missing or corrupt")
 	})
 }
