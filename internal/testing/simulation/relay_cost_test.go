@@ -92,10 +92,7 @@ func TestOneRelayTakesTheLargeBatchOfADemotedVoterWhileAVoterIsDown(t *testing.T
 		w.leavingName, demoted.isMuted = demoted.name, true
 		submitted := w.submitRequest(demoted, w.newRegistrations(10_000)...)
 		w.runFor(100 * time.Millisecond)
-		w.approveChange(w.genesis.Config.WithParticipants(w.participants), governance.Change{Demote: []string{demoted.name}})
-		w.submitReadiness(map[readinessKey]bool{})
-		w.waitUntil(settleTimeout, "the next epoch starts", func() bool { return len(w.configs) > 1 })
-		w.waitForResults()
+		w.enactChange(governance.Change{Demote: []string{demoted.name}})
 		w.companies[3].nodes[0].killProcess()
 		w.runFor(2 * time.Second)
 		relays := map[*company]bool{}
@@ -123,7 +120,8 @@ func TestEachNodeOfARemovedParticipantAnswersItsLastRequest(t *testing.T) {
 			last := w.newRequest(participant, w.newRegistration())
 			participant.findLeader().submitRequest(last)
 			w.runFor(time.Second)
-			w.approveChange(w.genesis.Config.WithParticipants(w.participants), governance.Change{Remove: []string{w.leavingName}})
+			removal := governance.Change{Remove: []string{w.leavingName}}
+			w.approveChange(w.genesis.Config.WithParticipants(w.participants), removal)
 			w.waitForResults()
 			w.commitRequest(w.companies[0], w.newRegistration())
 			isCutOff = false
