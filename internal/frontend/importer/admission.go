@@ -121,7 +121,10 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 	if err := c.updateFacts(func(other *resolver.Fact) bool {
 		return fact.Options.RevisionColumn != "" && source.RevisionColumn+other.Options.RevisionColumn == "" &&
 			other.Mode == fact.Mode && mayUpdateFact(fact, other)
-	}, func(other *resolver.Fact) { other.Options.RevisionColumn = fact.Options.RevisionColumn }); err != nil {
+	}, func(other *resolver.Fact) {
+		other.Options.RevisionColumn = fact.Options.RevisionColumn
+		other.Options.DateOrder = cmp.Or(other.Options.DateOrder, fact.Options.DateOrder)
+	}); err != nil {
 		return err
 	}
 	if entry == nil {
@@ -167,7 +170,8 @@ func checkRow(ledger reader, source *importfile.Source, next *row, earlierRows [
 	}
 	if revisionName != "" && fact.Labels.Revision == 0 {
 		return reconciler.NewResult(reconciler.StatusInvalid, "",
-			"the revision column %q needs an integer, or a time such as 2026-07-01 14:05", revisionName)
+			"the revision column %q needs an integer, or a time such as 2026-07-01 14:05; another date needs --date-order",
+			revisionName)
 	}
 	if resolver.HasTimeOfDay(next.eventTime) || fact.IsAmendment() || fact.Labels.Key != "" ||
 		cmp.Or(source.Identity, fact.Options.Identity) == resolver.IdentityDocument {

@@ -30,9 +30,12 @@ func (c *containerImport) inheritColumns(next *row, source *importfile.Source) {
 		if isColumn && source.Identity+options.Identity == "" && computeKey(next.PrivateCells, header) != "" {
 			options.Identity = other.Options.Identity
 		}
-		if column := other.Options.RevisionColumn; column != "" && source.RevisionColumn+options.RevisionColumn == "" &&
-			parseRevision(importfile.FindCell(next.PrivateCells, column)) != 0 {
-			options.RevisionColumn = column
+		if column := other.Options.RevisionColumn; column != "" && source.RevisionColumn+options.RevisionColumn == "" {
+			dateOrder := cmp.Or(options.DateOrder, other.Options.DateOrder)
+			revision, _ := parseRevision(importfile.FindCell(next.PrivateCells, column), cmp.Or(source.DateOrder, dateOrder))
+			if revision != 0 {
+				options.RevisionColumn, options.DateOrder = column, dateOrder
+			}
 		}
 	}
 }

@@ -76,6 +76,23 @@ func testLaterRevisionColumns(t *testing.T, m *members) {
 			require.Equal(r.t, []string{"08[3]"}, r.listGateOuts())
 		})
 	}
+	for _, test := range []struct{ first, second, timezone, dateOrder, expected string }{
+		{"02/07/2026 10:00", "01/08/2026 10:00", "UTC", "dmy", "COMMITTED"},
+		{"02/07/2026 10:00", "01/08/2026 10:00", "UTC", "mdy", "SKIPPED superseded"},
+		{"2026-07-02 10:30", "2026-07-02T09:00Z", "Europe/Amsterdam", "", "COMMITTED"},
+		{"2026-07-02 10:30", "2026-07-02T09:00Z", "", "", "WAITING unordered"},
+		{"2026-07-02 10:30", "2026-07-02 09:00", "", "", "SKIPPED superseded"},
+		{"2026-10-25 02:40", "2026-10-25 02:10", "Europe/Amsterdam", "", "WAITING unordered"},
+	} {
+		m.runTripAtPort(t, fmt.Sprint("revisions are times: ", test), func(r *trip) {
+			for index, revision := range []string{test.first, test.second} {
+				text := fmt.Sprintf("container,event_type,event_time,seal,edited\n%s,GTOT,2026-07-02T08:00Z,%d,%s",
+					r.number, index, revision)
+				request := &options{RevisionColumn: "edited", Timezone: test.timezone, DateOrder: test.dateOrder}
+				require.Equal(r.t, []string{"COMMITTED", test.expected}[index], importText(r.t, r.port, text, request)[0])
+			}
+		})
+	}
 	m.runTripAtPort(t, "a later row has no revision", func(r *trip) {
 		r.requireImportWith(r.port, formatTicketRow("08", "1", 1), &options{RevisionColumn: "revision"}, "COMMITTED")
 		r.requireImport(r.port, formatMovements("GTOT,2026-07-02 08:00,2"), "WAITING unordered")

@@ -74,6 +74,9 @@ func (r *runner) newRow(source *nerovav1.ImportRow) (*row, error) {
 	fact.Operations = strings.Join(r.node.GetAllowedOperations(), " ")
 	fact.Options.Identity, fact.Options.RevisionColumn = r.flags.Identity, r.flags.RevisionColumn
 	fact.Options.Timezone, fact.Options.Batch = r.flags.Timezone, r.request.Batch
+	if report == nil {
+		fact.Options.DateOrder = r.flags.DateOrder
+	}
 	if source.HasLocalTime && !parsed.eventTime.IsZero() {
 		fact.Values.EventTime = parsed.eventTime.ToTime().Format(resolver.LocalTimeLayout)
 	}
@@ -167,7 +170,10 @@ func getLabelRule(fact *resolver.Fact, source *importfile.Source) (keyName, revi
 // formatLabelRule returns the value of Labels.Rule for fact under source.
 func formatLabelRule(fact *resolver.Fact, source *importfile.Source) string {
 	keyName, revisionName := getLabelRule(fact, source)
-	return strings.TrimSuffix(keyName+"\n"+revisionName, "\n")
+	if revisionName == "" {
+		return keyName
+	}
+	return keyName + "\n" + revisionName + "\n" + cmp.Or(source.DateOrder, fact.Options.DateOrder)
 }
 
 // setLabels derives the key and the revision of fact from its private cells.
@@ -175,19 +181,26 @@ func setLabels(fact *resolver.Fact, source *importfile.Source, cells []*nerovav1
 	keyName, revisionName := getLabelRule(fact, source)
 	labels := &fact.Labels
 	labels.Rule, labels.Key = formatLabelRule(fact, source), computeKey(cells, keyName)
-	labels.Revision = parseRevision(importfile.FindCell(cells, revisionName))
+	labels.Revision, labels.HasLocalRevision = parseRevision(importfile.FindCell(cells, revisionName),
+		cmp.Or(source.DateOrder, fact.Options.DateOrder))
 }
 
-// parseRevision returns a positive rank for an integer or an unambiguous time, and 0 for any other text.
-func parseRevision(text string) int64 {
+// parseRevision returns a positive rank for an integer or a time that is unambiguous under dateOrder, and 0 for any
+// other text. isLocal means that the time has no UTC offset.
+func parseRevision(text, dateOrder string) (rank int64, isLocal bool) {
 	if number, err := strconv.ParseUint(text, 10, 60); err == nil {
-		return int64(number) + 1
+		return int64(number) + 1, false
 	}
-	parsed, err := timetext.Parser{Location: time.UTC}.Parse(text)
+	parser := timetext.Parser{DateOrder: timetext.DateOrder(dateOrder)}
+	parsed, err := parser.Parse(text)
+	if isLocal = errors.Is(err, timetext.ErrNoOffset); isLocal {
+		parser.Location = time.UTC
+		parsed, err = parser.Parse(text)
+	}
 	if err != nil {
-		return 0
+		return 0, false
 	}
-	return max(parsed.UnixMilli(), 0)
+	return max(parsed.UnixMilli(), 0), isLocal
 }
 
 // FormatLocation returns where in its file a row is, such as "line 7".

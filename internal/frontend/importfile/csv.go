@@ -69,11 +69,11 @@ func parseCSV(text []byte, options *parsedOptions) (*File, error) {
 
 // listUnusedFlags returns the request's flags that have no effect on the table.
 func (p *csvParser) listUnusedFlags() map[string]bool {
-	request := p.request
+	request, hasTimes := p.request, p.hasField(fieldEventTime) || p.source.RevisionColumn != ""
 	isUnused := map[string]bool{
 		"--party": len(request.Party) > 0, "--location-code": len(request.LocationCode) > 0 && !p.hasField(fieldLocation),
-		"--timezone":   request.Timezone != "" && !p.hasField(fieldEventTime),
-		"--date-order": request.DateOrder != "" && !p.hasField(fieldEventTime),
+		"--timezone":   request.Timezone != "" && !hasTimes,
+		"--date-order": request.DateOrder != "" && !hasTimes,
 	}
 	for field := range NewSource(request).Patterns {
 		isUnused["--pattern "+field] = !p.hasField(field)

@@ -78,9 +78,11 @@ type Fact struct {
 
 // Options holds the flags of a fact's import that no stored source has.
 type Options struct {
-	Identity        string `json:"identity,omitempty"`
-	RevisionColumn  string `json:"revision_column,omitempty"`
-	Timezone        string `json:"timezone,omitempty"`
+	Identity       string `json:"identity,omitempty"`
+	RevisionColumn string `json:"revision_column,omitempty"`
+	Timezone       string `json:"timezone,omitempty"`
+	// DateOrder applies only to the revision, since the event time is stored as it was parsed.
+	DateOrder       string `json:"date_order,omitempty"`
 	Operator        string `json:"operator,omitempty"`
 	DefaultReceiver string `json:"default_receiver,omitempty"`
 	Batch           string `json:"batch,omitempty"`
@@ -89,10 +91,12 @@ type Options struct {
 
 // Labels holds what is derived from a fact's private cells.
 type Labels struct {
-	// Rule names the identity and the revision column under which Key and Revision were read.
+	// Rule names the identity, the revision column and the date order under which Key and Revision were read.
 	Rule     string `json:"rule,omitempty"`
 	Key      string `json:"key,omitempty"`
 	Revision int64  `json:"revision,omitempty"`
+	// HasLocalRevision means that Revision is a time without a UTC offset, in Unix milliseconds as if it were in UTC.
+	HasLocalRevision bool `json:"local_revision,omitempty"`
 	// TextDigest covers all cells of a CSV row, whatever options it is read with.
 	TextDigest string `json:"text_digest,omitempty"`
 	// LineDigest covers the file name, the line and the private cells of a CSV row, if those have a digit.
@@ -104,7 +108,8 @@ type Labels struct {
 
 // getRevisionColumn returns the column from which Revision was read.
 func (l *Labels) getRevisionColumn() string {
-	_, column, _ := strings.Cut(l.Rule, "\n")
+	_, rest, _ := strings.Cut(l.Rule, "\n")
+	column, _, _ := strings.Cut(rest, "\n")
 	return column
 }
 
@@ -173,6 +178,8 @@ type node struct {
 	state     State
 	time      custody.EventTime
 	issueTime importfile.IssueTime
+	// location is the fact's time zone, or nil.
+	location *time.Location
 	// hold, unless nil, keeps the fact out of every other fact's group.
 	hold *Hold
 	// isObsolete means that a legacy state includes the fact's effect.
@@ -233,6 +240,7 @@ func newNode(fact *Fact, source *importfile.Source) *node {
 		n.hold = newHold(CodeInvalidTime, `event_time %s %v; give the source its timezone with "nerova import source set"`,
 			fact.Values.EventTime, err)
 	}
+	n.location = location
 	n.issueTime = importfile.ParseIssueTime(fact.IssueTime, cmp.Or(location, n.time.ToTime().Location()))
 	return n
 }

@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
 // precedence maps a fact to its earlier readings, and to those that a decision or an RFF+ACW puts before it. It has no
@@ -119,10 +122,27 @@ func newRankFunction(group []*node) func(*node) int64 {
 	}
 }
 
-// rankMessages orders messages by their issue times, at the precision that all have. Those whose possible instants
-// overlap, as in the hour that repeats in autumn, have one rank. It sorts messages.
+// interval has the lowest and the highest value that an issue time or a revision can have.
+type interval struct{ start, end int64 }
+
+// rankIntervals gives each fact the start of its interval, or the rank of an earlier one that overlaps it.
+func rankIntervals(intervals map[*node]interval) map[*node]int64 {
+	ranks, rank, end := map[*node]int64{}, int64(0), int64(math.MinInt64)
+	for _, next := range slices.SortedFunc(maps.Keys(intervals), func(left, right *node) int {
+		return cmp.Compare(intervals[left].start, intervals[right].start)
+	}) {
+		if intervals[next].start > end {
+			rank = intervals[next].start
+		}
+		ranks[next], end = rank, max(end, intervals[next].end)
+	}
+	return ranks
+}
+
+// rankMessages orders messages by their issue times, at the precision that all have. One in the hour that repeats in
+// autumn can be either of its instants.
 func rankMessages(messages []*node) map[*node]int64 {
-	ranks, unitSeconds := map[*node]int64{}, int64(1)
+	intervals, unitSeconds := map[*node]interval{}, int64(1)
 	for _, next := range messages {
 		if next.issueTime.Time.IsZero() {
 			return nil
@@ -131,18 +151,46 @@ func rankMessages(messages []*node) map[*node]int64 {
 			unitSeconds = 60
 		}
 	}
-	slices.SortFunc(messages, func(left, right *node) int { return left.issueTime.Time.Compare(right.issueTime.Time) })
-	rank, end := int64(0), int64(math.MinInt64)
 	for _, next := range messages {
-		if start := next.issueTime.Time.Unix() / unitSeconds; start > end {
-			rank = start
-		}
-		ranks[next], end = rank, max(end, next.issueTime.Time.Add(next.issueTime.Uncertainty).Unix()/unitSeconds)
+		start := next.issueTime.Time
+		intervals[next] = interval{start.Unix() / unitSeconds, start.Add(next.issueTime.Uncertainty).Unix() / unitSeconds}
 	}
-	return ranks
+	return rankIntervals(intervals)
 }
 
 func (n *node) hasRevision() bool { return n.Labels.Revision != 0 }
+
+// rankRevisions ranks those of rows that have a revision in the column of the first. A local time is in its row's
+// zone, or else in that of another row. Without any, it is comparable only with other local times.
+func rankRevisions(rows []*node) map[*node]int64 {
+	const maxOffsetMilliseconds = 14 * 60 * minuteMilliseconds
+	var column string
+	var defaultLocation *time.Location
+	var hasInstant bool
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row *node) bool { return !row.hasRevision() })
+	for _, next := range rows {
+		column, defaultLocation = cmp.Or(column, next.Labels.getRevisionColumn()), cmp.Or(defaultLocation, next.location)
+		hasInstant = hasInstant || !next.Labels.HasLocalRevision
+	}
+	intervals := map[*node]interval{}
+	for _, next := range rows {
+		revision, location := next.Labels.Revision, cmp.Or(next.location, defaultLocation)
+		var instants []time.Time
+		if next.Labels.HasLocalRevision && location != nil {
+			instants = timetext.ListInstants(time.UnixMilli(revision).UTC(), location)
+		}
+		switch {
+		case !strings.EqualFold(next.Labels.getRevisionColumn(), column):
+		case len(instants) > 0:
+			intervals[next] = interval{instants[0].UnixMilli(), instants[len(instants)-1].UnixMilli()}
+		case next.Labels.HasLocalRevision && (hasInstant || location != nil):
+			intervals[next] = interval{revision - maxOffsetMilliseconds, revision + maxOffsetMilliseconds}
+		default:
+			intervals[next] = interval{revision, revision}
+		}
+	}
+	return rankIntervals(intervals)
+}
 
 // rankRows orders rows by their revisions, and those without one by their first import. A row without a comparable
 // revision that was imported after rows with one has the highest rank of those. It sorts rows.
@@ -150,17 +198,8 @@ func rankRows(rows []*node) map[*node]int64 {
 	const revisionOffset = 1 << 60
 	slices.SortStableFunc(rows, func(left, right *node) int { return left.Sequence - right.Sequence })
 	// An old row that is read with other options does not overtake the rows that have followed it.
-	textSequences, column := map[string]int{}, ""
-	getRevision := func(row *node) int64 {
-		if !strings.EqualFold(row.Labels.getRevisionColumn(), column) {
-			return 0
-		}
-		return row.Labels.Revision
-	}
+	textSequences, revisions := map[string]int{}, rankRevisions(rows)
 	for _, next := range rows {
-		if next.hasRevision() {
-			column = cmp.Or(column, next.Labels.getRevisionColumn())
-		}
 		if text := next.Labels.TextDigest; text != "" {
 			textSequences[text] = cmp.Or(textSequences[text], next.Sequence)
 		}
@@ -169,7 +208,7 @@ func rankRows(rows []*node) map[*node]int64 {
 	slices.SortStableFunc(rows, func(left, right *node) int { return getSequence(left) - getSequence(right) })
 	ranks, maxRevision := map[*node]int64{}, int64(0)
 	for _, next := range rows {
-		revision := cmp.Or(getRevision(next), maxRevision)
+		revision := cmp.Or(revisions[next], maxRevision)
 		maxRevision = max(maxRevision, revision)
 		if ranks[next] = revisionOffset + revision; revision == 0 {
 			ranks[next] = int64(cmp.Or(next.Decision.ApplySequence, getSequence(next)))<<30 + int64(next.Sequence)
