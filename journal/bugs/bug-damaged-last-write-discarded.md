@@ -22,7 +22,8 @@ A first version let `Open` accept any described loss. It dropped the valid frame
 **Cost.** A commit takes two syncs in sequence, and one marker is written at a time. The cost with `--sync-delay 3ms` is still to be measured.
 `storage.single_sync` keeps the behaviour of 0.4.0. The marker gains 57 bytes after its header, which 0.4.0 ignores. No message changes.
 
-**Limit.** If the newest block of the marker is damaged too, the node falls back to the rules of one sync.
+**A damaged marker.** If the marker's newest block is invalid too, that write had begun, so the next frame was durable. Its surviving header then names the lost
+entries, without a digest, and only a voter's copy helps. Nothing is left to detect if the headers are destroyed as well, or the marker has kept its previous contents.
 
 **Tests.** `companylog.TestWriteThatIsDamagedOnEveryNodeWaitsForAnOperator`, `TestRandomBlockDamageLosesNoWriteThatOneNodeHolds` and
 `TestFourOfFiveNodesElectALeaderAfterATornEntry`.

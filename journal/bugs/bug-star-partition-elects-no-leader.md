@@ -9,6 +9,6 @@ only a leader would have sent it those entries.
 instead copies the log of an elector that refuses it: the committed entries one by one, and the others if they continue its committed log and end
 after its own. For that, a reply with uncommitted entries now names the entry before them, which 0.4.0 ignores.
 
-**Limit.** A Raft candidate does not copy a ledger, so it still waits if the others have trimmed the entries that it lacks.
+If the elector has trimmed those entries, the candidate skips to its trim point and copies its ledger.
 
 **Test.** `companylog.TestOnlyNodeThatReachesAMajorityLeadsWithAShorterLog`.

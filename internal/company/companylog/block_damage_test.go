@@ -3,6 +3,7 @@ package companylog
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,8 +14,25 @@ import (
 const (
 	blockBytes         = 4096
 	frameHeaderBytes   = 84
+	numberOffset       = 16
 	payloadBytesOffset = 40
 )
+
+// damageEndMarker zeroes the block of the end marker that covers the frame number.
+func (n *testNode) damageEndMarker(number uint64) {
+	t, path := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory, "end-marker")
+	file, err := n.disk.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	contents, err := io.ReadAll(file)
+	require.NoError(t, err)
+	offset := 0
+	if binary.LittleEndian.Uint64(contents[numberOffset:]) != number {
+		offset = blockBytes
+	}
+	require.Equal(t, number, binary.LittleEndian.Uint64(contents[offset+numberOffset:]))
+	_, err = file.WriteAt(make([]byte, blockBytes), int64(offset))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
 
 // damageBlocksOfFrame passes each block of the frame that holds record to damageBlock, and stores the result.
 func (n *testNode) damageBlocksOfFrame(record string, damageBlock func(blockIndex int, block []byte)) {

@@ -26,11 +26,30 @@ func (c *Core) needsLongerLog() bool {
 	return !c.options.Engine.HasIndependentSlots && c.diskState == diskVerified && c.hasElectionStalled() && !isVoting
 }
 
+// adoptTrimPoint skips the committed entries that source has trimmed.
+func (c *Core) adoptTrimPoint(source string, reply *entryReply) {
+	point := reply.point
+	if point.index <= c.commitIndex || point.term > c.saved.Term || c.conflictsWith(point) || c.hasApplicableEntries() {
+		return
+	}
+	if c.hasEntry(point.position) {
+		c.advanceCommitIndex(point.index)
+		c.restartEngine()
+	} else {
+		c.resetLog(&snapshot{trimPoint: point, configuration: reply.configuration})
+	}
+	c.sendMessage(source, &entryRequest{point.index + 1})
+}
+
 // adoptLongerLog takes the entries of reply if they continue the committed log, and are committed or end after this
 // log. A log that ends later holds every entry of this one that can have been committed.
 func (c *Core) adoptLongerLog(source string, reply *entryReply) {
 	entries, committed := reply.entries, c.getLogPoint(c.commitIndex)
-	if len(entries) == 0 || entries[0].Index != committed.index+1 ||
+	if len(entries) == 0 {
+		c.adoptTrimPoint(source, reply)
+		return
+	}
+	if entries[0].Index != committed.index+1 ||
 		slices.ContainsFunc(entries, func(entry local.Entry) bool { return entry.Term > c.saved.Term }) {
 		return
 	}

@@ -66,6 +66,24 @@ func TestWriteThatIsDamagedOnEveryNodeWaitsForAnOperator(t *testing.T) {
 	})
 }
 
+func TestDamageToAWriteAndToItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		c.commitOnAllNodes()
+		leader := c.findLeader()
+		record := c.proposeRecord(leader)
+		c.runFor(50 * time.Millisecond)
+		for _, node := range c.nodes {
+			number := node.core.syncs.marker.storedNumber
+			node.cutPower()
+			require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
+			node.damageEndMarker(number)
+		}
+		require.Empty(t, c.runElectionWithoutRecord(record, c.nodes...))
+		require.Contains(t, leader.core.GetStatus().Reason, "may hold acknowledged writes")
+	})
+}
+
 func TestDamagedLastWriteIsCopiedFromAReadReplicaThatStartsLater(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for _, voterCount := range []int{1, 3} {

@@ -35,14 +35,19 @@ func TestNodeThatOnlySendsCancelsNoSlowElection(t *testing.T) {
 
 func TestOnlyNodeThatReachesAMajorityLeadsWithAShorterLog(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		for _, hasUncommittedEntries := range []bool{false, true} {
+		for _, test := range []struct{ hasUncommittedEntries, isTrimmed bool }{{false, false}, {true, false}, {true, true}} {
 			c := startCluster(t, engine, 5)
 			c.disableSnapshots()
+			for _, node := range c.nodes {
+				if test.isTrimmed {
+					node.core.options.MaxRetainedBytes = 1
+				}
+			}
 			leader, center := c.findLeader(), c.listFollowers()[3]
 			center.kill()
-			c.commitRecords(30)
+			c.commitSealedRecords(30)
 			c.runFor(time.Second)
-			if hasUncommittedEntries {
+			if test.hasUncommittedEntries {
 				c.isBlocked = func(sent packet) bool { return sent.to == leader.name }
 				c.proposeRecord(leader)
 				c.runFor(100 * time.Millisecond)
@@ -51,6 +56,7 @@ func TestOnlyNodeThatReachesAMajorityLeadsWithAShorterLog(t *testing.T) {
 			c.runFor(3 * time.Second)
 			center.start()
 			require.Same(t, center, c.waitForLeader())
+			require.Equal(t, test.isTrimmed, center.restoreCount > 0)
 			c.commitRecords(1)
 		}
 	})

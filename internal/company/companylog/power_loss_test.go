@@ -79,7 +79,8 @@ func (c *cluster) isWaitingForLostVoter() bool {
 	isBlocked := func(voters []local.ReplicaID) bool {
 		var logCount, verifiedCount, uncertainCount int
 		for _, node := range c.nodes {
-			if node.core.diskState == diskEmpty || !slices.Contains(voters, node.core.saved.replicaID) {
+			isLogLost := node.core.diskState == diskEmpty || node.core.hasUncommittedDamage()
+			if isLogLost || !slices.Contains(voters, node.core.saved.replicaID) {
 				continue
 			}
 			logCount++

@@ -46,6 +46,8 @@ type markerPayload struct {
 type storedMarker struct {
 	frameHeader
 	markerPayload
+	// hasInvalidBlock reports that the other block is invalid, and may have held a later marker.
+	hasInvalidBlock bool
 }
 
 type endMarkerWriter struct {
@@ -113,8 +115,7 @@ func (l *Log) writeEndMarker(described EndMarker) error {
 	return durable.SyncDirectory(l.fs, l.directory)
 }
 
-// readEndMarker returns the last valid marker, or a zero one. IsAwaited is cleared if an invalid block may have held a
-// later marker.
+// readEndMarker returns the last valid marker, or a zero one.
 func (r *recovery) readEndMarker() (last storedMarker, err error) {
 	path := r.fs.PathJoin(r.directory, endMarkerFileName)
 	file, err := r.fs.Open(path)
@@ -131,15 +132,15 @@ func (r *recovery) readEndMarker() (last storedMarker, err error) {
 		}
 		return last, err
 	}
-	var validCount uint64
+	hasInvalidBlock := false
 	for block := range slices.Chunk(data, blockBytes) {
-		if marker, isValid := decodeEndMarker(block); isValid {
-			if validCount++; marker.firstIndex >= r.endMarker.writeCount {
-				last, r.endMarker.writeCount = marker, marker.firstIndex+1
-			}
+		if marker, isValid := decodeEndMarker(block); !isValid {
+			hasInvalidBlock = true
+		} else if marker.firstIndex >= r.endMarker.writeCount {
+			last, r.endMarker.writeCount = marker, marker.firstIndex+1
 		}
 	}
-	last.IsAwaited = last.IsAwaited && validCount == endMarkerBlockCount
+	last.hasInvalidBlock = hasInvalidBlock
 	return last, nil
 }
 

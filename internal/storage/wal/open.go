@@ -68,6 +68,8 @@ type recovery struct {
 	durableNumber, highestNumber uint64
 	// lateHeaders include all headers of the frames that can be in the tail.
 	lateHeaders []lateHeader
+	// isTailTorn reports that the headers of the tail add nothing to the end marker.
+	isTailTorn bool
 	// rewrites are the repaired blocks and the frames after durableNumber.
 	rewrites []rewrite
 
@@ -323,11 +325,24 @@ func (r *recovery) prepareForWriting() error {
 	if err := durable.SyncDirectory(r.fs, r.directory); err != nil {
 		return err
 	}
-	// A marker beyond the log stays as the evidence of the lost frames, unless lostTail describes them.
-	if r.syncCount >= max(r.requiredNumberAtOpen, 1) {
-		if err := r.writeEndMarker(EndMarker{Number: r.syncCount}); err != nil {
+	// The headers of the tail outlast the write of the marker only if it records them. Beside a torn marker, they would
+	// pass as those of lost frames.
+	steps := []func() error{r.rewriteEndMarker, r.eraseTail}
+	if r.isTailTorn {
+		slices.Reverse(steps)
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
 			return err
 		}
 	}
-	return r.eraseTail()
+	return nil
+}
+
+// rewriteEndMarker keeps a marker beyond the log as the evidence of the lost frames, unless lostTail describes them.
+func (r *recovery) rewriteEndMarker() error {
+	if r.syncCount < max(r.requiredNumberAtOpen, 1) {
+		return nil
+	}
+	return r.writeEndMarker(EndMarker{Number: r.syncCount})
 }

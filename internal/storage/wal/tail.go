@@ -124,11 +124,19 @@ func (r *recovery) classifyTail(marker storedMarker) error {
 	if isDescribed && marker.number > r.syncCount {
 		r.recordLostTail(marker.End)
 	}
-	if !marker.IsAwaited {
-		for _, header := range r.lateHeaders {
-			r.uncertainTail = mergePositions(r.uncertainTail, header.highest)
-		}
+	if r.isTailTorn = marker.IsAwaited && !marker.hasInvalidBlock; r.isTailTorn {
+		return nil
 	}
+	var unmarked Position
+	for _, header := range r.lateHeaders {
+		unmarked = mergePositions(unmarked, header.highest)
+	}
+	// A marker that describes a frame is followed by one for a later frame, and only once that is durable. If that
+	// write was merely torn, the next frame is intact.
+	if marker.IsAwaited && marker.RequiredNumber != 0 && marker.number == r.syncCount && unmarked.Index != 0 {
+		r.recordLostTail(LogEnd{Position: unmarked})
+	}
+	r.uncertainTail = mergePositions(r.uncertainTail, unmarked)
 	return nil
 }
 

@@ -3,7 +3,7 @@ package operations
 import (
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,10 +40,11 @@ func TestRetiredAuthorityOfADemotedVoterIsRefused(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, contents, 0o600))
 	}
 	require.NoError(t, o.Start(ctx, node))
+	refusalPattern := regexp.MustCompile(`"transport":"nerova-link","address".*certificate signed by unknown authority`)
 	for _, voter := range voters {
 		waitUntil(t, voter.Name+" refuses the certificate", func() bool {
 			log, err := os.ReadFile(voter.Nodes[0].LogFile)
-			return err == nil && strings.Contains(string(log), "certificate signed by unknown authority")
+			return err == nil && refusalPattern.Match(log)
 		})
 	}
 }
