@@ -209,7 +209,7 @@ func (s *Server) serveFetch() {
 		return
 	}
 	config := s.options.GetView().Keyring.Config
-	response, err := s.readEntries(config.Participants.Find(fetch.session.company.name), fetch.FetchRequest)
+	response, err := s.readEntries(config, fetch.session.company.name, fetch.FetchRequest)
 	s.logReadError(err)
 	byteCount := fetchOverheadBytes + fetch.respond(response)
 
@@ -230,9 +230,15 @@ func (s *Server) serveFetch() {
 	s.scheduleFetch()
 }
 
-// readEntries gives a removed participant no entry after the slot of its removal.
-func (s *Server) readEntries(row *consortium.Participant, request wire.FetchRequest) (wire.FetchResponse, error) {
-	if row.Status == consortium.ParticipantRemoved && request.End > row.Version {
+// isRemoved reports whether the company called name was removed, as a participant or after its promotion.
+func isRemoved(config *consortium.Config, name string) bool { return config.GetAnyMember(name) == nil }
+
+// readEntries gives a removed company no entry after the slot in which it ceased to be a participant. If that was a
+// promotion, the voters' link serves the rest.
+func (s *Server) readEntries(
+	config *consortium.Config, name string, request wire.FetchRequest,
+) (wire.FetchResponse, error) {
+	if row := config.Participants.Find(name); isRemoved(config, name) && request.End > row.Version {
 		end, err := s.findRemovalEnd(row)
 		if request.End = min(request.End, end); err != nil || request.Start >= request.End {
 			return wire.FetchResponse{}, err
@@ -241,8 +247,8 @@ func (s *Server) readEntries(row *consortium.Participant, request wire.FetchRequ
 	return agent.ReadFetchResponse(s.options.Context, s.options.Chain, request, wire.FullParticipantFetchBytes)
 }
 
-// findRemovalEnd returns the size of the chain after the slot that has removed row. It returns 0 if that slot has
-// no certificate yet.
+// findRemovalEnd returns the size of the chain after the slot that has last changed row. It returns 0 if that slot
+// has no certificate yet.
 func (s *Server) findRemovalEnd(row *consortium.Participant) (end uint64, err error) {
 	if cached, found := s.removalEnds.Load(row.Version); found {
 		return cached.(uint64), nil
