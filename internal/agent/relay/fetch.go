@@ -69,9 +69,8 @@ func (c *company) accrueFreeEntries(view View) {
 	}
 }
 
-func (c *company) hasFreeFetch() bool {
-	return !c.isReading && c.freeEntryCount >= minFreeEntryCount && c.getFetchClass() == advancingClass
-}
+// hasFreeFetch ignores the class, because a company that fetches from several voters asks each out of order.
+func (c *company) hasFreeFetch() bool { return !c.isReading && c.freeEntryCount >= minFreeEntryCount }
 
 // getFetchClass returns the class of the company's next fetch.
 func (c *company) getFetchClass() int {
