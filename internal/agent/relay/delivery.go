@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -160,7 +159,7 @@ func (s *Server) isDeliveryDue(now time.Time, session *Session) bool {
 func (s *Server) takeSegments(now time.Time, view View, session *Session) []*segment {
 	company, start := session.company, session.subscription.Start
 	segments, byteCount := s.tail.selectSegments(start, session.epoch, session.window.maxBytes)
-	if len(segments) == 0 || view.Keyring.Config.Participants.Find(company.name).Status == consortium.ParticipantRemoved ||
+	if len(segments) == 0 || isRemoved(view.Keyring.Config, company.name) ||
 		start < company.deliveredSize && !company.repeatedBytes.AllowN(now, byteCount) {
 		return nil
 	}

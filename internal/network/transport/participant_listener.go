@@ -78,6 +78,7 @@ type ParticipantListener struct {
 	// set before Link.Run.
 	CheckAvailable func() error
 
+	link        *Link
 	endpoint    *endpoint
 	getConfig   func() *consortium.Config
 	openSession func(company string, connection *ParticipantConnection) ParticipantSession
@@ -106,7 +107,7 @@ func (l *Link) ListenForParticipants(
 	getConfig func() *consortium.Config, openSession func(string, *ParticipantConnection) ParticipantSession,
 ) *ParticipantListener {
 	listener := &ParticipantListener{
-		getConfig: getConfig, openSession: openSession,
+		link: l, getConfig: getConfig, openSession: openSession,
 		handshakes:  newHandshakeRateLimiter(),
 		streamBytes: rate.NewLimiter(participantStreamByteRate, participantStreamByteBurst),
 	}
@@ -128,6 +129,8 @@ func (l *ParticipantListener) getTrustAnchors(company string) *pki.TrustAnchors 
 	certificates := row.CACertificates
 	if member := config.GetAnyMember(company); member != nil {
 		certificates = member.CACertificates
+	} else if row.Status == consortium.ParticipantPromoted { // The row of a removed voter has no CAs.
+		return (*l.link.formerAnchors.Load())[company]
 	}
 	if cached, found := l.anchors.Load(company); found && cached.(cachedAnchors).certificates == certificates {
 		return cached.(cachedAnchors).anchors
