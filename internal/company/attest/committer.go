@@ -217,6 +217,7 @@ func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Servi
 			certified := status.certified.Claim
 			c.updateResults(kind, certified.Size, math.MaxUint64)
 			if kind == commitment.KindSnapshot {
+				c.files.SetCertifiedSize(certified.Size)
 				cleanup.Do(func() { c.removeUnusedSnapshots(certified.Size) })
 			} else {
 				recaptureTable(ctx, source, certified)

@@ -7,9 +7,8 @@ import (
 	"hash"
 	"io"
 	"os"
-	"strconv"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,6 +41,8 @@ type SnapshotFiles struct {
 
 	// readTimes holds, by size, when a chunk of each snapshot was last read.
 	readTimes sync.Map
+	// certifiedSize is that of the last certified snapshot that the Committer has seen.
+	certifiedSize atomic.Uint64
 	// writeMutex keeps removeSnapshots from deleting a file that is being written.
 	writeMutex sync.Mutex
 }
@@ -60,8 +61,7 @@ func (f *SnapshotFiles) ReadDigests(size uint64) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-// ReadChunk returns one chunk of the snapshot at size. Only a joining company's read keeps a superseded snapshot, since
-// any member could otherwise hold maxSnapshotCount of them, and leave no room for the certified one.
+// ReadChunk returns one chunk of the snapshot at size. Only a joining company's read keeps a superseded snapshot.
 func (f *SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32, isJoining bool) ([]byte, error) {
 	file, err := f.FS.Open(f.getPath(size, snapshotSuffix))
 	if err != nil {
@@ -79,6 +79,9 @@ func (f *SnapshotFiles) writeSnapshot(capture *sharedlane.Capture, digests []byt
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	if err := durable.CreateDirectory(f.FS, f.Directory); err != nil {
+		return err
+	}
+	if err := f.evictSnapshots(capture.Point.Size); err != nil {
 		return err
 	}
 	if err := f.checkSpace(uint64(len(digests)/sha256.Size) * commitment.SnapshotChunkBytes); err != nil {
@@ -118,10 +121,8 @@ func (f *SnapshotFiles) removeSnapshots(minSize uint64, idleTimeout time.Duratio
 		return nil
 	}
 	for _, name := range names {
-		digits, _, _ := strings.Cut(name, ".")
-		size, parseErr := strconv.ParseUint(digits, 10, 64)
-		readTime, wasRead := f.readTimes.Load(size)
-		if parseErr == nil && size < minSize && (!wasRead || time.Since(readTime.(time.Time)) >= idleTimeout) {
+		size, isValid := parseSnapshotSize(name)
+		if isValid && size < minSize && time.Since(f.getReadTime(size)) >= idleTimeout {
 			err = errors.Join(err, f.FS.Remove(f.FS.PathJoin(f.Directory, name)))
 			f.readTimes.Delete(size)
 		}
