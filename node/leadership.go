@@ -30,6 +30,7 @@ func (n *node) reportCondition() error {
 	var submittedCount uint64
 	var writeRate float64
 	var unlisted unlistedLeaderDetector
+	var leaderLinks leaderLinkDetector
 	for count := 0; timing.WaitForTick(n.ctx, conditionInterval); count++ {
 		samplePeriod := conditionsPerLoadSample
 		if agent.IsParticipant(n.getConsortiumConfig(), n.Config.Company) {
@@ -46,7 +47,7 @@ func (n *node) reportCondition() error {
 			condition.WriteRate = uint64(writeRate)
 		}
 		condition.Defect = n.findDefect()
-		if n.checkUnlistedLeader(&unlisted) {
+		if isUnlisted := n.checkUnlistedLeader(&unlisted); n.checkLeaderLinks(&leaderLinks) || isUnlisted {
 			condition.Defect = max(condition.Defect, placement.DefectCutOff)
 		}
 		n.log.SetCondition(condition)

@@ -1,0 +1,16 @@
+package e2e_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+)
+
+func TestLeaderThatReachesOnlyTheFollowersOfANeededCompanyIsReplaced(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCount: 3}, useDefaultConfig)
+	first, second := c.findRole(c.Companies[0], "leader"), c.findRole(c.Companies[1], "leader")
+	require.NoError(t, c.Partition(c.newContext(), []*cluster.Node{first}, []*cluster.Node{second}))
+	c.runAs(c.Companies[0], "container", "register", "CSQU3054383", "--timeout", "1m")
+}
