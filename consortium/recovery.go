@@ -1,6 +1,7 @@
 package consortium
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -47,6 +48,14 @@ func (c *Config) GetRecoveryID(index uint64) (id uint64) {
 		}
 	}
 	return id
+}
+
+// CompareEpochs is positive if the epoch of c is later than that of other, and 0 if they are the same. The recoveries
+// take precedence, because a recovery reuses the numbers of the epochs that it abandons.
+func (c *Config) CompareEpochs(other *Config) int {
+	return cmp.Or(
+		cmp.Compare(c.GetRecoveryID(math.MaxUint64), other.GetRecoveryID(math.MaxUint64)),
+		cmp.Compare(len(c.Recoveries), len(other.Recoveries)), cmp.Compare(c.Epoch, other.Epoch))
 }
 
 // GetStartingRecovery returns the recovery that started the epoch, if one did.

@@ -15,7 +15,7 @@ const contactsCheckInterval = time.Second
 // only who is asked: what they send is verified against signing keys that descend from the genesis file.
 func (n *node) setLinkMembers(members []consortium.Member) {
 	contacts, err := n.ReadContacts()
-	if contacts != nil && contacts.Epoch > n.service.GetProgress().Keyring.Config.Epoch {
+	if contacts != nil && contacts.CompareEpochs(n.getConsortiumConfig()) > 0 {
 		members = slices.Clone(members)
 		for index, member := range members {
 			if contact := contacts.GetAnyMember(member.Name); contact != nil {
@@ -48,14 +48,15 @@ func (n *node) addPlannedContacts(members []consortium.Member) []consortium.Memb
 
 // followContacts applies a new contacts file, which a company that reaches nobody gets without a new epoch or leader.
 func (n *node) followContacts() error {
-	var followedContacts, followedEpoch uint64
+	var followedEpoch uint64
+	followedContacts := n.Genesis
 	for timing.WaitForTick(n.ctx, contactsCheckInterval) {
 		config := n.service.GetProgress().Keyring.Config
 		contacts, _ := n.ReadContacts() // setLinkMembers logs the error at the start.
 		// A call that raced with a new epoch is repeated.
-		if contacts != nil && (contacts.Epoch != followedContacts || config.Epoch != followedEpoch) {
+		if contacts != nil && (contacts.CompareEpochs(followedContacts) != 0 || config.Epoch != followedEpoch) {
 			n.setLinkMembers(config.ListAllMembers())
-			followedContacts, followedEpoch = contacts.Epoch, config.Epoch
+			followedContacts, followedEpoch = contacts, config.Epoch
 		}
 	}
 	return nil

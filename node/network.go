@@ -37,6 +37,7 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	linkOptions.CongestionControl = n.Config.LinkCongestionControl
 	n.link = transport.NewLink(linkOptions)
 	n.openParticipation(linkOptions)
+	n.link.HandleRecoveryQueries(n.serveRecoveryQuery)
 	n.loadRevocations()
 }
 
@@ -47,6 +48,7 @@ func (n *node) startNetwork() {
 	n.group.Go(n.followEpochs)
 	n.group.Go(n.followFormerMembers)
 	n.group.Go(n.followContacts)
+	n.group.Go(n.detectMissedRecovery)
 	n.group.Go(n.maintainRevocations)
 }
 

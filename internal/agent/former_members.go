@@ -9,7 +9,7 @@ import (
 const formerMemberBytesPerSecond = 1_000_000
 
 // serveFormerMember answers a removed company, so that it learns its removal and the outcomes of its requests. It gets
-// the certificates and the entries up to the end of its last epoch, and nothing about later ones.
+// the certificates and the entries up to the end of its last epoch. Of later ones it learns only the recoveries.
 func (c *Core) serveFormerMember(sender *peer, messages []wire.Message) error {
 	last, found := c.options.FindLastCheckpoint(sender.name)
 	for _, message := range messages {
@@ -28,6 +28,7 @@ func (c *Core) serveFormerMember(sender *peer, messages []wire.Message) error {
 			answer := wire.Heartbeat{AppliedSlot: last.Slot, CertifiedSlot: last.Slot}
 			sender.enqueue(link.Control, wire.Message{Kind: wire.KindHeartbeat, Epoch: last.Epoch + 1, Body: answer.Encode()})
 			sender.enqueue(link.Control, wire.Message{Kind: wire.KindEcho, Epoch: last.Epoch + 1, Body: received.Nonce[:]})
+			c.epoch.sendRecoveries(sender)
 			c.requestRead(sender, Read{epoch: message.Epoch})
 		}
 	}

@@ -41,15 +41,27 @@ func (r *Runner) SetFrozen(epoch uint64, isFrozen bool, excludedVoters ...string
 	r.enqueueCall(func(time.Duration) { r.core.SetFrozen(epoch, isFrozen, excludedVoters...) })
 }
 
+// MarkAbandoned records that an offline recovery has replaced the company's entries from index on. The evidence may end
+// with a connection, but the company must never pass those entries on.
+func (c *Core) MarkAbandoned(index uint64) {
+	if e := c.epoch; e != nil && e.abandonedIndex == 0 {
+		e.abandonedIndex = index
+		e.log.store([]global.Write{agentlog.NewAbandonmentWrite(index)}, nil)
+	}
+}
+
+// MarkAbandoned passes index to Core.MarkAbandoned. An agent that restarts drops the call.
+func (r *Runner) MarkAbandoned(index uint64) {
+	r.enqueueCall(func(time.Duration) { r.core.MarkAbandoned(index) })
+}
+
 func (e *epoch) advanceRecovery() {
 	w := e.weaver
 	if e.certifier.isFrozen && e.isRecoveryImpossible(e.excludedVoters) {
 		e.SetFrozen(e.config.Epoch, false)
 	}
-	if index, found := e.findAbandonedIndex(); found && e.abandonedIndex == 0 {
-		// The evidence ends with the connections, but the company must never pass those entries on.
-		e.abandonedIndex = index
-		e.log.store([]global.Write{agentlog.NewAbandonmentWrite(index)}, nil)
+	if index, found := e.findAbandonedIndex(); found {
+		e.MarkAbandoned(index)
 	}
 	if e.certifier.isClosed() {
 		clear(w.early) // They may be for slots that the recovery abandons.

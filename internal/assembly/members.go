@@ -34,7 +34,7 @@ func (s *Settings) ReadContacts() (*consortium.Config, error) {
 // SelectContacts returns the contacts file's configuration if it is later than known, and else known.
 func (s *Settings) SelectContacts(known *consortium.Config) (*consortium.Config, error) {
 	contacts, err := s.ReadContacts()
-	if contacts != nil && contacts.Epoch > known.Epoch {
+	if contacts != nil && contacts.CompareEpochs(known) > 0 {
 		return contacts, nil
 	}
 	return known, err

@@ -43,6 +43,8 @@ type Link struct {
 	formerAnchors atomic.Pointer[map[string]*pki.TrustAnchors]
 	// participants is nil unless ListenForParticipants was called.
 	participants *ParticipantListener
+	// recoveryQueries is nil unless HandleRecoveryQueries was called.
+	recoveryQueries *recoveryQueryListener
 	// wasDialed is set by the first TLS handshake that arrives with a protocol of the link.
 	wasDialed atomic.Bool
 
@@ -128,6 +130,8 @@ func (l *Link) getAcceptor(ctx context.Context, protocol, host string) *acceptor
 	switch {
 	case protocol == participantProtocol:
 		return l.participants.getAcceptor(ctx, host)
+	case protocol == recoveryQueryProtocol:
+		return l.recoveryQueries.getAcceptor(ctx, host)
 	case len(*l.members.Load()) == 0: // No certificate can be verified yet.
 	case protocol == linkStreamProtocol:
 		return &acceptor{serve: serveStream}

@@ -22,6 +22,19 @@ func (s Sources) FetchFork(ctx context.Context, config *consortium.Config) (fork
 	})
 }
 
+// FindListedFork is FetchFork for contacts, a configuration that the operator trusts. A file of another consortium gives
+// no result, because at most f of its voters have their recovery keys in config.
+func FindListedFork(config, contacts *consortium.Config) (fork consortium.Recovery, found bool) {
+	knownCount := 0
+	for _, contact := range contacts.Members {
+		if member := config.GetMember(contact.Name); member != nil && member.RecoveryKey.Equal(contact.RecoveryKey) {
+			knownCount++
+		}
+	}
+	fork = findFork(config.Recoveries, contacts.Recoveries)
+	return fork, fork.Epoch != 0 && knownCount > config.FaultCount
+}
+
 // FetchForkFrontier returns the frontier of the first size shared entries, if more than f companies report the same
 // one, and that their chains leave that of config at index size.
 func (s Sources) FetchForkFrontier(ctx context.Context, config *consortium.Config, size uint64) ([]chain.Hash, error) {
