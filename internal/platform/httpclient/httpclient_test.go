@@ -24,14 +24,18 @@ func TestRetryLeavesSilentHTTP2Connection(t *testing.T) {
 			dialCount.Add(1)
 			local, remote := net.Pipe()
 			t.Cleanup(func() { _ = remote.Close() })
-			go io.Copy(io.Discard, remote)
-			go remote.Write([]byte{0, 0, 0, 4, 0, 0, 0, 0, 0}) // An empty SETTINGS frame is the server's last one.
+			go func() { _, _ = io.Copy(io.Discard, remote) }()
+			// An empty SETTINGS frame is the server's last one.
+			go func() { _, _ = remote.Write([]byte{0, 0, 0, 4, 0, 0, 0, 0, 0}) }()
 			return local, nil
 		}
 		client := New(requestTimeout)
 		client.Transport = piped
 		for range 2*pingTimeout/requestTimeout + 2 {
-			_, err := client.Get("http://localhost/")
+			response, err := client.Get("http://localhost/")
+			if err == nil {
+				_ = response.Body.Close()
+			}
 			require.Error(t, err)
 		}
 		require.EqualValues(t, 2, dialCount.Load())
