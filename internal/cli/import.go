@@ -123,7 +123,7 @@ func runImport(ctx context.Context, call *clientCall, request *nerovav1.ImportRe
 	var err error
 	if !request.Waiting {
 		file, err = parseInputFile(call, path, request, func(request *nerovav1.ImportRequest) (*importfile.File, error) {
-			return importfile.Parse(request, func(name string) (*importfile.Source, error) {
+			return importfile.Parse(ctx, request, func(name string) (*importfile.Source, error) {
 				return readImportSource(ctx, call.Client, name)
 			}, func(int) error { return nil })
 		})

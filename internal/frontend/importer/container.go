@@ -22,8 +22,6 @@ const (
 	maxAttemptCount = 4
 	// maxConflictCount limits the consecutive plans that another import outdates.
 	maxConflictCount = 16
-	// indexMemoryFactor is the ratio of an index's memory to its encoded size.
-	indexMemoryFactor = 4
 )
 
 // errOutdatedPlan means that the container or its index has changed since it was read.
@@ -68,6 +66,7 @@ type containerImport struct {
 func (c *containerImport) planRound(source reader) error {
 	c.update, c.operation = &nerovav1.Update{}, nil
 	err := c.planWrites(source)
+	source.recordMemory.releaseBytes() // finishUpdate charges what the container keeps.
 	if err == nil || errors.Is(err, errUpdateFull) {
 		err = c.finishUpdate(source)
 	}
@@ -129,7 +128,7 @@ func (c *containerImport) finishUpdate(source reader) error {
 		return containerError{fmt.Errorf("the container's changed records have %d bytes, which exceeds one transaction",
 			updateBytes)}
 	}
-	byteCount := 2*updateBytes + indexMemoryFactor*c.index.byteCount
+	byteCount := 2*updateBytes + c.index.memoryBytes
 	if c.update == nil && c.isLastUpdate {
 		c.index, c.input, byteCount = nil, nil, 0
 	}

@@ -1,10 +1,14 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"unsafe"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
@@ -14,6 +18,10 @@ const (
 	indexFormat = 1
 	// pageEntryCount is the number of entries on each page of an index but the last.
 	pageEntryCount = 16
+	// indexMemoryFactor is the ratio of an index's memory to its encoded size.
+	indexMemoryFactor = 4
+	// minEntryMemoryBytes is the memory of an entry without any text, and of its stored copy.
+	minEntryMemoryBytes = 2 * int(unsafe.Sizeof(reconciler.Entry{}))
 )
 
 // indexPage is a record with some of a container's entries. Page 0 is the head: it has the newest entries and the other
@@ -25,9 +33,28 @@ type indexPage struct {
 	Sequence      int                   `json:"sequence,omitempty"`
 	FullPageCount int                   `json:"full_page_count,omitempty"`
 	Pending       *reconciler.Operation `json:"pending,omitempty"`
-	Entries       []*reconciler.Entry   `json:"entries"`
+	Entries       pageEntries           `json:"entries"`
 	// NextLegacyID, unless empty, is the first move record that the unfinished conversion has not reached.
 	NextLegacyID string `json:"next_legacy_id,omitempty"`
+}
+
+// pageEntries holds at most pageEntryCount entries.
+type pageEntries []*reconciler.Entry
+
+// UnmarshalJSON refuses further entries without decoding them, since an entry can be 300 times its encoded size.
+func (p *pageEntries) UnmarshalJSON(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if start, err := decoder.Token(); err != nil || start != nil && start != json.Delim('[') {
+		return errors.New("the entries of a page are no list")
+	}
+	for *p = nil; decoder.More(); {
+		var entry *reconciler.Entry
+		if decoder.Decode(&entry) != nil || entry == nil || len(*p) == pageEntryCount {
+			return fmt.Errorf("a page has an invalid entry, or over %d entries", pageEntryCount)
+		}
+		*p = append(*p, entry)
+	}
+	return nil
 }
 
 // containerIndex is the state of a container's imports.
@@ -43,8 +70,8 @@ type containerIndex struct {
 	storedPending *reconciler.Operation
 	storedEntries []reconciler.Entry
 	// isListed means that the container's record under WaitingPrefix exists.
-	isListed  bool
-	byteCount int
+	isListed    bool
+	memoryBytes int
 }
 
 func getPageKey(container string, pageNumber int) string {
@@ -60,7 +87,10 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 		if err == nil && (record.Version != 0 || pageNumber > 0) {
 			err = decodeRecord(record.Key, record.Value, &page, &page.Format, indexFormat)
 		}
-		index.byteCount += len(record.Value)
+		pageBytes := max(indexMemoryFactor*len(record.Value), minEntryMemoryBytes*len(page.Entries))
+		if index.memoryBytes += pageBytes; err == nil {
+			err = r.recordMemory.addBytes(pageBytes)
+		}
 		return page, record.Version, err
 	}
 	head, version, err := readPage(0)
@@ -74,8 +104,7 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 	if err := cmp.Or(err, waitingErr); err != nil {
 		return nil, err
 	}
-	if slices.Contains(index.entries, nil) ||
-		(head.Pending != nil && (head.Pending.Arguments == nil || index.findEntry(head.Pending.Fact) == nil)) {
+	if head.Pending != nil && (head.Pending.Arguments == nil || index.findEntry(head.Pending.Fact) == nil) {
 		return nil, newRecordError(getPageKey(number, 0))
 	}
 	index.markStored(version)

@@ -109,6 +109,9 @@ func (c *containerImport) readLegacyRecords(source reader, prefix string) (found
 			return nil, newRecordError(key)
 		case record.Format < moveFormat:
 			record.Columns = nil
+			if err := source.recordMemory.addBytes(estimateRecordMemory(encodeJSON(record))); err != nil {
+				return nil, err
+			}
 			found = append(found, record)
 		}
 	}

@@ -82,7 +82,8 @@ func TestFilesOfEarlierReleasesWriteNoSharedEntry(t *testing.T) {
 // downgradeRecords deletes the container's index, and gives its only move a record of format 2 with just the last
 // report of lastFile. It applies replacements to that record.
 func (r *trip) downgradeRecords(lastFile string, replacements ...string) {
-	file, err := importfile.Parse(&options{File: []byte(strings.ReplaceAll(lastFile, "#", r.number)), Timezone: "UTC"},
+	file, err := importfile.Parse(r.t.Context(),
+		&options{File: []byte(strings.ReplaceAll(lastFile, "#", r.number)), Timezone: "UTC"},
 		func(string) (*importfile.Source, error) { return &importfile.Source{}, nil }, func(int) error { return nil })
 	require.NoError(r.t, err)
 	page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.KeyPrefix + r.number})

@@ -3,12 +3,12 @@ package importer
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 // The prefixes of the keys of an import's private records.
@@ -56,19 +56,25 @@ type moveRecord struct {
 	Report    *nerovav1.ImportReport     `json:"report,omitempty"`
 }
 
-// AuthorizeRecord returns an error that wraps token.ErrDenied if a write or a deletion of key could make a later import
-// run or omit an operation that grant lacks.
+// AuthorizeRecord returns an error that wraps token.ErrDenied if grant is scoped and key is that of a record which
+// imports read. Such a record could make a later import run or omit an operation that grant lacks.
 func AuthorizeRecord(grant *token.Grant, key string) error {
-	if len(grant.Operations) == 0 {
+	if !grant.IsScoped() || !isImportKey(key) {
 		return nil
 	}
-	for _, prefix := range []string{FactPrefix, IndexPrefix, sourcePrefix, WaitingPrefix} {
-		if strings.HasPrefix(key, prefix) {
-			return fmt.Errorf("%w: credential %q has a list of operations, so only its imports write records under %s",
-				token.ErrDenied, grant.Name, prefix)
-		}
+	return fmt.Errorf("%w: credential %q is scoped, so only its imports write the record %.80q",
+		token.ErrDenied, grant.Name, key)
+}
+
+// isImportKey is false for a key under KeyPrefix that names no container, which an application may use.
+func isImportKey(key string) bool {
+	if id, isMove := strings.CutPrefix(key, KeyPrefix); isMove {
+		number, _, hasDigest := strings.Cut(id, "/")
+		marking, err := custody.NormalizeMarking(number)
+		return hasDigest && err == nil && marking == number
 	}
-	return nil
+	return slices.ContainsFunc([]string{FactPrefix, IndexPrefix, sourcePrefix, WaitingPrefix, aliasPrefix},
+		func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // containerError fails the rows of one container, and lets the import go on.
@@ -92,39 +98,4 @@ func encodeJSON(record any) []byte {
 		panic(fmt.Sprintf("an import record has only strings and numbers, but does not encode: %v", err))
 	}
 	return encoded
-}
-
-// reader reads custody and the records of earlier imports in one query.
-type reader struct {
-	*custodyquery.Source
-	// sources caches the stored sources by their names.
-	sources map[string]*importfile.Source
-}
-
-func (r *runner) newReader(source *custodyquery.Source) reader {
-	sources := map[string]*importfile.Source{"": {}}
-	if r.request.SetSource {
-		sources[strings.ToLower(r.request.Source)] = r.flags
-	}
-	return reader{source, sources}
-}
-
-// ReadSource returns the source called name, which has no options if it is not stored.
-func ReadSource(source *custodyquery.Source, name string) (*importfile.Source, error) {
-	record, err := source.Query.GetRecord(GetSourceKey(name))
-	if err != nil {
-		return nil, err
-	}
-	return DecodeSource(record.Key, record.Value)
-}
-
-func (r reader) readSource(name string) (*importfile.Source, error) {
-	if r.sources[name] == nil {
-		source, err := ReadSource(r.Source, name)
-		if err != nil {
-			return nil, err
-		}
-		r.sources[name] = source
-	}
-	return r.sources[name], nil
 }

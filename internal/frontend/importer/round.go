@@ -80,6 +80,7 @@ func (r *runner) planContainers(ctx context.Context, containers []*containerImpo
 	return runConcurrently(ctx, containers, queryContainerCount, maxQueryCount, func(part []*containerImport) error {
 		return r.node.Query(ctx, func(source *custodyquery.Source) error {
 			ledger := r.newReader(source)
+			defer ledger.sourceMemory.releaseBytes()
 			for _, container := range part {
 				if err := container.planRound(ledger); err != nil {
 					return err

@@ -20,7 +20,16 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
-const maxSourceBytes = 256 << 10
+const (
+	maxSourceBytes = 256 << 10
+	// sourceMemoryFactor is the greatest ratio of the TOML parser's memory to the size of a file.
+	sourceMemoryFactor = 128
+)
+
+// EstimateSourceMemory returns the memory that parsing the file of a set_source request takes.
+func EstimateSourceMemory(request *nerovav1.ImportRequest) int {
+	return sourceMemoryFactor * min(len(request.File), maxSourceBytes)
+}
 
 // GetSourceKey returns the key of the record of the source called name, whose letter case does not count.
 func GetSourceKey(name string) string { return sourcePrefix + strings.ToLower(name) }
@@ -30,6 +39,9 @@ func DecodeSource(key string, value []byte) (*importfile.Source, error) {
 	source := &importfile.Source{Format: importfile.SourceFormat}
 	if len(value) == 0 {
 		return source, nil
+	}
+	if len(value) > maxSourceBytes {
+		return source, newRecordError(key)
 	}
 	return source, decodeRecord(key, value, source, &source.Format, importfile.SourceFormat)
 }
@@ -148,12 +160,13 @@ func checkIdentityRule(source *importfile.Source, rows []*row) error {
 	return nil
 }
 
-// checkFullScope fails if the credential is limited to some operations.
+// checkFullScope fails if the credential is scoped, and so may not write the record of a source itself.
 func (r *runner) checkFullScope() error {
-	if len(r.node.GetAllowedOperations()) == 0 {
+	put := &nerovav1.Transaction_Put{Put: &nerovav1.Put{Key: sourcePrefix}}
+	if r.node.AuthorizeWrite(&nerovav1.Transaction{Operation: put}) == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: a source or a decision needs a credential without a list of operations", token.ErrDenied)
+	return fmt.Errorf("%w: a source or a decision needs a credential without a scope", token.ErrDenied)
 }
 
 // setSource stores a new source, or with apply a changed one. Without apply, the rest of the request is a dry run.

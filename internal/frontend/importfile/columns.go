@@ -149,6 +149,10 @@ func (c *columns) assignColumn(field string, indexes []int) error {
 	if c.hasField(field) || len(indexes) == 0 {
 		return nil
 	}
+	if header := c.header.cells[indexes[0]]; len(header) > maxOptionBytes { // It is examined for each row.
+		return fmt.Errorf("line %d: the header of the field %s has %d bytes, limit %d",
+			c.header.line, field, len(header), maxOptionBytes)
+	}
 	c.setColumn(field, indexes[0])
 	return checkSingleColumn(c.header, field, indexes)
 }
@@ -171,11 +175,14 @@ func (c *columns) findSynonymColumns(field string) []int {
 	if isValue == nil {
 		return indexes
 	}
-	return slices.DeleteFunc(indexes, func(index int) bool {
-		return !slices.ContainsFunc(c.rows, func(row record) bool {
-			return index < len(row.cells) && row.cells[index] != "" && isValue(row.cells[index])
-		})
-	})
+	hasValue := make([]bool, len(c.header.cells))
+	for _, row := range c.rows {
+		presentCount, _ := slices.BinarySearch(indexes, len(row.cells)) // A short row must not cost a step for each column.
+		for _, index := range indexes[:presentCount] {
+			hasValue[index] = hasValue[index] || row.cells[index] != "" && isValue(row.cells[index])
+		}
+	}
+	return slices.DeleteFunc(indexes, func(index int) bool { return !hasValue[index] })
 }
 
 // hasDatesWithoutTimes reports whether a column fills event_time, or is suggested for it, and has no time of day.

@@ -4,6 +4,7 @@ package importfile
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -62,9 +63,9 @@ type File struct {
 
 // Parse reads request.File under the options of request, and of the stored sources that readSource returns by their
 // names. A problem in one row or message becomes the Error of its rows. Parse first calls reserveMemory with an
-// estimate of the import's memory, and again with a new total if the rows need more.
+// estimate of the import's memory, and again with a new total if the rows need more. It stops when ctx ends.
 func Parse(
-	request *nerovav1.ImportRequest, readSource func(name string) (*Source, error),
+	ctx context.Context, request *nerovav1.ImportRequest, readSource func(name string) (*Source, error),
 	reserveMemory func(byteCount int) error,
 ) (*File, error) {
 	flags := NewSource(request)
@@ -73,7 +74,7 @@ func Parse(
 		if err == nil {
 			source, err = source.AddFlags(name, flags)
 		}
-		if err != nil {
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
 			return nil, err
 		}
 		return parseOptions(request, source)
@@ -97,9 +98,10 @@ func Parse(
 	if edifact.HasServiceSegment(text) {
 		file, err = parseEDIFACT(string(text), options, readOptions)
 	} else {
+		options.stopPatternsAfter(ctx.Done())
 		file, err = parseCSV(text, options)
 	}
-	if err != nil {
+	if err = cmp.Or(context.Cause(ctx), err); err != nil { // A stopped match has no valid result.
 		return nil, err
 	}
 	// The rows share the text of a header, but the record of each has its own copy.

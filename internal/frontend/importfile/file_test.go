@@ -1,6 +1,7 @@
 package importfile
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"strings"
@@ -22,7 +23,7 @@ func readEmptySource(string) (*Source, error) { return &Source{}, nil }
 
 func tryParseText(text string, request *options) (*File, error) {
 	request.File = []byte(text)
-	return Parse(request, readEmptySource, func(int) error { return nil })
+	return Parse(context.Background(), request, readEmptySource, func(int) error { return nil })
 }
 
 func parseText(t *testing.T, text string, request *options) *File {
@@ -217,7 +218,8 @@ func TestMemoryEstimateCoversWhatRowsRepeat(t *testing.T) {
 			strings.Repeat("EQD+CN+CSQU3054383'", rowCount), rowCount+5),
 	} {
 		var reservedBytes int
-		_, err := Parse(&options{File: []byte(text), Timezone: "UTC"}, readEmptySource, func(byteCount int) error {
+		request := &options{File: []byte(text), Timezone: "UTC"}
+		_, err := Parse(t.Context(), request, readEmptySource, func(byteCount int) error {
 			reservedBytes = byteCount
 			return nil
 		})

@@ -47,7 +47,7 @@ const (
 	unrecognizedRow
 )
 
-func (t *table) classifyRow(row record, acceptsMarkings bool, ignorePatterns []*regexp.Regexp) rowKind {
+func (t *table) classifyRow(row record, acceptsMarkings bool, ignorePatterns []*userPattern) rowKind {
 	container := unquoteCode(row.getCell(t.containerIndex))
 	switch {
 	case t.isHeader(row.cells): // A header can repeat, as in joined files and printed reports.
@@ -71,7 +71,7 @@ func (t *table) classifyRow(row record, acceptsMarkings bool, ignorePatterns []*
 }
 
 // selectRows reduces t.rows to the data rows and the unrecognized ones, and sets their kind.
-func (t *table) selectRows(acceptsMarkings bool, ignorePatterns []*regexp.Regexp) {
+func (t *table) selectRows(acceptsMarkings bool, ignorePatterns []*userPattern) {
 	selected, isTitle := t.rows[:0], map[string]bool{}
 	// isSeparated means that an empty or ignored row has followed a data row since the last header.
 	hasDataRow, isSeparated := false, false
@@ -115,8 +115,7 @@ func (t *table) selectRows(acceptsMarkings bool, ignorePatterns []*regexp.Regexp
 
 // checkCellCount fails if row, which is separated from the header's first rows, lacks a named column.
 func (t *table) checkCellCount(row record) error {
-	missing := t.header.cells[min(len(row.cells), len(t.header.cells)):]
-	if !slices.ContainsFunc(missing, func(name string) bool { return name != "" }) {
+	if len(row.cells) >= t.namedColumnCount {
 		return nil
 	}
 	return fmt.Errorf("the row has %d cells, but the header in line %d has %d, and an empty or ignored line precedes it, "+
@@ -165,9 +164,9 @@ func (r record) joinValues() string {
 	return strings.Join(slices.DeleteFunc(slices.Concat(r.cells, r.unquotedCells), isEmpty), ",")
 }
 
-func (r record) matchesAny(patterns []*regexp.Regexp) bool {
+func (r record) matchesAny(patterns []*userPattern) bool {
 	text := r.joinValues()
-	return slices.ContainsFunc(patterns, func(pattern *regexp.Regexp) bool { return pattern.MatchString(text) })
+	return slices.ContainsFunc(patterns, func(pattern *userPattern) bool { return pattern.MatchString(text) })
 }
 
 // hasContainerNumber reports whether r has a container number in any column, under any delimiter.

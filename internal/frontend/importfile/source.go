@@ -136,8 +136,8 @@ type parsedOptions struct {
 	times     timetext.Parser
 	locations locationCodes
 	// patterns has those of the free-text fields that may be shared. It is nil for a yard list, which shares nothing.
-	patterns       map[string]*regexp.Regexp
-	ignorePatterns []*regexp.Regexp
+	patterns       map[string]*userPattern
+	ignorePatterns []*userPattern
 }
 
 func parseOptions(request *nerovav1.ImportRequest, source *Source) (*parsedOptions, error) {

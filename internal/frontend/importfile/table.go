@@ -134,9 +134,11 @@ type table struct {
 	header    record
 	delimiter rune
 	// headerNames holds the normalized cells of header.
-	headerNames    []string
-	rows           []record
-	containerIndex int
+	headerNames []string
+	// namedColumnCount omits the empty cells at the end of header.
+	namedColumnCount int
+	rows             []record
+	containerIndex   int
 	// hasSynonym reports that the container column was found by one of its synonyms.
 	hasSynonym bool
 	// ignoredLines are those of the totals, page numbers and declared rows that selectRows has removed.
@@ -186,8 +188,10 @@ func readTable(text []byte, columnNames map[string]string) (*table, error) {
 		return nil, fmt.Errorf("line %d has %d columns, limit %d", header.line, len(header.cells), maxColumnCount)
 	}
 	found := &table{header: header, delimiter: delimiter, rows: readRecords(text, delimiter, len(text))}
-	for _, cell := range header.cells {
-		found.headerNames = append(found.headerNames, normalizeName(cell))
+	for index, cell := range header.cells {
+		if found.headerNames = append(found.headerNames, normalizeName(cell)); cell != "" {
+			found.namedColumnCount = index + 1
+		}
 	}
 	indexes := findColumns(header.cells, containerNames[0])
 	if indexes == nil {
@@ -213,7 +217,7 @@ func (t *table) isHeader(cells []string) bool {
 	count := min(len(cells), len(t.headerNames))
 	isSameName := func(cell, name string) bool { return normalizeName(cell) == name }
 	return count > 0 && slices.EqualFunc(cells[:count], t.headerNames[:count], isSameName) &&
-		strings.Join(cells[count:], "") == "" && strings.Join(t.header.cells[count:], "") == ""
+		strings.Join(cells[count:], "") == "" && count >= t.namedColumnCount
 }
 
 // checkEnclosedRows fails if a quoted cell of row contains a line that is a row itself. Two stray quotes,

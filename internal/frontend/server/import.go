@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -40,6 +41,9 @@ const (
 	// importSubmitTimeout bounds each write of an import, with its wait for an overloaded node.
 	importSubmitTimeout = 30 * time.Second
 	importRetryInterval = 100 * time.Millisecond
+	// importParseTimeout bounds how long a file with costly patterns holds its memory. It is below the wait of other
+	// imports for that memory.
+	importParseTimeout = 15 * time.Second
 )
 
 // linearizableRead is the consistency of an import, since an earlier one may have run on another node.
@@ -209,21 +213,40 @@ func readImportRows(
 		return convertError(current.reserveImport(ctx, byteCount, request))
 	}
 	if request.Waiting || request.SetSource || request.Resolve != "" || len(request.Rows) > 0 {
-		byteCount := 2 * request.SizeVT()
+		byteCount := 2*request.SizeVT() + importer.EstimateSourceMemory(request)
 		for _, row := range request.Rows {
 			byteCount += importfile.RowMemoryBytes + importfile.CellMemoryBytes*len(row.PrivateCells)
 		}
 		return nil, reserveMemory(byteCount)
 	}
-	file, err := importfile.Parse(request, readSource, reserveMemory)
-	if _, isStatus := status.FromError(err); !isStatus {
-		err = newInvalidArgument("file", err)
-	}
+	file, err := parseImportFile(ctx, request, readSource, reserveMemory)
 	if err != nil {
 		return nil, err
 	}
 	request.File, request.Rows = nil, file.Rows
 	return file.Layout, nil
+}
+
+// parseImportFile is importfile.Parse with importParseTimeout, which starts when the memory has been reserved.
+func parseImportFile(
+	ctx context.Context, request *nerovav1.ImportRequest, readSource func(name string) (*importfile.Source, error),
+	reserveMemory func(byteCount int) error,
+) (*importfile.File, error) {
+	parseContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(math.MaxInt64, func() {
+		cancel(status.Errorf(codes.DeadlineExceeded, "nothing is imported, because reading the file took over %s; "+
+			"simplify its patterns, or use \"nerova import\", which reads the file itself", importParseTimeout))
+	})
+	defer timer.Stop()
+	file, err := importfile.Parse(parseContext, request, readSource, func(byteCount int) error {
+		defer timer.Reset(importParseTimeout)
+		return reserveMemory(byteCount)
+	})
+	if _, isStatus := status.FromError(err); !isStatus {
+		err = cmp.Or(context.Cause(ctx), newInvalidArgument("file", err))
+	}
+	return file, err
 }
 
 // reserveImport moves the charge for request to byteCount of the pool of imports. It holds no memory that a private
@@ -288,8 +311,8 @@ func (n *importNode) Submit(
 	}
 }
 
-// importRecordWrites holds an import's writes of its own records, which authorizeImport has covered. A credential with
-// a list of operations cannot send them itself.
+// importRecordWrites holds an import's writes of its own records, which authorizeImport has covered. A scoped
+// credential cannot send them itself.
 type importRecordWrites struct{ decodedTransactions }
 
 func (n *importNode) submitOnce(
