@@ -139,6 +139,25 @@ func testCancelledLoads(t *testing.T, m *members) {
 		require.Equal(r.t, "carrier1", r.getContainer().Holder)
 		require.NotContains(r.t, r.formatHistory(r.carrier), "claim 118")
 	})
+	for _, isReversed := range []bool{false, true} {
+		m.runTripAtPort(t, "a converted change shows no correction to the new receiver", func(r *trip) {
+			change := formatLoad(2, "L1+4", "2", "CARRIER2")
+			r.importAll(formatLoad(1, "L1+9", "1", "CARRIER2"), change)
+			r.answerCorrection(r.rival, client.ConfirmCorrection)
+			r.requireImport(r.port, change, "SKIPPED")
+			r.commit(r.rival, client.Correct, &client.Custody{Remark: "claim 118"})
+			r.answerCorrection(r.port, client.ConfirmCorrection)
+			r.downgradeRecords(change)
+			expected := "WAITING ledger_changed"
+			if isReversed {
+				r.commit(r.port, client.Correct, &client.Custody{Reverse: true})
+				r.answerCorrection(r.rival, client.ConfirmCorrection)
+				expected = "COMMITTED"
+			}
+			r.requireImport(r.port, formatLoad(3, "L1+4", "2", "CARRIER1"), expected)
+			require.NotContains(r.t, r.formatHistory(r.carrier), "claim 118")
+		})
+	}
 	m.runTrip(t, "two transfers are reversed in turn", func(r *trip) {
 		r.requireImport(r.port, discharge+formatLoad(2, "L1+9", "1", "CARRIER1"), "COMMITTED, COMMITTED")
 		cancellations := dischargeCancellation + formatLoad(9, "L1+1", "1", "CARRIER1")

@@ -87,9 +87,35 @@ func (t *task) listManualCorrections() []resolver.Field {
 		return nil
 	}
 	actual := resolver.NewValues(&t.record.Event)
-	return slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
+	return append(slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
 		return actual.HasEqualField(&t.anchor.Binding.Applied, field)
-	})
+	}), t.listConvertedCorrections(&actual)...)
+}
+
+// listConvertedCorrections returns the fields whose desired value is from another company's correction of the entry,
+// which has actual. A change in a record of format 1 or 2 has taken the values that it lacked from the ledger.
+func (t *task) listConvertedCorrections(actual *resolver.Values) (fields []resolver.Field) {
+	if t.Creator.Legacy == "" || t.Creator.Function != importfile.FunctionChange {
+		return nil
+	}
+	for field := range resolver.FieldCount {
+		isSent := func(sent *custody.Record) bool { return t.repeatsProposal(sent, []resolver.Field{field}) }
+		isStated := func(fact *resolver.Fact) bool { return fact.Legacy == "" && statesValue(fact, actual, field) }
+		if actual.GetField(field) != "" && actual.HasEqualField(&t.Values, field) &&
+			!slices.ContainsFunc(t.listStatements(field), isSent) && !slices.ContainsFunc(t.Facts, isStated) {
+			fields = append(fields, field)
+		}
+	}
+	return fields
+}
+
+// findLastSentValue returns the value that the company last gave to field of the move's entry, or "".
+func (t *task) findLastSentValue(field resolver.Field) string {
+	statements := t.listStatements(field)
+	if statements == nil {
+		return ""
+	}
+	return new(resolver.NewValues(&statements[0].Operation.Event)).GetField(field)
 }
 
 // checkManualCorrections holds a new receiver, which would read a correction that was agreed with the former one.
@@ -116,10 +142,15 @@ func (t *task) keepManualCorrections() {
 	if t.hasOtherReceiver() {
 		isKept = binding.ApprovedReader == t.findReceiver()
 	}
+	values, actual := t.Values, resolver.NewValues(&t.record.Event)
 	if !isKept {
+		for _, field := range t.listConvertedCorrections(&actual) {
+			values.SetField(field, t.findLastSentValue(field))
+		}
+		t.senderValues = new(t.Values)
+		t.setValues(values)
 		return
 	}
-	values, actual := t.Values, resolver.NewValues(&t.record.Event)
 	for _, field := range fields {
 		if t.Values.HasEqualField(&binding.Applied, field) {
 			values.SetField(field, actual.GetField(field))
