@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -48,6 +49,8 @@ type Description struct {
 	Source string `json:"source,omitempty"`
 	// DamagedSegmentDigests has the SHA-256 of each sealed segment's file with a block that no reachable node had intact.
 	DamagedSegmentDigests []string `json:"damaged_segment_digests,omitempty"`
+	// LacksHistory reports that some shared entries from before the company's snapshot are missing.
+	LacksHistory bool `json:"lacks_history,omitempty"`
 	// LostSegmentCount is the number of archived segments that Verify could not read.
 	LostSegmentCount int `json:"lost_segment_count,omitempty"`
 }
@@ -73,7 +76,15 @@ func Create(
 	defer func() { err = errors.Join(err, lock.Close()) }()
 
 	startTime := time.Now().UTC()
-	progress, err := s.fetchBackup(ctx, directory, &backup)
+	mesh, err := s.NewDialOnlyMesh()
+	if err != nil {
+		return backup, err
+	}
+	names, minGeneration, err := s.updateBackupNodes(ctx, mesh, directory, backup.Generation)
+	if err != nil {
+		return backup, err
+	}
+	progress, err := s.fetchBackup(ctx, mesh, names, minGeneration, directory, &backup)
 	if err != nil {
 		return backup, err
 	}
@@ -100,7 +111,8 @@ func Create(
 	if paths, _ := storage.ListDiverged(s.FS, directory); len(paths) > 0 {
 		s.Logger.Warn("earlier backups hold entries that the company does not have; they are kept", "directories", paths)
 	}
-	if err := copied.Close(); err != nil {
+	backup.LacksHistory = s.updateHistory(ctx, mesh, names, directory, copied)
+	if err := errors.Join(copied.Close(), ctx.Err()); err != nil {
 		return backup, err
 	}
 	backup.Time = startTime
@@ -109,15 +121,10 @@ func Create(
 	return backup, s.writeBackupFile(directory, backup)
 }
 
-func (s *settings) fetchBackup(ctx context.Context, directory string, previous *Description) (catchup.Progress, error) {
-	mesh, err := s.NewDialOnlyMesh()
-	if err != nil {
-		return catchup.Progress{}, err
-	}
-	names, minGeneration, err := s.updateBackupNodes(ctx, mesh, directory, previous.Generation)
-	if err != nil {
-		return catchup.Progress{}, err
-	}
+func (s *settings) fetchBackup(
+	ctx context.Context, mesh *transport.Mesh, names []string, minGeneration uint64, directory string,
+	previous *Description,
+) (catchup.Progress, error) {
 	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true, MustKeepAllIntactBlocks: true,
 		CheckManifest: func(manifest *storage.Manifest) error {
 			if generation := companylog.GetLogGeneration(replica.GetFlushedIndex(manifest)); generation < minGeneration {

@@ -139,6 +139,10 @@ func (j *restoreJob) stageBackup(ctx context.Context) (consortium.RestoreID, err
 	if err != nil {
 		return 0, err
 	}
+	if _, err := j.copyHistory(ctx, j.options.Directory, j.getStagedHistoryDirectory(), restored); err != nil {
+		j.Logger.Error("the shared entries from before the snapshot are damaged; the nodes will try to repair them",
+			"error", err)
+	}
 	var id consortium.RestoreID
 	summary, err := j.readSummary(ctx)
 	if err == nil {
@@ -196,6 +200,9 @@ func (j *restoreJob) startGeneration(
 
 // installLedger moves the staged ledger into place, and creates the log of the restore id.
 func (j *restoreJob) installLedger(id consortium.RestoreID) error {
+	if err := j.installHistory(); err != nil {
+		return err
+	}
 	if err := durable.Rename(j.FS, j.stagingDirectory, j.GetStorageDirectory()); err != nil {
 		return err
 	}

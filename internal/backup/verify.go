@@ -75,7 +75,11 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 	for range s.lostSegments.Range {
 		backup.LostSegmentCount++
 	}
-	if options.ShouldAudit {
+	historyDirectory := filepath.Join(workDirectory, workDataDirectoryName, assembly.HistoryDirectoryName)
+	if options.VisitEntry == nil {
+		backup.LacksHistory, err = s.copyHistory(ctx, options.Directory, historyDirectory, restored)
+	}
+	if options.ShouldAudit && err == nil {
 		err = history.connectSources(s, restored)
 	}
 	if options.ShouldAudit && err == nil {

@@ -111,6 +111,9 @@ func printBackupContents(output io.Writer, description backup.Description) {
 	if count := len(description.DamagedSegmentDigests); count > 0 {
 		fmt.Fprintf(output, "damaged segments\t%d\n", count)
 	}
+	if description.LacksHistory {
+		fmt.Fprintln(output, "shared entries before the snapshot\tincomplete")
+	}
 }
 
 func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {

@@ -144,3 +144,9 @@ func (t Timeline) getDivergenceTime(other Timeline) time.Time {
 	}
 	return time.Time{}
 }
+
+// isRestoreOf reports whether a restore has made t replace other, whose nodes may still run.
+func (t Timeline) isRestoreOf(other Timeline) bool {
+	return t.getOrigin() == other.getOrigin() && len(t.listRestoresMissingIn(other.ancestry)) > 0 &&
+		(len(other.listRestoresMissingIn(t.ancestry)) == 0 || t.end.getGeneration() > other.end.getGeneration())
+}

@@ -105,7 +105,7 @@ func (r *Repository) findHorizon(ctx context.Context, current Timeline, parts pa
 
 // selectExpiredObjects keeps current from its base backup at horizonIndex on. Another timeline may hold the only copy
 // of some writes. It stays whole until it ends before that base backup, and thus for at least the retention after a
-// restore or a rollback. One that current cannot supersede never expires.
+// restore or a rollback. One that current cannot supersede never expires, and neither does one that has replaced it.
 func (c *catalog) selectExpiredObjects(current Timeline, horizonIndex int) (bases []baseBackup, logNames []string) {
 	horizon := current.bases[horizonIndex]
 	precedesHorizon := func(nodeTime, storeTime time.Time) bool {
@@ -116,7 +116,7 @@ func (c *catalog) selectExpiredObjects(current Timeline, horizonIndex int) (base
 	for _, other := range c.timelines {
 		switch {
 		case other.hasPoint[current.end]:
-		case precedesHorizon(other.End, other.lastStoreTime) && current.canSupersede(other):
+		case precedesHorizon(other.End, other.lastStoreTime) && current.canSupersede(other) && !other.isRestoreOf(current):
 			expired = append(expired, other.bases...)
 		default:
 			retained, retainedTimelines = append(retained, other.bases...), append(retainedTimelines, other)

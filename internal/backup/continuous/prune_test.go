@@ -87,3 +87,15 @@ func TestBackupGoesOnWithoutThePermissionToDelete(t *testing.T) {
 		require.Less(c, time.Since(status.BaseTime), testBaseInterval+time.Second)
 	})
 }
+
+func TestSiteFromBeforeARestoreNeverExpiresIt(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		old := c.startNode(leader)
+		restored := c.startRestoredNode(c.commitWrites(3, time.Second, old)...)
+		last := getLast(c.commitWrites(3, time.Second, restored))
+		restored.stop()
+		id := c.listTimelines()[1].ID
+		c.commitWrites(30, testRetention/10, old)
+		c.requireRestoreEndsWith(last, Target{TimelineID: id})
+	})
+}

@@ -63,6 +63,8 @@ type History struct {
 	requested atomic.Pointer[ledger.Checkpoint]
 	// damaged holds the numbers of the segments that await repair.
 	damaged sync.Map
+	// downloadedSize is that of the last tail from the archive.
+	downloadedSize uint64
 }
 
 // NewHistory returns a History that has no local entries until Backfill runs.
@@ -123,20 +125,57 @@ func (h *History) Backfill(ctx context.Context, size uint64, root chain.Hash) {
 }
 
 func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash) error {
-	local, err := h.openChain()
+	local, err := h.openForTree(ctx, size, root)
 	if err != nil {
 		return err
 	}
 	defer local.Close()
-	if err := h.skipStoredEntries(ctx, local, size, root); err != nil {
-		return err
-	}
 	defer h.local.Store(nil)
 	var repairer sync.WaitGroup
 	defer repairer.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	repairer.Go(func() { h.runRepairs(ctx, local, size, root) })
+	if err := h.fetchMissingEntries(ctx, local, size, root, true); err != nil {
+		return err
+	}
+	h.local.Store(local)
+	if err := h.flushChain(local); err != nil { // It replaces a damaged or missing copy of the mark.
+		h.options.Logger.Warn("storing the mark of the entries before the snapshot failed", "error", err)
+	}
+	h.options.Logger.Info("the node has all entries before its snapshot", "shared_size", size)
+	for needsTail := h.options.Archive != nil; ctx.Err() == nil; timing.Sleep(ctx, maintenanceInterval) {
+		err := h.archiveSegments(ctx, local)
+		if err == nil && needsTail {
+			err = h.archiveTail(ctx, local)
+			needsTail = err != nil
+		}
+		if err := errors.Join(err, h.removeDiscardedChain(ctx, local)); err != nil {
+			h.options.Logger.Debug("maintaining the entries before the snapshot failed", "error", err)
+		}
+	}
+	return nil
+}
+
+// openForTree opens the stored part of the tree with the given size and root.
+func (h *History) openForTree(ctx context.Context, size uint64, root chain.Hash) (*chain.Chain, error) {
+	if err := h.downloadTail(ctx, size, root); err != nil {
+		h.options.Logger.Debug("the archive has not supplied the entries before the snapshot", "error", err)
+	}
+	local, err := h.openChain()
+	if err != nil {
+		return nil, err
+	}
+	if err := h.skipStoredEntries(ctx, local, size, root); err != nil {
+		return nil, errors.Join(err, local.Close())
+	}
+	return local, nil
+}
+
+// fetchMissingEntries completes local. With shouldRetry it waits for the sources, unless the archive may supply all.
+func (h *History) fetchMissingEntries(
+	ctx context.Context, local *chain.Chain, size uint64, root chain.Hash, shouldRetry bool,
+) error {
 	sessions := make([]session, backfillSessionCount)
 	for index := range sessions {
 		sessions[index] = session{sources: h.options.Sources, sourceIndex: index}
@@ -148,7 +187,9 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 		}
 		ranges, err := h.fetchRanges(ctx, sessions, local.GetSize(), size, root)
 		delay = backfillInterval
-		if err != nil {
+		if err != nil && (!shouldRetry || h.options.Archive != nil && local.GetSize() == 0) {
+			return err
+		} else if err != nil {
 			h.options.Logger.Debug("fetching the entries before the snapshot failed", "error", err)
 			delay = retryInterval
 		} else if err := h.appendRanges(local, ranges); err != nil {
@@ -160,17 +201,6 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 	}
 	if local.GetRoot() != root {
 		return fmt.Errorf("%w: the entries before the snapshot do not match its root", errUnusableMark)
-	}
-	h.local.Store(local)
-	if err := h.flushChain(local); err != nil { // It replaces a damaged or missing copy of the mark.
-		h.options.Logger.Warn("storing the mark of the entries before the snapshot failed", "error", err)
-	}
-	h.options.Logger.Info("the node has all entries before its snapshot", "shared_size", size)
-	for ctx.Err() == nil {
-		if err := errors.Join(h.archiveSegments(ctx, local), h.removeDiscardedChain(ctx, local)); err != nil {
-			h.options.Logger.Debug("maintaining the entries before the snapshot failed", "error", err)
-		}
-		timing.Sleep(ctx, maintenanceInterval)
 	}
 	return nil
 }

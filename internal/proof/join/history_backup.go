@@ -1,0 +1,132 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+// The tail of a complete history is what its archived segments lack: the catalog, the active segment and the mark. Its
+// object is the version byte, and a map from the name of each file to its contents.
+const tailVersion = 1
+
+func formatTailName(size uint64, root chain.Hash) string {
+	return fmt.Sprintf("%020d-%x.tail", size, root[:16])
+}
+
+// archiveTail stores the tail of local, which is complete and has no local sealed segment, unless the archive has it.
+func (h *History) archiveTail(ctx context.Context, local *chain.Chain) error {
+	name := formatTailName(local.GetSize(), local.GetRoot())
+	if _, err := h.options.Archive.ReadObject(ctx, name); !errors.Is(err, chain.ErrDamaged) {
+		return err
+	}
+	if err := local.CheckSegment(ctx, local.GetDurableSegmentCount(), io.Discard); err != nil {
+		return err
+	}
+	fileNames, err := h.options.FS.List(h.options.Directory)
+	files := map[string][]byte{}
+	for _, fileName := range fileNames {
+		if err == nil && !strings.HasSuffix(fileName, durable.TemporarySuffix) {
+			files[fileName], err = h.readFile(fileName)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return h.options.Archive.WriteObject(ctx, name, codec.AppendMap([]byte{tailVersion}, files, codec.AppendBytes))
+}
+
+// downloadTail fills a directory without a mark from the archive. It does so once for each size, because the result
+// may turn out to be unusable.
+func (h *History) downloadTail(ctx context.Context, size uint64, root chain.Hash) error {
+	if _, err := h.readMark(); !errors.Is(err, os.ErrNotExist) || h.options.Archive == nil || h.downloadedSize == size {
+		return nil
+	}
+	data, err := h.options.Archive.ReadObject(ctx, formatTailName(size, root))
+	if err != nil {
+		return err
+	}
+	reader := codec.NewReader(data)
+	reader.ReadVersion("history tail", tailVersion)
+	files := codec.ReadMap(reader, (*codec.Reader).ReadBytes)
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	if err := errors.Join(h.discardChain(), durable.CreateDirectory(h.options.FS, h.options.Directory)); err != nil {
+		return err
+	}
+	for _, isMark := range []bool{false, true} { // A mark shows that the other files are complete.
+		for name, contents := range files {
+			if err == nil && isMark == (name == markFileName || name == checkedMarkFileName) {
+				err = durable.WriteBytes(h.options.FS, h.getPath(name), contents)
+			}
+		}
+	}
+	if err == nil {
+		h.downloadedSize = size
+	}
+	return err
+}
+
+// Update makes the directory an intact copy of the tree with the given size and root. Unlike Backfill, it returns
+// then, or as soon as no source answers.
+func (h *History) Update(ctx context.Context, size uint64, root chain.Hash) error {
+	update := func() error {
+		local, err := h.openForTree(ctx, size, root)
+		if err != nil {
+			return err
+		}
+		defer local.Close()
+		defer h.local.Store(nil)
+		repairSegment := func(number uint64, _ error) error { return h.repairSegment(ctx, local, number, size, root) }
+		if err := checkLocalSegments(ctx, local, repairSegment); err != nil {
+			return err
+		}
+		if err := h.fetchMissingEntries(ctx, local, size, root, false); err != nil {
+			return err
+		}
+		return errors.Join(h.flushChain(local), h.removeDiscardedChain(ctx, local))
+	}
+	err := update()
+	if errors.Is(err, errUnusableMark) && h.discardChain() == nil {
+		return update()
+	}
+	return err
+}
+
+// CheckCopy reads the stored entries, which need not be all of the tree, and returns the index after them.
+func (h *History) CheckCopy(ctx context.Context) (end uint64, _ error) {
+	if _, err := h.readMark(); err != nil {
+		return 0, err
+	}
+	local, err := h.openChain()
+	if err != nil {
+		return 0, err
+	}
+	defer local.Close()
+	return local.GetSize(), checkLocalSegments(ctx, local, func(_ uint64, cause error) error { return cause })
+}
+
+// checkLocalSegments calls handleDamage for each segment that is corrupt, or neither on the disk nor in the archive.
+func checkLocalSegments(ctx context.Context, local *chain.Chain, handleDamage func(uint64, error) error) error {
+	sizes, err := local.ListLocalSegments()
+	activeNumber := local.GetDurableSegmentCount()
+	for number := uint64(0); number <= activeNumber && err == nil; number++ {
+		if _, isLocal := sizes[number]; isLocal || number == activeNumber {
+			err = local.CheckSegment(ctx, number, io.Discard)
+		} else {
+			err = local.CheckSegmentExists(ctx, number)
+		}
+		if errors.Is(err, chain.ErrDamaged) {
+			err = handleDamage(number, err)
+		}
+	}
+	return err
+}
