@@ -53,7 +53,8 @@ func (l *handshakeLimiter) addHandshake(tcp net.Conn) (isAdded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.countsByHost[host] >= maxHandshakeCountPerHost {
-		idle := slices.IndexFunc(l.pending, func(other pendingHandshake) bool { return other.host == host && !other.hasHello })
+		isIdle := func(other pendingHandshake) bool { return other.host == host && !other.hasHello }
+		idle := slices.IndexFunc(l.pending, isIdle)
 		if idle < 0 {
 			return false
 		}

@@ -69,7 +69,8 @@ func TestSecondProcessWithANodeNameStopsAndNamesTheFirst(t *testing.T) {
 	require.NoError(t, testCluster.Up(ctx))
 
 	_, err := testCluster.RunCommand(ctx, "node", "run", "--config", duplicate.ConfigFile)
-	require.ErrorContains(t, err, `two processes run with one node name: node "carrier1-node2" has been running`)
+	require.ErrorContains(t, err, `"msg":"the node has stopped"`)
+	require.ErrorContains(t, err, `two processes run with one node name: node \"carrier1-node2\" has been running`)
 	for _, node := range testCluster.ListNodes() {
 		require.NoError(t, node.WaitUntilReady(ctx))
 	}
