@@ -26,22 +26,27 @@ var (
 	CredentialIdleCalls = Limit{24_576, "idle calls of one credential"}
 	CredentialStreams   = Limit{20_480, "idle calls of one credential for a new stream"}
 	ReservedCalls       = Limit{256, "calls in the administrators' reserve"}
+	// A credential within SmallCredentialCalls passes a full limit of the node through SmallCredentialReserve.
+	SmallCredentialCalls   = Limit{32, "calls of a credential that uses the reserve"}
+	SmallCredentialReserve = Limit{1024, "calls in the reserve for credentials with few calls"}
 	// ImportHandlers is below gRPC's limit for a connection, since a cancelled import keeps its handler.
 	ImportHandlers = Limit{3584, "concurrent calls of a connection with an import"}
 	// AbandonedWrites counts a cancelled call as 4. It and ImportHandlers refuse only imports and ordinary shared writes.
-	AbandonedWrites = Limit{8192, "pending writes of ended streams and cancelled calls"}
-	PrivateReads    = Limit{36_864, "concurrent reads"}
-	SharedReads     = Limit{32_768, "concurrent reads"}
-	PrivateScans    = Limit{80, "concurrent scans"}
-	SharedScans     = Limit{64, "concurrent scans"}
-	Watches         = Limit{1024, "watches"}
+	AbandonedWrites        = Limit{8192, "pending writes of ended streams and cancelled calls"}
+	PrivateReads           = Limit{36_864, "concurrent reads"}
+	SharedReads            = Limit{32_768, "concurrent reads"}
+	PrivateScans           = Limit{80, "concurrent scans"}
+	SharedScans            = Limit{64, "concurrent scans"}
+	Watches                = Limit{1024, "watches"}
+	SmallCredentialWatches = Limit{1280, "watches"}
 )
 
-// One connection in AdminConnectionDivisor is for administrators. While a write is abandoned, shared writes leave one
-// in PrivateConnectionDivisor to other calls.
+// One connection in ReservedConnectionDivisor is for the reserves, and one in AdminConnectionDivisor only for that of
+// administrators. While a write is abandoned, shared writes leave one in PrivateConnectionDivisor to other calls.
 const (
-	AdminConnectionDivisor   = 256
-	PrivateConnectionDivisor = 8
+	ReservedConnectionDivisor = 32
+	AdminConnectionDivisor    = 256
+	PrivateConnectionDivisor  = 8
 )
 
 // The limits of writes. Governance may use twice PendingBytes and the outbox, and no delay refuses it.

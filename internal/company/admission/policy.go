@@ -20,9 +20,9 @@ type Policy struct {
 
 	Calls, AbandonedWrites, Watches Counter
 
-	reads, scans, headerBytes, idleCalls, reservedCalls Counter
-	// credentialIdleCalls holds a *Counter for the name of each credential that has made a call.
-	credentialIdleCalls sync.Map
+	reads, scans, headerBytes, idleCalls, reservedCalls, smallCredentialCalls Counter
+	// credentials holds a *credentialUsage for the name of each credential that has made a call.
+	credentials sync.Map
 }
 
 // NewPolicy returns a Policy without usage.
@@ -34,31 +34,43 @@ type Ticket struct {
 	IsAdmin, IsStream bool
 	HeaderBytes       int
 
-	policy     *Policy
-	isReserved bool
-	// credentialIdleCalls is set while the call is idle.
-	credentialIdleCalls atomic.Pointer[Counter]
+	policy *Policy
+	usage  *credentialUsage
+	// reserve is nil for an ordinary call.
+	reserve *Counter
+	// hasFewCalls means that the credential was within SmallCredentialCalls at the admission.
+	hasFewCalls bool
+	isIdle      atomic.Bool
 }
 
+// credentialUsage counts the calls of one credential.
+type credentialUsage struct{ calls, idleCalls Counter }
+
 // AdmitCall counts ticket as an idle call until its Release, or refuses it. connectionRefusal is nil unless the call
-// would exceed a limit of connections. An administrator's call that exceeds a limit of the node takes the reserve.
+// would exceed a limit of connections. A call that exceeds a limit of the node takes a reserve if it is an
+// administrator's, or if its credential has few calls, so that no few credentials can exclude all others.
 func (p *Policy) AdmitCall(ticket *Ticket, connectionRefusal error) error {
-	stored, found := p.credentialIdleCalls.Load(ticket.Credential)
+	stored, found := p.credentials.Load(ticket.Credential)
 	if !found {
-		stored, _ = p.credentialIdleCalls.LoadOrStore(ticket.Credential, new(Counter))
+		stored, _ = p.credentials.LoadOrStore(ticket.Credential, new(credentialUsage))
 	}
-	credentialIdleCalls := stored.(*Counter)
-	ticket.policy = p
-	ticket.credentialIdleCalls.Store(credentialIdleCalls)
+	usage := stored.(*credentialUsage)
+	ticket.policy, ticket.usage = p, usage
+	ticket.isIdle.Store(true)
+	ticket.hasFewCalls = usage.calls.AddUsage(1) <= SmallCredentialCalls.Max
 	nodeLimit, credentialLimit := IdleCalls, CredentialIdleCalls
 	if ticket.IsStream {
 		nodeLimit, credentialLimit = Streams, CredentialStreams
 	}
 	err := cmp.Or(Calls.CheckUsage(p.Calls.AddUsage(1)), nodeLimit.CheckUsage(p.idleCalls.AddUsage(1)), connectionRefusal)
-	if ticket.isReserved = err != nil && ticket.IsAdmin; ticket.isReserved {
-		err = ReservedCalls.CheckUsage(p.reservedCalls.AddUsage(1))
+	switch ticket.reserve = nil; {
+	case err == nil:
+	case ticket.IsAdmin:
+		ticket.reserve, err = &p.reservedCalls, ReservedCalls.CheckUsage(p.reservedCalls.AddUsage(1))
+	case ticket.hasFewCalls:
+		ticket.reserve, err = &p.smallCredentialCalls, SmallCredentialReserve.CheckUsage(p.smallCredentialCalls.AddUsage(1))
 	}
-	err = cmp.Or(credentialLimit.CheckUsage(credentialIdleCalls.AddUsage(1)), err)
+	err = cmp.Or(credentialLimit.CheckUsage(usage.idleCalls.AddUsage(1)), err)
 	if ticket.HeaderBytes > exemptHeaderBytes {
 		err = cmp.Or(err, HeaderMemory.CheckUsage(p.headerBytes.AddUsage(ticket.HeaderBytes-exemptHeaderBytes)))
 	}
@@ -69,15 +81,15 @@ func (p *Policy) AdmitCall(ticket *Ticket, connectionRefusal error) error {
 }
 
 // IsIdle reports whether the call waits for its client.
-func (t *Ticket) IsIdle() bool { return t.credentialIdleCalls.Load() != nil }
+func (t *Ticket) IsIdle() bool { return t.isIdle.Load() }
 
-// IsReserved reports whether the call is in the administrators' reserve.
-func (t *Ticket) IsReserved() bool { return t.isReserved }
+// IsReserved reports whether the call is in a reserve.
+func (t *Ticket) IsReserved() bool { return t.reserve != nil }
 
 // MarkBusy reports that the call's only request has arrived. It may run concurrently with Release.
 func (t *Ticket) MarkBusy() {
-	if credentialIdleCalls := t.credentialIdleCalls.Swap(nil); credentialIdleCalls != nil {
-		credentialIdleCalls.AddUsage(-1)
+	if t.isIdle.Swap(false) {
+		t.usage.idleCalls.AddUsage(-1)
 		t.policy.idleCalls.AddUsage(-1)
 	}
 }
@@ -85,11 +97,20 @@ func (t *Ticket) MarkBusy() {
 // Release ends an admitted call.
 func (t *Ticket) Release() {
 	t.MarkBusy()
+	t.usage.calls.AddUsage(-1)
 	t.policy.Calls.AddUsage(-1)
 	t.policy.headerBytes.AddUsage(min(0, exemptHeaderBytes-t.HeaderBytes))
-	if t.isReserved {
-		t.policy.reservedCalls.AddUsage(-1)
+	if t.reserve != nil {
+		t.reserve.AddUsage(-1)
 	}
+}
+
+// AdmitWatch counts the call of ticket as a watch until release.
+func (p *Policy) AdmitWatch(ticket *Ticket) (release func(), err error) {
+	if ticket.hasFewCalls {
+		return p.Watches.AcquireUsage(1, SmallCredentialWatches)
+	}
+	return p.Watches.AcquireUsage(1, Watches)
 }
 
 // AdmitReads counts readCount reads until release. isPrivate means that they never wait for other companies.

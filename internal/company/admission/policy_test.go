@@ -36,6 +36,7 @@ func TestIdleCallsLeaveRoomForOtherCredentialsUnaryCallsAndAdministrators(t *tes
 			{"first", false, CredentialIdleCalls, 4096},
 			{"second", true, Streams, 4096},
 			{"third", false, IdleCalls, 4096},
+			{"fourth", true, Streams, 32},
 			{"admin", true, ReservedCalls, 256},
 		} {
 			admitted := admitUntilRefusal(t, &policy, step.credential, step.isStream, step.expectedLimit)
@@ -55,6 +56,7 @@ func TestOneCredentialCanHaveEveryCallIfNoneIsIdle(t *testing.T) {
 		require.NoError(t, policy.AdmitCall(ticket, nil))
 		ticket.MarkBusy()
 	}
-	require.Empty(t, admitUntilRefusal(t, &policy, "second", false, Calls))
+	require.Empty(t, admitUntilRefusal(t, &policy, "first", false, Calls))
+	require.Len(t, admitUntilRefusal(t, &policy, "second", false, Calls), 32)
 	require.Len(t, admitUntilRefusal(t, &policy, "admin", false, ReservedCalls), 256)
 }

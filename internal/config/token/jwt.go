@@ -85,7 +85,7 @@ func (s *Store) CheckJWT(token string, level Level) (Grant, error) {
 	if result.err != nil {
 		return Grant{Name: result.name}, result.err
 	}
-	return combineGrants(result.grants, level), nil
+	return selectGrant(result.grants, level), nil
 }
 
 func (v *verification) verifyToken(token string) error {
@@ -127,16 +127,13 @@ func (v *verification) verifyToken(token string) error {
 
 func (v *verification) verifySignature(parsed *jwt.JSONWebToken, source *issuer) (claims map[string]any, err error) {
 	keys, fetchTime := source.getKeys()
-	keyID, isKeyKnown := parsed.Headers[0].KeyID, false
+	keyID := parsed.Headers[0].KeyID
 	for _, key := range keys {
-		if keyID != "" && keyID != key.KeyID {
-			continue
-		}
-		if isKeyKnown = keyID != ""; parsed.Claims(key, &claims) == nil {
+		if (keyID == "" || keyID == key.KeyID) && parsed.Claims(key, &claims) == nil {
 			return claims, nil
 		}
 	}
-	if !isKeyKnown && fetchTime.Before(v.firstTime) {
+	if fetchTime.Before(v.firstTime) { // An issuer can give a new key the id of an old one.
 		return nil, UnknownKeyError{source.startFetch(0)}
 	}
 	return nil, errors.New("no present key of its issuer has signed the JWT")
@@ -144,45 +141,15 @@ func (v *verification) verifySignature(parsed *jwt.JSONWebToken, source *issuer)
 
 func hasClaim(claims map[string]any, group Group) bool {
 	value, isFound := claims[group.Claim]
-	if parent, path, isNested := strings.Cut(group.Claim, "."); !isFound && isNested {
-		nested, _ := claims[parent].(map[string]any)
-		return nested != nil && hasClaim(nested, Group{Claim: path, Value: group.Value})
+	for index := 0; index < len(group.Claim) && !isFound; index++ { // Each key of the path can have dots.
+		nested, _ := claims[group.Claim[:index]].(map[string]any)
+		if group.Claim[index] == '.' && nested != nil &&
+			hasClaim(nested, Group{Claim: group.Claim[index+1:], Value: group.Value}) {
+			return true
+		}
 	}
 	if list, isList := value.([]any); isList {
 		return slices.Contains(list, any(group.Value))
 	}
 	return value == any(group.Value)
-}
-
-// combineGrants returns the widest Grant with level that allows nothing beyond grants. Two scopes are combined only if
-// they differ in one list, because an operation of one must not apply to a prefix of the other.
-func combineGrants(grants []Grant, level Level) Grant {
-	best := grants[0]
-	for _, next := range grants[1:] {
-		switch {
-		case min(next.Level, level) != min(best.Level, level):
-			if next.Level > best.Level {
-				best = next
-			}
-		case !next.IsScoped():
-			if best.IsScoped() || next.Level > best.Level {
-				best = next
-			}
-		case best.IsScoped() && slices.Equal(best.Operations, next.Operations) && !best.isEqual(next.Scope):
-			best.Level, best.Prefixes = min(best.Level, next.Level), mergeLimits(best.Prefixes, next.Prefixes)
-		case best.isEqual(next.Scope):
-			best.Level = max(best.Level, next.Level)
-		case best.IsScoped() && slices.Equal(best.Prefixes, next.Prefixes):
-			best.Level, best.Operations = min(best.Level, next.Level), mergeLimits(best.Operations, next.Operations)
-		}
-	}
-	return best
-}
-
-// mergeLimits returns the union of two lists of a Scope.
-func mergeLimits(left, right []string) []string {
-	if len(left) == 0 || len(right) == 0 {
-		return nil
-	}
-	return slices.Concat(left, right)
 }

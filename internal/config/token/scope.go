@@ -71,7 +71,14 @@ func (s *Scope) validate() error {
 }
 
 func (s *Scope) isEqual(other Scope) bool {
-	return slices.Equal(s.Prefixes, other.Prefixes) && slices.Equal(s.Operations, other.Operations)
+	return isSameSet(s.Prefixes, other.Prefixes) && isSameSet(s.Operations, other.Operations)
+}
+
+func isSameSet(left, right []string) bool {
+	isSubset := func(part, whole []string) bool {
+		return !slices.ContainsFunc(part, func(value string) bool { return !slices.Contains(whole, value) })
+	}
+	return slices.Equal(left, right) || isSubset(left, right) && isSubset(right, left)
 }
 
 // IsScoped reports whether the scope has any limit.

@@ -186,7 +186,7 @@ func (e Entry) parseGrant() (credentialKey, Grant, error) {
 	default:
 		key.digest = digest(decoded)
 	}
-	return key, Grant{e.Name, level, e.Scope, e.Expiry}, cmp.Or(err, e.validate())
+	return key, Grant{Name: e.Name, Level: level, Scope: e.Scope, Expiry: e.Expiry}, cmp.Or(err, e.validate())
 }
 
 var entryHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[tokens\]\]`)

@@ -65,6 +65,9 @@ type Grant struct {
 	Scope
 	// Expiry is nil for a credential that never expires.
 	Expiry *time.Time
+
+	// groups is set for a JWT with several groups.
+	groups membership
 }
 
 // FormatExpiry returns Expiry in UTC, or "never".

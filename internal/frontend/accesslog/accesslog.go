@@ -9,18 +9,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/DeRuina/timberjack"
 	"golang.org/x/time/rate"
 )
 
 const (
 	flushDelay = 100 * time.Millisecond
-	// maxQueuedBytes limits the entries that wait for a slow disk. Each counts as its text and entryOverheadBytes.
-	maxQueuedBytes     = 64 << 20
-	entryOverheadBytes = 160
+	// maxQueuedBytes limits the entries that wait for a slow disk. Each counts as its text and EntryOverheadBytes.
+	maxQueuedBytes = 64 << 20
+	// EntryOverheadBytes is the memory of an Entry without its text.
+	EntryOverheadBytes = 160
 	writeBytes         = 256 << 10
-	// fileCount files of equal size hold the log.
-	fileCount = 10
 	// maxRefusalRate limits the refusals a second in the node's log, since anybody can cause one.
 	maxRefusalRate = 100
 	// recurrenceInterval is the minimum time between similar recurring entries in the node's log.
@@ -64,15 +62,6 @@ type Log struct {
 	recurrenceTimes map[recurrenceKey]time.Time
 }
 
-// OpenFile opens the log at path, whose rotated files together stay within maxBytes.
-func OpenFile(path string, maxBytes int64) (io.WriteCloser, error) {
-	file := &timberjack.Logger{
-		Filename: path, MaxSize: int(maxBytes / fileCount >> 20), MaxBackups: fileCount - 1, FileMode: 0o600,
-	}
-	_, err := file.Write(nil)
-	return file, err
-}
-
 // New returns a Log that writes every entry to file, unless that is nil, and the notable ones to nodeLogger.
 func New(file io.WriteCloser, nodeLogger *slog.Logger) *Log {
 	log := &Log{
@@ -104,7 +93,7 @@ func (l *Log) AddEntries(entries ...Entry) {
 		}
 		entry.time = now
 		l.queue = append(l.queue, entry)
-		l.queuedBytes += entryOverheadBytes + len(entry.Resource) + len(entry.RequestID)
+		l.queuedBytes += EntryOverheadBytes + len(entry.Resource) + len(entry.RequestID)
 	}
 }
 

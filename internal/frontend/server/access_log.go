@@ -74,7 +74,24 @@ func (a *callAccess) describeRequest(request any) bool {
 			a.Resource = strings.ToLower(nerovav1.View(message.Get(field).Enum()).String())
 		}
 	}
+	if filtered, hasFilters := request.(changeRequest); hasFilters {
+		a.Resource += formatChangeFilters(filtered)
+	}
 	return true
+}
+
+// formatChangeFilters returns "?" and the filters of request, or "". It omits the container, which is the resource.
+func formatChangeFilters(request changeRequest) string {
+	filters := map[string]string{}
+	for index, text := range getChangeFilterTexts(request) {
+		if name := changeFilterFields[index]; text != "" && name != "container" {
+			filters[name] = text
+		}
+	}
+	if len(filters) == 0 {
+		return ""
+	}
+	return "?" + formatFilters(filters)
 }
 
 func formatContainerFilters(request protoreflect.Message) string {
@@ -119,7 +136,7 @@ func (a *callAccess) logStart() {
 // logCall records the end of the call.
 func (a *callAccess) logCall(outcome codes.Code) {
 	if entry := a.Entry; !a.isLogged && (a.log.HasFile() || entry.IsAdministrative || isRefusal(outcome)) {
-		entry.Outcome, entry.IsRefusal = code.Code_name[int32(outcome)], isRefusal(outcome)
+		entry.Outcome, entry.IsRefusal = code.Code_name[int32(outcome)], entry.IsRefusal || isRefusal(outcome)
 		a.log.AddEntries(entry)
 	}
 }
@@ -161,6 +178,17 @@ func (a *callAccess) describeWrite(requestID string, list transactionList) *writ
 		})
 	}
 	return write
+}
+
+// countBytes returns the memory that w holds until the write ends, which is 0 if w is nil.
+func (w *writeAccess) countBytes() (byteCount int) {
+	if w == nil {
+		return 0
+	}
+	for index := range w.entries {
+		byteCount += accesslog.EntryOverheadBytes + len(w.entries[index].Resource)
+	}
+	return byteCount
 }
 
 // visitResources calls visit at least once, with what transaction writes.

@@ -38,12 +38,17 @@ func countHeaderBytes(header map[string][]string) (byteCount int) {
 
 // admitCall counts the call, whose ticket describes it, until endCall. It does not wait.
 func (c *call) admitCall(grant *token.Grant) error {
-	c.ticket.Credential, c.ticket.IsAdmin = grant.Name, grant.Level == token.LevelAdmin
-	var connectionRefusal error
+	c.ticket.Credential, c.ticket.IsAdmin = grant.Name, grant.IsAdmin()
+	var connectionRefusal, err error
 	if c.connection.addCalls(1) == 1 {
-		connectionRefusal = c.connection.table.checkBusyCount(admission.AdminConnectionDivisor)
+		connectionRefusal = c.connection.table.checkBusyCount(admission.ReservedConnectionDivisor)
 	}
-	err := c.policy.AdmitCall(&c.ticket, connectionRefusal)
+	if connectionRefusal != nil && !c.ticket.IsAdmin {
+		err = c.connection.table.checkBusyCount(admission.AdminConnectionDivisor)
+	}
+	if err == nil {
+		err = c.policy.AdmitCall(&c.ticket, connectionRefusal)
+	}
 	if err != nil {
 		c.connection.addCalls(-1)
 	}

@@ -144,7 +144,7 @@ func (c *credential) checkOperation(level token.Level, operation string) error {
 	if err != nil {
 		return err
 	}
-	return convertError(grant.CheckOperation(operation))
+	return convertError(authorizeOperation(grant, operation))
 }
 
 // authenticateCall checks a gRPC call's credential, and returns a context that carries it. It is a tap
@@ -159,14 +159,14 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 	getGrant := func() (*token.Grant, error) {
 		grant, err := started.credential.getGrant(level)
 		if err == nil && level == token.LevelAdmin {
-			err = convertError(grant.CheckOperation(token.Administer))
+			err = convertError(authorizeOperation(grant, token.Administer))
 		}
 		return grant, err
 	}
 	grant, err := getGrant()
 	started.access = callAccess{log: s.options.AccessLog, Entry: accesslog.Entry{
 		Subject: grant.Name, RemoteAddress: remote.Addr.String(), Operation: copyText(methodName),
-		IsAdministrative: level == token.LevelAdmin,
+		IsAdministrative: level == token.LevelAdmin, IsRefusal: level == token.LevelAdmin && err != nil,
 	}}
 	if err = cmp.Or(err, s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader))); err == nil {
 		started.ticket.HeaderBytes, started.ticket.IsStream = countHeaderBytes(info.Header), methodName == "Multiplex"

@@ -19,9 +19,18 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// authorizeRead returns an error that wraps token.ErrDenied unless grant may see the answer to request. A request
-// that is not listed needs access to all private data.
+// authorizeOperation returns an error that wraps token.ErrDenied unless grant includes operation.
+func authorizeOperation(grant *token.Grant, operation string) error {
+	return grant.Authorize(func(grant *token.Grant) error { return grant.CheckOperation(operation) })
+}
+
+// authorizeRead returns an error that wraps token.ErrDenied unless grant may see the answer to request.
 func (a *ledgerAPI) authorizeRead(grant *token.Grant, request any) error {
+	return grant.Authorize(func(grant *token.Grant) error { return a.checkReadScope(grant, request) })
+}
+
+// checkReadScope requires access to all private data for a request that it does not list.
+func (a *ledgerAPI) checkReadScope(grant *token.Grant, request any) error {
 	if !grant.IsScoped() {
 		return nil
 	}
@@ -77,6 +86,10 @@ func getContractName(transaction *nerovav1.Transaction) string {
 
 // authorizeWrite returns an error that wraps token.ErrDenied unless grant may send transaction.
 func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error {
+	return grant.Authorize(func(grant *token.Grant) error { return checkWriteScope(grant, transaction) })
+}
+
+func checkWriteScope(grant *token.Grant, transaction *nerovav1.Transaction) error {
 	contractName := getContractName(transaction)
 	// A governance approval is the company's vote on keys and members, not an application's write. Evidence and state
 	// claims speak for the company too, and use the same quota.
@@ -139,6 +152,10 @@ func authorizeKeyWrite(grant *token.Grant, operation, key string) error {
 
 // authorizeOutcome lets grant see the outcome of a transaction that it could have sent, or may read.
 func authorizeOutcome(grant *token.Grant, scope contract.Scope, transaction ledger.Transaction) error {
+	return grant.Authorize(func(grant *token.Grant) error { return checkOutcomeScope(grant, scope, transaction) })
+}
+
+func checkOutcomeScope(grant *token.Grant, scope contract.Scope, transaction ledger.Transaction) error {
 	if grant.Allows(token.ReadAll) || scope == contract.Shared && grant.Allows(token.ReadShared) {
 		return nil
 	}
@@ -147,7 +164,7 @@ func authorizeOutcome(grant *token.Grant, scope contract.Scope, transaction ledg
 			return grant.CheckOperation(operation.Kind.String())
 		}
 	}
-	if authorizeWrite(grant, describeTransaction(transaction, scope)) != nil {
+	if checkWriteScope(grant, describeTransaction(transaction, scope)) != nil {
 		// The cause would name the transaction's key.
 		return fmt.Errorf(
 			"%w: the request has a transaction outside the scope of credential %q",

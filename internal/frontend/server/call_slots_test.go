@@ -76,7 +76,7 @@ func TestCallsThatCanWaitForOtherCompaniesLeaveCallSlots(t *testing.T) {
 			policy := current.policy
 			policy.Calls.AddUsage(test.limit - policy.Calls.GetUsage())
 			require.NotEqual(t, codes.ResourceExhausted, status.Code(test.sendCall()))
-			if policy.AdmitCall(new(admission.Ticket), nil) == nil {
+			if ticket := new(admission.Ticket); policy.AdmitCall(ticket, nil) == nil && !ticket.IsReserved() {
 				require.Equal(t, codes.ResourceExhausted, status.Code(test.sendCall()))
 			}
 		})

@@ -20,14 +20,14 @@ const slotPollInterval = 100 * time.Millisecond
 const minIdleDuration = time.Second
 
 // getConnectionLimit leaves about half of the process's file descriptors to the storage and the other nodes. The
-// administrators' reserve is in addition to the limit of other clients.
+// reserves are in addition to the limit of ordinary calls.
 func getConnectionLimit() int {
 	limit := admission.Connections.Max
 	var descriptors syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) == nil {
 		limit = int(min(descriptors.Cur/2, uint64(limit)))
 	}
-	return limit + limit/(admission.AdminConnectionDivisor-1)
+	return limit + limit/(admission.ReservedConnectionDivisor-1)
 }
 
 // connectionTable bounds the clients' connections. At its limit, a new connection replaces the one

@@ -169,10 +169,12 @@ func authorizeImport(presented *credential, request *nerovav1.ImportRequest) (*t
 	if err != nil {
 		return nil, err
 	}
-	for _, operation := range operations {
-		err = cmp.Or(err, grant.CheckOperation(operation))
-	}
-	return grant, cmp.Or(err, grant.CheckKey(importer.CommonPrefix))
+	return grant, grant.Authorize(func(grant *token.Grant) (err error) {
+		for _, operation := range operations {
+			err = cmp.Or(err, grant.CheckOperation(operation))
+		}
+		return cmp.Or(err, grant.CheckKey(importer.CommonPrefix))
+	})
 }
 
 func checkImportRequest(request *nerovav1.ImportRequest) error {
@@ -343,7 +345,7 @@ func (n *importNode) AuthorizeWrite(transaction *nerovav1.Transaction) error {
 	return authorizeWrite(n.grant, transaction)
 }
 
-func (n *importNode) GetAllowedOperations() []string { return n.grant.Operations }
+func (n *importNode) GetAllowedOperations() []string { return n.grant.ListAllowedOperations() }
 
 func (n *importNode) GetDecisionID() string { return n.decisionID }
 

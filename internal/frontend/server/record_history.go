@@ -11,7 +11,6 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/records"
-	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
@@ -145,7 +144,7 @@ func (a *ledgerAPI) waitForPrivateEntry(ctx context.Context, index uint64, timeo
 		return newInvalidArgument("wait_ms",
 			fmt.Errorf("%d exceeds the limit %d", timeout.Milliseconds(), maxChangeWait.Milliseconds()))
 	}
-	release, err := getCall(ctx).policy.Watches.AcquireUsage(1, admission.Watches)
+	release, err := getCall(ctx).policy.AdmitWatch(&getCall(ctx).ticket)
 	if err != nil {
 		return err
 	}

@@ -141,7 +141,11 @@ func (a *ledgerAPI) startSubmission(
 	for index := range transactions {
 		started.contractNames[index] = transactions[index].Contract
 	}
-	byteCount := submissionOverheadBytes + len(payloads) + len(transactions)*estimatedResultBytes
+	var access *writeAccess
+	if current.access.log.HasFile() || admitted.hasControlTransaction || denial != nil {
+		access = current.access.describeWrite(started.requestID, list)
+	}
+	byteCount := submissionOverheadBytes + len(payloads) + len(transactions)*estimatedResultBytes + access.countBytes()
 	started.memory, err = current.policy.Memory.Writes[started.scope].TryReserve(byteCount)
 	if err != nil {
 		return err
@@ -150,10 +154,6 @@ func (a *ledgerAPI) startSubmission(
 	submitted.HasLinkedWrites, submitted.NeedsFinalRefusal = admitted.hasLinkedWrites, request.FinalRefusal
 	if len(payloads) > service.MaxPrivateRequestBytes/2 { // A smaller request is within the limit by either measure.
 		submitted.SentBytes = list.countEncodedBytes()
-	}
-	var access *writeAccess
-	if current.access.log.HasFile() || admitted.hasControlTransaction || denial != nil {
-		access = current.access.describeWrite(started.requestID, list)
 	}
 	finish := func(response service.Response, err error) {
 		access.logOutcomes(response, err)

@@ -53,10 +53,16 @@ func (i *Issuer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // RotateKey replaces the issuer's key.
-func (i *Issuer) RotateKey(t testing.TB) {
+func (i *Issuer) RotateKey(t testing.TB) { i.ReplaceKey(t, rand.Text()) }
+
+// GetKeyID returns the id of the issuer's key.
+func (i *Issuer) GetKeyID() string { return i.key.Load().KeyID }
+
+// ReplaceKey gives the issuer a new key with keyID.
+func (i *Issuer) ReplaceKey(t testing.TB, keyID string) {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	require.NoError(t, err)
-	i.key.Store(&jose.JSONWebKey{Key: key, KeyID: rand.Text(), Use: "sig"})
+	i.key.Store(&jose.JSONWebKey{Key: key, KeyID: keyID, Use: "sig"})
 }
 
 // SignToken returns a JWT of the subject "user1" that is valid for an hour, with the additions and changes in claims.

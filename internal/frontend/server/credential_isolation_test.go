@@ -1,0 +1,122 @@
+package server
+
+import (
+	"bytes"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/admission"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/config/token/oidctest"
+	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
+)
+
+func TestFewCredentialsCannotTakeEveryConnectionOrWatch(t *testing.T) {
+	policy, table := admission.NewPolicy(), newConnectionTable(4096, newReceiveBudget())
+	openUntilRefusal := func(grant token.Grant) (callCount, watchCount int) {
+		for ; ; callCount++ {
+			current := &call{policy: policy, connection: table.admit(&net.TCPConn{}, nil)}
+			if err := current.admitCall(&grant); err != nil {
+				require.ErrorIs(t, err, admission.ErrOverloaded)
+				_ = current.connection.Close() // The socket was never open.
+				return callCount, watchCount
+			}
+			if _, err := policy.AdmitWatch(&current.ticket); err == nil {
+				watchCount++
+			}
+		}
+	}
+	for index, expected := range [][2]int{{3968, 1024}, {32, 32}, {32, 32}, {32, 32}, {16, 16}, {0, 0}} {
+		callCount, watchCount := openUntilRefusal(token.Grant{Name: strings.Repeat("a", index)})
+		require.Equal(t, expected, [2]int{callCount, watchCount})
+	}
+	admin := &call{policy: policy, connection: table.admit(nil, nil)}
+	require.NoError(t, admin.admitCall(&token.Grant{Name: "admin", Level: token.LevelAdmin}))
+}
+
+func openStoreWithGroups(t *testing.T, provider *oidctest.Issuer, entries ...token.Entry) *token.Store {
+	path := filepath.Join(t.TempDir(), "tokens.toml")
+	for _, entry := range entries {
+		entry.Group = token.Group{Issuer: provider.URL, Audience: oidctest.Audience, Claim: "groups", Value: entry.Name}
+		require.NoError(t, token.AddEntries(path, entry))
+	}
+	store, err := token.Open(path, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return store
+}
+
+func TestWriteGroupDoesNotBlockAnAdminGroupsApproval(t *testing.T) {
+	provider := oidctest.StartIssuer(t)
+	presented := credential{bearerToken: provider.SignToken(t, map[string]any{"groups": []string{"writers", "governors"}})}
+	presented.tokens = openStoreWithGroups(t, provider, token.Entry{Name: "writers", Level: "write"},
+		token.Entry{Name: "governors", Level: "admin", Scope: token.Scope{Operations: []string{"approve"}}})
+	require.Eventually(t, func() bool { return presented.checkLevel(token.LevelWrite) == nil },
+		time.Minute, time.Millisecond)
+	grant, err := presented.getGrant(token.LevelWrite)
+	require.NoError(t, err)
+	require.NoError(t, authorizeWrite(grant, &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{}}))
+	require.ErrorIs(t, authorizeWrite(grant, &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{}}),
+		token.ErrDenied)
+}
+
+func TestAdminCallsWithAnUnknownKeyCountAsRefusals(t *testing.T) {
+	const callCount = 5000
+	var output bytes.Buffer
+	provider := oidctest.StartIssuer(t)
+	provider.IsDown.Store(true)
+	server := &Server{serviceLevels: map[string]token.Level{"Admin": token.LevelAdmin}, options: Options{
+		Tokens:    openStoreWithGroups(t, provider, token.Entry{Name: "operators", Level: "admin"}),
+		AccessLog: accesslog.New(nil, slog.New(slog.NewJSONHandler(&output, nil))),
+	}}
+	ctx := peer.NewContext(t.Context(), &peer.Peer{
+		Addr: connectionAddress{Addr: &net.TCPAddr{}}, AuthInfo: credentials.TLSInfo{},
+	})
+	ctx = metadata.NewIncomingContext(ctx, metadata.Pairs("authorization", "Bearer "+provider.SignToken(t, nil)))
+	for range callCount {
+		_, err := server.authenticateCall(ctx, &tap.Info{FullMethodName: "/Admin/AddNode"})
+		require.Equal(t, codes.Unavailable, status.Code(err))
+	}
+	require.NoError(t, server.options.AccessLog.Close())
+	require.Contains(t, output.String(), "further refused calls are omitted")
+}
+
+func TestAccessLogNamesTheFiltersOfEvents(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "access.jsonl"))
+	require.NoError(t, err)
+	defer file.Close()
+	for expected, request := range map[string]any{
+		"events?action=held%2Cmoved&owner=carrier1&party=port1": &nerovav1.ListEntriesRequest{
+			View: nerovav1.View_EVENTS, Action: []string{"held", "moved"}, Owner: "carrier1", Party: "port1",
+		},
+		"CSQU3054383?party=port1": &nerovav1.WatchRequest{
+			View: nerovav1.View_EVENTS, Container: "CSQU3054383", Party: "port1",
+		},
+		"events": &nerovav1.WatchRequest{View: nerovav1.View_EVENTS},
+	} {
+		access := callAccess{log: accesslog.New(file, nil)}
+		access.describeRequest(request)
+		require.Equal(t, expected, access.Resource)
+	}
+}
+
+func TestAccessEntriesOfAWriteAreCounted(t *testing.T) {
+	update := &nerovav1.Update{Deletes: []*nerovav1.Delete{{Key: "a"}, {Key: "bc"}}}
+	access := new(callAccess).describeWrite("", decodedTransactions{
+		{Operation: &nerovav1.Transaction_Update{Update: update}},
+	})
+	require.Equal(t, 2*accesslog.EntryOverheadBytes+3, access.countBytes())
+}
