@@ -85,5 +85,5 @@ The administrators' connections were first a part of the limit. With 20,000 open
 In one run on one node, one token held 10,000 connections and 1,000 watches without a refusal. Its further streams were refused at 20,480, while its unary put
 and the administrator's put committed. The peak resident memory was then 1.5 GiB. After 2 minutes every stream had ended, and no watch.
 
-Two credentials that keep their streams alive can still exclude other new streams, and one can take every ordinary connection, until an administrator revokes it.
+Two credentials could still exclude other new streams, and one could take every ordinary connection, until [a second reserve](bugs/bug-two-credentials-exclude-all-others.md) was added.
 Incomplete HTTP/2 headers on the REST port have only the connection's idle timeout.
