@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestRemovalIsNotDatedByAWrongLeaderClock(t *testing.T) {
@@ -22,5 +23,17 @@ func TestRemovalIsNotDatedByAWrongLeaderClock(t *testing.T) {
 			require.NoError(t, c.applyChange(leader, Change{ChangeRemoveNode, Member{Name: removed.name}}))
 			require.WithinDuration(t, c.now, leader.core.GetStatus().RemovalTimes[removed.name], time.Minute)
 		}
+	})
+}
+
+func TestRemovalAmongTwoNodesIsNotDatedByAFastClock(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 2)
+		c.runFor(2 * time.Second)
+		leader, removed := c.findLeader(), c.listFollowers()[0]
+		leader.clockOffset = 100 * 24 * time.Hour
+		require.NoError(t, c.applyChange(leader, Change{ChangeRemoveNode, Member{Name: removed.name}}))
+		removalTime := leader.core.GetStatus().RemovalTimes[removed.name]
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.WithinDuration(t, c.now, removalTime, time.Minute) })
 	})
 }
