@@ -119,19 +119,26 @@ func (t sqlTables) queueChanges(batch *pgx.Batch, entries []*nerovav1.Entry) {
 	}
 }
 
+// maxKeyColumnBytes keeps key and raw_key within the 2,704 bytes of a B-tree row. Only U+FFFD makes a key that long.
+const maxKeyColumnBytes = 1536
+
 func (t sqlTables) queueRecords(batch *pgx.Batch, records []*nerovav1.Record) {
 	for _, record := range keepLastOfEachKey(records, (*nerovav1.Record).GetKey) {
 		key, rawKey := strings.ReplaceAll(record.Key, "\x00", "\uFFFD"), []byte{}
 		if key != record.Key {
 			rawKey = []byte(record.Key)
 		}
+		if len(key) > maxKeyColumnBytes {
+			batch.Queue(t["records"].deletion, key, rawKey) // Release 0.4.0 has stored it whole if it compressed well.
+			key = strings.ToValidUTF8(key[:maxKeyColumnBytes], "")
+		}
 		if record.GetDeleted() {
 			batch.Queue(t["records"].deletion, key, rawKey)
 			continue
 		}
-		var document []byte
+		var document string // Without a prepared statement, the driver would send bytes as bytea.
 		if record.ValueEncoding == "" && isValidJSONB(record.Value) {
-			document = record.Value
+			document = string(record.Value)
 		}
 		batch.Queue(t["records"].upsert, convertArguments(
 			key, rawKey, append([]byte{}, record.Value...), document, record.Version, record.Position, record.Time)...)

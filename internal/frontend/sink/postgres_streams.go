@@ -13,7 +13,7 @@ func (s *postgresSession) copyCustody(ctx context.Context) error {
 	request := &nerovav1.ListEntriesRequest{After: s.cursor, PageSize: nerovav1.MaxPageSize}
 	err := followEvents(ctx, s.Reader, request, func(page *nerovav1.EntryPage) error {
 		if page.Cursor == s.cursor {
-			return nil
+			return s.checkIdleCursor(ctx)
 		}
 		return s.commitChanges(ctx, func() error {
 			s.cursor = page.Cursor
@@ -68,7 +68,11 @@ func (s *postgresSession) replaceRecords(ctx context.Context) error {
 
 func (s *postgresSession) followRecords(ctx context.Context) error {
 	for page, err := range s.Reader.WatchRecords(ctx, "", s.cursor) {
-		if err == nil && page.Cursor != s.cursor {
+		switch {
+		case err != nil:
+		case page.Cursor == s.cursor:
+			err = s.checkIdleCursor(ctx)
+		default:
 			err = s.commitChanges(ctx, func() error { return s.writeRecords(ctx, page) })
 		}
 		if err != nil {

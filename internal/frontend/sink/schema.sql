@@ -63,6 +63,7 @@ CREATE TABLE holds (
 );
 
 -- PostgreSQL's text cannot hold U+0000. key has U+FFFD instead, and raw_key, which is otherwise empty, the exact bytes.
+-- Such a key is cut at 1,536 bytes, so that both fit the index.
 CREATE TABLE records (
     key text COLLATE "C",
     raw_key bytea,

@@ -24,6 +24,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/httpclient"
 )
 
 const (
@@ -53,11 +54,7 @@ type webhookState struct {
 	Cursor string `json:"cursor"`
 }
 
-// webhookClient follows no redirect, which would turn the post into a GET or send it to another host.
-var webhookClient = &http.Client{
-	Timeout:       deliveryTimeout,
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-}
+var webhookClient = httpclient.New(deliveryTimeout)
 
 // Run returns when ctx ends, or with an error that a retry cannot resolve.
 func (w *Webhook) Run(ctx context.Context) (err error) {
