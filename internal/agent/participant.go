@@ -22,6 +22,7 @@ type participant struct {
 	relays       *relaySelector
 	sender       *participantSender
 	subscription subscriber
+	lag          lagMonitor
 	// restartAt is when the Core starts again from a new barrier.
 	restartAt time.Duration
 }
@@ -74,6 +75,7 @@ func (p *participant) step() {
 	}
 	p.subscription.subscribe(p.sender.getAwaitedNumber())
 	p.batchInterval = p.sender.getBatchInterval()
+	p.lag.updateLag(p.now, p.weaver.applied.Slot, p.findCertifiedSlot())
 	p.scheduleStep(p.restartAt)
 }
 
@@ -125,6 +127,12 @@ func (p *participant) completeStatus(status *Status) {
 }
 
 func (p *participant) describeStall(status *Status) string {
+	disconnectedCount := 0
+	for _, voter := range p.group.others {
+		if !voter.isConnected {
+			disconnectedCount++
+		}
+	}
 	var unreachable []string
 	for _, company := range status.Companies {
 		if !company.IsReachable {
@@ -138,11 +146,16 @@ func (p *participant) describeStall(status *Status) string {
 		return "this node does not have the company's current signing key"
 	case p.log.getWaitTime(p.now) > stallThreshold:
 		return logStallCause
+	case len(unreachable) > p.config.FaultCount && disconnectedCount <= p.config.FaultCount:
+		return fmt.Sprintf("%d of the %d voters are unreachable: %s; or this company's link is too slow for the load",
+			len(unreachable), len(status.Companies), strings.Join(unreachable, ", "))
 	case len(unreachable) > p.config.FaultCount:
 		return fmt.Sprintf("%d of the %d voters are unreachable: %s",
 			len(unreachable), len(status.Companies), strings.Join(unreachable, ", "))
 	case status.MissingEntryCount > wire.MaxFetchEntryCount:
 		return fmt.Sprintf("this company is catching up on %d shared entries", status.MissingEntryCount)
+	case p.lag.isLagging:
+		return fmt.Sprintf("this company is catching up, and is over %s behind the voters", maxParticipantLag)
 	}
 	return p.sender.describeBacklog()
 }

@@ -180,7 +180,7 @@ func TestReceiptsDiscloseDetailsOnlyOnRequest(t *testing.T) {
 
 	tab.focusByTab("#container-receipt input")
 	tab.pressKeys(" ")
-	document = tab.downloadFile(button, fileName)
+	document = tab.downloadFile(button, "receipt-"+containerNumber+"-disclosed.json")
 	members.requireValidReceipt(t, document)
 	require.Contains(t, string(document), "details_key")
 }

@@ -17,6 +17,17 @@ export function getInput(id) {
 }
 
 /**
+ * Returns child, with each invisible or reordering character of a text as an escape. Line breaks and tabs stay.
+ * @param {Node | string} child
+ */
+function escapeHiddenCharacters(child) {
+  return typeof child !== "string" ? child : child.replace(/(?![\n\t])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (character) => {
+    const digits = (character.codePointAt(0) ?? 0).toString(16);
+    return digits.length > 4 ? `\\U${digits.padStart(8, "0")}` : `\\u${digits.padStart(4, "0")}`;
+  });
+}
+
+/**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
  * @param {string} className
@@ -25,7 +36,7 @@ export function getInput(id) {
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children.filter((child) => child !== false && child !== undefined));
+  element.append(...children.filter((child) => child !== false && child !== undefined).map(escapeHiddenCharacters));
   return element;
 }
 
@@ -39,7 +50,7 @@ export function createSvgElement(tag, attributes, ...children) {
   for (const [name, value] of Object.entries(attributes)) {
     element.setAttribute(name, String(value));
   }
-  element.append(...children);
+  element.append(...children.map(escapeHiddenCharacters));
   return element;
 }
 
@@ -59,8 +70,9 @@ export function createFieldList(fields) {
  * @param {string} text
  */
 export function showText(element, text) {
-  if (element.textContent !== text) {
-    element.textContent = text;
+  const escaped = escapeHiddenCharacters(text);
+  if (element.textContent !== escaped) {
+    element.replaceChildren(escaped);
   }
   element.hidden = !text;
 }

@@ -8,15 +8,27 @@ import { showListPanels } from "./list-panel.js";
 const FILTER_NAMES = ["holder", "owner", "state", "location", "facility", "vessel", "voyage", "held_longer_than"];
 
 /**
- * Returns the query parameters of the API's list. The scope puts company into a filter that the user has left empty.
+ * Returns the query in the spelling of the form. A company that the user has entered replaces that of the scope.
+ * @param {string} queryText
+ */
+function parseQuery(queryText) {
+  const query = new URLSearchParams(queryText);
+  const scope = ["owner", "all"].find((name) => name === query.get("scope")) ?? "holder";
+  query.set("scope", query.get(scope) ? "all" : scope);
+  query.set("state", (query.get("state") ?? "").trim().toLowerCase().replace(/[\s_]+/g, "-"));
+  return query;
+}
+
+/**
+ * Returns the query parameters of the API's list. The scope names the filter that gets company.
  * @param {URLSearchParams} query
  * @param {string} company
  */
 function getInventoryFilter(query, company) {
   const filter = Object.fromEntries([...query].filter(([name, value]) => FILTER_NAMES.includes(name) && value));
-  const scope = query.get("scope") ?? "holder";
+  const scope = query.get("scope") ?? "all";
   if (scope !== "all") {
-    filter[scope === "owner" ? "owner" : "holder"] ??= company;
+    filter[scope] = company;
   }
   if (filter.held_longer_than && /^\d+$/.test(filter.held_longer_than)) {
     filter.held_longer_than += "d";
@@ -32,14 +44,19 @@ function getInventoryFilter(query, company) {
 function bindFilterForm(signal, query) {
   const form = /** @type {HTMLFormElement} */ (getElement("filters"));
   const controls = [...form.querySelectorAll("select"), ...form.querySelectorAll("input")];
-  form.reset();
-  for (const control of controls) {
-    control.value = query.get(control.name) ?? control.value;
+  /** @param {URLSearchParams} shown */
+  function showQuery(shown) {
+    for (const control of controls) {
+      control.value = shown.get(control.name) ?? "";
+    }
   }
+  showQuery(query);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const values = controls.map(({ name, value }) => [name, value.trim()]).filter(([, value]) => value);
-    location.hash = `#/containers?${new URLSearchParams(values).toString()}`;
+    const submitted = new URLSearchParams(values).toString();
+    showQuery(parseQuery(submitted));
+    location.hash = `#/containers?${submitted}`;
   }, { signal });
 }
 
@@ -65,12 +82,15 @@ function createInventoryRow(container) {
 /**
  * @param {Record<string, string>} filter
  * @param {number} unreadableCount
+ * @param {boolean} isTotal False if the list has further pages.
  */
-function describeUnreadableCount(filter, unreadableCount) {
-  const isLeftOut = ["location", "facility", "vessel", "voyage"].some((name) => filter[name]);
-  return isLeftOut && unreadableCount
-    ? `Containers left out, because your company cannot read their details: ${unreadableCount.toLocaleString("en")}`
-    : "";
+function describeUnreadableCount(filter, unreadableCount, isTotal) {
+  if (!["location", "facility", "vessel", "voyage"].some((name) => filter[name]) || (isTotal && !unreadableCount)) {
+    return "";
+  }
+  const count = unreadableCount.toLocaleString("en");
+  return `Containers left out, because your company cannot read their details: ${count}`
+    + (isTotal ? "" : " so far. The rest of the list may have more.");
 }
 
 /**
@@ -78,7 +98,7 @@ function describeUnreadableCount(filter, unreadableCount) {
  * @param {string} queryText
  */
 export function openInventoryPage(signal, queryText) {
-  const query = new URLSearchParams(queryText);
+  const query = parseQuery(queryText);
   bindFilterForm(signal, query);
   showListPanels(signal, getElement("inventory-list"), [{
     id: "inventory",

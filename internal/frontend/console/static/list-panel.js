@@ -15,7 +15,7 @@ const LIST_REFRESH_INTERVAL_MS = 5000;
  * @property {string} [path] The default is "containers".
  * @property {(company: string) => Record<string, string>} getFilter
  * @property {(page: ListPage) => HTMLElement[] | undefined} createRows
- * @property {(filter: Record<string, string>, unreadableCount: number) => string} [describeUnreadableCount]
+ * @property {(filter: Record<string, string>, count: number, isTotal: boolean) => string} [describeUnreadableCount]
  *
  * @typedef {object} ListState What the browser's history keeps of a page of lists.
  * @property {Record<string, number>} [rowCounts] By the ids of the lists.
@@ -42,10 +42,14 @@ function createListPanel(pageSignal, definition, onRefreshed) {
   const problem = createElement("p", "bad");
   problem.role = "alert";
   const list = createElement("ul", "rows");
+  list.tabIndex = -1;
   const note = createElement("p", "muted");
   const moreButton = createElement("button", "", "Show more");
   moreButton.hidden = true;
   let rowCount = getListState().rowCounts?.[id] ?? INITIAL_ROW_COUNT;
+  let shownRowCount = 0;
+  /** @type {number | undefined} The row that gets the focus once "Show more" has loaded it. */
+  let firstNewRowIndex;
 
   /** @param {AbortSignal} signal */
   async function refreshList(signal) {
@@ -57,13 +61,20 @@ function createListPanel(pageSignal, definition, onRefreshed) {
     });
     const emptyText = lastPage.next_page_token ? "The search is incomplete, and has found none yet." : "None.";
     updateChildren(list, items.length ? items : [createElement("li", "muted", emptyText)]);
-    showText(note, describeUnreadableCount?.(filter, unreadableCount) ?? "");
+    showText(note, describeUnreadableCount?.(filter, unreadableCount, !lastPage.next_page_token) ?? "");
+    if (firstNewRowIndex !== undefined && document.activeElement === moreButton) {
+      const link = list.children[firstNewRowIndex]?.querySelector("a");
+      (link ?? (lastPage.next_page_token ? moreButton : list)).focus();
+    }
+    firstNewRowIndex = undefined;
+    shownRowCount = items.length;
     moreButton.hidden = !lastPage.next_page_token;
   }
 
   const refreshNow = startRefreshLoop(
     pageSignal, problem, (signal) => refreshList(signal).finally(onRefreshed), LIST_REFRESH_INTERVAL_MS);
   moreButton.addEventListener("click", () => {
+    firstNewRowIndex = shownRowCount;
     rowCount *= 2;
     updateListState({ rowCounts: { ...getListState().rowCounts, [id]: rowCount } });
     refreshNow();

@@ -28,13 +28,14 @@ function saveFile(fileName, text) {
 export function bindReceiptForm(signal, formId, subjectParameter, subject) {
   const form = /** @type {HTMLFormElement} */ (getElement(formId));
   const progress = /** @type {Element} */ (form.querySelector("[role=status]"));
-  const fileName = `receipt-${subject.replace(":", "-").replace(/[^\w.-]/g, "")}.json`;
+  const baseName = `receipt-${subject.replace(":", "-").replace(/[^\w.-]/g, "")}`;
 
   async function downloadReceipt() {
     const parameters = { [subjectParameter]: subject };
     if (new FormData(form).has("disclose")) {
       parameters.disclose = "all";
     }
+    const fileName = `${baseName}${parameters.disclose ? "-disclosed" : ""}.json`;
     progress.textContent = "The node is preparing the receipt…";
     try {
       saveFile(fileName, await fetchText(signal, "receipt", parameters, RECEIPT_TIMEOUT_MS));
