@@ -11,6 +11,12 @@ import (
 func (r *HistoryReader) ReadChangeProjection(entry *HistoryEntry, holderIndex uint64) (*Projection, error) {
 	action, subjectIndex := entry.Output.Action, entry.GetSubjectIndex()
 	container := &Container{Number: entry.Operation.Container, LastIndex: entry.Index, HolderIndex: holderIndex}
+	if r.Outline != nil && (action == ActionCorrected || action == ActionRetracted || action == ActionDisclosed) {
+		projection, err := r.projectOutlinedChange(container, entry)
+		if !errors.Is(err, errNoOutline) && !errors.Is(err, ErrHistoryTooLong) {
+			return projection, err
+		}
+	}
 	projection, err := r.ReadProjection(container, subjectIndex)
 	if !errors.Is(err, ErrHistoryTooLong) || action == ActionReversed || action == ActionAnnulled {
 		return projection, err

@@ -203,6 +203,8 @@ type HistoryReader struct {
 	// ReserveMemory, unless nil, is called with the size of a long projection as that grows. Its error ends the query.
 	ReserveMemory func(byteCount int) error
 	Clock         Clock
+	// Outline, unless nil, is that of the one container which is read. It serves ReadSummary and ReadChangeProjection.
+	Outline *Outline
 }
 
 // GetEntry returns the entry at index of container number, decrypted if possible.
@@ -304,9 +306,14 @@ func (r *HistoryReader) ReadSubjectProjection(number string, lastIndex, subjectI
 
 // projectWithReferences projects entries, which are newest first, and the older entries that they depend on.
 func (r *HistoryReader) projectWithReferences(meter *projectionMeter, entries []HistoryEntry) (*Projection, error) {
+	return r.projectClosure(meter, entries, entries[len(entries)-1].Index, map[uint64]bool{})
+}
+
+// projectClosure projects entries, and those before oldestIndex that they depend on and that are not in isAdded.
+func (r *HistoryReader) projectClosure(
+	meter *projectionMeter, entries []HistoryEntry, oldestIndex uint64, isAdded map[uint64]bool,
+) (*Projection, error) {
 	number := meter.number
-	oldestIndex := entries[len(entries)-1].Index
-	isAdded := map[uint64]bool{}
 	for position := 0; position < len(entries); position++ {
 		if err := r.openEntry(&entries[position]); err != nil {
 			return nil, err

@@ -127,7 +127,8 @@ type Filter struct {
 	OfferedTo string
 	// IsRequested selects those with an open request.
 	IsRequested bool
-	IsOnHold    bool
+	// IsOnHold selects those with an open hold, which outlasts an annulment.
+	IsOnHold bool
 	// Clock decides which offers and requests are open.
 	Clock Clock
 	// HasVersion1Rows means that the ledger began under rule version 1, which kept no index of holds.
@@ -149,7 +150,7 @@ func (f *Filter) getIndexPrefix() string {
 
 func (f *Filter) matches(container *Container) bool {
 	isOpen := func(offer Offer) bool { return offer.IsOpen(f.Clock) }
-	return container.Holder != "" && (f.Holder == "" || container.Holder == f.Holder) &&
+	return (container.Holder != "" || f.IsOnHold) && (f.Holder == "" || container.Holder == f.Holder) &&
 		(f.OfferedTo == "" || (container.Offer.Receiver == f.OfferedTo && isOpen(container.Offer))) &&
 		(!f.IsRequested || slices.ContainsFunc(container.Requests, isOpen)) &&
 		(!f.IsOnHold || len(container.Holds) > 0)

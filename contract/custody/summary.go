@@ -156,28 +156,3 @@ func (p *Projection) GetSummary() Summary {
 	summary.setMove(move.Index, &move.Event, move.EventAccess, move.OutsideParty)
 	return summary
 }
-
-// ReadSummary returns the Summary of container number after the entry of its history at lastIndex.
-func (r *HistoryReader) ReadSummary(number string, lastIndex uint64) (Summary, error) {
-	projection, err := r.project(number, lastIndex, math.MaxInt64, newTenureSearch(math.MaxInt64, 0))
-	if err != nil {
-		return Summary{}, err
-	}
-	summary := projection.GetSummary()
-	if summary.Holder == "" || (summary.Giver == "" && len(projection.tenures) == 1) {
-		return summary, nil
-	}
-	// Each tenure that committed after the claimed start of this one can limit that start.
-	current := &projection.tenures[len(projection.tenures)-1]
-	claimedTime := projection.getClaimedStart(current.holderChange)
-	if first := current.findFirstMovement(); !summary.IsDated && first != nil {
-		claimedTime = current.holderChange.limitTime(first.Event.Time.UnixMilli)
-	}
-	if claimedTime == current.holderChange.Time {
-		return summary, nil
-	}
-	if projection, err = r.project(number, lastIndex, math.MaxInt64, newTenureSearch(claimedTime, 0)); err != nil {
-		return Summary{}, err
-	}
-	return projection.GetSummary(), nil
-}

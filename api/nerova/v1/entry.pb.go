@@ -1007,7 +1007,7 @@ type ListEntriesRequest struct {
 	// Only the changes that entries with one of these actions make. This and the next three filters need the view EVENTS.
 	Action    []string `protobuf:"bytes,5,rep,name=action,proto3" json:"action,omitempty"`
 	Container string   `protobuf:"bytes,6,opt,name=container,proto3" json:"container,omitempty"`
-	// The sender, the holder or the other party of the entry, or of the event or hold that it changes.
+	// The sender, the holder or the other party of the changed event or hold, or of an entry that deletes one or changes a container.
 	Party string `protobuf:"bytes,7,opt,name=party,proto3" json:"party,omitempty"`
 	// The container's present owner.
 	Owner string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1137,7 +1137,7 @@ type WatchRequest struct {
 	// Only the changes that entries with one of these actions make. This and the next three filters need the view EVENTS.
 	Action    []string `protobuf:"bytes,5,rep,name=action,proto3" json:"action,omitempty"`
 	Container string   `protobuf:"bytes,6,opt,name=container,proto3" json:"container,omitempty"`
-	// The sender, the holder or the other party of the entry, or of the event or hold that it changes.
+	// The sender, the holder or the other party of the changed event or hold, or of an entry that deletes one or changes a container.
 	Party string `protobuf:"bytes,7,opt,name=party,proto3" json:"party,omitempty"`
 	// The container's present owner.
 	Owner         string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`

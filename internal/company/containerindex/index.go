@@ -12,7 +12,6 @@ package containerindex
 
 import (
 	"context"
-	"crypto/ecdh"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -34,9 +33,7 @@ type Options struct {
 	// RunQuery calls read if the node is available.
 	RunQuery  func(ctx context.Context, read func(*replica.Query) error) error
 	NewSource func(*replica.Query) *custodyquery.Source
-	// LoadKeys returns the encryption keys with which a Source reads details.
-	LoadKeys func() []*ecdh.PrivateKey
-	Logger   *slog.Logger
+	Logger    *slog.Logger
 }
 
 // Index is safe for concurrent use.
@@ -60,7 +57,8 @@ func (x *Index) prepareBuild(ctx context.Context, source *custodyquery.Source) (
 	x.signalDemand()
 	shared, size, err := source.Query.GetChain(contract.Shared, source.Query.GetProgress().Applied.Size)
 	current = x.current.Load()
-	if err != nil || current == nil || current.chain != shared || !current.matchesConfig(source.Clock.Config) {
+	if err != nil || current == nil || current.chain != shared || !current.matchesConfig(source.Clock.Config) ||
+		current.keyDigest != source.GetKeyDigest() {
 		return nil, 0
 	}
 	// The list may not need the entry that cannot be read, and Run reports that failure.

@@ -132,7 +132,10 @@ func (l *listing) scanState() error {
 // examineHistory applies the filter to l.row.Container without the index.
 func (l *listing) examineHistory() (err error) {
 	row := &l.row
-	if row.Container.Holder == "" || !matchesCompany(l.filter.Holder, row.Container.Holder) {
+	// An annulled container has no summary, but can have a hold.
+	isAnnulled := row.Container.Holder == ""
+	if (isAnnulled && (!l.filter.IsOnHold || l.filter.needsSummary())) ||
+		!matchesCompany(l.filter.Holder, row.Container.Holder) {
 		return nil
 	}
 	l.historyCount++

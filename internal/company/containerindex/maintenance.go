@@ -2,7 +2,6 @@ package containerindex
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,7 +27,6 @@ const (
 	// maxListLagCount. Beyond that, reading the end of each history is faster.
 	replayedEntriesPerRow = 32
 
-	keyCheckInterval = 5 * time.Second
 	// retryInterval follows a failure, and separates the passes over the rows with flagRetry.
 	retryInterval      = time.Minute
 	checkpointInterval = 10 * time.Minute
@@ -41,8 +39,7 @@ var errMemoryLimit = errors.New("the index exceeds storage.container_index_memor
 // maintainer is the state of Index.Run.
 type maintainer struct {
 	*Index
-	keyDigest               ledger.Hash
-	keyCheckTime, retryTime time.Time
+	retryTime time.Time
 	// checkpointTime is zero if the current build has no checkpoint.
 	checkpointTime time.Time
 	checkpointSize uint64
@@ -73,13 +70,6 @@ func (x *Index) Run(ctx context.Context) {
 }
 
 func (m *maintainer) updateIndex(ctx context.Context) error {
-	if time.Since(m.keyCheckTime) >= keyCheckInterval {
-		var publicKeys []byte
-		for _, key := range m.options.LoadKeys() {
-			publicKeys = append(publicKeys, key.PublicKey().Bytes()...)
-		}
-		m.keyDigest, m.keyCheckTime = sha256.Sum256(publicKeys), time.Now()
-	}
 	for isCurrent := false; !isCurrent; {
 		err := m.options.RunQuery(ctx, func(query *replica.Query) (err error) {
 			isCurrent, err = m.extendIndex(ctx, query)
@@ -136,7 +126,8 @@ func (m *maintainer) extendIndex(ctx context.Context, query *replica.Query) (isC
 }
 
 func (m *maintainer) isBuildValid(current *build, source *custodyquery.Source) bool {
-	return current.keyDigest == m.keyDigest && current.timeCorrectionCount == len(source.Clock.Config.TimeCorrections)
+	return current.keyDigest == source.GetKeyDigest() &&
+		current.timeCorrectionCount == len(source.Clock.Config.TimeCorrections)
 }
 
 func (m *maintainer) checkMemory(current *build) error {
@@ -156,7 +147,7 @@ func (m *maintainer) checkByteCount(byteCount int64) error {
 func (m *maintainer) startBuild(
 	ctx context.Context, source *custodyquery.Source, shared replica.ChainReader, size uint64,
 ) (*build, error) {
-	containerCount := custody.CountContainers(source.Query.GetState(custody.Name))
+	keyDigest, containerCount := source.GetKeyDigest(), custody.CountContainers(source.Query.GetState(custody.Name))
 	if err := errors.Join(source.Query.Err(), m.checkByteCount(int64(containerCount)*rowBytes)); err != nil {
 		return nil, err
 	}
@@ -178,7 +169,7 @@ func (m *maintainer) startBuild(
 		started, m.checkpointTime = newBuild(), time.Time{}
 		err = m.readView(source.Query, started.addStateRows)
 	}
-	started.chain, started.keyDigest = shared, m.keyDigest
+	started.chain, started.keyDigest = shared, keyDigest
 	started.timeCorrectionCount = len(source.Clock.Config.TimeCorrections)
 	return started, err
 }

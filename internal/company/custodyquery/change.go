@@ -1,8 +1,10 @@
 package custodyquery
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 )
@@ -43,9 +45,11 @@ type Change struct {
 
 // ChangeFilter selects changes. The zero value selects all.
 type ChangeFilter struct {
-	// Actions are those of the entry that makes the change.
+	// Actions are those of the entry that makes the change. That of a hold or a remark also selects the disclosure which
+	// its sender owes, since only that brings the details.
 	Actions []string
-	// Party is the sender, the holder or the other party of that entry, or of the changed event or hold.
+	// Party is the sender, the holder or the other party of the changed event or hold, or of an entry that deletes it or
+	// changes a container. So a copy gets the deletion of each row that it has.
 	Container, Party, Owner string
 }
 
@@ -61,12 +65,15 @@ func (f *ChangeFilter) matchesParty(entry *custody.HistoryEntry) bool {
 // and the access to details are those of the present.
 func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, cache *SummaryCache) ([]Change, error) {
 	action, number, company := entry.Output.Action, entry.Operation.Container, s.opener.Company
-	if (filter.Container != "" && filter.Container != number) || !filter.matchesAction(action.String()) ||
+	hasAction := filter.matchesAction(action.String())
+	mayCompleteEntry := entry.Operation.ReaderRole != 0 &&
+		(filter.matchesAction(custody.ActionHeld.String()) || filter.matchesAction(custody.ActionRemarked.String()))
+	if (filter.Container != "" && filter.Container != number) || (!hasAction && !mayCompleteEntry) ||
 		(entry.IsSelfContained() && !filter.matchesParty(entry)) {
 		return nil, nil
 	}
 	if !entry.MayChangeSummary(company) {
-		cache.copySummary(s.Clock.Config, entry)
+		cache.copySummary(s, entry)
 	}
 	if !entry.MayChangeEvents(company) && action != custody.ActionHeld && action != custody.ActionReleased {
 		return nil, nil
@@ -78,33 +85,63 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	owner, err := s.FindContainerOwner(&container)
 	isOwned := filter.Owner == "" || filter.Owner == owner
 	if err == nil && !isOwned && action == custody.ActionAnnulled {
-		isOwned, err = s.hasRegistered(filter.Owner, &container)
+		// A former registrant may have a copy of that claim's events.
+		isOwned, err = s.hasHolderChange(&container, func(change *custody.HistoryEntry) bool {
+			return change.Output.Action == custody.ActionRegistered && change.Origin == filter.Owner
+		})
 	}
 	if err != nil || !isOwned {
 		return nil, err
 	}
+	startBytes := s.scannedBytes
+	s.Outline = cache.findOutline(s.Clock.Config, number)
+	defer func() {
+		if s.Outline != nil || s.scannedBytes-startBytes >= minOutlinedBytes {
+			cache.storeOutline(s.Clock.Config, strings.Clone(number), cmp.Or(s.Outline, &custody.Outline{}))
+		}
+		s.Outline = nil
+	}()
 	changes, err := s.listRecordChanges(entry, container.HolderIndex, filter)
 	if err == nil && entry.MayChangeSummary(company) {
-		change := Change{
-			Table: TableContainers, Holder: entry.Output.Holder, Owner: owner, hasParty: filter.matchesParty(entry),
-		}
-		if change.hasParty && entry.Output.Holder != "" {
-			change.Summary, err = cache.getSummary(s, entry)
+		change := Change{Table: TableContainers, Holder: entry.Output.Holder, Owner: owner}
+		change.hasParty, err = s.selectsContainerChange(entry, &container, filter)
+		if err == nil && change.hasParty && entry.Output.Holder != "" {
+			change.Summary, err = cache.getSummary(s, entry, container.LastIndex)
 		}
 		changes = append(changes, change)
 	}
 	for index := range len(changes) - 1 {
 		changes[index].Sequence = index + 1
 	}
-	return slices.DeleteFunc(changes, func(change Change) bool { return !change.hasParty }), err
+	return slices.DeleteFunc(changes, func(change Change) bool {
+		completesEntry := change.Record != nil && filter.matchesAction(change.Record.Output.Action.String())
+		return !change.hasParty || (!hasAction && !completesEntry)
+	}), err
 }
 
-// hasRegistered reports whether company has ever registered container. It may have a copy of that claim's events.
-func (s *Source) hasRegistered(company string, container *custody.Container) (isFound bool, err error) {
+// selectsContainerChange reports whether filter.Party selects the change that entry makes to the row of container.
+func (s *Source) selectsContainerChange(
+	entry *custody.HistoryEntry, container *custody.Container, filter *ChangeFilter,
+) (bool, error) {
+	switch action := entry.Output.Action; {
+	case action == custody.ActionDisclosed: // Its parties would get no later change.
+		return filter.Party == "" || filter.Party == entry.Output.Holder, nil
+	case action == custody.ActionAnnulled && !filter.matchesParty(entry): // Each former holder has the row.
+		return s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
+			return change.Index < entry.Index && change.Output.Holder == filter.Party
+		})
+	}
+	return filter.matchesParty(entry), nil
+}
+
+// hasHolderChange reports whether isMatch selects a registration, a transfer or an annulment of container.
+func (s *Source) hasHolderChange(
+	container *custody.Container, isMatch func(*custody.HistoryEntry) bool,
+) (isFound bool, err error) {
 	readCount := 0
 	err = custody.HistoryHolderChanges.Walk(s.ReadEntry, container.Number, container.HolderIndex,
 		func(entry custody.HistoryEntry) bool {
-			isFound, readCount = entry.Output.Action == custody.ActionRegistered && entry.Origin == company, readCount+1
+			isFound, readCount = isMatch(&entry), readCount+1
 			return !isFound && readCount < custody.MaxScannedEntryCount
 		})
 	return isFound, err
@@ -117,7 +154,7 @@ func (s *Source) listRecordChanges(
 	addChange := func(subject *custody.HistoryEntry, upserted *custody.Record) {
 		change := Change{
 			Table: TableEvents, Index: subject.Index, Record: upserted,
-			hasParty: filter.matchesParty(subject) || filter.matchesParty(entry),
+			hasParty: filter.matchesParty(subject) || (upserted == nil && filter.matchesParty(entry)),
 		}
 		if subject.Output.Action == custody.ActionHeld {
 			change.Table = TableHolds

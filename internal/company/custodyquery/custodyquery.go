@@ -27,6 +27,8 @@ type Source struct {
 	opener             *groupkey.Opener
 	receivedKeys       custody.ReceivedKeyReader
 	isSharedLanePaused bool
+	// isRetried is groupkey.Chain.IsRetried.
+	isRetried func(error) bool
 	// scannedBytes counts the reads since BeginScan.
 	scannedBytes int
 }
@@ -57,11 +59,34 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 	return source
 }
 
+// NewViewSource is NewSource for a client's read. It has the configuration after the last applied entry, although that
+// may have no certificate yet, so that the answer depends only on its position.
+func NewViewSource(query *replica.Query, opener *groupkey.Opener) *Source {
+	source := NewSource(query, opener)
+	source.Clock = GetViewClock(new(query.GetProgress()))
+	return source
+}
+
+// GetViewClock is GetClock with the configuration of NewViewSource.
+func GetViewClock(progress *replica.Progress) custody.Clock {
+	applied, certified := progress.AppliedConfig, progress.Keyring.Config
+	if applied == nil || (applied.Epoch == certified.Epoch && applied.Participants == certified.Participants) {
+		return GetClock(progress)
+	}
+	clock := newClock(progress, applied)
+	if len(applied.TimeCorrections) > 0 && applied.Epoch > certified.Epoch {
+		clock.EpochSizes = append(clock.EpochSizes, progress.Applied.Size)
+	}
+	return clock
+}
+
 // GetClock returns the earliest commit time of a transaction that is sent now.
 func GetClock(progress *replica.Progress) custody.Clock {
-	clock := custody.Clock{
-		Config: progress.Keyring.Config, Time: max(time.Now().UnixMilli(), progress.GetPresentSharedTime()),
-	}
+	return newClock(progress, progress.Keyring.Config)
+}
+
+func newClock(progress *replica.Progress, config *consortium.Config) custody.Clock {
+	clock := custody.Clock{Config: config, Time: max(time.Now().UnixMilli(), progress.GetPresentSharedTime())}
 	if len(clock.Config.TimeCorrections) > 0 {
 		for _, certificate := range progress.EpochCertificates {
 			clock.EpochSizes = append(clock.EpochSizes, certificate.Size)

@@ -2,9 +2,12 @@ package custodyquery
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -12,10 +15,23 @@ func (s *Source) resetReceivedKeys() {
 	s.receivedKeys = custody.ReceivedKeyReader{State: s.state, Recipient: s.receivedKeys.Recipient}
 }
 
+// GetKeyDigest is groupkey.Opener.GetKeyDigest.
+func (s *Source) GetKeyDigest() ledger.Hash { return s.opener.GetKeyDigest() }
+
+// RequireGrants makes the failed read of a distant grant fail the query. A feed needs that, because its cursor never
+// returns to an entry. A grant from before the company's snapshot is exempt, since none of those names the company.
+func (s *Source) RequireGrants() {
+	s.isRetried = func(err error) bool { return !errors.Is(err, chain.ErrPrefixUnavailable) }
+}
+
+func (s *Source) getChain() groupkey.Chain {
+	return groupkey.Chain{ReadEntry: s.ReadEntry, IsLocal: s.Query.IsSharedEntryLocal, IsRetried: s.isRetried}
+}
+
 // OpenDetails decrypts the details of entry, which has an envelope, with its group key or a disclosed key. It sets
 // entry.Access, and returns the entry's key if that is custody.AccessDecrypted.
 func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, error) {
-	key, err := s.opener.Open(s.ReadEntry, entry)
+	key, err := s.opener.Open(s.getChain(), entry)
 	isRejected := entry.Output.Action == 0
 	if key != nil || err != nil || isRejected || !s.Clock.Config.HasRuleVersion(consortium.RuleVersion4) {
 		return key, err
@@ -94,7 +110,7 @@ func (s *Source) VisitDisclosedEntries(
 			continue
 		}
 		isVisited[key.Index] = true
-		stored, isAvailable, err := s.opener.ReadEarlierEntry(s.ReadEntry, disclosure, key.Index)
+		stored, isAvailable, err := s.opener.ReadEarlierEntry(s.getChain(), disclosure, key.Index)
 		entry, _ := custody.DecodeHistoryEntry(key.Index, &stored) // The discloser can name any entry.
 		if err == nil && entry.Access == custody.AccessConfidential {
 			_, err = s.OpenDetails(&entry)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+
+	"github.com/nerova-freight/ledger/consortium"
 )
 
 // publication is what queries know of the replica without a lock. It is immutable.
@@ -11,8 +13,9 @@ type publication struct {
 	Progress
 	// err is set once the replica has failed or is closed.
 	err error
-	// executedTime is the time of the slot Executed.
+	// executedTime is the time of the slot Executed, and executedConfig the configuration after it.
 	executedTime        int64
+	executedConfig      *consortium.Config
 	hasVersion1Requests bool
 	// sharedLaneRun ends when the shared lane pauses or resumes, or the replica fails. sharedLaneChange also
 	// ends when another slot is executed, verified or marked.
@@ -55,7 +58,8 @@ func (r *Replica) publishProgress() Progress {
 			LastBatchNumber: r.outbox.lastNumber, DeferralCount: r.deferred.lastNumber,
 			MarkedBatchNumber: r.marked.LastBatchNumbers[r.options.Company], Skip: r.skip,
 		},
-		executedTime: s.position.Time, hasVersion1Requests: r.requests.hasVersion1Rows(),
+		executedTime: s.position.Time, executedConfig: s.position.Config,
+		hasVersion1Requests: r.requests.hasVersion1Rows(),
 	}
 	r.publish(next)
 	return next.Progress

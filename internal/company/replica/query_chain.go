@@ -99,6 +99,13 @@ func (q *Query) IsPrivateEntryLocal(index uint64) (bool, error) {
 	return q.replica.storage.Private.IsLocal(index)
 }
 
+// IsSharedEntryLocal reports whether the shared entry at index is known to need neither the archive nor a peer.
+func (q *Query) IsSharedEntryLocal(index uint64) bool {
+	skippedSize, _ := q.replica.storage.Shared.GetSkipped()
+	isLocal, _ := q.replica.storage.Shared.IsLocal(index) // It is false after an error.
+	return isLocal && index >= skippedSize
+}
+
 // ReadEntries returns up to maxCount entries from index start. It returns
 // fewer at the end of the chain or after MaxReadBytes.
 func (q *Query) ReadEntries(scope contract.Scope, start uint64, maxCount int) ([]ledger.Entry, error) {

@@ -109,7 +109,7 @@ func (q *Query) captureView(includesShared bool) *View {
 		q.hasWaited = false
 		shared := q.addLaneToView(view, contract.Shared)
 		view.published.Applied, view.published.Executed = shared.Executed, shared.Executed
-		view.published.SharedTime = shared.executedTime
+		view.published.SharedTime, view.published.AppliedConfig = shared.executedTime, shared.executedConfig
 	}
 	return view
 }

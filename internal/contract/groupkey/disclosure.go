@@ -1,8 +1,6 @@
 package groupkey
 
 import (
-	"slices"
-
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -31,7 +29,8 @@ func WrapEntryKey(
 }
 
 // OpenDisclosed decrypts the details of entry with the first of keys that opens them, and returns that key or nil. Any
-// member can send a wrong key, so only one from the entry's sender makes the access custody.AccessUndecryptable.
+// member can send a wrong key, so one makes the access custody.AccessUndecryptable only if it is from the entry's
+// sender, or if the node cannot unwrap it, since another node of the company may.
 func (o *Opener) OpenDisclosed(entry *custody.HistoryEntry, keys []custody.ReceivedKey) *custody.EntryKey {
 	sender := custody.Sender{Consortium: o.Consortium, Company: entry.Origin}
 	for _, received := range keys {
@@ -40,26 +39,23 @@ func (o *Opener) OpenDisclosed(entry *custody.HistoryEntry, keys []custody.Recei
 			entry.Access, entry.DisclosedBy = custody.AccessDecrypted, received.DisclosureIndex
 			return key
 		}
-	}
-	if slices.ContainsFunc(keys, func(received custody.ReceivedKey) bool { return received.Discloser == entry.Origin }) {
-		entry.Access = custody.AccessUndecryptable
+		if key == nil || received.Discloser == entry.Origin {
+			entry.Access = max(entry.Access, custody.AccessUndecryptable)
+		}
 	}
 	return nil
 }
 
 func (o *Opener) unwrapEntryKey(id disclosedKeyID) *custody.EntryKey {
 	o.mutex.Lock()
-	key := o.disclosedKeys[id]
+	result, isCached := o.disclosedKeys[id]
 	o.mutex.Unlock()
-	if key != nil {
-		return key
-	}
-	discloser := custody.Sender{Consortium: o.Consortium, Company: id.Discloser}
-	key = (*custody.EntryKey)(o.unwrapKey(encodeDisclosureInfo(discloser, o.Company, id.index), id.Wrapped[:]))
-	if key != nil {
+	if !isCached || !o.isResultCurrent(result) {
+		discloser := custody.Sender{Consortium: o.Consortium, Company: id.Discloser}
+		result = o.unwrapKey(encodeDisclosureInfo(discloser, o.Company, id.index), id.Wrapped[:])
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		o.disclosedKeys = addToCache(o.disclosedKeys, id, key)
+		o.disclosedKeys = addToCache(o.disclosedKeys, id, result)
 	}
-	return key
+	return (*custody.EntryKey)(result.key)
 }

@@ -76,7 +76,7 @@ func (f *fixture) openEntry(index uint64, company string, keyNames ...string) cu
 	require.NoError(f.t, err)
 	entry, err := custody.DecodeEntry(index, &stored)
 	require.NoError(f.t, err)
-	_, err = opener.Open(f.GetEntryFunc(contract.Shared), &entry)
+	_, err = opener.Open(groupkey.Chain{ReadEntry: f.GetEntryFunc(contract.Shared)}, &entry)
 	require.NoError(f.t, err)
 	require.Equal(f.t, entry.Access == custody.AccessDecrypted, entry.Operation.Event.Remark == "secret")
 	return entry
@@ -162,7 +162,7 @@ func TestDistantGrantsNeitherFailNorStallAFeed(t *testing.T) {
 	for index := range uint64(10_000) {
 		entry := custody.HistoryEntry{Index: 1 << 30, Origin: rival}
 		entry.Operation.Envelope.KeyIndex = index + 1
-		_, err := opener.Open(readEntry, &entry)
+		_, err := opener.Open(groupkey.Chain{ReadEntry: readEntry}, &entry)
 		require.NoError(t, err)
 		require.Equal(t, custody.AccessUnavailable, entry.Access)
 	}

@@ -2,25 +2,11 @@ package groupkey
 
 import (
 	"crypto/ecdh"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/ledger"
-)
-
-const (
-	// keyReloadInterval limits how often a grant that no known key opens makes an Opener load its private keys again.
-	keyReloadInterval = time.Second
-	// A grant more than distantGrantDistance entries back may be in the archive. An honest sender refers to one only
-	// after a long outage, but a dishonest one could do so in every entry, and stall others' feeds. An Opener reads at
-	// most distantReadCount such grants of one sender in distantReadInterval.
-	distantGrantDistance = 16 * renewalDistance
-	distantReadCount     = 512
-	distantReadInterval  = 10 * time.Minute
 )
 
 // Opener decrypts details for one company. It is safe for concurrent use once its exported fields are set.
@@ -30,13 +16,13 @@ type Opener struct {
 	// LoadKeys returns all of the company's private encryption keys, retired ones included. It may be nil.
 	LoadKeys func() []*ecdh.PrivateKey
 
+	loader keyLoader
+
 	mutex         sync.Mutex
-	privateKeys   []*ecdh.PrivateKey
-	reloadTime    time.Time
 	groups        map[grantID]receivedGroup
-	disclosedKeys map[disclosedKeyID]*custody.EntryKey
-	// distantReads counts each sender's distant grants that were read since distantReadsStart.
-	distantReads      map[string]int
+	disclosedKeys map[disclosedKeyID]unwrapResult
+	// distantReads counts the distant entries that were read since distantReadsStart.
+	distantReads      map[distantReader]int
 	distantReadsStart time.Time
 }
 
@@ -48,23 +34,24 @@ type grantID struct {
 
 type receivedGroup struct {
 	readers []string
-	// key is nil unless the company could unwrap it.
-	key *custody.GroupKey
+	// unwrapResult is zero unless namesCompany.
+	namesCompany bool
+	unwrapResult
 	// isUnavailable means that the grant is distant and was not read.
 	isUnavailable bool
 }
 
 // Open tries to decrypt the details of entry, which has an envelope. It sets entry.Access and entry.Operation.Readers,
-// and returns the entry's key if the access is custody.AccessDecrypted. It fails only if readEntry does.
-func (o *Opener) Open(readEntry contract.EntryFunc, entry *custody.HistoryEntry) (*custody.EntryKey, error) {
-	group, err := o.findGroup(readEntry, entry)
+// and returns the entry's key if the access is custody.AccessDecrypted. It fails only if a read of chain does.
+func (o *Opener) Open(chain Chain, entry *custody.HistoryEntry) (*custody.EntryKey, error) {
+	group, err := o.findGroup(chain, entry)
 	if err != nil {
 		return nil, err
 	}
 	entry.Operation.Readers = group.readers
 	if group.key != nil {
 		sender := custody.Sender{Consortium: o.Consortium, Company: entry.Origin}
-		entryKey := entry.Operation.Envelope.DeriveEntryKey(sender, group.key)
+		entryKey := entry.Operation.Envelope.DeriveEntryKey(sender, (*custody.GroupKey)(group.key))
 		if entry.Operation.Open(sender, &entryKey) == nil {
 			entry.Access = custody.AccessDecrypted
 			return &entryKey, nil
@@ -73,13 +60,13 @@ func (o *Opener) Open(readEntry contract.EntryFunc, entry *custody.HistoryEntry)
 	isParty := entry.Origin == o.Company || entry.GetOtherParty() == o.Company
 	if group.isUnavailable {
 		entry.Access = custody.AccessUnavailable
-	} else if isParty || slices.Contains(group.readers, o.Company) {
+	} else if isParty || group.namesCompany {
 		entry.Access = custody.AccessUndecryptable
 	}
 	return nil, nil
 }
 
-func (o *Opener) findGroup(readEntry contract.EntryFunc, entry *custody.HistoryEntry) (receivedGroup, error) {
+func (o *Opener) findGroup(chain Chain, entry *custody.HistoryEntry) (receivedGroup, error) {
 	reference := entry.Operation.Envelope.KeyReference
 	id := grantID{entry.Origin, reference.GetGrantIndex(entry.Index)}
 	if id.index == 0 {
@@ -88,53 +75,27 @@ func (o *Opener) findGroup(readEntry contract.EntryFunc, entry *custody.HistoryE
 	o.mutex.Lock()
 	group, isCached := o.groups[id]
 	o.mutex.Unlock()
-	if isCached {
+	if isCached && (!group.namesCompany || o.isResultCurrent(group.unwrapResult)) {
 		return group, nil
 	}
 	grant := reference.Grant
 	if grant == nil {
-		stored, isAvailable, err := o.ReadEarlierEntry(readEntry, entry, id.index)
+		stored, isAvailable, err := o.ReadEarlierEntry(chain, entry, id.index)
 		if !isAvailable {
 			return receivedGroup{isUnavailable: true}, err
 		}
 		grant = getGrant(id.index, &stored, id.sender)
 	}
+	group = receivedGroup{}
 	for _, wrapped := range decodeGrant(grant) {
-		if wrapped.reader == o.Company && !slices.Contains(group.readers, o.Company) {
-			group.key = o.unwrapGroupKey(id.sender, wrapped)
+		if wrapped.reader == o.Company && !group.namesCompany {
+			info := encodeInfo(groupKeyLabel, custody.Sender{Consortium: o.Consortium, Company: id.sender}, o.Company)
+			group.namesCompany, group.unwrapResult = true, o.unwrapKey(info, wrapped.data)
 		}
 		group.readers = append(group.readers, wrapped.reader)
 	}
-	// A failure is not cached, since an operator may still install the missing private key.
-	if group.key != nil || !slices.Contains(group.readers, o.Company) {
-		o.cacheGroup(id, group)
-	}
+	o.cacheGroup(id, group)
 	return group, nil
-}
-
-// ReadEarlierEntry returns the entry at index, which the sender of referrer has named. A distant one can be unavailable
-// without an error.
-func (o *Opener) ReadEarlierEntry(
-	readEntry contract.EntryFunc, referrer *custody.HistoryEntry, index uint64,
-) (entry ledger.Entry, isAvailable bool, err error) {
-	isDistant := referrer.Index-index > distantGrantDistance
-	if isDistant && !o.admitDistantRead(referrer.Origin) {
-		return entry, false, nil
-	}
-	if entry, err = readEntry(index); err != nil && isDistant {
-		return entry, false, nil
-	}
-	return entry, err == nil, err
-}
-
-func (o *Opener) admitDistantRead(sender string) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if time.Since(o.distantReadsStart) >= distantReadInterval {
-		o.distantReads, o.distantReadsStart = map[string]int{}, time.Now()
-	}
-	o.distantReads[sender]++
-	return o.distantReads[sender] <= distantReadCount
 }
 
 func (o *Opener) cacheGroup(id grantID, group receivedGroup) {
@@ -150,36 +111,4 @@ func addToCache[Key comparable, Value any](cache map[Key]Value, key Key, value V
 	}
 	cache[key] = value
 	return cache
-}
-
-func (o *Opener) unwrapGroupKey(company string, wrapped wrappedKey) *custody.GroupKey {
-	info := encodeInfo(groupKeyLabel, custody.Sender{Consortium: o.Consortium, Company: company}, wrapped.reader)
-	return (*custody.GroupKey)(o.unwrapKey(info, wrapped.data))
-}
-
-func (o *Opener) unwrapKey(info, data []byte) *[32]byte {
-	if key := unwrapKey(o.getPrivateKeys(false), info, data); key != nil {
-		return key
-	}
-	return unwrapKey(o.getPrivateKeys(true), info, data)
-}
-
-// HasKeys reports whether the node has a private encryption key.
-func (o *Opener) HasKeys() bool {
-	return len(o.getPrivateKeys(false)) > 0 || len(o.getPrivateKeys(true)) > 0
-}
-
-func (o *Opener) getPrivateKeys(mayReload bool) []*ecdh.PrivateKey {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if mayReload && o.LoadKeys != nil && time.Since(o.reloadTime) >= keyReloadInterval {
-		loaded := o.LoadKeys()
-		if len(loaded) <= len(o.privateKeys) {
-			o.reloadTime = time.Now()
-		}
-		if len(loaded) > 0 {
-			o.privateKeys = loaded
-		}
-	}
-	return o.privateKeys
 }

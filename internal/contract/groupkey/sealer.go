@@ -111,11 +111,13 @@ func (r *Request) AppendSealed(
 // locateGrant returns where readers of the transaction at offset find the grant of group. A request never waits for
 // the publication of a key: until the grant is known to be on the chain, each request carries it once.
 func (r *Request) locateGrant(group *sendingGroup, offset int) custody.KeyReference {
-	if index := group.grantIndex.Load(); index != 0 && r.sharedSize < group.carriedSize.Load()+renewalDistance {
-		return custody.KeyReference{KeyIndex: index}
-	}
 	if grantOffset, isCarried := r.grantOffsets[group]; isCarried {
 		return custody.KeyReference{KeyDistance: uint64(offset - grantOffset)}
+	}
+	// While another request renews the grant, the old one serves only if it stays far from being distant.
+	if index := group.grantIndex.Load(); index != 0 && r.sharedSize < index+distantEntryDistance/2 &&
+		r.sharedSize < group.carriedSize.Load()+renewalDistance {
+		return custody.KeyReference{KeyIndex: index}
 	}
 	if r.grantOffsets == nil {
 		r.grantOffsets = map[*sendingGroup]int{}

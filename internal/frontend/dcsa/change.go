@@ -46,6 +46,18 @@ func listChanges(projection *custody.Projection, index uint64) (changes []change
 	return changes
 }
 
+// findLastCause returns the last entry that can have made listChanges leave out an event of the entry at index, or 0.
+func findLastCause(projection *custody.Projection, index uint64) (causeIndex uint64) {
+	if projection.FindRecord(index).Output.Action == custody.ActionDisclosed {
+		// A later correction removes an event from the records that the disclosure has changed.
+		return projection.Records[len(projection.Records)-1].Index
+	}
+	for _, record := range projection.ListChangedRecords(index) {
+		causeIndex = max(causeIndex, record.ChangedBy, record.EventDisclosedBy, slices.Max(listVersions(record)))
+	}
+	return causeIndex
+}
+
 // isDisclosedAfter reports whether a disclosure after index has made the event readable. The feed lists it there.
 func isDisclosedAfter(record *custody.Record, index uint64) bool {
 	return record.EventAccess.IsReadable() && record.EventDisclosedBy > index

@@ -1,6 +1,7 @@
 package dcsa
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"math"
@@ -24,14 +25,21 @@ type cursor struct {
 	last ledger.Position
 	// changeCount is the number of the next entry's changes that were examined.
 	changeCount int
+	// required, unless zero, is the last entry after last on which the pages so far depend. An event that it withdraws
+	// or corrects was left out, so the cursor is invalid if a recovery loses that entry.
+	required ledger.Position
 	// isUnversioned reports that the decoded text lacked cursorVersionPrefix.
 	isUnversioned bool
 }
 
-// encodeCursor encodes the index, the count and, after an offline recovery, the generation, with full stops between.
+func (c *cursor) getMinimumPosition() ledger.Position { return cmp.Or(c.required, c.last) }
+
+// encodeCursor encodes the index, the count and, if needed, the generation and required, with full stops between.
 func encodeCursor(c cursor) string {
 	data := fmt.Appendf(nil, "%d.%d", c.last.Index, c.changeCount)
-	if c.last.Generation != 0 {
+	if c.required.Index != 0 {
+		data = fmt.Appendf(data, ".%d.%d.%d", c.last.Generation, c.required.Index, c.required.Generation)
+	} else if c.last.Generation != 0 {
 		data = fmt.Appendf(data, ".%d", c.last.Generation)
 	}
 	return cursorVersionPrefix + base64.RawURLEncoding.EncodeToString(data)
@@ -42,8 +50,10 @@ func decodeCursor(text string) (cursor, error) {
 	decoded := cursor{isUnversioned: !hasVersion}
 	// The comparison below reports a failure of either step.
 	data, _ := base64.RawURLEncoding.DecodeString(encoded)
-	_, _ = fmt.Sscanf(string(data), "%d.%d.%d", &decoded.last.Index, &decoded.changeCount, &decoded.last.Generation)
-	if encodeCursor(decoded) != cursorVersionPrefix+encoded || decoded.last.Index > math.MaxInt64 {
+	_, _ = fmt.Sscanf(string(data), "%d.%d.%d.%d.%d", &decoded.last.Index, &decoded.changeCount, &decoded.last.Generation,
+		&decoded.required.Index, &decoded.required.Generation)
+	if encodeCursor(decoded) != cursorVersionPrefix+encoded || decoded.getMinimumPosition().Index > math.MaxInt64 ||
+		decoded.getMinimumPosition().Index < decoded.last.Index {
 		return cursor{}, fmt.Errorf("%.40q is not the cursor of an earlier page", text)
 	}
 	return decoded, nil

@@ -33,7 +33,8 @@ const (
 // status errors.
 type QueryFunc func(ctx context.Context, minimumPosition string, read func(*custodyquery.Source) error) error
 
-// WaitFunc returns once the node has every entry with a commit time before unixMilli, or a gRPC status error.
+// WaitFunc returns once the node has every entry with a commit time up to unixMilli or else every block that was
+// proposed before its call, or a gRPC status error.
 type WaitFunc func(ctx context.Context, unixMilli int64) error
 
 // NewHandler returns the handler of PathPrefix.
@@ -68,13 +69,13 @@ func readPage(ctx context.Context, parsed *filter, runQuery QueryFunc, waitForTi
 		result = &page{filter: parsed, cursor: parsed.start, events: []*event{}}
 		return result.fill(ctx, source)
 	}
-	endTime := min(parsed.latest, time.Now().UnixMilli()) + 1
-	if err := runQuery(ctx, parsed.start.last.String(), fill); err != nil || result.hasMore || parsed.earliest <= 0 {
+	minimumPosition := parsed.start.getMinimumPosition().String()
+	if err := runQuery(ctx, minimumPosition, fill); err != nil || result.hasMore || parsed.earliest <= 0 {
 		return result, err
 	}
 	// A poller's next period starts where this one ends, or now, so no event of this one may follow its last page.
-	if err = waitForTime(ctx, endTime); err == nil {
-		err = runQuery(ctx, parsed.start.last.String(), fill)
+	if err = waitForTime(ctx, parsed.latest); err == nil {
+		err = runQuery(ctx, minimumPosition, fill)
 	}
 	return result, err
 }

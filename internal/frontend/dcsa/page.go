@@ -10,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // maxRetractedCount ends a page, so that the header with these identifiers stays below 4 KiB.
@@ -28,7 +29,9 @@ type page struct {
 	// isOwnContainer holds, for each examined container, whether the company registered it or owns its prefix.
 	isOwnContainer map[string]bool
 	cursor
-	hasMore bool
+	// requiredIndex is the last entry that has made this page or an earlier one leave out an event.
+	requiredIndex uint64
+	hasMore       bool
 }
 
 func (p *page) deriveEventID(index uint64) string {
@@ -40,9 +43,20 @@ func (p *page) moveCursor(lastIndex uint64, changeCount int) {
 	p.cursor = cursor{last: p.progress.GetPosition(contract.Shared, lastIndex), changeCount: changeCount}
 }
 
+// finishCursor sets cursor.required from progress, which must follow all reads of the page.
+func (p *page) finishCursor(progress *replica.Progress) {
+	if p.changeCount > 0 {
+		p.requiredIndex = max(p.requiredIndex, p.last.Index+1)
+	}
+	if p.required = (ledger.Position{}); p.requiredIndex > p.last.Index {
+		p.required = progress.GetPosition(contract.Shared, p.requiredIndex)
+	}
+}
+
 // addEntry adds the changes of the entry at index, which is in projection. It sets hasMore if they do not all fit.
 func (p *page) addEntry(projection *custody.Projection, index uint64) {
 	commitTime := projection.FindRecord(index).Time
+	p.requiredIndex = max(p.requiredIndex, findLastCause(projection, index))
 	for position, next := range listChanges(projection, index) {
 		isExamined := index == p.last.Index+1 && position < p.changeCount
 		if !isExamined && !p.addChange(next, commitTime) {

@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// maxScanTime, or maxProjectedBytes in its projections, end a page of the whole chain, even an empty one.
+	// maxScanTime, or a further projection after maxProjectedBytes, end a page of the whole chain, even an empty one.
 	maxScanTime       = time.Second
 	maxProjectedBytes = 8 << 20
 	readEntryCount    = 1000
+	// maxReadBackDistance limits how far a projection starts before the entry that it needs.
+	maxReadBackDistance = 4096
 )
 
 // scan fills one page from the shared chain.
@@ -40,8 +42,10 @@ type history struct {
 
 func (p *page) fill(ctx context.Context, source *custodyquery.Source) error {
 	progress := source.Query.GetProgress()
-	p.progress, p.isOwnContainer = &progress, map[string]bool{}
-	s := &scan{p, ctx, source, progress.Applied.Size, custodyquery.GetClock(&progress), map[string]history{}, 0}
+	p.progress, p.isOwnContainer, p.requiredIndex = &progress, map[string]bool{}, p.required.Index
+	defer func() { p.finishCursor(new(source.Query.GetProgress())) }()
+	source.RequireGrants()
+	s := &scan{p, ctx, source, progress.Applied.Size, custodyquery.GetViewClock(&progress), map[string]history{}, 0}
 	if err := p.checkVersion(source); err != nil || p.filter.matchesNothing {
 		return err
 	}
@@ -134,7 +138,7 @@ func (s *scan) scanChain() error {
 		}
 		entries = entries[1:]
 		s.finishEntry(index)
-		s.hasMore = s.hasMore || time.Now().After(deadline) || s.projectedBytes > maxProjectedBytes
+		s.hasMore = s.hasMore || time.Now().After(deadline)
 	}
 	return nil
 }
@@ -155,8 +159,12 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 	subjectIndex := entry.GetSubjectIndex()
 	known, isKnown := s.projections[number]
 	if !isKnown || (known.projection != nil && known.firstIndex > subjectIndex) {
-		known.firstIndex = subjectIndex
-		known.projection, err = s.readProjection(number, subjectIndex)
+		if s.hasMore = s.projectedBytes > maxProjectedBytes; s.hasMore {
+			return nil
+		}
+		// Twice the distance lets one projection serve a run of entries that concern ever older ones.
+		known.firstIndex = subjectIndex - min(max(subjectIndex, 1)-1, index-subjectIndex, maxReadBackDistance)
+		known.projection, err = s.readProjection(number, known.firstIndex)
 		if errors.Is(err, custody.ErrHistoryTooLong) {
 			known.projection, err = nil, nil
 		}

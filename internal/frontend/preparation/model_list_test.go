@@ -63,7 +63,11 @@ func (r *modelRun) checkLists(company string) {
 		require.Equal(r.t, map[bool]string{true: expected}[isListed], r.findListedRow(company, request), "%v", request)
 	}
 	checkList(true, &nerovav1.ListContainersRequest{})
-	checkList(r.timeline.IsOnHold, &nerovav1.ListContainersRequest{OnHold: true})
+	if onHold := (&nerovav1.ListContainersRequest{OnHold: true}); r.timeline.IsOnHold && row.Holder == "" {
+		require.NotEmpty(r.t, r.findListedRow(company, onHold), "a hold outlasts an annulment")
+	} else {
+		checkList(r.timeline.IsOnHold, onHold)
+	}
 	checkList(row.Holder == port && row.State == "in-yard",
 		&nerovav1.ListContainersRequest{Holder: port, State: "in-yard"})
 	lastChanged := r.timeline.Moves[len(r.timeline.Moves)-1]

@@ -54,7 +54,7 @@ func (s *scenario) listRawReaders() map[string][]string {
 		}
 		for index, entry := range entries {
 			if decoded, _ := custody.DecodeEntry(index, &entry); decoded.Operation.Envelope.IsPresent() {
-				key, err := opener.Open(readEntry, &decoded)
+				key, err := opener.Open(groupkey.Chain{ReadEntry: readEntry}, &decoded)
 				require.NoError(s.t, err)
 				if key != nil || opener.OpenDisclosed(&decoded, disclosed[fmt.Sprint(company, " ", index)]) != nil {
 					position := fmt.Sprint("shared:", index)

@@ -20,7 +20,7 @@ import (
 )
 
 func (a *ledgerAPI) newCustodySource(query *replica.Query) *custodyquery.Source {
-	return custodyquery.NewSource(query, a.preparer.Opener)
+	return custodyquery.NewViewSource(query, a.preparer.Opener)
 }
 
 // findContainer returns the container whose number is spelled text.

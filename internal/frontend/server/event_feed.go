@@ -86,11 +86,9 @@ func (a *ledgerAPI) readViewPage(
 	}
 	progress := &describer.progress
 	source.BeginScan()
+	source.RequireGrants()
+	source.Clock = custodyquery.GetViewClock(progress)
 	source.Clock.Time = progress.GetPresentSharedTime()
-	// The page can end with a configuration that has no certificate yet.
-	if applied := progress.AppliedConfig; applied != nil && applied.Epoch > source.Clock.Config.Epoch {
-		source.Clock.Config = applied
-	}
 	shared := chainReader{
 		query: source.Query, scope: contract.Shared, nextIndex: cursor.sharedIndex, chunkSize: watchPageSize,
 		endIndex: min(progress.Applied.Size, cursor.sharedIndex+maxExaminedEntryCount),

@@ -2,18 +2,27 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/dcsa"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
-// feedWaitTimeout covers several rounds of consensus on slow links, because a feed query fails after it.
-const feedWaitTimeout = 20 * time.Second
+const (
+	// feedWaitTimeout covers several rounds of consensus on slow links, because a feed query fails after it.
+	feedWaitTimeout = 20 * time.Second
+	// idleWaitTime is how long a poll waits for an idle consortium while no custody entry commits.
+	idleWaitTime = 5 * time.Second
+)
 
 // HandleFeed adds the routes of the DCSA feed. waitForProposedBlocks returns once the node has applied every block that
 // was proposed before its call. Unless the consortium becomes idle, it may block until its context ends.
@@ -34,23 +43,46 @@ func (a *ledgerAPI) waitForSharedTime(
 	if err := getCall(ctx).checkSharedWait(); err != nil {
 		return convertError(err)
 	}
-	isReached := func(progress *replica.Progress) bool {
-		return progress.GetPresentSharedTime() >= unixMilli || !progress.Keyring.Config.IsActiveMember(progress.Company)
-	}
-	if isReached(a.service.GetProgress()) {
+	start := a.service.GetProgress()
+	if start.GetPresentSharedTime() > unixMilli || !start.Keyring.Config.IsActiveMember(start.Company) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, feedWaitTimeout)
 	defer cancel()
-	// The first wait ends in an idle consortium, and the second in a busy one.
-	results := make(chan error, 2)
+	// The first wait ends in an idle consortium, and the second in a busy one. Neither trusts the node's clock.
+	startTime, startSize, results := time.Now(), start.Applied.Size, make(chan error, 2)
 	go func() { results <- waitForProposedBlocks(ctx) }()
 	go func() {
-		_, err := a.service.WaitForProgress(ctx, isReached)
+		err := a.waitUntilBusy(ctx, startSize)
+		if err == nil {
+			err = a.preparer.ConfirmState(ctx, startTime)
+		}
 		results <- err
 	}()
 	if err := <-results; err != nil {
 		return status.Errorf(codes.Unavailable, "the consortium has not confirmed that this node has every event: %v", err)
+	}
+	return nil
+}
+
+// waitUntilBusy returns once the shared chain has a custody entry from startIndex on, or still grows after
+// idleWaitTime. Other entries do not count earlier, because the empty batches of two pollers would cause each other.
+func (a *ledgerAPI) waitUntilBusy(ctx context.Context, startIndex uint64) error {
+	deadline := time.Now().Add(idleWaitTime)
+	for isBusy := false; !isBusy; {
+		hasEntry := func(progress *replica.Progress) bool { return progress.Applied.Size > startIndex }
+		if _, err := a.service.WaitForProgress(ctx, hasEntry); err != nil {
+			return err
+		}
+		err := a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+			entries, err := query.ReadEntries(contract.Shared, startIndex, maxChunkSize)
+			startIndex, isBusy = startIndex+uint64(len(entries)), time.Now().After(deadline) ||
+				slices.ContainsFunc(entries, func(entry ledger.Entry) bool { return entry.Transaction.Contract == custody.Name })
+			return err
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

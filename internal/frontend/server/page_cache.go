@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	cachedPageOverheadBytes = 512
 )
 
-// pageKey is all that the contents of a watch's next page depend on, apart from where the page ends.
+// pageKey is all that the contents of a watch's next page depend on, apart from when it is read.
 type pageKey struct {
 	view                                   nerovav1.View
 	privateIndex, sharedIndex              uint64
@@ -22,6 +23,8 @@ type pageKey struct {
 	offset                                 changeOffset
 	// filterDigest has a fixed size, so that cachedPageOverheadBytes covers the key.
 	filterDigest [sha256.Size]byte
+	// keyDigest identifies the encryption keys.
+	keyDigest ledger.Hash
 }
 
 // encodedPage is an immutable page of a watch.
@@ -44,28 +47,34 @@ type pageCache struct {
 	byteCount int
 }
 
-// findPage returns the page at key, or nil. It omits a page that reached the end of the view before
-// startTime, because a watch reports the end only after every entry that preceded its start.
+// findPage returns the page at key, or nil. It omits a page that was read before startTime, because a watch reflects
+// every entry that preceded its start: in where the view ends, in the owners, and in the access to details.
 func (c *pageCache) findPage(key pageKey, startTime time.Time) *encodedPage {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if page := c.pages[key]; page != nil && (!page.isAtEnd || page.readTime.After(startTime)) {
+	if page := c.pages[key]; page != nil && page.readTime.After(startTime) {
 		return page
 	}
 	return nil
 }
 
-// addPage stores page, unless key has one, and evicts the oldest pages beyond maxPageCacheBytes.
-func (c *pageCache) addPage(key pageKey, page *encodedPage) {
+// addPage stores page, which a watch from startTime has read, and evicts the oldest pages beyond maxPageCacheBytes. It
+// replaces only a full page that this watch could not use, so that the watches at the end of the view stay together.
+func (c *pageCache) addPage(key pageKey, page *encodedPage, startTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.pages[key] != nil {
+	switch stored := c.pages[key]; {
+	case stored == nil:
+		c.keys = append(c.keys, key)
+	case stored.isAtEnd || stored.readTime.After(startTime):
 		return
+	default:
+		c.byteCount -= cap(stored.data) + cachedPageOverheadBytes
 	}
 	if c.pages == nil {
 		c.pages = map[pageKey]*encodedPage{}
 	}
-	c.pages[key], c.keys = page, append(c.keys, key)
+	c.pages[key] = page
 	for c.byteCount += cap(page.data) + cachedPageOverheadBytes; c.byteCount > maxPageCacheBytes; c.keys = c.keys[1:] {
 		c.byteCount -= cap(c.pages[c.keys[0]].data) + cachedPageOverheadBytes
 		delete(c.pages, c.keys[0])

@@ -19,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -47,6 +48,8 @@ type watcher struct {
 	send      sendFunc
 	startTime time.Time
 	cursor    viewCursor
+	// keyDigest identifies the encryption keys before the present page.
+	keyDigest ledger.Hash
 	// filterDigest identifies the filters of request.
 	filterDigest [sha256.Size]byte
 }
@@ -142,6 +145,7 @@ func (w *watcher) sendNextPage(ctx context.Context) error {
 	if err := w.api.service.CheckAvailable(); err != nil {
 		return err
 	}
+	w.keyDigest = w.api.preparer.Opener.GetKeyDigest()
 	page, err := w.getNextPage(ctx)
 	if err != nil {
 		return err
@@ -221,6 +225,7 @@ func (w *watcher) getPageKey() pageKey {
 		isJSON:             w.isJSON,
 		offset:             w.cursor.offset,
 		filterDigest:       w.filterDigest,
+		keyDigest:          w.keyDigest,
 	}
 	if !isSharedView(key.view) {
 		key.privateIndex = w.cursor.privateIndex
@@ -253,7 +258,7 @@ func (w *watcher) getNextPage(ctx context.Context) (*encodedPage, error) {
 	if err != nil || page.next == w.cursor {
 		return page, err
 	}
-	cache.addPage(key, page)
+	cache.addPage(key, page, w.startTime)
 	// Of two pages that were read at once, both watches take the first.
 	return cmp.Or(cache.findPage(key, w.startTime), page), nil
 }

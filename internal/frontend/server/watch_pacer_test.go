@@ -56,7 +56,7 @@ func TestWatchJoinsTheShortPagesThatOthersHaveRead(t *testing.T) {
 		}).MarshalVT()
 		require.NoError(t, err)
 		page := &encodedPage{data, viewCursor{privateIndex: w.cursor.privateIndex + 1}, isAtEnd, time.Now()}
-		w.api.watchPages.addPage(w.getPageKey(), page)
+		w.api.watchPages.addPage(w.getPageKey(), page, w.startTime)
 		pages, w.cursor = append(pages, page), page.next
 	}
 	parts, last := w.takePages(pages[0])

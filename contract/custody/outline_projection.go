@@ -1,0 +1,171 @@
+package custody
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+)
+
+// This file selects the entries that decide a query from an Outline. Project alone interprets them.
+
+// projectSelection projects the entries in isSelected and the holder changes in rows, with the entries in rows that
+// amend one of those.
+func (r *HistoryReader) projectSelection(
+	number string, rows []outlineRow, isSelected map[uint64]bool,
+) (*Projection, error) {
+	for position := range rows {
+		row := &rows[position]
+		if row.action.IsHolderChange() ||
+			(row.kind != KindMovement && row.action != ActionDisclosed && isSelected[row.reference]) {
+			isSelected[row.index] = true
+		}
+	}
+	if len(isSelected) > MaxScannedEntryCount {
+		return nil, errNoOutline
+	}
+	var entries []HistoryEntry
+	meter := projectionMeter{reader: r, number: number}
+	for _, index := range slices.Sorted(maps.Keys(isSelected)) {
+		entry, err := readHistoryEntry(meter.readEntry, number, index)
+		if err = cmp.Or(err, meter.keepLastEntry()); err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return r.projectClosure(&meter, entries, rows[len(rows)-1].index, isSelected)
+}
+
+// projectOutlinedChange is ReadChangeProjection for a correction, a retraction or a disclosure.
+func (r *HistoryReader) projectOutlinedChange(container *Container, entry *HistoryEntry) (*Projection, error) {
+	// subjects is ascending, and loses each index that the walk reaches.
+	subjects := []uint64{entry.Output.Reference, entry.Index}
+	for _, key := range entry.Operation.DisclosedKeys {
+		subjects = append(subjects, key.Index)
+	}
+	slices.Sort(subjects)
+	isSelected := map[uint64]bool{}
+	rows, err := r.walkOutline(container.Number, entry.Index, func(row *outlineRow) bool {
+		for len(subjects) > 0 && subjects[len(subjects)-1] >= row.index {
+			isSubject := subjects[len(subjects)-1] == row.index
+			if subjects = subjects[:len(subjects)-1]; !isSubject {
+				continue
+			}
+			isSelected[row.index] = true
+			if (row.action == ActionCorrected || row.action == ActionCorrectionProposed) && row.reference < row.index {
+				position, _ := slices.BinarySearch(subjects, row.reference)
+				subjects = slices.Insert(subjects, position, row.reference)
+			}
+		}
+		return len(subjects) > 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	projection, err := r.projectSelection(container.Number, rows, isSelected)
+	if err != nil {
+		return nil, err
+	}
+	return r.addEarlierWithdrawals(projection, container, rows[0].index)
+}
+
+// projectOutlinedCustody returns a projection with the Summary that the entries back to isOldest give.
+func (r *HistoryReader) projectOutlinedCustody(
+	number string, lastIndex uint64, isOldest func(*HistoryEntry) bool,
+) (*Projection, error) {
+	selector := movementSelector{isSelected: map[uint64]bool{}, amendments: map[uint64]movementAmendment{}}
+	var stub HistoryEntry
+	var walkErr error
+	rowCount, payloadBytes, hasTimeCorrections := 0, 0, len(r.Clock.Config.TimeCorrections) > 0
+	rows, err := r.walkOutline(number, lastIndex, func(row *outlineRow) bool {
+		rowCount, payloadBytes = rowCount+1, payloadBytes+int(row.payloadBytes)
+		switch {
+		case rowCount > MaxScannedEntryCount || payloadBytes > MaxScannedBytes:
+			walkErr = ErrHistoryTooLong
+		case hasTimeCorrections && r.Clock.getCorrectedTime(row.index, row.commitTime) != row.commitTime:
+			walkErr = errNoOutline // Such an entry's effective time depends on all later entries.
+		case row.action == ActionMoved:
+			selector.addMovement(row)
+			return true
+		default:
+			selector.addOtherEntry(row)
+			stub.Index, stub.Time, stub.Operation.Kind = row.index, row.commitTime, row.kind
+			stub.Operation.Event.Time.UnixMilli = row.eventTime
+			stub.Output.Action, stub.Output.Reference = row.action, row.reference
+			return !isOldest(&stub)
+		}
+		return false
+	})
+	if err = cmp.Or(err, walkErr); err != nil {
+		return nil, err
+	}
+	return r.projectSelection(number, rows, selector.isSelected)
+}
+
+// movementSelector finds the movements that Projection.findLatestMove and tenure.findFirstMovement can return. It gets
+// the rows newest first. The movements between two holder changes that have one ending transfer belong to one tenure,
+// and a reversal or an annulment withdraws all of them or none.
+type movementSelector struct {
+	isSelected map[uint64]bool
+	amendments map[uint64]movementAmendment
+	groups     []movementGroup
+}
+
+// movementAmendment is what the later entries have made of a movement.
+type movementAmendment struct {
+	isRetracted bool
+	// eventTime, unless 0, is the corrected time. commitTime is that of the entry which has changed the time to it, unless
+	// an earlier entry has stated it too. hasOtherTime excludes that.
+	eventTime, commitTime int64
+	hasOtherTime          bool
+}
+
+func (a *movementAmendment) addEarlierTime(row *outlineRow) {
+	a.eventTime = cmp.Or(a.eventTime, row.eventTime)
+	if a.hasOtherTime = a.hasOtherTime || a.eventTime != row.eventTime; !a.hasOtherTime {
+		a.commitTime = row.commitTime
+	}
+}
+
+type movementGroup struct {
+	endingTransfer, latestIndex, firstIndex uint64
+	latestSecond                            uint32
+	firstTime                               int64
+}
+
+func (s *movementSelector) addOtherEntry(row *outlineRow) {
+	switch {
+	case row.action == ActionRetracted:
+		s.amendments[row.reference] = movementAmendment{isRetracted: true}
+	case row.action == ActionCorrected && row.kind == KindCorrect && row.eventTime != 0:
+		amendment := s.amendments[row.reference]
+		amendment.addEarlierTime(row)
+		s.amendments[row.reference] = amendment
+	case row.action.IsHolderChange():
+		for _, group := range s.groups {
+			s.isSelected[group.latestIndex], s.isSelected[cmp.Or(group.firstIndex, group.latestIndex)] = true, true
+		}
+		s.groups = s.groups[:0]
+	}
+}
+
+func (s *movementSelector) addMovement(row *outlineRow) {
+	movement := s.amendments[row.index]
+	if movement.isRetracted {
+		return
+	}
+	movement.addEarlierTime(row)
+	second := convertToSecond(getEffectiveTime(movement.eventTime, movement.commitTime))
+	position := slices.IndexFunc(s.groups, func(group movementGroup) bool { return group.endingTransfer == row.reference })
+	if position < 0 {
+		position = len(s.groups)
+		s.groups = append(s.groups, movementGroup{row.reference, row.index, 0, second, math.MaxInt64})
+	}
+	group := &s.groups[position]
+	if second > group.latestSecond {
+		group.latestIndex, group.latestSecond = row.index, second
+	}
+	if movement.eventTime != 0 && movement.eventTime <= group.firstTime {
+		group.firstIndex, group.firstTime = row.index, movement.eventTime
+	}
+}

@@ -1,0 +1,152 @@
+package custody
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// executeMovementStep makes the holder record, retract or redate a movement. Many of the times are equal.
+func (s scenario) executeMovementStep(random *rand.Rand) {
+	s.Time += int64(random.IntN(3)) * 700
+	records := s.readProjection().Records
+	record, event := &records[random.IntN(len(records))], Event{Type: "INSP"}
+	if random.IntN(4) > 0 {
+		event.Time = s.getTimeBefore(time.Duration(random.IntN(8)-2) * time.Second)
+	}
+	if random.IntN(8) == 0 {
+		event.Time = record.Event.Time
+	}
+	switch holder, choice := s.getContainer().Holder, random.IntN(5); {
+	case holder == "":
+	case choice == 0:
+		s.execute(record.Origin, s.newRetraction(record.Index))
+	case choice < 3:
+		s.execute(record.Origin, s.newCorrection(record.Index, event))
+	default:
+		s.execute(holder, newMovement(event))
+	}
+}
+
+// describeChanges returns what a feed takes from the records that entry changes.
+func describeChanges(t *testing.T, reader *HistoryReader, entry *HistoryEntry, holderIndex uint64) (changes []any) {
+	projection, err := reader.ReadChangeProjection(entry, holderIndex)
+	require.NoError(t, err)
+	for _, record := range projection.ListChangedRecords(entry.Index) {
+		changes = append(changes, record.Index, record.Event, record.IsEffective, record.CorrectedBy, record.EventAccess)
+	}
+	return changes
+}
+
+func TestOutlinedReadsAgreeWithTheWholeHistory(t *testing.T) {
+	forEachRuleVersion(t, func(t *testing.T, first scenario) {
+		for seed := range uint64(25) {
+			s, random := newScenarioWithVersion(t, first.Config.Version), rand.New(rand.NewPCG(seed, 1))
+			for range 80 {
+				if random.Uint64N(2+seed%8) == 0 {
+					s.executeDatedStep(random)
+				} else {
+					s.executeMovementStep(random)
+				}
+			}
+			var entries []HistoryEntry
+			for _, record := range s.readProjection().Records {
+				entries = append(entries, record.HistoryEntry)
+			}
+			outlined, holderIndex := s.newHistoryReader(), s.getContainer().HolderIndex
+			outlined.Outline = &Outline{}
+			for _, position := range random.Perm(len(entries)) {
+				entry := &entries[position]
+				summary, err := outlined.ReadSummary(number, entry.Index)
+				require.NoError(t, err)
+				require.Equal(t, Project(entries[:position+1], s.getClock()).GetSummary(), summary, "seed %d", seed)
+				if entry.MayChangeEvents(carrier) {
+					require.Equal(t, describeChanges(t, s.newHistoryReader(), entry, holderIndex),
+						describeChanges(t, outlined, entry, holderIndex), "seed %d, entry %d", seed, entry.Index)
+				}
+			}
+		}
+	})
+}
+
+// countFeedReads returns the reads that the changes and the summaries of the entries at indexes take.
+func (s scenario) countFeedReads(t *testing.T, indexes []uint64) (readCount int) {
+	reader := s.newHistoryReader()
+	readEntry := reader.ReadEntry
+	reader.Outline, reader.ReadEntry = &Outline{}, func(index uint64) (ledger.Entry, error) {
+		readCount++
+		return readEntry(index)
+	}
+	for _, index := range indexes {
+		entry, err := reader.GetEntry(number, index)
+		require.NoError(t, err)
+		require.NotEmpty(t, describeChanges(t, reader, &entry, s.getContainer().HolderIndex))
+		_, err = reader.ReadSummary(number, index)
+		require.NoError(t, err)
+	}
+	return readCount
+}
+
+func TestFeedReadsFewEntriesForEachAmendmentOfALongCustody(t *testing.T) {
+	const movementCount = 400
+	for name, amend := range map[string]func(scenario, uint64) Operation{
+		"retraction": scenario.newRetraction,
+		"correction": func(s scenario, index uint64) Operation {
+			return s.newCorrection(index, Event{Time: s.getTimeBefore(time.Second)})
+		},
+	} {
+		for _, isNewestFirst := range []bool{false, true} {
+			s := newScenario(t)
+			indexes := make([]uint64, movementCount)
+			for position := range indexes {
+				indexes[position], _ = s.commit(carrier, newMovement(Event{Type: "INSP"}))
+			}
+			if isNewestFirst {
+				slices.Reverse(indexes)
+			}
+			for position, index := range indexes {
+				s.Time += time.Minute.Milliseconds()
+				indexes[position], _ = s.commit(carrier, amend(s, index))
+			}
+			require.Less(t, s.countFeedReads(t, indexes), 15*movementCount, name)
+		}
+	}
+}
+
+func TestFeedReadsFewEntriesForEachCorrectionOfOneEvent(t *testing.T) {
+	s, indexes := newScenario(t), make([]uint64, 200)
+	movementIndex, _ := s.commit(carrier, newMovement(Event{Type: "INSP"}))
+	for position := range indexes {
+		s.Time += time.Minute.Milliseconds()
+		indexes[position], _ = s.commit(carrier, s.newCorrection(movementIndex, Event{Remark: "dent"}))
+	}
+	readCount := s.countFeedReads(t, indexes)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, readCount, 15*len(indexes)) })
+}
+
+func TestSummaryDecryptsOnlyTheLatestMove(t *testing.T) {
+	s := newScenario(t)
+	var lastIndex uint64
+	for range 20 {
+		movement := Operation{Kind: KindMovement, Container: number, Event: Event{Location: "NLRTM"}}
+		payload, err := movement.AppendSealed(nil, Sender{}, &GroupKey{}, KeyReference{KeyIndex: 1})
+		require.NoError(t, err)
+		lastIndex, _ = s.Execute(carrier, Name, payload)
+	}
+	var openedIndexes []uint64
+	reader := s.newHistoryReader()
+	reader.Open = func(entry *HistoryEntry) error {
+		openedIndexes, entry.Access = append(openedIndexes, entry.Index), AccessUndecryptable
+		return nil
+	}
+	summary, err := reader.ReadSummary(number, lastIndex)
+	require.NoError(t, err)
+	require.Equal(t, AccessUndecryptable, summary.Access)
+	require.Equal(t, []uint64{lastIndex}, openedIndexes)
+}

@@ -1,0 +1,129 @@
+package groupkey_test
+
+import (
+	"crypto/ecdh"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+const distantIndex = 1 << 30
+
+func TestNoRequestRefersToADistantGrant(t *testing.T) {
+	f := newFixture(t)
+	f.submitRequest(1, sender)
+	f.sharedSize = distantIndex
+	_, renewing := f.sealRequest(2, sender)
+	_, concurrent := f.sealRequest(1, sender)
+	for _, index := range f.executePayloads(sender, append(renewing, concurrent...)...) {
+		entry := f.openEntry(index, sender, sender)
+		require.Equal(t, custody.AccessDecrypted, entry.Access)
+		require.Zero(t, entry.Operation.Envelope.KeyIndex)
+	}
+}
+
+// openDistantEntries opens 1,000 entries with different distant grants, and returns the last result.
+func openDistantEntries(opener *groupkey.Opener, chain groupkey.Chain) (entry custody.HistoryEntry, err error) {
+	for index := range uint64(1000) {
+		entry = custody.HistoryEntry{Index: distantIndex, Origin: sender, Access: custody.AccessConfidential}
+		entry.Operation.Envelope.KeyIndex = index + 1
+		_, err = opener.Open(chain, &entry)
+	}
+	return entry, err
+}
+
+func readEmptyEntry(uint64) (ledger.Entry, error) { return ledger.Entry{}, nil }
+
+func TestLocalGrantsAreReadAtAnyDistance(t *testing.T) {
+	entry, err := openDistantEntries(&groupkey.Opener{Company: receiver},
+		groupkey.Chain{ReadEntry: readEmptyEntry, IsLocal: func(uint64) bool { return true }})
+	require.NoError(t, err)
+	require.Equal(t, custody.AccessConfidential, entry.Access)
+}
+
+func TestFeedFailsForAsLongAsTheArchiveOfAGrantIsDown(t *testing.T) {
+	outage := errors.New("the archive is down")
+	_, err := openDistantEntries(&groupkey.Opener{Company: receiver}, groupkey.Chain{
+		ReadEntry: func(uint64) (ledger.Entry, error) { return ledger.Entry{}, outage },
+		IsRetried: func(error) bool { return true },
+	})
+	require.ErrorIs(t, err, outage)
+}
+
+func TestDisclosuresDoNotUseTheLimitOnDistantGrants(t *testing.T) {
+	opener, chain := &groupkey.Opener{Company: receiver}, groupkey.Chain{ReadEntry: readEmptyEntry}
+	entry := custody.HistoryEntry{Index: distantIndex, Origin: sender}
+	entry.Operation.Kind = custody.KindDisclose
+	for index := range uint64(1000) {
+		_, _, err := opener.ReadEarlierEntry(chain, &entry, index)
+		require.NoError(t, err)
+	}
+	entry.Operation.Kind = custody.KindMovement
+	_, isAvailable, err := opener.ReadEarlierEntry(chain, &entry, 1)
+	require.NoError(t, err)
+	require.True(t, isAvailable)
+}
+
+func TestFeedReadsAThousandArchivedGrantsOfOneSender(t *testing.T) {
+	entry, err := openDistantEntries(&groupkey.Opener{Company: receiver},
+		groupkey.Chain{ReadEntry: readEmptyEntry, IsRetried: func(error) bool { return true }})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, custody.AccessUnavailable, entry.Access) })
+}
+
+func TestGrantThatDoesNotOpenIsReadAgainOnlyWithANewKey(t *testing.T) {
+	f := newFixture(t)
+	index, readEntry := f.submitRequest(2, sender, receiver)[1], f.GetEntryFunc(contract.Shared)
+	stored, err := readEntry(index)
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		keys, readCount := []*ecdh.PrivateKey{consortiumtest.NewEncryptionKey(rival)}, 0
+		opener := groupkey.Opener{
+			Consortium: f.Consortium.ID, Company: receiver, LoadKeys: func() []*ecdh.PrivateKey { return keys },
+		}
+		requireAccess := func(expected custody.Access) {
+			entry, err := custody.DecodeEntry(index, &stored)
+			require.NoError(t, err)
+			_, err = opener.Open(groupkey.Chain{ReadEntry: func(index uint64) (ledger.Entry, error) {
+				readCount++
+				return readEntry(index)
+			}}, &entry)
+			require.NoError(t, err)
+			require.Equal(t, expected, entry.Access)
+		}
+		for range 3 {
+			time.Sleep(time.Minute)
+			requireAccess(custody.AccessUndecryptable)
+		}
+		require.Equal(t, 1, readCount)
+
+		// The digest changes only together with the keys that decrypt.
+		oldDigest := opener.GetKeyDigest()
+		keys = append(keys, consortiumtest.NewEncryptionKey(receiver))
+		requireAccess(custody.AccessUndecryptable)
+		require.Equal(t, oldDigest, opener.GetKeyDigest())
+		time.Sleep(time.Second)
+		require.NotEqual(t, oldDigest, opener.GetKeyDigest())
+		requireAccess(custody.AccessDecrypted)
+	})
+}
+
+func TestDisclosedKeyThatTheNodeCannotUnwrapIsUndecryptable(t *testing.T) {
+	f := newFixture(t)
+	entry := f.openEntry(f.submitRequest(1, sender, receiver)[0], rival, rival)
+	key, err := groupkey.WrapEntryKey(f.Consortium.Keyring, receiver, rival, entry.Index, &custody.EntryKey{})
+	require.NoError(t, err)
+	opener := groupkey.Opener{Consortium: f.Consortium.ID, Company: rival}
+	require.Nil(t, opener.OpenDisclosed(&entry, []custody.ReceivedKey{{Discloser: receiver, Wrapped: key.Wrapped}}))
+	require.Equal(t, custody.AccessUndecryptable, entry.Access)
+}

@@ -1,0 +1,14 @@
+# Disclosures of old entries used up the limit on distant grants
+
+**Found by** an independent model that followed up custody leads.
+
+**Symptom.** Of 600 disclosed old entries on the local disk, 88 were `UNAVAILABLE`, and both feeds then lost a new event of that sender.
+
+**Cause.** One limit of 512 reads counted grants and disclosed entries, whether or not they were local.
+
+**Fix.** Local entries are not counted, and disclosures have their own count. Archived grants keep the limit, because a dishonest sender
+could otherwise cause one archive read for each entry. An honest request reaches it only after it has been pending for 2 million entries, or
+from release 0.4.0; that stays open.
+
+**Tests.** `TestLocalGrantsAreReadAtAnyDistance`, `TestDisclosuresDoNotUseTheLimitOnDistantGrants`; open:
+`TestFeedReadsAThousandArchivedGrantsOfOneSender`.
