@@ -67,7 +67,7 @@ func (a *ledgerAPI) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger
 func (a *ledgerAPI) watchEntries(
 	ctx context.Context, request *nerovav1.WatchRequest, isJSON bool, send sendFunc,
 ) (err error) {
-	release, err := getCall(ctx).policy.Watches.AcquireUsage(1, admission.Watches)
+	release, err := getCall(ctx).policy.AdmitWatch(&getCall(ctx).ticket)
 	if err != nil {
 		return err
 	}
