@@ -12,5 +12,5 @@ no longer ends after each entry of a long history. Showing the present summary i
 when it is read. Open: many corrections of one event, more long custodies than the cache holds, and a custody across a time correction still
 cost a read of each entry, and each amendment scans the outline. A bound needs an allowance for the holder, and so a new rule version.
 
-**Tests.** `TestFeedReadsFewEntriesForEachAmendmentOfALongCustody`, `TestOutlinedReadsAgreeWithTheWholeHistory`; open:
-`TestFeedReadsFewEntriesForEachCorrectionOfOneEvent`.
+**Tests.** `TestLongCustodyTakesFewerPagesThanItHasRetractions`, `TestFeedReadsFewEntriesForEachAmendmentOfALongCustody`,
+`TestOutlinedReadsAgreeWithTheWholeHistory`; open: `TestFeedReadsFewEntriesForEachCorrectionOfOneEvent`.
