@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestTimeCorrectedToAfterTheOriginalCommitTakesEffect(t *testing.T) {
@@ -61,4 +63,14 @@ func TestHolderQueryOfPartOfTheHistoryAgreesWithTheWhole(t *testing.T) {
 			require.Equal(t, expected, s.findCustody(age), "seed %d, age %s", seed, age)
 		}
 	})
+}
+
+func TestLateMovementCommitsInACustodyThatACorrectionExtends(t *testing.T) {
+	s := newScenario(t)
+	transferIndex, _ := s.commit(carrier, newHandoff(port, s.newDatedEvent(0)))
+	s.Time += 10 * day.Milliseconds()
+	s.agreeOn(carrier, port, s.newCorrection(transferIndex, s.newDatedEvent(8)))
+	require.Equal(t, carrier+"/", s.findCustody(9*day))
+	outcome := s.submit(carrier, s.newLateMovement(transferIndex, s.newDatedEvent(9)))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, outcome.Code, outcome.Reason) })
 }

@@ -191,19 +191,21 @@ func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey
 }
 
 // AppendRecipients appends the members to which one of readers, or of those members, has disclosed the entry at index
-// of container number.
-func (f *Forecast) AppendRecipients(readers []string, number string, index uint64) ([]string, error) {
+// of container, in the entries up to container.LastIndex.
+func (f *Forecast) AppendRecipients(readers []string, container *Container, index uint64) ([]string, error) {
 	if offset, mask := locateBit(index); loadBitmap(f.state, encodeBitmapKey(anyRecipient, index))[offset]&mask == 0 {
 		return readers, nil
 	}
 	recipients := map[string][]string{}
 	for _, member := range slices.Concat(f.Clock.Config.ListAllMembers(), f.Clock.Config.ListParticipants()) {
-		keys, err := loadReceivedKeys(f.state, encodeReceivedKeysKey(member.Name, number, index))
+		keys, err := loadReceivedKeys(f.state, encodeReceivedKeysKey(member.Name, container.Number, index))
 		if err != nil {
 			return nil, err
 		}
 		for _, key := range keys {
-			recipients[key.Discloser] = append(recipients[key.Discloser], member.Name)
+			if key.DisclosureIndex <= container.LastIndex {
+				recipients[key.Discloser] = append(recipients[key.Discloser], member.Name)
+			}
 		}
 	}
 	for position := 0; position < len(readers); position++ {

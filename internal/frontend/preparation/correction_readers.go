@@ -72,17 +72,24 @@ func (p *pass) hasOnlyPublicDetails(sources custody.EventSources) (bool, error) 
 	return false, nil
 }
 
-// listEventReaders returns the members that read each of sources that is encrypted. isSealed is false if none is.
+// listEventReaders returns the members that read each of sources that is encrypted, and those to which one of them has
+// disclosed the event. isSealed is false if none is encrypted.
 func (p *pass) listEventReaders(
 	container *custody.Container, sources []custody.HistoryEntry,
 ) (readers []string, isSealed bool, err error) {
+	// A disclosure of the event has the key of one of disclosable, whereas that of a later correction need not.
+	var disclosable []*custody.HistoryEntry
 	for index := range sources {
-		if !hasSealedDetails(&sources[index]) {
+		source := &sources[index]
+		if !hasSealedDetails(source) {
 			continue
 		}
-		sourceReaders, err := p.listEntryReaders(container, &sources[index])
+		sourceReaders, err := p.listEntryReaders(container, source)
 		if err != nil {
 			return nil, true, err
+		}
+		if !isSealed || !isCorrection(&source.Operation) {
+			disclosable = append(disclosable, source)
 		}
 		if !isSealed {
 			readers, isSealed = sourceReaders, true
@@ -90,30 +97,60 @@ func (p *pass) listEventReaders(
 		}
 		readers = slices.DeleteFunc(readers, func(name string) bool { return !slices.Contains(sourceReaders, name) })
 	}
+	for _, source := range disclosable {
+		// The disclosures that complete the default visibility are no choice of a reader.
+		involved, err := p.listInvolvedRecipients(container, source)
+		if err != nil {
+			return nil, true, err
+		}
+		recipients, err := p.appendRecipients(slices.Clone(readers), container, source)
+		if err != nil {
+			return nil, true, err
+		}
+		recipients = slices.DeleteFunc(recipients, func(name string) bool { return slices.Contains(involved, name) })
+		readers = normalizeReaders(append(readers, recipients...), p.forecast.Clock.Config)
+	}
 	return readers, isSealed, nil
 }
 
 // listEntryReaders returns the members that read the encrypted entry by its grant or by a disclosure, which can still
 // be pending. Only a reader's disclosure counts, because any member can record one with a wrong key.
-func (p *pass) listEntryReaders(container *custody.Container, entry *custody.HistoryEntry) (_ []string, err error) {
-	config, operation := p.forecast.Clock.Config, &entry.Operation
-	if entry.Access == custody.AccessUnavailable && len(operation.Readers) == 0 {
+func (p *pass) listEntryReaders(container *custody.Container, entry *custody.HistoryEntry) ([]string, error) {
+	if entry.Access == custody.AccessUnavailable && len(entry.Operation.Readers) == 0 {
 		return nil, fmt.Errorf("%w: the readers of an entry that forms the event cannot be read at present",
 			service.ErrUnavailable)
 	}
-	readers := append(listParties(entry), operation.Readers...)
-	if operation.DisclosesToInvolved {
-		readers = append(readers, custody.FindPrefixOwner(config, container.Number))
-		if entry.Origin == entry.Output.Holder {
-			giver, err := p.findGiver(container, entry.Index)
-			if err != nil {
-				return nil, err
-			}
-			readers = append(readers, giver)
-		}
+	involved, err := p.listInvolvedRecipients(container, entry)
+	if err != nil {
+		return nil, err
 	}
+	return p.appendRecipients(slices.Concat(listParties(entry), entry.Operation.Readers, involved), container, entry)
+}
+
+// listInvolvedRecipients returns the companies to which the default visibility discloses entry after its commit.
+func (p *pass) listInvolvedRecipients(container *custody.Container, entry *custody.HistoryEntry) ([]string, error) {
+	if !entry.Operation.DisclosesToInvolved {
+		return nil, nil
+	}
+	config, err := p.forecast.GetConfig(entry.Index)
+	if err != nil {
+		return nil, err
+	}
+	owner := custody.FindPrefixOwner(config, container.Number)
+	if entry.Origin != entry.Output.Holder {
+		return []string{owner}, nil
+	}
+	giver, err := p.findGiver(container, entry.Index)
+	return []string{owner, giver}, err
+}
+
+// appendRecipients is custody.Forecast.AppendRecipients under any rule version, with a normalized result.
+func (p *pass) appendRecipients(
+	readers []string, container *custody.Container, entry *custody.HistoryEntry,
+) (_ []string, err error) {
+	config := p.forecast.Clock.Config
 	if config.HasRuleVersion(consortium.RuleVersion4) {
-		readers, err = p.forecast.AppendRecipients(readers, container.Number, entry.Index)
+		readers, err = p.forecast.AppendRecipients(readers, container, entry.Index)
 	}
 	return normalizeReaders(readers, config), err
 }

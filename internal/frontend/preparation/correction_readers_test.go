@@ -46,6 +46,26 @@ var eventSourceCases = map[string]func(s *scenario){
 		s.commit(carrier, newDisclosure(handoff, customs))
 		s.requireReaders(s.commit(port, newSealCorrection("")), companies...)
 	},
+	"correction reaches the recipient of an offer whose acceptance has details": func(s *scenario) {
+		s.startAtPort()
+		s.commit(port, newDisclosure(s.commit(port, newSealedHandoff(rival)), customs))
+		s.commit(rival, client.Accept(&client.Custody{Location: "NLRTM"}))
+		s.requireReaders(s.commit(rival, newSealCorrection("")), port, rival, customs)
+	},
+	"correction after a confidential one reaches only the recipients of remaining readers": func(s *scenario) {
+		s.startAtPort()
+		movement := s.commit(port, newMovement("GTIN", 2))
+		s.commit(port, newDisclosure(movement, customs))
+		s.commit(port, client.Correct(&client.Custody{Reference: movement.Position, Remark: "x", Visibility: "parties"}))
+		s.commit(carrier, newDisclosure(movement, rival))
+		s.requireReaders(s.commit(port, newSealCorrection(movement.Position)), port, customs)
+	},
+	"correction of a remark omits a giver that an earlier one has excluded": func(s *scenario) {
+		s.startAtPort()
+		remark := s.commit(port, client.Remark(&client.Custody{Remark: "dent"}))
+		s.commit(port, client.Correct(&client.Custody{Reference: remark.Position, Remark: "x", Visibility: "parties"}))
+		s.requireReaders(s.commit(port, newSealCorrection(remark.Position)), port)
+	},
 	"disclosure of an accepted offer includes the transfer's corrections": func(s *scenario) {
 		s.startAtPort()
 		offer := s.commit(port, newSealedHandoff(rival))

@@ -152,7 +152,7 @@ func (p *pass) findMissedDisclosures(index uint64) (missed []custody.Operation, 
 	if err != nil {
 		return nil, err
 	}
-	entries, recipients, err := p.listExpectedReaders(&container, &own)
+	entries, recipients, err := p.listExpectedReaders(container, &own)
 	if err != nil {
 		return nil, err
 	}
@@ -176,25 +176,49 @@ func (p *pass) findMissedDisclosures(index uint64) (missed []custody.Operation, 
 }
 
 // listExpectedReaders returns entries that each of readers must be able to read after the correction or disclosure own.
+// The result depends only on the entries before own, so it is the same for every repetition of the request.
 func (p *pass) listExpectedReaders(
-	container *custody.Container, own *custody.HistoryEntry,
+	container custody.Container, own *custody.HistoryEntry,
 ) (entries []custody.HistoryEntry, readers []string, _ error) {
-	isLater := func(source custody.HistoryEntry) bool { return source.Index >= own.Index }
+	container.LastIndex = own.Output.PreviousIndex
 	if own.Operation.Kind == custody.KindDisclose {
-		sources, err := p.forecast.ReadEventSources(container, own.Operation.Reference)
-		return slices.DeleteFunc(sources.Entries, isLater), []string{own.Operation.Company}, err
+		entries, err := p.listDisclosableEntries(&container, own)
+		return entries, []string{own.Operation.Company}, err
 	}
 	target, err := p.forecast.GetEntry(container.Number, own.Output.Reference)
 	if err != nil {
 		return nil, nil, err
 	}
-	sources, err := p.forecast.ReadCorrectedSources(container, &target, &own.Operation)
+	sources, err := p.forecast.ReadCorrectedSources(&container, &target, &own.Operation)
 	if err != nil {
 		return nil, nil, err
 	}
-	if readers, _, err = p.listEventReaders(container, slices.DeleteFunc(sources.Entries, isLater)); err != nil {
+	if readers, _, err = p.listEventReaders(&container, sources.Entries); err != nil {
 		return nil, nil, err
 	}
 	correction, err := p.forecast.GetEntry(container.Number, own.Index)
 	return []custody.HistoryEntry{correction}, readers, err
+}
+
+// listDisclosableEntries returns the sources of the event of disclosure that its sender reads in the state container.
+func (p *pass) listDisclosableEntries(
+	container *custody.Container, disclosure *custody.HistoryEntry,
+) (entries []custody.HistoryEntry, _ error) {
+	sources, err := p.forecast.ReadEventSources(container, disclosure.Operation.Reference)
+	if err != nil {
+		return nil, err
+	}
+	for _, source := range sources.Entries {
+		if source.Access != custody.AccessDecrypted {
+			continue
+		}
+		readers, err := p.listEntryReaders(container, &source)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(readers, disclosure.Origin) {
+			entries = append(entries, source)
+		}
+	}
+	return entries, nil
 }

@@ -66,7 +66,7 @@ func (p *pass) completeItems(ctx context.Context) error {
 		}
 	}
 	if predictsAll {
-		pinAbort(items)
+		pinAbort(items, p.query.GetProgress().Applied.Size)
 	}
 	for index := range items {
 		if next := &items[index]; next.isPublicByDefault && next.isRejectionExpected {

@@ -58,6 +58,8 @@ type item struct {
 	// offset is its index among the request's transactions.
 	offset    int
 	operation custody.Operation
+	// namedCompany is operation.Company as the client has set it. The node can fill that field in as a condition.
+	namedCompany string
 	// readers are those that the state or the history adds.
 	readers []string
 	// predictedCode is that of the rejection that the node has predicted, or empty.
@@ -132,7 +134,8 @@ func listItems(transactions []ledger.Transaction) (items []item) {
 		}
 		operation, err := custody.DecodeOperation(transaction.Payload)
 		if err == nil && !operation.Envelope.IsPresent() {
-			items = append(slices.Grow(items, len(transactions)-offset), item{offset: offset, operation: operation})
+			next := item{offset: offset, operation: operation, namedCompany: operation.Company}
+			items = append(slices.Grow(items, len(transactions)-offset), next)
 		}
 	}
 	return items

@@ -88,9 +88,9 @@ func (p *Preparer) addContractChecks(operation *custody.Operation, config *conso
 // listReaders appends the members that can read the details of next, which sender sends, to the empty list readers.
 func listReaders(readers []string, sender string, config *consortium.Config, next *item) []string {
 	operation := &next.operation
-	readers = append(append(readers, sender, operation.Company), operation.Readers...)
+	readers = append(append(readers, sender, next.namedCompany), operation.Readers...)
 	if !isDisclosedAfterCommit(operation, config) && !next.isRejectionExpected {
-		readers = append(readers, next.readers...)
+		readers = append(append(readers, operation.Company), next.readers...)
 		if operation.Visibility == custody.VisibilityInvolved {
 			readers = append(readers, custody.FindPrefixOwner(config, operation.Container))
 		}

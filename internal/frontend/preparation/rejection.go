@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // Whoever a payload is encrypted for can decrypt it, whatever its outcome. An operation therefore either has all its
@@ -50,13 +51,9 @@ func (p *pass) pinRejection(next *item, container *custody.Container, code strin
 	switch kind := operation.Kind; {
 	case p.hasRuleVersion3():
 		operation.IsRejectionExpected = true
-	case concernsEntry(operation) && next.readers != nil:
-		// A correction takes no version, so it loses its readers only for a permanent cause.
-		next.isRejectionExpected = code == custody.CodeNotCorrectable || code == custody.CodeNotAuthorized
 	case concernsEntry(operation):
-		if operation.Reference == 0 { // No transfer has the sender as its other party.
-			operation.Readers = append(slices.Clone(operation.Readers), normalizeReaders(
-				[]string{operation.Company}, p.forecast.Clock.Config)...)
+		// A correction takes no version. Only a transfer that overtakes a stale one lets it commit, for fewer readers.
+		if operation.Reference == 0 && next.readers == nil { // No transfer has the sender as its other party.
 			operation.Company = p.Opener.Company
 		}
 	case kind == custody.KindMovement && !operation.IsLateMovement() && next.readers != nil:
@@ -68,29 +65,48 @@ func (p *pass) pinRejection(next *item, container *custody.Container, code strin
 		operation.ExpectedVersion = math.MaxUint32 // A new container has version 0, which would mean no condition.
 	default:
 		operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, container.Version)
-		if code == custody.CodeStaleEvent {
-			operation.EarliestTime = max(operation.EarliestTime, container.GetEarliestTime(p.forecast.Clock))
-		}
+	}
+	if code == custody.CodeStaleEvent && !p.hasRuleVersion3() && next.isRejectionExpected {
+		operation.EarliestTime = max(operation.EarliestTime, container.GetEarliestTime(p.forecast.Clock))
 	}
 }
 
-// pinAbort removes the unnamed readers of all items of an atomic request if one is predicted to be rejected. Only one
-// of those gets the condition, so that the others are still rejected as contract.CodeAtomicAborted.
-func pinAbort(items []item) {
+// pinAbort removes the unnamed readers of all items of an atomic request if one is predicted to be rejected, and makes
+// sure that the request cannot commit. The obstacles keep their codes, and the others get contract.CodeAtomicAborted.
+// The chain has chainSize entries.
+func pinAbort(items []item, chainSize uint64) {
 	if !slices.ContainsFunc(items, func(next item) bool { return next.predictedCode != "" }) {
 		return
 	}
-	var pinned *item
+	isPinned := false
 	for index := range items {
 		next := &items[index]
 		next.isRejectionExpected = true
-		// The contract checks the registration limit after the condition, which would hide that code.
-		takesCondition := next.operation.Kind.TakesEvent() && next.predictedCode != custody.CodeRegistrationLimit
-		if takesCondition && (pinned == nil || pinned.predictedCode == "") {
-			pinned = next
+		switch operation, code := &next.operation, next.predictedCode; {
+		case isPinned || code == "":
+		case code == custody.CodeRegistrationLimit: // The contract checks the condition first, which would hide that code.
+		case operation.Kind.TakesEvent():
+			operation.IsRejectionExpected, isPinned = true, true
+		case operation.Kind == custody.KindConfirmCorrection && operation.Reference < chainSize:
+			// An entry neither becomes an open proposal again, nor changes its parties.
+			isPinned = code == custody.CodeNoCorrection || code == custody.CodeNotAuthorized
 		}
 	}
-	pinned.operation.IsRejectionExpected = true
+	if !isPinned {
+		makeIncomplete(items)
+	}
+}
+
+// makeIncomplete gives the items of an atomic request the positions of a request that lacks a transaction.
+func makeIncomplete(items []item) {
+	for index := range items {
+		switch position := &items[index].operation.Atomic; {
+		case position.Count < ledger.MaxBatchTransactionCount:
+			position.Count++
+		case position.Index == position.Count-1: // Count is at its limit, so the last item leaves the group.
+			position.Index = 1
+		}
+	}
 }
 
 // withholdKeys erases the keys of disclosure, whose rejection is predicted. Their indexes stay, so that the contract

@@ -74,6 +74,17 @@ var rejectionCases = map[string]func(s *scenario){
 		s.commit(rival, client.Retract(&client.Custody{Reference: movement.Position}))
 		s.requireReaders(s.reject(custody.CodeNotCorrectable, rival, newSealCorrection(movement.Position)), rival)
 	},
+	"rejected decline of a correction reaches no other party": func(s *scenario) {
+		handoff := s.commit(rival, client.Register(&client.Custody{}), newHandoff(carrier, 1))
+		decline := client.DeclineCorrection(&client.Custody{Reference: handoff.Position, Remark: "dent"})
+		s.requireReaders(s.reject(custody.CodeNoCorrection, carrier, decline), carrier)
+	},
+	"stale correction of a public event is not public": func(s *scenario) {
+		s.commit(rival, client.Register(&client.Custody{}), newHandoff(port, 3))
+		movement := s.commit(port, client.Movement(&client.Custody{Location: "NLRTM", Visibility: "public"}))
+		correction := client.Correct(&client.Custody{Reference: movement.Position, Remark: "x", EventTime: formatDay(1)})
+		s.requireReaders(s.reject(custody.CodeStaleEvent, port, correction), port)
+	},
 	"handoff to no member cannot commit after its admission": func(s *scenario) {
 		s.commit(rival, client.Register(&client.Custody{}))
 		result := s.reject(custody.CodeUnknownCompany, rival, newSealedHandoff("newcomer"))
@@ -105,6 +116,36 @@ var version4RejectionCases = map[string]func(s *scenario){
 		results, err := s.trySubmitAtomic(rival, newSealCorrection(movement.Position), client.Cancel(&client.Custody{}))
 		require.NoError(s.t, err)
 		s.requireReaders(results[0], rival)
+	},
+	"aborted operation does not reach the party that the node has added": func(s *scenario) {
+		s.commit(rival, client.Register(&client.Custody{}), newHandoff(port, 1))
+		s.commit(port, newHandoff(rival, 0))
+		for _, transactions := range [][]*nerovav1.Transaction{
+			{client.Receive(&client.Custody{Remark: "dent"})},
+			{client.Accept(&client.Custody{Remark: "dent"})},
+			{client.Decline(&client.Custody{Remark: "dent"})},
+			{client.Accept(&client.Custody{}), newSealCorrection("")},
+			{client.Accept(&client.Custody{}), newMovement("INSP", 0)},
+		} {
+			results, err := s.trySubmitAtomic(rival, append(transactions, client.Cancel(&client.Custody{}))...)
+			require.NoError(s.t, err)
+			require.Equal(s.t, contract.CodeAtomicAborted, results[len(transactions)-1].Code)
+			s.requireReaders(results[len(transactions)-1], rival)
+		}
+	},
+	"obstacle without an event blames no valid operation": func(s *scenario) {
+		handoff := s.commit(rival, client.Register(&client.Custody{}), newHandoff(port, 1))
+		reversal := s.commit(rival, client.Correct(&client.Custody{Reverse: true}))
+		s.commit(customs, client.Hold(&client.Custody{}))
+		for code, reference := range map[string]string{
+			custody.CodeNoCorrection: handoff.Position, custody.CodeOnHold: reversal.Position,
+		} {
+			confirmation := client.ConfirmCorrection(&client.Custody{Reference: reference})
+			results, err := s.trySubmitAtomic(port, newMovement("INSP", 0), confirmation)
+			require.NoError(s.t, err)
+			require.Equal(s.t, []string{contract.CodeAtomicAborted, code}, []string{results[0].Code, results[1].Code})
+			s.requireReaders(results[0], port)
+		}
 	},
 	"atomic request takes no disclosure": func(s *scenario) {
 		movement := s.commit(rival, client.Register(&client.Custody{}), newMovement("GTIN", 0))
