@@ -71,6 +71,6 @@ func TestLateMovementCommitsInACustodyThatACorrectionExtends(t *testing.T) {
 	s.Time += 10 * day.Milliseconds()
 	s.agreeOn(carrier, port, s.newCorrection(transferIndex, s.newDatedEvent(8)))
 	require.Equal(t, carrier+"/", s.findCustody(9*day))
-	outcome := s.submit(carrier, s.newLateMovement(transferIndex, s.newDatedEvent(9)))
+	_, outcome := s.execute(carrier, s.newLateMovement(transferIndex, s.newDatedEvent(9)))
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, outcome.Code, outcome.Reason) })
 }
