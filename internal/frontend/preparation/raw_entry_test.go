@@ -12,6 +12,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
@@ -66,10 +67,18 @@ func (s *scenario) listRawReaders() map[string][]string {
 	return readers
 }
 
-// modelledEvent is a committed movement, with the positions of its entry and its corrections.
+// modelledEvent is a committed movement or transfer.
 type modelledEvent struct {
-	sender    string
+	// parties has the sender of a movement, or the giver and the receiver of a transfer.
+	parties []string
+	// positions are those of its entry, of its offer if it is a transfer, and of its corrections.
 	positions []string
+	// recipients holds the recipients of its disclosures by their sender.
+	recipients map[string][]string
+}
+
+func newModelledEvent(parties []string, positions ...string) *modelledEvent {
+	return &modelledEvent{parties, positions, map[string][]string{}}
 }
 
 // readerRun sends random operations on a container whose prefix rival owns, and models who can decrypt each entry.
@@ -80,6 +89,14 @@ type readerRun struct {
 	events        []*modelledEvent
 	// expected holds the readers by position.
 	expected map[string][]string
+	// retries repeat the requests of the corrections and the disclosures, which must add no reader.
+	retries []func()
+}
+
+func (r *readerRun) submitAndKeep(sender string, transaction *nerovav1.Transaction) *nerovav1.Result {
+	result, repeatRequest := r.submitRepeatable(sender, transaction)
+	r.retries = append(r.retries, repeatRequest)
+	return result
 }
 
 // expectReaders records that the entry of result is for named, and also for derived if it has committed.
@@ -121,43 +138,102 @@ func (r *readerRun) sendMoves() {
 	r.expectReaders(results[0], []string{sender, named}, r.giver, rival)
 	r.expectReaders(results[1], []string{sender, receiver}, rival)
 	if results[1].Code == "" {
-		r.events = append(r.events, &modelledEvent{sender, []string{results[0].Position}})
+		r.events = append(r.events, newModelledEvent([]string{sender}, results[0].Position))
 		r.holder, r.giver = receiver, sender
 	}
 }
 
+// abortAnswer sends an atomic request in which receiver answers an offer, and confirms what is no proposal.
+func (r *readerRun) abortAnswer(receiver string, offer *nerovav1.Result) {
+	newAnswer := drawItem(r.random, client.Accept, client.Decline, client.Receive)
+	results, err := r.trySubmitAtomic(receiver, newAnswer(&client.Custody{Remark: "dent"}),
+		client.ConfirmCorrection(&client.Custody{Reference: offer.Position}))
+	require.NoError(r.t, err)
+	require.Equal(r.t, []string{contract.CodeAtomicAborted, custody.CodeNoCorrection},
+		[]string{results[0].Code, results[1].Code})
+	r.expectReaders(results[0], []string{receiver})
+}
+
+// transferByOffer sends an offer with details, possibly its disclosure, and an acceptance with details.
+func (r *readerRun) transferByOffer() {
+	sender, receiver := r.holder, r.drawReceiver(r.holder)
+	r.setAgreement(receiver, client.Revoke(&client.Custody{Company: sender}))
+	offer := r.commit(sender, newSealedHandoff(receiver))
+	r.expectReaders(offer, []string{sender, receiver}, rival)
+	event := newModelledEvent([]string{sender, receiver}, offer.Position)
+	r.discloseEvent(sender, event)
+	r.abortAnswer(receiver, offer)
+	acceptance := r.commit(receiver, client.Accept(&client.Custody{Location: "NLRTM"}))
+	r.expectReaders(acceptance, []string{receiver}, sender, rival)
+	event.positions = []string{acceptance.Position, offer.Position}
+	r.events, r.holder, r.giver = append(r.events, event), receiver, sender
+	r.setAgreement(receiver, client.Agree(&client.Custody{Company: sender}))
+	r.correctEvent(sender, event)
+}
+
+// listEventReaders returns the readers of all entries of event, and the direct and indirect recipients of those.
 func (r *readerRun) listEventReaders(event *modelledEvent) []string {
-	return slices.DeleteFunc(slices.Clone(companies), func(company string) bool {
+	readers := slices.DeleteFunc(slices.Clone(companies), func(company string) bool {
 		return slices.ContainsFunc(event.positions, func(position string) bool {
 			return !slices.Contains(r.expected[position], company)
 		})
 	})
+	for index := 0; index < len(readers); index++ {
+		for _, recipient := range event.recipients[readers[index]] {
+			if !slices.Contains(readers, recipient) {
+				readers = append(readers, recipient)
+			}
+		}
+	}
+	return readers
+}
+
+func (r *readerRun) discloseEvent(sender string, event *modelledEvent) {
+	recipient := drawItem(r.random, companies...)
+	if r.submitAndKeep(sender, client.Disclose(&client.Custody{Reference: event.positions[0], To: recipient})).Code != "" {
+		return
+	}
+	event.recipients[sender] = append(event.recipients[sender], recipient)
+	for _, position := range event.positions {
+		if slices.Contains(r.expected[position], sender) {
+			r.expected[position] = append(r.expected[position], recipient)
+		}
+	}
+}
+
+// correctEvent corrects event. The proposal for a transfer is open during a disclosure, and is confirmed or declined.
+func (r *readerRun) correctEvent(sender string, event *modelledEvent) {
+	fields := &client.Custody{Reference: event.positions[0], Remark: "hole"}
+	derived := append(r.listEventReaders(event), rival)
+	if r.random.IntN(4) == 0 {
+		fields.Visibility, derived = "parties", nil
+	}
+	result := r.submitAndKeep(sender, client.Correct(fields))
+	if r.expectReaders(result, []string{sender}, append(derived, event.parties...)...); result.Code != "" {
+		return
+	}
+	if len(event.parties) > 1 {
+		otherParty := event.parties[1-slices.Index(event.parties, sender)]
+		answer := &client.Custody{Reference: result.Position}
+		if r.discloseEvent(otherParty, event); r.random.IntN(3) == 0 {
+			r.commit(otherParty, client.DeclineCorrection(answer))
+			return
+		}
+		r.commit(otherParty, client.ConfirmCorrection(answer))
+	}
+	event.positions = append(event.positions, result.Position)
 }
 
 func (r *readerRun) editEvent(event *modelledEvent) {
-	sender := drawItem(r.random, event.sender, event.sender, drawItem(r.random, companies...))
-	fields := &client.Custody{Reference: event.positions[0]}
+	party := drawItem(r.random, event.parties...)
+	sender := drawItem(r.random, party, party, drawItem(r.random, companies...))
 	switch r.random.IntN(8) {
 	case 0:
-		r.submit(sender, client.Retract(fields))
+		r.submit(sender, client.Retract(&client.Custody{Reference: event.positions[0]}))
 	case 1, 2, 3:
-		fields.To = drawItem(r.random, companies...)
-		if r.submit(sender, client.Disclose(fields))[0].Code == "" {
-			for _, position := range event.positions {
-				if slices.Contains(r.expected[position], sender) {
-					r.expected[position] = append(r.expected[position], fields.To)
-				}
-			}
-		}
+		r.discloseEvent(sender, event)
 	default:
-		derived := append(r.listEventReaders(event), rival)
-		if fields.Remark = "hole"; r.random.IntN(4) == 0 {
-			fields.Visibility, derived = "parties", nil
-		}
-		result := r.submit(sender, client.Correct(fields))[0]
-		if r.expectReaders(result, []string{sender}, derived...); result.Code == "" {
-			event.positions = append(event.positions, result.Position)
-		}
+		r.correctEvent(sender, event)
 	}
 }
 
@@ -218,6 +294,8 @@ func (r *readerRun) runStep() {
 			party = r.giver
 		}
 		r.expectReaders(r.commit(sender, client.Remark(&client.Custody{Remark: "dent"})), []string{sender}, party, rival)
+	case choice == 2:
+		r.transferByOffer()
 	case choice < 5 || len(r.events) == 0:
 		r.sendMoves()
 	default:
@@ -234,6 +312,9 @@ func TestOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T) {
 		run.commit(rival, client.Register(&client.Custody{}))
 		for range modelStepCount {
 			run.runStep()
+		}
+		for _, repeatRequest := range run.retries {
+			repeatRequest()
 		}
 		run.commit(carrier, client.Remark(&client.Custody{Remark: "follows all entries", Visibility: "public"}))
 	}
