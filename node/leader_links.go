@@ -36,11 +36,17 @@ func (d *leaderLinkDetector) recordSample(now time.Time, shouldReachLeaders, rea
 
 // checkLeaderLinks gives detector the node's current connections. Only a voter needs the leaders of other companies.
 func (n *node) checkLeaderLinks(detector *leaderLinkDetector) bool {
-	config, isLeader := n.getConsortiumConfig(), n.agent.Load() != nil
+	config, runner := n.getConsortiumConfig(), n.agent.Load()
+	isLeader := runner != nil
 	reached := slices.DeleteFunc(slices.Clone(config.Members), func(member consortium.Member) bool {
 		return member.Name != n.Config.Company && n.link.GetStatus(member.Name).ConnectionCount == 0 &&
 			(isLeader || !n.link.HasStandby(member.Name))
 	})
+	reachesLeaders := len(reached) >= config.GetQuorum()
+	if isLeader && reachesLeaders && len(reached) < len(config.Members) {
+		// A connected company that is silent cannot replace one without a link.
+		reachesLeaders = countUnreachableCompanies(runner.GetStatus()) <= config.FaultCount
+	}
 	return detector.recordSample(time.Now(), isLeader && n.reachesQuorumOfCompanies(),
-		len(reached) >= config.GetQuorum() || !config.IsVoter(n.Config.Company))
+		reachesLeaders || !config.IsVoter(n.Config.Company))
 }

@@ -303,18 +303,18 @@ func (e *epoch) relayAttachments() {
 	}
 }
 
-// hasQuotaForAttachments reports whether a carrier would be ordered at once, or soon after the company's batches that
-// wait already. The company's governance would wait behind it.
+// hasQuotaForAttachments reports whether a carrier would wait no longer than the company's own next request may. Its
+// governance would wait behind either.
 func (e *epoch) hasQuotaForAttachments() bool {
 	cursor := &e.sequence.getCursors()[e.group.self]
-	debt, maxDebt := max(0, cursor.ordinaryAt-e.now), costQuotaBurst
+	debt := max(0, cursor.ordinaryAt-e.now)
 	for _, batch := range e.batches.sender.own {
-		if batch.Number > cursor.number && batch.cost.ordinaryTime > 0 {
-			debt, maxDebt = debt+batch.cost.ordinaryTime, maxRelayDebt
+		if batch.Number > cursor.number {
+			debt += batch.cost.ordinaryTime
 		}
 	}
 	if e.options.GetProposedCost != nil {
 		debt += getAccrualTime(e.options.GetProposedCost(), e.config.GetCostQuota(&e.config.Members[e.group.self]))
 	}
-	return len(e.batches.outbox) == 0 && debt <= maxDebt
+	return len(e.batches.outbox) == 0 && debt <= maxRelayDebt
 }

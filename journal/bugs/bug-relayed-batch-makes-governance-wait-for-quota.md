@@ -6,8 +6,8 @@
 
 **Cause.** A relay attached batches whatever its debt was. The carrier waited for the quota, and the approval had the next number.
 
-**Fix.** A relay attaches only if the carrier would be ordered at once, or soon after own batches that wait already. The second case keeps a relay at
-its quota from starving participants. The debt includes the requests that are on their way through the log; without that, a busy participant would win
-the race against a large request about every other time.
+**Fix.** A relay attaches only at a debt at which it would also admit its own requests. The debt includes the requests that are on their way through
+the log, which an attachment could otherwise follow unseen. A stricter first version [starved the
+participants](bug-busy-voters-starve-participants.md).
 
 **Tests.** `simulation.TestRelayedBatchDoesNotMakeGovernanceWaitForTheQuota`.

@@ -131,7 +131,7 @@ func (p *Preparer) sendDisclosures(pending []custody.PendingDisclosure, logger *
 		logger.Warn("the node cannot prepare some pending disclosures",
 			"count", len(pending)-len(transactions), "error", lastFailure)
 	}
-	for chunk := range slices.Chunk(transactions, getDisclosureChunkLength(transactions)) {
+	for chunk := range slices.Chunk(transactions, p.getDisclosureChunkLength(transactions)) {
 		request := service.Request{ID: p.Service.NewRequestID(), Transactions: chunk}
 		response, err := p.Service.SubmitAndWait(p.Lifetime, request, minDeliveryTimeout)
 		if err != nil || response.IsPending {
@@ -142,12 +142,15 @@ func (p *Preparer) sendDisclosures(pending []custody.PendingDisclosure, logger *
 }
 
 // getDisclosureChunkLength returns how many of transactions fit into the request of a participant.
-func getDisclosureChunkLength(transactions []ledger.Transaction) int {
-	maxPayloadBytes := 0
-	for _, transaction := range transactions {
-		maxPayloadBytes = max(maxPayloadBytes, len(transaction.Payload))
+func (p *Preparer) getDisclosureChunkLength(transactions []ledger.Transaction) int {
+	model, maxPayloadBytes, maxCost := p.Service.GetContracts().NewCostModel(), 0, int64(1)
+	for index := range transactions {
+		maxPayloadBytes = max(maxPayloadBytes, len(transactions[index].Payload))
+		maxCost = max(maxCost, model.ComputeTransactionCost(transactions[index:index+1]).Ordinary)
 	}
-	return replica.MaxParticipantRequestBytes / (len(custody.Name) + maxPayloadBytes + binary.MaxVarintLen32)
+	costLimit := p.Service.GetProgress().Keyring.Config.GetParticipantCostLimit()
+	return min(replica.MaxParticipantRequestBytes/(len(custody.Name)+maxPayloadBytes+binary.MaxVarintLen32),
+		int(max(costLimit/maxCost, 1)))
 }
 
 func (p *Preparer) encodePendingDisclosure(

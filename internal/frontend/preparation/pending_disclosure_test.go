@@ -69,3 +69,23 @@ func TestParticipantSendsMoreDisclosuresThanFitIntoOneRequest(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, entry.DetailsAccess)
 }
+
+func TestParticipantSendsDisclosuresThatCostMoreThanOneRequestMay(t *testing.T) {
+	started := clustertest.Start(t,
+		cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1, ParticipantQuota: 10_000})
+	holder := clustertest.NewClient(t, started.Companies[0])
+	participant := clustertest.NewClient(t, started.Companies[4])
+	var registrations, remarks []*nerovav1.Transaction
+	for index := range 45 {
+		container := clustertest.FormatContainerNumber(index)
+		registrations = append(registrations, client.Register(&client.Custody{Container: container}))
+		remarks = append(remarks, client.Remark(&client.Custody{Container: container, Remark: "dent"}))
+	}
+	clustertest.Commit(t, holder, registrations...)
+	for _, voter := range started.Companies[:3] {
+		clustertest.RunCommand(t, started,
+			"governance", "set-limits", "--quota", "66", "--wait", "1m", "--profile", voter.ProfileFile)
+	}
+	clustertest.Commit(t, participant, client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(99)}))
+	clustertest.WaitForDisclosures(t, holder, clustertest.Commit(t, participant, remarks...).Position)
+}

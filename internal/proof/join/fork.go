@@ -22,8 +22,8 @@ func (s Sources) FetchFork(ctx context.Context, config *consortium.Config) (fork
 	})
 }
 
-// FindListedFork is FetchFork for contacts, a configuration that the operator trusts. A file of another consortium gives
-// no result, because at most f of its voters have their recovery keys in config.
+// FindListedFork is FetchFork for contacts, a configuration that the operator trusts. A file of another consortium
+// gives no result, because at most f of its voters have their recovery keys in config.
 func FindListedFork(config, contacts *consortium.Config) (fork consortium.Recovery, found bool) {
 	knownCount := 0
 	for _, contact := range contacts.Members {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -133,4 +134,35 @@ func TestEachNodeOfARemovedParticipantAnswersItsLastRequest(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestVotersAtTheirQuotasStillRelay(t *testing.T) {
+	runLowQuotaScenario(t, func(_ *testing.T, w *world, participant *company) {
+		// Each request takes several seconds of the quota, and follows the outcome of the last.
+		requests := make([]*request, 4)
+		runLoadUntil := func(isDone func() bool) {
+			w.waitUntil(30*time.Second, "the load can end", func() bool {
+				for index, last := range requests {
+					if last == nil || last.isAnswered {
+						requests[index] = w.submitRequest(w.companies[index], w.newCostlyTransactions(500)...)
+					}
+				}
+				return isDone()
+			})
+		}
+		startedAt := w.now
+		runLoadUntil(func() bool { return w.now > startedAt+5*time.Second })
+		relayed := w.submitRequest(participant, w.newRegistration())
+		runLoadUntil(func() bool { return relayed.isAnswered })
+		w.waitUntil(time.Minute, "the load has its results", func() bool { return w.unansweredCount == 0 })
+	})
+}
+
+// newCostlyTransactions returns movements, which cost the same with and without the contracts' cost model.
+func (w *world) newCostlyTransactions(count int) (transactions []ledger.Transaction) {
+	for range count {
+		transactions = append(transactions,
+			w.newCustodyTransaction(custody.Operation{Kind: custody.KindMovement, Container: formatContainer(0)}))
+	}
+	return transactions
 }
