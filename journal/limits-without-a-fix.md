@@ -2,6 +2,7 @@
 
 An independent model argued that these limits cannot be fixed. A second model checked each argument against the code, the requirements and
 the manual. Unless a test is named, that check was by reading. A named test asserts the desired behaviour, and is expected to fail.
+The [README](../README.md#known-issues) lists every open bug; the files in [bugs](bugs) give the reasons for those that are not here.
 
 ## Open, and no fix exists
 
@@ -38,7 +39,7 @@ has lost its ledger. The third has replayed its log with the right build of a co
 node holds a second result, and the promise that a majority keeps committing obliges the first run to answer. Its copy
 [no longer outvotes](bugs/bug-copied-ledger-outvotes-a-correct-one.md) the node that returns, unless that one is so far behind that it must copy too.
 
-**A restore loses the private writes that followed the backup** (`TestRestoreKeepsThePrivateWritesThatFollowedTheBackup`). No other company
+**A restore loses the private writes that followed the backup** (`TestRestoreKeepsAWriteThatWasNotUploadedYet`). No other company
 may hold them, so no copy exists. Durability is promised only while a majority survives.
 
 **A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
@@ -46,19 +47,6 @@ Take a backup with a pending batch. In one run, the lost generation gave it a ne
 left the outbox, and a different request with equal transactions committed. The new anchor is a salted hash of private entries that are lost,
 so the backup and the shared chain cannot tell the runs apart. Dropping the batch loses a request in the second run, and reports another's
 results for it. Batches that this release renumbers are recognized.
-
-**A CSV header and an unreadable row can be the same text** (`TestGroupLineInTheSealColumnFailsAlone`,
-`TestLabelWithAWordInTheSealColumnFailsAlone`, `TestHeaderWithoutANameAboveTheSealsIsDetected`).
-Under `container,seal`, the group line `,Export` above the seal 102 has the form of the header `,Rate` above the rate 102. A rule that imports the
-seal publishes the rate, so we reject the rows below any word in that column. We do not for a header that leaves that column unnamed, which has
-the form of the group line `Vessel,ANNA`. Otherwise nearly every label would stop the rest of its file. Five sets of heuristics on the values' formats
-each failed one way or the other.
-
-**An early change can be that of another move** (`TestEarlyChangeLeavesAnotherMoveAlone`). The gate-out G1 is at 08:00, and the change G2 says
-15:00. One sender numbers every message anew, and has corrected the time. Another keeps a move's number, and the original of its second gate-out
-is delayed. The bytes are equal, and waiting would hold the first sender's changes for good. We apply the change, and reject the original that
-later shows the mistake. We built the wait for every change with another document number. It keeps the two gate-outs apart, but ends the documented
-shift of up to 24 hours, which the first sender needs.
 
 **The signer of a cancelled plan waits for the other participants** (`TestSignerOfACancelledPlanCatchesUpWhileAnotherRecoveringVoterIsDown`).
 Among four companies, S has signed a plan with the participants A and C. C is down, and A and B show S a certified ordinary end of the epoch.
@@ -69,60 +57,23 @@ We ran a threshold of 2f instead of 2f + 1. It passed this test, and a signer th
 one participant (`TestFrozenCompanyAcceptsNoCertifiedSlotEvenAfterARestart`). Release 0.2.0 catches up only because it accepts them from anyone.
 A statement of C that others relay would not help, since C made the same one in the second run before it lost its data.
 
-**A late restore that reaches no other node retires an unapproved key** (`TestLateRestoreThatReachesNoPeerRetiresNoUnapprovedKey`). In one run,
-the key is generated after the first node's restore. In another, the lost generation signed with it, only the late node had it, and an operator
-then copied it to the others. All nodes have the same files, and a company that is catching up cannot know that no later epoch names the key.
-
-**A used generation takes writes while no witness is reachable** (`TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable`). The first
-restore as generation 3 and a second one, after the loss of all records, start from the same bytes and receive no message. The promise
-that private writes go on while the other companies are unreachable obliges the first to commit, so the second commits too. The promise that
-a used generation is refused conflicts with it. Waiting for one witness would not even suffice, because that one may have missed the first
-restore. A random generation would avoid the collision, but not falling record versions, and the operator's number is in released positions.
-
-**An uninformed majority confirms a lower generation** (`TestLowerGenerationStopsAfterAnUninformedMajorityHasConfirmedIt`). Witnesses A and B
-hold generation 3, and C then shows generation 5 of an earlier restore. In one run, the company ran as 5 and only C saw it. In another, 5 is a
-prepared test copy that has just reached C. The node receives the same bytes. An earlier version stopped in both, which let a copy stop a live
-company. We keep the company running once a majority holds its claim.
-
-**A restore that reaches no other company cannot retire a key that no node has**
-(`TestKeyFromBeforeAnIsolatedRestoreIsRefusedIfItIsCopiedBackLater`). In one run, the key is approved and used before the restore. In
-another, it is generated and approved between the restore and the first start. The node then has the same files and fetches the same entries,
-except for their times, and safety may not depend on clocks. Refusing the key breaks the promise that shared writes resume once it is approved.
-Requiring a reachable company would prevent the restores that precede an offline recovery.
-
 **A rolled-back quorum reuses positions while the others are down** (`TestRolledBackQuorumReusesNoPositionWhileTheOtherCompanyIsDown`).
 In one run, three of four companies lose power just after a snapshot of their disks. In another they commit more, and are then reverted to
 that snapshot. The fourth is down in both, so disks and messages are equal. The promises that a company restarts unaided and that f companies
 may be down oblige the first run to commit, so the second does. The same holds for the private chain of one company. Unique positions
 would need a counter that no snapshot includes, or a wait for all n companies after each power loss.
 
-**A rollback that loses no batch goes unnoticed** (`TestRolledBackCompanyWithoutALaterBatchReusesNoRecordVersion`). In one run, a company loses
-power just after a snapshot of its disks. In another, it first commits private writes while it is cut off, as it has promised to, and is then
-reverted. Every disk of every company is equal in both runs, so reaching the others afterwards tells nothing. Only a new generation after each
-power loss would be safe in both. That changes the frozen rules of apply, uses up the 90 generations with exact versions, and needs a counter at the other
-companies, for which private writes may not wait. Periodic empty batches would only shorten the interval. The state commitments already do that
-while any company sends shared writes: a company that sent none itself stopped after a rollback of 15 s.
+**A rollback that loses no batch goes unnoticed** (`TestCompanyWhoseDisksAreAllRolledBackElectsNoLeader`). The disks hold the same bytes as after a
+reboot at that moment, and no other company has seen a later anchor.
 
 **A request can be answered `PENDING` and then be unknown.** A node that has forwarded a request cannot know whether the leader has
 logged it, so any other answer could be false. `PENDING` says only that the request may commit, and a repetition under its id is safe.
-
-**A batch ends as pending if its connection breaks and the next node refuses one of its transactions because of the state**
-(`TestRemovedReaderFailsAloneAfterAnUnansweredAttempt`). That answer is true, since the first attempt may still commit. Two designs were
-rejected. Batching only equal lists of readers would send one transaction per round trip from Python when the lists alternate. Sending
-a part of the batch under its old id would fence the first attempt, but the index in a later `PendingError` would then be ambiguous,
-so a caller could read another transaction's result.
 
 **A CSV row whose time is edited past the container's return moves it again** (`TestUnmarkedRowWithAnEditedTimeMovesNothingTwice`).
 A carrier imports a handoff of 2 July, and the container returns on 5 July. A row for 6 July is the next voyage in one run, and an edit in
 another. Without a seal or a numbered cell, the ledger and the file hold the same bytes in both. We tried rejecting every handoff that differs
 from a recent one only in its time. That passed this test, and rejected the true next voyages in `TestRepeatedImportsMoveNothingTwice`.
 Every shuttle would need a new `--batch` for each file, which turns the check off again.
-
-**Request ids that every node has lost need a restore** (`TestCompanyRecoversAfterEveryNodeHasLostItsRequestIDs`). Take two runs in which
-one write had the id A or the id B. No chain holds an id, so after the loss the disks are equal. A later request A must return the first
-result in one run, and execute in the other. Refusing every request that might be a retry does not help: the log may hold A already, with an
-outcome that a client has seen, and an undated id of a shared request would be refused for good. A restore faces the same choice for a retry
-in the log. It [stops before one](bugs/bug-restore-runs-a-logged-retry-again.md), but cannot recognize other contents under a lost id. More copies of the ids would only move the limit.
 
 **A damaged log and a damaged ledger can need a third node** (`TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode`). We made the
 node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.md), which ends this case if the block had reached its file. Up to
@@ -144,11 +95,6 @@ manifest holds the agent's votes and the unordered batches from before the log's
 chains, so a company that resumed could contradict itself. A restore drops the votes anyway, and could in principle derive the rest from the
 chains. That was not built; `backup writes` lists their entries.
 
-**Without counts, a node cannot always use a later flush** (`TestUncountedIDsAreTakenFromANodeThatHasExpiredButNotPurgedThem`). We
-[extended the proof](bugs/bug-expired-ids-prevent-a-rebuild.md) to all rows that remain. In this test one entry lies after the last expired dated
-id, and no node has its row. It had either an undated id that has expired, or a dated one that this flush needs and the later nodes have
-purged. Both leave the same rows, and 0.2.0 stored no count. The node with the latest flush has no such doubt, and the others then copy its state.
-
 **A fresh id can be refused after clocks were ahead for long** (`TestFreshIDIsAcceptedAfterClocksWereAheadForManyWindows`). While all clocks
 are ahead, a node cannot tell that from the true time, so it must forget ids at the usual rate or grow without a bound. After the correction,
 a fresh id has the date of forgotten ones. It may be the retry of one, and the node has the same bytes in both cases, so it must refuse both
@@ -160,18 +106,6 @@ Those entries have valid certificates, so only a participant can tell. We built 
 been heard. It fixed this test, but a company that had been down while three of seven left then never caught up
 (`TestCompanyCatchesUpAfterMostOfItsEpochHasLeft`), so we undid it. A silent member may have left or may have recovered, and the abandoned
 entries can say that it has left. Catching up across epochs conflicts here with never showing an abandoned entry. No position is reused.
-
-**A backup with an abandoned entry cannot rejoin whole** (`TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain`). Its private chain has
-a marker with the abandoned root, and later private entries can depend on those entries through holder conditions and linked writes. Keeping
-that chain keeps the abandoned entries in the company ledger, and cutting it loses acknowledged writes. So the promise that a restore keeps
-earlier positions conflicts with one shared order, unless a ledger can hold both branches, which is a new format. We once built a restore that
-wrote only the current records into a new ledger. It rejoined, but lost all histories, positions, request ids and the state of custom
-contracts, and is not included. `backup create` now [keeps the earlier backup](bugs/bug-backup-of-abandoned-entries-replaces-usable-one.md).
-The argument does not cover a backup with no private write after the first abandoned marker, as in this test. For that case we built a
-prototype that copies both chains up to a given index, and executes them again. In a test of one replica it accepted another block for the abandoned slot, and
-recognized earlier request ids. It is not included, because it is no complete restore. The backup has no certificate for the slot at the cut, so the
-prototype stored one without signatures. It also dropped pending batches and handled no change of epoch. A restore would have to fetch the recovery's
-index and certificate from the other companies and verify them, since a wrong index would delete valid entries. That was not built.
 
 **An overtaken hold, release or remark keeps its earlier readers** (`TestOvertakenHoldReleaseAndRemarkReachTheNewHolder`). The manual of 0.2.0
 named "the holder that the receiving node knows", but that was a caveat: the former holder reads a reason that is meant for the holder. We reproduced
@@ -192,25 +126,6 @@ and it cannot know a later false time. Offering again for the sender would be a 
 
 ## Open, with a fix that was not made
 
-**A reissue that overtakes a change of its time is a second move** (`TestReissueBeforeAChangeOfTheTimeMovesNothingTwice`). When it arrives, it has the
-bytes of a second gate-out from a sender that reuses document numbers, and gets its own record. We built a rule that joins such moves by their number.
-Two records then had one time, and a repeated cancellation retracted the only move, in 4 of 14 seeds. The late messages are now
-[rejected](bugs/bug-import-change-assigned-to-a-later-original.md). A fix can exist: a cancelled move and its reissue need one record, whatever their times.
-
-**A late reissue misses a record without an entry** (`TestLateReissueOfAMoveWithoutAnEntryStaysCancelled`). Those rejections leave 4 of 47,512 generated
-histories wrong without a sign. One is an early change of another move, and one has a change, a cancellation, a reissue and a replacement in one minute. In two,
-the move has no entry, and an original reads its container's records only near one. Otherwise each plain import would read all of them, also from the
-archive. A fix needs an index of the records by event time. That was not built.
-
-**A cancellation that overtakes a reissue joins a record without an entry** (`TestCancellationThatOvertakesItsReissueRuns`). The reissue misses that record
-for the same reason. We let such a cancellation wait, which [committed a cancelled load](bugs/bug-import-issue-time-checks-regressed.md) in files that
-arrived in order, and removed that rule.
-
-**A change of a reissue joins the cancelled move by its time** (`TestChangeOfAReissueToTheFirstTimeRuns`), and is rejected. It needs the single record above.
-
-**A repeated file with a reissue is `superseded`** (`TestRepeatedFileWithAReissueIsSkipped`). This came with the lookup that keeps a repeated cancellation from
-retracting the reissue, which was the worse bug, so we kept the lookup. We attempted no further fix.
-
 **A second cancellation can equal the first** (`TestSecondCancellationWithTheBytesOfTheFirstRuns`). After a reissue in the same minute, its bytes are those
 of a repeated file, so no rule is right for both. 0.2.0 runs it, and therefore also a repetition. We reject it. Of 20,512 histories of up to five messages
 in order, with and without equal issue times, 0.2.0 ends right in 45 in which we do not. 44 have two equal messages, and one goes on after a rejection.
@@ -222,9 +137,6 @@ A fix needs engines that vote and append over a damaged log. After a reboot with
 ledgers without a leader, which needs new messages. That they are both up is no substitute, because one can fail between the copy and the comparison.
 This wait is a regression against 0.2.0, which trimmed first.
 
-**The limit on cancelled writes refuses retries of committed requests** (`TestCancelledCallsWithPendingWritesReleaseTheirResources`). Like other overload
-checks, it precedes the lookup of the id. A fix can exist, but needs a limit on those lookups, and [was not attempted](bugs/bug-cancelled-writes-refuse-dry-runs.md).
-
 **An increment waits if no running node has its value** (`TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue`). We made the node
 [copy the segment](bugs/bug-increment-waits-for-the-archive.md), which fails once the others have archived it too. The outcome depends on the value and its rules
 are frozen, so the node can neither skip nor reject the increment. It could copy the ledger of a node that has applied it, but apply cannot be abandoned
@@ -233,26 +145,6 @@ in the middle of an entry. That was not built.
 **Marked copies do not outvote a node that diverges later** (`TestCopiesOutvoteANodeThatDivergesAfterTheCopy`). They have executed the later
 entries independently, but a digest does not show where a difference began. A majority verdict would also clear their marks, and then rebuild an
 independent node that returns. A fix needs a record of which nodes have matched, and a verdict that binds only those. That was not built.
-
-**A backup's linked write can still replace a later one** (`TestLinkedWriteOfABackupKeepsAWriteFromAfterTheRestore`). We
-[gave such writes a version condition](bugs/bug-restored-linked-put-replaces-later-write.md). A second write to one record cannot have one, because the
-version that the first will create is unknown. By reading, a condition also misses the deletion of an absent record, and a deferred request has no
-outbox entry to change. A complete fix needs apply to know that a lost generation sent the batch, which is a new version of its rules. That was not built.
-
-**A recovery that loses an earlier one reuses its positions** (`TestRecoveryFromBackupsThatPrecedeAnotherRecoveryReusesNoPosition`). Every released
-node and verifier takes the generation from the number of recoveries in the configuration, and nodes allow one for each epoch. So a recovery of epoch 0
-can only start `shared.2`. Signers could keep a record of the lost plan and refuse, but shared writes could then never resume. A fix needs a stated
-generation in the configuration, which is a new rule version. That was not built.
-
-**A reference that was pending before a recovery can name another entry** (`TestReferenceThatWasPendingBeforeARecoveryNamesNoOtherEntry`). We
-[refuse such requests from step 1 on](bugs/bug-pending-reference-names-another-entry.md). Before that, a node cannot tell an entry that will be lost from one
-that its company is about to receive, and the logged payload holds only the index. A generation in the payload is a new rule version. Refusing every
-reference that the node lacks would also work, but a mistyped one would then be retried instead of rejected. That was not built.
-
-**An unreadable newest log file keeps its node down** (`TestUnreadableNewestSegmentIsRepaired`). Older and free files are
-[skipped](bugs/bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must
-be replaced. That was built and undone, because a temporary error [retired every log](bugs/bug-temporary-log-read-error-loses-writes.md). A safe
-fix must first hear from a leader that has a majority without this node. That was not built.
 
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details
@@ -267,18 +159,8 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | Limit | The fix, and its cost |
 |---|---|
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
-| A retry waits for its own copy in the log (`TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog`). | We answered it from the node's state, and [undid that](bugs/bug-delayed-retry-stays-pending-on-slow-links.md). The lookup must precede the admission, which may not block. |
-| On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bugs/bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
-| Copies of pending requests fill slow links inside a company (`TestCopiesOfPendingRequestsDoNotFillASlowLink`). | A longer resend timeout [did not stop the decay](bugs/bug-resends-fill-slow-links.md). The leader would have to drop copies. That was not built. |
-| A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bugs/bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
-| `paxos` can stop if a new leader recovers an entry that takes over 5 s on every link (`TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout`). | We [fixed faster links](bugs/bug-paxos-leader-steps-down-on-slow-links.md). At 7 s, each election takes a minute, by when the doubled message timeout has expired. Three simulated nodes committed nothing in 15 minutes, and five needed 2 to 4. Votes would have to omit the entries that the candidate has, which is a new protocol. |
 | An approval waits for logged batches that exceed the byte quota (`TestApprovalOvertakesABatchThatWaitsForTheByteQuota`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
-| n - f restored companies take each other for caught up (`TestCompaniesThatAwaitARecoveryDoNotCountAsCaughtUp`). | We [fixed their linked writes](bugs/bug-catch-up-after-restore-ends-early.md). Reads could count only members that can sign, and would then fail until an offline recovery, for which operators need them. That was not built. |
-| A restored former member whose replay stalls does not know of its return (`TestRestoredFormerMemberKnowsOfItsReturnWhileTheOthersAreDown`). | We let it wait without a limit, and undid that: no member answers a company that is still removed, so its reads failed for good. Members would have to confirm the removal, which is a new message. |
-| The view `ledger` accepts a lost position from the epoch of a key that an isolated restore missed (`TestKeyThatAnIsolatedRestoreMissedDoesNotCountAsNew`). | The node no longer takes that key for the new one, but the view judges past epochs, whose keys may be deleted. The company log would have to store the first epoch after the restore, which changes the rules of apply. That was not built. |
-| A deferred request that proves invalid becomes unknown (`TestInvalidPendingRequestReportsItsRefusal`). | Reporting the refusal on every node needs [a new record in the company log](bugs/bug-restore-drops-deferred-request.md). That was not built. |
-| Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
-| Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol (`TestSuccessorHasLinksBeforeTheLeadershipMoves`). The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
+| Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
 
 ## No promise is broken
 
