@@ -90,6 +90,9 @@ func (c *containerImport) planWrites(source reader) (err error) {
 		if c.index, err = source.readIndex(c.number); err != nil {
 			return err
 		}
+		if count := len(c.index.entries); count > maxFactCount && len(c.request.Rows) > 0 && c.storedRowCount == 0 {
+			return containerError{fmt.Errorf("the container has %d imported rows, limit %d", count, maxFactCount)}
+		}
 		if c.request.SetSource && !slices.ContainsFunc(c.index.entries, func(entry *reconciler.Entry) bool {
 			return strings.EqualFold(entry.Fact.Source, c.request.Source)
 		}) {

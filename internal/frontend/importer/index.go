@@ -18,6 +18,10 @@ const (
 	indexFormat = 1
 	// pageEntryCount is the number of entries on each page of an index but the last.
 	pageEntryCount = 16
+	// maxFactCount is the number of facts above which a container takes no further file, because resolving them takes
+	// quadratic time. maxFullPageCount leaves room for the last file and for decisions.
+	maxFactCount     = 10_000
+	maxFullPageCount = (maxFactCount + 2*MaxContainerRowCount) / pageEntryCount
 	// indexMemoryFactor is the ratio of an index's memory to its encoded size.
 	indexMemoryFactor = 4
 	// minEntryMemoryBytes is the memory of an entry without any text, and of its stored copy.
@@ -94,6 +98,10 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 		return page, record.Version, err
 	}
 	head, version, err := readPage(0)
+	if err == nil && head.FullPageCount > maxFullPageCount {
+		err = containerError{fmt.Errorf("record %s lists %d pages, limit %d",
+			getPageKey(number, 0), head.FullPageCount, maxFullPageCount)}
+	}
 	for pageNumber := 1; pageNumber <= head.FullPageCount && err == nil; pageNumber++ {
 		var page indexPage
 		page, _, err = readPage(pageNumber)

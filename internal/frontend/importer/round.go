@@ -82,6 +82,9 @@ func (r *runner) planContainers(ctx context.Context, containers []*containerImpo
 			ledger := r.newReader(source)
 			defer ledger.sourceMemory.releaseBytes()
 			for _, container := range part {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
 				if err := container.planRound(ledger); err != nil {
 					return err
 				}
