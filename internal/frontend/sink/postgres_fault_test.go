@@ -3,7 +3,6 @@ package sink_test
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -93,14 +92,12 @@ func TestSinkLimitsItsTransactionsAndReportsTheWaitForALock(t *testing.T) {
 }
 
 func TestRecordsHoldTheLongestKeyWithManyZeroBytes(t *testing.T) {
-	tables, random, key := openFilledDatabase(t), rand.New(rand.NewPCG(1, 0)), make([]byte, 1024)
-	for index := range key {
-		if random.IntN(3) > 0 {
-			key[index] = byte('!' + random.IntN(94))
-		}
-	}
-	clustertest.Commit(t, tables.sink.Reader, client.Put(string(key), nil))
+	tables, key := openFilledDatabase(t), make([]byte, 1024)
 	tables.startSink()
+	tables.waitUntilEqualToAPI(3)
+	// The index then stores every key as it does one that cannot be compressed.
+	tables.executeStatements("ALTER TABLE records ALTER key SET STORAGE PLAIN, ALTER raw_key SET STORAGE PLAIN")
+	clustertest.Commit(t, tables.sink.Reader, client.Put(string(key), nil))
 	tables.waitUntilEqualToAPI(4)
 	clustertest.Commit(t, tables.sink.Reader, client.Delete(string(key)))
 	tables.waitUntilEqualToAPI(3)
