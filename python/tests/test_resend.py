@@ -77,8 +77,9 @@ def test_resend_after_a_lost_response_is_the_same_request(carrier: Client, tmp_p
     first, *_, last = (body for body in bodies if "final_refusal" in body)
     assert set(first) == {field.name for field in dataclasses.fields(SubmitRequest)}
     assert {**first, "timeout_ms": 0} == {**last, "timeout_ms": 0}
-    with pytest.raises(StatusError, match="this refusal is final"):
+    with pytest.raises(StatusError, match="contents of one attempt are finally refused") as lookup:
         carrier.get_request(request_id, linearizable=True)
+    assert lookup.value.code == StatusCode.NOT_FOUND
 
 
 def test_call_of_an_unknown_contract_fails_alone_after_a_lost_response(carrier: Client, tmp_path: Path) -> None:

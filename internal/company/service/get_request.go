@@ -67,10 +67,14 @@ func (s *Service) readRequest(
 		case found && state.Phase == replica.PhaseExpired:
 			err = ErrRequestExpired
 		case found || wasAwaited:
-		case refusal != nil:
+		case refusal != nil && !refusal.IsFinal:
 			err = convertRefusal(refusal)
 		case idTime != 0 && idTime <= progress.ForgottenIDTime:
 			err = ErrRequestExpired
+		case refusal != nil:
+			// This refusal binds one digest, not the id, under which other contents can commit or have committed.
+			err = fmt.Errorf("%w; only the contents of one attempt are finally refused: %s",
+				s.describeUnknownID(idTime != 0, &progress), refusal.Reason)
 		default:
 			err = s.describeUnknownID(idTime != 0, &progress)
 		}

@@ -29,14 +29,15 @@ func TestOnlyAFinalRefusalIsRemembered(t *testing.T) {
 	remark := client.Remark(&client.Custody{
 		Container: clustertest.FormatContainerNumber(1), Remark: "dented", Readers: []string{"stranger"},
 	})
-	for isFinal, expectedCode := range map[bool]codes.Code{false: codes.NotFound, true: codes.InvalidArgument} {
+	for _, isFinal := range []bool{false, true} {
 		id := client.NewRequestID()
 		_, err := stub.Submit(t.Context(),
 			&nerovav1.SubmitRequest{RequestId: id, FinalRefusal: isFinal, Transactions: []*nerovav1.Transaction{remark}})
 		require.Equal(t, codes.InvalidArgument, status.Code(err))
 		require.ErrorContains(t, err, `= invalid request: transaction 0: reader "stranger" is not a member`)
 		_, err = stub.GetRequest(t.Context(), &nerovav1.GetRequestRequest{RequestId: id, Linearizable: true})
-		require.Equal(t, expectedCode, status.Code(err))
+		require.Equal(t, codes.NotFound, status.Code(err), "other contents can still use the id")
+		require.Equal(t, isFinal, strings.Contains(err.Error(), `finally refused: transaction 0: reader "stranger"`), err)
 	}
 }
 
