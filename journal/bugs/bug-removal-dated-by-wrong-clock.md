@@ -10,7 +10,7 @@ recent certificate stayed valid for messages.
 **Fix:** It is the median of the nodes' last reported clocks, and follows the certificate of every peer that has
 connected.
 
-**Cost and limits:** Of only two clocks the later one counts, so a fast one still blocks the name. Removal times that
+**Cost and limits:** Of only two clocks [the leader's counts](bug-removal-dated-by-fast-follower-clock.md), so a fast one still blocks the name. Removal times that
 are stored stay as they are.
 
 **Test:** `TestRemovalIsNotDatedByAWrongLeaderClock`.

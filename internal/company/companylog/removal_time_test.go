@@ -26,6 +26,23 @@ func TestRemovalIsNotDatedByAWrongLeaderClock(t *testing.T) {
 	})
 }
 
+func TestRemovalIsNotDatedByTheFastClockOfTheOnlyFollowerThatHasReported(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		removed := c.nodes[2]
+		removed.kill()
+		for _, node := range c.nodes[:2] {
+			node.kill()
+			node.start()
+		}
+		leader := c.waitForLeader()
+		c.listFollowers()[0].clockOffset = 100 * 24 * time.Hour
+		c.runFor(2 * time.Second)
+		require.NoError(t, c.applyChange(leader, Change{ChangeRemoveNode, Member{Name: removed.name}}))
+		require.WithinDuration(t, c.now, leader.core.GetStatus().RemovalTimes[removed.name], time.Minute)
+	})
+}
+
 func TestRemovalAmongTwoNodesIsNotDatedByAFastClock(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 2)

@@ -152,7 +152,11 @@ func (c *Core) TakeWrite() *Write {
 	write := &Write{
 		log: c.log, isSeal: isSeal, isVerified: c.diskState == diskVerified, lastIndex: c.log.GetLastIndex(), held: s.held,
 	}
-	if write.frame, write.err = c.log.PrepareSync(); write.frame != nil {
+	prepareFrame := c.log.PrepareSync
+	if isSeal {
+		prepareFrame = c.log.PrepareSeal
+	}
+	if write.frame, write.err = prepareFrame(); write.frame != nil {
 		c.monitor.BeginSync(c.now)
 		s.preallocation = c.log.PreparePreallocation()
 		if !isSeal {

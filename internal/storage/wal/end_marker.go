@@ -19,8 +19,9 @@ import (
 // marker proves nothing. Version 2 has one block, and sets only number.
 //
 // A markerPayload follows the header, with its size and checksum in payloadBytes and payloadChecksum. Release 0.4.0
-// neither writes nor reads it.
+// neither writes nor reads it. Both are repeated at endMarkerCopyOffset, so that a damaged sector loses no marker.
 const (
+	endMarkerCopyOffset = blockBytes / 2
 	endMarkerFileName   = "end-marker"
 	endMarkerBlockCount = 2
 )
@@ -107,6 +108,7 @@ func (l *Log) writeEndMarker(described EndMarker) error {
 	}
 	header.payloadBytes, header.payloadChecksum = uint64(len(encoded)), crc32.Checksum(encoded, checksumTable)
 	header.encodeHeader(marker.buffer)
+	copy(marker.buffer[endMarkerCopyOffset:], marker.buffer[:endMarkerCopyOffset])
 	offset := int64(marker.writeCount%endMarkerBlockCount) * blockBytes
 	marker.writeCount++
 	if err := marker.writeDurably(marker.buffer, offset); err != nil || !isFirstWrite {
@@ -134,7 +136,11 @@ func (r *recovery) readEndMarker() (last storedMarker, err error) {
 	}
 	hasInvalidBlock := false
 	for block := range slices.Chunk(data, blockBytes) {
-		if marker, isValid := decodeEndMarker(block); !isValid {
+		marker, isValid := decodeEndMarker(block)
+		if !isValid && len(block) == blockBytes {
+			marker, isValid = decodeEndMarker(block[endMarkerCopyOffset:])
+		}
+		if !isValid {
 			hasInvalidBlock = true
 		} else if marker.firstIndex >= r.endMarker.writeCount {
 			last, r.endMarker.writeCount = marker, marker.firstIndex+1

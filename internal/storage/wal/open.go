@@ -68,6 +68,8 @@ type recovery struct {
 	durableNumber, highestNumber uint64
 	// lateHeaders include all headers of the frames that can be in the tail.
 	lateHeaders []lateHeader
+	// sealNumbers lists the valid seals among the last frames.
+	sealNumbers []uint64
 	// isTailTorn reports that the headers of the tail add nothing to the end marker.
 	isTailTorn bool
 	// rewrites are the repaired blocks and the frames after durableNumber.

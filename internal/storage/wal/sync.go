@@ -15,6 +15,9 @@ const (
 
 	// maxRetainedBufferBytes limits the frame buffer that is kept between syncs.
 	maxRetainedBufferBytes = 4 << 20
+
+	// sealKind is the Kind of the hard state record in a frame from PrepareSeal. Otherwise that is 0.
+	sealKind = 1
 )
 
 // writer is the state of the syncs.
@@ -65,13 +68,18 @@ type PreparedSync struct {
 
 // PrepareSync moves all changes so far into a frame, without I/O. It returns nil if there are none. The frames of
 // several calls can be executed concurrently and in any order.
-func (l *Log) PrepareSync() (*PreparedSync, error) {
+func (l *Log) PrepareSync() (*PreparedSync, error) { return l.prepareFrame(0) }
+
+// PrepareSeal is PrepareSync for a frame whose number the caller passes to no SyncDescribedEndMarker.
+func (l *Log) PrepareSeal() (*PreparedSync, error) { return l.prepareFrame(sealKind) }
+
+func (l *Log) prepareFrame(hardStateKind uint8) (*PreparedSync, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.err != nil || !l.hasPendingChanges {
 		return nil, l.err
 	}
-	prepared := &PreparedSync{log: l, frame: l.buildFrameLocked()}
+	prepared := &PreparedSync{log: l, frame: l.buildFrameLocked(hardStateKind)}
 	prepared.plan = l.planFrameLocked(&prepared.frame)
 	prepared.segmentStart = l.segments[len(l.segments)-1].start
 	if count := len(l.writer.prepared); count > 0 {
@@ -167,14 +175,14 @@ func (l *Log) planFrameLocked(frame *frame) writePlan {
 	return plan
 }
 
-func (l *Log) buildFrameLocked() frame {
+func (l *Log) buildFrameLocked(hardStateKind uint8) frame {
 	entries := l.cachedEntries[l.firstPendingIndex-l.getFirstCachedIndexLocked():]
 	frame := frame{records: make([]record, 0, 2+len(entries)), frameHeader: frameHeader{
 		version: formatVersion, logID: l.logID, number: l.getNextNumberLocked(), firstIndex: l.firstPendingIndex,
 		durableNumber: l.syncCount, previousChecksum: l.writer.durableChecksum,
 	}}
 	frame.addRecord(snapshotRecord, Entry{Index: l.snapshot.Index, Term: l.snapshot.Term, Data: l.snapshot.Data})
-	frame.addRecord(hardStateRecord, Entry{Data: l.hardState})
+	frame.addRecord(hardStateRecord, Entry{Kind: hardStateKind, Data: l.hardState})
 	for _, index := range l.pendingReplacements {
 		if replacement, isCurrent := l.replacements[index]; isCurrent && index < frame.firstIndex {
 			frame.addRecord(entryRecord, replacement)

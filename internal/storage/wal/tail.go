@@ -71,6 +71,9 @@ func (r *recovery) findLastFrame() (last frameHeader, err error) {
 	for _, candidate := range slices.Backward(r.candidates) {
 		data, err := r.scanSegment(&candidate, math.MaxUint64, func(frame frame, _ int64) error {
 			valid = append(valid, frame.frameHeader)
+			if slices.ContainsFunc(frame.records, isSealRecord) {
+				r.sealNumbers = append(r.sealNumbers, frame.number)
+			}
 			return nil
 		})
 		if err != nil {
@@ -96,6 +99,10 @@ func (r *recovery) findLastFrame() (last frameHeader, err error) {
 		}
 	}
 	return last, nil
+}
+
+func isSealRecord(stored record) bool {
+	return stored.recordType == hardStateRecord && stored.Kind == sealKind
 }
 
 func (r *recovery) recordHeaders(searched segment, data []byte) {
@@ -131,9 +138,13 @@ func (r *recovery) classifyTail(marker storedMarker) error {
 	for _, header := range r.lateHeaders {
 		unmarked = mergePositions(unmarked, header.highest)
 	}
-	// A marker that describes a frame is followed by one for a later frame, and only once that is durable. If that
-	// write was merely torn, the next frame is intact.
-	if marker.IsAwaited && marker.RequiredNumber != 0 && marker.number == r.syncCount && unmarked.Index != 0 {
+	// A marker that describes a frame is followed by one for a later frame that is no seal, and only once that is
+	// durable. If that write was merely torn, such a frame is intact.
+	nextNumber := marker.number + 1
+	for slices.Contains(r.sealNumbers, nextNumber) {
+		nextNumber++
+	}
+	if marker.IsAwaited && marker.RequiredNumber != 0 && nextNumber == r.syncCount+1 && unmarked.Index != 0 {
 		r.recordLostTail(LogEnd{Position: unmarked})
 	}
 	r.uncertainTail = mergePositions(r.uncertainTail, unmarked)

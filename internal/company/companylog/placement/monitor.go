@@ -244,7 +244,7 @@ func (m *Monitor) HandleReport(now, wallTime time.Time, from string, report Repo
 }
 
 // EstimateWallTime returns wallTime, or the median of all nodes' clocks if it differs from that. A silent node counts
-// with its last report. Of two middle clocks, the later one is the median.
+// with its last report. Of two middle clocks, the one nearer to wallTime is the median.
 func (m *Monitor) EstimateWallTime(now, wallTime time.Time) time.Time {
 	times := []time.Time{wallTime}
 	for _, p := range m.peers {
@@ -253,7 +253,11 @@ func (m *Monitor) EstimateWallTime(now, wallTime time.Time) time.Time {
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	if median := times[len(times)/2]; median.Sub(wallTime).Abs() > clockTolerance {
+	median := times[len(times)/2]
+	if median.After(wallTime) {
+		median = times[(len(times)-1)/2]
+	}
+	if median.Sub(wallTime).Abs() > clockTolerance {
 		return median
 	}
 	return wallTime

@@ -1,0 +1,62 @@
+package companylog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+)
+
+// commitAndCutPower commits a record that directly follows a seal, and passes each stopped node to damageLog with the
+// number of its end marker.
+func (c *cluster) commitAndCutPower(damageLog func(node *testNode, record string, markerNumber uint64)) string {
+	record := c.commitOnAllNodes()
+	for _, node := range c.nodes {
+		number := node.core.syncs.marker.storedNumber
+		node.cutPower()
+		damageLog(node, record, number)
+	}
+	return record
+}
+
+func TestDamageToAWriteAfterASealAndToItsEndMarkerIsDetected(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		record := c.commitAndCutPower(func(node *testNode, record string, markerNumber uint64) {
+			require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
+			node.damageEndMarker(markerNumber)
+		})
+		require.Empty(t, c.runElectionWithoutRecord(record, c.nodes...))
+		require.Contains(t, c.nodes[0].core.GetStatus().Reason, "may hold acknowledged writes")
+	})
+}
+
+func TestTornEndMarkerAndTornNextFrameAreNoLoss(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		c.runFor(time.Second)
+		leader := c.findLeader()
+		c.commitWithout()
+		number := leader.core.syncs.marker.storedNumber
+		leader.markerDuration = time.Hour
+		record := c.commitWithout(c.listFollowers()...)
+		leader.cutPower()
+		require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
+		leader.damageEndMarker(number)
+		leader.start()
+		require.Zero(t, leader.core.log.GetLostTail())
+	})
+}
+
+func TestWriteThatIsErasedWithItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		record := c.commitAndCutPower(func(node *testNode, record string, markerNumber uint64) {
+			node.damageBlocksOfFrame(record, func(_ int, block []byte) { clear(block) })
+			node.damageEndMarker(markerNumber)
+		})
+		c.expectElectionWithoutRecord(record, c.nodes...)
+	})
+}
