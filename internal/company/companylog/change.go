@@ -190,8 +190,8 @@ func (c *Core) startPromotion(name string) error {
 	return nil
 }
 
-// getRemovalTime returns the time before which a removed node's certificates are revoked. A majority of the clocks overrules
-// this node's, and it is after the issue of every certificate that this node knows.
+// getRemovalTime returns the time before which a removed node's certificates are revoked. A majority of the clocks
+// overrules this node's, and the result is after the issue of every certificate that this node knows.
 func (c *Core) getRemovalTime() time.Time {
 	now := c.monitor.EstimateWallTime(c.now, c.options.GetWallTime())
 	if c.options.GetCertificateTime != nil {

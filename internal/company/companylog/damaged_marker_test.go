@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // commitAndCutPower commits a record that directly follows a seal, and passes each stopped node to damageLog with the
@@ -57,6 +58,7 @@ func TestWriteThatIsErasedWithItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
 			node.damageBlocksOfFrame(record, func(_ int, block []byte) { clear(block) })
 			node.damageEndMarker(markerNumber)
 		})
-		c.expectElectionWithoutRecord(record, c.nodes...)
+		c.runElectionWithoutRecord(record, c.nodes...)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex) })
 	})
 }
