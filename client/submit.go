@@ -48,7 +48,7 @@ func (c *Client) SubmitAtomicWithID(
 }
 
 // SubmitRequest sends request with all of its fields. It is SubmitWithID if request has an id, and otherwise Submit.
-// timeout_ms applies to each attempt.
+// timeout_ms applies to each attempt, and is clamped to nerovav1.MaxTimeoutMs.
 func (c *Client) SubmitRequest(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
 	if request.GetRequestId() == "" {
 		return c.submitWithNewID(ctx, proto.CloneOf(cmp.Or(request, &nerovav1.SubmitRequest{})))
@@ -148,7 +148,7 @@ func newExplicitCall(request *nerovav1.SubmitRequest, hasCallerID bool) (*call, 
 		encoded = appendTransaction(encoded, transaction, transaction.SizeVT())
 	}
 	options := nerovav1.SubmitRequest{
-		TimeoutMs: request.TimeoutMs, FinalRefusal: request.FinalRefusal, Atomic: request.Atomic,
+		TimeoutMs: min(request.TimeoutMs, nerovav1.MaxTimeoutMs), FinalRefusal: request.FinalRefusal, Atomic: request.Atomic,
 	}
 	encodedOptions, _ := options.MarshalVT() // It has no field whose encoding can fail.
 	created := newSubmitCall(request.RequestId, getLane(request.Transactions[0]), append(encoded, encodedOptions...),

@@ -20,6 +20,8 @@ import (
 func (c *Client) Watch(ctx context.Context, request *nerovav1.WatchRequest) iter.Seq2[*nerovav1.Entry, error] {
 	request = proto.CloneOf(cmp.Or(request, &nerovav1.WatchRequest{}))
 	return func(yield func(*nerovav1.Entry, error) bool) {
+		c.watchCount.Add(1)
+		defer c.watchCount.Add(-1)
 		resumed := proto.CloneOf(request)
 		err := c.retryOnNodes(ctx, func(ctx context.Context, stub nerovav1.LedgerClient) (bool, error) {
 			return c.receivePages(ctx, stub, resumed, yield)
@@ -57,8 +59,10 @@ func (c *Client) receivePages(
 	if errors.Is(err, io.EOF) {
 		err = status.Error(codes.Unavailable, "the node ended the watch")
 	}
-	// A node stays at its limit of watches for as long as they last, so the Client must try another.
-	if refusal := status.Convert(err); refusal.Code() == codes.ResourceExhausted {
+	// A node stays at its limit of watches for as long as they last, so the Client must try another. That would
+	// only interrupt its other watches if no node allows so many.
+	refusal := status.Convert(err)
+	if refusal.Code() == codes.ResourceExhausted && c.watchCount.Load() <= nerovav1.MaxWatchCount {
 		err = status.Error(codes.Unavailable, refusal.Message())
 	}
 	return hasProgress, err

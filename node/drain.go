@@ -23,8 +23,8 @@ var errMajorityDisconnected = errors.New("no majority of the voters is connected
 // flight finish. Both need a majority, so it ends when the whole company stops.
 func (n *node) drain() {
 	defer n.uploadLastEntries()
-	n.server.DrainLists(n.ctx)
 	n.leadership.isStopping.Store(true)
+	n.server.DrainLists(n.ctx)
 	n.service.Stop("it is stopping")
 	ctx, cancelTimeout := context.WithTimeout(n.ctx, drainTimeout)
 	defer cancelTimeout()

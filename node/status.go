@@ -52,8 +52,12 @@ func (n *node) getReadiness() monitor.Readiness {
 	return readiness
 }
 
-// describeUnreadiness adds full disks to describeLocalStall. It gives no size, because readiness needs no credential.
+// describeUnreadiness adds a stop and full disks to describeLocalStall. It gives no size, because readiness needs no
+// credential.
 func (n *node) describeUnreadiness(logStatus companylog.Status) string {
+	if n.leadership.isStopping.Load() {
+		return "the node is stopping"
+	}
 	stall := n.describeLocalStall(logStatus)
 	if stall == "" && n.checkDiskSpace() != nil {
 		return monitor.DiskFullDetail

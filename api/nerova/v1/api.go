@@ -33,6 +33,10 @@ const (
 	MaxElementCount = 1_000_000
 	// MaxPageSize limits the items in one page.
 	MaxPageSize = 10_000
+	// MaxTimeoutMs limits the timeout_ms of a SubmitRequest.
+	MaxTimeoutMs = 60_000
+	// MaxWatchCount limits the watches on a node.
+	MaxWatchCount = 1024
 )
 
 // Names of the gRPC metadata keys and HTTP headers that carry monotonic reads across nodes.

@@ -33,10 +33,12 @@ type SubmitRequest struct {
 	// expected_version can still reject them, and a restore can lose them.
 	Transactions []*Transaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
+	// Under final_refusal, a higher value is clamped instead of refused.
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Set it to repeat a request that got INVALID_ARGUMENT after an attempt with an unknown outcome. That error then
 	// means that no attempt has run or will run. These contents then need a new id. PERMISSION_DENIED then means the
-	// same if it has invalid_transactions, which needs a UUIDv7 id.
+	// same if it has invalid_transactions, which needs a UUIDv7 id. An attempt that is malformed outside its transactions
+	// is ABORTED, which says nothing about the other attempts.
 	FinalRefusal bool `protobuf:"varint,4,opt,name=final_refusal,json=finalRefusal,proto3" json:"final_refusal,omitempty"`
 	// Makes custody operations commit together or not at all. If any is rejected, each obstacle has its own code, and
 	// the others have "atomic_aborted". Needs rule version 4.

@@ -57,6 +57,7 @@ type LedgerClient interface {
 	// Submit runs a request and returns its outcome, or PENDING. An error means that nothing was written.
 	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
 	// GetRequest returns the outcome of an earlier request. NOT_FOUND is not final: send the request again.
+	// INVALID_ARGUMENT means that no request has run or will run under the id. A fault of another parameter is ABORTED.
 	GetRequest(ctx context.Context, in *GetRequestRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
 	// Multiplex carries many submits and point reads on one stream. Replies come in any order.
 	Multiplex(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[MultiplexRequest, MultiplexResponse], error)
@@ -354,6 +355,7 @@ type LedgerServer interface {
 	// Submit runs a request and returns its outcome, or PENDING. An error means that nothing was written.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// GetRequest returns the outcome of an earlier request. NOT_FOUND is not final: send the request again.
+	// INVALID_ARGUMENT means that no request has run or will run under the id. A fault of another parameter is ABORTED.
 	GetRequest(context.Context, *GetRequestRequest) (*SubmitResponse, error)
 	// Multiplex carries many submits and point reads on one stream. Replies come in any order.
 	Multiplex(grpc.BidiStreamingServer[MultiplexRequest, MultiplexResponse]) error

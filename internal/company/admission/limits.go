@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
@@ -37,7 +38,7 @@ var (
 	SharedReads            = Limit{32_768, "concurrent reads"}
 	PrivateScans           = Limit{80, "concurrent scans"}
 	SharedScans            = Limit{64, "concurrent scans"}
-	Watches                = Limit{1024, "watches"}
+	Watches                = Limit{nerovav1.MaxWatchCount, "watches"}
 	SmallCredentialWatches = Limit{1280, "watches"}
 )
 

@@ -15,9 +15,6 @@ import (
 // ruleVersion6 on, that refusal therefore enters the outbox under the request's id, as one transaction that every
 // company rejects. It is final once that entry is marked. A restored company learns of it from the request list.
 
-// refusalLinkedCount marks a refusal in a request list. No request has so many linked writes.
-const refusalLinkedCount = ledger.MaxBatchTransactionCount
-
 // lostRefusalReason replaces Refusal.Reason, which a request list omits.
 const lostRefusalReason = "the company refused this request before its restore from a backup, which lost the cause"
 
@@ -45,21 +42,12 @@ func (o *outbox) addRefusal(refusal *Refusal) {
 	o.refusals[string(refusal.Key)] = refusal
 }
 
-// getListedLinkedCount returns the count of linked writes that a request list has for key.
-func (o *outbox) getListedLinkedCount(key RequestKey) int {
-	if o.refusals[string(key)] != nil {
-		return refusalLinkedCount
-	}
-	return o.linked[string(key)].count
-}
-
 // recoverRefusal makes the outbox agree with event, which comes from the request list of a lost generation.
-func (r *Replica) recoverRefusal(event *RequestEvent) {
-	if r.rules.Version < ruleVersion6 || event.LinkedCount != refusalLinkedCount {
+func (r *Replica) recoverRefusal(event *RequestEvent, isRefusal bool) {
+	if r.rules.Version < ruleVersion6 || !isRefusal {
 		delete(r.outbox.refusals, string(event.Key))
 		return
 	}
-	event.LinkedCount = 0
 	r.outbox.takeLinkedWrites(event.Key)
 	if own := r.outbox.refusals[string(event.Key)]; own == nil || own.Digest != event.Digest {
 		r.outbox.addRefusal(newLostRefusal(event.Key, event.Digest))

@@ -10,9 +10,11 @@ import (
 )
 
 // The plaintext of a batch's request list has, for each request with transactions, its queuedRequest and the count of
-// its linked writes, or refusalLinkedCount. A key is never empty, so the padding ends the list.
+// its linked writes. A key is never empty, so a zero byte or the padding ends the requests. After that byte follow the
+// ordinals, from 1, of those that are refusal entries. Release 0.4.0 ignores them, and sees a rejected request.
 
-// maxListedFieldBytes bounds the size of a request in that plaintext, without its key.
+// maxListedFieldBytes bounds the size of a request in that plaintext, without its key. The counts of a
+// refusal entry take one byte each, which leaves room for its ordinal.
 const maxListedFieldBytes = len(RequestDigest{}) + 6
 
 // usesRequestLists needs no activation record, because a node without request lists stops at the start of
@@ -35,12 +37,21 @@ func (r *Replica) addMissingRequestLists(previous *consortium.Config) {
 // setRequestList gives batch no list if it would exceed ledger.MaxBatchContentBytes. No leader causes that: a batch
 // from before ruleVersion4 can have a list above ledger.MaxRequestListBytes, but then holds at most 2 MiB of records.
 func (r *Replica) setRequestList(batch *outboxBatch) {
-	var plaintext []byte
+	var plaintext, refusalOrdinals []byte
+	ordinal := 0
 	for _, request := range batch.requests {
-		if request.count > 0 {
-			plaintext = appendQueuedRequest(plaintext, request)
-			plaintext = codec.AppendCount(plaintext, r.outbox.getListedLinkedCount(request.key))
+		if request.count == 0 {
+			continue
 		}
+		ordinal++
+		plaintext = appendQueuedRequest(plaintext, request)
+		plaintext = codec.AppendCount(plaintext, r.outbox.linked[string(request.key)].count)
+		if r.outbox.refusals[string(request.key)] != nil {
+			refusalOrdinals = codec.AppendCount(refusalOrdinals, ordinal)
+		}
+	}
+	if len(refusalOrdinals) > 0 {
+		plaintext = slices.Concat(plaintext, []byte{0}, refusalOrdinals)
 	}
 	batch.RequestList = ""
 	if len(plaintext) == 0 {
@@ -77,6 +88,10 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 		requests = append(requests, readQueuedRequest(reader))
 		linkedCounts = append(linkedCounts, int(reader.ReadUint()))
 	}
+	isRefusalByOrdinal := map[int]bool{}
+	for reader.Len() > 0 && reader.Err() == nil { // The separator and the padding read as 0, which is no ordinal.
+		isRefusalByOrdinal[int(reader.ReadUint())] = true
+	}
 	var recovered []RequestEvent
 	isRetried := map[RequestKey]bool{}
 	for index, event := range locateRequests(requests, executed.FirstIndex) {
@@ -93,7 +108,7 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 				r.outbox.takeLinkedWrites(event.Key)
 			}
 		}
-		r.recoverRefusal(&event)
+		r.recoverRefusal(&event, isRefusalByOrdinal[index+1])
 		recovered = append(recovered, event)
 	}
 	if len(isRetried) > 0 {

@@ -19,6 +19,9 @@ const (
 	maxLookupTimeout = 5 * time.Second
 )
 
+// FinalRefusalAdvice ends the message of a final refusal or denial.
+const FinalRefusalAdvice = "this refusal is final, so these contents need a new id"
+
 // AnswerRefused ends a request that the node cannot admit in its present state. An earlier attempt may have been
 // admitted in another state, so done gets that attempt's response if the id is known, and refusal otherwise.
 // AnswerRefused does not block, and keeps no payload.
@@ -81,7 +84,7 @@ func newRefusal(key replica.RequestKey, digest replica.RequestDigest, cause erro
 
 func convertRefusal(refusal *replica.Refusal) error {
 	if refusal.IsFinal {
-		return fmt.Errorf("%w: %s; this refusal is final, so these contents need a new id", ErrInvalid, refusal.Reason)
+		return fmt.Errorf("%w: %s; %s", ErrInvalid, refusal.Reason, FinalRefusalAdvice)
 	}
 	return fmt.Errorf("%w; the pending request was dropped, so repeat it under its id: %s",
 		ErrRequestNotFound, refusal.Reason)

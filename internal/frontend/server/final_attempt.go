@@ -11,7 +11,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // checkFinalAttempt returns the error of a REST submit with body, which is parameterErr unless it has final_refusal.
@@ -39,12 +38,17 @@ func checkFinalAttempt(body []byte, parameterErr error) error {
 		status.Convert(err).Message())
 }
 
-// weakenPositionError gives the code ABORTED to the refusal of a well-formed minimum position of GetRequest, such as
-// one that a restore has lost. A client would take INVALID_ARGUMENT for the final refusal of its request.
-func weakenPositionError(minimumPosition string, err error) error {
-	if _, parseErr := ledger.ParsePosition(minimumPosition); parseErr != nil || status.Code(err) != codes.InvalidArgument {
+// checkLookupAttempt returns the error of a REST GetRequest with rawQuery, whose headers have caused parameterErr.
+func checkLookupAttempt(rawQuery string, parameterErr error) error {
+	return weakenLookupError(cmp.Or(parameterErr, parseQuery(rawQuery, new(nerovav1.GetRequestRequest))))
+}
+
+// weakenLookupError gives the code ABORTED to the refusal of a parameter of GetRequest other than its id, such as a
+// minimum position that a restore has lost. A client would take INVALID_ARGUMENT for the final refusal of its request.
+func weakenLookupError(err error) error {
+	if status.Code(err) != codes.InvalidArgument {
 		return err
 	}
-	return status.Errorf(codes.Aborted, "%s; this says nothing about the request, so ask without minimum_position",
+	return status.Errorf(codes.Aborted, "%s; this says nothing about the request, so correct or omit that parameter",
 		status.Convert(err).Message())
 }

@@ -50,6 +50,32 @@ func TestErrorsOfOneAttempt(t *testing.T) {
 		requireHTTP(t, node, http.StatusConflict, "/v1/requests/known?minimum_position="+lostPosition, "")
 	})
 
+	t.Run("no header or query parameter causes a final refusal", func(t *testing.T) {
+		const submitBody = `{"request_id":"header","final_refusal":true,"transactions":[{"put":{"key":"a","value":1}}]}`
+		requireHTTP(t, node, http.StatusOK, "/v1/submit", submitBody)
+		for _, query := range []string{"linearizable=maybe", "unknown=1", "minimum_position=42", "linearizable=%"} {
+			requireHTTP(t, node, http.StatusConflict, "/v1/requests/header?"+query, "")
+		}
+		httpClient, err := company.NewHTTPClient()
+		require.NoError(t, err)
+		for _, attempt := range []struct{ method, path, body, headerName, headerValue string }{
+			{http.MethodPost, "/v1/submit", submitBody, "Grpc-Timeout", "30s"},
+			{http.MethodGet, "/v1/requests/header", "", "Grpc-Timeout", "30s"},
+			{http.MethodGet, "/v1/requests/header", "", nerovav1.MinimumPositionHeader, "port1:1"},
+			{http.MethodGet, "/v1/requests/header", "", nerovav1.MinimumPositionHeader, "42"},
+		} {
+			request, err := http.NewRequestWithContext(t.Context(), attempt.method, node.HTTPURL+attempt.path,
+				strings.NewReader(attempt.body))
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+company.Profile.Token)
+			request.Header.Set(attempt.headerName, attempt.headerValue)
+			response, err := httpClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusConflict, response.StatusCode, attempt)
+		}
+	})
+
 	t.Run("a malformed minimum position fails only the reads of its frame", func(t *testing.T) {
 		connection, err := client.Dial(company.Profile, company.Profile.Nodes[0])
 		require.NoError(t, err)

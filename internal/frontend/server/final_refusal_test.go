@@ -60,6 +60,7 @@ func TestDenialNamesTransactionsUnderFinalRefusalOnlyIfNoAttemptCanRun(t *testin
 		response := submit(scopedToken, id)
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
 		require.Equal(t, isFinal, strings.Contains(response.Body, "invalid_transactions"), response.Body)
+		require.Equal(t, isFinal, strings.Contains(response.Body, "this refusal is final"), response.Body)
 	}
 	refusedID, committedID := client.NewRequestID(), client.NewRequestID()
 	for range 2 {

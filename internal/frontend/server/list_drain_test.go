@@ -31,6 +31,9 @@ func TestStoppingNodeServesItsOpenListsAndStartsNoOther(t *testing.T) {
 		response := clustertest.RequestHTTP(t, owner, company.Profile.Token, "/v1/records?page_size=1", "")
 		return response.StatusCode == http.StatusServiceUnavailable
 	}, clustertest.Timeout, 10*time.Millisecond)
+	readiness := clustertest.RequestHTTP(t, owner, "", "/readyz", "")
+	require.Equal(t, http.StatusServiceUnavailable, readiness.StatusCode)
+	require.Contains(t, readiness.Body, "stopping")
 	for _, expected := range []string{"b", "c"} {
 		page, err = reader.ListRecords(t.Context(), &nerovav1.ListRecordsRequest{PageSize: 1, PageToken: page.NextPageToken})
 		require.NoError(t, err)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -130,9 +131,11 @@ var escapedSlashRemover = strings.NewReplacer("%2F", "", "%2f", "")
 func checkParameters(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		position := strings.Join(request.Header.Values(nerovav1.MinimumPositionHeader), ",")
-		err := findParameterError(request.URL, position)
+		err := cmp.Or(findParameterError(request.URL, position), findTimeoutError(request))
 		if body, hasBody := request.Body.(*receivedBody); hasBody && request.URL.Path == "/v1/submit" {
 			err = checkFinalAttempt(body.unread, err)
+		} else if strings.HasPrefix(request.URL.Path, "/v1/requests/") {
+			err = checkLookupAttempt(request.URL.RawQuery, err)
 		}
 		if err != nil {
 			writeHTTPError(writer, request, err)
@@ -158,6 +161,29 @@ func findParameterError(target *url.URL, minimumPosition string) error {
 		if _, err := ledger.ParsePosition(minimumPosition); err != nil {
 			return newInvalidArgument(nerovav1.MinimumPositionHeader, err)
 		}
+	}
+	return nil
+}
+
+// findTimeoutError returns the error that the gateway has for the Grpc-Timeout header of request.
+func findTimeoutError(request *http.Request) error {
+	if request.Header.Get("Grpc-Timeout") == "" {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	_, err := runtime.AnnotateIncomingContext(ctx, runtime.NewServeMux(), request, "")
+	return err
+}
+
+// parseQuery sets the fields of message as the gateway does.
+func parseQuery(rawQuery string, message proto.Message) error {
+	values, err := url.ParseQuery(rawQuery)
+	if err == nil {
+		err = strictQueryParser{}.Parse(message, values, utilities.NewDoubleArray(nil))
+	}
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	return nil
 }
@@ -196,12 +222,9 @@ func writeHTTPError(writer http.ResponseWriter, request *http.Request, err error
 // first line is a last line of the form {"error": ...}.
 func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
 	watchRequest := &nerovav1.WatchRequest{}
-	values, err := url.ParseQuery(request.URL.RawQuery)
-	if err == nil {
-		err = strictQueryParser{}.Parse(watchRequest, values, utilities.NewDoubleArray(nil))
-	}
+	err := parseQuery(request.URL.RawQuery, watchRequest)
 	if err != nil {
-		writeHTTPError(writer, request, status.Error(codes.InvalidArgument, err.Error()))
+		writeHTTPError(writer, request, err)
 		return
 	}
 	controller, isStarted := http.NewResponseController(writer), false

@@ -31,7 +31,7 @@ import (
 
 const (
 	defaultSubmitTimeout = 10 * time.Second
-	maxSubmitTimeout     = time.Minute
+	maxSubmitTimeout     = nerovav1.MaxTimeoutMs * time.Millisecond
 	// replyMargin is kept from a gRPC deadline, so that the client gets PENDING rather than a timeout.
 	replyMargin = 100 * time.Millisecond
 	// maxPooledBufferBytes keeps an unusually large request from pinning its buffer.
@@ -194,7 +194,7 @@ func (a *ledgerAPI) finalizeDenial(
 	a.service.AnswerRefused(request, refusal, timeout, func(response service.Response, err error) {
 		switch {
 		case errors.Is(err, service.ErrInvalid):
-			err = denial
+			err = recodedError{fmt.Errorf("%w; %s", denial, service.FinalRefusalAdvice), codes.PermissionDenied}
 		case err != nil:
 		case response.IsPending:
 			err = fmt.Errorf("%w: the refusal of the request is not final yet", service.ErrUnavailable)
@@ -514,7 +514,7 @@ func (a *ledgerAPI) GetRequest(
 	defer setHeader()
 	// The first query applies the limits and waits for the consistency.
 	if _, err := runQuery(ctx, a, request, func(*replica.Query) (bool, error) { return true, nil }); err != nil {
-		return nil, weakenPositionError(request.MinimumPosition, err)
+		return nil, weakenLookupError(err)
 	}
 	lookupContext, cancel := context.WithTimeout(ctx, consistencyTimeout+2*service.CertificateTimeout)
 	defer cancel()

@@ -337,10 +337,12 @@ class SubmitRequest:
     # expected_version can still reject them, and a restore can lose them.
     transactions: list[Transaction] = dataclasses.field(default_factory=list)
     # How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
+    # Under final_refusal, a higher value is clamped instead of refused.
     timeout_ms: int = 0
     # Set it to repeat a request that got INVALID_ARGUMENT after an attempt with an unknown outcome. That error then
     # means that no attempt has run or will run. These contents then need a new id. PERMISSION_DENIED then means the
-    # same if it has invalid_transactions, which needs a UUIDv7 id.
+    # same if it has invalid_transactions, which needs a UUIDv7 id. An attempt that is malformed outside its transactions
+    # is ABORTED, which says nothing about the other attempts.
     final_refusal: bool = False
     # Makes custody operations commit together or not at all. If any is rejected, each obstacle has its own code, and
     # the others have "atomic_aborted". Needs rule version 4.
