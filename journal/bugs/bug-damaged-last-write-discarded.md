@@ -19,7 +19,9 @@ That ends the known issue in which four of five nodes waited after a torn entry.
 both logs when two of three are damaged, although the third is intact, and 0.4.0 recovered from that unaided.
 A first version let `Open` accept any described loss. It dropped the valid frames of a file whose first frame was damaged, which only `Salvage` finds.
 
-**Cost.** A commit takes two syncs in sequence, and one marker is written at a time. The cost with `--sync-delay 3ms` is still to be measured.
+**Cost.** A commit takes two syncs in sequence, and one marker is written at a time. At 44,000 writes a second with `--sync-delay 3ms`, the p99 of private
+writes and handoffs went from 13-19 / 69-92 ms to 27-34 / 148-180 ms. Without the delay it went from 11-22 / 50-84 to 16-27 / 78-127. Those are four alternating
+runs of 1d0c150f and 12a67995, so they include the other fixes up to there. The host stole 1 to 3 cores in the two slower runs of 1d0c150f, and under one in all others.
 `storage.single_sync` keeps the behaviour of 0.4.0. The marker gains 57 bytes after its header, which 0.4.0 ignores. No message changes.
 
 **A damaged marker.** If the marker's newest block is invalid too, that write had begun, so the next frame was durable. Its surviving header then names the lost
