@@ -42,7 +42,10 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	formatGateIn := func(seal string) string {
 		return "container,event_type,event_time,seal\n" + correctedLater + ",GTIN,2026-07-02T08:00Z," + seal
 	}
-	retimed := clustertest.FormatContainerNumber(7)
+	retimed, repeated := clustertest.FormatContainerNumber(7), clustertest.FormatContainerNumber(8)
+	formatRepeatedGateIn := func(seal string) string {
+		return "container,event_type,event_time,seal\n" + repeated + ",GTIN,2026-07-02T08:00Z," + seal
+	}
 	importKeyedGateIn := func(hour, expected string) *nerovav1.ImportResult {
 		t.Helper()
 		return requireImport(&nerovav1.ImportRequest{Identity: "column:id"},
@@ -62,7 +65,7 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, history.Entries, 4)
 	}
-	for _, number := range []string{returned, departed, earlier, corrected, reissued, correctedLater, retimed} {
+	for _, number := range []string{returned, departed, earlier, corrected, reissued, correctedLater, retimed, repeated} {
 		c.commit(sender, client.Register(&client.Custody{Container: number}))
 	}
 	position := c.commit(sender, client.Handoff(&client.Custody{Container: earlier, To: receiver.Name}))[0].Position
@@ -74,6 +77,7 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 		importReissue()
 		requireImport(&nerovav1.ImportRequest{}, gateOut, "COMMITTED ")
 		requireImport(&nerovav1.ImportRequest{}, formatGateIn("S1"), "COMMITTED ")
+		requireImport(&nerovav1.ImportRequest{}, formatRepeatedGateIn("S1"), "COMMITTED ")
 		importKeyedGateIn("08", "COMMITTED ")
 		for _, seal := range []string{"S1", "S2", "S3"} {
 			requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut(seal), "COMMITTED ")
@@ -96,7 +100,10 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	// An older row that is imported again after a newer one undoes nothing without a decision.
 	older := requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S1"), "WAITING unordered")
 	requireImport(&nerovav1.ImportRequest{Resolve: older.Fact, Apply: true}, "", "COMMITTED ")
-	// A row whose values the entry has never had can be an older one that was rejected before the restore.
+	// Once the lost row is repeated, a new row corrects its entry.
+	requireImport(&nerovav1.ImportRequest{}, formatRepeatedGateIn("S1"), "SKIPPED ")
+	requireImport(&nerovav1.ImportRequest{}, formatRepeatedGateIn("S2"), "COMMITTED ")
+	// Until then, nothing orders the two.
 	newer := requireImport(&nerovav1.ImportRequest{}, formatGateIn("S2"), "WAITING unordered")
 	requireImport(&nerovav1.ImportRequest{Resolve: newer.Fact, Apply: true}, "", "COMMITTED ")
 	older = requireImport(&nerovav1.ImportRequest{}, formatGateIn("S1"), "WAITING unordered")

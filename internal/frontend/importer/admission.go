@@ -88,6 +88,9 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 	}
 	fact := &next.fact
 	c.inheritColumns(next, source)
+	if err := c.inheritTransport(ledger, next); err != nil {
+		return err
+	}
 	if formatLabelRule(fact, source) != "" {
 		setLabels(fact, source, next.PrivateCells)
 	}
@@ -135,8 +138,40 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 		entry.Fact.Sequence, c.index.sequence = c.sequence, max(c.index.sequence, c.sequence)
 		entry.Fact.Baseline, err = c.findBaseline(ledger, next)
 	}
+	entry.IsRestated = true
 	c.updateReading(&entry.Fact, fact, source)
 	return cmp.Or(err, c.findKeyOriginal(ledger, entry, next, source))
+}
+
+// inheritTransport gives next the vessel, the voyage and the outside party of a stored message about its move that has
+// equal transport segments. Release 0.4.0 has read a truck or a train in TDT+20 as a vessel.
+func (c *containerImport) inheritTransport(ledger reader, next *row) error {
+	fact, values := &next.fact, &next.fact.Values
+	if !fact.IsMessage() || joinSegments(next.Text, "TDT") == "" {
+		return nil
+	}
+	for _, entry := range c.index.entries {
+		other := &entry.Fact
+		inherited := *values
+		inherited.Vessel, inherited.Voyage = other.Values.Vessel, other.Values.Voyage
+		inherited.OutsideParty = other.Values.OutsideParty
+		hasSameDocument := other.Source == fact.Source && other.Document != "" && fact.IsAmendment() &&
+			other.Document == cmp.Or(fact.PreviousDocument, fact.Document)
+		if !other.IsMessage() || other.Values.EventType != values.EventType ||
+			inherited == *values || (other.Values.EventTime != values.EventTime && !hasSameDocument) {
+			continue
+		}
+		stored, err := c.readRow(ledger, other.ID)
+		if err != nil {
+			return err
+		}
+		if joinTransportSegments(stored.GetText()) == joinTransportSegments(next.Text) {
+			*values = inherited
+			next.setDigests(c.request.FileName)
+			break
+		}
+	}
+	return nil
 }
 
 // findEqualMessage returns the entry of the message that has the text of next, or nil. The ID of a fact covers its
@@ -250,6 +285,9 @@ func (c *containerImport) updateReading(stored, imported *resolver.Fact, source 
 	options, formerZone := &stored.Options, stored.Options.Timezone
 	updateOptions(stored, imported, source)
 	stored.Operations = imported.Operations
+	if imported.HasPrivateTrucker() && stored.Values.OutsideParty == imported.Values.OutsideParty {
+		stored.ClearedFields = imported.ClearedFields
+	}
 	for _, entry := range c.index.entries {
 		other := &entry.Fact
 		if !mayUpdateFact(imported, other) {

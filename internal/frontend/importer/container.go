@@ -168,8 +168,14 @@ func (c *containerImport) readRow(source reader, id string) (*nerovav1.ImportRow
 // resolveFacts sets input.
 func (c *containerImport) resolveFacts(source reader) error {
 	facts := make([]*resolver.Fact, len(c.index.entries))
+	var rejectedIDs []string
 	for index, entry := range c.index.entries {
 		fact := &entry.Fact
+		if fact.Mode == importfile.ModeHandoff && entry.Progress == reconciler.ProgressRejected &&
+			entry.Binding.Position == "" &&
+			!slices.ContainsFunc(c.rows, func(next *row) bool { return next.result == nil && next.fact.ID == fact.ID }) {
+			rejectedIDs = append(rejectedIDs, fact.ID)
+		}
 		stored, err := source.readSource(fact.Source)
 		if err != nil {
 			return err
@@ -186,10 +192,11 @@ func (c *containerImport) resolveFacts(source reader) error {
 		}
 		facts[index] = fact
 	}
-	c.moves = resolver.ResolveMoves(facts, source.sources)
+	c.moves = resolver.ResolveMoves(facts, source.sources, rejectedIDs...)
 	c.input = &reconciler.Input{
 		Company: c.company, Entries: c.index.entries, Moves: c.moves, Pending: c.index.pending,
 		IsFile: c.request.Resolve == "", EncodeOperation: c.node.EncodeOperation, AuthorizeWrite: c.node.AuthorizeWrite,
+		IsSourceChange: c.request.SetSource,
 	}
 	for _, next := range c.rows {
 		if next.result != nil {

@@ -59,7 +59,7 @@ func (c *containerImport) admitDecision(subject *row) error {
 		decision.ApplySequence = c.sequence
 	}
 	decision.Sequence, decision.IsDiscarded, entry.Fact.Operations = c.sequence, request.Discard, ""
-	c.index.sequence = c.sequence
+	c.index.sequence, entry.IsRestated = c.sequence, true
 	return nil
 }
 

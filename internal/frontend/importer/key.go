@@ -16,6 +16,7 @@ import (
 
 // inheritColumns gives next the id and revision columns of its sender's earlier rows, if it has a value in them and
 // neither a flag nor its source names any. The flags of a credential with fewer operations do not apply to it.
+// Files without a source can have different senders, so they inherit no id column.
 func (c *containerImport) inheritColumns(next *row, source *importfile.Source) {
 	fact, options := &next.fact, &next.fact.Options
 	if fact.IsMessage() {
@@ -27,7 +28,8 @@ func (c *containerImport) inheritColumns(next *row, source *importfile.Source) {
 			continue
 		}
 		header, isColumn := strings.CutPrefix(other.Options.Identity, resolver.IdentityColumnPrefix)
-		if isColumn && source.Identity+options.Identity == "" && computeKey(next.PrivateCells, header) != "" {
+		if isColumn && fact.Source != "" && source.Identity+options.Identity == "" &&
+			computeKey(next.PrivateCells, header) != "" {
 			options.Identity = other.Options.Identity
 		}
 		if column := other.Options.RevisionColumn; column != "" && source.RevisionColumn+options.RevisionColumn == "" {
@@ -46,8 +48,12 @@ func (c *containerImport) findKeyOriginal(
 	ledger reader, entry *reconciler.Entry, next *row, source *importfile.Source,
 ) error {
 	fact := &entry.Fact
-	if fact.IsMessage() || next.fact.Labels.Key == "" || fact.Baseline != "" || entry.Binding.Position != "" ||
+	if fact.IsMessage() || fact.Baseline != "" || entry.Binding.Position != "" ||
 		entry.Progress == reconciler.ProgressDone {
+		return nil
+	}
+	if next.fact.Labels.Key == "" {
+		c.findUndeclaredKeyOriginal(fact, next, source)
 		return nil
 	}
 	header, _ := getLabelRule(&next.fact, source)
@@ -73,6 +79,21 @@ func (c *containerImport) findKeyOriginal(
 		fact.Labels.KeyOriginal = originals[0].ID
 	}
 	return nil
+}
+
+// findUndeclaredKeyOriginal marks fact, which has no key, as a possible copy of an earlier row of its source and type
+// whose id column has the same header and value in next.
+func (c *containerImport) findUndeclaredKeyOriginal(fact *resolver.Fact, next *row, source *importfile.Source) {
+	for _, candidate := range c.index.entries {
+		other := &candidate.Fact
+		if other.Labels.Key == "" || other.IsMessage() || other.Source != fact.Source || other.Mode != fact.Mode ||
+			other.Values.EventType != fact.Values.EventType || other.Sequence >= fact.Sequence || other.Decision.IsDiscarded {
+			continue
+		}
+		if header, _ := getLabelRule(other, source); computeKey(next.PrivateCells, header) == other.Labels.Key {
+			fact.Labels.KeyOriginal = other.ID
+		}
+	}
 }
 
 // readColumnKey returns the key that fact has in the private column with header, or "".

@@ -61,7 +61,9 @@ func testLaterIdentities(t *testing.T, m *members) {
 	})
 	m.runTripAtPort(t, "a later import omits the id column's flag", func(r *trip) {
 		importOriginal(r, &options{Identity: "column:ticket"})
-		r.requireImport(r.port, edited, "COMMITTED")
+		r.requireImport(r.port, edited, "WAITING repeated_event") // It can be another sender's row.
+		require.Equal(r.t, []string{"08[]"}, r.listGateOuts())
+		r.requireImportWith(r.port, edited, &options{Identity: "column:ticket"}, "COMMITTED")
 		require.Equal(r.t, []string{"11[]"}, r.listGateOuts())
 	})
 }

@@ -114,19 +114,23 @@ func (r *runner) convertRow(source *nerovav1.ImportRow) (*row, error) {
 // setDigests sets the fact's ID, which covers what the row says, but not its file, line, envelope or time zone.
 func (r *row) setDigests(fileName string) {
 	fact, hasDigit := &r.fact, false
-	cells := make([]string, len(r.PrivateCells))
-	for index, cell := range r.PrivateCells {
+	privateCells, clearedFields := r.PrivateCells, fact.ClearedFields
+	if fact.HasPrivateTrucker() { // The last cell repeats the trucker. Stored IDs cover it only as the outside party.
+		privateCells, clearedFields = privateCells[:max(len(privateCells)-1, 0)], ""
+	}
+	cells := make([]string, len(privateCells))
+	for index, cell := range privateCells {
 		cells[index] = strings.ToLower(cell.GetName()) + "\n" + cell.GetValue()
 		hasDigit = hasDigit || strings.ContainsAny(cell.GetValue(), "123456789")
 	}
 	slices.Sort(cells)
 	parts := []string{
 		fact.Source, fact.Mode, fact.Function, fact.Document, fact.PreviousDocument, fact.IssueTime, fact.OperatorCode,
-		fact.Receiver, fact.ClearedFields,
+		fact.Receiver, clearedFields,
 	}
 	values := fact.Values
 	if r.Report != nil && len(r.Text) > 0 { // --location-code changes the reading of a message, not the message.
-		values.Location, values.Facility = joinLocationSegments(r.Text), ""
+		values.Location, values.Facility = joinSegments(r.Text, "LOC"), ""
 	}
 	for field := range resolver.FieldCount {
 		parts = append(parts, values.GetField(field))
@@ -143,17 +147,25 @@ func (r *row) setDigests(fileName string) {
 	}
 }
 
-// joinLocationSegments returns the letters and digits of the LOC segments, which no choice of delimiters changes.
-func joinLocationSegments(segments []string) string {
+// joinSegments returns the letters and digits of the segments with tags, which no choice of delimiters changes.
+func joinSegments(segments []string, tags ...string) string {
 	var text []rune
 	for _, segment := range segments {
-		if strings.HasPrefix(segment, "LOC") {
+		if slices.Contains(tags, segment[:min(len(segment), len("LOC"))]) {
 			text = append(text, []rune(segment)...)
 		}
 	}
 	return string(slices.DeleteFunc(text, func(character rune) bool {
 		return !unicode.IsLetter(character) && !unicode.IsDigit(character)
 	}))
+}
+
+// joinTransportSegments is joinSegments for the segments that give a vessel, a voyage or an inland carrier.
+func joinTransportSegments(segments []string) string {
+	return joinSegments(slices.DeleteFunc(slices.Clone(segments), func(segment string) bool {
+		party := joinSegments([]string{segment}, "NAD")
+		return party != "" && !strings.HasPrefix(party, "NADGA")
+	}), "TDT", "NAD")
 }
 
 // getLabelRule returns the name of the private cell that identifies fact under source, and that of its revision.

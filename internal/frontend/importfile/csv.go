@@ -207,7 +207,7 @@ func (p *csvParser) parseRow(source record) *nerovav1.ImportRow {
 	shared, sharedErr := p.parseSharedFields(source.cells)
 	if p.hasTruckerColumn() && shared.OutsideParty != "" && (&custody.Event{Type: shared.EventType}).IsArrival() {
 		cells = append(cells, &nerovav1.ImportCell{Name: p.getHeader(fieldOutsideParty), Value: shared.OutsideParty})
-		shared.OutsideParty = ""
+		shared.ClearFields = []string{fieldOutsideParty} // The value still identifies the row.
 	}
 	row := &nerovav1.ImportRow{Line: uint32(source.line), Mode: p.mode, Shared: shared, PrivateCells: cells}
 	// One row can hold a gate-in and a gate-out, which two imports read with different options.

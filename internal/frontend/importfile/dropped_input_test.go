@@ -32,7 +32,7 @@ func TestTruckerOfAnArrivalStaysPrivate(t *testing.T) {
 			row := parseText(t, "container,event_type,"+header+"\nNRVU0000002,"+eventType+",Smit",
 				&options{Column: []string{"outside_party=" + header}, Pattern: []string{"outside_party=any"}}).Rows[0]
 			isShared := eventType == "GTOT" || header == "Depot"
-			require.Equal(t, isShared, row.Shared.OutsideParty == "Smit", eventType, header)
+			require.Equal(t, isShared, row.Shared.OutsideParty == "Smit" && row.Shared.ClearFields == nil, eventType, header)
 			require.Equal(t, !isShared, FindCell(row.PrivateCells, header) == "Smit", eventType, header)
 		}
 	}
@@ -126,7 +126,9 @@ func parseMessageRow(beginning, headerSegments, equipmentSegments string) (*nero
 }
 
 func TestMainCarriageByLandIsNoVessel(t *testing.T) {
-	for mode, expected := range map[string]string{"3": ",,HAU,", "31": ",,HAU,", "2": ",,HAU,", "8": "BX12,T7,,HAU"} {
+	for mode, expected := range map[string]string{
+		"3": ",,HAU,HAU", "31": ",,HAU,HAU", "2": ",,HAU,HAU", "8": "BX12,T7,,HAU",
+	} {
 		row, err := parseMessageRow("CODECO'BGM+36", "", "TDT+20+T7+"+mode+"++HAU+++BX12'")
 		require.NoError(t, err)
 		require.Equal(t, expected,

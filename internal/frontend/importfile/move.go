@@ -91,6 +91,15 @@ func (g group) checkSingleValues(sources ...valueSource) error {
 	return nil
 }
 
+// checkSinglePort fails if two LOC segments with qualifier name different ports. One with only a terminal names none.
+func (g group) checkSinglePort(qualifier string, locations locationCodes) error {
+	ports := slices.DeleteFunc(slices.Collect(g.listSegments("LOC")), func(segment edifact.Segment) bool {
+		location := locations.readLocation(segment)
+		return location.code == "" && location.err == nil
+	})
+	return group(ports).checkSingleValues(valueSource{"LOC", qualifier, 2, 0})
+}
+
 // groupValues holds what can stand both in a message's header and in an equipment group.
 type groupValues struct {
 	timeText string
@@ -106,12 +115,15 @@ type groupValues struct {
 }
 
 // checkFallbacks fails if a move takes its location or its operator from segments that contradict each other.
-func checkFallbacks(header, equipment *groupValues) (err error) {
+// The group's own port selects one of the header's, and no gate move uses its operator.
+func checkFallbacks(eventType string, header, equipment *groupValues) (err error) {
 	if cmp.Or(equipment.activityLocation, header.activityLocation) == (moveLocation{}) {
-		err = cmp.Or(equipment.portErr, header.portErr)
+		if err = equipment.portErr; equipment.port.code == "" {
+			err = cmp.Or(err, header.portErr)
+		}
 	}
 	switch {
-	case equipment.operatorCode+header.operatorCode != "":
+	case equipment.operatorCode+header.operatorCode != "" || (eventType != "DISC" && eventType != "LOAD"):
 		return err
 	case equipment.carrierCode != "":
 		return cmp.Or(err, equipment.carrierErr)
@@ -122,6 +134,7 @@ func checkFallbacks(header, equipment *groupValues) (err error) {
 func (g group) readValues(eventType string, locations locationCodes) (groupValues, error) {
 	readLocation := locations.readLocation
 	mainCarriage, inland := g.findSegment("TDT", "20"), g.findSegment("TDT", "1", "30", "10")
+	mainCarrierCode := mainCarriage.GetValue(5, 0)
 	if landModePattern.MatchString(mainCarriage.GetValue(3, 0)) {
 		if inland.Number == 0 {
 			inland = mainCarriage
@@ -133,7 +146,7 @@ func (g group) readValues(eventType string, locations locationCodes) (groupValue
 		activityLocation: readLocation(g.findSegment("LOC", "165", "175")),
 		vessel:           mainCarriage.GetValue(8, 0), voyage: mainCarriage.GetValue(2, 0),
 		operatorCode: g.findSegment("NAD", "CF").GetValue(2, 0),
-		carrierCode:  cmp.Or(g.findSegment("NAD", "CA").GetValue(2, 0), mainCarriage.GetValue(5, 0)),
+		carrierCode:  cmp.Or(g.findSegment("NAD", "CA").GetValue(2, 0), mainCarrierCode),
 		inlandCarrier: cmp.Or(inland.GetValue(5, 3), inland.GetValue(5, 0),
 			roadCarrier.GetValue(4, 0), roadCarrier.GetValue(3, 0), roadCarrier.GetValue(2, 0)),
 		inlandVehicle: cmp.Or(inland.GetValue(8, 3), inland.GetValue(8, 0)),
@@ -147,10 +160,10 @@ func (g group) readValues(eventType string, locations locationCodes) (groupValue
 	switch eventType {
 	case "DISC":
 		values.port, values.oppositePort = dischargePort, loadingPort
-		values.portErr = g.checkSingleValues(valueSource{"LOC", "11", 2, 0})
+		values.portErr = g.checkSinglePort("11", locations)
 	case "LOAD":
 		values.port, values.oppositePort = loadingPort, dischargePort
-		values.portErr = g.checkSingleValues(valueSource{"LOC", "9", 2, 0})
+		values.portErr = g.checkSinglePort("9", locations)
 	default:
 		timeSegment = g.findSegment("DTM", "7", "203")
 	}
@@ -317,6 +330,6 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 		err = cmp.Or(numberErr, err)
 	}
 	setError(row, cmp.Or(normalizeContainer(shared), err, location.err, equipment.checkSingleValues(singleValueSources...),
-		checkFallbacks(defaults, &values)))
+		checkFallbacks(header.eventType, defaults, &values)))
 	return row, nil
 }

@@ -220,13 +220,18 @@ func (t *table) isHeader(cells []string) bool {
 		strings.Join(cells[count:], "") == "" && count >= t.namedColumnCount
 }
 
+// sentencePartPattern matches the text after a comma in a sentence, but not a ditto mark.
+var sentencePartPattern = regexp.MustCompile(`^ +[^" ]`)
+
 // checkEnclosedRows fails if a quoted cell of row contains a line that is a row itself. Two stray quotes,
 // such as ditto marks, are valid CSV, and would make the rows between them part of one cell.
 func (t *table) checkEnclosedRows(row record) error {
 	for offset, line := range row.continuationLines {
 		cells := strings.Split(line, string(t.delimiter))
-		// A row can omit empty cells at its end, or have further ones.
-		if len(cells) >= max(t.containerIndex+1, min(len(t.header.cells), 2)) &&
+		// A row can omit empty cells at its end, or have further ones. A sentence has a space after each delimiter.
+		isSentence := len(cells) != len(t.header.cells) &&
+			!slices.ContainsFunc(cells[1:], func(cell string) bool { return !sentencePartPattern.MatchString(cell) })
+		if !isSentence && len(cells) >= max(t.containerIndex+1, min(len(t.header.cells), 2)) &&
 			hasNumberShape(unquoteCode(strings.TrimFunc(cells[t.containerIndex], isPadding))) {
 			return fmt.Errorf(`a cell starts with " and ends on line %d, but line %d looks like another row, `+
 				`so none of these lines is imported; remove the quotes`,

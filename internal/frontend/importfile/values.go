@@ -85,7 +85,13 @@ func parseEventTime(parser timetext.Parser, text string) (string, error) {
 	return parsed.Format(time.RFC3339Nano), nil
 }
 
-var timeRangePattern = regexp.MustCompile(` \d\d?:?\d\d *-\d\d?(:?\d\d)?$`)
+var (
+	timeRangePattern = regexp.MustCompile(` \d\d?:?\d\d(:\d\d)? *-\d\d?(:?\d\d)?$`)
+	// usualOffsetPattern matches the forms in which programs write offsets: after seconds, or without the time's colon.
+	usualOffsetPattern = regexp.MustCompile(`:\d\d:\d\d *-|:\d\d *-\d{4}$`)
+	// separateOffsetPattern matches an ending that only a space before the minus sign tells from that of a night shift.
+	separateOffsetPattern = regexp.MustCompile(`\d +-\d[\d:]*$`)
+)
 
 // mayBeTimeRange reports whether text, as in "2026-07-01 10:00-12:00", ends with a later time of day, or the end of a
 // night shift, that is not the offset of location or, without one, of any port.
@@ -93,7 +99,9 @@ func mayBeTimeRange(text string, parsed time.Time, location *time.Location) bool
 	const minPortOffsetSeconds, maxShiftSeconds, daySeconds = -11 * 3600, 12 * 3600, 24 * 3600
 	_, offsetSeconds := parsed.Zone()
 	durationSeconds := -offsetSeconds - parsed.Hour()*3600 - parsed.Minute()*60
-	if (durationSeconds <= 0 && durationSeconds+daySeconds > maxShiftSeconds) || !timeRangePattern.MatchString(text) {
+	isNightShift := durationSeconds+daySeconds <= maxShiftSeconds && !separateOffsetPattern.MatchString(text)
+	if (durationSeconds <= 0 && !isNightShift) || !timeRangePattern.MatchString(text) ||
+		(offsetSeconds >= minPortOffsetSeconds && usualOffsetPattern.MatchString(text)) {
 		return false
 	}
 	if location == nil {

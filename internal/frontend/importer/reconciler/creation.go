@@ -136,7 +136,7 @@ func (t *task) holdForDetachedAmendment(isCause func(amendment *resolver.Fact) b
 	for _, other := range t.tasks {
 		for _, fact := range other.Facts {
 			if other.Hold != nil && fact.IsAmendment() && !fact.Decision.IsDiscarded && fact.Source == t.Latest.Source &&
-				fact.Values.EventType == t.event.Type && isCause(fact) {
+				fact.Values.EventType == t.event.Type && isCause(fact) && !t.isAboutOtherMove(fact, other.Hold) {
 				t.holdUntilApplied(other.Hold.Code, "the row would undo the held %s %s; restore the source's identity, or run %s",
 					fact.Function, fact.ID, resolver.FormatCommand(fact, "--same-as "+t.Latest.ID))
 				return true
@@ -144,6 +144,16 @@ func (t *task) holdForDetachedAmendment(isCause func(amendment *resolver.Fact) b
 		}
 	}
 	return false
+}
+
+// isAboutOtherMove reports whether amendment, which has hold, only lacks its own original: the identity rule gives the
+// move other amendments, and no fact of the move has the number or the time of this one.
+func (t *task) isAboutOtherMove(amendment *resolver.Fact, hold *resolver.Hold) bool {
+	return hold.Code == resolver.CodeMissingOriginal && slices.ContainsFunc(t.Facts, (*resolver.Fact).IsAmendment) &&
+		!slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool {
+			return fact.Document == cmp.Or(amendment.PreviousDocument, amendment.Document) ||
+				fact.Values.EventTime == amendment.Values.EventTime
+		})
 }
 
 // checkStaleRow holds an undated row of an earlier import, for which no event time shows that it is outdated.

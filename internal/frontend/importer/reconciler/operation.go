@@ -94,6 +94,9 @@ func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, ar
 			"again, or run %s", t.Latest.ID, resolver.FormatCommand(t.Latest, "--discard"))
 		return
 	}
+	if purpose != purposeCreate && !t.runChecks((*task).checkLoadJoinedByUpgrade) {
+		return
+	}
 	payload, err := t.EncodeOperation(kind, arguments)
 	if err != nil {
 		t.result = NewResult(StatusInvalid, "", "%v", err)

@@ -50,7 +50,11 @@ func (t *task) hasOtherOperatorThanRow() bool {
 	if t.IsCancelled || t.Creator.Mode != importfile.ModeHandoff || !slices.ContainsFunc(t.Facts, isStatingMessage) {
 		return false
 	}
-	return cmp.Or(t.findOperator(), t.Receiver) != t.Receiver ||
+	hasOtherDefault := t.findOperator() == "" && slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool {
+		return isStatingMessage(fact) && !slices.Contains(t.Superseded, fact) &&
+			cmp.Or(fact.Options.DefaultReceiver, t.Receiver) != t.Receiver
+	})
+	return hasOtherDefault || cmp.Or(t.findOperator(), t.Receiver) != t.Receiver ||
 		(t.anchor.Fact.IsMessage() && isStanding(t.record) && t.hasOtherReceiver())
 }
 

@@ -66,6 +66,8 @@ type Entry struct {
 	AttemptVersion uint64 `json:"attempt_version,omitempty"`
 	// WithdrawnPositions lists the move's earlier entries whose withdrawal the facts called for, separated by spaces.
 	WithdrawnPositions string `json:"withdrawn_positions,omitempty"`
+	// IsRestated means that a file or a decision has had the fact under a release after 0.4.0.
+	IsRestated bool `json:"restated,omitempty"`
 }
 
 // Binding links the fact that created a move to the move's shared entry.
@@ -101,6 +103,8 @@ type Input struct {
 	// Requested lists the IDs of the request's facts, in the order of their file. IsFile is false for a decision.
 	Requested []string
 	IsFile    bool
+	// IsSourceChange means that the request sets the options of a source.
+	IsSourceChange bool
 	// MayLackFact, unless nil, reports whether a restore can have lost the fact of the company's entry.
 	MayLackFact     func(*custody.Record) bool
 	EncodeOperation func(custody.Kind, *nerovav1.CustodyOperation) ([]byte, error)
@@ -236,7 +240,7 @@ func (t *task) keepAppliedCells() {
 	applied, values := &t.anchor.Binding.Applied, t.Values
 	for _, field := range values.ListDifferences(applied) {
 		isKept := !t.Latest.IsMessage()
-		for _, fact := range t.Facts {
+		for _, fact := range t.listProviders(field) {
 			if fact.Values.GetField(field) != applied.GetField(field) {
 				continue
 			}
@@ -251,6 +255,23 @@ func (t *task) keepAppliedCells() {
 		}
 	}
 	t.setValues(values)
+}
+
+// listProviders returns the move's facts. If none has the applied value of field, it returns those that can have left
+// the move with that value instead: the discarded facts, and the handoff rows of its time.
+func (t *task) listProviders(field resolver.Field) (facts []*resolver.Fact) {
+	applied := t.anchor.Binding.Applied.GetField(field)
+	if applied == "" ||
+		slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return fact.Values.GetField(field) == applied }) {
+		return t.Facts
+	}
+	for _, entry := range t.Entries {
+		if fact := &entry.Fact; fact.Decision.IsDiscarded || (fact.Mode == importfile.ModeHandoff &&
+			!fact.Decision.IsNewMove && statesValue(fact, &t.Values, resolver.FieldEventTime)) {
+			facts = append(facts, fact)
+		}
+	}
+	return facts
 }
 
 // setValues replaces the desired values in this plan only.
@@ -286,6 +307,8 @@ func (t *task) needsPlan() bool {
 		return false
 	case t.Hold != nil || t.IsCancelled:
 		return t.Hold != nil || t.anchor.isBound()
+	case t.isFromEarlierRelease() && t.Latest.Legacy == "" && !t.mayBeChangedByRequest():
+		return false
 	default:
 		return !t.anchor.isBound() || binding.Applied != t.Values || binding.Receiver != t.findReceiver()
 	}

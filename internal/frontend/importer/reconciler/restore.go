@@ -169,13 +169,24 @@ func (t *task) mayUndoLostFact(actual *resolver.Values, field resolver.Field) bo
 		return !isOrdered || !t.hasOtherFact(func(fact *resolver.Fact) bool { return statesValue(fact, &t.Values, field) })
 	}
 	isSuperseded := func(fact *resolver.Fact) bool {
-		return (isOrdered || fact.IsReadingOf(t.Latest) || fact.Decision.IsDiscarded) && statesValue(fact, actual, field)
+		return statesValue(fact, actual, field) && (isOrdered || fact.IsReadingOf(t.Latest) || fact.Decision.IsDiscarded ||
+			(fact.Sequence < t.Latest.Sequence && !t.mayFollowRejectedRow(statements[0])))
 	}
 	// A reissue takes over the entry of the cancelled move.
 	return len(statements) > 0 && t.MayLackFact(statements[0]) && !t.hasOtherFact(isSuperseded) &&
 		!slices.ContainsFunc(t.tasks, func(other *task) bool {
 			return other.IsCancelled && other.event.Type == t.event.Type && slices.ContainsFunc(other.Facts, isSuperseded)
 		})
+}
+
+// mayFollowRejectedRow reports whether an entry of the lost period before sent can have ended the cause for which an
+// older row was rejected, such as a transfer or the release of a hold. Such a row has left no value in the ledger.
+func (t *task) mayFollowRejectedRow(sent *custody.Record) bool {
+	return t.FindNewest(func(record *custody.Record) bool {
+		isOwnReport := record.Origin == t.Company &&
+			(record.Output.Action == custody.ActionMoved || record.Operation.Kind == custody.KindCorrect)
+		return record.Index < sent.Index && !isOwnReport && t.MayLackFact(record)
+	}) != nil
 }
 
 // maySupersedeUnsentRow reports whether the latest CSV row may repeat a lost fact, and so precede another row of the

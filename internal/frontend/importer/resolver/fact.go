@@ -64,7 +64,7 @@ type Fact struct {
 	// Receiver is that of a row in handoff mode.
 	Receiver string `json:"receiver,omitempty"`
 	Values   Values `json:"values"`
-	// ClearedFields names the fields that a change removes, separated by spaces.
+	// ClearedFields names the fields that a change removes, separated by spaces. See also HasPrivateTrucker.
 	ClearedFields string `json:"cleared_fields,omitempty"`
 	// Operations, unless empty, lists those that the fact's credential may send, separated by spaces.
 	Operations string   `json:"operations,omitempty"`
@@ -102,7 +102,7 @@ type Labels struct {
 	// LineDigest covers the file name, the line and the private cells of a CSV row, if those have a digit.
 	LineDigest string `json:"line_digest,omitempty"`
 	// KeyOriginal is the ID of an earlier CSV row with the same value in the id column, to which Key does not join this
-	// one, because that row has another source or an earlier release has imported it.
+	// one, because that row has another source, an earlier release has imported it, or this one has no key.
 	KeyOriginal string `json:"key_original,omitempty"`
 }
 
@@ -136,6 +136,12 @@ func (f *Fact) IsAmendment() bool {
 
 // IsCancellation reports whether the fact cancels another message.
 func (f *Fact) IsCancellation() bool { return f.Function == importfile.FunctionCancellation }
+
+// HasPrivateTrucker reports whether the fact is a CSV row that both states and clears its outside party. That value
+// identifies the row and its move, but is not sent.
+func (f *Fact) HasPrivateTrucker() bool {
+	return !f.IsMessage() && f.Values.OutsideParty != "" && f.ClearedFields == "outside_party"
+}
 
 func (f *Fact) isLegacyState() bool { return f.Legacy == LegacyState || f.Legacy == LegacyRejected }
 

@@ -13,7 +13,7 @@ import (
 func (m *Move) isLoadReport() bool { return m.Creator.IsMessage() && m.Values.EventType == "LOAD" }
 
 func (m *Move) mayBeLoadHandoff() bool {
-	return m.Creator.Mode == importfile.ModeHandoff && cmp.Or(m.Values.EventType, "LOAD") == "LOAD"
+	return m.Creator.Mode == importfile.ModeHandoff && cmp.Or(m.Values.EventType, "LOAD") == "LOAD" && !m.isRejected
 }
 
 func (m *Move) canMerge() bool {
@@ -157,6 +157,7 @@ func (m *Move) hasHadEventOf(other *Move) bool {
 func (m *Move) addFacts(other *Move) {
 	m.Facts = slices.SortedFunc(slices.Values(slices.Concat(m.Facts, other.Facts)), compareIDs)
 	m.Times, m.Superseded = append(m.Times, other.Times...), append(m.Superseded, other.Superseded...)
+	m.isRejected = m.isRejected && other.isRejected
 	m.HasKey, m.ApplySequence = m.HasKey || other.HasKey, max(m.ApplySequence, other.ApplySequence)
 	if other.CreationHold == nil {
 		m.CreationHold = nil

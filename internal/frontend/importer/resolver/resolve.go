@@ -62,12 +62,15 @@ type Move struct {
 	isRemoved [FieldCount]bool
 	// isContradictory means that Hold is set because the facts state the move, but not in one way.
 	isContradictory bool
+	// isRejected means that all facts of the move are discarded, or rejected handoff rows.
+	isRejected bool
 	// creators has the Creator of each report that the move joins.
 	creators []*Fact
 }
 
 // ResolveMoves partitions the facts of one container into moves, which are sorted by their first facts.
-func ResolveMoves(facts []*Fact, sources map[string]*importfile.Source) []*Move {
+// rejectedIDs lists the handoff rows that have no entry, and that run only if a request repeats them.
+func ResolveMoves(facts []*Fact, sources map[string]*importfile.Source, rejectedIDs ...string) []*Move {
 	facts = slices.SortedFunc(slices.Values(facts), compareIDs)
 	facts = slices.CompactFunc(facts, func(left, right *Fact) bool { return left.ID == right.ID })
 	nodes := make([]*node, len(facts))
@@ -76,14 +79,31 @@ func ResolveMoves(facts []*Fact, sources map[string]*importfile.Source) []*Move 
 	}
 	var moves []*Move
 	for _, group := range groupNodes(nodes) {
-		moves = append(moves, resolveGroup(group))
+		move := resolveGroup(group)
+		move.isRejected = !slices.ContainsFunc(group, func(member *node) bool {
+			return !member.Decision.IsDiscarded && !slices.Contains(rejectedIDs, member.ID)
+		})
+		moves = append(moves, move)
 	}
 	if len(moves) > 1 {
 		moves = holdReportsOfHeldMoves(holdDivergedMoves(mergeEqualMoves(moves)))
 		holdPossibleCopies(moves)
 		holdPossiblyAmendedMoves(moves, nodes)
 	}
+	for _, move := range moves {
+		move.omitPrivateTrucker()
+	}
 	return moves
+}
+
+// omitPrivateTrucker removes an outside party that only identifies the move.
+func (m *Move) omitPrivateTrucker() {
+	isPrivate := func(fact *Fact) bool {
+		return fact.HasPrivateTrucker() && fact.Values.OutsideParty == m.Values.OutsideParty
+	}
+	if isPrivate(m.Latest) || (m.Latest.Values.OutsideParty == "" && slices.ContainsFunc(m.Facts, isPrivate)) {
+		m.Values.OutsideParty = ""
+	}
 }
 
 func compareIDs(left, right *Fact) int { return strings.Compare(left.ID, right.ID) }

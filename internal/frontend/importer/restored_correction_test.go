@@ -1,0 +1,25 @@
+package importer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// TestCorrectionCommitsAfterARestoreThatLostItsArrival has a new row that nothing tells from an older one which was
+// rejected before the arrival.
+func TestCorrectionCommitsAfterARestoreThatLostItsArrival(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	r, lostRow := &trip{members: m, t: t}, formatMovements("GTOT,2026-07-02 08:00,1")
+	m.runTripAtPort(t, "before the backup", func(started *trip) { r.number = started.number })
+	m.restorePort(t, func() {
+		r.runWithoutCustody(func() {})
+		r.requireImport(r.port, lostRow, "COMMITTED")
+	})
+	r.requireImport(r.port, lostRow, "SKIPPED")
+	result := r.predictRow(r.port, formatMovements("GTOT,2026-07-02 08:00,2"))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "VALID", result.Status, result.Reason) })
+}
