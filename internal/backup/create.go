@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
@@ -80,11 +81,14 @@ func Create(
 	if err != nil {
 		return backup, err
 	}
-	names, minGeneration, err := s.updateBackupNodes(ctx, mesh, directory, backup.Generation)
+	sources, err := s.updateBackupNodes(ctx, mesh, directory, backup.Generation)
 	if err != nil {
 		return backup, err
 	}
-	progress, err := s.fetchBackup(ctx, mesh, names, minGeneration, directory, &backup)
+	progress, err := s.fetchBackup(ctx, mesh, sources.names, sources.minGeneration, directory, &backup)
+	if err == nil && sources.pendingRevocations != nil {
+		err = revocation.WriteList(s.FS, directory, *sources.pendingRevocations)
+	}
 	if err != nil {
 		return backup, err
 	}
@@ -111,7 +115,7 @@ func Create(
 	if paths, _ := storage.ListDiverged(s.FS, directory); len(paths) > 0 {
 		s.Logger.Warn("earlier backups hold entries that the company does not have; they are kept", "directories", paths)
 	}
-	backup.LacksHistory = s.updateHistory(ctx, mesh, names, directory, copied)
+	backup.LacksHistory = s.updateHistory(ctx, mesh, sources.names, directory, copied)
 	if err := errors.Join(copied.Close(), ctx.Err()); err != nil {
 		return backup, err
 	}

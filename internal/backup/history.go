@@ -47,28 +47,34 @@ func (s *settings) updateHistory(
 }
 
 // copyHistory copies the skipped shared entries of a backup, or those beside a node's ledger, from source to target.
-// It reports whether restored needs more, and returns an error for damage in a backup.
+// An empty source is the archive. It reports whether restored needs more, and returns an error for damage in a backup.
 func (s *settings) copyHistory(
 	ctx context.Context, source, target string, restored *replica.Replica,
 ) (isIncomplete bool, _ error) {
-	size, _ := assembly.GetSkippedTree(restored)
-	if size == 0 || source == "" || storage.IsDiscarded(s.FS, source) { // The runbook of a discarded ledger copies it.
+	size, root := assembly.GetSkippedTree(restored)
+	if size == 0 || source != "" && storage.IsDiscarded(s.FS, source) { // The runbook of a discarded ledger copies it.
 		return false, nil
 	}
-	defer lockBackupContents(source)()
-	_, descriptionErr := s.FS.Stat(filepath.Join(source, backupFileName))
-	if descriptionErr != nil {
-		source = filepath.Join(source, "..")
+	history := join.NewHistory(join.HistoryOptions{FS: s.FS, Directory: target, Archive: s.GetHistoryArchive()})
+	var err error
+	mustBeIntact := true
+	if source == "" {
+		source, err = "the archive's history", history.DownloadTail(ctx, size, root)
+		mustBeIntact = !errors.Is(err, chain.ErrNotArchived)
+	} else {
+		defer lockBackupContents(source)()
+		if _, err := s.FS.Stat(filepath.Join(source, backupFileName)); err != nil {
+			source, mustBeIntact = filepath.Join(source, ".."), false
+		}
+		source = filepath.Join(source, assembly.HistoryDirectoryName)
+		_, err = vfs.Clone(s.FS, s.FS, source, target, vfs.CloneSync)
 	}
-	source = filepath.Join(source, assembly.HistoryDirectoryName)
-	_, err := vfs.Clone(s.FS, s.FS, source, target, vfs.CloneSync)
 	var end uint64
 	if err == nil {
-		history := join.NewHistory(join.HistoryOptions{FS: s.FS, Directory: target, Archive: s.GetHistoryArchive()})
 		end, err = history.CheckCopy(ctx)
 	}
 	// An earlier release stored none, and a surviving ledger is usable whatever lies beside it.
-	if err != nil && descriptionErr == nil && (errors.Is(err, storage.ErrDamaged) || !errors.Is(err, os.ErrNotExist)) {
+	if err != nil && mustBeIntact && (errors.Is(err, storage.ErrDamaged) || !errors.Is(err, os.ErrNotExist)) {
 		return true, fmt.Errorf("%s: %w", source, err)
 	}
 	if isIncomplete = err != nil || end < size; isIncomplete {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -15,19 +16,29 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
+// backupSources is what the nodes have answered before a backup.
+type backupSources struct {
+	names []string
+	// minGeneration is the last generation that is known to exist.
+	minGeneration uint64
+	// pendingRevocations, unless nil, replaces a damaged list once a current node has supplied the ledger. The nodes that
+	// answer a failed backup may have missed a removal.
+	pendingRevocations *revocation.List
+}
+
 // updateBackupNodes asks the configured peers, and the nodes that the previous backup in directory found, for the
-// revocations and the current members. It stores both there, and gives mesh the members. It returns the names of the
-// sources, and the last generation that is known to exist, which is at least previousGeneration.
+// revocations and the current members. It stores both there, and gives mesh the members. The result's minGeneration
+// is at least previousGeneration.
 func (s *settings) updateBackupNodes(
 	ctx context.Context, mesh *transport.Mesh, directory string, previousGeneration uint64,
-) (names []string, minGeneration uint64, _ error) {
+) (sources backupSources, err error) {
 	nodesFile, configured := filepath.Join(directory, backupNodesFileName), s.Config.GetPeerAddresses()
 	addresses := readKnownNodes(nodesFile, configured)
 	mesh.SetPeers(addresses)
 	answers := revocation.FetchResponses(ctx, mesh, slices.Collect(maps.Keys(addresses)))
-	list, _ := revocation.ReadList(directory)                  // The nodes' lists replace a damaged one.
+	list, listErr := readRevocations(directory)
 	localID, _ := config.ReadRestoreID(s.Config.DataDirectory) // The node may run on another machine.
-	minGeneration = max(previousGeneration, localID.GetGeneration())
+	minGeneration := max(previousGeneration, localID.GetGeneration())
 	for _, answer := range answers {
 		if list = list.Merge(answer.List); !answer.IsSuperseded {
 			minGeneration = max(minGeneration, answer.LogGeneration)
@@ -41,7 +52,14 @@ func (s *settings) updateBackupNodes(
 			maps.Copy(members, answer.Members)
 		}
 	}
-	err := revocation.WriteList(s.FS, directory, list)
+	switch {
+	case listErr == nil:
+		err = revocation.WriteList(s.FS, directory, list)
+	case len(members) == 0:
+		return sources, fmt.Errorf("no current node has answered, to replace the list of removed nodes: %w", listErr)
+	default:
+		sources.pendingRevocations = &list
+	}
 	if len(members) > 0 && err == nil {
 		maps.Copy(members, configured)   // A configured address may be the one that is reachable from this machine.
 		data, _ := json.Marshal(members) // Strings cannot fail.
@@ -54,11 +72,12 @@ func (s *settings) updateBackupNodes(
 		return answer.IsSuperseded || !hasAnswered && isMemberOfSuperseded
 	})
 	if len(superseded) > 0 && len(members) == 0 {
-		return nil, 0, errors.New("governance has approved another restore of the company than that of the nodes which " +
+		return sources, errors.New("governance has approved another restore of the company than that of the nodes which " +
 			"have answered; use the configuration of a restored node")
 	}
 	mesh.SetPeers(addresses)
-	return slices.Sorted(maps.Keys(addresses)), minGeneration, err
+	sources.names, sources.minGeneration = slices.Sorted(maps.Keys(addresses)), minGeneration
+	return sources, err
 }
 
 // readKnownNodes adds the addresses in nodesFile to configured. It ignores a file without any of those, which is of the

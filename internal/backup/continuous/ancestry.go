@@ -10,8 +10,12 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// initialPrivateSize is the number of private entries of an empty ledger.
-const initialPrivateSize = 2
+const (
+	// initialPrivateSize is the number of private entries of an empty ledger.
+	initialPrivateSize = 2
+	// joinLineageSize is that of the lineage which a bootstrap from a snapshot opens: its opening and a weave entry.
+	joinLineageSize = 2
+)
 
 // ancestry describes the private chain in a timeline's newest intact base backup. It is zero if there is none.
 type ancestry struct {
@@ -43,14 +47,30 @@ func (r *Repository) readAncestry(ctx context.Context, bases []baseBackup) (ance
 	return ancestry{}, nil
 }
 
+// getInitialSize returns the number of private entries that the bootstrap has written, and the lineages after those.
+// Every bootstrap from the same snapshot writes the same entries, so they identify no ledger.
+func (a ancestry) getInitialSize() (size uint64, later ledger.Lineages) {
+	later = a.lineages[min(1, len(a.lineages)):]
+	if len(later) > 0 && later[0].Start <= initialPrivateSize && replica.IsUndatedLineage(later[0]) {
+		size = later[0].Start + joinLineageSize
+		if a.privateSize <= size || len(later) > 1 && later[1].Start <= size {
+			return size, later[1:]
+		}
+	}
+	return initialPrivateSize, later
+}
+
 // isIdentified reports whether a shows which ledger it is of.
-func (a ancestry) isIdentified() bool { return a.privateSize > initialPrivateSize }
+func (a ancestry) isIdentified() bool {
+	initialSize, _ := a.getInitialSize()
+	return a.privateSize > initialSize
+}
 
 // getOrigin returns the lineage that was opened on the empty ledger, which every copy and restore of it has. It is zero
 // for a ledger that is older than lineages, and thus than every continuous backup.
 func (a ancestry) getOrigin() ledger.Lineage {
-	if len(a.lineages) > 1 && a.lineages[1].Start <= initialPrivateSize {
-		return a.lineages[1]
+	if initialSize, later := a.getInitialSize(); len(later) > 0 && later[0].Start <= initialSize {
+		return later[0]
 	}
 	return ledger.Lineage{}
 }
@@ -98,7 +118,7 @@ func (t Timeline) followsGapAfter(other Timeline) bool {
 }
 
 // supersedes reports whether the company has gone on from other to t. Lineages and log positions decide that. A clock
-// can only make it ambiguous, except between restores that have the same generation.
+// can only make it ambiguous, except between restores of which the later has no higher generation.
 func (t Timeline) supersedes(other Timeline) bool {
 	overlapsForNodes, overlapsForStore := !other.End.Before(t.Start), other.lastStoreTime.After(t.firstStoreTime)
 	switch {
@@ -113,7 +133,9 @@ func (t Timeline) supersedes(other Timeline) bool {
 	case t.lastStoreTime.Before(other.firstStoreTime):
 		return false
 	case t.end.getGeneration() < other.end.getGeneration():
-		return false
+		// The restore did not know of other. Pruning advances t.Start, so the time of the restore itself must be later.
+		restoreTime := replica.GetOpeningTime(t.listRestoresMissingIn(other.ancestry).GetLast())
+		return !overlapsForNodes && restoreTime.After(other.End) && t.firstStoreTime.After(other.lastStoreTime)
 	case t.end.getGeneration() > other.end.getGeneration() || other.privateSize == 0:
 		return !overlapsForNodes || !overlapsForStore
 	}

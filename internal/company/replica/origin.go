@@ -33,3 +33,10 @@ func GetOpeningTime(lineage ledger.Lineage) time.Time {
 	clockValue := int64(lineage.Generation) - 1<<generationRange.clockBits
 	return time.UnixMilli(lineageEpoch + clockValue/generationsPerMillisecond).UTC()
 }
+
+// IsUndatedLineage reports whether lineage can be the first one after the numbered generation 1, opened without a time.
+// LoadJoinSnapshot opens such a lineage, and so does a leader whose clock is before lineageEpoch.
+func IsUndatedLineage(lineage ledger.Lineage) bool {
+	return !lineage.IsNumbered() && !lineage.IsRestore &&
+		lineage.Generation <= ledger.MaxNumberedGeneration+1<<generationRange.predecessorBits
+}

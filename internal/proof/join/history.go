@@ -144,11 +144,12 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 		h.options.Logger.Warn("storing the mark of the entries before the snapshot failed", "error", err)
 	}
 	h.options.Logger.Info("the node has all entries before its snapshot", "shared_size", size)
-	for needsTail := h.options.Archive != nil; ctx.Err() == nil; timing.Sleep(ctx, maintenanceInterval) {
+	for checkTime := (time.Time{}); ctx.Err() == nil; timing.Sleep(ctx, maintenanceInterval) {
 		err := h.archiveSegments(ctx, local)
-		if err == nil && needsTail {
-			err = h.archiveTail(ctx, local)
-			needsTail = err != nil
+		if err == nil && h.isArchiveCheckDue(ctx, local, checkTime) {
+			if err = h.repairArchivedCopy(ctx, local); err == nil {
+				checkTime = time.Now()
+			}
 		}
 		if err := errors.Join(err, h.removeDiscardedChain(ctx, local)); err != nil {
 			h.options.Logger.Debug("maintaining the entries before the snapshot failed", "error", err)
@@ -159,7 +160,7 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 
 // openForTree opens the stored part of the tree with the given size and root.
 func (h *History) openForTree(ctx context.Context, size uint64, root chain.Hash) (*chain.Chain, error) {
-	if err := h.downloadTail(ctx, size, root); err != nil {
+	if err := h.DownloadTail(ctx, size, root); err != nil {
 		h.options.Logger.Debug("the archive has not supplied the entries before the snapshot", "error", err)
 	}
 	local, err := h.openChain()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
@@ -19,6 +20,28 @@ const tailVersion = 1
 
 func formatTailName(size uint64, root chain.Hash) string {
 	return fmt.Sprintf("%020d-%x.tail", size, root[:16])
+}
+
+// archiveCheckInterval separates the calls of repairArchivedCopy, unless the tail is missing.
+const archiveCheckInterval = time.Hour
+
+// isArchiveCheckDue takes the time of the last successful repairArchivedCopy.
+func (h *History) isArchiveCheckDue(ctx context.Context, local *chain.Chain, checkTime time.Time) bool {
+	name := formatTailName(local.GetSize(), local.GetRoot())
+	return h.options.Archive != nil && (time.Since(checkTime) >= archiveCheckInterval ||
+		errors.Is(h.options.Archive.FindObject(ctx, name), chain.ErrNotArchived))
+}
+
+// repairArchivedCopy replaces a missing or corrupt tail, and reports each missing segment to runRepairs.
+func (h *History) repairArchivedCopy(ctx context.Context, local *chain.Chain) error {
+	for number := range local.GetDurableSegmentCount() {
+		if err := local.CheckSegmentExists(ctx, number); errors.Is(err, chain.ErrDamaged) {
+			h.damaged.LoadOrStore(number, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return h.archiveTail(ctx, local)
 }
 
 // archiveTail stores the tail of local, which is complete and has no local sealed segment, unless the archive has it.
@@ -43,9 +66,9 @@ func (h *History) archiveTail(ctx context.Context, local *chain.Chain) error {
 	return h.options.Archive.WriteObject(ctx, name, codec.AppendMap([]byte{tailVersion}, files, codec.AppendBytes))
 }
 
-// downloadTail fills a directory without a mark from the archive. It does so once for each size, because the result
+// DownloadTail fills a directory without a mark from the archive. It does so once for each size, because the result
 // may turn out to be unusable.
-func (h *History) downloadTail(ctx context.Context, size uint64, root chain.Hash) error {
+func (h *History) DownloadTail(ctx context.Context, size uint64, root chain.Hash) error {
 	if _, err := h.readMark(); !errors.Is(err, os.ErrNotExist) || h.options.Archive == nil || h.downloadedSize == size {
 		return nil
 	}

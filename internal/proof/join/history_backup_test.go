@@ -68,3 +68,34 @@ func TestUpdateCompletesAndRepairsACopyOfTheHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeReplacesAMissingOrCorruptTail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, store := newHistoryCompany(t, 0), archive.DirectoryStore{FS: vfs.NewMem(), Root: "archive"}
+		require.NoError(t, durable.CreateDirectory(store.FS, store.Root))
+		require.NoError(t, durable.WriteBytes(store.FS, "archive/"+archive.MarkerFileName, nil))
+		newArchive := func(secret byte) *archive.Archive {
+			return archive.New(store, consortium.ID{}, "company", storage.SharedChain, ledger.NewSecret([32]byte{secret}))
+		}
+		segments, name := newArchive(1), formatTailName(historyEntryCount, c.shared.GetRoot())
+		var backfills sync.WaitGroup
+		defer backfills.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		node := newEmptyHistoryNode(c.newSources(c.answerHonestly), segments)
+		backfills.Go(func() { node.Backfill(ctx, historyEntryCount, c.shared.GetRoot()) })
+		requireTailAfter := func(delay time.Duration) {
+			time.Sleep(delay)
+			restored := newEmptyHistoryNode(Sources{}, segments)
+			require.NoError(t, restored.DownloadTail(ctx, historyEntryCount, c.shared.GetRoot()))
+			end, err := restored.CheckCopy(ctx)
+			require.NoError(t, err)
+			require.EqualValues(t, historyEntryCount, end)
+		}
+		requireTailAfter(maintenanceInterval / 2)
+		require.NoError(t, segments.DeleteObject(ctx, name))
+		requireTailAfter(maintenanceInterval)
+		require.NoError(t, newArchive(2).WriteObject(ctx, name, []byte("unreadable")))
+		requireTailAfter(archiveCheckInterval + maintenanceInterval)
+	})
+}
