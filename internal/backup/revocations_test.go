@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/assembly/assemblytest"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestVerificationFindsDamagedOrMissingRevocations(t *testing.T) {
@@ -45,4 +46,19 @@ func TestRestoreUnderASlowClockRevokesEveryExistingCertificate(t *testing.T) {
 	list, err := revocation.ReadList(s.GetStorageDirectory())
 	require.NoError(t, err)
 	require.Greater(t, list.RestoreTime, trueTime.Add(24*time.Hour))
+}
+
+func TestRestoreUnderASlowClockThatFollowsTheBackupRevokesEveryExistingCertificate(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	options := RestoreOptions{ConfigFile: s.Config.File, Directory: assemblytest.CreateLedger(t, s.Settings)}
+	// The clock is an hour slow. A node has got its certificate and was removed within that hour.
+	backupTime, issueTime := time.Now().Add(-time.Minute), time.Now().Add(30*time.Minute)
+	require.NoError(t, s.writeBackupFile(options.Directory, Description{
+		Version: backupVersion, Consortium: s.Genesis.ComputeID().String(), Company: s.Config.Company, Time: backupTime,
+	}))
+	_, err := Restore(t.Context(), options)
+	require.NoError(t, err)
+	list, err := revocation.ReadList(s.GetStorageDirectory())
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, list.RestoreTime, issueTime) })
 }

@@ -42,7 +42,7 @@ type VerifyOptions struct {
 
 // Verify restores a backup in a temporary directory, as Restore would, and describes what it holds. It
 // neither listens nor connects to the company's nodes, so it is safe beside them. It reads from the other companies
-// the shared entries that a discarded ledger has lost and, for an audit, those from before the company's snapshot.
+// the shared entries that a discarded ledger has lost and, for an audit, the skipped ones that the backup lacks.
 func Verify(ctx context.Context, options VerifyOptions) (backup Description, err error) {
 	s, err := loadSettings(options.ConfigFile, options.Extensions)
 	if err != nil {
@@ -80,7 +80,13 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 		backup.LacksHistory, err = s.copyHistory(ctx, options.Directory, historyDirectory, restored)
 	}
 	if options.ShouldAudit && err == nil {
-		err = history.connectSources(s, restored)
+		err = history.connectSources(s, restored, historyDirectory)
+	}
+	if size, root := assembly.GetSkippedTree(restored); options.ShouldAudit && err == nil && size > 0 {
+		// Without a complete copy, the audit reads from the other companies.
+		if stored, err := history.OpenStored(size, root); err == nil {
+			defer stored.Close()
+		}
 	}
 	if options.ShouldAudit && err == nil {
 		err = restored.ReplaySkippedSlots(ctx)
@@ -252,12 +258,14 @@ func (s *settings) describeBackup(opened *replica.Replica, backup Description) (
 type backupHistory struct{ *join.History }
 
 // connectSources reads from the members that restored knows, if it started from a snapshot.
-func (h *backupHistory) connectSources(s *settings, restored *replica.Replica) error {
+func (h *backupHistory) connectSources(s *settings, restored *replica.Replica, directory string) error {
 	progress, err := restored.GetProgress()
 	if size, _ := assembly.GetSkippedTree(restored); size == 0 && progress.Skip == nil || err != nil {
 		return err
 	}
 	sources, err := s.newMemberSources(progress.Keyring.Config)
-	h.History = join.NewHistory(join.HistoryOptions{Sources: sources})
+	h.History = join.NewHistory(join.HistoryOptions{
+		FS: s.FS, Directory: directory, Sources: sources, Archive: s.GetHistoryArchive(),
+	})
 	return err
 }

@@ -197,6 +197,11 @@ func (h *History) OpenCopy(source string, size uint64, root chain.Hash) (io.Clos
 	if _, err := vfs.Clone(fs, fs, source, h.options.Directory); err != nil {
 		return nil, err
 	}
+	return h.OpenStored(size, root)
+}
+
+// OpenStored is OpenCopy for the history that is in the directory of h already.
+func (h *History) OpenStored(size uint64, root chain.Hash) (io.Closer, error) {
 	if _, err := h.readMark(); err != nil {
 		return nil, err
 	}

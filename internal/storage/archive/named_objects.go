@@ -36,7 +36,7 @@ func (a *Archive) ReadObject(ctx context.Context, name string) ([]byte, error) {
 	}
 	encrypted := make([]byte, size)
 	for offset := int64(0); offset < size; offset += salvageWindowBytes {
-		if err := a.store.ReadRange(ctx, key, encrypted[offset:min(offset+salvageWindowBytes, size)], offset); err != nil {
+		if err := a.readObjectRange(ctx, key, encrypted[offset:min(offset+salvageWindowBytes, size)], offset); err != nil {
 			return nil, err
 		}
 	}

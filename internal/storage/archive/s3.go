@@ -134,6 +134,9 @@ func (s *S3Store) wrapError(action, key string, err error) error {
 		return nil
 	}
 	cause := errors.New(err.Error())
+	if errors.Is(err, errInterruptedBody) {
+		cause = fmt.Errorf("%w%s", errInterruptedBody, strings.TrimPrefix(err.Error(), errInterruptedBody.Error()))
+	}
 	switch minio.ToErrorResponse(err).Code {
 	case minio.NoSuchKey:
 		cause = chain.ErrNotArchived

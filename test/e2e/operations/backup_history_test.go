@@ -1,7 +1,10 @@
 package operations
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +30,7 @@ func TestBackupHoldsTheEntriesBeforeTheCompanysSnapshot(t *testing.T) {
 		require.NotContains(t, output, "incomplete")
 	}
 	require.NoError(t, testCluster.Kill(ctx, founders[0].Nodes...))
+	clustertest.RunCommand(t, testCluster, "backup", "verify", "--audit", "--config", member.ConfigFile, directory)
 	require.NoError(t, testCluster.Wipe(ctx, member))
 	clustertest.RunCommand(t, testCluster, "backup", "restore", "--config", member.ConfigFile, "--from", directory)
 	require.NoError(t, testCluster.Start(ctx, member))
@@ -34,4 +38,40 @@ func TestBackupHoldsTheEntriesBeforeTheCompanysSnapshot(t *testing.T) {
 		_, err := testCluster.RunCommand(ctx, "container", "history", container, "--local", "--profile", added.ProfileFile)
 		return err == nil
 	})
+}
+
+func TestVerificationReadsTheArchivedEntriesBeforeTheCompanysSnapshot(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	ctx, founders := newTestContext(t), testCluster.Companies[:1]
+	registerFleet(t, founders[0], 10)
+	added := admitCompany(t, testCluster, founders, "port2")
+	member, archiveDirectory := added.Nodes[0], t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(archiveDirectory, "nerova-archive"), nil, 0o600))
+	text, err := os.ReadFile(member.ConfigFile)
+	require.NoError(t, err)
+	text = fmt.Appendf(text, "\n[archive]\nurl = '%s'\n", archiveDirectory)
+	require.NoError(t, os.WriteFile(member.ConfigFile, text, 0o600))
+	for _, node := range added.Nodes {
+		clustertest.RunCommand(t, testCluster, listBootstrapArguments(node)...)
+	}
+	require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
+	waitForHistory(t, added)
+	arguments := []string{
+		"backup", "verify", "--config", member.ConfigFile, "--from-archive", "--work-directory", t.TempDir(),
+	}
+	waitUntil(t, "the archive has a complete backup", func() bool {
+		output, err := testCluster.RunCommand(ctx, arguments...)
+		return err == nil && !strings.Contains(string(output), "incomplete")
+	})
+	require.NoError(t, testCluster.Kill(ctx, added.Nodes...))
+	tails, err := filepath.Glob(filepath.Join(archiveDirectory, "*", "*", "history", "*.tail"))
+	require.NoError(t, err)
+	require.Len(t, tails, 1)
+
+	require.NoError(t, os.WriteFile(tails[0], []byte("corrupt"), 0o600))
+	_, err = testCluster.RunCommand(ctx, arguments...)
+	require.ErrorContains(t, err, filepath.Base(tails[0]))
+	require.NoError(t, os.Remove(tails[0]))
+	require.Contains(t, clustertest.RunCommand(t, testCluster, arguments...), "incomplete")
 }
