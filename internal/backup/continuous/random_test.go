@@ -20,8 +20,6 @@ type faultRun struct {
 	log, history []write
 	// misdatedTimes are the real times of the writes that a wrong clock has dated.
 	misdatedTimes []time.Time
-	// abandonedPaths are the newest objects of the ledger before the restore.
-	abandonedPaths []string
 	// isDamaged allows a restore to fail.
 	isDamaged bool
 }
@@ -47,7 +45,7 @@ func (r *faultRun) listNewestPaths() []string {
 }
 
 func (r *faultRun) damageObject() {
-	newest := slices.Concat(r.abandonedPaths, r.listNewestPaths())
+	newest := r.listNewestPaths()
 	paths := r.listPaths("")
 	r.isDamaged = true
 	if path := paths[r.random.IntN(len(paths))]; r.random.IntN(2) == 0 && !strings.HasSuffix(path, ".segment") {
@@ -59,19 +57,19 @@ func (r *faultRun) damageObject() {
 
 func (r *faultRun) restoreSite() {
 	r.node.stop()
-	r.abandonedPaths = r.listNewestPaths()
 	r.log = slices.Clone(r.log[:1+r.random.IntN(len(r.log))])
 	r.node = r.startMisdatedRestore(uint64(len(r.history)+2), 0, r.log...)
 }
 
 // checkRestores requires the model's ledger, or after damage an error, for the time of each write.
-func (r *faultRun) checkRestores() {
+func (r *faultRun) checkRestores() (successCount int) {
 	for index, expected := range r.history {
 		stateDigest, _, err := r.restoreLedger(Target{Until: expected.time.Add(time.Second)})
 		if err != nil {
 			require.True(r, r.isDamaged || time.Since(expected.time) > testRetention, "write %d: %v", index, err)
 			continue
 		}
+		successCount++
 		accepted := []uint64{expected.stateDigest}
 		// A misdated write may count from its false time on, if no other write lies in between.
 		for other := index + 1; other < len(r.history) && slices.Contains(r.misdatedTimes, r.history[other].time); other++ {
@@ -82,22 +80,26 @@ func (r *faultRun) checkRestores() {
 		}
 		require.Contains(r, accepted, stateDigest, "write %d", index)
 	}
+	return successCount
 }
 
 func TestRestoreAfterRandomFaultsGivesTheLedgerOfItsTimeOrFails(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runWithCompany(t, func(c *testCompany) {
 				r := &faultRun{testCompany: c, random: rand.New(rand.NewPCG(seed, 0)), node: c.startNode(leader)}
 				r.commitModelledWrites(4)
-				faults := []func(){r.injectWrongClock, r.damageObject, r.damageObject}[:1+seed%3]
+				faults := []func(){r.injectWrongClock, r.damageObject, r.damageObject}
+				if seed >= 12 { // Without damage, every restore must succeed.
+					faults = faults[:1]
+				}
 				for step := range 6 {
 					if faults[r.random.IntN(len(faults))](); step == 2 && seed%2 == 1 {
 						r.restoreSite()
 					}
 					r.commitModelledWrites(2 + r.random.IntN(3))
 				}
-				r.checkRestores()
+				require.Positive(c, r.checkRestores())
 
 				time.Sleep(2 * testBaseInterval) // The leader checks the archive, and repairs it.
 				status := r.node.uploader.GetStatus()
