@@ -149,6 +149,7 @@ func OpenCompany(directory string) (*Company, error) {
 	if err := company.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	company.inferReadReplicas()
 	return company, nil
 }
 

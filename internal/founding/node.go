@@ -223,11 +223,30 @@ func (c *Company) AddReadReplica(node Node) error {
 
 // PromoteNode records that a read replica will vote. It does not change the membership of the running company.
 func (c *Company) PromoteNode(name string) error {
-	if !slices.Contains(c.ReadReplicas, name) {
-		return fmt.Errorf("node is %q, expected one of the read replicas %q", name, c.ReadReplicas)
+	// Beside several voters, a read replica of release 0.4.0 is listed as a voter already.
+	if _, err := c.FindNode(name); err != nil || !slices.Contains(c.ReadReplicas, name) {
+		return err
 	}
 	c.removeReadReplica(name)
 	return errors.Join(c.updatePeersOfFormerSoleVoter(name), c.writeSettings())
+}
+
+// inferReadReplicas migrates settings of release 0.4.0, which has no ReadReplicas. If the only peer in a node's
+// configuration is that node, it is the sole voter.
+func (c *Company) inferReadReplicas() {
+	if len(c.ReadReplicas) > 0 {
+		return
+	}
+	voterIndex := slices.IndexFunc(c.Nodes, func(node Node) bool {
+		nodeConfig := config.NewNode()
+		err := strict.DecodeTOMLFile(c.GetConfigFile(node.Name), nodeConfig) // The file may have moved to its node.
+		return err == nil && len(nodeConfig.Peers) == 1 && nodeConfig.Peers[0].Name == node.Name
+	})
+	for index, node := range c.Nodes {
+		if voterIndex >= 0 && index != voterIndex {
+			c.ReadReplicas = append(c.ReadReplicas, node.Name)
+		}
+	}
 }
 
 func (c *Company) removeReadReplica(name string) {

@@ -30,7 +30,28 @@ func TestPeersOfASoleVoterFollowTheVotersAndNotTheReadReplicas(t *testing.T) {
 	require.NoError(t, company.RemoveNode("node3"))
 	require.NoError(t, company.PromoteNode("replica1"))
 	requirePeers("node1", "replica1")
-	require.ErrorContains(t, company.PromoteNode("replica1"), "expected one of the read replicas")
+	require.NoError(t, company.PromoteNode("replica1"))
+	requirePeers("node1", "replica1")
+	require.ErrorContains(t, company.PromoteNode("node3"), "has no node named")
+}
+
+func TestReadReplicaOfAnEarlierReleaseCanBePromoted(t *testing.T) {
+	company := createTestCompany(t, "carrier1")
+	require.NoError(t, company.RemoveNode("node2"))
+	require.NoError(t, company.AddReadReplica(Node{"replica1", "127.0.0.3", DefaultPort}))
+	require.NoError(t, company.AddReadReplica(Node{"replica2", "127.0.0.4", DefaultPort}))
+	company.ReadReplicas = nil
+	require.NoError(t, company.writeSettings())
+
+	company, err := OpenCompany(company.Directory)
+	require.NoError(t, err)
+	require.NoError(t, company.PromoteNode("replica2"))
+	nodeConfig, err := config.Load(company.GetConfigFile("node1"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"node1", "replica2"}, slices.Sorted(maps.Keys(nodeConfig.GetPeerAddresses())))
+	company, err = OpenCompany(company.Directory)
+	require.NoError(t, err)
+	require.Equal(t, []string{"replica1"}, company.ReadReplicas)
 }
 
 func TestFoundingNodeCanPreferALeaderThatWasAddedLater(t *testing.T) {

@@ -83,3 +83,15 @@ func TestRestoreWithoutRequestIDsKeepsTheWritesBeforeManyRetries(t *testing.T) {
 	_, err := reader.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: key, Linearizable: true})
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestLostRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	expected := c.putWithID(c.connect(c.Companies[0].Profile), "undated", "key")
+	reader := c.restoreWithoutRequestIDs(func(sender *client.Client) { c.putWithID(sender, client.NewRequestID(), "new") })
+
+	_, _ = reader.SubmitWithID(c.newContext(), "undated", client.Put("key", []byte("1"))) // A refusal is correct too.
+	record, err := reader.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "key", Linearizable: true})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, record.GetPosition()) })
+}

@@ -34,6 +34,23 @@ func (n *testNode) damageEndMarker(number uint64) {
 	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
+// damageFramesAfter damages the payload and the parity of each frame after number, in a log of one segment whose frames
+// have two blocks. The headers stay intact.
+func (n *testNode) damageFramesAfter(number uint64) {
+	t, path := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory, "00000001.wal")
+	file, err := n.disk.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	contents, err := io.ReadAll(file)
+	require.NoError(t, err)
+	for start := int(number) * 2 * blockBytes; start < len(contents); start += 2 * blockBytes {
+		require.EqualValues(t, start/(2*blockBytes)+1, binary.LittleEndian.Uint64(contents[start+numberOffset:]))
+		contents[start+frameHeaderBytes+10] ^= 1
+		contents[start+blockBytes+frameHeaderBytes+20] ^= 1
+	}
+	_, err = file.WriteAt(contents, 0)
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
+
 // damageBlocksOfFrame passes each block of the frame that holds record to damageBlock, and stores the result.
 func (n *testNode) damageBlocksOfFrame(record string, damageBlock func(blockIndex int, block []byte)) {
 	t, directory := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory)

@@ -22,7 +22,7 @@ func (c *cluster) runElectionWithoutRecord(record string, nodes ...*testNode) (e
 	}
 	for end := c.now.Add(10 * time.Second); c.now.Before(end) && electedNames == nil; c.runStep() {
 		for _, node := range nodes {
-			if node.core.leadership != nil && node.core.leadership.isEstablished {
+			if node.core.leadership != nil && node.core.hasCommittedInTerm() {
 				electedNames = append(electedNames, node.name)
 			}
 		}

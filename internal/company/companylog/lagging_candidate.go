@@ -17,13 +17,18 @@ func (c *Core) hasElectionStalled() bool {
 	return c.timer.preVoteCount > maxStrictPreVoteCount && c.election.leader == "" && c.leadership == nil
 }
 
+// acceptsShorterLog requires a verified disk, because the engine counts only a majority of the votes, and thus recovers
+// no entry that only the further elector of a majority plus one holds.
 func (c *Core) acceptsShorterLog() bool {
 	return c.options.Engine.HasIndependentSlots && c.diskState == diskVerified && c.hasElectionStalled()
 }
 
+// needsLongerLog also holds for an unverified disk: the copy acknowledges nothing, and its source is verified. The copy
+// of a lost tail takes precedence, because it uses the same messages.
 func (c *Core) needsLongerLog() bool {
 	isVoting := c.election.campaign != nil && c.election.campaign.isVoting
-	return !c.options.Engine.HasIndependentSlots && c.diskState == diskVerified && c.hasElectionStalled() && !isVoting
+	return !c.options.Engine.HasIndependentSlots && c.diskState != diskEmpty && c.hasElectionStalled() && !isVoting &&
+		c.getCopyableTail().Index == 0
 }
 
 // adoptTrimPoint skips the committed entries that source has trimmed.

@@ -68,7 +68,7 @@ func (r *randomRun) vouchForUncertainTails() {
 
 // isWaitingForLostVoter reports the wait after a torn entry in docs/operate/recovery.md: a voter's log is lost,
 // and the others would be a majority plus one without the uncertain tails that no node holds.
-// All nodes must be running.
+// Only usesSingleSync excuses it. All nodes must be running.
 func (c *cluster) isWaitingForLostVoter() bool {
 	newest := c.nodes[0].core
 	for _, node := range c.nodes {
@@ -95,7 +95,8 @@ func (c *cluster) isWaitingForLostVoter() bool {
 		return logCount < len(voters) && verifiedCount < majority &&
 			logCount > majority && logCount-uncertainCount <= majority
 	}
-	return c.findLeader() == nil && (isBlocked(newest.membership.Voters) || isBlocked(newest.membership.OutgoingVoters))
+	return c.usesSingleSync && c.findLeader() == nil &&
+		(isBlocked(newest.membership.Voters) || isBlocked(newest.membership.OutgoingVoters))
 }
 
 // commitBeforeTheEndMarker is commitWithout for a record that starts no segment and that no end marker covers.
@@ -111,8 +112,12 @@ func (c *cluster) commitBeforeTheEndMarker(excluded ...*testNode) string {
 }
 
 func startSingleSyncCluster(t *testing.T, engine local.Factory, nodeCount int) *cluster {
+	return startClusterWithOneSegment(t, engine, nodeCount, true)
+}
+
+func startClusterWithOneSegment(t *testing.T, engine local.Factory, nodeCount int, usesSingleSync bool) *cluster {
 	c := newCluster(t, engine, nodeCount, 1)
-	c.segmentBytes, c.usesSingleSync = 16<<20, true
+	c.segmentBytes, c.usesSingleSync = 16<<20, usesSingleSync
 	for _, node := range c.nodes {
 		node.kill()
 		node.start()

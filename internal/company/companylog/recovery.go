@@ -1,6 +1,7 @@
 package companylog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -327,6 +328,9 @@ func (c *Core) Vouch() error {
 		return ErrStopped
 	}
 	defer c.finishStep()
+	if err := c.checkCommittedEntries(); err != nil {
+		return err
+	}
 	if c.hasUncommittedDamage() {
 		c.dropUncommittedDamage()
 	}
@@ -359,5 +363,5 @@ func (c *Core) Vouch() error {
 			return fmt.Errorf("the retired log of node %s is unusable: %w", c.options.NodeName, c.err)
 		}
 	}
-	return c.err
+	return cmp.Or(c.err, c.checkCommittedEntries())
 }

@@ -19,6 +19,8 @@ import (
 type unreadableLog struct {
 	err       error
 	retryTime time.Time
+	// isRepeated reports that a retry has failed too.
+	isRepeated bool
 }
 
 // waitForUnreadableLog clears c.err, and substitutes an empty log in memory.
@@ -27,7 +29,7 @@ func (c *Core) waitForUnreadableLog() {
 	c.logger.Error("the company log is unreadable; check the disk", "error", readErr)
 	closeErr := c.closeLog()
 	c.resetLogState()
-	c.unreadable = unreadableLog{readErr, c.options.Now().Add(rereadInterval)}
+	c.unreadable = unreadableLog{err: readErr, retryTime: c.options.Now().Add(rereadInterval)}
 	c.log, c.err = wal.Open(vfs.NewMem(), currentDirectory, wal.Options{})
 	c.err = errors.Join(c.err, closeErr)
 }
@@ -38,6 +40,7 @@ func (c *Core) retryUnreadableLog() {
 	}
 	if c.fail(c.closeLog()); c.err == nil {
 		c.loadLog(false)
+		c.unreadable.isRepeated = c.unreadable.err != nil
 	}
 }
 
@@ -45,10 +48,21 @@ func (c *Core) hasUncommittedDamage() bool {
 	return c.repair.isActive() && c.repair.indexes[len(c.repair.indexes)-1] > c.commitIndex
 }
 
-// abandonUnusableLog is called for each heartbeat of an established leader.
+// checkCommittedEntries reports damage that Vouch cannot drop: states and positions may depend on a committed entry, so
+// only a restore, which starts a new generation, can give it up.
+func (c *Core) checkCommittedEntries() error {
+	if !c.repair.isActive() || c.repair.indexes[0] > c.commitIndex {
+		return nil
+	}
+	return fmt.Errorf("committed log entry %d of node %s is damaged; start a node that has a copy, "+
+		"or accept the loss with \"nerova backup restore\"", c.repair.indexes[0], c.options.NodeName)
+}
+
+// abandonUnusableLog is called for each heartbeat of an established leader. A read error must first outlast
+// rereadInterval, by which a leader that needs this node for its quorum has stepped down.
 func (c *Core) abandonUnusableLog() {
 	switch {
-	case c.unreadable.err != nil:
+	case c.unreadable.isRepeated:
 		c.fail(fmt.Errorf("%w: %s", wal.ErrDamaged, c.unreadable.err.Error()))
 	case c.hasUncommittedDamage() && c.now.Sub(c.repair.progressTime) > c.options.ElectionTimeout:
 		c.fail(fmt.Errorf("%w: no node has supplied entry %d", wal.ErrDamaged, c.repair.indexes[0]))

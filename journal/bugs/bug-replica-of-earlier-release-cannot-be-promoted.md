@@ -1,0 +1,12 @@
+# A read replica that 0.4.0 added could not be promoted
+
+**Found by** an independent model that tested the fixes of the company log.
+
+**Symptom and cause.** `company promote-node` refused the replica, because 0.4.0 does not write `read_replicas` to `company.toml`.
+
+**Fix.** Without that key, a node whose configuration lists only itself as a peer is the sole voter, and the others are replicas. The command also
+accepts a node that already counts as a voter, as an old replica beside several voters does.
+
+**Limit.** Such a replica counts as a voter in `company remove-node`, until the operator lists it.
+
+**Test.** `founding.TestReadReplicaOfAnEarlierReleaseCanBePromoted`.
