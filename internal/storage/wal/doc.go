@@ -19,5 +19,5 @@
 //     that lacks them. If they changed its term, vote or membership, it replaces its log.
 //   - Earlier damage, or a read error in an older segment of committed entries: the node copies the lost entries.
 //   - A read error in any other file in use: the node changes nothing and opens the log again from time to time. It
-//     replaces the log once it hears a leader.
+//     replaces the log if it hears a leader after a failed retry.
 package wal
