@@ -133,7 +133,8 @@ func (s *settings) fetchBackup(
 		CheckManifest: func(manifest *storage.Manifest) error {
 			if generation := companylog.GetLogGeneration(replica.GetFlushedIndex(manifest)); generation < minGeneration {
 				return fmt.Errorf("the node is of generation %d, but the company was restored as generation %d; "+
-					"if that restore was abandoned, stop its nodes and use another directory", generation, minGeneration)
+					"if that restore was abandoned, stop its nodes, move their data directories aside and use another "+
+					"backup directory", generation, minGeneration)
 			}
 			if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {
 				return fmt.Errorf("the company's private chain has %d entries, but the backup in %s has %d; use another directory",

@@ -167,8 +167,11 @@ func (t Timeline) getDivergenceTime(other Timeline) time.Time {
 	return time.Time{}
 }
 
-// isRestoreOf reports whether a restore has made t replace other, whose nodes may still run.
+// isRestoreOf reports whether a restore may have made t replace other, whose nodes may still run. If both have restores
+// of their own, either a higher generation or a later time suffices.
 func (t Timeline) isRestoreOf(other Timeline) bool {
-	return t.getOrigin() == other.getOrigin() && len(t.listRestoresMissingIn(other.ancestry)) > 0 &&
-		(len(other.listRestoresMissingIn(t.ancestry)) == 0 || t.end.getGeneration() > other.end.getGeneration())
+	restores, otherRestores := t.listRestoresMissingIn(other.ancestry), other.listRestoresMissingIn(t.ancestry)
+	return t.getOrigin() == other.getOrigin() && len(restores) > 0 &&
+		(len(otherRestores) == 0 || restores.GetLast().Generation > otherRestores.GetLast().Generation ||
+			t.end.getGeneration() > other.end.getGeneration())
 }

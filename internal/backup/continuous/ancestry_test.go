@@ -84,3 +84,19 @@ func TestRestoreWithALowerGenerationIsTheDefaultOnlyIfAllTimesAreLater(t *testin
 		require.Equal(t, test.isDefault, err == nil && selected.end == test.lower.end, name)
 	}
 }
+
+func TestSiteOfAnEarlierRestoreNeverExpiresALaterOneOfItsGeneration(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		first := c.startNode(leader)
+		writes := c.commitWrites(3, time.Second, first)
+		first.stop()
+		old := c.startMisdatedRestore(2, 0, writes...)
+		c.commitWrites(3, time.Second, old)
+		restored := c.startMisdatedRestore(3, 0, writes...)
+		last := getLast(c.commitWrites(3, time.Second, restored))
+		restored.stop()
+		id := getLast(c.listTimelines()).ID
+		c.commitWrites(30, testRetention/10, old)
+		c.requireRestoreEndsWith(last, Target{TimelineID: id})
+	})
+}

@@ -22,6 +22,7 @@ func (u *Uploader) findArchivedPoint(ctx context.Context, trimIndex, lastIndex u
 		found = point{}
 	}
 	ranges, err := u.listArchivedRanges(ctx, found, trimIndex, lastIndex, isUploading)
+	isListed := err == nil
 	for _, next := range ranges {
 		if found.index != 0 && found.index < next.startIndex {
 			if err = u.uploadRange(ctx, found, next.startIndex); isLogUnreadable(err) {
@@ -34,8 +35,9 @@ func (u *Uploader) findArchivedPoint(ctx context.Context, trimIndex, lastIndex u
 			found = next.end
 		}
 	}
+	// After a failed upload, a leader goes on from the gap, so that it prunes a store that is full.
 	u.updateState(func(s *uploaderState) {
-		if s.isUploading = isUploading && err == nil; err == nil {
+		if s.isUploading = isUploading && isListed; err == nil || s.isUploading {
 			s.archived = found
 		}
 	})

@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -47,5 +48,32 @@ func TestNewBaseBackupIsNoTimelineOfItsOwn(t *testing.T) {
 		_, err := node.uploader.createBase(c.Context(), nil)
 		require.NoError(c, err)
 		require.Len(c, c.listTimelines(), 1)
+	})
+}
+
+func TestLeaderPrunesAFullArchiveThatRefusesTheEntriesOfAGap(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		first, replaced := c.startNode(leader), c.newNode(follower, nil)
+		c.commitWrites(20, testRetention/10, first, replaced)
+		first.stop()
+		c.commitWrites(2, time.Second, first, replaced)
+		replaced.TrimLog()
+		replaced.SetRole(leader, "replaced")
+		c.startUploader(replaced)
+		time.Sleep(uploadInterval)
+		last := getLast(c.commitWrites(2, time.Second, first, replaced))
+		replaced.stop()
+		maxCount := len(c.listPaths("backup"))
+		first.store.setInterceptor(func(_ context.Context, method, _ string, send func() error) error {
+			if method == "put" && len(c.listPaths("backup")) >= maxCount {
+				return errStoreDown
+			}
+			return send()
+		})
+		c.startUploader(first)
+		time.Sleep(2 * testRetention)
+		require.NoError(c, first.uploader.GetStatus().Err)
+		require.Len(c, c.listTimelines(), 1)
+		c.requireRestoreEndsWith(last, Target{})
 	})
 }

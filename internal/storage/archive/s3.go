@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,11 +106,17 @@ func (s *S3Store) Put(ctx context.Context, key string, source io.Reader, size in
 func (s *S3Store) GetSize(ctx context.Context, key string) (int64, error) {
 	var info minio.ObjectInfo
 	err := retryRead(ctx, func(ctx context.Context) (_ int, err error) {
-		info, err = s.client.StatObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.StatObjectOptions{})
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-			// A response to HEAD has no body, so the library gives this code for a missing bucket too.
-			_, getErr := s.requestRange(ctx, key, make([]byte, 1), 0)
-			err = cmp.Or(getErr, err)
+		name := path.Join(s.options.Prefix, key)
+		info, err = s.client.StatObject(ctx, s.options.Bucket, name, minio.StatObjectOptions{})
+		if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+			return 0, err
+		}
+		// A response to HEAD has no body, so the library gives this code for a missing bucket and a proxy's reply too.
+		if _, err = s.requestRange(ctx, key, make([]byte, 1), 0); err != nil {
+			return 0, err
+		}
+		if info, err = s.client.StatObject(ctx, s.options.Bucket, name, minio.StatObjectOptions{}); err != nil {
+			err = fmt.Errorf("GET finds the object, but HEAD fails: %s", err.Error())
 		}
 		return 0, err
 	})

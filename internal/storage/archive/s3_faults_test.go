@@ -149,3 +149,20 @@ func TestS3ListingOfSlowPagesOutlastsEveryStallTimeout(t *testing.T) {
 		require.Len(t, objects, pageCount)
 	})
 }
+
+func TestS3ObjectThatOnlyHeadDoesNotFindIsNotMissing(t *testing.T) {
+	for _, failureCount := range []int{1, 2} {
+		headCount := 0
+		store := newInMemoryStore(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodHead && headCount < failureCount {
+				headCount++
+				writer.WriteHeader(http.StatusNotFound)
+				return
+			}
+			http.ServeContent(writer, request, "", time.Now(), strings.NewReader("data"))
+		}, nil)
+		size, err := store.GetSize(t.Context(), "key")
+		require.NotErrorIs(t, err, chain.ErrDamaged)
+		require.Equal(t, failureCount == 1, err == nil && size == 4)
+	}
+}
