@@ -1,8 +1,8 @@
 package sink
 
 import (
+	"cmp"
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,16 +18,11 @@ import (
 )
 
 const (
-	// schemaVersion identifies the tables of schema.sql.
-	schemaVersion  = 1
 	connectTimeout = 15 * time.Second
 
 	custodyStream = "custody"
 	recordsStream = "records"
 )
-
-//go:embed schema.sql
-var schemaStatements string
 
 // Postgres keeps the tables of schema.sql equal to the API. Each transaction also moves its stream's cursor, on
 // condition that no other sink has moved it.
@@ -39,6 +34,8 @@ type Postgres struct {
 
 	source string
 	tables sqlTables
+	// minResponseTimeout replaces responseTimeout in tests.
+	minResponseTimeout time.Duration
 }
 
 // Run returns when ctx ends, or with an error that a retry cannot resolve.
@@ -46,7 +43,7 @@ func (p *Postgres) Run(ctx context.Context) (err error) {
 	if p.source, err = describeSource(ctx, p.Reader); err != nil {
 		return err
 	}
-	p.tables = newSQLTables(p.Schema)
+	p.tables, p.minResponseTimeout = newSQLTables(p.Schema), cmp.Or(p.minResponseTimeout, responseTimeout)
 	// A wrong URL is reported at once.
 	connection, err := p.openConnection(ctx)
 	if err != nil {
@@ -77,15 +74,21 @@ func (p *Postgres) runStream(
 	ctx context.Context, stream string, copyStream func(*postgresSession, context.Context) error,
 ) error {
 	var previousErr error
+	state := &streamState{writeTimeout: p.minResponseTimeout}
 	return retryWithBackoff(ctx, p.Logger.With("stream", stream), func() error {
 		connection, err := p.openConnection(ctx)
 		if err != nil {
 			return err
 		}
 		defer connection.Close(ctx)
-		session := &postgresSession{Postgres: p, connection: connection, stream: stream}
-		if err = session.runTransaction(ctx, func() error { return session.loadCursor(ctx) }); err == nil {
+		session := &postgresSession{Postgres: p, streamState: state, connection: connection, stream: stream}
+		err = session.runTransaction(ctx, func() error { return session.loadCursor(ctx) })
+		if err == nil {
+			state.databaseID, state.missingSince = session.connectedDatabaseID, time.Time{}
 			err = copyStream(session, ctx)
+		} else if state.databaseID != 0 { // A restore can still lack tables or privileges.
+			previousErr = nil
+			return err
 		}
 		if hasPermanentSQLClass(err) && hasPermanentSQLClass(previousErr) && !session.hasCommitted {
 			return permanentError{fmt.Errorf("schema %q: %w", p.Schema, err)}

@@ -3,6 +3,7 @@ package sink
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,29 +12,45 @@ import (
 )
 
 const (
-	// responseTimeout ends a session whose server has answered no statement for that long.
+	// responseTimeout is the initial and the minimum value of streamState.writeTimeout.
 	responseTimeout = 30 * time.Second
 	// cursorCheckInterval is the time between two reads of the stored cursor while the ledger is idle.
 	cursorCheckInterval = time.Second
 )
 
 // transactionSettings make the server release the locks of a sink that has vanished, and make a sink that waits for a
-// lock report that. They are local to each transaction, so they also pass a connection pooler.
+// lock report that. They are local to each transaction, so they also pass a connection pooler. The argument is in ms.
+// The triggers of schema.sql read nerova.is_sink.
 const transactionSettings = `SELECT set_config('lock_timeout', '10s', true),
-	set_config('idle_in_transaction_session_timeout', '30s', true), set_config('tcp_user_timeout', '30s', true),
+	set_config('idle_in_transaction_session_timeout', '%d', true), set_config('tcp_user_timeout', '30s', true),
 	set_config('tcp_keepalives_idle', '10s', true), set_config('tcp_keepalives_interval', '5s', true),
-	set_config('tcp_keepalives_count', '4', true)`
+	set_config('tcp_keepalives_count', '4', true), set_config('nerova.is_sink', 'on', true)`
 
-var errNoResponse = fmt.Errorf("PostgreSQL has not responded in %s", responseTimeout)
+var errNoResponse = errors.New("PostgreSQL has not responded")
+
+// streamState is what the sessions of one stream share.
+type streamState struct {
+	// databaseID is the OID of the database in which a session last loaded the cursor, or 0.
+	databaseID uint32
+	// missingSince is when a session first found the tables missing after that, or zero.
+	missingSince time.Time
+	// writeTimeout limits each round trip. A slow link or trigger is as silent as a dead connection, so the
+	// timeout doubles when it expires. A commit sets it from that transaction's longest wait.
+	writeTimeout time.Duration
+}
 
 // postgresSession is one connection, with its stream's row of the table cursors. It ends with its first SQL error.
 type postgresSession struct {
 	*Postgres
+	*streamState
 	connection     *pgx.Conn
 	stream, cursor string
 	// checkTime is when the stored cursor was last compared.
-	checkTime    time.Time
-	hasCommitted bool
+	checkTime           time.Time
+	hasCommitted        bool
+	connectedDatabaseID uint32
+	// longestWait is that of the present transaction.
+	longestWait time.Duration
 }
 
 func (s *postgresSession) quoteTable(name string) string {
@@ -43,7 +60,8 @@ func (s *postgresSession) quoteTable(name string) string {
 // runTransaction leaves the rollback to the end of the session.
 func (s *postgresSession) runTransaction(ctx context.Context, run func() error) error {
 	// Under a stricter default, a statement after a lock would miss what the lock's last holder has committed.
-	err := s.executeStatements(ctx, "BEGIN ISOLATION LEVEL READ COMMITTED; "+transactionSettings)
+	settings := fmt.Sprintf(transactionSettings, max(s.writeTimeout, responseTimeout).Milliseconds())
+	err := s.executeStatements(ctx, "BEGIN ISOLATION LEVEL READ COMMITTED; "+settings)
 	if err == nil {
 		err = run()
 	}
@@ -53,45 +71,21 @@ func (s *postgresSession) runTransaction(ctx context.Context, run func() error) 
 	return s.executeStatements(ctx, "COMMIT")
 }
 
-func (s *postgresSession) executeStatements(ctx context.Context, statements string) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, responseTimeout, errNoResponse)
+// runWithTimeout cancels run after writeTimeout.
+func (s *postgresSession) runWithTimeout(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, s.writeTimeout, fmt.Errorf("%w in %s", errNoResponse, s.writeTimeout))
 	defer cancel()
-	_, err := s.connection.Exec(ctx, statements)
+	startTime := time.Now()
+	err := run(ctx)
+	s.longestWait = max(s.longestWait, time.Since(startTime))
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// loadCursor runs in a transaction. It creates the tables unless the schema has cursors, and fails if any other exists.
-func (s *postgresSession) loadCursor(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
-	defer cancel()
-	schema, cursors := pgx.Identifier{s.Schema}.Sanitize(), s.quoteTable("cursors")
-	var hasSchema, hasTables bool
-	batch := &pgx.Batch{}
-	batch.Queue("SELECT pg_advisory_xact_lock(hashtext($1))", cursors)
-	batch.Queue("SELECT to_regnamespace($1) IS NOT NULL, to_regclass($2) IS NOT NULL", schema, cursors).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&hasSchema, &hasTables) })
-	err := s.connection.SendBatch(ctx, batch).Close()
-	if err == nil && !hasSchema {
-		_, err = s.connection.Exec(ctx, "CREATE SCHEMA "+schema)
-	}
-	if err == nil && !hasTables {
-		if _, err = s.connection.Exec(ctx, "SET LOCAL search_path = "+schema+";\n"+schemaStatements); err == nil {
-			_, err = s.connection.Exec(ctx, "INSERT INTO "+cursors+" (stream, source, schema_version) "+
-				"VALUES ($1, $3, $4), ($2, $3, $4)", custodyStream, recordsStream, s.source, schemaVersion)
-		}
-	}
-	if err != nil {
+func (s *postgresSession) executeStatements(ctx context.Context, statements string) error {
+	return s.runWithTimeout(ctx, func(ctx context.Context) error {
+		_, err := s.connection.Exec(ctx, statements)
 		return err
-	}
-	var source string
-	var version int
-	query := "SELECT cursor, source, schema_version FROM " + cursors + " WHERE stream = $1"
-	err = s.connection.QueryRow(ctx, query, s.stream).Scan(&s.cursor, &source, &version)
-	if err == nil && (source != s.source || version != schemaVersion) {
-		return permanentError{fmt.Errorf("schema %q has version %d and the data of %s, expected version %d and %s",
-			s.Schema, version, source, schemaVersion, s.source)}
-	}
-	return err
+	})
 }
 
 // lockCursor runs in a transaction. It fails unless the stored cursor is that of s.
@@ -122,6 +116,7 @@ func (s *postgresSession) queueCursorCheck(batch *pgx.Batch, lockingClause strin
 
 // commitChanges runs write in a transaction, and stores the cursor that it leaves in s.
 func (s *postgresSession) commitChanges(ctx context.Context, write func() error) error {
+	s.longestWait = 0
 	err := s.runTransaction(ctx, func() error {
 		if err := s.lockCursor(ctx); err != nil {
 			return err
@@ -134,34 +129,25 @@ func (s *postgresSession) commitChanges(ctx context.Context, write func() error)
 				s.stream, s.cursor)
 		})
 	})
-	s.hasCommitted = s.hasCommitted || err == nil
+	if err == nil {
+		s.hasCommitted, s.writeTimeout = true, max(s.minResponseTimeout, (3*s.longestWait).Round(time.Second))
+	} else if errors.Is(err, errNoResponse) {
+		s.writeTimeout *= 2
+	}
 	return err
 }
 
-// sendBatch sends the statements that queue adds, in one round trip. Each result renews responseTimeout.
+// sendBatch sends the statements that queue adds, in one round trip.
 func (s *postgresSession) sendBatch(ctx context.Context, queue func(*pgx.Batch)) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(responseTimeout, func() { cancel(errNoResponse) })
-	defer timer.Stop()
 	batch := &pgx.Batch{}
 	queue(batch)
-	for _, query := range batch.QueuedQueries {
-		if query.Fn == nil {
-			query.Exec(func(pgconn.CommandTag) error {
-				timer.Reset(responseTimeout)
-				return nil
-			})
-		}
-	}
-	err := s.connection.SendBatch(ctx, batch).Close()
-	return cmp.Or(context.Cause(ctx), err)
+	return s.runWithTimeout(ctx, func(ctx context.Context) error { return s.connection.SendBatch(ctx, batch).Close() })
 }
 
-// clearTables deletes all rows. Unlike TRUNCATE, that blocks no reader. It has no timeout, since a table has any size.
-func (s *postgresSession) clearTables(ctx context.Context, names ...string) error {
-	for _, name := range names {
-		if _, err := s.connection.Exec(ctx, "DELETE FROM "+s.quoteTable(name)); err != nil {
+// clearTables deletes all rows of the stream's tables. Unlike TRUNCATE, that blocks no reader.
+func (s *postgresSession) clearTables(ctx context.Context) error {
+	for _, name := range streamTables[s.stream] {
+		if err := s.executeStatements(ctx, "DELETE FROM "+s.quoteTable(name)); err != nil {
 			return err
 		}
 	}

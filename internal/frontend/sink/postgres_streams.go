@@ -16,6 +16,11 @@ func (s *postgresSession) copyCustody(ctx context.Context) error {
 			return s.checkIdleCursor(ctx)
 		}
 		return s.commitChanges(ctx, func() error {
+			if s.cursor == "" {
+				if err := s.clearTables(ctx); err != nil {
+					return err
+				}
+			}
 			s.cursor = page.Cursor
 			return s.sendBatch(ctx, func(batch *pgx.Batch) { s.tables.queueChanges(batch, page.Entries) })
 		})
@@ -26,7 +31,7 @@ func (s *postgresSession) copyCustody(ctx context.Context) error {
 	s.Logger.Warn("the ledger has lost the cursor's entry, so containers, events and holds are copied again", "cause", err)
 	err = s.commitChanges(ctx, func() error {
 		s.cursor = ""
-		return s.clearTables(ctx, "containers", "events", "holds")
+		return s.clearTables(ctx)
 	})
 	if err != nil {
 		return err
@@ -52,7 +57,7 @@ func (s *postgresSession) copyRecords(ctx context.Context) error {
 
 // replaceRecords copies a list of all records, and sets the cursor to its position.
 func (s *postgresSession) replaceRecords(ctx context.Context) error {
-	if err := s.clearTables(ctx, "records"); err != nil {
+	if err := s.clearTables(ctx); err != nil {
 		return err
 	}
 	for page, err := range s.Reader.WatchRecords(ctx, "", "") {

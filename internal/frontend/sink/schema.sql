@@ -74,3 +74,18 @@ CREATE TABLE records (
     time timestamptz,
     PRIMARY KEY (key, raw_key)
 );
+
+-- Rows from another writer, such as a restore into these tables, do not match the cursor. The sink then copies again.
+CREATE OR REPLACE FUNCTION reset_cursor() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('UPDATE %I.cursors SET cursor = DEFAULT WHERE stream = $1', TG_TABLE_SCHEMA) USING TG_ARGV[0];
+    RETURN NULL;
+END $$;
+CREATE TRIGGER reset_cursor AFTER INSERT ON containers
+    WHEN (current_setting('nerova.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION reset_cursor('custody');
+CREATE TRIGGER reset_cursor AFTER INSERT ON events
+    WHEN (current_setting('nerova.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION reset_cursor('custody');
+CREATE TRIGGER reset_cursor AFTER INSERT ON holds
+    WHEN (current_setting('nerova.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION reset_cursor('custody');
+CREATE TRIGGER reset_cursor AFTER INSERT ON records
+    WHEN (current_setting('nerova.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION reset_cursor('records');
