@@ -9,6 +9,6 @@
 **Fix.** The wait uses no clock. It ends when the consortium is idle, or when an empty batch that the node sent after the poll is applied.
 The node sends that only once a custody entry commits during the wait, or other entries do for 5 s. A first version sent it after any slot,
 so two pollers could have kept each other writing. Trusting the clock unless the shared time is ahead of it fails on a node that catches up.
-Cost: in a busy consortium a poll by time takes one more round of consensus, and fails if the company cannot write.
+Cost: in a busy consortium a poll by time takes one more round of consensus. See also [a company that cannot write](bug-dcsa-poll-fails-at-own-write-quota.md).
 
 **Tests.** `TestPollOfACutOffNodeWaitsAlthoughTheSharedTimeIsAheadOfItsClock`.

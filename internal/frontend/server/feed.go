@@ -22,6 +22,10 @@ const (
 	feedWaitTimeout = 20 * time.Second
 	// idleWaitTime is how long a poll waits for an idle consortium while no custody entry commits.
 	idleWaitTime = 5 * time.Second
+	// emptyBatchTimeout is how long a poll waits for its empty batch before it relies on the node's clock.
+	emptyBatchTimeout = 10 * time.Second
+	// maxClockLag is the voters' clock tolerance. A shared time further ahead shows a slow clock.
+	maxClockLag = 10 * time.Second
 )
 
 // HandleFeed adds the routes of the DCSA feed. waitForProposedBlocks returns once the node has applied every block that
@@ -49,13 +53,13 @@ func (a *ledgerAPI) waitForSharedTime(
 	}
 	ctx, cancel := context.WithTimeout(ctx, feedWaitTimeout)
 	defer cancel()
-	// The first wait ends in an idle consortium, and the second in a busy one. Neither trusts the node's clock.
+	// The first wait ends in an idle consortium, and the second in a busy one.
 	startTime, startSize, results := time.Now(), start.Applied.Size, make(chan error, 2)
 	go func() { results <- waitForProposedBlocks(ctx) }()
 	go func() {
 		err := a.waitUntilBusy(ctx, startSize)
 		if err == nil {
-			err = a.preparer.ConfirmState(ctx, startTime)
+			err = a.waitForBlocksBefore(ctx, startTime)
 		}
 		results <- err
 	}()
@@ -63,6 +67,21 @@ func (a *ledgerAPI) waitForSharedTime(
 		return status.Errorf(codes.Unavailable, "the consortium has not confirmed that this node has every event: %v", err)
 	}
 	return nil
+}
+
+// waitForBlocksBefore returns once the node has applied the blocks that a busy consortium proposed before startTime. An
+// empty batch shows that without a clock. If the company cannot write, the shared time must pass startTime instead.
+func (a *ledgerAPI) waitForBlocksBefore(ctx context.Context, startTime time.Time) error {
+	batchContext, cancel := context.WithTimeout(ctx, emptyBatchTimeout)
+	defer cancel()
+	if a.preparer.ConfirmState(batchContext, startTime) == nil {
+		return nil
+	}
+	_, err := a.service.WaitForProgress(ctx, func(progress *replica.Progress) bool {
+		sharedTime := time.UnixMilli(progress.GetPresentSharedTime())
+		return sharedTime.After(startTime) && time.Until(sharedTime) < maxClockLag
+	})
+	return err
 }
 
 // waitUntilBusy returns once the shared chain has a custody entry from startIndex on, or still grows after
