@@ -110,22 +110,26 @@ func (r *HistoryReader) walkOutline(
 	if previousIndex == 0 {
 		return visited, nil
 	}
+	if lastIndex < previousIndex && len(rows) >= MaxOutlineRowCount {
+		return nil, errNoOutline
+	}
 	isComplete := false
 	older, olderIndex, err := r.readOutlineRows(number, previousIndex, func(row *outlineRow, previousIndex uint64) bool {
 		isComplete = (row.index <= lastIndex && !visit(row)) || previousIndex == 0
 		return !isComplete && len(rows) < MaxOutlineRowCount
 	})
-	if err == nil && !isComplete {
-		err = errNoOutline
-	}
 	if err != nil {
 		return nil, err
 	}
 	o := r.Outline
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.previousIndex == previousIndex {
+	// The rows of an incomplete walk stay too, unless the outline is full, so that the next query does not read them.
+	if o.previousIndex == previousIndex && (isComplete || len(rows) < MaxOutlineRowCount) {
 		o.rows, o.previousIndex = slices.Concat(older, o.rows), olderIndex
+	}
+	if !isComplete {
+		return nil, errNoOutline
 	}
 	return slices.Concat(older[:countRowsThrough(older, lastIndex)], visited), nil
 }
