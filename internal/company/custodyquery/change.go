@@ -104,7 +104,7 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	changes, err := s.listRecordChanges(entry, container.HolderIndex, filter)
 	if err == nil && entry.MayChangeSummary(company) {
 		change := Change{Table: TableContainers, Holder: entry.Output.Holder, Owner: owner}
-		change.hasParty, err = s.selectsContainerChange(entry, &container, filter)
+		change.hasParty, err = s.selectsContainerChange(entry, filter)
 		if err == nil && change.hasParty && entry.Output.Holder != "" {
 			change.Summary, err = cache.getSummary(s, entry, container.LastIndex)
 		}
@@ -119,19 +119,29 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	}), err
 }
 
-// selectsContainerChange reports whether filter.Party selects the change that entry makes to the row of container.
-func (s *Source) selectsContainerChange(
-	entry *custody.HistoryEntry, container *custody.Container, filter *ChangeFilter,
-) (bool, error) {
+// selectsContainerChange reports whether filter.Party selects the change that entry makes to its container's row.
+func (s *Source) selectsContainerChange(entry *custody.HistoryEntry, filter *ChangeFilter) (bool, error) {
 	switch action := entry.Output.Action; {
 	case action == custody.ActionDisclosed: // Its parties would get no later change.
 		return filter.Party == "" || filter.Party == entry.Output.Holder, nil
-	case action == custody.ActionAnnulled && !filter.matchesParty(entry): // Each former holder has the row.
-		return s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
-			return change.Index < entry.Index && change.Output.Holder == filter.Party
-		})
+	case action == custody.ActionAnnulled && !filter.matchesParty(entry):
+		return s.mayHaveContainerRow(entry, filter)
 	}
 	return filter.matchesParty(entry), nil
+}
+
+// mayHaveContainerRow reports whether filter.Party selects a change of the container's row before annulment. It is true
+// for a history that is too long to tell, since the deletion of a missing row changes no copy.
+func (s *Source) mayHaveContainerRow(annulment *custody.HistoryEntry, filter *ChangeFilter) (mayHave bool, err error) {
+	readCount := 0
+	err = custody.HistoryAll.Walk(s.ReadEntry, annulment.Operation.Container, annulment.Output.PreviousIndex,
+		func(entry custody.HistoryEntry) bool {
+			readCount++
+			mayHave = readCount >= custody.MaxScannedEntryCount || (entry.Output.Action != custody.ActionDisclosed &&
+				entry.MayChangeSummary(s.opener.Company) && filter.matchesParty(&entry))
+			return !mayHave
+		})
+	return mayHave, err
 }
 
 // hasHolderChange reports whether isMatch selects a registration, a transfer or an annulment of container.
