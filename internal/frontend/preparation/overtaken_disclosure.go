@@ -165,11 +165,18 @@ func (p *pass) findMissedDisclosures(index uint64) (missed []custody.Operation, 
 			return nil, err
 		}
 		for _, recipient := range recipients {
-			if !slices.Contains(readers, recipient) {
-				disclosure := custody.Operation{Kind: custody.KindDisclose, Container: container.Number, Company: recipient}
-				disclosure.SetDefaultReference(p.forecast.Clock.Config, entry.Index)
-				missed = append(missed, disclosure)
+			if slices.Contains(readers, recipient) {
+				continue
 			}
+			next := item{operation: custody.Operation{
+				Kind: custody.KindDisclose, Container: container.Number, Company: recipient,
+			}}
+			next.operation.SetDefaultReference(p.forecast.Clock.Config, entry.Index)
+			// Without keys, prepareDisclosure would add those of the corrections that have followed own.
+			if next.operation.DisclosedKeys, err = p.wrapEntryKeys(&next, []custody.HistoryEntry{entry}); err != nil {
+				return nil, err
+			}
+			missed = append(missed, next.operation)
 		}
 	}
 	return missed, nil
