@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent"
 )
 
 // leaderLinkTimeout exceeds the time in which another company elects a leader, and the two leaders connect.
@@ -34,19 +35,43 @@ func (d *leaderLinkDetector) recordSample(now time.Time, shouldReachLeaders, rea
 	return d.isDetected
 }
 
+// hasNeededLeaderLinks reports whether the node's links to the leaders of the companies in linked are enough. reachable
+// has the companies of which any node answers. status is nil for a follower.
+func hasNeededLeaderLinks(config *consortium.Config, linked, reachable []string, status *agent.Status) bool {
+	isUnlinked := func(name string) bool { return config.GetMember(name) != nil && !slices.Contains(linked, name) }
+	switch {
+	case len(linked) < config.GetQuorum():
+		return false
+	case !slices.ContainsFunc(reachable, isUnlinked): // No other leader could have more links.
+		return true
+	case status == nil: // A follower cannot tell which companies vote, so it keeps a defect until the link returns.
+		return false
+	}
+	// A linked company that does not vote cannot replace one without a link.
+	nonVotingCount := 0
+	for _, company := range status.Companies {
+		if !company.IsReachable || company.LacksSigningKey {
+			nonVotingCount++
+		}
+	}
+	return nonVotingCount <= config.FaultCount
+}
+
 // checkLeaderLinks gives detector the node's current connections. Only a voter needs the leaders of other companies.
 func (n *node) checkLeaderLinks(detector *leaderLinkDetector) bool {
 	config, runner := n.getConsortiumConfig(), n.agent.Load()
 	isLeader := runner != nil
-	reached := slices.DeleteFunc(slices.Clone(config.Members), func(member consortium.Member) bool {
-		return member.Name != n.Config.Company && n.link.GetStatus(member.Name).ConnectionCount == 0 &&
-			(isLeader || !n.link.HasStandby(member.Name))
-	})
-	reachesLeaders := len(reached) >= config.GetQuorum()
-	if isLeader && reachesLeaders && len(reached) < len(config.Members) {
-		// A connected company that is silent cannot replace one without a link.
-		reachesLeaders = countUnreachableCompanies(runner.GetStatus()) <= config.FaultCount
+	var linked []string
+	for _, member := range config.Members {
+		if member.Name == n.Config.Company || n.link.GetStatus(member.Name).ConnectionCount > 0 ||
+			(!isLeader && n.link.HasStandby(member.Name)) {
+			linked = append(linked, member.Name)
+		}
+	}
+	var status *agent.Status
+	if isLeader && len(linked) < len(config.Members) {
+		status = new(runner.GetStatus())
 	}
 	return detector.recordSample(time.Now(), isLeader && n.reachesQuorumOfCompanies(),
-		reachesLeaders || !config.IsVoter(n.Config.Company))
+		!config.IsVoter(n.Config.Company) || hasNeededLeaderLinks(config, linked, n.link.ListReachableCompanies(), status))
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent"
 )
 
 func TestMissingLeaderLinksAreADefectFromTheTimeoutUntilTheyReturn(t *testing.T) {
@@ -20,4 +23,22 @@ func TestMissingLeaderLinksAreADefectFromTheTimeoutUntilTheyReturn(t *testing.T)
 	require.True(t, recordSample(true, false))
 	require.True(t, recordSample(false, false), "the leadership must not return to the node")
 	require.False(t, recordSample(false, true))
+}
+
+func TestOnlyAMissingLinkThatAnotherLeaderCouldHaveIsNeeded(t *testing.T) {
+	config := &consortium.Config{
+		FaultCount: 1, Members: []consortium.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
+	}
+	linked, all := []string{"a", "b", "c"}, []string{"b", "c", "d"}
+	voting := agent.CompanyStatus{IsReachable: true}
+	keyless := agent.CompanyStatus{IsReachable: true, LacksSigningKey: true}
+	newStatus := func(third agent.CompanyStatus) *agent.Status {
+		return &agent.Status{Companies: []agent.CompanyStatus{voting, voting, third, {}}}
+	}
+	require.True(t, hasNeededLeaderLinks(config, linked, all, newStatus(voting)))
+	require.False(t, hasNeededLeaderLinks(config, linked[:2], all, newStatus(voting)))
+	require.False(t, hasNeededLeaderLinks(config, linked, all, newStatus(keyless)))
+	require.False(t, hasNeededLeaderLinks(config, linked, all, newStatus(agent.CompanyStatus{})))
+	require.False(t, hasNeededLeaderLinks(config, linked, all, nil), "the former leader keeps its defect")
+	require.True(t, hasNeededLeaderLinks(config, linked, all[:2], newStatus(agent.CompanyStatus{})), "d is down")
 }

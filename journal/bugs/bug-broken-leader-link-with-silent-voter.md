@@ -8,7 +8,7 @@
 
 **Fix.** A leader that lacks a link also hands over if its agent finds more than f companies unreachable.
 
-**Limit.** By reading, a voter that sends heartbeats but no votes still hides the need. Handing over at every stall would let one dishonest company
+**Limit.** A voter that sends heartbeats but no votes still hides the need. Handing over at every stall would let one dishonest company
 move the others' leaders at will.
 
 **Tests.** `e2e.TestLeaderWithoutALinkIsReplacedWhileAnotherVoterIsSilent`.
