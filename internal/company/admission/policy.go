@@ -63,12 +63,12 @@ func (p *Policy) AdmitCall(ticket *Ticket, connectionRefusal error) error {
 		nodeLimit, credentialLimit = Streams, CredentialStreams
 	}
 	err := cmp.Or(Calls.CheckUsage(p.Calls.AddUsage(1)), nodeLimit.CheckUsage(p.idleCalls.AddUsage(1)), connectionRefusal)
-	switch ticket.reserve = nil; {
-	case err == nil:
-	case ticket.IsAdmin:
-		ticket.reserve, err = &p.reservedCalls, ReservedCalls.CheckUsage(p.reservedCalls.AddUsage(1))
-	case ticket.hasFewCalls:
-		ticket.reserve, err = &p.smallCredentialCalls, SmallCredentialReserve.CheckUsage(p.smallCredentialCalls.AddUsage(1))
+	ticket.reserve = nil
+	if err != nil && ticket.IsAdmin {
+		err = ticket.takeReserve(&p.reservedCalls, ReservedCalls)
+	}
+	if err != nil && ticket.hasFewCalls {
+		err = ticket.takeReserve(&p.smallCredentialCalls, SmallCredentialReserve)
 	}
 	err = cmp.Or(credentialLimit.CheckUsage(usage.idleCalls.AddUsage(1)), err)
 	if ticket.HeaderBytes > exemptHeaderBytes {
@@ -76,6 +76,15 @@ func (p *Policy) AdmitCall(ticket *Ticket, connectionRefusal error) error {
 	}
 	if err != nil {
 		ticket.Release()
+	}
+	return err
+}
+
+// takeReserve counts the call in reserve until Release, unless that would exceed limit.
+func (t *Ticket) takeReserve(reserve *Counter, limit Limit) error {
+	_, err := reserve.AcquireUsage(1, limit)
+	if err == nil {
+		t.reserve = reserve
 	}
 	return err
 }

@@ -60,3 +60,18 @@ func TestOneCredentialCanHaveEveryCallIfNoneIsIdle(t *testing.T) {
 	require.Len(t, admitUntilRefusal(t, &policy, "second", false, Calls), 32)
 	require.Len(t, admitUntilRefusal(t, &policy, "admin", false, ReservedCalls), 256)
 }
+
+func TestOneAdministratorCannotExcludeAnother(t *testing.T) {
+	var policy Policy
+	connectionRefusal := OverloadError{Limit: Connections}
+	for _, step := range []struct {
+		credential    string
+		expectedCount int
+	}{{"first", ReservedCalls.Max}, {"second", SmallCredentialCalls.Max}} {
+		count := 0
+		for policy.AdmitCall(&Ticket{Credential: step.credential, IsAdmin: true}, connectionRefusal) == nil {
+			count++
+		}
+		require.Equal(t, step.expectedCount, count, step.credential)
+	}
+}
