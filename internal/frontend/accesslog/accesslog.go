@@ -14,10 +14,10 @@ import (
 
 const (
 	flushDelay = 100 * time.Millisecond
-	// maxQueuedBytes limits the entries that wait for a slow disk. Each counts as its text and EntryOverheadBytes.
+	// maxQueuedBytes limits the entries that wait for a slow disk. Each counts as its text and entryOverheadBytes.
 	maxQueuedBytes = 64 << 20
-	// EntryOverheadBytes is the memory of an Entry without its text.
-	EntryOverheadBytes = 160
+	// entryOverheadBytes is the memory of an Entry without its text.
+	entryOverheadBytes = 160
 	writeBytes         = 256 << 10
 	// maxRefusalRate limits the refusals a second in the node's log, since anybody can cause one.
 	maxRefusalRate = 100
@@ -93,7 +93,7 @@ func (l *Log) AddEntries(entries ...Entry) {
 		}
 		entry.time = now
 		l.queue = append(l.queue, entry)
-		l.queuedBytes += EntryOverheadBytes + len(entry.Resource) + len(entry.RequestID)
+		l.queuedBytes += entryOverheadBytes + len(entry.Resource) + len(entry.RequestID)
 	}
 }
 

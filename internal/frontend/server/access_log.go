@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
@@ -154,41 +155,41 @@ func (a *callAccess) logMultiplexedCall(call *nerovav1.Call, outcome codes.Code)
 	access.logCall(outcome)
 }
 
-// writeAccess has an entry for each record, container or change that a write request names.
+// writeAccess lists each record, container or change that a write request names.
 type writeAccess struct {
-	log     *accesslog.Log
-	entries []accesslog.Entry
-	// transactionIndexes has the index in the request for each of entries.
-	transactionIndexes []int
+	log *accesslog.Log
+	// common has the fields that all entries share.
+	common accesslog.Entry
+	// resources encodes the transaction's index, IsAdministrative, Operation and Resource of each entry. A request can
+	// have a million, and an accesslog.Entry is many times as large as its clause.
+	resources []byte
 }
 
 func (a *callAccess) describeWrite(requestID string, list transactionList) *writeAccess {
 	count := min(list.getCount(), nerovav1.MaxTransactionCount)
-	write := &writeAccess{a.log, make([]accesslog.Entry, 0, count), make([]int, 0, count)}
-	entry := accesslog.Entry{Subject: a.Subject, RemoteAddress: a.RemoteAddress, RequestID: copyText(requestID)}
+	write := &writeAccess{log: a.log}
+	write.common = accesslog.Entry{Subject: a.Subject, RemoteAddress: a.RemoteAddress, RequestID: copyText(requestID)}
 	for index := range max(count, 1) {
 		var transaction *nerovav1.Transaction
 		if index < count {
 			transaction, _ = list.getTransaction(index) // The outcome shows that one cannot be decoded.
 		}
-		entry.IsAdministrative = contract.IsControlContract(getContractName(transaction))
+		isAdministrative := contract.IsControlContract(getContractName(transaction))
 		visitResources(transaction, func(operation, resource string) {
-			entry.Operation, entry.Resource = operation, copyText(resource)
-			write.entries, write.transactionIndexes = append(write.entries, entry), append(write.transactionIndexes, index)
+			encoded := codec.AppendBool(codec.AppendUint(write.resources, uint64(index)), isAdministrative)
+			encoded = codec.AppendString(encoded, operation)
+			write.resources = codec.AppendString(encoded, resource[:min(len(resource), maxLoggedTextBytes)])
 		})
 	}
 	return write
 }
 
 // countBytes returns the memory that w holds until the write ends, which is 0 if w is nil.
-func (w *writeAccess) countBytes() (byteCount int) {
+func (w *writeAccess) countBytes() int {
 	if w == nil {
 		return 0
 	}
-	for index := range w.entries {
-		byteCount += accesslog.EntryOverheadBytes + len(w.entries[index].Resource)
-	}
-	return byteCount
+	return cap(w.resources)
 }
 
 // visitResources calls visit at least once, with what transaction writes.
@@ -219,8 +220,11 @@ func (w *writeAccess) logOutcomes(response service.Response, err error) {
 		return
 	}
 	errorCode := getErrorCode(err)
-	for entryIndex, index := range w.transactionIndexes {
-		switch entry := &w.entries[entryIndex]; {
+	entries := make([]accesslog.Entry, 0, 16)
+	for reader := codec.NewReader(w.resources); reader.Len() > 0; {
+		entry, index := w.common, int(reader.ReadUint())
+		entry.IsAdministrative, entry.Operation, entry.Resource = reader.ReadBool(), reader.ReadString(), reader.ReadString()
+		switch {
 		case err != nil:
 			entry.Outcome, entry.IsRefusal = code.Code_name[int32(errorCode)], isRefusal(errorCode)
 		case response.IsPending || index >= len(response.Outcomes):
@@ -230,8 +234,11 @@ func (w *writeAccess) logOutcomes(response service.Response, err error) {
 		default:
 			entry.Outcome = "REJECTED"
 		}
+		if entries = append(entries, entry); len(entries) == cap(entries) || reader.Len() == 0 {
+			w.log.AddEntries(entries...)
+			entries = entries[:0]
+		}
 	}
-	w.log.AddEntries(w.entries...)
 }
 
 // outcomeWriter keeps the outcome of an HTTP request.

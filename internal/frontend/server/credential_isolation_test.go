@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -114,9 +115,10 @@ func TestAccessLogNamesTheFiltersOfEvents(t *testing.T) {
 }
 
 func TestAccessEntriesOfAWriteAreCounted(t *testing.T) {
-	update := &nerovav1.Update{Deletes: []*nerovav1.Delete{{Key: "a"}, {Key: "bc"}}}
-	access := new(callAccess).describeWrite("", decodedTransactions{
-		{Operation: &nerovav1.Transaction_Update{Update: update}},
-	})
-	require.Equal(t, 2*accesslog.EntryOverheadBytes+3, access.countBytes())
+	const transactionCount, keyCount, key = 600, 1000, "booking/123456"
+	update := &nerovav1.Update{Deletes: slices.Repeat([]*nerovav1.Delete{{Key: key}}, keyCount)}
+	access := new(callAccess).describeWrite("",
+		slices.Repeat(decodedTransactions{{Operation: &nerovav1.Transaction_Update{Update: update}}}, transactionCount))
+	require.Greater(t, access.countBytes(), transactionCount*keyCount*len(key))
+	require.Less(t, access.countBytes(), admission.PrivateWriteMemory.Max/4, "other writes need the rest")
 }
