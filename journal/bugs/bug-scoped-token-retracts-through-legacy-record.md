@@ -5,7 +5,7 @@ import, by an unscoped token, converted it to a fact without a limit and retract
 
 **Cause.** `AuthorizeRecord` protected four prefixes, but the conversion also reads `import/` and `import-alias/`.
 
-**Fix.** It protects every record that an import reads. Under `import/` those are the keys whose next part is a container's marking, so an
+**Fix.** It protects every record that an import reads. Under `import/` those are the keys with a container's marking and a digest, so an
 application keeps keys such as `import/booking/17`. A record that was stored before the fix cannot be told from a real one.
 
 **Test.** `TestLimitedCredentialWritesNoRecordThatALaterImportRuns`.

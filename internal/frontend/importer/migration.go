@@ -94,7 +94,9 @@ func visitContainers(scan contract.ScanFunc, prefix string, numbers []string, vi
 func (c *containerImport) readLegacyRecords(source reader, prefix string) (found []*legacyRecord, err error) {
 	var keys []string
 	err = source.Query.GetScan(records.Name).ScanPrefix(prefix+c.number+"/", "", func(suffix, _ []byte) bool {
-		keys = append(keys, prefix+c.number+"/"+string(suffix))
+		if key := prefix + c.number + "/" + string(suffix); isImportKey(key) { // A scoped credential can write any other.
+			keys = append(keys, key)
+		}
 		return true
 	})
 	for _, key := range keys {

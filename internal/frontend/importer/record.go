@@ -30,6 +30,8 @@ const (
 	// moveFormat is that of the records under KeyPrefix and WaitingPrefix. migration.go reads the formats 1 and 2.
 	moveFormat = 3
 	factFormat = 1
+	// digestLength is the number of hexadecimal digits that follow the container in the ID of a fact, in every release.
+	digestLength = 24
 )
 
 // factRecord is a row as its first import read it. It never changes.
@@ -66,12 +68,13 @@ func AuthorizeRecord(grant *token.Grant, key string) error {
 		token.ErrDenied, grant.Name, key)
 }
 
-// isImportKey is false for a key under KeyPrefix that names no container, which an application may use.
+// isImportKey is false for a key under KeyPrefix that lacks a container and a digest, which an application may use.
 func isImportKey(key string) bool {
 	if id, isMove := strings.CutPrefix(key, KeyPrefix); isMove {
-		number, _, hasDigest := strings.Cut(id, "/")
+		number, digest, _ := strings.Cut(id, "/")
 		marking, err := custody.NormalizeMarking(number)
-		return hasDigest && err == nil && marking == number
+		return err == nil && marking == number && len(digest) >= digestLength &&
+			strings.Trim(digest[:digestLength], "0123456789abcdef") == ""
 	}
 	return slices.ContainsFunc([]string{FactPrefix, IndexPrefix, sourcePrefix, WaitingPrefix, aliasPrefix},
 		func(prefix string) bool { return strings.HasPrefix(key, prefix) })

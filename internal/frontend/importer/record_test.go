@@ -12,13 +12,16 @@ import (
 func TestLimitedCredentialWritesNoRecordThatALaterImportRuns(t *testing.T) {
 	grant := &token.Grant{Scope: token.Scope{Operations: []string{token.Put, "movement"}}}
 	prefixGrant := &token.Grant{Scope: token.Scope{Prefixes: []string{importer.CommonPrefix}}}
-	require.NoError(t, importer.AuthorizeRecord(grant, importer.KeyPrefix+"booking/1"))
+	for _, suffix := range []string{"booking/1", "2027/01/declaration-17", "NLRTM/1", "CSQU3054383/forged"} {
+		require.NoError(t, importer.AuthorizeRecord(grant, importer.KeyPrefix+suffix))
+	}
+	const id = "CSQU3054383/0123456789abcdef01234567"
 	for _, prefix := range []string{
 		importer.KeyPrefix, importer.FactPrefix, importer.IndexPrefix, importer.WaitingPrefix, "import-source/",
 		"import-alias/",
 	} {
-		require.ErrorIs(t, importer.AuthorizeRecord(prefixGrant, prefix+"CSQU3054383/1"), token.ErrDenied)
-		require.ErrorIs(t, importer.AuthorizeRecord(grant, prefix+"CSQU3054383/1"), token.ErrDenied)
-		require.NoError(t, importer.AuthorizeRecord(&token.Grant{}, prefix+"CSQU3054383/1"))
+		require.ErrorIs(t, importer.AuthorizeRecord(prefixGrant, prefix+id), token.ErrDenied)
+		require.ErrorIs(t, importer.AuthorizeRecord(grant, prefix+id), token.ErrDenied)
+		require.NoError(t, importer.AuthorizeRecord(&token.Grant{}, prefix+id))
 	}
 }

@@ -1,0 +1,58 @@
+package importer_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// Only the last line is invalid, so its error shows that the parser has compared all pairs of keys.
+func TestParsingOfASourceStopsWithItsContext(t *testing.T) {
+	text := []byte("[parties]\n")
+	for index := range 2000 {
+		text = fmt.Appendf(text, "K%d = 'port1'\n", index)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := importer.Run(ctx, nil, "port1",
+		&options{SetSource: true, Source: "terminal", File: append(text, "K0 = 'port1'\n"...)})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.ErrorContains(t, err, context.Canceled.Error()) })
+}
+
+// importAfterForgery stores the cancellation of a movement under the container and suffix, and imports another row. It
+// returns the types of the container's effective events.
+func (r *trip) importAfterForgery(suffix string) (eventTypes []string) {
+	const eventTime = "2026-07-02T08:00:00Z"
+	r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN", EventTime: eventTime})
+	record := fmt.Appendf(nil, `{"format":2,"container":%[1]q,"status":"COMMITTED","position":%q,`+
+		`"report":{"function":"cancellation"},"shared":{"container":%[1]q,"event_type":"GTIN","event_time":%[3]q}}`,
+		r.number, r.getContainer().Position, eventTime)
+	clustertest.Commit(r.t, r.port, client.Put(importer.KeyPrefix+r.number+suffix, record))
+	file := "container,event_type,event_time\n" + r.number + ",STUF,2026-07-03T08:00:00Z\n"
+	require.Equal(r.t, "COMMITTED", importText(r.t, r.port, file, &options{})[0])
+	for _, event := range r.listEvents() {
+		eventTypes = append(eventTypes, event.EventType)
+	}
+	return eventTypes
+}
+
+func TestImportIgnoresARecordThatAScopedCredentialCanWrite(t *testing.T) {
+	startMembers(t, 4).runTripAtPort(t, "cancellation", func(r *trip) {
+		require.Contains(r.t, r.importAfterForgery("/forged"), "GTIN")
+	})
+}
+
+// Up to 0.4.0, a credential with the operation put, and without retract, could store this record.
+func TestRecordThatWasForgedBeforeTheUpgradeRetractsNothing(t *testing.T) {
+	startMembers(t, 4).runTripAtPort(t, "cancellation", func(r *trip) {
+		eventTypes := r.importAfterForgery("/0123456789abcdef01234567")
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Contains(t, eventTypes, "GTIN") })
+	})
+}
