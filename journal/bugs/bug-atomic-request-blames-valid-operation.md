@@ -8,11 +8,10 @@ instead of `atomic_aborted`.
 **Cause.** A regression of the fix for aborted requests. A request with fewer readers must not commit. Those obstacles cannot carry
 the condition for that, so the node put it on a valid operation.
 
-**Fix.** Only an obstacle gets the condition. A confirmation that is `no_correction` or `not_authorized` stays so, and needs none.
-Otherwise the node stores the request as an incomplete group, which never commits and leaves each code as it is.
+**Partial fix.** A confirmation that is `no_correction` or `not_authorized` stays so, and needs no condition. The other cases are open, since a
+condition for every kind needs a new rule version.
 
-**Cost.** In that last case the entries show a count that is 1 too high, and the reason of `atomic_aborted` says that the batch lacks a
-transaction. A condition for every kind needs a new rule version.
+**Failed attempt.** Storing the request as an incomplete group kept each code, but [recorded a false count](bug-atomic-abort-reports-missing-transaction.md).
 
-**Tests.** `TestRejectedOperationReachesOnlyTheCompaniesThatItNames`, `TestAbortIsPinnedOnAnOperationThatKeepsItsCode`,
-`TestLongestAtomicRequestIsSplitIntoIncompleteGroups`.
+**Tests.** `TestRejectedOperationReachesOnlyTheCompaniesThatItNames`, `TestAbortIsPinnedOnAnOperationThatKeepsItsCode`, and
+`TestBlockedConfirmationBlamesNoValidOperation`, which is expected to fail.

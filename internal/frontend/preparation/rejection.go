@@ -7,7 +7,6 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // Whoever a payload is encrypted for can decrypt it, whatever its outcome. An operation therefore either has all its
@@ -73,17 +72,24 @@ func (p *pass) pinRejection(next *item, container *custody.Container, code strin
 
 // pinAbort removes the unnamed readers of all items of an atomic request if one is predicted to be rejected, and makes
 // sure that the request cannot commit. The obstacles keep their codes, and the others get contract.CodeAtomicAborted.
-// The chain has chainSize entries.
+// Only if no obstacle takes a condition, one valid operation gets it, and so custody.CodeReadersChanged. The chain has
+// chainSize entries.
 func pinAbort(items []item, chainSize uint64) {
 	if !slices.ContainsFunc(items, func(next item) bool { return next.predictedCode != "" }) {
 		return
 	}
 	isPinned := false
+	var lastValid *custody.Operation
 	for index := range items {
 		next := &items[index]
 		next.isRejectionExpected = true
 		switch operation, code := &next.operation, next.predictedCode; {
-		case isPinned || code == "":
+		case isPinned || operation.IsRejectionExpected:
+			isPinned = true
+		case code == "":
+			if operation.Kind.TakesEvent() {
+				lastValid = operation
+			}
 		case code == custody.CodeRegistrationLimit: // The contract checks the condition first, which would hide that code.
 		case operation.Kind.TakesEvent():
 			operation.IsRejectionExpected, isPinned = true, true
@@ -92,20 +98,9 @@ func pinAbort(items []item, chainSize uint64) {
 			isPinned = code == custody.CodeNoCorrection || code == custody.CodeNotAuthorized
 		}
 	}
-	if !isPinned {
-		makeIncomplete(items)
-	}
-}
-
-// makeIncomplete gives the items of an atomic request the positions of a request that lacks a transaction.
-func makeIncomplete(items []item) {
-	for index := range items {
-		switch position := &items[index].operation.Atomic; {
-		case position.Count < ledger.MaxBatchTransactionCount:
-			position.Count++
-		case position.Index == position.Count-1: // Count is at its limit, so the last item leaves the group.
-			position.Index = 1
-		}
+	// Without lastValid, no operation that could commit has unnamed readers.
+	if !isPinned && lastValid != nil {
+		lastValid.IsRejectionExpected = true
 	}
 }
 
