@@ -58,6 +58,22 @@ func TestMissedDisclosureCommitsAfterTheAllowanceIsUsedUp(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, readers, customs) })
 }
 
+// The node follows no payload that is already encrypted, so the test sends the missed disclosure itself.
+func TestMissedDisclosureReachesTheRecipientsOfItsRecipient(t *testing.T) {
+	s := startConsortium(t, consortium.RuleVersion4)(t)
+	s.startAtPort()
+	movement := s.commit(port, newMovement("GTOT", 2))
+	correction := s.commit(port, newSealCorrection(movement.Position))
+	s.commit(carrier, newDisclosure(movement, customs))
+	require.Empty(t, s.resubmitPayload(port, correction))
+	s.commit(customs, client.Remark(&client.Custody{Remark: "follows the correction", Visibility: "public"}))
+	s.commit(customs, newDisclosure(movement, rival))
+	s.commit(port, newDisclosure(movement, customs))
+	require.Equal(t, []string{"S2"}, s.getEvent(customs, movement).Seals)
+	seals := s.getEvent(rival, movement).Seals
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"S2"}, seals) })
+}
+
 func TestCorrectionWithAFutureTimeReachesNoReaderUnderRuleVersion2(t *testing.T) {
 	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
 		s := startConsortium(t, ruleVersion)(t)
