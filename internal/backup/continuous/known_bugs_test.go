@@ -66,3 +66,16 @@ func TestArchiveWithoutDuplicatesSurvivesACorruptSharedFile(t *testing.T) {
 		knownbug.ExpectFailure(c, func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
+
+func TestCopyOfAnArchiveRestoresTheTimesAfterAFastClock(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		c.commitWrites(2, 2*time.Second, node)
+		c.commitMisdatedWrite(node, 2*time.Hour)
+		time.Sleep(2 * time.Second)
+		writes := c.commitWrites(4, 2*time.Second, node)
+		c.copyArchive()
+		_, _, err := c.restoreLedger(Target{Until: writes[2].time})
+		knownbug.ExpectFailure(c, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
