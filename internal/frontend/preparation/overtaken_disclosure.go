@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -81,19 +82,18 @@ func (p *Preparer) waitForOutcome(id string, response service.Response) (_ servi
 	return response, err == nil && !response.IsPending
 }
 
-// sendMissedDisclosures sends the disclosures that the transactions at offsets of the final response have missed. It
-// tries again after a transient failure, for at most maxReadRetryDuration.
+// sendMissedDisclosures sends the disclosures that the transactions at offsets of the final response have missed. Other
+// disclosures can overtake those too, so it goes on until it adds no reader. It tries again after a transient failure,
+// for at most maxReadRetryDuration.
 func (p *Preparer) sendMissedDisclosures(response service.Response, offsets []int) {
 	ctx, cancel := context.WithTimeout(p.Lifetime, maxReadRetryDuration)
 	defer cancel()
 	for {
 		transactions, err := p.listMissedDisclosures(ctx, response, offsets)
 		if err == nil && len(transactions) > 0 {
-			result := make(chan error, 1)
-			request := service.Request{ID: p.Service.NewRequestID(), Transactions: transactions}
-			err = p.Submit(request, minDeliveryTimeout, func(_ service.Response, err error) { result <- err })
-			if err == nil {
-				err = <-result
+			var hasCommit bool
+			if hasCommit, err = p.submitMissedDisclosures(ctx, transactions); hasCommit && err == nil {
+				continue
 			}
 		}
 		isPermanent := errors.Is(err, service.ErrInvalid) || errors.Is(err, custody.ErrForecastTooLong) ||
@@ -102,6 +102,31 @@ func (p *Preparer) sendMissedDisclosures(response service.Response, offsets []in
 			return
 		}
 	}
+}
+
+// submitMissedDisclosures submits transactions, in requests that a participant can send too. It reports whether one has
+// committed, once queries see that.
+func (p *Preparer) submitMissedDisclosures(ctx context.Context, transactions []ledger.Transaction) (bool, error) {
+	var committedSize uint64
+	for chunk := range slices.Chunk(transactions, p.getDisclosureChunkLength(transactions)) {
+		request := service.Request{ID: p.Service.NewRequestID(), Transactions: chunk}
+		var response service.Response
+		result := make(chan error, 1)
+		err := p.Submit(request, minDeliveryTimeout, func(answer service.Response, err error) {
+			response = answer
+			result <- err
+		})
+		if err == nil {
+			err = <-result
+		}
+		if err != nil {
+			return false, err
+		}
+		if !response.IsPending && slices.ContainsFunc(response.Outcomes, contract.Outcome.IsCommitted) {
+			committedSize = response.First.Index + uint64(len(chunk))
+		}
+	}
+	return committedSize > 0, p.Service.WaitForCertifiedSize(ctx, committedSize)
 }
 
 func (p *Preparer) listMissedDisclosures(
@@ -138,7 +163,7 @@ func (p *Preparer) listMissedDisclosures(
 }
 
 // findMissedDisclosures returns the disclosures that the company's committed correction or disclosure at index lacks,
-// because of the entries before it.
+// because of the entries before it, and those that its recipients have lacked in turn.
 func (p *pass) findMissedDisclosures(index uint64) (missed []custody.Operation, _ error) {
 	stored, err := p.forecast.ReadEntry(index)
 	if err != nil {
@@ -164,7 +189,11 @@ func (p *pass) findMissedDisclosures(index uint64) (missed []custody.Operation, 
 		if err != nil {
 			return nil, err
 		}
-		for _, recipient := range recipients {
+		allRecipients, err := p.appendChainedRecipients(recipients, container, &entry, own.Index)
+		if err != nil {
+			return nil, err
+		}
+		for _, recipient := range allRecipients {
 			if slices.Contains(readers, recipient) {
 				continue
 			}

@@ -70,38 +70,32 @@ func (p *pass) pinRejection(next *item, container *custody.Container, code strin
 	}
 }
 
-// pinAbort removes the unnamed readers of all items of an atomic request if one is predicted to be rejected, and makes
-// sure that the request cannot commit. The obstacles keep their codes, and the others get contract.CodeAtomicAborted.
-// Only if no obstacle takes a condition, one valid operation gets it, and so custody.CodeReadersChanged. The chain has
-// chainSize entries.
+// pinAbort removes the unnamed readers of all items of an atomic request if it can make sure that one of them stays
+// rejected. The obstacles keep their codes, and the others get contract.CodeAtomicAborted. If every obstacle can end
+// and takes no condition, the request keeps its readers, and so may commit. The chain has chainSize entries.
 func pinAbort(items []item, chainSize uint64) {
-	if !slices.ContainsFunc(items, func(next item) bool { return next.predictedCode != "" }) {
-		return
-	}
-	isPinned := false
-	var lastValid *custody.Operation
 	for index := range items {
-		next := &items[index]
-		next.isRejectionExpected = true
-		switch operation, code := &next.operation, next.predictedCode; {
-		case isPinned || operation.IsRejectionExpected:
-			isPinned = true
-		case code == "":
-			if operation.Kind.TakesEvent() {
-				lastValid = operation
+		if pinObstacle(&items[index], chainSize) {
+			for index := range items {
+				items[index].isRejectionExpected = true
 			}
-		case code == custody.CodeRegistrationLimit: // The contract checks the condition first, which would hide that code.
-		case operation.Kind.TakesEvent():
-			operation.IsRejectionExpected, isPinned = true, true
-		case operation.Kind == custody.KindConfirmCorrection && operation.Reference < chainSize:
-			// An entry neither becomes an open proposal again, nor changes its parties.
-			isPinned = code == custody.CodeNoCorrection || code == custody.CodeNotAuthorized
+			return
 		}
 	}
-	// Without lastValid, no operation that could commit has unnamed readers.
-	if !isPinned && lastValid != nil {
-		lastValid.IsRejectionExpected = true
+}
+
+// pinObstacle reports whether next is predicted to be rejected and cannot commit. It adds the condition for that.
+func pinObstacle(next *item, chainSize uint64) bool {
+	switch operation, code := &next.operation, next.predictedCode; {
+	case code == "":
+	case code == custody.CodeRegistrationLimit: // The contract checks the condition first, which would hide that code.
+	case operation.Kind.TakesEvent():
+		operation.IsRejectionExpected = true
+	case operation.Kind == custody.KindConfirmCorrection && operation.Reference < chainSize:
+		// An entry neither becomes an open proposal again, nor changes its parties.
+		return code == custody.CodeNoCorrection || code == custody.CodeNotAuthorized
 	}
+	return next.operation.IsRejectionExpected
 }
 
 // withholdKeys erases the keys of disclosure, whose rejection is predicted. Their indexes stay, so that the contract

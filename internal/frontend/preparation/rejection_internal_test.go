@@ -26,22 +26,22 @@ func TestAbortIsPinnedOnAnOperationThatKeepsItsCode(t *testing.T) {
 		kind      custody.Kind
 		reference uint64
 		code      string
-		// conditionIndex is that of the item that gets the condition, or -1.
-		conditionIndex int
+		// isPinned means that the request cannot commit, and hasCondition that the obstacle needs a condition for that.
+		isPinned, hasCondition bool
 	}{
-		{custody.KindHandoff, 0, custody.CodeOnHold, 1},
-		{custody.KindRegister, 0, custody.CodeRegistrationLimit, 0},
-		{custody.KindAgree, 0, custody.CodeUnknownCompany, 0},
-		{custody.KindConfirmCorrection, chainSize - 1, custody.CodeOnHold, 0},
-		{custody.KindConfirmCorrection, chainSize, custody.CodeNoCorrection, 0},
-		{custody.KindConfirmCorrection, chainSize - 1, custody.CodeNoCorrection, -1},
+		{custody.KindHandoff, 0, custody.CodeOnHold, true, true},
+		{custody.KindRegister, 0, custody.CodeRegistrationLimit, false, false},
+		{custody.KindAgree, 0, custody.CodeUnknownCompany, false, false},
+		{custody.KindConfirmCorrection, chainSize - 1, custody.CodeOnHold, false, false},
+		{custody.KindConfirmCorrection, chainSize, custody.CodeNoCorrection, false, false},
+		{custody.KindConfirmCorrection, chainSize - 1, custody.CodeNoCorrection, true, false},
 	} {
 		operation := custody.Operation{Kind: obstacle.kind, Reference: obstacle.reference}
 		items := newAtomicItems(2, item{operation: operation, predictedCode: obstacle.code})
 		pinAbort(items, chainSize)
 		for index, next := range items {
-			require.True(t, next.isRejectionExpected)
-			require.Equal(t, index == obstacle.conditionIndex, next.operation.IsRejectionExpected, obstacle)
+			require.Equal(t, obstacle.isPinned, next.isRejectionExpected, obstacle)
+			require.Equal(t, index == 1 && obstacle.hasCondition, next.operation.IsRejectionExpected, obstacle)
 			require.Equal(t, uint64(2), next.operation.Atomic.Count, obstacle)
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func newSealedHandoff(receiver string) *nerovav1.Transaction {
@@ -144,13 +143,11 @@ var version4RejectionCases = map[string]func(s *scenario){
 			confirmation := client.ConfirmCorrection(&client.Custody{Reference: reference})
 			results, err := s.trySubmitAtomic(port, newMovement("INSP", 0), confirmation)
 			require.NoError(s.t, err)
-			require.Equal(s.t, code, results[1].Code)
-			require.NotEmpty(s.t, results[0].Code)
-			if code != custody.CodeOnHold { // TestBlockedConfirmationBlamesNoValidOperation has that case.
-				require.Equal(s.t, contract.CodeAtomicAborted, results[0].Code)
-			}
+			require.Equal(s.t, []string{contract.CodeAtomicAborted, code}, []string{results[0].Code, results[1].Code})
 			require.EqualValues(s.t, 2, s.readOperation(results[0]).Atomic.Count)
-			s.requireReaders(results[0], port)
+			if code != custody.CodeOnHold { // TestRequestThatABlockedConfirmationAbortsReachesNoGiver has that case.
+				s.requireReaders(results[0], port)
+			}
 		}
 	},
 	"atomic request takes no disclosure": func(s *scenario) {
@@ -190,18 +187,6 @@ func TestRejectedOperationReachesOnlyTheCompaniesThatItNames(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestBlockedConfirmationBlamesNoValidOperation(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
-	s.startAtPort()
-	reversal := s.commit(carrier, client.Correct(&client.Custody{Reverse: true}))
-	s.commit(customs, client.Hold(&client.Custody{}))
-	results, err := s.trySubmitAtomic(port, newMovement("INSP", 0),
-		client.ConfirmCorrection(&client.Custody{Reference: reversal.Position}))
-	require.NoError(t, err)
-	require.Equal(t, custody.CodeOnHold, results[1].Code)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, contract.CodeAtomicAborted, results[0].Code) })
 }
 
 func TestReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T) {
