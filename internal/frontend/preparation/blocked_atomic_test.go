@@ -22,7 +22,8 @@ func (s *scenario) abortByBlockedConfirmation() []*nerovav1.Result {
 	results, err := s.trySubmitAtomic(port,
 		newMovement("INSP", 0), client.ConfirmCorrection(&client.Custody{Reference: reversal.Position}))
 	require.NoError(s.t, err)
-	require.Equal(s.t, []string{contract.CodeAtomicAborted, custody.CodeOnHold}, []string{results[0].Code, results[1].Code})
+	require.Equal(s.t, []string{contract.CodeAtomicAborted, custody.CodeOnHold},
+		[]string{results[0].Code, results[1].Code})
 	return results
 }
 

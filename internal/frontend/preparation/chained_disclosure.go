@@ -39,7 +39,9 @@ func (p *pass) appendChainedRecipients(
 }
 
 // isMissedForLackOfKey reports whether disclosure would have included entry, had its sender been a reader of entry.
-func (p *pass) isMissedForLackOfKey(container custody.Container, disclosure, entry *custody.HistoryEntry) (bool, error) {
+func (p *pass) isMissedForLackOfKey(
+	container custody.Container, disclosure, entry *custody.HistoryEntry,
+) (bool, error) {
 	container.LastIndex = disclosure.Output.PreviousIndex
 	readers, err := p.listEntryReaders(&container, entry)
 	if err != nil || slices.Contains(readers, disclosure.Origin) {
