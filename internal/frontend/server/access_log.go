@@ -136,8 +136,10 @@ func (a *callAccess) logStart() {
 
 // logCall records the end of the call.
 func (a *callAccess) logCall(outcome codes.Code) {
-	if entry := a.Entry; !a.isLogged && (a.log.HasFile() || entry.IsAdministrative || isRefusal(outcome)) {
-		entry.Outcome, entry.IsRefusal = code.Code_name[int32(outcome)], entry.IsRefusal || isRefusal(outcome)
+	entry := a.Entry
+	entry.IsRefusal = entry.IsRefusal || isRefusal(outcome)
+	if !a.isLogged && (a.log.HasFile() || entry.IsAdministrative || entry.IsRefusal) {
+		entry.Outcome = code.Code_name[int32(outcome)]
 		a.log.AddEntries(entry)
 	}
 }

@@ -166,7 +166,7 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 	grant, err := getGrant()
 	started.access = callAccess{log: s.options.AccessLog, Entry: accesslog.Entry{
 		Subject: grant.Name, RemoteAddress: remote.Addr.String(), Operation: copyText(methodName),
-		IsAdministrative: level == token.LevelAdmin, IsRefusal: level == token.LevelAdmin && err != nil,
+		IsAdministrative: level == token.LevelAdmin, IsRefusal: err != nil,
 	}}
 	if err = cmp.Or(err, s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader))); err == nil {
 		started.ticket.HeaderBytes, started.ticket.IsStream = countHeaderBytes(info.Header), methodName == "Multiplex"

@@ -75,11 +75,19 @@ func TestWriteGroupDoesNotBlockAnAdminGroupsApproval(t *testing.T) {
 }
 
 func TestAdminCallsWithAnUnknownKeyCountAsRefusals(t *testing.T) {
+	requireUnknownKeyCountsAsRefusal(t, token.LevelAdmin)
+}
+
+func TestReadsWithAnUnknownKeyCountAsRefusals(t *testing.T) {
+	requireUnknownKeyCountsAsRefusal(t, token.LevelRead)
+}
+
+func requireUnknownKeyCountsAsRefusal(t *testing.T, level token.Level) {
 	const callCount = 5000
 	var output bytes.Buffer
 	provider := oidctest.StartIssuer(t)
 	provider.IsDown.Store(true)
-	server := &Server{serviceLevels: map[string]token.Level{"Admin": token.LevelAdmin}, options: Options{
+	server := &Server{serviceLevels: map[string]token.Level{"Service": level}, options: Options{
 		Tokens:    openStoreWithGroups(t, provider, token.Entry{Name: "operators", Level: "admin"}),
 		AccessLog: accesslog.New(nil, slog.New(slog.NewJSONHandler(&output, nil))),
 	}}
@@ -88,7 +96,7 @@ func TestAdminCallsWithAnUnknownKeyCountAsRefusals(t *testing.T) {
 	})
 	ctx = metadata.NewIncomingContext(ctx, metadata.Pairs("authorization", "Bearer "+provider.SignToken(t, nil)))
 	for range callCount {
-		_, err := server.authenticateCall(ctx, &tap.Info{FullMethodName: "/Admin/AddNode"})
+		_, err := server.authenticateCall(ctx, &tap.Info{FullMethodName: "/Service/Method"})
 		require.Equal(t, codes.Unavailable, status.Code(err))
 	}
 	require.NoError(t, server.options.AccessLog.Close())
