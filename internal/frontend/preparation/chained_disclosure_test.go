@@ -2,6 +2,7 @@ package preparation_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,6 +67,14 @@ func (s *scenario) waitForAllEntries(company string) {
 	require.NoError(s.t, err)
 }
 
+// waitUntilDecrypted waits until company reads the entry of result. A request's timeout can precede that.
+func (s *scenario) waitUntilDecrypted(company string, result *nerovav1.Result) {
+	require.Eventually(s.t, func() bool {
+		entry, err := s.clients[company].GetEntry(s.t.Context(), &nerovav1.GetEntryRequest{Position: result.Position})
+		return err == nil && entry.DetailsAccess == nerovav1.DetailsAccess_DECRYPTED
+	}, clustertest.Timeout, 10*time.Millisecond)
+}
+
 // While rival has a wrong key of the correction, its disclosure lacks that key, as if the correction had overtaken it.
 func TestMissedDisclosureReachesAChainedRecipient(t *testing.T) {
 	s, participant := startWithParticipant(t)
@@ -77,8 +86,7 @@ func TestMissedDisclosureReachesAChainedRecipient(t *testing.T) {
 	s.waitForAllEntries(participant)
 	require.Equal(t, nerovav1.DetailsAccess_CONFIDENTIAL, s.getEntry(participant, corrections[0]).DetailsAccess)
 	repeatRequest()
-	s.waitForAllEntries(participant)
-	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.getEntry(participant, corrections[0]).DetailsAccess)
+	s.waitUntilDecrypted(participant, corrections[0])
 }
 
 func TestParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay(t *testing.T) {
@@ -95,8 +103,7 @@ func TestParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay(t *testi
 	s.commit(carrier, newDisclosure(movement, participant))
 	s.waitForAllEntries(participant)
 	repeatRequest()
-	s.waitForAllEntries(customs)
 	for _, correction := range corrections {
-		require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.getEntry(customs, correction).DetailsAccess)
+		s.waitUntilDecrypted(customs, correction)
 	}
 }
