@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
@@ -75,8 +76,8 @@ func TestVouchForADamagedCommittedEntryNamesTheRestore(t *testing.T) {
 }
 
 // damageTermChangeOnTwoNodes cuts the power of three nodes, and damages two logs from before a change of leader on.
-func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory) (c *cluster, lastRecord string) {
-	c = startClusterWithOneSegment(t, engine, 3, false)
+func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory) *cluster {
+	c := startClusterWithOneSegment(t, engine, 3, false)
 	c.runFor(time.Second)
 	var syncCounts []uint64
 	for _, node := range c.nodes {
@@ -85,33 +86,30 @@ func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory) (c *cluster,
 	c.commitOnAllNodes()
 	successor := c.listFollowers()[0]
 	require.NoError(t, c.applyChange(successor, Change{ChangeTransferLeadership, Member{Name: successor.name}}))
-	lastRecord = c.commitOnAllNodes()
+	c.commitOnAllNodes()
 	for i, node := range c.nodes {
 		if node.cutPower(); i > 0 {
 			node.damageFramesAfter(syncCounts[i])
 		}
 		node.start()
 	}
-	return c, lastRecord
+	return c
 }
 
-func TestVouchReinstatesALogWhoseDamagedTailHasATermChange(t *testing.T) {
+func TestVouchRefusesALogWhoseDamagedTailHasATermChange(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c, record := damageTermChangeOnTwoNodes(t, engine)
-		c.requireNoLeader(c.nodes...)
-		for _, node := range c.nodes {
-			require.NoError(t, node.core.Vouch())
-			c.runFor(time.Second)
+		c := damageTermChangeOnTwoNodes(t, engine)
+		require.NoError(t, c.nodes[0].core.Vouch())
+		for _, node := range c.nodes[1:] {
+			require.ErrorIs(t, node.core.Vouch(), wal.ErrDamaged)
 		}
-		c.commitRecords(1)
-		c.waitUntilHealthy()
-		require.Contains(t, c.nodes[2].records, record)
+		c.requireNoLeader(c.nodes...)
 	})
 }
 
 func TestDamagedTailsWithATermChangeAreRepairedWithoutAVouch(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c, _ := damageTermChangeOnTwoNodes(t, engine)
+		c := damageTermChangeOnTwoNodes(t, engine)
 		c.runFor(waitTimeout)
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.hasLeadership()) })
 	})

@@ -1,7 +1,6 @@
 package companylog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -363,5 +362,5 @@ func (c *Core) Vouch() error {
 			return fmt.Errorf("the retired log of node %s is unusable: %w", c.options.NodeName, c.err)
 		}
 	}
-	return cmp.Or(c.err, c.checkCommittedEntries())
+	return c.err
 }

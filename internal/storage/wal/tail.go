@@ -120,9 +120,8 @@ func (r *recovery) recordHeaders(searched segment, data []byte) {
 // classifyTail separates the tail from the log, and records its entries as lost or uncertain.
 func (r *recovery) classifyTail(marker storedMarker) error {
 	isDescribed := marker.RequiredNumber != 0 && marker.RequiredNumber <= r.syncCount
-	isReported := isDescribed || r.requiredNumberAtOpen > r.syncCount && r.syncCount > 0
 	// Only Salvage finds the valid frames of a file whose first frame is invalid.
-	if r.durableNumber > r.syncCount && r.highestNumber > r.syncCount+1 && (!isReported || !r.isSalvaging) {
+	if r.durableNumber > r.syncCount && r.highestNumber > r.syncCount+1 && (!isDescribed || !r.isSalvaging) {
 		return fmt.Errorf("%w: frame %d is invalid, but the frames up to %d were durable",
 			ErrDamaged, r.syncCount+1, r.durableNumber)
 	}
