@@ -6,8 +6,14 @@
 
 **Cause.** `Salvage` refused a log that lacked a required frame if later headers had survived. With zeroed frames it opened the log.
 
-**Fix.** It opens the log whenever the end marker reports the loss. The log is still retired, and a vouch reinstates it.
+**Failed attempt.** `Salvage` opened the log whenever the end marker reported the loss, so that a vouch could reinstate it.
+An independent model that tested that change lost acknowledged writes in three ways, and it was undone:
 
-**Still open.** The repair needs that vouch, because the marker does not hold the lost vote: `TestDamagedTailsWithATermChangeAreRepairedWithoutAVouch`.
+- Four reinstated logs of five elected one of themselves while the intact node ran, in 6 of 9 attempts. A reinstated log has no lost tail to restrict its vote.
+- A vouch reinstated a log and then reported a damaged committed entry as a failure. It now exits with 0 whenever it has taken effect.
+- The reinstated logs ended before the entries that every ledger had applied, so the ledgers were replaced.
 
-**Test.** `companylog.TestVouchReinstatesALogWhoseDamagedTailHasATermChange`.
+**Still open.** Only a restore remains, as in 0.4.0: `TestDamagedTailsWithATermChangeAreRepairedWithoutAVouch`. A fix needs the lost vote in the end marker.
+A vouch for a retired log with zeroed frames still succeeds, and loses the writes that the log lacks.
+
+**Test.** `companylog.TestVouchRefusesALogWhoseDamagedTailHasATermChange`.
