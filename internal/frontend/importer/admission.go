@@ -113,10 +113,11 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 		}
 		return nil
 	}
-	// An identity that no source stores applies to the sender's earlier facts too.
+	// An identity that no source stores applies to the sender's earlier facts too. A possible copy without a source can
+	// have another sender.
 	if err := c.updateFacts(func(other *resolver.Fact) bool {
 		return identity != "" && source.Identity+other.Options.Identity == "" && other.Mode == fact.Mode &&
-			mayUpdateFact(fact, other)
+			mayUpdateFact(fact, other) && (other.Source != "" || other.Labels.KeyOriginal == "")
 	}, func(other *resolver.Fact) { other.Options.Identity = identity }); err != nil {
 		return err
 	}
@@ -165,7 +166,7 @@ func (c *containerImport) inheritTransport(ledger reader, next *row) error {
 		if err != nil {
 			return err
 		}
-		if joinTransportSegments(stored.GetText()) == joinTransportSegments(next.Text) {
+		if slices.Equal(listTransportSegments(stored.GetText()), listTransportSegments(next.Text)) {
 			*values = inherited
 			next.setDigests(c.request.FileName)
 			break

@@ -172,8 +172,8 @@ func (c *containerImport) resolveFacts(source reader) error {
 	for index, entry := range c.index.entries {
 		fact := &entry.Fact
 		if fact.Mode == importfile.ModeHandoff && entry.Progress == reconciler.ProgressRejected &&
-			entry.Binding.Position == "" &&
-			!slices.ContainsFunc(c.rows, func(next *row) bool { return next.result == nil && next.fact.ID == fact.ID }) {
+			entry.Binding.Position == "" && (!source.Clock.Config.IsActiveMember(fact.Receiver) ||
+			!slices.ContainsFunc(c.rows, func(next *row) bool { return next.result == nil && next.fact.ID == fact.ID })) {
 			rejectedIDs = append(rejectedIDs, fact.ID)
 		}
 		stored, err := source.readSource(fact.Source)
@@ -188,6 +188,7 @@ func (c *containerImport) resolveFacts(source reader) error {
 			if err != nil {
 				return err
 			}
+			entry.IsRestated = entry.IsRestated || hasNewLabelColumn(fact, stored)
 			setLabels(fact, stored, cells)
 		}
 		facts[index] = fact

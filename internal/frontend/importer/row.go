@@ -160,12 +160,11 @@ func joinSegments(segments []string, tags ...string) string {
 	}))
 }
 
-// joinTransportSegments is joinSegments for the segments that give a vessel, a voyage or an inland carrier.
-func joinTransportSegments(segments []string) string {
-	return joinSegments(slices.DeleteFunc(slices.Clone(segments), func(segment string) bool {
-		party := joinSegments([]string{segment}, "NAD")
-		return party != "" && !strings.HasPrefix(party, "NADGA")
-	}), "TDT", "NAD")
+// listTransportSegments returns the segments that give a vessel, a voyage or an inland carrier, as they are written.
+func listTransportSegments(segments []string) []string {
+	return slices.DeleteFunc(slices.Clone(segments), func(segment string) bool {
+		return !strings.HasPrefix(segment, "TDT") && !strings.HasPrefix(joinSegments([]string{segment}, "NAD"), "NADGA")
+	})
 }
 
 // getLabelRule returns the name of the private cell that identifies fact under source, and that of its revision.
@@ -186,6 +185,15 @@ func formatLabelRule(fact *resolver.Fact, source *importfile.Source) string {
 		return keyName
 	}
 	return keyName + "\n" + revisionName + "\n" + cmp.Or(source.DateOrder, fact.Options.DateOrder)
+}
+
+// hasNewLabelColumn reports whether source names a key or a revision column under which fact.Labels was not read.
+func hasNewLabelColumn(fact *resolver.Fact, source *importfile.Source) bool {
+	keyName, revisionName := getLabelRule(fact, source)
+	formerKeyName, rest, _ := strings.Cut(fact.Labels.Rule, "\n")
+	formerRevisionName, _, _ := strings.Cut(rest, "\n")
+	return (source.Identity != "" && keyName != formerKeyName) ||
+		(source.RevisionColumn != "" && revisionName != formerRevisionName)
 }
 
 // setLabels derives the key and the revision of fact from its private cells.

@@ -39,3 +39,8 @@ func TestRailLoadHasTheOperatorOfItsMainCarriage(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "MSK", row.Report.OperatorCode)
 }
+
+func TestDittoMarkInTheFirstColumnStartsNoSentence(t *testing.T) {
+	const text = "note, container, booking, extra\n\", NRVU0000002, B1\n\", NRVU0000018, B2\n"
+	require.Contains(t, parseText(t, text, &options{Mode: ModeRegister}).Rows[0].Error, "looks like another row")
+}

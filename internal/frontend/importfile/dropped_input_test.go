@@ -32,7 +32,9 @@ func TestTruckerOfAnArrivalStaysPrivate(t *testing.T) {
 			row := parseText(t, "container,event_type,"+header+"\nNRVU0000002,"+eventType+",Smit",
 				&options{Column: []string{"outside_party=" + header}, Pattern: []string{"outside_party=any"}}).Rows[0]
 			isShared := eventType == "GTOT" || header == "Depot"
-			require.Equal(t, isShared, row.Shared.OutsideParty == "Smit" && row.Shared.ClearFields == nil, eventType, header)
+			// The importer's TestTruckerOfAnArrivalIsNotShared checks the ledger for the same rows.
+			require.Equal(t, "Smit", row.Shared.OutsideParty, eventType, header)
+			require.Equal(t, map[bool][]string{false: {"outside_party"}}[isShared], row.Shared.ClearFields, eventType, header)
 			require.Equal(t, !isShared, FindCell(row.PrivateCells, header) == "Smit", eventType, header)
 		}
 	}

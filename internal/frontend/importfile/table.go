@@ -229,7 +229,7 @@ func (t *table) checkEnclosedRows(row record) error {
 	for offset, line := range row.continuationLines {
 		cells := strings.Split(line, string(t.delimiter))
 		// A row can omit empty cells at its end, or have further ones. A sentence has a space after each delimiter.
-		isSentence := len(cells) != len(t.header.cells) &&
+		isSentence := len(cells) != len(t.header.cells) && strings.TrimFunc(cells[0], isPadding) != `"` &&
 			!slices.ContainsFunc(cells[1:], func(cell string) bool { return !sentencePartPattern.MatchString(cell) })
 		if !isSentence && len(cells) >= max(t.containerIndex+1, min(len(t.header.cells), 2)) &&
 			hasNumberShape(unquoteCode(strings.TrimFunc(cells[t.containerIndex], isPadding))) {

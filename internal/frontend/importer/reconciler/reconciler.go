@@ -66,7 +66,8 @@ type Entry struct {
 	AttemptVersion uint64 `json:"attempt_version,omitempty"`
 	// WithdrawnPositions lists the move's earlier entries whose withdrawal the facts called for, separated by spaces.
 	WithdrawnPositions string `json:"withdrawn_positions,omitempty"`
-	// IsRestated means that a file or a decision has had the fact under a release after 0.4.0.
+	// IsRestated means that a file or a decision has had the fact under a release after 0.4.0, or that its source has
+	// got a key or a revision column since.
 	IsRestated bool `json:"restated,omitempty"`
 }
 

@@ -101,7 +101,12 @@ func (m *Move) omitPrivateTrucker() {
 	isPrivate := func(fact *Fact) bool {
 		return fact.HasPrivateTrucker() && fact.Values.OutsideParty == m.Values.OutsideParty
 	}
-	if isPrivate(m.Latest) || (m.Latest.Values.OutsideParty == "" && slices.ContainsFunc(m.Facts, isPrivate)) {
+	// A row without an event type leaves the move an arrival.
+	isUntypedEdit := m.Latest.Values.EventType == "" && slices.ContainsFunc(m.Facts, func(fact *Fact) bool {
+		return fact.HasPrivateTrucker() && !fact.Decision.IsDiscarded
+	})
+	if isPrivate(m.Latest) || isUntypedEdit ||
+		(m.Latest.Values.OutsideParty == "" && slices.ContainsFunc(m.Facts, isPrivate)) {
 		m.Values.OutsideParty = ""
 	}
 }

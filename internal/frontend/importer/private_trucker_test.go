@@ -1,0 +1,48 @@
+package importer_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// importTruckerRow imports cells, which are an event type, a time and a trucker, as a version of one move.
+func (r *trip) importTruckerRow(cells string) {
+	r.t.Helper()
+	r.requireImportWith(r.port, "container,event_type,event_time,Trucker,ticket\n#,"+cells+",T1",
+		&options{Identity: "column:ticket", Column: []string{"outside_party=Trucker"}}, "COMMITTED")
+}
+
+func TestTruckerOfAnArrivalIsNotShared(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	for _, eventType := range []string{"GTIN", "DROP", "DISC", "GTOT"} {
+		for _, header := range []string{"Trucker", "Haulier", "Depot"} {
+			m.runTripAtPort(t, eventType+" "+header, func(r *trip) {
+				text := fmt.Sprintf("container,event_type,event_time,%s\n#,%s,2026-07-05 08:00,Smit", header, eventType)
+				r.requireImportWith(r.port, text, &options{Column: []string{"outside_party=" + header}}, "COMMITTED")
+				require.Equal(r.t, eventType == "GTOT" || header == "Depot", r.listEvents()[0].OutsideParty == "Smit")
+			})
+		}
+	}
+	for _, trucker := range []string{"Jansen", "Smit"} {
+		m.runTripAtPort(t, "a correction without an event type names "+trucker, func(r *trip) {
+			r.importTruckerRow("GTIN,2026-07-05 08:00,Jansen")
+			r.importTruckerRow(",2026-07-05 09:00," + trucker)
+			event := r.listEvents()[0]
+			require.Equal(r.t, []string{"2026-07-05T09:00:00Z", ""}, []string{event.EventTime, event.OutsideParty})
+		})
+	}
+}
+
+func TestTruckerThatARowWithoutAnEventTypeAddsToAnArrivalIsNotShared(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "the arrival has no trucker", func(r *trip) {
+		r.importTruckerRow("GTIN,2026-07-05 08:00,")
+		r.importTruckerRow(",2026-07-05 09:00,Smit")
+		event := r.listEvents()[0]
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Empty(t, event.OutsideParty) })
+	})
+}
