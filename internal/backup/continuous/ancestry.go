@@ -104,9 +104,12 @@ func (t Timeline) canSupersede(other Timeline) bool {
 		return !origin.IsRestore && !replica.GetOpeningTime(origin).After(other.End)
 	default:
 		// The ledgers are unrelated. An operator must have returned to that of t, and no evidence may show it as the later.
-		wasRestored := slices.ContainsFunc(t.lineages,
-			func(lineage ledger.Lineage) bool { return lineage.IsRestore && lineage != origin })
-		return wasRestored && (otherOrigin.IsRestore || !origin.IsRestore) && origin.Generation < otherOrigin.Generation &&
+		wasRestoredLater := slices.ContainsFunc(t.lineages,
+			func(lineage ledger.Lineage) bool {
+				return lineage.IsRestore && lineage.Generation > otherOrigin.Generation
+			})
+		return wasRestoredLater && t.end.getGeneration() >= other.end.getGeneration() &&
+			(otherOrigin.IsRestore || !origin.IsRestore) && origin.Generation < otherOrigin.Generation &&
 			!t.originStoreTime.After(other.originStoreTime)
 	}
 }
@@ -120,7 +123,6 @@ func (t Timeline) followsGapAfter(other Timeline) bool {
 // supersedes reports whether the company has gone on from other to t. Lineages and log positions decide that. A clock
 // can only make it ambiguous, except between restores of which the later has no higher generation.
 func (t Timeline) supersedes(other Timeline) bool {
-	overlapsForNodes, overlapsForStore := !other.End.Before(t.Start), other.lastStoreTime.After(t.firstStoreTime)
 	switch {
 	case !t.canSupersede(other):
 		return false
@@ -129,17 +131,28 @@ func (t Timeline) supersedes(other Timeline) bool {
 	case len(t.listRestoresMissingIn(other.ancestry)) == 0:
 		return t.followsGapAfter(other)
 	case other.privateSize > 0 && len(other.listRestoresMissingIn(t.ancestry)) == 0:
-		return !overlapsForNodes || !overlapsForStore
+		return t.startsAfter(other)
 	case t.lastStoreTime.Before(other.firstStoreTime):
 		return false
 	case t.end.getGeneration() < other.end.getGeneration():
 		// The restore did not know of other. Pruning advances t.Start, so the time of the restore itself must be later.
-		restoreTime := replica.GetOpeningTime(t.listRestoresMissingIn(other.ancestry).GetLast())
-		return !overlapsForNodes && restoreTime.After(other.End) && t.firstStoreTime.After(other.lastStoreTime)
+		return t.Start.After(other.End) && t.isRestoredAfter(other) && t.firstStoreTime.After(other.lastStoreTime)
 	case t.end.getGeneration() > other.end.getGeneration() || other.privateSize == 0:
-		return !overlapsForNodes || !overlapsForStore
+		return t.startsAfter(other)
 	}
-	return !overlapsForNodes
+	return t.Start.After(other.End)
+}
+
+// startsAfter reports whether t, which has a restore that other lacks, does not overlap other. If a slow clock has
+// dated t.Start, the time of that restore and the store's times must both show it. The latter never suffice, because in
+// a copy of an archive they give only the order of copying.
+func (t Timeline) startsAfter(other Timeline) bool {
+	return t.Start.After(other.End) || t.isRestoredAfter(other) && !other.lastStoreTime.After(t.firstStoreTime)
+}
+
+// isRestoredAfter reports whether the nodes' clocks date the last restore of t that other lacks after other.End.
+func (t Timeline) isRestoredAfter(other Timeline) bool {
+	return replica.GetOpeningTime(t.listRestoresMissingIn(other.ancestry).GetLast()).After(other.End)
 }
 
 // spansEndOf reports whether other ends within a corrupt object of t, which may be all that separates them.

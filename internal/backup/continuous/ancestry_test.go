@@ -100,3 +100,19 @@ func TestSiteOfAnEarlierRestoreNeverExpiresALaterOneOfItsGeneration(t *testing.T
 		c.requireRestoreEndsWith(last, Target{TimelineID: id})
 	})
 }
+
+func TestRestoredSiteNeverExpiresALaterRestoreWithoutABackup(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		first := c.startNode(leader)
+		writes := c.commitWrites(3, time.Second, first)
+		first.stop()
+		old := c.startMisdatedRestore(2, 0, writes...)
+		c.commitWrites(3, time.Second, old)
+		empty := c.startMisdatedRestore(3, 0)
+		last := getLast(c.commitWrites(3, time.Second, empty))
+		empty.stop()
+		id := getLast(c.listTimelines()).ID
+		c.commitWrites(30, testRetention/10, old)
+		c.requireRestoreEndsWith(last, Target{TimelineID: id})
+	})
+}

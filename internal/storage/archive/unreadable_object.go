@@ -27,13 +27,14 @@ func (a *Archive) readObjectRange(ctx context.Context, key string, buffer []byte
 	return err
 }
 
-// canReadAnotherObject overwrites buffer.
+// canReadAnotherObject overwrites buffer. It samples all of the company's objects, since key can be alone in a.prefix.
 func (a *Archive) canReadAnotherObject(ctx context.Context, key string, buffer []byte) bool {
-	objects, err := a.store.List(ctx, KeyRange{Directory: a.prefix})
-	objects = slices.DeleteFunc(objects, func(object ObjectInfo) bool { return path.Join(a.prefix, object.Name) == key })
+	directory := path.Dir(a.prefix)
+	objects, err := a.store.List(ctx, KeyRange{Directory: directory})
+	objects = slices.DeleteFunc(objects, func(object ObjectInfo) bool { return path.Join(directory, object.Name) == key })
 	rand.Shuffle(len(objects), func(i, j int) { objects[i], objects[j] = objects[j], objects[i] })
 	isReadable := func(object ObjectInfo) bool {
-		otherKey := path.Join(a.prefix, object.Name)
+		otherKey := path.Join(directory, object.Name)
 		size, err := a.store.GetSize(ctx, otherKey)
 		return err == nil && size > 0 && a.store.ReadRange(ctx, otherKey, buffer[:min(int64(len(buffer)), size)], 0) == nil
 	}
