@@ -97,8 +97,9 @@ type Client struct {
 	acceptedNames map[string]bool
 	// minRequestIDTime is the highest min_request_id_time_ms of any error. It is read without the mutex.
 	minRequestIDTime atomic.Int64
-	// watchCount counts the watches in progress. It is used without the mutex.
-	watchCount atomic.Int64
+	// watchStreamCount counts the open Watch streams, so it omits a refused watch until its retry. It is used
+	// without the mutex.
+	watchStreamCount atomic.Int64
 
 	// observedPosition is the end of the longest company ledger that any response has shown.
 	observedPosition     ledger.Position

@@ -20,8 +20,6 @@ import (
 func (c *Client) Watch(ctx context.Context, request *nerovav1.WatchRequest) iter.Seq2[*nerovav1.Entry, error] {
 	request = proto.CloneOf(cmp.Or(request, &nerovav1.WatchRequest{}))
 	return func(yield func(*nerovav1.Entry, error) bool) {
-		c.watchCount.Add(1)
-		defer c.watchCount.Add(-1)
 		resumed := proto.CloneOf(request)
 		err := c.retryOnNodes(ctx, func(ctx context.Context, stub nerovav1.LedgerClient) (bool, error) {
 			return c.receivePages(ctx, stub, resumed, yield)
@@ -40,6 +38,8 @@ func (c *Client) receivePages(
 	request *nerovav1.WatchRequest,
 	yield func(*nerovav1.Entry, error) bool,
 ) (hasProgress bool, err error) {
+	c.watchStreamCount.Add(1)
+	defer c.watchStreamCount.Add(-1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := stub.Watch(ctx, request)
@@ -60,9 +60,9 @@ func (c *Client) receivePages(
 		err = status.Error(codes.Unavailable, "the node ended the watch")
 	}
 	// A node stays at its limit of watches for as long as they last, so the Client must try another. That would
-	// only interrupt its other watches if no node allows so many.
+	// only interrupt its other watches if their streams alone fill the node.
 	refusal := status.Convert(err)
-	if refusal.Code() == codes.ResourceExhausted && c.watchCount.Load() <= nerovav1.MaxWatchCount {
+	if refusal.Code() == codes.ResourceExhausted && c.watchStreamCount.Load() <= nerovav1.MaxWatchCount {
 		err = status.Error(codes.Unavailable, refusal.Message())
 	}
 	return hasProgress, err

@@ -149,6 +149,16 @@ func (s *Service) GetContracts() execution.Registry { return s.options.Contracts
 // every result that the service has returned for a write.
 func (s *Service) GetProgress() *replica.Progress { return s.progress.Load() }
 
+// GetReadProgress returns a progress that also covers every finished Query. A query sees a log entry before
+// HandleApplied does, so GetProgress can be older.
+func (s *Service) GetReadProgress() *replica.Progress {
+	progress, err := s.replica.GetProgress()
+	if err != nil {
+		return s.GetProgress() // A failed or closed replica has no progress, but a committed write needs its position.
+	}
+	return &progress
+}
+
 // HandleApplied takes the output of each log entry, in order.
 func (s *Service) HandleApplied(output replica.Output) {
 	s.Quota.HandleApplied(s.getTime(), &output)

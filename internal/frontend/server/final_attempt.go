@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
+	"regexp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +15,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
+// finalRefusalPattern finds final_refusal in a body that is not valid JSON.
+var finalRefusalPattern = regexp.MustCompile(`(?i)final_?refusal\W*true`)
+
 // checkFinalAttempt returns the error of a REST submit with body, which is parameterErr unless it has final_refusal.
 // INVALID_ARGUMENT would then claim that no attempt has run. A fault outside the transactions, such as a negative
 // timeout_ms or a malformed header, says nothing about the other attempts, so its code is ABORTED.
@@ -21,7 +26,12 @@ func checkFinalAttempt(body []byte, parameterErr error) error {
 		return parameterErr
 	}
 	var fields map[string]json.RawMessage
-	_ = json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &fields) // The gateway reports malformed JSON.
+	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &fields); err != nil {
+		if finalRefusalPattern.Match(body) {
+			return weakenAttemptError(fmt.Errorf("the body is not a JSON object: %w", err))
+		}
+		return parameterErr // The gateway reports malformed JSON.
+	}
 	switch string(slices.Concat(fields["final_refusal"], fields["finalRefusal"])) {
 	case "", "false", "null":
 		return parameterErr
@@ -34,6 +44,11 @@ func checkFinalAttempt(body []byte, parameterErr error) error {
 	if apijson.Unmarshal(contents, new(nerovav1.SubmitRequest)) != nil {
 		return parameterErr
 	}
+	return weakenAttemptError(err)
+}
+
+// weakenAttemptError gives the code ABORTED to err, the fault of one attempt with final_refusal.
+func weakenAttemptError(err error) error {
 	return status.Errorf(codes.Aborted, "%s; this refusal is not final, so correct the attempt and repeat it under its id",
 		status.Convert(err).Message())
 }

@@ -33,7 +33,10 @@ func TestErrorsOfOneAttempt(t *testing.T) {
 		requireHTTP(t, node, http.StatusBadRequest, "/v1/submit", formatBody(`"timeout_ms":80000,`))
 		require.Equal(t, first,
 			requireHTTP(t, node, http.StatusOK, "/v1/submit", formatBody(`"timeout_ms":80000,"final_refusal":true,`)))
-		for _, field := range []string{`"timeout_ms":-1,`, `"timeout_ms":0.5,`, `"timeout_ms":5000000000,`, `"retry":2,`} {
+		for _, field := range []string{
+			`"timeout_ms":-1,`, `"timeout_ms":0.5,`, `"timeout_ms":5000000000,`, `"retry":2,`,
+			`"timeout_ms":NaN,`, `"timeout_ms":,`, `"timeout_ms":1000,,`,
+		} {
 			requireHTTP(t, node, http.StatusBadRequest, "/v1/submit", formatBody(field))
 			require.Contains(t,
 				requireHTTP(t, node, http.StatusConflict, "/v1/submit", formatBody(field+`"final_refusal":true,`)),

@@ -103,7 +103,7 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 		response.Rows[index].Shared = shared
 	}
 	current.isWritten = true
-	setPositionHeader(ctx, a.service.GetProgress())
+	setPositionHeader(ctx, a.service.GetReadProgress())
 	return response, nil
 }
 

@@ -81,7 +81,7 @@ func (a *ledgerAPI) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest)
 	}
 	// A node that does not serve may be behind what it once acknowledged, so it shows no position.
 	err := a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
-		served := a.service.GetProgress() // progress may be from before the node served.
+		served := new(query.GetProgress()) // progress may be from before the node served.
 		nodeStatus.Serving, nodeStatus.Position = true, formatEndPosition(served)
 		nodeStatus.PrivateSize, nodeStatus.SharedSize = served.PrivateSize, served.Applied.Size
 		nodeStatus.CertifiedSize = a.service.GetCertifiedSize(served)

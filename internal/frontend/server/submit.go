@@ -481,7 +481,7 @@ func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest)
 		return &nerovav1.SubmitResponse{Status: nerovav1.Status_PENDING}, nil
 	}
 	current.response, current.isWritten = finished.memory, true
-	setPositionHeader(ctx, a.service.GetProgress())
+	setPositionHeader(ctx, a.service.GetReadProgress())
 	return a.finishSubmission(finished, new(resultStorage))
 }
 

@@ -108,7 +108,8 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 	if err != nil {
 		return viewCursor{}, err
 	}
-	after, err := a.parseAfter(ctx, request.View, resolveAfterNow(a.service.GetProgress(), request.View, request.After))
+	afterText := resolveAfterNow(a.service.GetReadProgress(), request.View, request.After)
+	after, err := a.parseAfter(ctx, request.View, afterText)
 	if err != nil {
 		return viewCursor{}, err
 	}
