@@ -23,13 +23,15 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 		return fmt.Errorf("%w: transaction %d: disclose needs rule version 4, but the consortium runs rule version %d; "+
 			"send the recipient a receipt that discloses the entry", service.ErrInvalid, next.offset, keyring.Config.Version)
 	}
-	if len(operation.DisclosedKeys) > 0 || operation.ReaderRole != 0 ||
-		keyring.Config.GetAnyMember(operation.Company) == nil {
+	if len(operation.DisclosedKeys) > 0 || operation.ReaderRole != 0 {
 		return nil
 	}
 	if operation.Atomic.IsValid() {
 		return fmt.Errorf("%w: transaction %d: an atomic request cannot include disclose, whose recipient could read the "+
 			"key even after an abort; send it once the request has committed", service.ErrInvalid, next.offset)
+	}
+	if keyring.Config.GetAnyMember(operation.Company) == nil {
+		return nil
 	}
 	sources, err := p.forecast.ReadEventSources(container, operation.Reference)
 	if err == nil {

@@ -83,30 +83,36 @@ func (p *Preparer) waitForOutcome(id string, response service.Response) (_ servi
 }
 
 // sendMissedDisclosures sends the disclosures that the transactions at offsets of the final response have missed. Other
-// disclosures can overtake those too, so it goes on until it adds no reader. It tries again after a transient failure,
-// for at most maxReadRetryDuration.
+// disclosures can overtake those too, so it goes on until it adds no reader.
 func (p *Preparer) sendMissedDisclosures(response service.Response, offsets []int) {
+	for hasCommit := true; hasCommit; {
+		hasCommit = p.runDisclosureRound(response, offsets)
+	}
+}
+
+// runDisclosureRound sends the disclosures that are missing now, and reports whether one has committed. It tries again
+// after a transient failure, for at most maxReadRetryDuration.
+func (p *Preparer) runDisclosureRound(response service.Response, offsets []int) (hasCommit bool) {
 	ctx, cancel := context.WithTimeout(p.Lifetime, maxReadRetryDuration)
 	defer cancel()
 	for {
 		transactions, err := p.listMissedDisclosures(ctx, response, offsets)
 		if err == nil && len(transactions) > 0 {
-			var hasCommit bool
-			if hasCommit, err = p.submitMissedDisclosures(ctx, transactions); hasCommit && err == nil {
-				continue
+			if hasCommit, err = p.submitMissedDisclosures(transactions); hasCommit && err == nil {
+				return true
 			}
 		}
 		isPermanent := errors.Is(err, service.ErrInvalid) || errors.Is(err, custody.ErrForecastTooLong) ||
 			errors.Is(err, custody.ErrHistoryTooLong)
 		if err == nil || isPermanent || !timing.Sleep(ctx, retryInterval) {
-			return
+			return false
 		}
 	}
 }
 
 // submitMissedDisclosures submits transactions, in requests that a participant can send too. It reports whether one has
-// committed, once queries see that.
-func (p *Preparer) submitMissedDisclosures(ctx context.Context, transactions []ledger.Transaction) (bool, error) {
+// committed, once queries see that. It waits for the outcomes, however long an outage lasts.
+func (p *Preparer) submitMissedDisclosures(transactions []ledger.Transaction) (bool, error) {
 	var committedSize uint64
 	for chunk := range slices.Chunk(transactions, p.getDisclosureChunkLength(transactions)) {
 		request := service.Request{ID: p.Service.NewRequestID(), Transactions: chunk}
@@ -122,11 +128,12 @@ func (p *Preparer) submitMissedDisclosures(ctx context.Context, transactions []l
 		if err != nil {
 			return false, err
 		}
-		if !response.IsPending && slices.ContainsFunc(response.Outcomes, contract.Outcome.IsCommitted) {
+		response, isFinal := p.waitForOutcome(request.ID, response)
+		if isFinal && slices.ContainsFunc(response.Outcomes, contract.Outcome.IsCommitted) {
 			committedSize = response.First.Index + uint64(len(chunk))
 		}
 	}
-	return committedSize > 0, p.Service.WaitForCertifiedSize(ctx, committedSize)
+	return committedSize > 0, p.Service.WaitForCertifiedSize(p.Lifetime, committedSize)
 }
 
 func (p *Preparer) listMissedDisclosures(

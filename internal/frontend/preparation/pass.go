@@ -96,6 +96,7 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) 
 	if err != nil || (!hasDependent && !needsOutcome) {
 		return err
 	}
+	next.hasNoHistory = container.LastIndex == 0
 	predicted := *operation
 	prediction, err := p.forecast.Predict(p.Opener.Company, &predicted)
 	if next.predictedCode = prediction.Code; err == nil && needsOutcome {

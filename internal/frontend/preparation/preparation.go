@@ -64,6 +64,8 @@ type item struct {
 	readers []string
 	// predictedCode is that of the rejection that the node has predicted, or empty.
 	predictedCode string
+	// hasNoHistory means that the container has never been registered. An annulled one can have open proposals.
+	hasNoHistory bool
 	// isRejectionExpected means that the operation cannot commit, and so has only the readers that it names.
 	isRejectionExpected bool
 	// isPublicByDefault means that the node has made the correction public, because its event is.

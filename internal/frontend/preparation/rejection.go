@@ -93,7 +93,8 @@ func pinObstacle(next *item, chainSize uint64) bool {
 		operation.IsRejectionExpected = true
 	case operation.Kind == custody.KindConfirmCorrection && operation.Reference < chainSize:
 		// An entry neither becomes an open proposal again, nor changes its parties.
-		return code == custody.CodeNoCorrection || code == custody.CodeNotAuthorized
+		return code == custody.CodeNoCorrection || code == custody.CodeNotAuthorized ||
+			(code == custody.CodeUnknownContainer && next.hasNoHistory)
 	}
 	return next.operation.IsRejectionExpected
 }

@@ -35,6 +35,7 @@ func TestAbortIsPinnedOnAnOperationThatKeepsItsCode(t *testing.T) {
 		{custody.KindConfirmCorrection, chainSize - 1, custody.CodeOnHold, false, false},
 		{custody.KindConfirmCorrection, chainSize, custody.CodeNoCorrection, false, false},
 		{custody.KindConfirmCorrection, chainSize - 1, custody.CodeNoCorrection, true, false},
+		{custody.KindConfirmCorrection, chainSize - 1, custody.CodeUnknownContainer, false, false},
 	} {
 		operation := custody.Operation{Kind: obstacle.kind, Reference: obstacle.reference}
 		items := newAtomicItems(2, item{operation: operation, predictedCode: obstacle.code})
