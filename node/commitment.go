@@ -61,6 +61,16 @@ func (n *node) compareSharedState() error {
 	}
 }
 
+// selectIntactSources returns the sources whose shared state is intact at point, because another may have the same
+// error and not have noticed it yet. It returns all if none can tell, as after their restart.
+func (n *node) selectIntactSources(sources []string, point commitment.Point) []string {
+	intact := slices.DeleteFunc(slices.Clone(sources), func(peer string) bool { return !n.queryIntactState(peer, point) })
+	if len(intact) == 0 {
+		return sources
+	}
+	return intact
+}
+
 // queryIntactState calls the intactStateService of peer. It returns false if peer does not respond.
 func (n *node) queryIntactState(peer string, point commitment.Point) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, intactStateTimeout)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -32,6 +33,7 @@ func (s *settings) moveLedgerAside(cause error) error {
 	if !isDivergence(cause) {
 		s.Logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", cause)
 		if errors.Is(cause, errWrongState) {
+			s.divergence, _ = errors.AsType[*attest.Divergence](cause)
 			return storage.DiscardAsWrong(s.FS, directory)
 		}
 		if _, isReported := errors.AsType[contract.CorruptStateError](cause); isReported {
