@@ -86,7 +86,7 @@ func (p *Postgres) runStream(
 		if err == nil {
 			state.databaseID, state.missingSince = session.connectedDatabaseID, time.Time{}
 			err = copyStream(session, ctx)
-		} else if state.databaseID != 0 { // A restore can still lack tables or privileges.
+		} else if state.databaseID != "" { // A restore can still lack tables or privileges.
 			previousErr = nil
 			return err
 		}

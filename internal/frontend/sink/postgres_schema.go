@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -32,7 +33,8 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 	var hasSchema, hasTables bool
 	batch := &pgx.Batch{}
 	batch.Queue("SELECT pg_advisory_xact_lock(hashtext($1))", cursors)
-	batch.Queue("SELECT to_regnamespace($1) IS NOT NULL, to_regclass($2) IS NOT NULL, oid FROM pg_database "+
+	batch.Queue("SELECT to_regnamespace($1) IS NOT NULL, to_regclass($2) IS NOT NULL, "+
+		"concat(oid, ' ', extract(epoch FROM pg_postmaster_start_time())) FROM pg_database "+
 		"WHERE datname = current_database()", pgx.Identifier{s.Schema}.Sanitize(), cursors).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&hasSchema, &hasTables, &s.connectedDatabaseID) })
 	err := s.connection.SendBatch(ctx, batch).Close()
@@ -57,6 +59,9 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 	}
 	if version < schemaVersion && s.stream == custodyStream {
 		s.Logger.Warn("an earlier release wrote containers, events and holds, so they are copied again")
+		if err := s.createMissingTriggers(ctx); err != nil {
+			return err
+		}
 		s.cursor = ""
 		_, err = s.connection.Exec(ctx,
 			"UPDATE "+cursors+" SET (cursor, schema_version) = ('', $2) WHERE stream = $1", s.stream, schemaVersion)
@@ -66,7 +71,7 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 
 // createTables fails while a restore is likely to create the tables.
 func (s *postgresSession) createTables(ctx context.Context, hasSchema bool) error {
-	if s.databaseID != 0 {
+	if s.databaseID != "" {
 		delay := droppedSchemaDelay
 		if s.connectedDatabaseID != s.databaseID {
 			delay = newDatabaseDelay
@@ -88,6 +93,21 @@ func (s *postgresSession) createTables(ctx context.Context, hasSchema bool) erro
 	}
 	_, err := s.connection.Exec(ctx, "INSERT INTO "+s.quoteTable("cursors")+" (stream, source, schema_version) "+
 		"VALUES ($1, $3, $4), ($2, $3, $4)", custodyStream, recordsStream, s.source, schemaVersion)
+	return err
+}
+
+// createMissingTriggers runs the last part of schema.sql, which version 1 lacks, if the sink's role owns the tables.
+func (s *postgresSession) createMissingTriggers(ctx context.Context) error {
+	const query = `SELECT has_schema_privilege($1::text, 'CREATE') AND to_regproc($2) IS NULL AND count(*) = 4
+		FROM pg_tables WHERE schemaname = $1::text AND tableowner = current_user
+		AND tablename IN ('containers', 'events', 'holds', 'records')`
+	var needsTriggers bool
+	err := s.connection.QueryRow(ctx, query, s.Schema, s.quoteTable("reset_cursor")).Scan(&needsTriggers)
+	if err != nil || !needsTriggers {
+		return err
+	}
+	statements := schemaStatements[strings.Index(schemaStatements, "CREATE OR REPLACE FUNCTION reset_cursor"):]
+	_, err = s.connection.Exec(ctx, "SET LOCAL search_path = "+pgx.Identifier{s.Schema}.Sanitize()+";\n"+statements)
 	return err
 }
 

@@ -30,8 +30,9 @@ var errNoResponse = errors.New("PostgreSQL has not responded")
 
 // streamState is what the sessions of one stream share.
 type streamState struct {
-	// databaseID is the OID of the database in which a session last loaded the cursor, or 0.
-	databaseID uint32
+	// databaseID identifies the database in which a session last loaded the cursor, or is empty. It has the OID and
+	// the start time of the server, since a newly initialized server reuses OIDs.
+	databaseID string
 	// missingSince is when a session first found the tables missing after that, or zero.
 	missingSince time.Time
 	// writeTimeout limits each round trip. A slow link or trigger is as silent as a dead connection, so the
@@ -48,7 +49,7 @@ type postgresSession struct {
 	// checkTime is when the stored cursor was last compared.
 	checkTime           time.Time
 	hasCommitted        bool
-	connectedDatabaseID uint32
+	connectedDatabaseID string
 	// longestWait is that of the present transaction.
 	longestWait time.Duration
 }
