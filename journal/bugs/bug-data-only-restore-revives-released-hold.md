@@ -6,4 +6,4 @@
 
 **Cause.** The primary keys exist throughout and `reset_cursor` is disabled, so the sink resumes once `cursors` is loaded, and deletes the hold before its row is loaded.
 
-**Still open,** without a test. Copying again after a missing cursor row would not suffice: the restore can load `holds` after that copy. Stop the sink during such a restore.
+**Still open.** Test, expected to fail: `TestSinkRemovesAHoldThatARestoreAddsWithDisabledTriggers`. Copying again after a missing cursor row would not suffice: the restore can load `holds` after that copy. Stop the sink during such a restore.

@@ -6,4 +6,4 @@
 
 **Cause.** On a participant, `waitForProposedBlocks` sends an empty batch too. `waitForSharedTime` returns its error before the fallback to the clock runs.
 
-**Still open,** without a test.
+**Still open.** Test, expected to fail: `TestDCSAPollOfAParticipantOverItsQuotaIsAnswered`.
