@@ -14,6 +14,7 @@ An independent model that tested that change lost acknowledged writes in three w
 - The reinstated logs ended before the entries that every ledger had applied, so the ledgers were replaced.
 
 **Still open.** Only a restore remains, as in 0.4.0: `TestDamagedTailsWithATermChangeAreRepairedWithoutAVouch`. A fix needs the lost vote in the end marker.
-A vouch for a retired log with zeroed frames still succeeds, and loses the writes that the log lacks.
+A vouch for a retired log with zeroed frames still succeeds, and loses the writes that the log lacks, even if every ledger or an intact node has them:
+`TestVouchRefusesAZeroedLogThatEndsBeforeItsLedger`. `Vouch` does not compare the log's end with the ledger's index.
 
 **Test.** `companylog.TestVouchRefusesALogWhoseDamagedTailHasATermChange`.

@@ -98,8 +98,10 @@ func (t Timeline) canSupersede(other Timeline) bool {
 	switch origin, otherOrigin := t.getOrigin(), other.getOrigin(); {
 	case !t.isIdentified():
 		return false
-	case origin.Generation == 0 || origin == otherOrigin:
+	case origin == otherOrigin:
 		return true
+	case origin.Generation == 0:
+		return t.end.getGeneration() >= other.end.getGeneration()
 	case !other.isIdentified():
 		return !origin.IsRestore && !replica.GetOpeningTime(origin).After(other.End)
 	default:

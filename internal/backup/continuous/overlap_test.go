@@ -60,3 +60,16 @@ func TestRestoreUnderASlowClockIsTheDefault(t *testing.T) {
 		knownbug.ExpectFailure(c, func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
+
+func TestLedgerWithoutAnOriginSupersedesNoHigherGeneration(t *testing.T) {
+	newTimeline := func(generation uint64, lineages ...ledger.Lineage) Timeline {
+		end := point{index: companylog.GetGenerationStart(generation).Index + 10}
+		return Timeline{end: end, ancestry: ancestry{lineages, 10}}
+	}
+	upgraded := newTimeline(1, ledger.Lineage{Generation: 1 << 50, Start: 5})
+	restored := newTimeline(2, ledger.Lineage{Generation: 1},
+		ledger.Lineage{Generation: 1 << 51, Start: initialPrivateSize, IsRestore: true})
+	require.True(t, upgraded.isIdentified())
+	require.Zero(t, upgraded.getOrigin().Generation)
+	require.False(t, upgraded.canSupersede(restored))
+}

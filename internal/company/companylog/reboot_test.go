@@ -76,7 +76,7 @@ func TestVouchForADamagedCommittedEntryNamesTheRestore(t *testing.T) {
 }
 
 // damageTermChangeOnTwoNodes cuts the power of three nodes, and damages two logs from before a change of leader on.
-func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory) *cluster {
+func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory, damage func(*testNode, uint64)) *cluster {
 	c := startClusterWithOneSegment(t, engine, 3, false)
 	c.runFor(time.Second)
 	var syncCounts []uint64
@@ -89,7 +89,7 @@ func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory) *cluster {
 	c.commitOnAllNodes()
 	for i, node := range c.nodes {
 		if node.cutPower(); i > 0 {
-			node.damageFramesAfter(syncCounts[i])
+			damage(node, syncCounts[i])
 		}
 		node.start()
 	}
@@ -98,7 +98,7 @@ func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory) *cluster {
 
 func TestVouchRefusesALogWhoseDamagedTailHasATermChange(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := damageTermChangeOnTwoNodes(t, engine)
+		c := damageTermChangeOnTwoNodes(t, engine, (*testNode).damageFramesAfter)
 		require.NoError(t, c.nodes[0].core.Vouch())
 		for _, node := range c.nodes[1:] {
 			require.ErrorIs(t, node.core.Vouch(), wal.ErrDamaged)
@@ -109,7 +109,7 @@ func TestVouchRefusesALogWhoseDamagedTailHasATermChange(t *testing.T) {
 
 func TestDamagedTailsWithATermChangeAreRepairedWithoutAVouch(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := damageTermChangeOnTwoNodes(t, engine)
+		c := damageTermChangeOnTwoNodes(t, engine, (*testNode).damageFramesAfter)
 		c.runFor(waitTimeout)
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.hasLeadership()) })
 	})
