@@ -31,7 +31,12 @@ func TestDCSAPollsOfAParticipantAddNoSlot(t *testing.T) {
 	o.registerContainer(participant)
 	slotCount := o.countSlots(participant)
 	for range pollCount {
-		response := o.getHTTP(participant, "/v2/events?eventCreatedDateTime:gte="+time.Now().UTC().Format(time.RFC3339))
+		// A poller repeats a 503, which follows an empty batch that takes over 5 s.
+		link := "/v2/events?eventCreatedDateTime:gte=" + time.Now().UTC().Format(time.RFC3339)
+		response := o.getHTTP(participant, link)
+		for ctx := newTestContext(t); response.StatusCode == http.StatusServiceUnavailable && ctx.Err() == nil; {
+			response = o.getHTTP(participant, link)
+		}
 		require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
 	}
 	addedCount := o.countSlots(participant) - slotCount
