@@ -39,11 +39,19 @@ func TestErrorThatStopsANodeIsAJSONLogLine(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
 	ctx, company := newTestContext(t), testCluster.Companies[0]
 	node := company.Nodes[0]
-	require.NoError(t, testCluster.SetDiskFull(ctx, true, node))
-	waitUntil(t, "the node stops", func() bool {
-		tryAs(t, testCluster, company, "record", "put", "key", "1", "--timeout", "200ms")
-		return node.GetPID() == 0
-	})
+	// A node that notices the full disk before its next write only refuses writes, so the fault is repeated.
+	for node.GetPID() != 0 {
+		for _, isFull := range []bool{true, false} {
+			if err := testCluster.SetDiskFull(ctx, isFull, node); node.GetPID() != 0 {
+				require.NoError(t, err)
+			}
+			waitUntil(t, "the node stops, or reacts to the disk's state", func() bool {
+				output := tryAs(t, testCluster, company, "record", "put", "key", "1", "--timeout", "200ms")
+				return node.GetPID() == 0 || isFull && strings.Contains(output, "nearly full") ||
+					!isFull && strings.HasSuffix(output, "<nil>")
+			})
+		}
+	}
 	var last struct{ Level, Error, Company, Node string }
 	waitUntil(t, "the last line has the cause", func() bool {
 		log, err := os.ReadFile(node.LogFile)
