@@ -20,10 +20,12 @@ const (
 	// RuleVersion4 adds participants, atomic requests, disclosures, restore IDs and recovery IDs, and the fixes that
 	// change an outcome of RuleVersion3.
 	RuleVersion4 = 4
+	// RuleVersion5 holds the fixes that change an outcome of RuleVersion4.
+	RuleVersion5 = 5
 	// DefaultRuleVersion is the highest frozen version.
-	DefaultRuleVersion = RuleVersion4
+	DefaultRuleVersion = RuleVersion5
 	// LatestRuleVersion is the highest version that this release runs.
-	LatestRuleVersion = RuleVersion4
+	LatestRuleVersion = RuleVersion5
 	// CurrentDraft numbers the draft of LatestRuleVersion that this release runs. It is 0 once that version is frozen.
 	CurrentDraft = 0
 )

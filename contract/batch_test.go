@@ -69,7 +69,7 @@ func (g *generator) drawTransferEntry() ledger.Entry {
 }
 
 func TestBlocksGiveTheOutcomesAndRowsOfSingleTransactions(t *testing.T) {
-	for version := consortium.RuleVersion1; version <= consortium.RuleVersion4; version++ {
+	for version := consortium.RuleVersion1; version <= consortium.LatestRuleVersion; version++ {
 		members := consortiumtest.NewWithVersion(version, "pbft", 4, 1)
 		members.Config.Members[1].Prefixes = []string{"AAA"}
 		if version >= consortium.RuleVersion4 {

@@ -51,3 +51,8 @@ version 1 takes two upgrades, because only the change to version 2 can be expres
 
 Version 3 is frozen, and is the default. The variable was removed with the draft, as after version 2, and
 the next draft needs it again. Data of the draft do not open.
+
+## Version 5
+
+Version 5 holds the fixes that change an outcome of version 4. It has no draft, because it is released together with all its fixes.
+Release 0.4.0 already checks its proposal under the current rules, so both releases give the same outcomes until it starts.

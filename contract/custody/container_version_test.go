@@ -34,7 +34,7 @@ func (s scenario) changeVersionInEachWay() (outputs []Output) {
 func TestContainerVersionThatARecoveryLostNamesNoOtherMove(t *testing.T) {
 	var lostVersions []uint64
 	for _, recoveryIDs := range [][]uint64{nil, {50_000}, {60_000}, {50_000, 60_000}, {0, math.MaxInt64}} {
-		s := newScenarioWithVersion(t, consortium.RuleVersion4)
+		s := newScenarioFromVersion4(t)
 		for _, id := range recoveryIDs {
 			s.addRecovery(id)
 		}
@@ -62,7 +62,7 @@ func TestLostContainerVersionNamesNoOtherMoveUnderRuleVersion3(t *testing.T) {
 
 func TestRegistrationAfterARecoveryHasANewVersionAndHasNotMoved(t *testing.T) {
 	const newNumber = "MSKU9070323"
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	s.addRecovery(50_000)
 	_, output := s.commit(carrier, Operation{Kind: KindRegister, Container: newNumber})
 	require.Greater(t, output.Version, uint64(minVersionJump))
@@ -78,7 +78,7 @@ func TestRegistrationAfterARecoveryHasANewVersionAndHasNotMoved(t *testing.T) {
 
 func TestRecoveriesPreserveTheSkipLinksAndTheWidthOfTheRow(t *testing.T) {
 	listSkipIndexes := func(recoveryID uint64) (indexes []uint64) {
-		s := newScenarioWithVersion(t, consortium.RuleVersion4)
+		s := newScenarioFromVersion4(t)
 		for range 10 {
 			for range 500 {
 				s.addRecovery(recoveryID)

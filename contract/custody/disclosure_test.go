@@ -50,7 +50,7 @@ func newDisclosure(index uint64, recipient string, role ReaderRole, firstByte by
 }
 
 func TestPendingDisclosuresFollowTheCommittedOutcome(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	s.requireRecipients(carrier, KindRemark, true)
 	s.requireRecipients(customs, KindHold, true, carrier)
 	s.requireRecipients(customs, KindRelease, false, carrier)
@@ -75,7 +75,7 @@ func TestPendingDisclosuresFollowTheCommittedOutcome(t *testing.T) {
 }
 
 func TestRejectedOrPublicOperationHasNoPendingDisclosure(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	_, outcome := s.executeSealed(customs, KindRelease, true)
 	require.Equal(t, CodeNoHold, outcome.Code)
 	s.commit(customs, Operation{Kind: KindHold, Event: Event{Remark: "scan"}})
@@ -83,7 +83,7 @@ func TestRejectedOrPublicOperationHasNoPendingDisclosure(t *testing.T) {
 }
 
 func TestPendingDisclosureCompletesOnce(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	holdIndex, _ := s.executeSealed(customs, KindHold, true)
 	s.requireRejection(CodeAlreadyDisclosed, port, newDisclosure(holdIndex, carrier, RoleParty, 1))
 	s.requireRejection(CodeNotDisclosable, customs, newDisclosure(holdIndex, port, RoleParty, 1))
@@ -101,7 +101,7 @@ func TestPendingDisclosureCompletesOnce(t *testing.T) {
 }
 
 func TestNoDisclosureReplacesAnEarlierKey(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	index, _ := s.executeSealed(carrier, KindRemark, true)
 	wrongIndex, _ := s.commit(port, newDisclosure(index, insurer, 0, 1))
 	rightIndex, _ := s.commit(carrier, newDisclosure(index, insurer, 0, 2))
@@ -137,7 +137,7 @@ func TestInvalidDisclosuresAreRejected(t *testing.T) {
 }
 
 func TestDisclosuresOfAThirdCompanyAreBounded(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	var indexes []uint64
 	for range DisclosureAllowance + 1 {
 		index, _ := s.executeSealed(carrier, KindRemark, true)

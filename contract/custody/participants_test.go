@@ -17,7 +17,7 @@ const (
 )
 
 func newParticipantScenario(t *testing.T) scenario {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	s.Config.Participants = consortiumtest.NewParticipants(s.Config, 3)
 	return s
 }

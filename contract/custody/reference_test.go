@@ -11,7 +11,7 @@ import (
 
 func TestReferenceMustCarryTheRecoveryIDOfItsEntry(t *testing.T) {
 	const lostID, recoveryID = 40_000, 50_000
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	keptIndex, _ := s.commit(customs, Operation{Kind: KindHold})
 	reusedIndex, _ := s.commit(customs, Operation{Kind: KindHold})
 	s.Config.Recoveries = []consortium.Recovery{{Index: keptIndex}, {Index: reusedIndex, ID: recoveryID}}

@@ -28,7 +28,7 @@ func (s scenario) addStaleBound(origin string, report Operation) Operation {
 
 // newVersion4Scenario starts with agreements between all of companies, and is skipped in the other runs of TestMain.
 func newVersion4Scenario(t *testing.T) scenario {
-	if scenarioRuleVersion != consortium.RuleVersion4 {
+	if scenarioRuleVersion < consortium.RuleVersion4 {
 		t.Skip("earlier rule versions compare the details of a report")
 	}
 	s := newScenario(t)
@@ -126,7 +126,7 @@ func TestLongHistoryAdmitsNewTransfersButNoCopy(t *testing.T) {
 }
 
 func TestCopyMovesNothingIfAllLaterMovesAreDatedHoursBeforeIt(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	report := newHandoff(port, s.newDatedEvent(5))
 	s.commit(carrier, report)
 	index, _ := s.commit(port, newHandoff(customs, s.newDatedEvent(4)))

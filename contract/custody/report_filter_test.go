@@ -41,14 +41,14 @@ func (c *lookaheadContract) Apply(ctx *contract.Context, payload []byte) contrac
 }
 
 func newLookaheadScenario(t *testing.T, batch *lookaheadContract) scenario {
-	s := scenario{contracttest.NewWithVersion(t, consortium.RuleVersion4, batch), t}
+	s := scenario{contracttest.NewWithVersion(t, scenarioRuleVersion, batch), t}
 	s.commit(carrier, Operation{Kind: KindRegister})
 	return s
 }
 
 func TestReportFiltersChangeNoOutcome(t *testing.T) {
-	if scenarioRuleVersion != consortium.RuleVersion4 {
-		t.Skip("does not depend on scenarioRuleVersion")
+	if scenarioRuleVersion < consortium.RuleVersion4 {
+		t.Skip("earlier rule versions have no report log")
 	}
 	unfiltered, filtered := &lookaheadContract{skipsLookahead: true}, &lookaheadContract{}
 	expected, actual := newLookaheadScenario(t, unfiltered), newLookaheadScenario(t, filtered)

@@ -42,8 +42,8 @@ func isRepetition(outcome contract.Outcome) bool {
 }
 
 func TestReportLogGivesTheOutcomesOfRuleVersion3(t *testing.T) {
-	if scenarioRuleVersion != consortium.RuleVersion4 {
-		t.Skip("does not depend on scenarioRuleVersion")
+	if scenarioRuleVersion < consortium.RuleVersion4 {
+		t.Skip("earlier rule versions have no report log")
 	}
 	expected, actual := newScenarioWithVersion(t, consortium.RuleVersion3), newScenario(t)
 	random, events := rand.New(rand.NewPCG(1, 2)), []Event{{Type: "DISC"}}
@@ -85,7 +85,7 @@ func TestReportLogGivesTheOutcomesOfRuleVersion3(t *testing.T) {
 }
 
 func TestReportLogReusesItsPagesAndWritesNoRowForAContainer(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	state := bufferedState{s.GetReader(Name), map[string][]byte{}}
 	handOff := func(index uint64, giver, receiver string) string {
 		operation := newHandoff(receiver, Event{Time: EventTime{UnixMilli: s.Time}})

@@ -45,6 +45,11 @@ func TestMain(m *testing.M) {
 
 func newScenario(t *testing.T) scenario { return newScenarioWithVersion(t, scenarioRuleVersion) }
 
+// newScenarioFromVersion4 is newScenario for a test that needs rule version 4 or a later one.
+func newScenarioFromVersion4(t *testing.T) scenario {
+	return newScenarioWithVersion(t, max(scenarioRuleVersion, consortium.RuleVersion4))
+}
+
 // forEachRuleVersion runs test on a new scenario of each rule version.
 func forEachRuleVersion(t *testing.T, test func(*testing.T, scenario)) {
 	for version := consortium.RuleVersion1; version <= consortium.LatestRuleVersion; version++ {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestWholeSecondAndTypeIdentifyATransfer(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion4)
+	s := newScenarioFromVersion4(t)
 	eventTime := s.getLiveTime(0)
 	s.passRound(Event{Type: "DISC", Time: eventTime, Seals: []string{"S1"}})
 	for _, seals := range [][]string{{"S1"}, {"S2"}, nil} {

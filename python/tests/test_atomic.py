@@ -8,7 +8,7 @@ from nerova import Client, CustodyOperation, Transaction
 from nerova.receipt import verify_receipt
 
 
-@pytest.mark.parametrize("rule_version", [4])
+@pytest.mark.parametrize("rule_version", [4, 5])
 def test_atomic_request_commits_wholly_or_changes_nothing(consortium: Sandbox, carrier: Client) -> None:
     registration = Transaction(register=CustodyOperation(container=CONTAINER))
     handoff = Transaction(handoff=CustodyOperation(container=CONTAINER, to="port1", location="NLRTM"))

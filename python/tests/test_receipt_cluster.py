@@ -263,7 +263,7 @@ def test_both_verifiers_refuse_additions_to_a_receipt(consortium: Sandbox, carri
         carrier.get_receipt(position="carrier1:0")
 
 
-@pytest.mark.parametrize("rule_version", [2, 3, 4])
+@pytest.mark.parametrize("rule_version", [2, 3, 4, 5])
 def test_history_across_an_offline_recovery(consortium: Sandbox, carrier: Client, rule_version: int) -> None:
     consortium.run_cluster_command("fault", "stop", "customs1")
     registration = carrier.submit(Transaction(register=CustodyOperation(container=CONTAINER))).results[0]
@@ -289,7 +289,7 @@ def test_history_across_an_offline_recovery(consortium: Sandbox, carrier: Client
     consortium.run_command("receipt", "verify", "--genesis", consortium.directory / "genesis.json", receipt_file)
     check_against_api(verify_receipt(genesis, receipt_file.read_bytes()).entries[0], carrier)
     movement = carrier.submit(Transaction(movement=CustodyOperation(container=CONTAINER))).results[0]
-    generation = json.loads(plan_file.read_text())["id"] if rule_version == 4 else 2
+    generation = json.loads(plan_file.read_text())["id"] if rule_version >= 4 else 2
     assert movement.position.startswith(f"shared.{generation}:")
     arguments = CustodyOperation(container=CONTAINER, reference=movement.position)
     retraction = carrier.submit(Transaction(retract=arguments)).results[0]

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,17 +16,30 @@ import (
 )
 
 func TestUpgradeFromRuleVersion2ToVersion3(t *testing.T) {
+	testRuleUpgrade(t, consortium.RuleVersion2, consortium.RuleVersion3)
+}
+
+func TestUpgradeFromRuleVersion3ToVersion5(t *testing.T) {
+	testRuleUpgrade(t, consortium.RuleVersion3, consortium.RuleVersion5)
+}
+
+func TestUpgradeFromRuleVersion4ToVersion5(t *testing.T) {
+	testRuleUpgrade(t, consortium.RuleVersion4, consortium.RuleVersion5)
+}
+
+func testRuleUpgrade(t *testing.T, oldVersion, newVersion int) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion2})
+	versionFlag := fmt.Sprint("--rule-version=", newVersion)
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: oldVersion})
 	ctx, carrier, port := newTestContext(t), testCluster.Companies[0], testCluster.Companies[2]
 	fields := &client.Custody{Container: "CSQU3054383", Seals: []string{"S1"}}
 	clustertest.Commit(t, clustertest.NewClient(t, carrier), client.Register(fields))
 
 	require.NoError(t, testCluster.CutPower(ctx, testCluster.ListNodes()...))
 	require.NoError(t, testCluster.Up(ctx))
-	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules", "--rule-version=3")
-	require.Contains(t, tryAs(t, testCluster, carrier, "governance", "upgrade-rules", "--rule-version=3"),
-		"version 3 is active already")
+	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules", versionFlag)
+	require.Contains(t, tryAs(t, testCluster, carrier, "governance", "upgrade-rules", versionFlag),
+		fmt.Sprintf("version %d is active already", newVersion))
 	fields.To = port.Name
 	clustertest.Commit(t, clustertest.NewClient(t, carrier), client.Handoff(fields))
 
@@ -37,7 +51,7 @@ func TestUpgradeFromRuleVersion2ToVersion3(t *testing.T) {
 	require.NoError(t, err)
 	verified, err := receipt.Verify(genesis, document)
 	require.NoError(t, err)
-	require.Equal(t, consortium.RuleVersion3, verified.Config.Version)
+	require.Equal(t, newVersion, verified.Config.Version)
 	require.Len(t, verified.Entries, 2)
 	runAs(t, testCluster, port, "audit", "--genesis", testCluster.GetGenesisFile())
 }
