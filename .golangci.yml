@@ -9,6 +9,7 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - lll
     - misspell
     - nolintlint
@@ -21,6 +22,10 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use virtualtime.RunTest, which does not crash the race detector
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
@@ -18,6 +17,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/test/slowtest"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func requireCommitted(t *testing.T, future *client.Future, expectedKey string) client.Result {
@@ -334,7 +334,7 @@ func TestCallerMayReuseAReadRequest(t *testing.T) {
 // The clock of a synctest bubble starts in 2000, so entering one sets the clock back.
 func TestRequestIDFollowsACorrectedClock(t *testing.T) {
 	client.NewRequestID()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		id := uuid.MustParse(client.NewRequestID())
 		require.Equal(t, []any{uuid.Version(7), uuid.RFC4122}, []any{id.Version(), id.Variant()})
 		require.WithinDuration(t, time.Now(), time.Unix(id.Time().UnixTime()), 0)

@@ -5,16 +5,16 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestNearNodesAreThoseThatAcceptFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 			roundTrip, err := time.ParseDuration(address)
 			if err != nil || !timing.Sleep(ctx, roundTrip) {

@@ -3,14 +3,15 @@ package node
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestFirstCheckFindsAHungPrivateContract(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		monitor := newContractMonitor(slog.New(slog.DiscardHandler))
 		monitor.EnterContract("booking")
 		time.Sleep(hangTimeout)

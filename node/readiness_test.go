@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,11 +10,12 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/network/identity"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestObjectionsTakeTheTimeOfOneStream(t *testing.T) {
 	const streamTime = 3 * time.Second
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		for _, objectingService := range []string{"", readinessLeaderService, readinessObjectionService} {
 			startTime := time.Now()
 			err := collectObjections(governance.ProposalID{}, func(service string, _ []byte) error {

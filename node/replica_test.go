@@ -4,17 +4,17 @@ import (
 	"context"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestFailedEntryReadIsRepeatedAndNeverCondemnsTheLedger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		n := &node{settings: &settings{Settings: &assembly.Settings{Logger: slog.New(slog.DiscardHandler)}}, ctx: ctx}

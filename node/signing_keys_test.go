@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/test/knownbug"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // openNodeWithRetiredKeys returns a node whose ledger was restored before the apply rules had restore IDs.
@@ -31,7 +32,7 @@ func TestUnreadableStateIsNotTakenForALackOfSigningKeys(t *testing.T) {
 	n := openNodeWithRetiredKeys(t)
 	opened := n.replica
 	require.NoError(t, opened.Close())
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		n.ctx = t.Context()
 		keyCounts := make(chan int, 1)
 		go func() { keyCounts <- len(n.loadSigningKeys()) }()

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/testing/bench"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // fakeComparison searches two systems with the capacities 100 and 400, and records the order of their runs.
@@ -39,7 +39,7 @@ func newFakeComparison() *fakeComparison {
 }
 
 func TestSearchesAlternate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFakeComparison()
 		require.NoError(t, f.runRounds(t.Context()))
 		f.writeSummary()
@@ -49,7 +49,7 @@ func TestSearchesAlternate(t *testing.T) {
 }
 
 func TestTimeLimitLeavesCapacityUnconfirmed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFakeComparison()
 		f.timeLimit = 90 * time.Second
 		require.NoError(t, f.runRounds(t.Context()))
@@ -66,7 +66,7 @@ func TestFailedRunEndsComparison(t *testing.T) {
 			return &bench.Report{ViolationCount: 1, Violations: []string{"wrong holder"}}, nil
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			f := newFakeComparison()
 			f.systems[1].run = run
 			require.ErrorContains(t, f.runRounds(t.Context()), expected)

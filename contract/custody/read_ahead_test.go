@@ -3,13 +3,13 @@ package custody
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestHundredArchivedEntriesTakeFewSequentialReads(t *testing.T) {
@@ -22,7 +22,7 @@ func TestHundredArchivedEntriesTakeFewSequentialReads(t *testing.T) {
 	container := s.getContainer()
 	expected, _, err := ReadHistory(s.GetEntryFunc(contract.Shared), number, container.LastIndex, 100)
 	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var readCount atomic.Int32
 		reader := NewReadAhead(func(index uint64) (ledger.Entry, error) {
 			readCount.Add(1)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestRestartedCompanySendsNoSignatureUntilItHasRuledOutARollback(t *testing.T) {
@@ -34,7 +34,7 @@ func TestRestartedCompanySendsNoSignatureUntilItHasRuledOutARollback(t *testing.
 		"no quorum answers":           {[]wire.Heartbeat{current}, timeout},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				var hasSigned atomic.Bool
 				runner, _ := startRunnerWithCheck(t, nil, func(_ string, _ link.Class, frame []byte) {
 					messages, _ := wire.DecodeFrame(frame)
@@ -77,7 +77,7 @@ func TestRestartedCompanyFindsItsLostBatchAtOneMember(t *testing.T) {
 		"the batch is forged":        {3, ledger.Hash{}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "company0", Number: 1}}
 				created := batch
 				batch.Anchor, created.Anchor = ledger.Hash{1}, test.created
@@ -115,7 +115,7 @@ func TestRestartedCompanyFindsItsLostBatchAtOneMember(t *testing.T) {
 func TestRestartedCompanyWaitsForAllMembersAgainInTheNextEpoch(t *testing.T) {
 	for _, catchUpTime := range []time.Duration{time.Second, 3 * time.Second} {
 		t.Run(catchUpTime.String(), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				var hasSigned atomic.Bool
 				runner, _ := startRunnerWithCheck(t, nil, func(_ string, _ link.Class, frame []byte) {
 					messages, _ := wire.DecodeFrame(frame)

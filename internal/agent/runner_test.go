@@ -18,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // startRunner runs the agent of company 0 on a log that accepts every record
@@ -80,7 +81,7 @@ func startRunnerWithCheck(
 }
 
 func TestRunnerSendsHeartbeatsAndPublishesStatus(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		sent := make(chan string, 100)
 		runner, _ := startRunner(t, nil, func(company string, _ link.Class, _ []byte) { sent <- company })
 		start := time.Now()
@@ -99,7 +100,7 @@ func TestRunnerSendsHeartbeatsAndPublishesStatus(t *testing.T) {
 }
 
 func TestRunnerBlocksOnlyTheSuspendedCompany(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		runner, stop := startRunner(t, nil, func(string, link.Class, []byte) {})
 		measureDelay := func(company string) time.Duration {
 			start := time.Now()
@@ -129,7 +130,7 @@ func (c *hungChain) Read(ctx context.Context, _, _ uint64, _ func(uint64, []byte
 }
 
 func TestHungReadDelaysNoOtherCompany(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		shared := &hungChain{}
 		runner, _ := startRunnerWithChain(t, nil, func(string, link.Class, []byte) {}, shared, 1)
 		request := wire.Message{Kind: wire.KindFetchRequest, Body: wire.FetchRequest{End: 1, TreeSize: 1}.Encode()}
@@ -159,7 +160,7 @@ func (*costlySender) Rewrite(_ agent.Environment, _ int, messages []wire.Message
 }
 
 func TestCostlySenderGetsOnlyItsShareOfTimeAndIsNamed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		sender, echoes := &costlySender{}, make(chan struct{}, 1)
 		runner, _ := startRunner(t, sender, func(company string, _ link.Class, frame []byte) {
 			messages, _ := wire.DecodeFrame(frame)

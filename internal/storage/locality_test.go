@@ -3,7 +3,6 @@ package storage_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 type hungArchive struct{ directoryArchive }
@@ -23,7 +23,7 @@ func (hungArchive) OpenSegment(ctx context.Context, _ chain.Segment) (chain.Segm
 }
 
 func TestCopiedSegmentEndsTheReadOfAHungArchive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const segmentPath = storagetest.Directory + "/current/private/0000000000.segment"
 		fs, options := vfs.NewMem(), storagetest.GetOptions()
 		options.Archives[storage.PrivateChain] = hungArchive{}

@@ -18,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // uniformChain has entries that each fill a response.
@@ -43,7 +44,7 @@ func (c *responseCounter) Send(frame []byte) {
 }
 
 func TestRepeatedFetchesLeaveHalfOfTheRateToAParticipantThatCatchesUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const participantCount, chainSize = 51, 1 << 20
 		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
 		config := members.Config.WithParticipants(consortiumtest.NewParticipants(members.Config, participantCount))
@@ -94,7 +95,7 @@ func (smallEntryChain) Read(_ context.Context, start, end uint64, visit func(uin
 }
 
 func TestParticipantsThatFellBehindTogetherFetchFasterThanTheChainGrows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const participantCount, entriesPerSecond, stepsPerSecond, seconds = 20, 4000, 20, 10
 		const responseEntryCount = wire.FullParticipantFetchBytes / 256
 		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,10 +14,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestServerForwardsOnlyOwnSignedBatchesAtALimitedRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
 		config := members.Config.WithParticipants(consortiumtest.NewParticipants(members.Config, 2))
 		keyring, err := consortium.NewKeyring(members.ID, config)
@@ -50,7 +50,7 @@ func TestServerForwardsOnlyOwnSignedBatchesAtALimitedRate(t *testing.T) {
 }
 
 func TestFloodersBeyondTheTotalRateDelayNoOtherParticipant(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const flooderCount, floodUnitCount, measuredSeconds = 333, 10, 5
 		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
 		keyring, err := consortium.NewKeyring(members.ID, members.Config)

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +31,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 const (
@@ -114,7 +114,7 @@ func runWithCompany(t *testing.T, test func(*testCompany)) {
 	// Two collections empty the pools of compressors, whose channels belong to an earlier bubble.
 	runtime.GC()
 	runtime.GC()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		// The virtual clock starts in 2000, and generations follow only a time from 2026 on.
 		time.Sleep(time.Until(time.Now().AddDate(27, 0, 0)))
 		contracts, err := execution.NewRegistry(records.Contract{})

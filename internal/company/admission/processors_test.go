@@ -2,14 +2,15 @@ package admission
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestWriteQueuePausesClientsAndThenRefusesOnlyUnderALastingOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		queue := NewWriteQueue(ProcessorShare{})
 		_, err := queue.AcquireSlot()
 		require.NoError(t, err)

@@ -5,15 +5,15 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestScrubberWarnsOfAFailedRoundButNotOfACancelledOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		runRounds := func(result error) string {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*scrubInterval)
 			defer cancel()

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,13 +14,14 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 var maxHoldTime = admission.HeldQuotaDebt.GetDuration()
 
 func TestControlRequestPassesOrdinaryOnesThatWouldWaitForTheQuota(t *testing.T) {
 	for _, excess := range []time.Duration{maxHoldTime, maxHoldTime + 1} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			var excessDebt atomic.Int64
 			entries := make(chan []byte, 100)
 			intake := New(Options{

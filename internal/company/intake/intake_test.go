@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func newLeader() (*Intake, chan []byte) {
@@ -43,7 +44,7 @@ func advanceTime(duration time.Duration) {
 }
 
 func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		for range maxSmallInFlightCount {
 			intake.AddRequest(1, makeRequest(contract.Private, "early", 0))
@@ -79,7 +80,7 @@ func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 }
 
 func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		intake.RecordUtilization(1)
 		addAgentRecord := func(hasVote bool) []byte {
@@ -103,7 +104,7 @@ func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
 }
 
 func TestLostEntriesDoNotBlockLaterOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		for range maxSmallInFlightCount + 1 {
 			intake.AddRequest(1, makeRequest(contract.Private, "id", 0))
@@ -117,7 +118,7 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 	// A pooled Zstandard encoder has a channel of this test's bubble. Two collections empty every sync.Pool.
 	defer runtime.GC()
 	defer runtime.GC()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		record := makeRequest(contract.Private, "id", maxClassBytes)
 		for count := 0; intake.AddRequest(1, record); count++ {
@@ -132,7 +133,7 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 }
 
 func TestMinIntervalDelaysAnEntryAfterABurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		intake.core.MinInterval = 5 * time.Millisecond
 		for range burstCount + 1 {
@@ -147,7 +148,7 @@ func TestMinIntervalDelaysAnEntryAfterABurst(t *testing.T) {
 }
 
 func TestMinBatchIntervalDelaysOnlySharedRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const interval = 100 * time.Millisecond
 		intake, entries := newLeader()
 		intake.SetMinBatchInterval(interval)

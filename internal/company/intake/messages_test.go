@@ -4,12 +4,12 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func listHeldMessages(intake *Intake) (ids []uint64) {
@@ -18,7 +18,7 @@ func listHeldMessages(intake *Intake) (ids []uint64) {
 }
 
 func TestMessageIsHeldUntilTheLogHasItOrItIsDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var intake *Intake
 		var excessDebt atomic.Int64
 		heldAtProposal := make(chan []uint64, 10)

@@ -16,10 +16,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestTwiceTheCapacityKeepsTheLeaderBusyAndTheBacklogShort(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const commitInterval = 2 * time.Millisecond
 		h := newHarness(t)
 		transactions := []ledger.Transaction{h.makePut(make([]byte, 5000))}
@@ -78,7 +79,7 @@ func (h *harness) measureAdmittedBacklog(agentBytes int, commitInterval time.Dur
 }
 
 func TestDelayFromOtherCompaniesBlocksIsNoOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		h := newHarness(t)
 		backlogBytes := h.measureAdmittedBacklog(500_000, 50*time.Millisecond)
 		require.Greater(t, backlogBytes, 9_000_000, "the allowance of 8 MiB adds to the minimum backlog")
@@ -93,7 +94,7 @@ func TestDelayFromOtherCompaniesBlocksIsNoOverload(t *testing.T) {
 }
 
 func TestOverloadOfASlowLogIsRefusedBesideOtherCompaniesBlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		require.Less(t, newHarness(t).measureAdmittedBacklog(500_000, 200*time.Millisecond), 4<<20)
 	})
 }
@@ -112,7 +113,7 @@ func TestFullOutboxStillTakesGovernance(t *testing.T) {
 }
 
 func TestBacklogOfALeaderChangeIsNoOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		h := newHarness(t)
 		h.requireCommit("before")
 		submitFor := func(duration time.Duration) {
@@ -130,7 +131,7 @@ func TestBacklogOfALeaderChangeIsNoOverload(t *testing.T) {
 }
 
 func TestPendingSharedRequestsLeaveRoomForGovernanceAndPrivateWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		h := newHarness(t)
 		callCount := 0
 		for _, name := range []string{custody.Name, governance.Name} {

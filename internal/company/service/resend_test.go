@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // passTime moves the test's fake clock, and lets the timer's work finish.
@@ -22,7 +23,7 @@ func passTime(duration time.Duration) {
 
 // runWithFakeClock gives test a harness, and ends its calls afterwards.
 func runWithFakeClock(t *testing.T, test func(*testing.T, *harness)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		h := newHarness(t)
 		test(t, h)
 		h.service.AbandonRequests()
@@ -170,7 +171,7 @@ func TestResendKeepsTheOrderOfSubmission(t *testing.T) {
 }
 
 func TestBusyFollowerSendsOneMessageForEachInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		h := newHarness(t)
 		h.changeLeader("node2")
 		var answers []chan answer
@@ -192,7 +193,7 @@ func TestBusyFollowerSendsOneMessageForEachInterval(t *testing.T) {
 }
 
 func TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		h := newHarness(t)
 		put := h.makePut(make([]byte, 1_000_000))
 		first := h.submit("a", put, time.Minute)

@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // measureLinkUtilization returns the fraction of a slow link's capacity that new requests take. Each of clientCount
 // clients sends one put at a time, and repeats it while it is pending. The log commits every message, in order.
 func measureLinkUtilization(t *testing.T, clientCount int) (utilization float64) {
 	const bytesPerSecond, valueBytes, duration = 300_000, 400_000, 3 * time.Minute
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		h := newHarness(t)
 		put := h.makePut(make([]byte, valueBytes))
 		answers, sequences := make([]chan answer, clientCount), make([]int, clientCount)

@@ -17,10 +17,11 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestChangesApplyWithoutReopening(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "tokens.toml")
 		reader, err := Issue(path, Grant{Name: "reader", Level: LevelRead})
 		require.NoError(t, err)
@@ -73,7 +74,7 @@ func TestInvalidFileRevokesButGrantsNothing(t *testing.T) {
 		"entry added": {header + typo + first + second + formatEntry("third", "read"), [3]Level{LevelWrite, LevelWrite}},
 		"empty file":  {"", [3]Level{}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "tokens.toml")
 			writeFile := func(text string) {
 				require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
@@ -149,7 +150,7 @@ func TestConcurrentUpdatesAreNotLost(t *testing.T) {
 }
 
 func TestBlockedReadDelaysNoCheckAndHidesNoRevocation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		path, logger := filepath.Join(t.TempDir(), "tokens.toml"), slog.New(slog.DiscardHandler)
 		first, err := Issue(path, Grant{Name: "first", Level: LevelRead})
 		require.NoError(t, err)

@@ -4,7 +4,6 @@ import (
 	"crypto/ecdh"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/knownbug"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 const distantIndex = 1 << 30
@@ -86,7 +86,7 @@ func TestGrantThatDoesNotOpenIsReadAgainOnlyWithANewKey(t *testing.T) {
 	index, readEntry := f.submitRequest(2, sender, receiver)[1], f.GetEntryFunc(contract.Shared)
 	stored, err := readEntry(index)
 	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		keys, readCount := []*ecdh.PrivateKey{consortiumtest.NewEncryptionKey(rival)}, 0
 		opener := groupkey.Opener{
 			Consortium: f.Consortium.ID, Company: receiver, LoadKeys: func() []*ecdh.PrivateKey { return keys },

@@ -9,16 +9,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 var discardingLogger = slog.New(slog.DiscardHandler)
 
 func TestNodeLogLimitsRefusalsAndOmitsTheirKeys(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var output bytes.Buffer
 		log := New(nil, slog.New(slog.NewJSONHandler(&output, nil)))
 		log.AddEntries(slices.Repeat([]Entry{{Resource: "booking", RequestID: "booking", IsRefusal: true}}, 150)...)
@@ -33,7 +34,7 @@ func TestNodeLogLimitsRefusalsAndOmitsTheirKeys(t *testing.T) {
 }
 
 func TestNodeLogSamplesRecurringEntriesAndFileHasAll(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var output bytes.Buffer
 		file, err := os.Create(filepath.Join(t.TempDir(), "access.jsonl"))
 		require.NoError(t, err)

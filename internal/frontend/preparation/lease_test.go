@@ -3,12 +3,12 @@ package preparation
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // delayedSender completes each confirmation after latency.
@@ -36,7 +36,7 @@ func countRequestsWithoutLease(c *epochConfirmations, sender confirmationSender,
 
 func TestLeaseHasNoGapsWhileARoundTakesMostOfIt(t *testing.T) {
 	for latency := 50 * time.Millisecond; latency <= 1700*time.Millisecond; latency += 150 * time.Millisecond {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			confirmations, sender := &epochConfirmations{}, &delayedSender{latency: latency}
 			require.Positive(t, countRequestsWithoutLease(confirmations, sender, 5*time.Second))
 			sender.sentCount.Store(0)
@@ -51,7 +51,7 @@ func TestLeaseHasNoGapsWhileARoundTakesMostOfIt(t *testing.T) {
 }
 
 func TestOutageQueuesFewConfirmationsAndStartsNoLease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		confirmations, sender, startTime := &epochConfirmations{}, &delayedSender{latency: time.Minute}, time.Now()
 		countRequestsWithoutLease(confirmations, sender, 50*time.Second)
 		require.EqualValues(t, maxInFlightCount, sender.sentCount.Load())

@@ -10,10 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/company/admission"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestConcurrencyLimitBoundsPreparationsAndExpiresBlockedOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		preparer := &Preparer{Queue: admission.NewPolicy().Processors.Preparations}
 		slotCount := max(1, int(admission.PreparationShare.GetProcessorCount()))
 		var startedCount atomic.Int64
@@ -40,7 +41,7 @@ func TestConcurrencyLimitBoundsPreparationsAndExpiresBlockedOnes(t *testing.T) {
 }
 
 func TestDeferredRequestsLeaveTheirSlotMostlyIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const requestCount, workTime = 1000, 100 * time.Microsecond
 		preparer, startTime := &Preparer{}, time.Now()
 		for range requestCount {

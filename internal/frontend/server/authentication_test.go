@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // newCertificateCredential returns the credential of a listed certificate that is valid for an hour. verify stands for
@@ -32,7 +32,7 @@ func newCertificateCredential(t *testing.T, verify func(tls.ConnectionState) err
 }
 
 func TestCertificateExpiresOnAnOpenConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		presented := newCertificateCredential(t, func(tls.ConnectionState) error { return nil })
 		require.NoError(t, presented.checkLevel(token.LevelRead))
 		time.Sleep(2 * time.Hour)
@@ -41,7 +41,7 @@ func TestCertificateExpiresOnAnOpenConnection(t *testing.T) {
 }
 
 func TestCertificateOfARetiredAuthorityIsRefusedOnAnOpenConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var refusal error
 		presented := newCertificateCredential(t, func(tls.ConnectionState) error { return refusal })
 		require.NoError(t, presented.checkLevel(token.LevelRead))

@@ -12,6 +12,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
@@ -19,7 +20,7 @@ func TestPendingWritesOfCancelledCallsAreLimited(t *testing.T) {
 	presented := newTestCredential(t)
 	for name, isAbandonable := range map[string]bool{"abandoned": true, "HTTP1 or import": false} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				api := &ledgerAPI{service: service.New(service.Options{})}
 				current := &call{credential: presented, policy: admission.NewPolicy(), isAbandonable: isAbandonable}
 				current.connection = newConnectionTable(admission.Connections.Max, newReceiveBudget()).admit(nil, nil)

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -15,6 +14,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/admission"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestUnaryAndRESTWritesPassTheGate(t *testing.T) {
@@ -55,7 +55,7 @@ func TestUnaryAndRESTWritesPassTheGate(t *testing.T) {
 }
 
 func TestDelayedRefusalKeepsItsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		startTime := time.Now()

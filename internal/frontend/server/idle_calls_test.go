@@ -6,7 +6,6 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +17,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestIdleCallsEndButAWatchDoesNot(t *testing.T) {
@@ -76,7 +76,7 @@ func TestAdministratorsKeepConnections(t *testing.T) {
 }
 
 func TestIncompleteHeadersTimeOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		clientSocket, serverSocket := net.Pipe()
 		readErrors := make(chan error, 1)
 		go func() {

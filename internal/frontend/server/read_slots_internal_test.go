@@ -15,10 +15,11 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		api, policy := &ledgerAPI{}, admission.NewPolicy()
 		admitScan := func(request readRequest) (release func(), err error) {
 			current := &call{policy: policy, isJSON: true}
@@ -52,7 +53,7 @@ func TestBlockedSharedScansLeaveASlotAndMemoryToPrivatePages(t *testing.T) {
 }
 
 func TestSecondScansOfCallsDoNotDeadlockWithNewScans(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		api, policy := &ledgerAPI{}, admission.NewPolicy()
 		runScanOf := func(current *call) {
 			ctx := context.WithValue(t.Context(), callKey{}, current)

@@ -11,6 +11,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/admission"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestWatchPacerDelaysOnlyPagesBeyondItsShareOfTheProcessors(t *testing.T) {
@@ -26,7 +27,7 @@ func TestWatchPacerDelaysOnlyPagesBeyondItsShareOfTheProcessors(t *testing.T) {
 }
 
 func TestIdleWatchWaitsOnlyBehindThoseAtItsIndex(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var pacer watchPacer
 		var enteredCount atomic.Int64
 		for index, cursor := range []viewCursor{

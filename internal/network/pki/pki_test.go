@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,12 +17,13 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 var testIdentity = pki.Identity{Company: "carrier1", Node: "node1"}
 
 func TestRenewalAppliesWithoutReopening(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		authority, path := pkitest.NewAuthority(t, "carrier1"), filepath.Join(t.TempDir(), "node.pem")
 		authority.WriteCertificate(t, "node1", path, time.Now().Add(time.Hour))
 		credentials, err := pki.LoadCredentials(testIdentity, path, authority.CAFile, slog.New(slog.DiscardHandler))
@@ -41,7 +41,7 @@ func TestRenewalAppliesWithoutReopening(t *testing.T) {
 }
 
 func TestExpiredAuthorityIsTrustedAndExpiredNodeCertificateIsNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		authority, path := pkitest.NewAuthority(t, "carrier1"), filepath.Join(t.TempDir(), "node.pem")
 		authority.WriteCertificate(t, "node1", path, time.Now().Add(pki.DefaultValidity))
 		time.Sleep(2 * pki.AuthorityValidity)

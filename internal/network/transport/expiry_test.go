@@ -5,17 +5,17 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestConnectionsAndStreamsEndWhenTheirCertificateExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const validity = time.Minute
 		authority, path := pkitest.NewAuthority(t, "carrier1"), filepath.Join(t.TempDir(), "node.pem")
 		authority.WriteCertificate(t, "node2", path, time.Now().Add(validity))

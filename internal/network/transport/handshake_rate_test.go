@@ -3,15 +3,16 @@ package transport
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestFloodingHostsLeaveHandshakesForOtherHosts(t *testing.T) {
 	for _, floodingHostCount := range []int{1, 50} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			const durationSeconds = 30
 			limiter, floodCount := newHandshakeRateLimiter(), 0
 			for step := range 10 * durationSeconds {

@@ -5,7 +5,6 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +13,12 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // runOnVirtualClock runs test in a synctest bubble, with the option that puts a node on a local memory network.
 func runOnVirtualClock(t *testing.T, test func(t *testing.T, onNetwork func(*Options))) {
-	synctest.Test(t, func(t *testing.T) { test(t, useNetwork(newMemoryNetwork(1, memoryPath{delay: time.Millisecond}))) })
+	virtualtime.RunTest(t, func(t *testing.T) { test(t, useNetwork(newMemoryNetwork(1, memoryPath{delay: time.Millisecond}))) })
 }
 
 func TestMeshRefusesAnotherIdentityAtBothEnds(t *testing.T) {

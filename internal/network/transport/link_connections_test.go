@@ -3,18 +3,18 @@ package transport
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestConnectionsFollowTheTrafficOfEitherEndAndLoseNoMessage(t *testing.T) {
 	for _, dialerIndex := range []int{carrierIndex, portIndex} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			path, meter := memoryPath{delay: oneWayDelay, lossRate: 0.005}, &delayMeter{}
 			companies := newTestConsortium(t, useNetwork(newMemoryNetwork(1, path)))
 			for index := range maxPreconnectedMemberCount {

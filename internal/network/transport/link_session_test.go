@@ -7,12 +7,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 const (
@@ -92,7 +92,7 @@ func requireOrderedDelivery(t *testing.T, changes ...func(*Options)) {
 
 func TestLinkDeliversEachClassOnceAndInOrder(t *testing.T) {
 	requireOrderedDelivery(t)
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		path := memoryPath{delay: 20 * time.Millisecond, jitter: 10 * time.Millisecond, lossRate: 0.01}
 		requireOrderedDelivery(t, useNetwork(newMemoryNetwork(1, path)))
 	})
@@ -100,7 +100,7 @@ func TestLinkDeliversEachClassOnceAndInOrder(t *testing.T) {
 
 // runOnPath runs test on a virtual clock, with a link that has measured the round trip of path.
 func runOnPath(t *testing.T, path memoryPath, test func(*testing.T, *memoryNetwork, *testNode, *delayMeter)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		network, meter := newMemoryNetwork(1, path), &delayMeter{}
 		carrier, _ := startLinkPair(t, meter.handleMessage, useNetwork(network))
 		time.Sleep(15 * time.Second)

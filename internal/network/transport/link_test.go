@@ -5,18 +5,18 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestLinkFollowsTheHighestTerm(t *testing.T) {
 	for seed := range uint64(5) {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			companies := newTestConsortium(t, useNetwork(newMemoryNetwork(seed, memoryPath{jitter: 5 * time.Millisecond})))
 			deposed, successor := companies.startNode(carrierIndex, "node1"), companies.startNode(carrierIndex, "node2")
 			remote := companies.startNode(portIndex, "node1")

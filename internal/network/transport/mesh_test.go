@@ -7,7 +7,6 @@ import (
 	"net"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestMeshDeliversInOrderAcrossInlineAndQueuedWrites(t *testing.T) {
@@ -40,7 +40,7 @@ func TestMeshDeliversInOrderAcrossInlineAndQueuedWrites(t *testing.T) {
 func TestMeshConvergesWhenBothEndsDial(t *testing.T) {
 	replacementCount := int64(0)
 	for seed := range uint64(40) {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			authority := pkitest.NewAuthority(t, "carrier1")
 			onNetwork := useNetwork(newMemoryNetwork(seed, memoryPath{jitter: handshakeTimeout / 10 >> (seed % 4 * 3)}))
 			first, second := startMeshNode(t, authority, "node1", onNetwork), startMeshNode(t, authority, "node2", onNetwork)

@@ -3,18 +3,18 @@ package transport
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestSuccessorIsLinkedAfterOneRoundTrip(t *testing.T) {
 	// The offsets include times at which a probe is unanswered, and the indexes both orders of the names.
 	for step := range 6 {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			companies := newTestConsortium(t, useNetwork(newMemoryNetwork(1, memoryPath{delay: oneWayDelay})))
 			localIndex, remoteIndex := step%2, 1-step%2
 			remoteName := companies.members[remoteIndex].Name

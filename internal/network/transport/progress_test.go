@@ -4,10 +4,11 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestProgressIsReportedOnlyWhileBytesOfASlowFrameArrive(t *testing.T) {
@@ -15,7 +16,7 @@ func TestProgressIsReportedOnlyWhileBytesOfASlowFrameArrive(t *testing.T) {
 	for chunkDelay, expectedCount := range map[time.Duration]int{
 		0: 0, progressInterval / 2: chunkCount / 2, idleTimeout / 2: chunkCount,
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			source, sink := net.Pipe()
 			go func() {
 				_, _ = sink.Write(appendFrameHeader(nil, 1, chunkCount*tlsRecordBytes))

@@ -7,14 +7,15 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestRetryLeavesSilentHTTP2Connection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const requestTimeout = 3 * time.Second
 		var dialCount atomic.Int32
 		piped := newTransport()

@@ -2,14 +2,15 @@ package timing
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestTasksWithDifferentStartTimesShareTheirTicks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		require.True(t, WaitForTick(t.Context(), time.Second))
 		start := time.Now()
 		for _, step := range []struct{ work, interval, expectedEnd time.Duration }{

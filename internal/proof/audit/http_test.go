@@ -4,13 +4,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // refusingTransport answers with statusCode until recoveryTime, and with 200 afterwards.
@@ -28,7 +28,7 @@ func (r refusingTransport) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestHTTPSourceRetriesOnlyRetryableRefusals(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		readPage := func(statusCode int, outage time.Duration) error {
 			transport := refusingTransport{statusCode, time.Now().Add(outage)}
 			source := audit.HTTPSource{Client: &http.Client{Transport: transport}}

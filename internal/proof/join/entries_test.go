@@ -2,15 +2,15 @@ package join
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestFetchedEntriesMatchTheRoot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const start, size = 7, historyEntryCount - 3
 		c := newHistoryCompany(t, 0)
 		sources, nextIndex := c.newSources(c.answerHonestly), uint64(start)

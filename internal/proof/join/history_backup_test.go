@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func newEmptyHistoryNode(sources Sources, segments *archive.Archive) *historyNode {
@@ -29,7 +29,7 @@ func newEmptyHistoryNode(sources Sources, segments *archive.Archive) *historyNod
 }
 
 func TestHistoryReturnsFromTheArchiveWithoutAnySource(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		c, store := newHistoryCompany(t, 0), archive.DirectoryStore{FS: vfs.NewMem(), Root: "archive"}
 		require.NoError(t, durable.CreateDirectory(store.FS, store.Root))
 		require.NoError(t, durable.WriteBytes(store.FS, "archive/"+archive.MarkerFileName, nil))
@@ -52,7 +52,7 @@ func TestHistoryReturnsFromTheArchiveWithoutAnySource(t *testing.T) {
 }
 
 func TestUpdateCompletesAndRepairsACopyOfTheHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		c := newHistoryCompany(t, 0)
 		isolated := newEmptyHistoryNode(Sources{ListCompanies: func() []string { return nil }}, nil)
 		require.Error(t, isolated.Update(t.Context(), historyEntryCount, c.shared.GetRoot()))
@@ -70,7 +70,7 @@ func TestUpdateCompletesAndRepairsACopyOfTheHistory(t *testing.T) {
 }
 
 func TestNodeReplacesAMissingOrCorruptTail(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		c, store := newHistoryCompany(t, 0), archive.DirectoryStore{FS: vfs.NewMem(), Root: "archive"}
 		require.NoError(t, durable.CreateDirectory(store.FS, store.Root))
 		require.NoError(t, durable.WriteBytes(store.FS, "archive/"+archive.MarkerFileName, nil))

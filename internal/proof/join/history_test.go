@@ -9,13 +9,13 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 const historyEntryCount = 10_000
@@ -93,7 +93,7 @@ func (n *historyNode) requireAllEntries(t *testing.T) {
 }
 
 func TestHistoryIsRepairedBlockByBlockWithoutOtherCompanies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		c := newHistoryCompany(t, 3)
 		c.hasOtherCompanies = false
 		c.nodes[0].flipBit(t, "0000000000.segment", 25)
@@ -110,7 +110,7 @@ func TestHistoryIsRepairedBlockByBlockWithoutOtherCompanies(t *testing.T) {
 }
 
 func TestHistoryOfASoleNodeIsRepairedFromOtherCompanies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		c := newHistoryCompany(t, 1)
 		c.nodes[0].flipBit(t, "0000000000.segment", 50)
 		c.runNodes(t, func() { c.nodes[0].requireAllEntries(t) })
@@ -118,7 +118,7 @@ func TestHistoryOfASoleNodeIsRepairedFromOtherCompanies(t *testing.T) {
 }
 
 func TestHistoryWithoutAMarkRepairsOtherNodesAndStaysUntilItIsReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		c := newHistoryCompany(t, 2)
 		c.hasOtherCompanies = false
 		fs := c.nodes[0].fs

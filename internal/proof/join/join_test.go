@@ -21,6 +21,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 // fixture is a shared chain that a faulty and an honest company serve, in that order.
@@ -108,7 +109,7 @@ func (f *fixture) newSources(answerFaultily func(io.Writer, request) error) Sour
 }
 
 func TestManifestOfASupersededSnapshotDoesNotStopAJoin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t, 1, 1)
 		f.certifySnapshot()
 		superseded := append([]byte{statusSuccess}, f.manifest...)
@@ -128,7 +129,7 @@ func TestManifestOfASupersededSnapshotDoesNotStopAJoin(t *testing.T) {
 }
 
 func TestSessionLeavesASourceThatAnswersJustInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f, startTime := newFixture(t, 1, 1), time.Now()
 		fetching := session{sources: f.newSources(func(stream io.Writer, asked request) error {
 			time.Sleep(requestTimeout - time.Second)
@@ -143,7 +144,7 @@ func TestSessionLeavesASourceThatAnswersJustInTime(t *testing.T) {
 }
 
 func TestOversizedChunkIsNotRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t, 1, 1)
 		var isRead atomic.Bool
 		fetching := session{sources: f.newSources(func(stream io.Writer, _ request) error {

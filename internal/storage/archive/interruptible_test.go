@@ -4,19 +4,19 @@ import (
 	"bytes"
 	"context"
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestInterruptibleStore(t *testing.T) { checkStore(t, NewInterruptibleStore(newDirectoryStore(t))) }
 
 func TestHungDirectoryIsAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
 			<-t.Context().Done()
 			return nil

@@ -10,13 +10,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 type roundTripFunc func(*http.Request) (*http.Response, error)
@@ -104,7 +104,7 @@ func TestS3ReadFailsOnlyWithoutProgress(t *testing.T) {
 	}
 	for name, fail := range failures {
 		for _, bytesPerResponse := range []int{0, 2, len(contents)} {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				var requestCount atomic.Int64
 				store := newInMemoryStore(t, serveObject, func(ctx context.Context, body io.Reader) readFunc {
 					requestCount.Add(1)
@@ -134,7 +134,7 @@ func TestS3ReadFailsOnlyWithoutProgress(t *testing.T) {
 
 func TestS3ListingOfSlowPagesOutlastsEveryStallTimeout(t *testing.T) {
 	const pageCount = 200
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		pageNumber := 0
 		store := newInMemoryStore(t, func(writer http.ResponseWriter, _ *http.Request) {
 			time.Sleep(9 * time.Second)

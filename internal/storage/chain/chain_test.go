@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 const testDirectory = "chain"
@@ -434,7 +436,7 @@ func TestNewTailReusesTheBuffersOfAWrittenBlock(t *testing.T) {
 
 // Another node may need the segment for a repair while this one is idle.
 func TestBackgroundWriterSealsASegmentWithoutFurtherAppends(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		// A pooled Zstandard encoder has a channel, which must not be created inside the bubble.
 		target := openChain(t, vfs.NewMem(), nil, Options{BlockBytes: 200, SegmentBytes: 1500, Codec: CodecS2,
 			WritesInBackground: true})

@@ -6,11 +6,12 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestPointReadsMatchTheAppendedEntriesWithEveryCodec(t *testing.T) {
@@ -68,7 +69,7 @@ func (f slowFile) ReadAt(ctx context.Context, buffer []byte, offset int64) error
 }
 
 func TestPrefetchReadsArchivedEntriesInParallel(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		// A pooled Zstandard coder has a channel, which must not be created inside the bubble.
 		archive, options := &slowArchive{fs: vfs.NewMem()}, Options{BlockBytes: 200, SegmentBytes: 1500, Codec: CodecS2}
 		appendUntil(openChain(t, archive.fs, nil, options), 10_000)

@@ -3,10 +3,11 @@ package bench
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestNoCompanyRunsOutOfContainers(t *testing.T) {
@@ -14,7 +15,7 @@ func TestNoCompanyRunsOutOfContainers(t *testing.T) {
 		{2, 0, 0}, {3, 0, 0}, {4, 0, 0}, {4, 1, 0}, {9, 0, 150}, {31, 10, 0}, {100, 0, 0},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				config := newTestConfig()
 				config.Companies, config.HandoffFraction, config.ContainerCount = nil, 0.5, 1000
 				for index := range test.companyCount {

@@ -2,14 +2,15 @@ package bench
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestAgedHandoffsHaveMillisecondsReportDelaysAndReservedPrefixes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		target, config := newMemoryTarget(), newTestConfig()
 		config.Workload, config.RecordCount, config.HandoffFraction, config.ContainerSkew = WorkloadAged, 1000, 0.5, 0
 		lastTimeByContainer := map[string]int64{}

@@ -2,14 +2,15 @@ package bench
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestEqualHandoffWithinOneSecondStatesItsVersion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		model := containerModel{data: &dataset{config: new(NewConfig())}}
 		getExpectedVersion := func(receiver, rivalReceiver int) uint64 {
 			handoff := &Operation{Request: Request{Receiver: receiver}, minimumVersion: 7}

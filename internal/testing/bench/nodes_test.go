@@ -5,10 +5,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func TestOnlySustainedGrowthCountsAsAGrowingBacklog(t *testing.T) {
@@ -46,7 +47,7 @@ func runWithSlowIndex(t *testing.T, config Config, rate float64, duration time.D
 }
 
 func TestGrowingBacklogOfAnHonestNodeFailsOnlyAnAgedRun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		config := newTestConfig()
 		report := runWithSlowIndex(t, config, 200, 10*time.Second)
 		require.True(t, report.IsWithinLimits)

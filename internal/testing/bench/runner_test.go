@@ -6,10 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
 func newTestConfig() Config {
@@ -38,7 +39,7 @@ func runAndVerify(t *testing.T, runner *Runner) *Report {
 }
 
 func TestStandardMixHoldsTheRateOnACorrectTarget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		config := newTestConfig()
 		config.BurstSize = 50
 		runner, writeCount := loadRunner(t, config, newMemoryTarget())
@@ -56,7 +57,7 @@ func TestStandardMixHoldsTheRateOnACorrectTarget(t *testing.T) {
 }
 
 func TestAgedMixCreatesKeysAndReusesItsPreloadedLedger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		target, config := newMemoryTarget(), newTestConfig()
 		config.Workload, config.RecordCount = WorkloadAged, 10_000
 		config.RequestIDCount, config.FaultyCompanies = 1000, []string{"a"}
@@ -86,7 +87,7 @@ func TestAgedMixCreatesKeysAndReusesItsPreloadedLedger(t *testing.T) {
 }
 
 func TestLoadAdoptsExistingContainers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		target, config := newMemoryTarget(), newTestConfig()
 		for _, faultyCompanies := range [][]string{nil, {"a"}, nil} {
 			config.Seed, config.FaultyCompanies = config.Seed+1, faultyCompanies
@@ -100,7 +101,7 @@ func TestLoadAdoptsExistingContainers(t *testing.T) {
 }
 
 func TestFailuresMissTheLimitsWithoutViolations(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		target := newMemoryTarget()
 		runner, _ := loadRunner(t, newTestConfig(), target)
 		target.failureInterval = 40
@@ -126,7 +127,7 @@ func TestEachDefectIsDetected(t *testing.T) {
 		defectWrongValue:      "expected the value",
 	} {
 		t.Run(string(planted), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				target := newMemoryTarget()
 				runner, _ := loadRunner(t, newTestConfig(), target)
 				if target.defect = planted; planted == defectWriteRefused {
@@ -142,7 +143,7 @@ func TestEachDefectIsDetected(t *testing.T) {
 
 // The check of the answers excuses a rejected creation if a later put of its key was in flight.
 func TestVerifyDetectsARejectedCreationThatNoWriteOvertook(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		target, config := newMemoryTarget(), newTestConfig()
 		config.Workload, config.RecordCount = WorkloadAged, 1000
 		runner, _ := loadRunner(t, config, target)
@@ -171,7 +172,7 @@ func (s *stallingTarget) Send(operation *Operation) {
 }
 
 func TestStallOfTheSmallestCompanyShowsInItsWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		start := time.Now().Add(15 * time.Second)
 		runner, _ := loadRunner(t, newTestConfig(),
 			&stallingTarget{newMemoryTarget(), start, start.Add(500 * time.Millisecond)})
@@ -188,7 +189,7 @@ func TestStallOfTheSmallestCompanyShowsInItsWindow(t *testing.T) {
 }
 
 func TestCancelledRunReportsTheMeasuredPart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		runner, _ := loadRunner(t, newTestConfig(), newMemoryTarget())
 		ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
 		defer cancel()

@@ -1,0 +1,5 @@
+//go:build !race
+
+package virtualtime
+
+func serializeTimers() (restore func()) { return func() {} }
