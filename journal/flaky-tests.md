@@ -66,3 +66,4 @@ timed out, which the console reports and does not retry. We did not confirm that
 `TestSuccessorContinuesTheTimelineWithoutABaseBackup` failed in 12 of 2,880 runs. The in-memory file system leaves a new file undated until its first write, so pruning deleted an upload's temporary file as an old one.
 The test's store now dates it, as a real file system does. `TestFloodersBeyondTheTotalRateDelayNoOtherParticipant` crashed the race detector in 7 of 24 processes, with 333 timers in one `synctest` bubble.
 One goroutine now drives the same flooders, with the same assertions.
+The [cause of those crashes](bugs/bug-race-detector-crashes-in-virtual-time.md) is in Go's runtime.
