@@ -18,7 +18,9 @@ import (
 
 // runOnVirtualClock runs test in a synctest bubble, with the option that puts a node on a local memory network.
 func runOnVirtualClock(t *testing.T, test func(t *testing.T, onNetwork func(*Options))) {
-	virtualtime.RunTest(t, func(t *testing.T) { test(t, useNetwork(newMemoryNetwork(1, memoryPath{delay: time.Millisecond}))) })
+	virtualtime.RunTest(t, func(t *testing.T) {
+		test(t, useNetwork(newMemoryNetwork(1, memoryPath{delay: time.Millisecond})))
+	})
 }
 
 func TestMeshRefusesAnotherIdentityAtBothEnds(t *testing.T) {
