@@ -2,11 +2,11 @@ package node
 
 import (
 	"context"
-	"net"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/proof/join"
@@ -18,13 +18,13 @@ const (
 	recoveryQueryInterval = 5 * time.Second
 )
 
-func (n *node) serveRecoveryQuery(stream net.Conn) {
-	join.ServeRecoveryQuery(stream, n.getConsortiumConfig().Recoveries)
+func (n *node) encodeRecoveries() []byte {
+	return wire.EncodeRecoveries(n.getConsortiumConfig().Recoveries)
 }
 
 // detectMissedRecovery asks the voters for their offline recoveries while the agent reaches no quorum of them. The
 // agent learns of a recovery on its own connections, but the voters refuse those if the abandoned entries have changed
-// the company's role.
+// the company's role or CAs.
 func (n *node) detectMissedRecovery() error {
 	for delay := isolationCheckInterval; timing.WaitForTick(n.ctx, delay); {
 		delay = isolationCheckInterval
@@ -54,13 +54,16 @@ func countUnreachableVoters(runner *agent.Runner) (count int) {
 // the applied entries of progress lack.
 func (n *node) fetchFork(progress *replica.Progress) (fork consortium.Recovery, found bool) {
 	contacts, _ := n.SelectContacts(progress.Keyring.Config) // setLinkMembers logs the error.
-	// The voters refuse every query if the abandoned entries have admitted the company, or replaced its CAs.
 	if fork, found := join.FindListedFork(progress.AppliedConfig, contacts); found {
 		return fork, true
 	}
-	dialStream := func(ctx context.Context, company, _ string) (net.Conn, error) {
-		return n.link.DialRecoveryQuery(ctx, contacts.GetMember(company))
+	fetchRecoveries := func(ctx context.Context, company string) []consortium.Recovery {
+		encoded, _ := n.link.FetchRecoveries(ctx, contacts.GetMember(company)) // nil is no valid encoding.
+		if recoveries, err := wire.DecodeRecoveries(encoded); err == nil {
+			return recoveries
+		}
+		return nil
 	}
-	sources := n.NewJoinSources(dialStream, func() *consortium.Config { return contacts })
-	return sources.FetchFork(n.ctx, progress.AppliedConfig)
+	sources := n.NewJoinSources(nil, func() *consortium.Config { return contacts })
+	return sources.FetchForkWith(n.ctx, progress.AppliedConfig, fetchRecoveries)
 }

@@ -37,7 +37,7 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	linkOptions.CongestionControl = n.Config.LinkCongestionControl
 	n.link = transport.NewLink(linkOptions)
 	n.openParticipation(linkOptions)
-	n.link.HandleRecoveryQueries(n.serveRecoveryQuery)
+	n.link.HandleRecoveryQueries(n.encodeRecoveries)
 	n.loadRevocations()
 }
 

@@ -73,6 +73,8 @@ type endpointRole struct {
 	isFormerMember func(company string) bool
 	// getPeerName maps a node to the peer that it is or speaks for.
 	getPeerName func(pki.Identity) string
+	// isAnonymous makes a dialer send neither a certificate nor a hello, so the listener refuses it.
+	isAnonymous bool
 }
 
 func newEndpoint(options Options, own identity.Identity, role endpointRole) *endpoint {

@@ -83,7 +83,13 @@ func (e *endpoint) dial(ctx context.Context, address, protocol string, own hello
 		return nil, err
 	}
 	c := &connection{endpoint: e, socket: newSocket(tcp, &e.sentBytes), isDialer: true}
-	c.tls = tls.Client(c.socket, e.newTLSConfig(c, protocol))
+	config := e.newTLSConfig(c, protocol)
+	if e.isAnonymous {
+		config.Certificates = nil
+		c.tls = tls.Client(c.socket, config)
+		return c, c.runHandshake(ctx, c.tls.Handshake)
+	}
+	c.tls = tls.Client(c.socket, config)
 	return c, c.runHandshake(ctx, func() error { return e.exchangeHellosAsDialer(c, own) })
 }
 
@@ -148,6 +154,8 @@ type acceptor struct {
 	serve func(*connection)
 	// endpoint, unless nil, takes the connection over from that of the listener.
 	endpoint *endpoint
+	// staple, unless nil, is sent with the listener's certificate, before the dialer is authenticated.
+	staple []byte
 }
 
 // acceptorSelector returns nil for an ALPN name that is not served now, or not to the remote host.
@@ -165,7 +173,9 @@ func (e *endpoint) accept(ctx context.Context, c *connection, getAcceptor accept
 				c.endpoint, c.socket.sentBytes = chosen.endpoint, &chosen.endpoint.sentBytes
 			}
 			if chosen != nil {
-				return c.endpoint.newTLSConfig(c, protocol), nil
+				config := c.endpoint.newTLSConfig(c, protocol)
+				config.Certificates[0].OCSPStaple = chosen.staple
+				return config, nil
 			}
 		}
 		return nil, errors.New("no offered protocol is served") // This costs no public-key operation.

@@ -131,7 +131,7 @@ func (l *Link) getAcceptor(ctx context.Context, protocol, host string) *acceptor
 	case protocol == participantProtocol:
 		return l.participants.getAcceptor(ctx, host)
 	case protocol == recoveryQueryProtocol:
-		return l.recoveryQueries.getAcceptor(ctx, host)
+		return l.recoveryQueries.getAcceptor(host)
 	case len(*l.members.Load()) == 0: // No certificate can be verified yet.
 	case protocol == linkStreamProtocol:
 		return &acceptor{serve: serveStream}

@@ -17,8 +17,15 @@ const forkQueryTimeout = 10 * time.Second
 // FetchFork returns the offline recovery at whose index the shared chain of config leaves that of the other companies,
 // if more than f of them report the same one.
 func (s Sources) FetchFork(ctx context.Context, config *consortium.Config) (fork consortium.Recovery, found bool) {
+	return s.FetchForkWith(ctx, config, s.fetchRecoveries)
+}
+
+// FetchForkWith is FetchFork with another source of each company's recoveries, which returns nil after a failure.
+func (s Sources) FetchForkWith(
+	ctx context.Context, config *consortium.Config, fetchRecoveries func(context.Context, string) []consortium.Recovery,
+) (fork consortium.Recovery, found bool) {
 	return fetchAgreedValue(ctx, s, config.FaultCount, func(ctx context.Context, company string) consortium.Recovery {
-		return findFork(config.Recoveries, s.fetchRecoveries(ctx, company))
+		return findFork(config.Recoveries, fetchRecoveries(ctx, company))
 	})
 }
 

@@ -3,15 +3,12 @@ package operations
 import (
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 var fiveVoterSpec = cluster.Spec{CompanyCount: 5, NodeCount: 1}
@@ -57,14 +54,9 @@ func TestContactsFileRevealsTheRecoveryThatAbandonedAnAuthority(t *testing.T) {
 }
 
 func TestCompanyWithoutContactsLearnsOfTheRecoveryThatAbandonedItsAuthority(t *testing.T) {
-	o, company, _ := abandonAuthority(t)
-	require.NoError(t, o.StartAndWait(newTestContext(t), company.Nodes...))
+	o, company, lostContainer := abandonAuthority(t)
+	o.requireAbandonmentIsReported(company, lostContainer)
 	waitForLogText(t, "certificate signed by unknown authority", o.Companies[0].Nodes...)
-	knownbug.ExpectFailure(t, func(recorder require.TestingT) {
-		require.Eventually(recorder, func() bool {
-			return strings.Contains(tryAs(t, o.Cluster, company, "status"), "an offline recovery has abandoned")
-		}, 8*time.Second, 500*time.Millisecond)
-	})
 }
 
 func TestVoterThatWasRemovedAfterARecoveryLearnsOfIt(t *testing.T) {
