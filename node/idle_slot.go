@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -15,14 +16,31 @@ const (
 	idleSlotService      = "idle-slot"
 	idleSlotPollInterval = 20 * time.Millisecond
 	idleSlotRetryDelay   = 200 * time.Millisecond
+	// idleQueryRetryDelay repeats a participant's query, which a new connection or epoch may have lost.
+	idleQueryRetryDelay = time.Second
+	// idleQueryTimeout exceeds the wait for an idle slot under the slowest clock that a proposer may have.
+	idleQueryTimeout = agent.ClockTolerance + 2*time.Second
 )
 
-// waitForProposedBlocks implements server.Options.WaitForProposedBlocks. A voter writes nothing for that. A
-// participant sees no proposals, so it needs a slot of its own.
+// waitForProposedBlocks is the argument of server.Server.HandleFeed. It writes nothing, except on a participant whose
+// voters may run a release that ignores its query.
 func (n *node) waitForProposedBlocks(ctx context.Context) error {
-	if !n.getConsortiumConfig().IsVoter(n.Config.Company) {
-		return n.service.SendEmptyBatch(ctx)
+	if n.getConsortiumConfig().IsVoter(n.Config.Company) {
+		return n.applyIdleSlot(ctx)
 	}
+	queryContext, cancel := context.WithTimeout(ctx, idleQueryTimeout)
+	defer cancel()
+	if n.applyIdleSlot(queryContext) == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return n.service.SendEmptyBatch(ctx)
+}
+
+// applyIdleSlot returns once the node has applied the result of fetchIdleSlot.
+func (n *node) applyIdleSlot(ctx context.Context) error {
 	for {
 		if slot, isKnown := n.fetchIdleSlot(ctx); isKnown {
 			_, err := n.service.WaitForProgress(ctx,
@@ -51,10 +69,24 @@ func (n *node) fetchIdleSlot(ctx context.Context) (slot uint64, isKnown bool) {
 	return slot, err == nil
 }
 
-// waitForIdleSlot returns a slot that was the consortium's last one at some time after the call.
+// fetchIdleSlotForParticipants implements relay.Options.FetchIdleSlot.
+func (n *node) fetchIdleSlotForParticipants() (slot uint64, isKnown bool) {
+	if !n.getConsortiumConfig().IsVoter(n.Config.Company) {
+		return 0, false
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, idleQueryTimeout)
+	defer cancel()
+	return n.fetchIdleSlot(ctx)
+}
+
+// waitForIdleSlot returns a slot after which no block can be dated before the call.
 func (n *node) waitForIdleSlot(ctx context.Context) (slot uint64, isKnown bool) {
 	startTime, runner := time.Now(), n.agent.Load()
-	for runner != nil && runner == n.agent.Load() && timing.Sleep(ctx, idleSlotPollInterval) {
+	for queryTime := startTime; runner != nil && runner == n.agent.Load() && timing.Sleep(ctx, idleSlotPollInterval); {
+		if now := time.Now(); now.After(queryTime) {
+			queryTime = now.Add(idleQueryRetryDelay)
+			runner.RequestIdleTime()
+		}
 		if slot, idleTime := runner.GetIdleSlot(); idleTime.After(startTime) {
 			return slot, true
 		}

@@ -61,7 +61,7 @@ func (n *node) openParticipation(options transport.Options) {
 func (n *node) startParticipation() {
 	n.participation.server = relay.NewServer(relay.Options{
 		Context: n.ctx, Chain: replica.SharedChain{Replica: n.replica}, Forward: n.forwardAttachment,
-		Scheduler: timing.SystemScheduler, Logger: n.Logger,
+		Scheduler: timing.SystemScheduler, Logger: n.Logger, FetchIdleSlot: n.fetchIdleSlotForParticipants,
 		GetView: func() relay.View {
 			progress := n.service.GetProgress()
 			return relay.View{

@@ -124,8 +124,11 @@ type ProposerFilter interface {
 type Timeliness int
 
 // A block is Timely if its time is within the host's tolerance of its clock.
+// It is Backdated if the host has told others that no new block with such a time
+// gets its vote. Unlike TooOld, that holds even if an honest member has voted.
 const (
-	TooOld Timeliness = iota - 1
+	Backdated Timeliness = iota - 2
+	TooOld
 	Timely
 	TooNew
 )

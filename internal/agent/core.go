@@ -79,7 +79,7 @@ type Options struct {
 	IsReplayPaused func(missingEntryCount, appliedBatchNumber uint64) bool
 	// Nonce is random for each Core, and never leaves the company.
 	Nonce uint64
-	// GetWallTime returns the clock that dates and checks blocks. Timers never use it.
+	// GetWallTime returns the clock that dates and checks blocks. Timers never use it. The default is time.Now.
 	GetWallTime func() time.Time
 	// GetEntryInterval, unless nil, returns the pacing interval of the company's log entries. Its blocks are
 	// entryIntervalsPerBlock times as far apart.
@@ -159,12 +159,17 @@ type Core struct {
 	rollbackCheck *rollbackCheck
 	// missingKey is nil unless the company lacks the key with which it would sign in epoch.
 	missingKey *missingKey
+	// timeFloor outlasts views and epochs. See time_floor.go.
+	timeFloor int64
 }
 
 // NewCore returns a Core whose first Step proposes a barrier.
 func NewCore(options Options) *Core {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.GetWallTime == nil {
+		options.GetWallTime = time.Now
 	}
 	if options.GetLinkStatus == nil {
 		options.GetLinkStatus = func(string) link.Status { return link.Status{} }

@@ -25,6 +25,7 @@ type engineHost struct {
 	admission      blockAdmission
 	monitor        *proposerMonitor
 	getWallTime    func() time.Time
+	getTimeFloor   func(wallTime time.Time) int64
 	verifiedProofs map[string]uint64
 	// futureBlockSlot is the highest slot of a block that was TooNew.
 	futureBlockSlot uint64
@@ -46,6 +47,8 @@ func (h *engineHost) CompareTime(id global.BlockID) global.Timeliness {
 	transferTime := min(h.blocks.now-block.requestedAt, transferTimeoutCount*h.monitor.getTimeout())
 	maxAge := ClockTolerance + h.monitor.getExcessDelay() + transferTime
 	switch {
+	case block.time < h.getTimeFloor(now):
+		return global.Backdated
 	case block.time < now.Add(-maxAge).UnixMilli():
 		return global.TooOld
 	case block.time > now.Add(ClockTolerance).UnixMilli():

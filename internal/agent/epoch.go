@@ -105,7 +105,8 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 	e.monitor = newProposerMonitor(e.group, pool, e.sequence)
 	e.host = &engineHost{
 		keyring: e.keyring, blocks: blocks, monitor: e.monitor, getWallTime: e.options.GetWallTime,
-		admission: blockAdmission{clock: &e.clock, meters: make([]quotaMeter, memberCount)},
+		getTimeFloor: e.getTimeFloor,
+		admission:    blockAdmission{clock: &e.clock, meters: make([]quotaMeter, memberCount)},
 	}
 	e.weaver = newWeaver(snapshot)
 	e.certifier = &certifier{
@@ -363,6 +364,8 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 		return e.receiveHeartbeat(sender, message)
 	case wire.KindRecoveries:
 		return e.receiveRecoveries(sender, message)
+	case wire.KindTimeFloor:
+		return e.receiveTimeFloor(sender, message.Body)
 	case wire.KindEcho:
 		sender.roundTrip.receiveEcho(e.now, message.Body)
 	case wire.KindBatch:

@@ -48,6 +48,8 @@ type peerReport struct {
 	missedRecovery consortium.Recovery
 	// ordinaryEpoch, unless 0, is an epoch that the peer has started without an offline recovery.
 	ordinaryEpoch uint64
+	// timeFloor is the last one that the peer has sent.
+	timeFloor int64
 }
 
 // resendState decides when a peer gets all unsettled messages again.
@@ -61,6 +63,8 @@ type resendState struct {
 	hasLostBatches bool
 	// certificateSlot is the slot of the last certificate that the peer was sent.
 	certificateSlot uint64
+	// timeFloor is the last one that the peer was sent.
+	timeFloor int64
 	// recordSequence is the record that the messages of the last retransmission wait for.
 	recordSequence uint64
 	budget         rateBudget
@@ -72,7 +76,7 @@ type resendState struct {
 }
 
 // requestResend has all unsettled messages and batches sent again.
-func (r *resendState) requestResend() { r.isRequested, r.hasLostBatches = true, true }
+func (r *resendState) requestResend() { r.isRequested, r.hasLostBatches, r.timeFloor = true, true, 0 }
 
 func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	heartbeat, err := wire.DecodeHeartbeat(message.Body)
@@ -100,7 +104,7 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
 	*report = peerReport{
 		Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now,
-		sentAfter: sender.roundTrip.answeredAt, ordinaryEpoch: report.ordinaryEpoch,
+		sentAfter: sender.roundTrip.answeredAt, ordinaryEpoch: report.ordinaryEpoch, timeFloor: report.timeFloor,
 	}
 	e.group.send(sender, wire.KindEcho, heartbeat.Nonce[:])
 	return nil
@@ -116,6 +120,7 @@ func (e *epoch) exchangeHeartbeats() {
 	e.log.latency.observe(e.log.getWaitTime(e.now))
 	e.group.estimateLatency(e.log.latency.value)
 	e.batchInterval = e.computeBatchInterval()
+	e.advanceTimeFloor()
 	for _, recipient := range e.group.all {
 		status := e.options.GetLinkStatus(recipient.name)
 		recipient.saturation <<= 1
@@ -162,6 +167,7 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 	recipient.roundTrip.addProbe(e.now, heartbeat.Nonce)
 	e.group.send(recipient, wire.KindHeartbeat, heartbeat.Encode())
 	e.sendRecoveries(recipient)
+	e.sendTimeFloor(recipient)
 }
 
 // detectStall requests a retransmission to a peer that lacks something and has not advanced for a while. It repairs

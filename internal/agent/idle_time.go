@@ -5,24 +5,21 @@ import (
 	"time"
 )
 
-// getIdleTime returns the latest time at which heartbeats show that no block after the applied slot existed, or 0.
+// getIdleTime returns the latest time before which no block after the applied slot can be dated, or 0.
 func (e *epoch) getIdleTime() time.Duration {
-	appliedSlot := e.weaver.applied.Slot
-	if e.group.self < 0 || !e.view.IsActive || e.view.HighestSlot > appliedSlot {
+	if !e.isIdle() {
 		return 0
 	}
-	idleTimes, proposerTime := []time.Duration{e.now}, time.Duration(0)
-	if e.view.Proposer == e.group.self {
-		proposerTime = e.now
+	wallTime, maxBlockAge := e.options.GetWallTime(), ClockTolerance+e.monitor.getExcessDelay()
+	// A voter that was idle at idleAt refuses a block below its floor, and one that is too old.
+	getEarliestTime := func(idleAt time.Duration, floor int64) time.Duration {
+		floorAge := max(wallTime.Sub(time.UnixMilli(floor)), 0)
+		return max(min(idleAt, e.now-floorAge), idleAt-maxBlockAge)
 	}
+	idleTimes := []time.Duration{getEarliestTime(e.now, e.timeFloor)}
 	for _, other := range e.group.others {
-		report := &other.report
-		if report.isKnown && report.epoch == e.config.Epoch && report.IsViewActive &&
-			report.ReplacementCount == e.view.ReplacementCount && !report.HasUnappliedSlot && report.AppliedSlot <= appliedSlot {
-			idleTimes = append(idleTimes, report.sentAfter)
-			if other.index == e.view.Proposer {
-				proposerTime = report.sentAfter
-			}
+		if e.isPeerIdle(other) {
+			idleTimes = append(idleTimes, getEarliestTime(other.report.sentAfter, other.report.timeFloor))
 		}
 	}
 	quorum := e.config.GetQuorum()
@@ -30,12 +27,10 @@ func (e *epoch) getIdleTime() time.Duration {
 		return 0
 	}
 	slices.Sort(idleTimes)
-	quorumTime := idleTimes[len(idleTimes)-quorum]
-	// Only the proposer knows of a block that is in transit, but the voters refuse one that is too old.
-	return max(min(quorumTime, proposerTime), quorumTime-ClockTolerance-e.monitor.getExcessDelay())
+	return max(idleTimes[len(idleTimes)-quorum], 0)
 }
 
-// GetIdleSlot returns a slot, and the latest known time at which it was the last one that had been proposed.
+// GetIdleSlot returns a slot, and the latest known time before which no later slot can be dated.
 // idleTime is zero if there is no such time.
 func (r *Runner) GetIdleSlot() (slot uint64, idleTime time.Time) {
 	status := r.GetStatus()

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/test/knownbug"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 func TestIdleTimeAdvancesOnlyWhileNoBlockIsMissing(t *testing.T) {
@@ -24,7 +24,8 @@ func TestIdleTimeAdvancesOnlyWhileNoBlockIsMissing(t *testing.T) {
 		// Only the proposer knows of the block.
 		n.filter = func(_, _ int, message wire.Message) bool { return message.Kind != wire.KindEngine }
 		n.companies[1].submit(1)
-		require.True(t, n.runUntil(time.Second, func() bool { return reader.core.GetStatus().IdleAt == 0 }))
+		proposalTime := n.now + n.companies[1].logDelay + n.delay
+		require.False(t, n.runUntil(time.Second, func() bool { return reader.core.GetStatus().IdleAt > proposalTime }))
 
 		n.filter = nil
 		n.requireSettled(time.Minute)
@@ -32,7 +33,6 @@ func TestIdleTimeAdvancesOnlyWhileNoBlockIsMissing(t *testing.T) {
 	})
 }
 
-// The voters cannot tell such a proposer from one with a slow clock.
 func TestProposerCannotDateABlockBeforeAnAnsweredPoll(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		reader := n.companies[3]
@@ -53,6 +53,81 @@ func TestProposerCannotDateABlockBeforeAnAnsweredPoll(t *testing.T) {
 
 		commitTime := commitBlock(-8 * time.Second)
 		require.GreaterOrEqual(t, commitTime, completionTime)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, commitTime, pollTime) })
+		require.GreaterOrEqual(t, commitTime, pollTime)
+		n.requireView(0)
+	})
+}
+
+func (c *company) getPollTime() int64 { return wallEpoch.Add(c.core.GetStatus().IdleAt).UnixMilli() }
+
+// The proposer has withheld its floor from company 1, whose vote would overrule the others' clocks.
+func TestVotersRefuseABlockBelowTheirTimeFloor(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		liar, reader := n.companies[0], n.companies[3]
+		n.filter = func(from, to int, message wire.Message) bool {
+			return from != 0 || to != 1 || message.Kind != wire.KindTimeFloor
+		}
+		n.runFor(2 * time.Second)
+		pollTime := reader.getPollTime()
+		require.Greater(t, pollTime, wallEpoch.Add(n.now-time.Second).UnixMilli())
+		liar.injectProposal(1, ledger.Block{Time: pollTime - 1000, Batches: []ledger.Batch{liar.signBatch(1, 1, 1)}})
+		n.runFor(100 * time.Millisecond)
+		require.Zero(t, reader.progress.Applied.Slot)
+	})
+}
+
+func TestProposerWithASlowClockDelaysPollsAndIsNotReplaced(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		reader := n.companies[3]
+		n.companies[0].clockOffset = -5 * time.Second
+		n.runFor(8 * time.Second)
+		pollTime := reader.getPollTime()
+		require.Greater(t, pollTime, wallEpoch.Add(n.now-6*time.Second).UnixMilli())
+		reader.submit(1)
+		n.requireSettled(time.Second)
+		require.GreaterOrEqual(t, reader.progress.SharedTime, pollTime)
+		n.requireView(0)
+	})
+}
+
+func TestNextProposerWithASlowClockObeysTheTimeFloor(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		reader := n.companies[3]
+		n.companies[1].clockOffset = -5 * time.Second
+		n.runFor(8 * time.Second)
+		pollTime := reader.getPollTime()
+		n.companies[0].stopAgent()
+		reader.submit(1)
+		n.requireSettled(5 * time.Second)
+		require.GreaterOrEqual(t, reader.progress.SharedTime, pollTime)
+		n.requireView(1)
+	})
+}
+
+func TestIdleTimeAdvancesWhileTheProposerIsPaused(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		n.filter = func(from, to int, _ wire.Message) bool { return from != 0 && to != 0 }
+		n.runFor(4 * time.Second)
+		require.Greater(t, n.companies[3].core.GetStatus().IdleAt, n.now-time.Second)
+		n.filter = nil
+		n.companies[0].submit(1)
+		n.requireSettled(time.Second)
+		n.requireView(0)
+	})
+}
+
+func TestTimeFloorEndsWithTheCorrectionOfAllClocks(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		for _, offset := range []time.Duration{time.Hour, 0} {
+			n.runFor(time.Second)
+			for _, company := range n.companies {
+				company.clockOffset = offset
+			}
+		}
+		n.companies[3].submit(1)
+		n.requireSettled(time.Second)
+		require.LessOrEqual(t, n.companies[3].progress.SharedTime, wallEpoch.Add(n.now).UnixMilli())
+		n.requireView(0)
 	})
 }

@@ -23,6 +23,7 @@ type participant struct {
 	sender       *participantSender
 	subscription subscriber
 	lag          lagMonitor
+	idleQuery    idleQuery
 	// restartAt is when the Core starts again from a new barrier.
 	restartAt time.Duration
 }
@@ -42,7 +43,7 @@ func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 	}
 	p := &participant{
 		epoch: e, row: config.Participants.Find(e.options.Company), relays: newRelaySelector(e.group, e.random),
-		restartAt: never,
+		restartAt: never, idleQuery: idleQuery{answers: make([]idleAnswer, len(config.Members))},
 	}
 	p.sender = newParticipantSender(p, config, snapshot.Outbox)
 	p.subscription = subscriber{epoch: e, relays: p.relays, claims: make([]certificateClaim, len(config.Members))}
@@ -69,6 +70,7 @@ func (p *participant) step() {
 	p.output.CertifiedSize = p.certifier.takeCertifiedSize(p.weaver.isEnding)
 	p.drainEngine()
 	p.subscription.pollVoters()
+	p.sendIdleQuery()
 	p.relays.replaceUnusablePrimary()
 	if p.rollbackCheck == nil {
 		p.sender.sendBatches()
@@ -96,6 +98,8 @@ func (p *participant) dispatch(sender *peer, message wire.Message) error {
 		return p.subscription.receiveCertificate(sender, message.Body)
 	case wire.KindDelivery:
 		return p.subscription.receiveDelivery(sender, message.Body)
+	case wire.KindIdleSlot:
+		return p.receiveIdleSlot(sender, message.Body)
 	case wire.KindEcho, wire.KindRecoveries, wire.KindFetchResponse:
 		return p.epoch.dispatch(sender, message)
 	}
@@ -122,6 +126,7 @@ func (p *participant) completeStatus(status *Status) {
 	status.Proposer, status.PendingBatchCount = "", len(p.sender.outbox)
 	status.Timeout, status.QuotaDebt = p.relays.getTimeout(), p.sender.getQuotaDebt()
 	if p.abandonedIndex == 0 {
+		status.IdleAt = p.getConfirmedIdleTime()
 		status.StallCause = p.describeStall(status)
 	}
 }

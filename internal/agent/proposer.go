@@ -28,7 +28,7 @@ func (e *epoch) proposeBlock() {
 	if len(batches) == 0 {
 		return
 	}
-	block := newHeldBlock(e.now, slot, e.options.GetWallTime().UnixMilli(), batches)
+	block := newHeldBlock(e.now, slot, e.getBlockTime(), batches)
 	e.batches.blocks.addBlock(block)
 	if err := e.engine.Propose(block.Digest); err != nil {
 		e.options.Logger.Error("global engine refused a proposal", "error", err)

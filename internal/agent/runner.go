@@ -61,11 +61,8 @@ type Runner struct {
 	isStopped bool
 }
 
-// NewRunner returns a Runner. GetWallTime defaults to the system clock.
+// NewRunner returns a Runner.
 func NewRunner(options RunnerOptions) *Runner {
-	if options.GetWallTime == nil {
-		options.GetWallTime = time.Now
-	}
 	r := &Runner{
 		options: options, core: NewCore(options.Options), start: time.Now(),
 		wakeup: make(chan struct{}, 1), batchInterval: -1,

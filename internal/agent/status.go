@@ -25,7 +25,7 @@ type Status struct {
 	AppliedSlot     uint64
 	// ReportedEpoch is the highest epoch that more than f other members claim to have reached, or 0.
 	ReportedEpoch uint64
-	// IdleAt, unless 0, is a time on the Core's clock at which no block after AppliedSlot had been proposed.
+	// IdleAt, unless 0, is a time on the Core's clock before which no block after AppliedSlot can be dated.
 	IdleAt time.Duration
 	// HasRefusedFutureBlock reports that a block for a slot after AppliedSlot was too far ahead of the clock.
 	HasRefusedFutureBlock bool

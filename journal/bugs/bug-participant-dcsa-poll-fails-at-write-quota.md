@@ -1,9 +1,14 @@
-# DCSA polls of a participant fail at its write quota
+# DCSA polls of a participant wrote to every ledger, and failed at its write quota
 
-**Found by** an independent model that tested the sink.
+**Found by** independent models that tested the participants and the sink.
 
-**Symptom.** A poll with `eventCreatedDateTime:gte` gets 503 until the quota debt is paid. 0.4.0 does the same.
+**Symptom.** Each poll with `eventCreatedDateTime:gte` added a slot at every company. It got 503 until the quota debt was paid, or if that slot took over 5 s.
 
-**Cause.** On a participant, `waitForProposedBlocks` sends an empty batch too. `waitForSharedTime` returns its error before the fallback to the clock runs.
+**Cause.** A participant sees no proposals, so `waitForProposedBlocks` sent an empty batch.
 
-**Still open.** Test, expected to fail: `TestDCSAPollOfAParticipantOverItsQuotaIsAnswered`.
+**Fix.** Its agent asks the voters over its relay connections. Each answers with the slot that its own poll would wait for, and the participant waits until it has applied
+the slots of f + 1. Streams were rejected: a node has 16 for all participants, and polls would evict downloads of snapshots.
+
+**Cost.** Two new kinds of message, which 0.4.0 ignores. After 12 s without f + 1 answers, the participant still sends the empty batch.
+
+**Tests.** `operations.TestDCSAPollsOfAParticipantAddNoSlot` and `TestDCSAPollOfAParticipantOverItsQuotaIsAnswered`.

@@ -45,16 +45,18 @@ type View struct {
 	IsAbandoned bool
 }
 
-// Options configures a Server. Only the methods of Chain may block.
+// Options configures a Server. Only FetchIdleSlot and the methods of Chain may block.
 type Options struct {
 	// Context ends the reads of Chain.
 	Context context.Context
 	Chain   agent.Chain
 	GetView func() View
 	// Forward passes an encoded wire.Attachment to the company's agent. It may lose it.
-	Forward   func(attachment []byte)
-	Scheduler timing.Scheduler
-	Logger    *slog.Logger
+	Forward func(attachment []byte)
+	// FetchIdleSlot, unless nil, returns a slot after which no block can be dated before the call.
+	FetchIdleSlot func() (slot uint64, isKnown bool)
+	Scheduler     timing.Scheduler
+	Logger        *slog.Logger
 }
 
 // Connection is the server's end of one authenticated connection.
@@ -96,6 +98,7 @@ type Server struct {
 	units     *rate.Limiter
 	deliverer
 	fetchQueue
+	idleQueries
 }
 
 // NewServer returns a Server without sessions.
@@ -106,6 +109,7 @@ func NewServer(options Options) *Server {
 	}
 	s.deliveryTimer = options.Scheduler.NewTimer(s.deliverEntries)
 	s.fetchTimer = options.Scheduler.NewTimer(s.serveFetch)
+	s.idleTimer, s.queries = options.Scheduler.NewTimer(s.answerIdleQueries), map[*Session]idleQuery{}
 	return s
 }
 
@@ -127,6 +131,7 @@ func (s *Session) Close() {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	server.subscribers = slices.DeleteFunc(server.subscribers, func(other *Session) bool { return other == s })
+	delete(server.queries, s)
 }
 
 // GetMaxFrameBytes returns the size above which the driver must refuse a frame without reading it.
@@ -191,6 +196,8 @@ func (s *Session) dispatch(view View, message wire.Message) error {
 		return s.receiveBatch(view, message.Body)
 	case wire.KindSubscription:
 		return s.receiveSubscription(message)
+	case wire.KindIdleQuery:
+		return s.receiveIdleQuery(message)
 	case wire.KindFetchRequest:
 		return s.receiveFetchRequest(view, message)
 	}

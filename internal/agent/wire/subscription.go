@@ -72,3 +72,16 @@ func DecodeAttachment(data []byte) (Attachment, error) {
 	attachment := Attachment{RowVersion: reader.ReadUint(), Batch: ledger.ReadAttachment(reader)}
 	return attachment, reader.Finish()
 }
+
+// IdleSlot answers the query with QueryID: no slot after Slot can be dated before the arrival of that query.
+type IdleSlot struct{ QueryID, Slot uint64 }
+
+// Encode returns the fields in order.
+func (s IdleSlot) Encode() []byte { return codec.AppendUint(codec.AppendUint(nil, s.QueryID), s.Slot) }
+
+// DecodeIdleSlot reads what IdleSlot.Encode wrote.
+func DecodeIdleSlot(body []byte) (IdleSlot, error) {
+	reader := codec.NewReader(body)
+	idle := IdleSlot{QueryID: reader.ReadUint(), Slot: reader.ReadUint()}
+	return idle, reader.Finish()
+}

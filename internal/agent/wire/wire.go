@@ -55,6 +55,9 @@ const (
 	KindQuotaDebts      Kind = 16 // EncodeQuotaDebts, in the order of the members
 	KindSubscription    Kind = 17 // Subscription, from a participant
 	KindDelivery        Kind = 18 // Delivery, to a participant
+	KindTimeFloor       Kind = 19 // EncodeTimeFloor; it follows a Heartbeat
+	KindIdleQuery       Kind = 20 // IdleSlot without a slot, from a participant
+	KindIdleSlot        Kind = 21 // IdleSlot, to a participant
 )
 
 // Message is one element of a frame.
@@ -168,6 +171,16 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	heartbeat.HeldBatchNumber, heartbeat.CommitLatency = reader.ReadUint(), time.Duration(reader.ReadInt())
 	reader.ReadInto(heartbeat.Nonce[:])
 	return heartbeat, reader.Finish()
+}
+
+// EncodeTimeFloor takes the earliest time, in Unix milliseconds, of a new block that the sender proposes or votes for.
+func EncodeTimeFloor(floor int64) []byte { return codec.AppendInt(nil, floor) }
+
+// DecodeTimeFloor reads what EncodeTimeFloor wrote.
+func DecodeTimeFloor(body []byte) (int64, error) {
+	reader := codec.NewReader(body)
+	floor := reader.ReadInt()
+	return floor, reader.Finish()
 }
 
 // EncodeRecoveries returns a list of each recovery's epoch, slot, index and ID.

@@ -215,7 +215,9 @@ func (e *Engine) isProposalAcceptable(slot *Slot, isHeld bool) bool {
 	if !isHeld || slot.number <= e.selection.CertifiedSlot || block.Digest == global.GapDigest {
 		return false
 	}
-	return e.host.CompareTime(block) == global.Timely && e.host.AdmitBlock(block) || e.hasHonestVote(slot)
+	timeliness := e.host.CompareTime(block)
+	return timeliness == global.Timely && e.host.AdmitBlock(block) ||
+		timeliness != global.Backdated && e.hasHonestVote(slot)
 }
 
 // hasHonestVote reports whether the proposal has n - 2f votes, which overrule this member's host.

@@ -29,7 +29,7 @@ const (
 )
 
 // HandleFeed adds the routes of the DCSA feed. waitForProposedBlocks returns once the node has applied every block that
-// was proposed before its call. Unless the consortium becomes idle, it may block until its context ends.
+// is dated before its call. Unless the consortium becomes idle, it may block until its context ends.
 func (s *Server) HandleFeed(waitForProposedBlocks func(context.Context) error) {
 	handler := dcsa.NewHandler(s.api.queryCustody, func(ctx context.Context, unixMilli int64) error {
 		return s.api.waitForSharedTime(ctx, unixMilli, waitForProposedBlocks)
@@ -61,6 +61,9 @@ func (a *ledgerAPI) waitForSharedTime(
 		if err == nil {
 			err = a.waitForBlocksBefore(ctx, startTime)
 		}
+		if err == nil {
+			err = a.waitForBackdatedBlocks(ctx, min(unixMilli, startTime.UnixMilli()), startTime.Add(maxClockLag))
+		}
 		results <- err
 	}()
 	if err := <-results; err != nil {
@@ -82,6 +85,19 @@ func (a *ledgerAPI) waitForBlocksBefore(ctx context.Context, startTime time.Time
 		return sharedTime.After(startTime) && time.Until(sharedTime) < maxClockLag
 	})
 	return err
+}
+
+// waitForBackdatedBlocks returns once the shared time has reached unixMilli, which a proposer with a slow clock delays.
+// If the node's clock is ahead instead, it waits only for the blocks before deadline, since voters refuse older ones.
+func (a *ledgerAPI) waitForBackdatedBlocks(ctx context.Context, unixMilli int64, deadline time.Time) error {
+	timeContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	_, err := a.service.WaitForProgress(timeContext,
+		func(progress *replica.Progress) bool { return progress.GetPresentSharedTime() >= unixMilli })
+	if err == nil || timeContext.Err() == nil || ctx.Err() != nil {
+		return err
+	}
+	return a.waitForBlocksBefore(ctx, deadline)
 }
 
 // waitUntilBusy returns once the shared chain has a custody entry from startIndex on, or still grows after

@@ -31,7 +31,6 @@ func TestDCSAPollsOfAParticipantAddNoSlot(t *testing.T) {
 	o.registerContainer(participant)
 	slotCount := o.countSlots(participant)
 	for range pollCount {
-		// A poller repeats a 503, which follows an empty batch that takes over 5 s.
 		link := "/v2/events?eventCreatedDateTime:gte=" + time.Now().UTC().Format(time.RFC3339)
 		response := o.getHTTP(participant, link)
 		for ctx := newTestContext(t); response.StatusCode == http.StatusServiceUnavailable && ctx.Err() == nil; {
@@ -40,7 +39,7 @@ func TestDCSAPollsOfAParticipantAddNoSlot(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
 	}
 	addedCount := o.countSlots(participant) - slotCount
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, addedCount, pollCount/2) })
+	require.Less(t, addedCount, pollCount/2)
 }
 
 func TestParticipantThatWasBehindAtItsRemovalGetsReceipts(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestDCSAPollOfAParticipantOverItsQuotaIsAnswered(t *testing.T) {
@@ -19,5 +18,5 @@ func TestDCSAPollOfAParticipantOverItsQuotaIsAnswered(t *testing.T) {
 	registerFleet(t, participant, 2000)
 	link := "/v2/events?eventCreatedDateTime:gte=" + time.Now().UTC().Format(time.RFC3339Nano)
 	response := clustertest.RequestHTTP(t, participant.Nodes[0], participant.Profile.Token, link, "")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, response.StatusCode) })
+	require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
 }

@@ -1,0 +1,23 @@
+# A proposer could date a block before an answered DCSA poll
+
+**Found by** reading the code. See [reads that write](../reads-that-write.md).
+
+**Symptom.** A poller that started at the time of its previous poll missed an event that a dishonest proposer, or one with a slow clock, dated up to 10 s back.
+While the proposer was paused, each poll of an idle consortium took 10 s.
+
+**Cause.** A poll waited until no block was in flight, but nothing limited the time of the next one beyond the clock tolerance.
+
+**Fix.** An idle proposer sends a *time floor* with its heartbeats: its clock, below which it dates no later block. Each voter adopts it, up to its own clock, and
+refuses a block below it, even one that another honest voter has voted for. A poll waits until n - f floors have passed it. The floor comes from the proposer, so
+a slow clock delays the poll and replaces nobody, which was the objection to floors that the voters set. They set their own only once the proposer has been down for over 2 s.
+In a busy consortium, the poll also waits until the shared time has reached it.
+
+**Cost.** About 10 bytes for each idle heartbeat. A poll waits for as long as the proposer's clock is behind the node's, up to 10 s. It also takes 10 s while the proposer,
+or more than f voters, run 0.4.0.
+
+**Limit.** A floor is not stored, because that would take five commits a second in an idle consortium. A dishonest proposer can thus still backdate one block
+if it withholds its floor from some voters and another one has just restarted, or, under `fastbft`, if those voters' claims select the block in a view change.
+`Nerova-Complete-Until` holds in those cases too.
+
+**Tests.** `agent.TestProposerCannotDateABlockBeforeAnAnsweredPoll`, `TestVotersRefuseABlockBelowTheirTimeFloor`, `TestIdleTimeAdvancesWhileTheProposerIsPaused`,
+and the others in `idle_time_test.go`.
