@@ -58,8 +58,12 @@ func (l *Link) FetchRecoveries(ctx context.Context, member *consortium.Member) (
 	if err != nil {
 		return nil, fmt.Errorf("ca_certificates of %s: %w", member.Name, err)
 	}
-	dialer := newRecoveryQueryEndpoint(l.endpoint.Options,
-		func(company string) *pki.TrustAnchors { return map[string]*pki.TrustAnchors{member.Name: anchors}[company] })
+	dialer := newRecoveryQueryEndpoint(l.endpoint.Options, func(company string) *pki.TrustAnchors {
+		if company != member.Name {
+			return nil
+		}
+		return anchors
+	})
 	c, err := dialer.dialAny(ctx, shuffleAddresses(member.Addresses), recoveryQueryProtocol, hello{target: member.Name})
 	if err != nil {
 		return nil, err
