@@ -61,4 +61,3 @@ That covers 4.1 million skipped entries. Neither billions of entries nor a slow 
 
 - No company skips over an offline recovery, or to a snapshot in which it has another role.
 - The time for 50 million containers was not measured again. `27ec434` voted 129 s after its start at that size.
-- A node that executes the skipped entries flushes none of them before the end, so a restart begins again.

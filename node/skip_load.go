@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/proof/join"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // maxDownloadFailureCount attempts precede the replay of the skipped entries.
@@ -20,68 +22,139 @@ const maxDownloadFailureCount = 5
 // earlier skip lacks more.
 const maxKeptEntryCount = 1 << 23
 
+// A step of the replay of skipped entries holds those that arrive in replayStepInterval, or maxReplayStepBytes.
+const (
+	replayStepInterval = 2 * time.Second
+	maxReplayStepBytes = 32 << 20
+)
+
+var errStepEnded = errors.New("the step of the replay has ended")
+
 // errLoadFailed stops the node, which restarts from its last flush.
 var errLoadFailed = errors.New("move the shared state to the certified snapshot")
 
 // loadSnapshot moves this node's shared lane to the target of progress.Skip. If no source has the snapshot any more, as
 // after a restore, it executes the skipped entries instead.
 func (s *skipper) loadSnapshot(progress *replica.Progress) error {
-	skip, startTime := progress.Skip, time.Now()
-	sources := s.addOwnNodes(s.NewJoinSources(s.dialCompanyStream, s.getConsortiumConfig))
-	keptSize := skip.GetKeptSize()
-	if keptSize > progress.Executed.Size+maxKeptEntryCount {
-		keptSize = progress.Executed.Size + 1
+	skip, target, startTime := progress.Skip, progress.Skip.Target.Checkpoint, time.Now()
+	load := &skipLoad{
+		skipper: s, skip: skip, executed: progress.Executed, keptSize: skip.GetKeptSize(),
+		progressLog: rate.Sometimes{Interval: time.Minute},
+		sources:     s.addOwnNodes(s.NewJoinSources(s.dialCompanyStream, s.getConsortiumConfig)),
 	}
-	kept, err := sources.FetchContinuation(s.ctx, progress.Executed, keptSize, skip.Target.Checkpoint)
+	if load.keptSize > load.executed.Size+maxKeptEntryCount {
+		load.keptSize = load.executed.Size + 1
+	}
+	// It also keeps an outage from counting as a missing snapshot.
+	frontier, err := load.sources.FetchProof(s.ctx, load.executed.Size, target.Size, target.Root)
 	if err != nil {
 		return err
 	}
+	hasBegunReplay := load.executed.Size >= load.keptSize
 	message := "loaded a certified snapshot"
-	download, err := sources.DownloadSnapshot(s.ctx, s.files, skip.Claim)
+	download, err := load.sources.DownloadSnapshot(s.ctx, s.files, skip.Claim)
 	if err == nil {
 		defer download.Close()
-	} else if s.downloadFailureCount++; s.downloadFailureCount < maxDownloadFailureCount || s.ctx.Err() != nil {
-		return err
-	} else {
-		s.Logger.Warn("the certified snapshot is unavailable; executing the skipped entries", "error", err)
-		message = "executed the skipped entries"
+		err = load.runTask(target, func(lane *sharedlane.Lane) error {
+			return lane.OverwriteState(download.State)
+		})
+	} else if s.downloadFailureCount++; s.ctx.Err() == nil &&
+		(hasBegunReplay || s.downloadFailureCount >= maxDownloadFailureCount) {
+		s.Logger.Warn("the certified snapshot is unavailable; executing the skipped entries",
+			"from_size", load.executed.Size, "error", err)
+		message, err = "executed the skipped entries", load.replayEntries(frontier)
 	}
-	s.committer.ReleaseTables()
+	if err == nil {
+		s.downloadFailureCount = 0
+		s.Logger.Info(message, "shared_size", skip.Claim.Size, "seconds", time.Since(startTime).Seconds())
+	}
+	return err
+}
+
+// skipLoad is one attempt to reach the target of skip from the slot executed.
+type skipLoad struct {
+	*skipper
+	sources     join.Sources
+	skip        *replica.Skip
+	executed    ledger.Checkpoint
+	keptSize    uint64
+	progressLog rate.Sometimes
+}
+
+// runTask moves the shared lane to end, and flushes it. moveState must move its state there.
+func (l *skipLoad) runTask(end ledger.Checkpoint, moveState func(*sharedlane.Lane) error) error {
+	kept, err := l.sources.FetchContinuation(l.ctx, l.executed, l.keptSize, end)
+	if err != nil {
+		return err
+	}
+	l.committer.ReleaseTables()
+	var reached ledger.Checkpoint
 	run := func(lane *sharedlane.Lane) error {
-		if err := lane.SkipEntries(kept, skip.Target.Checkpoint); err != nil {
+		if err := moveState(lane); err != nil {
 			return err
 		}
-		if download == nil {
-			return lane.ReplaySkippedEntries(s.ctx, &skip.Target, newRetryingFetch(sources))
+		if reached = lane.GetPosition().Checkpoint; reached.Root != end.Root {
+			return fmt.Errorf("the state is at shared size %d, expected %d", reached.Size, end.Size)
 		}
-		return lane.OverwriteState(download.State)
+		return lane.SkipEntries(kept, end)
 	}
-	task := s.pipeline.TakeLoadTask(&replica.SkipLoad{Skip: skip, Executed: progress.Executed, Run: run})
+	task := l.pipeline.TakeLoadTask(&replica.SkipLoad{Skip: l.skip, Executed: l.executed, Run: run})
 	if task == nil {
 		return errors.New("the shared lane is busy or paused")
 	}
 	task.Execute()
-	if err := s.pipeline.FinishSharedTask(task); err != nil {
+	if err := l.pipeline.FinishSharedTask(task); err != nil {
 		return fmt.Errorf("%w: %w", errLoadFailed, err)
 	}
-	s.downloadFailureCount = 0
-	s.Logger.Info(message, "shared_size", skip.Claim.Size, "seconds", time.Since(startTime).Seconds())
-	s.pipeline.RequestFlush(false)
+	l.executed = reached
+	l.pipeline.RequestFlush(false)
 	return nil
 }
 
-// newRetryingFetch returns sources.FetchEntries, which resumes after a failure of all sources until its context ends.
-func newRetryingFetch(sources join.Sources) chain.FetchEntriesFunc {
-	return func(ctx context.Context, start, size uint64, root chain.Hash, visit func(uint64, []byte) error) error {
-		for {
-			var visitErr error
-			err := sources.FetchEntries(ctx, start, size, root, func(index uint64, entry []byte) error {
-				start, visitErr = index+1, visit(index, entry)
-				return visitErr
-			})
-			if err == nil || visitErr != nil || !timing.Sleep(ctx, skipRetryInterval) {
+// replayEntries executes the skipped entries in steps of whole slots, so that a restart loses only the last step.
+// frontier is the proof of the first one.
+func (l *skipLoad) replayEntries(frontier []chain.Hash) error {
+	target := l.skip.Target.Checkpoint
+	var entries [][]byte
+	tree, byteCount, stepTime := chain.NewTreeBeforeRange(l.executed.Size, frontier), 0, time.Now()
+	addEntry := func(index uint64, entry []byte) error {
+		entries, byteCount = append(entries, entry), byteCount+len(entry)
+		if index > max(l.keptSize, l.executed.Size) && sharedlane.IsSlotHeader(entry) &&
+			(byteCount > maxReplayStepBytes || time.Since(stepTime) > replayStepInterval) {
+			if err := l.replayStep(ledger.Checkpoint{Size: index, Root: tree.GetRoot()}, entries); err != nil {
+				return err
+			}
+			l.progressLog.Do(func() { l.Logger.Info("replaying the skipped entries", "shared_size", index) })
+			entries, byteCount, stepTime = [][]byte{entry}, 0, time.Now()
+		}
+		tree.Append(entry)
+		return nil
+	}
+	if err := l.sources.FetchEntries(l.ctx, l.executed.Size, target.Size, target.Root, addEntry); err != nil {
+		return err
+	}
+	return l.replayStep(target, entries)
+}
+
+// replayStep executes entries up to end. Unless that is the skip's target, they include the next slot's header.
+func (l *skipLoad) replayStep(end ledger.Checkpoint, entries [][]byte) error {
+	visitEntries := func(_ context.Context, start, size uint64, _ chain.Hash, visit func(uint64, []byte) error) error {
+		for offset, entry := range entries {
+			if err := visit(start+uint64(offset), entry); err != nil {
 				return err
 			}
 		}
+		if end.Size < size {
+			return errStepEnded
+		}
+		return nil
 	}
+	return l.runTask(end, func(lane *sharedlane.Lane) error {
+		// An error stops the node, so a shutdown must not cause one.
+		err := lane.ReplaySkippedEntries(context.WithoutCancel(l.ctx), &l.skip.Target, visitEntries)
+		if errors.Is(err, errStepEnded) {
+			return nil
+		}
+		return err
+	})
 }

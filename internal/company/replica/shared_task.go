@@ -177,7 +177,7 @@ func (r *Replica) acceptTask(task *SharedTask) error {
 	s.task, s.hang = nil, nil
 	s.flushDemand = task.flushDemand
 	if task.load != nil && task.err == nil {
-		r.acceptLoad(task.load.Skip)
+		r.acceptLoad()
 	}
 	if task.isBlockMissing && r.isAwaitingSnapshot() {
 		task.err = nil // The skip has deleted the spooled blocks.

@@ -105,7 +105,8 @@ func (p *Progress) IsAwaitingSnapshot() bool {
 	return p.Skip != nil && p.Executed.Slot < p.Skip.Target.Checkpoint.Slot
 }
 
-// SkipLoad moves one node's shared lane to the target of a Skip. It is a single task, so no flush has a partial state.
+// SkipLoad moves one node's shared lane to the target of a Skip, or to an earlier slot. It is a single task, so no
+// flush has a partial state.
 type SkipLoad struct {
 	// Skip and Executed are those of the Progress for which the load was prepared.
 	Skip     *Skip
@@ -139,10 +140,10 @@ func (r *Replica) ReplaySkippedSlots(ctx context.Context) error {
 	return err
 }
 
-// acceptLoad resumes the shared lane at the target of skip.
-func (r *Replica) acceptLoad(skip *Skip) {
+// acceptLoad takes the position to which a SkipLoad has moved the shared lane.
+func (r *Replica) acceptLoad() {
 	s := &r.shared
-	s.position, s.flushBarrier = skip.Target.Clone(), flushBarrier{}
+	s.position, s.flushBarrier = s.lane.GetPosition(), flushBarrier{}
 	s.verifier.executed = []ledger.Checkpoint{s.position.Checkpoint}
 	s.verifier.confirmSlot(s.position.Checkpoint.Slot)
 	for number, events := range s.delayedEvents {

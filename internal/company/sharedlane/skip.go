@@ -2,6 +2,7 @@ package sharedlane
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,7 +13,7 @@ import (
 )
 
 // SkipEntries appends kept without executing it, and continues the chain at target, in whose tree the ranges are
-// proved. The lane must not be read or flushed until OverwriteState or ReplaySkippedEntries has succeeded.
+// proved. The lane must not be read or flushed until its state is at target too.
 func (l *Lane) SkipEntries(kept []chain.Range, target ledger.Checkpoint) error {
 	for _, next := range kept[:len(kept)-1] {
 		if err := l.writer.Chain.AppendRange(next, target.Size, target.Root); err != nil {
@@ -27,29 +28,49 @@ func (l *Lane) newReplayerAtPosition() *Replayer {
 	return &Replayer{Lane: l, size: start.Size, slot: start.Slot, replay: replay}
 }
 
-// ReplaySkippedEntries moves the state and the position to target by executing the entries that fetch has verified.
+// ReplaySkippedEntries moves the state and the position to target by executing the entries that fetch has verified. If
+// fetch fails, they are those of the last slot whose successor it has begun. SkipEntries then moves the chain there.
 func (l *Lane) ReplaySkippedEntries(ctx context.Context, target *Position, fetch chain.FetchEntriesFunc) error {
 	start, end := l.position.Checkpoint, target.Checkpoint
-	replayer := l.newReplayerAtPosition()
+	frontier, err := l.writer.Chain.ProveRange(ctx, start.Size, start.Size, start.Size)
+	if err != nil {
+		return err
+	}
+	replayer, tree := l.newReplayerAtPosition(), chain.NewTreeBeforeRange(start.Size, frontier)
 	// A Replayer's position has no valid root, so the claim of a captured snapshot would be false.
 	defer func(options Options) { l.options.HandleCapture = options.HandleCapture }(l.options)
 	l.options.HandleCapture = nil
-	discardWriteLists := func() {
+	defer l.writer.Executor.TakeCustomContracts() // The replay compares each outcome with the certified one.
+	var slotEntries [][]byte
+	replaySlot := func() error {
+		for _, data := range slotEntries {
+			if err := replayer.replayEntry(data); err != nil {
+				return err
+			}
+			tree.Append(data)
+		}
+		err := replayer.endSlot()
 		l.writes.finishSlot(replayer.slot)
 		l.TakeWrittenKeyHashes()
 		l.TakeUndoLog()
+		slotEntries, l.position.Checkpoint.Root = slotEntries[:0], tree.GetRoot()
+		return err
 	}
-	defer discardWriteLists()
-	defer l.writer.Executor.TakeCustomContracts() // The replay compares each outcome with the certified one.
-	err := fetch(ctx, start.Size, end.Size, end.Root, func(_ uint64, data []byte) error {
-		discardWriteLists()
-		return replayer.replayEntry(data)
+	err = fetch(ctx, start.Size, end.Size, end.Root, func(_ uint64, data []byte) (err error) {
+		if IsSlotHeader(data) {
+			err = replaySlot()
+		}
+		slotEntries = append(slotEntries, bytes.Clone(data))
+		return err
 	})
-	if err == nil {
-		err = replayer.endSlot()
+	if err != nil {
+		return cmp.Or(l.setPosition(&l.position), err)
 	}
-	return errors.Join(err, l.setPosition(target))
+	return errors.Join(replaySlot(), l.setPosition(target))
 }
+
+// IsSlotHeader reports whether the encoded shared entry starts a slot.
+func IsSlotHeader(entry []byte) bool { return ledger.EntryKind(entry[0]) == ledger.KindSlotHeader }
 
 // ExtendBySkip continues the chain at target, so that ReplayTo reads the entries before it from the chain's Prefix. The
 // segments then differ from those of the company's nodes, so the chain must not be flushed.

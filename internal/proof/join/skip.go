@@ -118,14 +118,14 @@ func (s Sources) fetchDigests(ctx context.Context, claim commitment.Claim) (dige
 }
 
 // FetchContinuation returns the entries from start.Size up to end, with their proofs in the tree of target. It fails
-// unless target continues start.
+// unless target continues start. If end does not exceed start.Size, the result is one empty range.
 func (s Sources) FetchContinuation(
 	ctx context.Context, start ledger.Checkpoint, end uint64, target ledger.Checkpoint,
 ) (ranges []chain.Range, _ error) {
 	source := &session{sources: s}
 	defer source.closeStream()
-	for index := start.Size; index < end; {
-		next, err := source.fetchRange(ctx, index, min(end, index+maxRangeEntryCount), target.Size, target.Root)
+	for index := start.Size; index < end || len(ranges) == 0; {
+		next, err := source.fetchRange(ctx, index, min(max(end, index), index+maxRangeEntryCount), target.Size, target.Root)
 		if err != nil {
 			return nil, err
 		}

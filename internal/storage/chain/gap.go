@@ -111,12 +111,9 @@ func (c *Chain) AppendRange(next Range, size uint64, root Hash) error {
 	return nil
 }
 
-// AppendAndSkip calls AppendRange, seals the segment, and continues the chain at size. last must have an entry, so that
-// no flushed segment is replaced. Options.Prefix then supplies the entries in between.
+// AppendAndSkip calls AppendRange, seals the segment, and continues the chain at size. Options.Prefix then supplies the
+// entries in between. If last is empty and follows a gap, that gap grows, so a skip in steps has the same segments.
 func (c *Chain) AppendAndSkip(last Range, size uint64, root Hash) error {
-	if len(last.Entries) == 0 {
-		return fmt.Errorf("the range at index %d is empty", last.Start)
-	}
 	if err := c.AppendRange(last, size, root); err != nil || c.GetSize() == size {
 		return err
 	}
@@ -176,7 +173,11 @@ func (c *Chain) startAfterGapLocked(added *gap) error {
 	}
 	c.active.handle.release()
 	c.active, c.hasNewFiles = active, true
-	c.gaps.Store(new(append(slices.Clone(c.listGaps()), added)))
+	gaps := slices.Clone(c.listGaps())
+	if last := len(gaps) - 1; last >= 0 && gaps[last].end.size == added.start.size {
+		gaps, added = gaps[:last], &gap{start: gaps[last].start, end: added.end}
+	}
+	c.gaps.Store(new(append(gaps, added)))
 	c.tree, c.activeWeight = added.end, 0
 	c.tail = block{start: added.end.size}
 	return nil

@@ -112,6 +112,13 @@ func (c *Chain) recoverActiveSegment(mark *Mark) error {
 	}
 	// A repair can have changed the file's length since the mark.
 	scanner, err := scanSegment(io.NewSectionReader(file, 0, math.MaxInt64), mark.activeStart, mark.tail.start, nil)
+	if err != nil && len(mark.gaps) > 0 && mark.activeStart == mark.GetSize() {
+		// A later skip has replaced the file, which had only its header.
+		if err = file.Close(); err == nil {
+			c.active, err = c.createSegment(mark.sealedCount, &mark.tree)
+		}
+		return err
+	}
 	c.active = segmentView{number: mark.sealedCount, boundaries: scanner.boundaries}
 	if err != nil {
 		if err := c.reportDamage(mark.sealedCount, err); !errors.Is(err, ErrDamaged) {

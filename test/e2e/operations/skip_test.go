@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -286,11 +287,12 @@ func TestSkippedEntriesOfTwoAbsencesAreWatchedAndRebuilt(t *testing.T) {
 	s.requireWholeLedger(skippedContainer)
 }
 
-func TestSkippedEntriesAreExecutedByANodeThatFindsNoSnapshot(t *testing.T) {
-	s := startSkipTest(t, 3)
+// skipWithoutLastNode leaves the third node stopped, and no company with the snapshot to which the others have skipped.
+func skipWithoutLastNode(t *testing.T) (s *skipTest, container string) {
+	s = startSkipTest(t, 3)
 	nodes := s.lagging.Nodes
 	require.NoError(t, s.Stop(newTestContext(t), nodes...))
-	container := s.certifySnapshot("port2")
+	container = s.certifySnapshot("port2")
 	require.NoError(t, s.StartAndWait(newTestContext(t), nodes[:2]...))
 	s.waitForLogLines(snapshotLoadedMessage, 1, nodes[:2]...)
 	for _, node := range s.ListNodes() {
@@ -298,6 +300,31 @@ func TestSkippedEntriesAreExecutedByANodeThatFindsNoSnapshot(t *testing.T) {
 			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, name)))
 		}
 	}
+	return s, container
+}
+
+func TestReplayOfSkippedEntriesResumesAfterARestart(t *testing.T) {
+	s, container := skipWithoutLastNode(t)
+	node, nodes := s.lagging.Nodes[2], s.lagging.Nodes[2:]
+	require.NoError(t, s.SetBandwidth(newTestContext(t), nodes, s.ListOtherNodes(nodes), 400<<10))
+	require.NoError(t, s.Start(newTestContext(t), node))
+	s.waitForLogLines("replaying the skipped entries", 1, node)
+	require.NoError(t, s.Stop(newTestContext(t), node))
+	require.NoError(t, s.Start(newTestContext(t), node))
+	s.waitForLogLines("executing the skipped entries", 2, node)
+	require.NoError(t, s.SetBandwidth(newTestContext(t), nodes, s.ListOtherNodes(nodes), 0))
+	s.waitForLogLines("executed the skipped entries", 1, node)
+	text, err := os.ReadFile(node.LogFile)
+	require.NoError(t, err)
+	starts := regexp.MustCompile(`executing the skipped entries.*?from_size\D+(\d+)`).FindAllSubmatch(text, -1)
+	require.NotEqual(t, string(starts[0][1]), string(starts[len(starts)-1][1]))
+	startLoad(t, s.lagging.ProfileFile, "carrier2").verify(s.lagging.Nodes...)
+	s.requireWholeLedger(container)
+}
+
+func TestSkippedEntriesAreExecutedByANodeThatFindsNoSnapshot(t *testing.T) {
+	s, container := skipWithoutLastNode(t)
+	nodes := s.lagging.Nodes
 	require.NoError(t, s.Start(newTestContext(t), nodes[2]))
 	s.waitForLogLines(skipAppliedMessage, 1, nodes[2])
 	require.NoError(t, s.Kill(newTestContext(t), nodes[0])) // Every private write now needs the paused node.

@@ -9,7 +9,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // A node can flush only a position, so without one it starts the replay again after a restart.
@@ -28,7 +27,5 @@ func TestInterruptedReplayOfSkippedEntriesKeepsItsLastSlot(t *testing.T) {
 	}
 	target := l.voter.GetPosition()
 	require.ErrorIs(t, lagging.ReplaySkippedEntries(t.Context(), &target, fetchUntilStop), context.Canceled)
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, checkpoints[1], lagging.GetPosition().Checkpoint)
-	})
+	require.Equal(t, checkpoints[1], lagging.GetPosition().Checkpoint)
 }
