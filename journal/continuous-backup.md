@@ -67,5 +67,5 @@ A restore replayed 481,000 private and 291,000 shared entries in 3.7 s. Killing 
 ## Limits
 
 - Each node merges its state differently, so a node's first base backup uploads its whole state. A change of leader alone starts none.
-- Nothing shows that the store has hidden its newest objects. The restore prints the last time, for the operator to judge.
+- Nothing shows that the store has hidden its newest objects together with their [end markers](bugs/bug-restore-misses-lost-newest-object.md). The restore prints the last time, for the operator to judge.
 - A purge must delete whole base backups and log objects, and the noncurrent versions of a versioned bucket, which `Delete` leaves.

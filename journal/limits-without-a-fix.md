@@ -40,7 +40,41 @@ node holds a second result, and the promise that a majority keeps committing obl
 [no longer outvotes](bugs/bug-copied-ledger-outvotes-a-correct-one.md) the node that returns, unless that one is so far behind that it must copy too.
 
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsAWriteThatWasNotUploadedYet`). No other company
-may hold them, so no copy exists. Durability is promised only while a majority survives.
+may hold them, so no copy exists. Durability is promised only while a majority survives. Acknowledging a write only after its upload would make that
+copy, but then no write could be acknowledged while the archive is down, or without one, which is promised too.
+
+**An archive that is rolled back as a whole restores without an error** (`TestRestoreNoticesThatTheWholeArchiveWasRolledBack`). An
+[end marker](bugs/bug-restore-misses-lost-newest-object.md) shows the loss of the newest object. Without both, the archive has the bytes that it had a second
+earlier, and a restore after a site failure at that moment must succeed. Further markers only raise the number of objects that must be lost. 0.4.0 stored none.
+
+**The status shows damage only after a read** (`TestStatusShowsACorruptObjectBeforeItIsRead`). A store announces no corruption, so until the leader reads the
+object, it has received the same bytes as from an intact archive. We made it [read all objects in turn](bugs/bug-status-healthy-with-corrupt-object.md). A higher rate
+shortens the wait, at the price of the downloads, and cannot end it.
+
+**An archive of 0.4.0 has one copy of a shared state file** (`TestArchiveWithoutDuplicatesSurvivesAMissingSharedFile`). We made the restore
+[use the file's parity](bugs/bug-corrupt-state-file-without-duplicate.md). If the object is missing, its request ids and final refusals are nowhere else: the chains
+hold neither, and the log starts after the first base backup, which has that file too.
+
+**A bare position of 0.3.0 passes after a rollback** (`TestBarePositionIsRefusedAfterARollbackToAnEarlierRelease`). In one run, 0.3.0 gave out `carrier1:100`, and the
+disks went back to 50 entries before the upgrade. In another, the company upgraded at 50, and a user typed `carrier1:100`, which the manual of 0.4.0 defines as that index.
+The disks and the call are equal, so refusing the first breaks every program that uses the documented form. `carrier1.G:100`, which nodes give out, is safe.
+
+**A lost record version can pass under a clock that was set back** (`TestLostVersionIsRejectedAfterTheClockWasSetBack`). With the same disk and the same time, two
+histories differ only in their random bits. Versions are integers below 2^53, so some draws overlap. More bits would only make that rarer, and would put a lost history's
+versions ahead of the clock. Versions would then repeat under a right clock too, which [they now never do](lineages.md#numbers).
+
+**The last common position of a lost generation is only a bound** (`TestRefusalOfALostGenerationNamesAPositionThatItsHistoryHad`). The lost generation may have begun at any
+entry of the restored ledger. The ledger and the refused position are the same in each case, because 63 bits cannot hold an ancestry. The only position that is common in
+all of them is the chain's start, and naming it would make every client discard its copy after each rollback. The message says "or earlier", which is true.
+
+**A shared position of a lost recovery with a higher id times out** (`TestSharedPositionThatWasLostUnderAClockAheadIsRefused`). In another run, that id is of a later
+recovery, of which the company has yet to hear, and the read must succeed once it has. The configuration and the position are equal in both. Only a new block of the present epoch tells them
+apart, so each such read would have to write to every company's ledger, for any holder of a read token. The timeout gives no wrong answer.
+
+**`GetRequest` cannot report a pending request's refusal under apply rules 5** (`TestGetRequestReturnsTheRefusalOfAPendingRequestUnderApplyRules5`). The call has no digest, so
+its `INVALID_ARGUMENT` is true only if no other contents can commit under the id; otherwise [a request runs twice](bugs/bug-get-request-reports-refusal-of-other-contents.md).
+Nodes of 0.4.0 admit other contents unless the id has an outcome or is deferred, and upgraded ones must apply the log as they do. A placeholder with either
+state would make those nodes report a result, or `PENDING` for good, for a refused request. Before rule version 3, no request list can carry the refusal across a restore.
 
 **A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
 Take a backup with a pending batch. In one run, the lost generation gave it a new number and anchor, and it committed. In another, it never
@@ -167,6 +201,7 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | Limit | Argument |
 |---|---|
 | `recovery sign --trust-author` accepts unchecked entries. | The command refuses without the flag, and a recovery is needed only after more than f companies have failed. Signers could execute the entries instead, which would be a feature. |
+| The timeline of an abandoned restore with a higher generation never expires. | An unapproved restore acknowledges private writes, and its timeline may be their only copy. The older site cannot tell whether it or the restore was abandoned, so nothing proves that timeline unneeded (`TestSiteFromBeforeARestoreNeverExpiresIt`). It does not grow, and the next restore expires it. |
 | An offline recovery can lose an acknowledged shared entry. | Its n - f signers and the n - f participants share more than f companies. All of those must have lost their data or lie. An offline verifier cannot learn that a receipt's entry was lost. |
 | During the catch-up after a restore, a holder condition uses the earlier holder. | It is promised to hold at its position in the company ledger, where the later handoff follows it. Refusing it would let other companies stall a private write (`TestPrivateCallsDoNotWaitForTheCatchUpAfterARestore`). |
 | A restore can reorder pending shared requests. | A batch whose number the lost generation has used moves to the end of the outbox. A request is never divided, so its transactions keep their order. Requests that are pending together have no promised order. |

@@ -29,6 +29,12 @@ func readRevocations(directory string) (revocation.List, error) {
 // readSummary returns the summary of the configured archive, with the revocations of the backup directory added. It
 // follows openStagedLedger.
 func (j *restoreJob) readSummary(ctx context.Context) (summary continuous.Summary, err error) {
+	defer func() {
+		if summary.RevocationsErr != nil {
+			j.Logger.Warn("the archive's newest list of removed nodes is unreadable, so a node that was removed last is "+
+				"refused only if peers does not list it", "error", summary.RevocationsErr)
+		}
+	}()
 	if j.options.Archive != nil {
 		return j.options.Archive.Result.Summary, nil
 	}

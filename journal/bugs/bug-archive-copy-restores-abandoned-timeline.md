@@ -11,7 +11,7 @@ on the abandoned timeline, without the later writes. 0.4.0 refused with "has bra
 the time of the restore itself and the store's times must both be later. A first attempt lacked this second rule, and the seeded fault
 test then found an archive from which no time could be restored without `--timeline`.
 
-The cost is that a restore whose clock is slow enough to overlap the previous timeline needs `--timeline`, because it looks the same as
-this copy (`TestRestoreUnderASlowClockIsTheDefault`, expected to fail).
+A restore whose clock is slow enough to overlap the previous timeline looked the same as this copy, until it
+[stored its succession](bug-wrong-clock-makes-a-restore-a-branch.md).
 
 **Test:** `TestCopyOfAnArchiveSelectsNoAbandonedRestore`, `TestCopyOfAnArchiveSelectsNoEarlierRestoreWithAHigherGeneration`.

@@ -9,6 +9,7 @@ took no further base backup.
 fell back to an earlier base backup.
 
 **Fix:** A backup object counts as corrupt if its download makes no progress both before and after the store has served
-another object. Segments are left out: the check lists a directory, which every failing read of a client would repeat.
+another object. The same holds for a segment, which was at first left out because each failing read of a client would have listed the whole
+archive. That listing now ends after 64 objects.
 
-**Test:** `TestWithheldObjectIsDamagedOnlyWhileOthersAreServed`. `TestWithheldSegmentIsDamaged` is expected to fail.
+**Test:** `TestWithheldObjectIsDamagedOnlyWhileOthersAreServed`, `TestWithheldSegmentIsDamaged`.

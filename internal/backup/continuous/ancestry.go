@@ -122,9 +122,10 @@ func (t Timeline) followsGapAfter(other Timeline) bool {
 		(t.privateSize == 0 || t.isDescendantOf(other.ancestry))
 }
 
-// supersedes reports whether the company has gone on from other to t. Lineages and log positions decide that. A clock
-// can only make it ambiguous, except between restores of which the later has no higher generation.
-func (t Timeline) supersedes(other Timeline) bool {
+// supersedes reports whether the company has gone on from other to t. Lineages, log positions and successions decide
+// that. A clock can only make it ambiguous, except between restores of which the later has no higher generation. A
+// succession has no time, so it counts only if the store had received t within target.
+func (t Timeline) supersedes(other Timeline, target Target) bool {
 	switch {
 	case !t.canSupersede(other):
 		return false
@@ -132,6 +133,10 @@ func (t Timeline) supersedes(other Timeline) bool {
 		return true
 	case len(t.listRestoresMissingIn(other.ancestry)) == 0:
 		return t.followsGapAfter(other)
+	case other.succeeds(t):
+		return false
+	case t.succeeds(other) && t.end.getGeneration() >= other.end.getGeneration() && target.includesTime(t.firstStoreTime):
+		return true
 	case other.privateSize > 0 && len(other.listRestoresMissingIn(t.ancestry)) == 0:
 		return t.startsAfter(other)
 	case t.lastStoreTime.Before(other.firstStoreTime):

@@ -114,7 +114,7 @@ func (r *Repository) uploadStateFiles(ctx context.Context, snapshot *storage.Sna
 	}
 	// Every later base backup would share a corrupt part.
 	names := slices.DeleteFunc(listPartNames(files...), func(name string) bool { return !parts.containsName(name) })
-	sampledNames, err := r.listCorruptObjects(ctx, names, len(names), maxSampleBytes)
+	sampledNames, err := r.listCorruptObjects(ctx, names, maxSampleBytes)
 	if err != nil {
 		return err
 	}

@@ -12,9 +12,13 @@ import (
 // catalog is the graph of a repository: the points that can be restored, and the log objects between them.
 type catalog struct {
 	// bases is sorted by index, and then by upload. One that is appended after the listing is not in the graph.
-	bases      []baseBackup
-	logObjects []logObject
-	unparsed   []archive.ObjectInfo
+	bases               []baseBackup
+	logObjects, markers []logObject
+	successions         []succession
+	corrections         []correction
+	unparsed            []archive.ObjectInfo
+	// correctedTimes is the contents of corrections.
+	correctedTimes map[point]time.Time
 	// storeTime is the store's clock at the last upload.
 	storeTime time.Time
 
@@ -31,7 +35,12 @@ type edge struct {
 	object logObject
 }
 
+// loadCatalog lists in the reverse order of the uploads, so that it sees no object without one that precedes it.
 func (r *Repository) loadCatalog(ctx context.Context) (*catalog, error) {
+	markers, err := listDirectory(ctx, r, archive.KeyRange{Directory: markerDirectory}, parseMarkerName)
+	if err != nil {
+		return nil, err
+	}
 	bases, err := r.listBases(ctx)
 	if err != nil {
 		return nil, err
@@ -40,14 +49,28 @@ func (r *Repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	if err != nil {
 		return nil, err
 	}
+	successions, err := listDirectory(ctx, r, archive.KeyRange{Directory: successionDirectory}, parseSuccessionName)
+	if err != nil {
+		return nil, err
+	}
+	corrections, err := listDirectory(ctx, r, archive.KeyRange{Directory: correctionDirectory}, parseCorrectionName)
+	if err != nil {
+		return nil, err
+	}
 	c := &catalog{
-		bases: bases.objects, logObjects: log.objects, unparsed: slices.Concat(bases.unparsed, log.unparsed),
-		storeTime: getLaterTime(bases.lastModificationTime, log.lastModificationTime),
-		outgoing:  map[point][]edge{}, incoming: map[point][]edge{}, corruptSuccessors: map[point][]logObject{},
+		bases: bases.objects, logObjects: log.objects, markers: markers.objects, successions: successions.objects,
+		unparsed: slices.Concat(
+			markers.unparsed, bases.unparsed, log.unparsed, successions.unparsed, corrections.unparsed),
+		corrections: corrections.objects,
+		storeTime:   getLaterTime(bases.lastModificationTime, log.lastModificationTime),
+		outgoing:    map[point][]edge{}, incoming: map[point][]edge{}, corruptSuccessors: map[point][]logObject{},
 	}
 	slices.SortFunc(c.bases, func(a, b baseBackup) int {
 		return cmp.Or(cmp.Compare(a.point.index, b.point.index), a.storeTime.Compare(b.storeTime), a.time.Compare(b.time))
 	})
+	if c.correctedTimes, err = r.readCorrectedTimes(ctx, c.corrections); err != nil {
+		return nil, err
+	}
 	if err := r.linkPoints(ctx, c); err != nil {
 		return nil, err
 	}
@@ -114,15 +137,18 @@ func listPoints(bases []baseBackup) (points []point) {
 	return points
 }
 
-// listUnreachableObjects returns the log objects that none of bases leads to.
+// listUnreachableObjects returns the log objects and the end markers that none of bases leads to.
 func (c *catalog) listUnreachableObjects(bases []baseBackup) []logObject {
-	isReachable := map[logObject]bool{}
+	isReachable, isRestorable := map[logObject]bool{}, map[point]bool{}
 	visitPoints(listPoints(bases), func(current point) (next []point) {
+		isRestorable[current] = true
 		for _, found := range c.outgoing[current] {
 			isReachable[found.object] = true
 			next = append(next, found.object.end)
 		}
 		return next
 	})
-	return slices.DeleteFunc(slices.Clone(c.logObjects), func(object logObject) bool { return isReachable[object] })
+	return slices.DeleteFunc(slices.Concat(c.logObjects, c.markers), func(object logObject) bool {
+		return isReachable[object] || object.isEndMarker() && isRestorable[object.end]
+	})
 }

@@ -19,9 +19,6 @@ const (
 	// parts, of its segments of each chain and of the log objects after it.
 	probeInterval     = 5 * time.Second
 	probedObjectCount = 2
-	// These limit what one check reads back.
-	maxCheckedObjectCount = 64
-	maxCheckedBytes       = 64 << 20
 )
 
 // findCompleteBase returns the requirements of the newest base backup of timeline, or zero ones if there is none or it
@@ -59,9 +56,9 @@ func selectRandom[T any](items []T, count int) (selected []T) {
 
 // listCorruptObjects reads a random sample of names, of up to about maxBytes.
 func (r *Repository) listCorruptObjects(
-	ctx context.Context, names []string, maxCount, maxBytes int,
+	ctx context.Context, names []string, maxBytes int,
 ) (corruptNames []string, _ error) {
-	for _, name := range selectRandom(names, maxCount) {
+	for _, name := range selectRandom(names, len(names)) {
 		data, err := r.objects.ReadObject(ctx, name)
 		if ignoreCorruption(err) != nil {
 			return nil, err

@@ -106,18 +106,43 @@ func (w *partWriter) flushPart() error {
 	return w.writeObject(name, part)
 }
 
+// readPart reads a missing or corrupt part from the duplicate.
+func (r *Repository) readPart(ctx context.Context, file storedFile, offset int64) ([]byte, error) {
+	data, err := r.objects.ReadObject(ctx, file.getPartName(offset))
+	if errors.Is(err, storage.ErrDamaged) {
+		duplicate, duplicateErr := r.objects.ReadObject(ctx, file.getDuplicate().getPartName(offset))
+		if !errors.Is(duplicateErr, storage.ErrDamaged) {
+			return duplicate, duplicateErr
+		}
+	}
+	return data, err
+}
+
+// readStateFile passes a state file to receive, which must verify its digest. If a part has no intact copy, receive
+// gets the unauthenticated plaintext of the corrupt one, for the file's parity to repair.
+func (r *Repository) readStateFile(ctx context.Context, file storedFile, receive func(io.Reader) error) error {
+	var damageErr, outageErr error
+	readPart := func(offset int64) ([]byte, error) {
+		data, err := r.readPart(ctx, file, offset)
+		if errors.Is(err, storage.ErrDamaged) {
+			damageErr, data = cmp.Or(damageErr, err), make([]byte, min(partBytes, file.size-offset))
+			err = r.objects.SalvageObject(ctx, file.getPartName(offset), data)
+		}
+		outageErr = cmp.Or(outageErr, ignoreCorruption(err))
+		return data, err
+	}
+	if err := receive(&partReader{size: file.size, readPart: readPart}); err != nil {
+		return cmp.Or(outageErr, damageErr, err)
+	}
+	return nil
+}
+
 // readFile passes file to consume. A failed download takes precedence over the error of consume, which takes it for
-// corruption. A missing or corrupt part is read from the duplicate.
+// corruption.
 func (r *Repository) readFile(ctx context.Context, file storedFile, consume func(open func() io.Reader) error) error {
 	var downloadErr error
 	readPart := func(offset int64) ([]byte, error) {
-		data, err := r.objects.ReadObject(ctx, file.getPartName(offset))
-		if errors.Is(err, storage.ErrDamaged) {
-			duplicate, duplicateErr := r.objects.ReadObject(ctx, file.getDuplicate().getPartName(offset))
-			if !errors.Is(duplicateErr, storage.ErrDamaged) {
-				data, err = duplicate, duplicateErr
-			}
-		}
+		data, err := r.readPart(ctx, file, offset)
 		downloadErr = cmp.Or(downloadErr, err)
 		return data, err
 	}

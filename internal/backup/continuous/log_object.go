@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -34,8 +35,15 @@ type logObject struct {
 func (o logObject) hasStamp() bool { return o.time.UnixMilli() > 0 }
 
 func (o logObject) getName() string {
+	if o.isEndMarker() {
+		return fmt.Sprintf(markerNameFormat, o.end.index, o.end.tag, o.time.UnixMilli())
+	}
 	return fmt.Sprintf(logNameFormat, o.end.index>>logShardBits, o.end.index%(1<<logShardBits), o.end.tag,
 		o.start.index, o.start.tag, o.time.UnixMilli())
+}
+
+func compareLogObjects(a, b logObject) int {
+	return cmp.Or(cmp.Compare(a.start.index, b.start.index), cmp.Compare(a.end.index, b.end.index))
 }
 
 // formatLogBound returns a bound of an archive.KeyRange, just below the objects that end at index.

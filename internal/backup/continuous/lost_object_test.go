@@ -238,8 +238,45 @@ func TestLaterRestoreShowsThatTheNewestLogObjectIsMissing(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.commitWrites(3, time.Second, c.startRestoredNode(writes...))
 		c.requireRestoreEndsWith(getLast(writes), Target{Until: until})
-		c.removeFiles(newestPath)
+		c.removeFiles(append(c.listPaths("backup/ends"), newestPath)...) // 0.4.0 stores no end marker.
 		_, _, err := c.restoreLedger(Target{Until: until})
 		require.ErrorContains(c, err, "--until "+FormatTime(writes[2].time))
+	})
+}
+
+// createArchiveWithoutDuplicates returns the last write, and the path of a state file that both base backups share.
+func (c *testCompany) createArchiveWithoutDuplicates() (last write, sharedPath string) {
+	node := c.startNode(follower)
+	c.commitWrites(3, time.Second, node)
+	node.SetRole(leader, "self")
+	last = getLast(c.commitWrites(3, testBaseInterval/2, node))
+	node.stop()
+	require.Len(c, c.listTimelines()[0].bases, 2)
+	// 0.4.0 stores no duplicate. A file has one if base backups share it.
+	duplicates := slices.DeleteFunc(c.listPaths("backup/files"),
+		func(path string) bool { return !strings.Contains(path, ".duplicate") })
+	require.NotEmpty(c, duplicates)
+	c.removeFiles(duplicates...)
+	return last, strings.Replace(duplicates[0], ".duplicate", "", 1)
+}
+
+func TestArchiveWithoutDuplicatesSurvivesACorruptSharedFile(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		last, sharedPath := c.createArchiveWithoutDuplicates()
+		intact := c.readFile(sharedPath)
+		c.flipBit(sharedPath)
+		c.requireRestoreEndsWith(last, Target{})
+
+		const headerBytes = 300
+		for _, contents := range [][]byte{
+			intact[:len(intact)-100], slices.Concat(intact[:headerBytes], make([]byte, 512), intact[headerBytes+512:]),
+		} {
+			require.NoError(c, durable.WriteBytes(c.store.FS, sharedPath, contents))
+			c.requireRestoreEndsWith(last, Target{})
+		}
+		beyondRepair := slices.Concat(intact[:headerBytes], make([]byte, len(intact)-headerBytes))
+		require.NoError(c, durable.WriteBytes(c.store.FS, sharedPath, beyondRepair))
+		_, _, err := c.restoreLedger(Target{})
+		require.ErrorContains(c, err, strings.TrimPrefix(sharedPath, c.store.Root+"/"))
 	})
 }

@@ -45,7 +45,8 @@ func (u *Uploader) maintainBases(ctx context.Context) {
 		isDue := status.Term != checkedTerm || state.gapCount != checkedGapCount || !time.Now().Before(nextTime)
 		if !isDue && state.baseErr == nil && time.Since(probeTime) >= probeInterval {
 			// A full store refuses uploads until something is pruned.
-			isDue, probeTime = u.probeRepository(ctx, state) || hadOutage, time.Now()
+			isDue = u.probeRepository(ctx, state) || u.readNextObjects(ctx, state) || hadOutage || state.hasClockStep
+			probeTime = time.Now()
 			u.replaceMissingSegments(ctx, state.missingSegments, false)
 		}
 		if !isDue {
@@ -66,6 +67,7 @@ func (u *Uploader) maintainBases(ctx context.Context) {
 // maintainRepository takes a base backup if one is due, and prunes even if that fails. A base backup outlasts the
 // leadership, so that frequent elections cannot prevent it.
 func (u *Uploader) maintainRepository(ctx context.Context, state uploaderState) error {
+	u.updateState(func(s *uploaderState) { s.hasClockStep = false })
 	c, err := u.Repository.loadCatalog(ctx)
 	if err != nil {
 		return err
@@ -77,30 +79,28 @@ func (u *Uploader) maintainRepository(ctx context.Context, state uploaderState) 
 	}
 	isDue := required.base.point != state.archived && (time.Since(required.base.time).Abs() >= u.BaseInterval ||
 		u.logByteCount.Load() >= max(minLogBytesPerBase, required.getFileBytes()))
-	var corruptNames []string
-	if !isDue {
-		names := slices.Concat(listPartNames(required.files...), listLogNames(current.objects, required.base))
-		corruptNames, err = u.Repository.listCorruptObjects(ctx, names, maxCheckedObjectCount, maxCheckedBytes)
-		if err != nil {
-			return err
-		} else if len(corruptNames) > 0 {
-			u.Logger.Warn("the newest backup has corrupt objects; taking a base backup", "objects", corruptNames)
-			required, isDue = requirements{}, true
-		}
+	if len(u.getState().corruptNames) > 0 {
+		required, isDue = requirements{}, true
 	}
 	u.updateState(func(s *uploaderState) {
 		isEarlier := func(object logObject) bool { return object.end.index <= state.archived.index }
 		s.requiredLog = slices.Concat(current.objects, slices.DeleteFunc(slices.Clone(s.requiredLog), isEarlier))
+		if points := listDatedPoints(current.objects, current.bases); len(points) > 0 {
+			s.lastTime = getLaterTime(s.lastTime, points[len(points)-1].time)
+		}
 	})
 	if err = u.recordBase(ctx, c, required, state.gapCount); err == nil && state.logErr != nil {
 		err = state.logErr
 	} else if err == nil && isDue {
-		if required, err = u.createBase(ctx, corruptNames); err != nil {
+		if required, err = u.createBase(ctx, c.timelines); err != nil {
 			err = fmt.Errorf("take a base backup: %w", err)
 		} else {
 			c.bases = append(c.bases, required.base) // It may share a file with an expired one.
 			err = u.recordBase(ctx, c, required, state.gapCount)
 		}
+	}
+	if err == nil {
+		err = u.Repository.storeCorrectedTimes(ctx, c, current)
 	}
 	if u.Log.Status().Role == companylog.RoleLeader {
 		u.pruneRepository(ctx, c, current)
@@ -164,8 +164,8 @@ func (u *Uploader) findOwnTimeline(ctx context.Context, c *catalog, current Time
 	return own, err
 }
 
-// createBase reuses no part among corruptNames.
-func (u *Uploader) createBase(ctx context.Context, corruptNames []string) (requirements, error) {
+// createBase reuses no part that a probe has found corrupt. timelines are those of the archive.
+func (u *Uploader) createBase(ctx context.Context, timelines []Timeline) (requirements, error) {
 	snapshot, err := u.Source.CreateSnapshot(ctx, 0, true)
 	if err != nil {
 		return requirements{}, err
@@ -182,7 +182,10 @@ func (u *Uploader) createBase(ctx context.Context, corruptNames []string) (requi
 	}
 	logByteCount := u.logByteCount.Load()
 	manifest := &baseManifest{inventory: &snapshot.Inventory, revocations: u.EncodeRevocations()}
-	err = u.Repository.uploadStateFiles(ctx, snapshot, corruptNames)
+	err = u.Repository.storeSuccessions(ctx, newAncestry(snapshot.Manifest), timelines)
+	if err == nil {
+		err = u.Repository.uploadStateFiles(ctx, snapshot, u.getState().corruptNames)
+	}
 	if err == nil {
 		err = u.Repository.uploadBase(ctx, base, u.Source, manifest)
 	}
@@ -191,6 +194,10 @@ func (u *Uploader) createBase(ctx context.Context, corruptNames []string) (requi
 		return requirements{}, err
 	}
 	u.logByteCount.Add(-logByteCount)
+	u.updateState(func(s *uploaderState) {
+		s.corruptNames = nil
+		s.requestEndMarker(base.point, base.time)
+	})
 	u.Logger.Info("took a base backup", "index", flushed.index, "seconds", time.Since(base.time).Seconds())
 	return u.Repository.listRequirements(base, manifest), nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCopyOfAnArchiveSelectsNoAbandonedRestore(t *testing.T) {
@@ -56,8 +55,40 @@ func TestRestoreUnderASlowClockIsTheDefault(t *testing.T) {
 		restored := getLast(c.listTimelines())
 		c.misdateBase(restored.bases[0], -time.Hour)
 		c.requireRestoreEndsWith(last, Target{TimelineID: restored.ID})
-		_, _, err := c.restoreLedger(Target{})
-		knownbug.ExpectFailure(c, func(t require.TestingT) { require.NoError(t, err) })
+		c.requireRestoreEndsWith(last, Target{})
+		_, _, err := c.restoreLedger(Target{Until: getLast(writes).time})
+		require.ErrorContains(c, err, "has branched", "the slow clock has dated later writes before --until")
+		c.copyArchive()
+		c.requireRestoreEndsWith(last, Target{})
+	})
+}
+
+func TestRestoreAfterALastWriteUnderAFastClockIsTheDefault(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		writes := c.commitWrites(3, time.Second, node)
+		c.commitMisdatedWrite(node, time.Hour)
+		time.Sleep(time.Second)
+		node.stop()
+		node = c.startRestoredNode(writes[:2]...)
+		last := getLast(c.commitWrites(3, time.Second, node))
+		node.stop()
+		c.copyArchive()
+		c.requireRestoreEndsWith(last, Target{})
+	})
+}
+
+func TestSuccessionExpiresWithItsPredecessor(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		writes := c.commitWrites(3, time.Second, node)
+		node.stop()
+		node = c.startRestoredNode(writes...)
+		c.commitWrites(9, testRetention/10, node)
+		require.Len(c, c.listPaths("backup/successions"), 1)
+		c.commitWrites(15, testRetention/10, node)
+		require.Len(c, c.listTimelines(), 1)
+		require.Empty(c, c.listPaths("backup/successions"))
 	})
 }
 

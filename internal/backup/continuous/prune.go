@@ -3,8 +3,8 @@ package continuous
 import (
 	"context"
 	"path"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +14,9 @@ import (
 
 // minBaseCount base backups outlast the retention, so that one corrupt object does not prevent a restore.
 const minBaseCount = 2
+
+// temporaryNamePattern matches the file of an interrupted upload to a directory.
+var temporaryNamePattern = regexp.MustCompile(`\.(log|base|end|succession|times)\.`)
 
 // retentionClock gives a present time that no single wrong clock can move ahead.
 type retentionClock struct {
@@ -54,9 +57,9 @@ func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timel
 	for _, base := range expiredBases {
 		expiredNames = append(expiredNames, base.getName())
 	}
+	unreferenced = slices.Concat(unreferenced, current.listRedundantMarkers(), c.listObsoleteNames(cutoff))
 	for _, info := range c.unparsed {
-		isTemporary := strings.Contains(info.Name, ".log.") || strings.Contains(info.Name, ".base.")
-		if isTemporary && info.ModificationTime.Before(cutoff) {
+		if temporaryNamePattern.MatchString(info.Name) && info.ModificationTime.Before(cutoff) {
 			unreferenced = append(unreferenced, info.Name)
 		}
 	}
@@ -71,7 +74,23 @@ func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timel
 	if err := r.deleteObjects(ctx, expiredNames); err != nil {
 		return err
 	}
-	return r.deleteObjects(ctx, unreferenced)
+	return r.deleteObjects(ctx, slices.Compact(slices.Sorted(slices.Values(unreferenced))))
+}
+
+// listObsoleteNames returns those of the successions and corrections that precede cutoff, and whose point is pruned.
+func (c *catalog) listObsoleteNames(cutoff time.Time) (names []string) {
+	addName := func(name string, subject point, storeTime time.Time) {
+		if _, isRestorable := c.outgoing[subject]; !isRestorable && storeTime.Before(cutoff) {
+			names = append(names, name)
+		}
+	}
+	for _, listed := range c.successions {
+		addName(listed.getName(), listed.predecessorEnd, listed.storeTime)
+	}
+	for _, listed := range c.corrections {
+		addName(listed.getName(), listed.lastPoint, listed.storeTime)
+	}
+	return names
 }
 
 // findHorizon returns the index of the last base backup of current that precedes cutoff and can replace all earlier

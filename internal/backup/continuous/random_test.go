@@ -39,18 +39,13 @@ func (r *faultRun) injectWrongClock() {
 	time.Sleep(2 * time.Second)
 }
 
-// listNewestPaths returns a log object and a base backup whose loss nothing can show.
-func (r *faultRun) listNewestPaths() []string {
-	return []string{getLast(r.listPaths("backup/log")), getLast(r.listPaths("backup/bases"))}
-}
-
+// damageObject spares the end markers, because nothing shows the loss of both the newest object and its marker.
 func (r *faultRun) damageObject() {
-	newest := r.listNewestPaths()
-	paths := r.listPaths("")
+	paths := r.listPathsWithoutMarkers("")
 	r.isDamaged = true
 	if path := paths[r.random.IntN(len(paths))]; r.random.IntN(2) == 0 && !strings.HasSuffix(path, ".segment") {
 		r.flipBit(path)
-	} else if !slices.Contains(newest, path) {
+	} else {
 		r.removeFiles(path)
 	}
 }

@@ -21,9 +21,12 @@ import (
 
 // The directories below CONSORTIUM/COMPANY/backup in the store.
 const (
-	logDirectory  = "log"
-	baseDirectory = "bases"
-	fileDirectory = "files"
+	logDirectory        = "log"
+	baseDirectory       = "bases"
+	fileDirectory       = "files"
+	markerDirectory     = "ends"
+	successionDirectory = "successions"
+	correctionDirectory = "corrections"
 )
 
 const (

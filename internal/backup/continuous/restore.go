@@ -170,8 +170,8 @@ func (j *restoreJob) downloadBase(ctx context.Context, attempt *restoreAttempt) 
 		return err
 	}
 	for _, descriptor := range inventory.Manifest.State.ListFiles() {
-		writeFile := func(open func() io.Reader) error { return incoming.WriteStateFile(descriptor, open()) }
-		if err := j.readFile(ctx, j.getStateFile(descriptor), writeFile); err != nil {
+		writeFile := func(source io.Reader) error { return incoming.WriteStateFile(descriptor, source) }
+		if err := j.readStateFile(ctx, j.getStateFile(descriptor), writeFile); err != nil {
 			return err
 		}
 	}

@@ -127,7 +127,7 @@ func TestLossOfAnyObjectShortensNoRestoreSilently(t *testing.T) {
 		node := c.startNode(leader)
 		writes := c.commitWrites(14, 7*time.Second, node)
 		node.stop()
-		refusalCount, lastLogPath := 0, getLast(c.listPaths("backup/log"))
+		refusalCount := 0
 		for _, path := range c.listPaths("") {
 			original := c.readFile(path)
 			flipped := slices.Clone(original)
@@ -139,8 +139,6 @@ func TestLossOfAnyObjectShortensNoRestoreSilently(t *testing.T) {
 				}
 				stateDigest, _, err := c.restoreLedger(Target{})
 				switch {
-				case contents == nil && path == lastLogPath: // Nothing shows that the newest object has existed.
-					require.Equal(c, writes[len(writes)-2].stateDigest, stateDigest)
 				case err == nil:
 					require.Equal(c, getLast(writes).stateDigest, stateDigest, path)
 				case strings.HasSuffix(path, ".log"):

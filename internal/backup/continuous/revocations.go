@@ -15,6 +15,8 @@ type Summary struct {
 	Revocations revocation.List
 	// LastGeneration is the highest generation of any object, or 0 if there is none.
 	LastGeneration uint64
+	// RevocationsErr, unless nil, is why the newest list of some timeline is unreadable. Revocations has an older one.
+	RevocationsErr error
 }
 
 // ReadSummary lists the repository, and reads its newest objects.
@@ -28,11 +30,10 @@ func (r *Repository) ReadSummary(ctx context.Context) (Summary, error) {
 
 func (r *Repository) readSummary(ctx context.Context, contents Contents) (summary Summary, _ error) {
 	for _, history := range slices.Concat(contents.Timelines, listFragments(contents.unreachable)) {
-		list, err := r.readLastRevocations(ctx, history)
-		if err != nil {
+		if err := r.addLastRevocations(ctx, history, &summary); err != nil {
 			return summary, err
 		}
-		summary = Summary{summary.Revocations.Merge(list), max(summary.LastGeneration, history.end.getGeneration())}
+		summary.LastGeneration = max(summary.LastGeneration, history.end.getGeneration())
 	}
 	return summary, nil
 }
@@ -40,10 +41,11 @@ func (r *Repository) readSummary(ctx context.Context, contents Contents) (summar
 // listFragments returns each unbroken sequence among objects as a timeline without a base backup.
 func listFragments(objects []logObject) (fragments []Timeline) {
 	byEnd := map[point][]logObject{}
-	slices.SortFunc(objects, func(a, b logObject) int { return cmp.Compare(a.start.index, b.start.index) })
+	slices.SortFunc(objects, compareLogObjects)
 	for _, object := range objects {
-		byEnd[object.end] = append(byEnd[object.start], object)
+		sequence := append(byEnd[object.start], object)
 		delete(byEnd, object.start)
+		byEnd[object.end] = sequence
 	}
 	for end, sequence := range byEnd {
 		fragments = append(fragments, Timeline{end: end, objects: sequence})
@@ -51,27 +53,38 @@ func listFragments(objects []logObject) (fragments []Timeline) {
 	return fragments
 }
 
-// readLastRevocations returns the list in the last intact object of timeline, or an empty one if there is none.
-func (r *Repository) readLastRevocations(ctx context.Context, timeline Timeline) (revocation.List, error) {
-	for objects, bases := timeline.objects, timeline.bases; len(objects)+len(bases) > 0; {
+// addLastRevocations merges the list in the last intact object of timeline into summary.
+func (r *Repository) addLastRevocations(ctx context.Context, timeline Timeline, summary *Summary) error {
+	objects, bases := slices.Concat(timeline.objects, timeline.markers), timeline.bases
+	slices.SortFunc(objects, func(a, b logObject) int { return cmp.Compare(a.end.index, b.end.index) })
+	var firstErr error
+	for len(objects)+len(bases) > 0 {
+		var index uint64
+		var encoded []byte
 		var err error
 		lastObject, lastBase := len(objects)-1, len(bases)-1
 		if lastBase < 0 || lastObject >= 0 && objects[lastObject].end.index > bases[lastBase].point.index {
 			var contents logContents
-			if contents, err = r.readLogObject(ctx, objects[lastObject]); err == nil {
-				return revocation.DecodeList(contents.revocations)
-			}
-			objects = objects[:lastObject]
+			contents, err = r.readLogObject(ctx, objects[lastObject])
+			index, encoded, objects = objects[lastObject].end.index, contents.revocations, objects[:lastObject]
 		} else {
 			var manifest *baseManifest
 			if manifest, err = r.readManifest(ctx, bases[lastBase]); err == nil {
-				return revocation.DecodeList(manifest.revocations)
+				encoded = manifest.revocations
 			}
-			bases = bases[:lastBase]
+			index, bases = bases[lastBase].point.index, bases[:lastBase]
 		}
-		if ignoreCorruption(err) != nil {
-			return revocation.List{}, err
+		if err == nil {
+			list, err := revocation.DecodeList(encoded)
+			if summary.Revocations = summary.Revocations.Merge(list); err != nil || index == timeline.end.index {
+				return err
+			}
+			break
+		} else if ignoreCorruption(err) != nil {
+			return err
 		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return revocation.List{}, nil
+	summary.RevocationsErr = cmp.Or(summary.RevocationsErr, firstErr)
+	return nil
 }

@@ -72,7 +72,8 @@ func (c Contents) selectTimeline(target Target) (Timeline, error) {
 		isCompeting := func(other Timeline) bool {
 			// A slow clock can date the start of selected within the other timeline.
 			isMisdated := !target.includesTime(other.End) && !target.includesTime(selected.firstStoreTime)
-			return other.end != selected.end && (!selected.supersedes(other) || isMisdated && !selected.spansEndOf(other))
+			return other.end != selected.end &&
+				(!selected.supersedes(other, target) || isMisdated && !selected.spansEndOf(other))
 		}
 		if !slices.ContainsFunc(candidates, isCompeting) {
 			return selected, nil
@@ -91,7 +92,7 @@ func (c Contents) checkNoWriteFollows(selected Timeline, target Target) error {
 		if later.followsGapAfter(selected) {
 			return fmt.Errorf("the archived log has a gap up to %s; %s", FormatTime(later.Start), adviseUntil(selected.End))
 		}
-		if target.TimelineID == "" && !target.includesTime(later.Start) && !selected.supersedes(later) &&
+		if target.TimelineID == "" && !target.includesTime(later.Start) && !selected.supersedes(later, target) &&
 			target.includesTime(later.getDivergenceTime(selected)) {
 			return fmt.Errorf("timeline %s may have begun by --until, but its first base backup is of %s; %s",
 				later.ID, FormatTime(later.Start), adviseUntil(selected.End))

@@ -25,6 +25,9 @@ type Timeline struct {
 	bases []baseBackup
 	// objects leads from the first base backup to end, and can hold an entry twice. It is sorted by start index.
 	objects []logObject
+	// markers has the end markers of its points, and successions those whose predecessor it is.
+	markers     []logObject
+	successions []succession
 	// hasPoint has end, and each point that leads to it.
 	hasPoint map[point]bool
 	// correctedTimes has the true time of each point that a fast clock has dated.
@@ -78,10 +81,11 @@ func (c *catalog) getTimeline(end point) Timeline {
 		}
 		return previous
 	})
-	t.objects = slices.SortedFunc(maps.Keys(hasObject), func(a, b logObject) int {
-		return cmp.Or(cmp.Compare(a.start.index, b.start.index), cmp.Compare(a.end.index, b.end.index))
-	})
+	t.objects = slices.SortedFunc(maps.Keys(hasObject), compareLogObjects)
 	t.bases = slices.DeleteFunc(slices.Clone(c.bases), func(base baseBackup) bool { return !t.hasPoint[base.point] })
+	t.markers = slices.DeleteFunc(slices.Clone(c.markers), func(marker logObject) bool { return !t.hasPoint[marker.end] })
+	t.successions = slices.DeleteFunc(slices.Clone(c.successions),
+		func(listed succession) bool { return listed.predecessorEnd != end })
 	if t.corruptSuccessors = c.corruptSuccessors[end]; len(t.bases) > 0 {
 		t.setTimes(c)
 	}
@@ -125,7 +129,9 @@ func (t *Timeline) setTimes(c *catalog) {
 		}
 	}
 	for _, dated := range slices.Backward(points) {
-		if dated.time.Sub(getLaterTime(minLaterTime, dated.storeTime)) > maxClockSkew {
+		if corrected, isStored := c.correctedTimes[dated.point]; isStored {
+			t.correctedTimes[dated.point] = corrected
+		} else if dated.time.Sub(getLaterTime(minLaterTime, dated.storeTime)) > maxClockSkew {
 			t.correctedTimes[dated.point] = dated.storeTime
 		}
 		minLaterTime = getEarlierTime(minLaterTime, dated.time)

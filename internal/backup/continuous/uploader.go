@@ -56,8 +56,9 @@ type Uploader struct {
 	logByteCount atomic.Int64
 	// uploadMutex serializes the calls of advanceLog.
 	uploadMutex sync.Mutex
-	// retentionClock belongs to maintainBases.
+	// retentionClock and readQueue belong to maintainBases.
 	retentionClock retentionClock
+	readQueue      readQueue
 
 	mutex sync.Mutex
 	state uploaderState
@@ -75,11 +76,19 @@ type uploaderState struct {
 	gapTime  time.Time
 	gapCount int
 	// required and requiredLog are what a restore of archived needs. required is zero while it has no base backup.
-	required                  requirements
-	requiredLog               []logObject
-	missingSegments           segmentLists
-	scrubTime                 time.Time
-	logErr, baseErr, pruneErr error
+	required        requirements
+	requiredLog     []logObject
+	missingSegments segmentLists
+	// corruptNames are the required objects that a probe has found corrupt, until a base backup replaces them.
+	corruptNames []string
+	// marker is the end marker of this node's last upload.
+	marker          logObject
+	isMarkerPending bool
+	// lastTime is that of the newest object with a stamp. hasClockStep reports that it has fallen since the last check.
+	lastTime                             time.Time
+	hasClockStep                         bool
+	scrubTime                            time.Time
+	logErr, markerErr, baseErr, pruneErr error
 	// stored is what ProgressFile holds.
 	stored progress
 }
@@ -115,7 +124,8 @@ func (u *Uploader) GetStatus() Status {
 	status := Status{Lag: getAge(state.pendingTime), Err: state.logErr}
 	if logStatus.Role == companylog.RoleLeader {
 		status.Lag, status.BaseTime = max(status.Lag, getAge(state.gapTime)), state.required.base.time
-		status.Err = cmp.Or(state.logErr, state.baseErr, state.missingSegments.getMissingError(), state.pruneErr)
+		status.Err = cmp.Or(
+			state.logErr, state.baseErr, state.missingSegments.getMissingError(), state.markerErr, state.pruneErr)
 	} else if !shouldUpload(logStatus) && status.Lag < 2*pollInterval {
 		status.Lag = 0
 	}
@@ -141,6 +151,7 @@ func (u *Uploader) Run(ctx context.Context) {
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
 	maintenance.Go(func() { u.maintainBases(ctx) })
+	maintenance.Go(func() { u.maintainEndMarker(ctx) })
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for lastTime, storeTime := (time.Time{}), time.Now(); ; {
@@ -166,13 +177,16 @@ func (u *Uploader) Run(ctx context.Context) {
 
 // UploadLastEntries is called before the log stops. It returns when ctx ends, at the latest.
 func (u *Uploader) UploadLastEntries(ctx context.Context) {
-	if !u.getState().isUploading || !u.recordPendingEntries() {
+	if !u.getState().isUploading {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		u.advanceLog(ctx, true)
+		if u.recordPendingEntries() {
+			u.advanceLog(ctx, true)
+		}
+		_ = u.storeEndMarker(ctx) // A restore can do without it.
 	}()
 	<-ctx.Done()
 }
@@ -263,6 +277,9 @@ func (u *Uploader) uploadRange(ctx context.Context, start point, lastIndex uint6
 		u.logByteCount.Add(int64(len(data)))
 		start = u.updateState(func(s *uploaderState) {
 			s.archived, s.requiredLog = object.end, append(s.requiredLog, object)
+			if s.requestEndMarker(object.end, object.time); object.hasStamp() {
+				s.recordLastTime(object.time)
+			}
 		}).archived
 	}
 	return nil

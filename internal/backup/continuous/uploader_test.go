@@ -204,8 +204,8 @@ func TestBaseBackupUploadsNoFileTwice(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {
 		node := c.startNode(leader)
 		var putCount atomic.Int64
-		node.store.setInterceptor(func(_ context.Context, method, _ string, send func() error) error {
-			if method == "put" {
+		node.store.setInterceptor(func(_ context.Context, method, key string, send func() error) error {
+			if method == "put" && !isMarkerPath(key) {
 				putCount.Add(1)
 			}
 			return send()
@@ -213,7 +213,7 @@ func TestBaseBackupUploadsNoFileTwice(t *testing.T) {
 		c.commitWrites(30, 5*time.Second, node)
 		require.Len(c, c.listPaths("backup/bases"), 3)
 		require.NotEmpty(c, c.listPaths("private"))
-		require.Len(c, c.listPaths(""), int(putCount.Load()))
+		require.Len(c, c.listPathsWithoutMarkers(""), int(putCount.Load()))
 	})
 }
 

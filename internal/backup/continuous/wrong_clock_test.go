@@ -74,7 +74,7 @@ func TestSlowLeaderChangesNeitherRetentionNorRestores(t *testing.T) {
 		runWithCompany(t, func(c *testCompany) {
 			node := c.startNode(leader)
 			writes := c.commitWrites(4, 2*time.Second, node)
-			paths := c.listPaths("backup")
+			paths := c.listPathsWithoutMarkers("backup")
 			c.commitMisdatedWrite(node, -8*day)
 			c.takeMisdatedBase(node, -8*day)
 			last := getLast(c.commitWrites(2, testBaseInterval, node))
@@ -116,9 +116,44 @@ func TestFastLeaderShortensNoRestore(t *testing.T) {
 		c.requireRestoreEndsWith(writes[2], Target{Until: writes[2].time})
 		require.Equal(c, writes[3].time, c.requireRestoreEndsWith(writes[3], Target{}).LastTime)
 
-		c.copyArchive() // The store's times then no longer show which clock was wrong.
+		c.copyArchive()
+		c.requireRestoreEndsWith(writes[2], Target{Until: writes[2].time})
+		c.removeFiles(c.listPaths("backup/corrections")...) // Nothing then shows which clock was wrong.
 		_, _, err := c.restoreLedger(Target{Until: writes[2].time})
 		require.ErrorContains(c, err, "ambiguous")
+	})
+}
+
+func TestCopyOfAnArchiveRestoresTheTimesAfterAFastClock(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		c.commitWrites(2, 2*time.Second, node)
+		c.commitMisdatedWrite(node, 2*time.Hour)
+		time.Sleep(2 * time.Second)
+		writes := c.commitWrites(4, 2*time.Second, node)
+		c.copyArchive()
+		c.requireRestoreEndsWith(writes[2], Target{Until: writes[2].time})
+	})
+}
+
+func TestSuccessorOfAFastLeaderStoresItsCorrectionsOnceAndPrunesThem(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		first, second := c.startNode(leader), c.startNode(follower)
+		before := getLast(c.commitWrites(2, 2*time.Second, first, second))
+		require.NoError(c, second.CommitEntry(c.commitMisdatedWrite(first, 2*time.Hour).data))
+		time.Sleep(2 * time.Second)
+		first.stop()
+		second.SetRole(leader, "second")
+		time.Sleep(2 * time.Second) // Its first check sees no later write.
+		writes := c.commitWrites(4, 2*time.Second, second)
+		c.copyArchive()
+		for _, expected := range []write{before, writes[0], writes[2]} {
+			c.requireRestoreEndsWith(expected, Target{Until: expected.time})
+		}
+		c.commitWrites(5, testRetention/10, second)
+		require.Len(c, c.listPaths("backup/corrections"), 1)
+		c.commitWrites(20, testRetention/10, second)
+		require.Empty(c, c.listPaths("backup/corrections"))
 	})
 }
 

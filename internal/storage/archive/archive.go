@@ -65,7 +65,7 @@ func (a *Archive) ListMissingSegments(ctx context.Context, segments []chain.Segm
 // OpenSegment implements chain.Archive. It sends no request if the segment's edges are cached.
 func (a *Archive) OpenSegment(ctx context.Context, segment chain.Segment) (chain.SegmentFile, error) {
 	key := a.getKey(segment)
-	opened := &object{store: a.store, wrapper: keyWrapper{aead: a.aead, objectKey: key}}
+	opened := &object{archive: a, wrapper: keyWrapper{aead: a.aead, objectKey: key}}
 	opened.onDamage = func() { a.Cache.removeEdges(key) }
 	var err error
 	opened.edges, err = a.Cache.loadEdges(key)

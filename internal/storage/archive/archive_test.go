@@ -117,7 +117,8 @@ func checkStore(t *testing.T, store Store) {
 			}
 			return names
 		}
-		require.Equal(t, []string{"1/b", "2/a"}, listNames(KeyRange{"listed", "1/a", "2/b"}))
+		require.Equal(t, []string{"1/b", "2/a"}, listNames(KeyRange{Directory: "listed", After: "1/a", Before: "2/b"}))
+		require.Equal(t, []string{"1/a", "1/b", "2/a"}, listNames(KeyRange{Directory: "listed", MaxCount: 3}))
 		require.Empty(t, listNames(KeyRange{Directory: "absent"}))
 		for _, key := range []string{"listed/1/a", "listed/1/a", "listed/1/b", "listed/2/a"} {
 			require.NoError(t, store.Delete(t.Context(), key))
@@ -160,7 +161,7 @@ func checkStore(t *testing.T, store Store) {
 			encrypted, encryptedSize, err := wrapper.encrypt(bytes.NewReader(plaintext), size)
 			require.NoError(t, err)
 			require.NoError(t, store.Put(t.Context(), wrapper.objectKey, encrypted, encryptedSize))
-			file := &object{store: store, wrapper: wrapper}
+			file := &object{archive: &Archive{store: store}, wrapper: wrapper}
 			require.NoError(t, file.fetchEdges(t.Context()))
 			for range 10 {
 				start := rand.New(random).Int64N(size)
@@ -210,7 +211,8 @@ func TestPrivateSegmentsNeedTheCompanyKey(t *testing.T) {
 	require.NotContains(t, string(stored), string(readAll(t, decrypted)[:16]))
 
 	for _, wrapper := range []keyWrapper{{newArchiveCipher([32]byte{2}), key}, {private.aead, key + "-other"}} {
-		require.ErrorIs(t, (&object{store: store, wrapper: wrapper}).fetchEdges(t.Context()), chain.ErrDamaged)
+		file := &object{archive: &Archive{store: store}, wrapper: wrapper}
+		require.ErrorIs(t, file.fetchEdges(t.Context()), chain.ErrDamaged)
 	}
 }
 

@@ -16,7 +16,15 @@ import (
 
 // KeyRange selects the objects below Directory whose names, relative to it, are above After and below Before.
 // An empty bound does not limit.
-type KeyRange struct{ Directory, After, Before string }
+type KeyRange struct {
+	Directory, After, Before string
+	// MaxCount, unless 0, selects only that many of the first objects.
+	MaxCount int
+}
+
+func (r KeyRange) isFilledBy(objects []ObjectInfo) bool {
+	return r.MaxCount > 0 && len(objects) >= r.MaxCount
+}
 
 func (r KeyRange) endsBefore(name string) bool { return r.Before != "" && name >= r.Before }
 
@@ -51,7 +59,7 @@ func (d DirectoryStore) appendObjects(
 	slices.Sort(names)
 	for _, name := range names {
 		name = path.Join(subdirectory, name)
-		if keys.endsBefore(name) || name <= keys.After && !strings.HasPrefix(keys.After, name) {
+		if keys.isFilledBy(objects) || keys.endsBefore(name) || name <= keys.After && !strings.HasPrefix(keys.After, name) {
 			continue
 		}
 		info, err := d.FS.Stat(d.FS.PathJoin(d.Root, keys.Directory, name))
@@ -107,7 +115,7 @@ func (s *S3Store) listPages(ctx context.Context, keys KeyRange) (objects []Objec
 		if !hasPrefix {
 			return nil, fmt.Errorf("the listing has the key %.200q, expected the prefix %s", object.Key, options.Prefix)
 		}
-		if keys.endsBefore(name) {
+		if keys.isFilledBy(objects) || keys.endsBefore(name) {
 			break
 		}
 		objects = append(objects, ObjectInfo{name, object.LastModified})

@@ -27,6 +27,36 @@ func (a *Archive) WriteObject(ctx context.Context, name string, data []byte) err
 // ReadObject returns the data of WriteObject. The error for a missing or altered object wraps chain.ErrDamaged.
 func (a *Archive) ReadObject(ctx context.Context, name string) ([]byte, error) {
 	key := path.Join(a.prefix, name)
+	encrypted, err := a.downloadObject(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	data := bytes.NewBuffer(make([]byte, 0, len(encrypted)+bytes.MinRead))
+	plaintext, err := age.Decrypt(bytes.NewReader(encrypted), keyWrapper{aead: a.aead, objectKey: key})
+	if err == nil {
+		_, err = io.Copy(data, plaintext)
+	}
+	if err != nil {
+		return nil, damage.Errorf("archive object %s is corrupt, or belongs to another company secret: %w", key, err)
+	}
+	return data.Bytes(), nil
+}
+
+// SalvageObject decrypts a corrupt object into data, which has the length that WriteObject was given. The result is
+// not authenticated, so the caller must verify it. It is wrong only where the object is, unless that is in its header.
+func (a *Archive) SalvageObject(ctx context.Context, name string, data []byte) error {
+	key := path.Join(a.prefix, name)
+	encrypted, err := a.downloadObject(ctx, key)
+	if err != nil {
+		return err
+	}
+	if err := (keyWrapper{aead: a.aead, objectKey: key}).decryptUnauthenticated(data, encrypted); err != nil {
+		return damage.Errorf("the header of archive object %s is corrupt: %w", key, err)
+	}
+	return nil
+}
+
+func (a *Archive) downloadObject(ctx context.Context, key string) ([]byte, error) {
 	size, err := a.store.GetSize(ctx, key)
 	if err != nil {
 		return nil, err
@@ -40,15 +70,7 @@ func (a *Archive) ReadObject(ctx context.Context, name string) ([]byte, error) {
 			return nil, err
 		}
 	}
-	data := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-	plaintext, err := age.Decrypt(bytes.NewReader(encrypted), keyWrapper{aead: a.aead, objectKey: key})
-	if err == nil {
-		_, err = io.Copy(data, plaintext)
-	}
-	if err != nil {
-		return nil, damage.Errorf("archive object %s is corrupt, or belongs to another company secret: %w", key, err)
-	}
-	return data.Bytes(), nil
+	return encrypted, nil
 }
 
 // FindObject returns an error that wraps chain.ErrNotArchived if the store lacks an object of WriteObject.

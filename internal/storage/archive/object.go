@@ -39,7 +39,7 @@ func decodeEdges(data []byte) (objectEdges, error) {
 
 // object is the plaintext of an encrypted object. It implements chain.SegmentFile, and its reads run in parallel.
 type object struct {
-	store   Store
+	archive *Archive
 	wrapper keyWrapper
 	edges   objectEdges
 	size    int64
@@ -50,7 +50,7 @@ type object struct {
 // fetchEdges sends three requests.
 func (o *object) fetchEdges(ctx context.Context) (err error) {
 	o.edges = objectEdges{}
-	o.edges.size, err = o.store.GetSize(ctx, o.wrapper.objectKey)
+	o.edges.size, err = o.archive.store.GetSize(ctx, o.wrapper.objectKey)
 	if err != nil {
 		return wrapStoreError(err)
 	}
@@ -101,7 +101,7 @@ func (o *object) readEncrypted(ctx context.Context, offset, length int64) ([]byt
 		return data, nil
 	}
 	data := make([]byte, end-offset)
-	return data, wrapStoreError(o.store.ReadRange(ctx, o.wrapper.objectKey, data, offset))
+	return data, wrapStoreError(o.archive.readObjectRange(ctx, o.wrapper.objectKey, data, offset))
 }
 
 // wrapStoreError marks every failure of the store but damage as an outage.

@@ -35,7 +35,7 @@ func (a *Archive) openLeadingChunks(ctx context.Context, key string) (io.ReadClo
 	if err != nil {
 		return nil, err
 	}
-	encrypted := readAtFunc(func(buffer []byte, offset int64) error { return a.store.ReadRange(ctx, key, buffer, offset) })
+	encrypted := readAtFunc(func(buffer []byte, offset int64) error { return a.readObjectRange(ctx, key, buffer, offset) })
 	plaintext, err := age.Decrypt(newWindowedReader(encrypted, size), keyWrapper{aead: a.aead, objectKey: key})
 	if err != nil {
 		return nil, damage.Errorf("decrypt the archived object: %w", err)

@@ -10,12 +10,16 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
-// controlObjectCount is how many other objects readObjectRange tries, because some of those can be unreadable too.
-const controlObjectCount = 3
+const (
+	// controlObjectCount is how many other objects readObjectRange tries, because some of those can be unreadable too.
+	controlObjectCount = 3
+	// They are among the first maxListedControlCount, so that a failing read adds one short listing.
+	maxListedControlCount = 64
+)
 
-// readObjectRange is Store.ReadRange for an object of WriteObject. A store that verifies checksums withholds the body
-// of a corrupt object, which looks like a broken connection. That counts as damage only if it happens both before and
-// after the store has served another object.
+// readObjectRange is Store.ReadRange for a segment or an object of WriteObject. A store that verifies checksums
+// withholds the body of a corrupt object, which looks like a broken connection. That counts as damage only if it
+// happens both before and after the store has served another object.
 func (a *Archive) readObjectRange(ctx context.Context, key string, buffer []byte, offset int64) error {
 	err := a.store.ReadRange(ctx, key, buffer, offset)
 	if !errors.Is(err, errInterruptedBody) || !a.canReadAnotherObject(ctx, key, buffer) {
@@ -27,10 +31,10 @@ func (a *Archive) readObjectRange(ctx context.Context, key string, buffer []byte
 	return err
 }
 
-// canReadAnotherObject overwrites buffer. It samples all of the company's objects, since key can be alone in a.prefix.
+// canReadAnotherObject overwrites buffer. It samples the company's directory, since key can be alone in a.prefix.
 func (a *Archive) canReadAnotherObject(ctx context.Context, key string, buffer []byte) bool {
 	directory := path.Dir(a.prefix)
-	objects, err := a.store.List(ctx, KeyRange{Directory: directory})
+	objects, err := a.store.List(ctx, KeyRange{Directory: directory, MaxCount: maxListedControlCount})
 	objects = slices.DeleteFunc(objects, func(object ObjectInfo) bool { return path.Join(directory, object.Name) == key })
 	rand.Shuffle(len(objects), func(i, j int) { objects[i], objects[j] = objects[j], objects[i] })
 	isReadable := func(object ObjectInfo) bool {

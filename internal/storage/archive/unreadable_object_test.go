@@ -15,7 +15,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // withholdingStore reads from an S3 service that ends each response before its body, if isWithheld selects the key.
@@ -75,6 +74,10 @@ func TestWithheldSegmentIsDamaged(t *testing.T) {
 	segments.Cache = nil
 	store.isWithheld = func(key string) bool { return key == segments.getKey(segment) }
 	_, err = segments.OpenSegment(t.Context(), segment)
-	require.Error(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, chain.ErrDamaged) })
+	require.ErrorIs(t, err, chain.ErrDamaged)
+
+	store.isWithheld = func(string) bool { return true }
+	_, err = segments.OpenSegment(t.Context(), segment)
+	require.ErrorIs(t, err, chain.ErrArchiveUnavailable)
+	require.NotErrorIs(t, err, chain.ErrDamaged)
 }
