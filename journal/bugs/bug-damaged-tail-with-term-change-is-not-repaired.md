@@ -13,8 +13,11 @@ An independent model that tested that change lost acknowledged writes in three w
 - A vouch reinstated a log and then reported a damaged committed entry as a failure. It now exits with 0 whenever it has taken effect.
 - The reinstated logs ended before the entries that every ledger had applied, so the ledgers were replaced.
 
-**Still open.** Only a restore remains, as in 0.4.0: `TestDamagedTailsWithATermChangeAreRepairedWithoutAVouch`. A fix needs the lost vote in the end marker.
-A vouch for a retired log with zeroed frames still succeeds, and loses the writes that the log lacks, even if every ledger or an intact node has them:
-`TestVouchRefusesAZeroedLogThatEndsBeforeItsLedger`. `Vouch` does not compare the log's end with the ledger's index.
+**Fix.** The end marker repeats the term, the vote, the history id, and the version and digest of the membership. A log that has lost any number of marked
+frames therefore keeps its replica id and has an ordinary lost tail, so no vouch is needed. It grants no pre-vote under an older membership, and takes
+the newer one from a peer, or from a log entry with that digest. The marker of a shutdown has the same description.
 
-**Test.** `companylog.TestVouchRefusesALogWhoseDamagedTailHasATermChange`.
+**Cost.** The marker's payload grows by 33 bytes. A marker of 0.4.0 has no description, so a log behind it is still retired.
+
+**Tests.** `companylog.TestDamagedTailsWithATermChangeAreRepairedWithoutAVouch`, `TestRandomZeroedTailsLoseNoWriteThatOneNodeHolds`,
+`TestZeroedLogKeepsItsVoteAcrossReboots` and `TestZeroedLogLeadsNoOutdatedMembership`.

@@ -8,14 +8,15 @@ the record was `NOT_FOUND`.
 **Cause.** An invalid marker proved a loss only if the older marker covered the last valid frame. No marker covers a seal, so that never held after an idle
 period, nor when one marker covered several frames.
 
-**Fix.** Each block of the marker holds it twice, so a damaged sector loses nothing, not even the digest that verifies a read replica's copy. For the loss
-of the whole block, a seal is now flagged in its hard state record, and the rule skips seals.
+**Fix.** Each write of the marker stores it in two of three blocks, so a damaged block loses nothing, not even the digest that verifies a read replica's
+copy. A first fix held both copies in one block, and a write that was erased with that block passed as torn. For the loss of both blocks, a seal is
+flagged in its hard state record, and the rule skips seals.
 
 **Rejected.** Skipping every frame without entries: a torn marker of a vote and a torn next frame would then wait for an operator after a plain power loss.
 
-**Cost.** No further write or sync. Earlier code ignores the copy and the flag.
+**Cost.** The marker's one write has 8 KiB instead of 4. Earlier code ignores the copy and the flag.
 
-**Still open.** If the marker's whole block is lost on every node, and the frame's headers are too or the marker also covered an intact frame, the disk
-looks as after a plain power loss: `TestWriteThatIsErasedWithItsEndMarkerOnEveryNodeIsDetected`.
+**Limit.** If both blocks are lost on every node, and the frame's headers are too, the disks equal those before the write.
 
-**Tests.** `companylog.TestDamageToAWriteAfterASealAndToItsEndMarkerIsDetected`, `TestTornEndMarkerAndTornNextFrameAreNoLoss` and `wal.TestEndMarkerOutlastsAnyOneDamagedSector`.
+**Tests.** `companylog.TestDamageToAWriteAfterASealAndToItsEndMarkerIsDetected`, `TestWriteThatIsErasedWithItsEndMarkerOnEveryNodeIsDetected`,
+`TestTornEndMarkerAndTornNextFrameAreNoLoss` and `wal.TestEndMarkerOutlastsAnyOneDamagedBlock`.

@@ -4,9 +4,11 @@
 
 **Symptom and cause.** Only a rebooted node with a shorter log reached a majority. Under Raft, it copied a longer log only with a verified disk, and only a leader verifies one.
 
-**Fix.** An unverified candidate copies the log of a verified elector too. The copy acknowledges nothing, and the quorums are unchanged.
+**Fix.** An unverified candidate copies the log of any elector. The copy acknowledges nothing and only extends the log, and the quorums are unchanged.
+Under Paxos, unverified electors accept a shorter log too.
 
-**Still open.** The other nodes must be verified: `TestStarPartitionOfRebootedNodesElectsItsCenterWithAShorterLog`. Unverified Paxos electors cannot simply accept a
-shorter log: the engine recovers entries from a bare majority, which can consist of an old disk and of nodes that never had the entry.
+**A wrong guess.** The first fix required verified electors, in the belief that Paxos recovers entries from a bare majority. It waits for
+`IsElectionQuorum`, and so merges the reports of a majority plus one.
 
-**Test.** `companylog.TestRebootedNodeThatAloneReachesAMajorityLeadsWithAShorterLog`.
+**Tests.** `companylog.TestRebootedNodeThatAloneReachesAMajorityLeadsWithAShorterLog`, `TestStarPartitionOfRebootedNodesElectsItsCenterWithAShorterLog` and
+`TestStarPartitionOfRebootedNodesKeepsARecordThatOneElectorHolds`.

@@ -18,7 +18,7 @@ const (
 	payloadBytesOffset = 40
 )
 
-// damageEndMarker zeroes the block of the end marker that covers the frame number.
+// damageEndMarker zeroes the first block of the end marker that covers the frame number.
 func (n *testNode) damageEndMarker(number uint64) {
 	t, path := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory, "end-marker")
 	file, err := n.disk.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -26,8 +26,8 @@ func (n *testNode) damageEndMarker(number uint64) {
 	contents, err := io.ReadAll(file)
 	require.NoError(t, err)
 	offset := 0
-	if binary.LittleEndian.Uint64(contents[numberOffset:]) != number {
-		offset = blockBytes
+	for offset+blockBytes < len(contents) && binary.LittleEndian.Uint64(contents[offset+numberOffset:]) != number {
+		offset += blockBytes
 	}
 	require.Equal(t, number, binary.LittleEndian.Uint64(contents[offset+numberOffset:]))
 	_, err = file.WriteAt(make([]byte, blockBytes), int64(offset))

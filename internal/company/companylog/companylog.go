@@ -8,7 +8,7 @@
 //   - read indexes (read_index.go), membership changes (change.go, quorum_probe.go),
 //     trimming and restores (apply.go);
 //   - the rules under which a node with an old, empty or damaged disk may vote (recovery.go, repair.go,
-//     lost_tail.go);
+//     lost_tail.go, vouch.go);
 //   - the comparison of the nodes' logs and states (log_digest.go, state_digest.go).
 //
 // Core connects parts that own their state and know nothing of Core: appendScheduler, syncScheduler, electionTimer,

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/local"
 )
@@ -27,6 +29,13 @@ type configuration struct {
 	members []memberRecord // sorted by name
 	// removals has the last removal of each name, oldest first. It stays when the name is added again.
 	removals []removal
+}
+
+// configurationID tells a committed configuration from an uncommitted one of the same version.
+type configurationID struct{ version, digest uint64 }
+
+func (c configuration) computeID() configurationID {
+	return configurationID{c.version, xxhash.Sum64(appendConfiguration(nil, c))}
 }
 
 type removal struct {

@@ -38,6 +38,12 @@ type Core struct {
 	saved         savedState
 	membership    local.Membership // derived from saved.configuration
 	diskState     diskState
+	// markedConfigurationID, unless zero, is the configuration that an unverified log had according to its end marker.
+	markedConfigurationID configurationID
+	// isLossVouched reports that an operator has accepted a loss of this log, and that no leader was heard since.
+	isLossVouched bool
+	// candidateLogs has the log of each other node that has campaigned.
+	candidateLogs map[string]candidateLog
 	// rejoinIndex is the commit index at which an admitted disk is verified.
 	rejoinIndex uint64
 
@@ -103,6 +109,7 @@ func OpenCore(options Options) (*Core, error) {
 		store:          store{options.FS, options.Directory},
 		engineChecksum: getEngineChecksum(options.Engine),
 		now:            options.Now(),
+		candidateLogs:  map[string]candidateLog{},
 	}
 	c.monitor = placement.NewMonitor(options.NodeName, c.now, c.generateNonce())
 	c.applies = applyTracker{
@@ -259,6 +266,7 @@ func (c *Core) finishInterval() {
 	case c.repair.isActive():
 		c.retryRepair()
 	default:
+		c.adoptMarkedConfiguration()
 		c.requestLostTail()
 	}
 	if c.leadership != nil {
@@ -302,6 +310,9 @@ func (c *Core) fail(err error) {
 }
 
 func (c *Core) handleMessage(from string, received message) {
+	if request, isPreVote := received.(*preVoteRequest); isPreVote && from != c.options.NodeName {
+		c.recordCandidateLog(from, request)
+	}
 	switch m := received.(type) {
 	case *entryRequest:
 		c.handleEntryRequest(from, m)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // commitAndCutPower commits a record that directly follows a seal, and passes each stopped node to damageLog with the
@@ -28,6 +27,7 @@ func TestDamageToAWriteAfterASealAndToItsEndMarkerIsDetected(t *testing.T) {
 		record := c.commitAndCutPower(func(node *testNode, record string, markerNumber uint64) {
 			require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
 			node.damageEndMarker(markerNumber)
+			node.damageEndMarker(markerNumber) // the second copy
 		})
 		require.Empty(t, c.runElectionWithoutRecord(record, c.nodes...))
 		require.Contains(t, c.nodes[0].core.GetStatus().Reason, "may hold acknowledged writes")
@@ -58,7 +58,7 @@ func TestWriteThatIsErasedWithItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
 			node.damageBlocksOfFrame(record, func(_ int, block []byte) { clear(block) })
 			node.damageEndMarker(markerNumber)
 		})
-		c.runElectionWithoutRecord(record, c.nodes...)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex) })
+		require.Empty(t, c.runElectionWithoutRecord(record, c.nodes...))
+		require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex)
 	})
 }

@@ -143,6 +143,7 @@ func (c *Core) recordLeaderContact(leader string) {
 	e := &c.election
 	e.leader, e.lastContactTime, e.voteEndTime = leader, c.now, time.Time{}
 	e.challenge++
+	c.isLossVouched = false
 	e.campaign, e.handover = nil, handover{}
 	e.hasYielded, e.hasWaitedAfterPause, e.cancellingNodes, e.awaitedCandidate = false, false, nil, ""
 	c.timer.resetBackoff()
@@ -263,7 +264,7 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 		c.sendMessage(from, reply)
 		return
 	}
-	if c.lacksLostTail(request) {
+	if c.lacksLostTail(request) || c.wouldLoseKnownEntries(request) {
 		c.sendMessage(from, reply)
 		return
 	}
@@ -332,7 +333,7 @@ func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
 		return
 	}
 	if reply.challenge == 0 {
-		if reply.isVerified && from != c.options.NodeName && c.needsLongerLog() {
+		if from != c.options.NodeName && c.needsLongerLog() {
 			c.sendMessage(from, &entryRequest{c.commitIndex + 1})
 		}
 		return

@@ -8,8 +8,8 @@ import (
 )
 
 // After a reboot, a damaged frame beyond the log's end marker looks like a torn write. A reply therefore waits for a
-// marker that covers its frame. The marker describes the end of the log, so that the entries of a damaged frame can be
-// copied again (lost_tail.go).
+// marker that covers its frame. The marker describes the end of the log and has a markerSummary, so that the node can
+// do without damaged frames (lost_tail.go).
 //
 // With Options.UsesSingleSync, an election compensates for the entries of unmarked frames (hasSufficientEvidence). A
 // reply then waits only after a change of markedState, a membership entry or the first frame of a file, and in a
@@ -31,12 +31,28 @@ type markedState struct {
 	configurationVersion uint64
 }
 
+// markerSummary is the part of savedState that each end marker repeats. The replica id never changes within a log.
+type markerSummary struct {
+	local.HardState
+	historyID       uint64
+	configurationID configurationID
+}
+
+func (s markerSummary) encodeSummary() wal.Summary {
+	return wal.Summary{s.Term, uint64(s.Vote), s.historyID, s.configurationID.version, s.configurationID.digest}
+}
+
+func decodeMarkerSummary(words wal.Summary) markerSummary {
+	hardState := local.HardState{Term: words[0], Vote: local.ReplicaID(words[1])}
+	return markerSummary{hardState, words[2], configurationID{words[3], words[4]}}
+}
+
 // endMarkerScheduler decides when the end marker is written.
 type endMarkerScheduler struct {
 	// state is that of the last frame. Clearing it makes the next frame wait for the marker.
 	state markedState
-	// stateNumber is the last frame that has changed state.
-	stateNumber uint64
+	// configurationID caches that of the last frame's configuration.
+	configurationID configurationID
 	// target describes the last durable frame that a reply can depend on.
 	target wal.EndMarker
 	// A write is running while startedNumber exceeds storedNumber.
@@ -68,17 +84,27 @@ func needsMarkerForEachFrame(membership local.Membership) bool {
 func (c *Core) describeFrame(write *Write) {
 	scheduler, number := &c.syncs.marker, write.frame.GetNumber()
 	state := markedState{c.saved.HardState, c.saved.replicaID, c.saved.configuration.version}
-	if state != scheduler.state || scheduler.stateNumber == 0 {
-		scheduler.state, scheduler.stateNumber = state, number
-	}
-	write.marker = wal.EndMarker{Number: number, RequiredNumber: scheduler.stateNumber, End: wal.LogEnd{
-		Position: wal.Position{Term: c.getLogPosition().term, Index: write.lastIndex},
-		Digest:   c.getLogPoint(write.lastIndex).digest,
-	}}
-	write.requiredMarker = number
-	if c.options.UsesSingleSync && scheduler.stateNumber != number && !needsMarkerForEachFrame(c.membership) {
+	write.marker, write.requiredMarker = c.buildEndMarker(number), number
+	if c.options.UsesSingleSync && scheduler.state == state && !needsMarkerForEachFrame(c.membership) {
 		write.requiredMarker = write.frame.GetSegmentStart()
 	}
+	scheduler.state = state
+}
+
+// buildEndMarker describes the log, all of whose changes are in the frames up to number.
+func (c *Core) buildEndMarker(number uint64) wal.EndMarker {
+	lastIndex, scheduler := c.log.GetLastIndex(), &c.syncs.marker
+	if scheduler.configurationID.version != c.saved.configuration.version {
+		scheduler.configurationID = c.saved.configuration.computeID()
+	}
+	summary := markerSummary{c.saved.HardState, c.saved.historyID, scheduler.configurationID}
+	if c.lacksMarkedConfiguration() {
+		summary.configurationID = c.markedConfigurationID
+	}
+	return wal.EndMarker{Number: number, Summary: summary.encodeSummary(), End: wal.LogEnd{
+		Position: wal.Position{Term: c.getLogPosition().term, Index: lastIndex},
+		Digest:   c.getLogPoint(lastIndex).digest,
+	}}
 }
 
 // getUncertainTail returns the last entry that log may have acknowledged and then lost, or zero.

@@ -17,13 +17,13 @@ func (c *Core) hasElectionStalled() bool {
 	return c.timer.preVoteCount > maxStrictPreVoteCount && c.election.leader == "" && c.leadership == nil
 }
 
-// acceptsShorterLog requires a verified disk, because the engine counts only a majority of the votes, and thus recovers
-// no entry that only the further elector of a majority plus one holds.
+// acceptsShorterLog also holds for an unverified disk: engineHost.IsElectionQuorum makes the engine recover the entries
+// of a majority plus one.
 func (c *Core) acceptsShorterLog() bool {
-	return c.options.Engine.HasIndependentSlots && c.diskState == diskVerified && c.hasElectionStalled()
+	return c.options.Engine.HasIndependentSlots && c.hasElectionStalled()
 }
 
-// needsLongerLog also holds for an unverified disk: the copy acknowledges nothing, and its source is verified. The copy
+// needsLongerLog also holds for an unverified disk: the copy acknowledges nothing, and only extends the log. The copy
 // of a lost tail takes precedence, because it uses the same messages.
 func (c *Core) needsLongerLog() bool {
 	isVoting := c.election.campaign != nil && c.election.campaign.isVoting

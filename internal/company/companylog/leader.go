@@ -103,6 +103,7 @@ func (c *Core) beginLeadership() {
 	}
 	heldAppends := c.election.heldAppends
 	c.election = electionState{challenge: c.election.challenge + 1}
+	c.isLossVouched = false
 	c.logger.Info("elected leader", "term", c.saved.Term)
 	c.updatePeers()
 	for _, held := range heldAppends {

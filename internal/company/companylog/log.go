@@ -102,9 +102,16 @@ func (l *Log) sealLog() error {
 	if l.core.diskState == diskEmpty {
 		return nil
 	}
-	err := errors.Join(l.core.log.Sync(), l.core.log.SyncEndMarker(l.core.log.GetSyncCount()))
+	log := l.core.log
+	if err := log.Sync(); err != nil {
+		return err
+	}
+	err := log.SyncDescribedEndMarker(l.core.buildEndMarker(log.GetSyncCount()))
 	l.core.saveState()
-	return errors.Join(err, l.core.log.Sync())
+	if _, sealErr := log.PrepareSeal(); sealErr != nil {
+		return errors.Join(err, sealErr)
+	}
+	return errors.Join(err, log.Sync())
 }
 
 // Close releases a log on which Run was not called. A second call does nothing.

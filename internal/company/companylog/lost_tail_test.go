@@ -78,6 +78,7 @@ func TestDamageToAWriteAndToItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
 			node.cutPower()
 			require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
 			node.damageEndMarker(number)
+			node.damageEndMarker(number) // the second copy
 		}
 		require.Empty(t, c.runElectionWithoutRecord(record, c.nodes...))
 		require.Contains(t, leader.core.GetStatus().Reason, "may hold acknowledged writes")
@@ -109,22 +110,30 @@ func TestDamagedLastWriteIsCopiedFromAReadReplicaThatStartsLater(t *testing.T) {
 
 func TestFourOfFiveNodesElectALeaderAfterATornEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startCluster(t, engine, 5)
-		leader, followers := c.findLeader(), c.listFollowers()
-		c.runFor(time.Second)
-		leader.markerDuration = time.Hour
-		record := c.commitWithout(followers...)
-		for _, node := range c.nodes {
-			node.cutPower()
+		for _, isFifthWiped := range []bool{false, true} {
+			c := startClusterWithOneSegment(t, engine, 5, false)
+			leader, followers := c.findLeader(), c.listFollowers()
+			c.runFor(time.Second)
+			leader.markerDuration = time.Hour
+			record := c.commitBeforeTheEndMarker(followers...)
+			require.False(t, c.isCommitted(record))
+			for _, node := range c.nodes {
+				node.cutPower()
+			}
+			require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
+			leader.markerDuration = 0
+			c.heal()
+			if isFifthWiped {
+				followers[0].wipe()
+				followers[0].start()
+			}
+			for _, node := range append(followers[1:], leader) {
+				node.start()
+			}
+			require.Zero(t, leader.core.GetStatus().DiscardedIndex)
+			c.commitRecords(1)
+			c.waitUntilHealthy()
 		}
-		require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
-		leader.markerDuration = 0
-		c.heal()
-		for _, node := range append(followers[1:], leader) {
-			node.start()
-		}
-		require.Zero(t, leader.core.GetStatus().DiscardedIndex)
-		c.commitRecords(1)
 	})
 }
 

@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
-	"github.com/nerova-freight/ledger/internal/storage/wal"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (c *cluster) hasLeadership() bool {
@@ -53,7 +51,29 @@ func TestStarPartitionOfRebootedNodesElectsItsCenterWithAShorterLog(t *testing.T
 			node.start()
 		}
 		c.runFor(waitTimeout)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.hasLeadership()) })
+		require.True(t, c.hasLeadership())
+		c.commitRecords(1)
+	})
+}
+
+// The center and two other nodes lack the record, one of them because its disk is old.
+func TestStarPartitionOfRebootedNodesKeepsARecordThatOneElectorHolds(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 5)
+		leader, followers := c.findLeader(), c.listFollowers()
+		center, oldDisk := followers[3], followers[0].copyDisk()
+		record := c.commitWithout(followers[2:]...)
+		for _, node := range c.nodes {
+			node.cutPower()
+		}
+		followers[0].disk = oldDisk
+		c.isBlocked = func(sent packet) bool { return sent.from != center.name && sent.to != center.name }
+		for _, node := range followers {
+			node.start()
+		}
+		require.Same(t, center, c.waitForLeader())
+		require.Contains(t, center.records, record)
+		require.Nil(t, leader.core)
 	})
 }
 
@@ -99,11 +119,11 @@ func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory, damage func(
 func TestVouchRefusesALogWhoseDamagedTailHasATermChange(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := damageTermChangeOnTwoNodes(t, engine, (*testNode).damageFramesAfter)
-		require.NoError(t, c.nodes[0].core.Vouch())
+		c.nodes[0].kill()
 		for _, node := range c.nodes[1:] {
-			require.ErrorIs(t, node.core.Vouch(), wal.ErrDamaged)
+			require.ErrorContains(t, node.core.Vouch(), "nerova backup restore")
 		}
-		c.requireNoLeader(c.nodes...)
+		c.requireNoLeader(c.nodes[1:]...)
 	})
 }
 
@@ -111,7 +131,10 @@ func TestDamagedTailsWithATermChangeAreRepairedWithoutAVouch(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := damageTermChangeOnTwoNodes(t, engine, (*testNode).damageFramesAfter)
 		c.runFor(waitTimeout)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.hasLeadership()) })
+		require.True(t, c.hasLeadership())
+		c.commitRecords(1)
+		c.waitUntilHealthy()
+		c.requireUnchangedReplicaIDs(3)
 	})
 }
 

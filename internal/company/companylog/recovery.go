@@ -62,6 +62,7 @@ func (c *Core) resetLogState() {
 	c.incarnation = c.generateNonce()
 	c.saved = savedState{replicaID: local.ReplicaID(c.generateNonce())}
 	c.membership, c.diskState = local.Membership{}, diskEmpty
+	c.markedConfigurationID, c.isLossVouched = configurationID{}, false
 	c.engine, c.leadership = nil, nil
 	c.commitIndex, c.uncommittedConfigurations = 0, nil
 	c.loopback, c.sender = nil, messageSender{}
@@ -87,6 +88,7 @@ func (c *Core) openCurrentLog(isVouched bool) {
 	if c.err != nil {
 		return
 	}
+	c.restoreMarkedState()
 	c.commitIndex = max(c.saved.commit.index, log.GetFirstIndex()-1)
 	if c.recordGaps(gaps); !c.hasUncommittedDamage() {
 		c.loadUncommittedConfigurations()
@@ -145,6 +147,7 @@ func (c *Core) loadUncommittedConfigurations() {
 // checkSyncCounter applies rule 1. It also retires a log that lacks a frame which its end marker requires.
 func (c *Core) checkSyncCounter(isVouched bool) {
 	historyID, syncCount := c.options.SyncCounter.Load()
+	markedHistoryID := decodeMarkerSummary(c.log.GetMarkedSummary()).historyID
 	switch {
 	case c.err != nil:
 	case isVouched:
@@ -159,7 +162,7 @@ func (c *Core) checkSyncCounter(isVouched bool) {
 		c.beginHistory()
 	case historyID == c.saved.historyID && c.log.GetSyncCount() >= syncCount:
 		c.diskState = diskVerified
-	case historyID == c.saved.historyID && c.log.GetEndMarker() >= syncCount,
+	case (historyID == c.saved.historyID || historyID == markedHistoryID) && c.log.GetEndMarker() >= syncCount,
 		slices.ContainsFunc(c.saved.earlierHistories, func(end historyEnd) bool {
 			return end.historyID == historyID && end.syncCount >= syncCount
 		}):
@@ -316,51 +319,4 @@ func (c *Core) markVerified(verifier string) {
 	c.log.ResolveUncertainTail()
 	c.saveState() // FinishWrite stores the sync counter only after a frame.
 	c.logger.Info("disk verified", "by", verifier)
-}
-
-// Vouch applies rule 4: the operator asserts that this node's log holds all that
-// it ever acknowledged, or accepts the loss of what it lacks. On a node that has
-// retired its log and has not rejoined, it reinstates that log. During a dispute,
-// this node's state becomes the company's.
-func (c *Core) Vouch() error {
-	if !c.beginStep() {
-		return ErrStopped
-	}
-	defer c.finishStep()
-	if err := c.checkCommittedEntries(); err != nil {
-		return err
-	}
-	if c.hasUncommittedDamage() {
-		c.dropUncommittedDamage()
-	}
-	switch {
-	case c.unreadable.err != nil:
-		return fmt.Errorf("the log of node %s is unusable: %w", c.options.NodeName, c.unreadable.err)
-	case c.diskState == diskVerified:
-		c.states.isVouched = c.states.isDisputed
-	case c.diskState != diskEmpty && c.leadership == nil:
-		c.markVerified("an operator")
-		c.shortenElectionTimeout()
-	case c.diskState != diskEmpty:
-		c.markVerified("an operator")
-		c.restartEngine()
-	case !c.hasRetiredLog:
-		return fmt.Errorf("node %s has no log to vouch for", c.options.NodeName)
-	default:
-		c.logger.Warn("reinstating the retired company log at an operator's request")
-		c.fail(c.closeLog())
-		if c.err == nil {
-			c.fail(c.store.reinstateLog())
-		}
-		if c.err == nil {
-			c.loadLog(true)
-		}
-		if c.hasUncommittedDamage() {
-			c.dropUncommittedDamage()
-		}
-		if errors.Is(c.err, wal.ErrDamaged) {
-			return fmt.Errorf("the retired log of node %s is unusable: %w", c.options.NodeName, c.err)
-		}
-	}
-	return c.err
 }

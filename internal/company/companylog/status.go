@@ -93,6 +93,11 @@ func (c *Core) getReason() string {
 	case c.getLeaderName() == "" && c.getMissingTail().Index != 0:
 		return fmt.Sprintf("log entries up to index %d, which may hold acknowledged writes, are damaged; waiting for a "+
 			"node that has a copy, or for an operator to accept their loss by vouching for the log", c.getMissingTail().Index)
+	case c.getLeaderName() == "" && c.lacksMarkedConfiguration():
+		return fmt.Sprintf("the log has lost membership version %d; waiting for a node that has it, or for an operator "+
+			"to accept its loss by vouching for the log", c.markedConfigurationID.version)
+	case c.getLeaderName() == "" && c.election.leader == "" && c.checkAppliedEntries() != nil:
+		return "no leader; " + c.checkAppliedEntries().Error()
 	case c.diskState == diskUnverified && c.isSoleVoter():
 		return "the disk says that this node is the only voter, but may date from before other nodes joined; " +
 			"waiting for a leader, for an operator to vouch for it, or for the configuration file to list no other peer"

@@ -48,6 +48,12 @@ func (c *Core) hasUncommittedDamage() bool {
 	return c.repair.isActive() && c.repair.indexes[len(c.repair.indexes)-1] > c.commitIndex
 }
 
+// getFirstUncommittedDamage returns the first damaged index above the commit index. There must be one.
+func (c *Core) getFirstUncommittedDamage() uint64 {
+	count, _ := slices.BinarySearch(c.repair.indexes, c.commitIndex+1)
+	return c.repair.indexes[count]
+}
+
 // checkCommittedEntries reports damage that Vouch cannot drop: states and positions may depend on a committed entry, so
 // only a restore, which starts a new generation, can give it up.
 func (c *Core) checkCommittedEntries() error {
@@ -71,11 +77,11 @@ func (c *Core) abandonUnusableLog() {
 
 // dropUncommittedDamage ends the log before its first damaged entry that is not known to be committed.
 func (c *Core) dropUncommittedDamage() {
-	count, _ := slices.BinarySearch(c.repair.indexes, c.commitIndex+1)
-	lastIndex := c.repair.indexes[count] - 1
+	lastIndex := c.getFirstUncommittedDamage() - 1
 	c.logger.Warn("dropping damaged entries of the company log at an operator's request", "first_index", lastIndex+1)
 	c.fail(c.log.Truncate(lastIndex))
 	c.syncs.recordTruncation(lastIndex)
-	c.syncs.isNeeded, c.repair.indexes = true, c.repair.indexes[:count]
+	c.syncs.isNeeded = true
+	c.repair.indexes = slices.DeleteFunc(c.repair.indexes, func(index uint64) bool { return index > lastIndex })
 	c.continueRepair(0)
 }

@@ -16,7 +16,7 @@
 //   - A valid frame without that proof: it is written again, because after a failed sync Linux can serve pages that
 //     the disk lacks.
 //   - Damaged or missing last frames that the marker covers: the node copies their entries, and votes for no candidate
-//     that lacks them. If they changed its term, vote or membership, it replaces its log.
+//     that lacks them. It takes its term, its vote and the version of its membership from the marker.
 //   - Earlier damage, or a read error in an older segment of committed entries: the node copies the lost entries.
 //   - A read error in any other file in use: the node changes nothing and opens the log again from time to time. It
 //     replaces the log if it hears a leader after a failed retry.

@@ -13,33 +13,41 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
-// The end marker is a file of two blocks, which are overwritten in turn, so that a torn write leaves the previous
-// marker. Each starts with a frame header: number is a durable frame, firstLiveNumber is the number of its file or
-// zero, highest is the uncertain tail, and firstIndex counts the earlier writes of the marker. A missing or invalid
-// marker proves nothing. Version 2 has one block, and sets only number.
+// The end marker is a file of three blocks. A write stores two equal blocks, in turn the first two and the last two, so
+// that a torn write leaves the previous marker, and a damaged block the current one. Each starts with a frame header:
+// number is a durable frame, firstLiveNumber is the number of its file or zero, highest is the uncertain tail, and
+// firstIndex counts the earlier writes of the marker. A missing or invalid marker proves nothing.
 //
 // A markerPayload follows the header, with its size and checksum in payloadBytes and payloadChecksum. Release 0.4.0
-// neither writes nor reads it. Both are repeated at endMarkerCopyOffset, so that a damaged sector loses no marker.
+// writes no payload, and one of the first two blocks. Version 2 has one block, and sets only number.
 const (
-	endMarkerCopyOffset = blockBytes / 2
 	endMarkerFileName   = "end-marker"
-	endMarkerBlockCount = 2
+	endMarkerCopyCount  = 2
+	endMarkerBlockCount = endMarkerCopyCount + 1
 )
+
+// getEndMarkerBlock returns the index of the first block of the write that follows writeCount others.
+func getEndMarkerBlock(writeCount uint64) int { return int(writeCount % 2) }
 
 // EndMarker describes the log as of a durable frame.
 type EndMarker struct {
 	// Number is that of the frame.
 	Number uint64
-	// RequiredNumber is the last frame that the caller cannot do without. If only later ones are lost, Open reports End
-	// as the lost tail. Zero stands for Number.
-	RequiredNumber uint64
-	End            LogEnd
+	// End is what Open reports as the lost tail if that frame is missing.
+	End LogEnd
+	// Summary is returned by GetMarkedSummary after the next Open.
+	Summary Summary
 }
+
+// Summary is the part of the hard state that must outlast the loss of its frames. It is opaque to this package.
+type Summary [5]uint64
 
 // markerPayload is stored in little endian, without padding.
 type markerPayload struct {
-	RequiredNumber uint64
-	End, LostTail  LogEnd
+	End, LostTail LogEnd
+	Summary       Summary
+	// IsDescribed reports that End and Summary are those of the frame. Otherwise Summary is that of an earlier one.
+	IsDescribed bool
 	// IsAwaited is Options.IsEndMarkerAwaited.
 	IsAwaited bool
 }
@@ -47,8 +55,8 @@ type markerPayload struct {
 type storedMarker struct {
 	frameHeader
 	markerPayload
-	// hasInvalidBlock reports that the other block is invalid, and may have held a later marker.
-	hasInvalidBlock bool
+	// mayHaveSuccessor reports that all blocks of the next write are invalid, and may have held a later marker.
+	mayHaveSuccessor bool
 }
 
 type endMarkerWriter struct {
@@ -57,28 +65,28 @@ type endMarkerWriter struct {
 	outputFile
 	buffer     []byte
 	writeCount uint64
-}
-
-// SyncEndMarker is SyncDescribedEndMarker for syncCount, or GetSyncCount if that is lower, with every frame required.
-func (l *Log) SyncEndMarker(syncCount uint64) error {
-	return l.SyncDescribedEndMarker(EndMarker{Number: min(syncCount, l.GetSyncCount())})
+	// summary is that of the last described marker.
+	summary Summary
 }
 
 // SyncDescribedEndMarker durably records marker outside the segments. After it returns, the loss of any frame up to
 // marker.Number is distinguishable from a torn write. It delays no frame. A failure stops the log.
 func (l *Log) SyncDescribedEndMarker(marker EndMarker) error {
-	return l.runWrite(func() error { return l.writeEndMarker(marker) })
+	return l.runWrite(func() error { return l.writeEndMarker(marker, true) })
 }
 
 // GetEndMarker returns the number of the last end marker before Open, or 0 if that is unknown. If it exceeds
 // GetSyncCount, the log has lost frames that were durable.
 func (l *Log) GetEndMarker() uint64 { return l.endMarkerAtOpen }
 
-// GetRequiredNumber returns the RequiredNumber of that marker. If it exceeds GetSyncCount, GetLostTail does not
-// describe the loss.
+// GetRequiredNumber returns GetEndMarker if that marker has no description, and otherwise 0. If it exceeds
+// GetSyncCount, GetLostTail does not describe the loss.
 func (l *Log) GetRequiredNumber() uint64 { return l.requiredNumberAtOpen }
 
-func (l *Log) writeEndMarker(described EndMarker) error {
+// GetMarkedSummary returns the Summary of the last described marker before Open, or zero.
+func (l *Log) GetMarkedSummary() Summary { return l.summaryAtOpen }
+
+func (l *Log) writeEndMarker(described EndMarker, isDescribed bool) error {
 	syncCount := described.Number
 	marker := &l.endMarker
 	marker.mutex.Lock()
@@ -88,11 +96,14 @@ func (l *Log) writeEndMarker(described EndMarker) error {
 		if err := marker.openFile(l.fs, l.fs.PathJoin(l.directory, endMarkerFileName)); err != nil {
 			return err
 		}
-		marker.buffer = allocateAligned(blockBytes)
+		marker.buffer = allocateAligned(endMarkerCopyCount * blockBytes)
 	}
 	header := frameHeader{version: formatVersion, logID: l.logID, number: syncCount, firstIndex: marker.writeCount}
+	if isDescribed {
+		marker.summary = described.Summary
+	}
 	payload := markerPayload{
-		RequiredNumber: described.RequiredNumber, End: described.End, IsAwaited: l.options.IsEndMarkerAwaited,
+		End: described.End, Summary: marker.summary, IsDescribed: isDescribed, IsAwaited: l.options.IsEndMarkerAwaited,
 	}
 	l.mutex.Lock()
 	if l.resolvedNumber == 0 || syncCount < l.resolvedNumber {
@@ -108,8 +119,8 @@ func (l *Log) writeEndMarker(described EndMarker) error {
 	}
 	header.payloadBytes, header.payloadChecksum = uint64(len(encoded)), crc32.Checksum(encoded, checksumTable)
 	header.encodeHeader(marker.buffer)
-	copy(marker.buffer[endMarkerCopyOffset:], marker.buffer[:endMarkerCopyOffset])
-	offset := int64(marker.writeCount%endMarkerBlockCount) * blockBytes
+	copy(marker.buffer[blockBytes:], marker.buffer[:blockBytes])
+	offset := int64(getEndMarkerBlock(marker.writeCount)) * blockBytes
 	marker.writeCount++
 	if err := marker.writeDurably(marker.buffer, offset); err != nil || !isFirstWrite {
 		return err
@@ -134,19 +145,15 @@ func (r *recovery) readEndMarker() (last storedMarker, err error) {
 		}
 		return last, err
 	}
-	hasInvalidBlock := false
-	for block := range slices.Chunk(data, blockBytes) {
+	var isInvalid [endMarkerBlockCount]bool
+	for i, block := range slices.Collect(slices.Chunk(data, blockBytes)) {
 		marker, isValid := decodeEndMarker(block)
-		if !isValid && len(block) == blockBytes {
-			marker, isValid = decodeEndMarker(block[endMarkerCopyOffset:])
-		}
-		if !isValid {
-			hasInvalidBlock = true
-		} else if marker.firstIndex >= r.endMarker.writeCount {
+		if isInvalid[i] = !isValid; isValid && marker.firstIndex >= r.endMarker.writeCount {
 			last, r.endMarker.writeCount = marker, marker.firstIndex+1
 		}
 	}
-	last.hasInvalidBlock = hasInvalidBlock
+	nextBlocks := isInvalid[getEndMarkerBlock(r.endMarker.writeCount):][:endMarkerCopyCount]
+	last.mayHaveSuccessor = !slices.Contains(nextBlocks, false)
 	return last, nil
 }
 

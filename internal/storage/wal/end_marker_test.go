@@ -9,6 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// SyncEndMarker writes a marker without a description for syncCount, or GetSyncCount if that is lower, as 0.4.0 does.
+func (l *Log) SyncEndMarker(syncCount uint64) error {
+	return l.runWrite(func() error { return l.writeEndMarker(EndMarker{Number: min(syncCount, l.GetSyncCount())}, false) })
+}
+
 func readSyncCounts(t *testing.T, fs vfs.FS) (syncCount, endMarker uint64) {
 	log, err := Open(fs, testDirectory, testOptions)
 	require.NoError(t, err)

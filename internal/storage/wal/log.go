@@ -78,11 +78,12 @@ type Log struct {
 	directory     string
 	options       Options
 	directoryLock io.Closer
-	// The next five fields are immutable after Open.
+	// The next six fields are immutable after Open.
 	logID                uint64
 	repairedBlockCount   int
 	endMarkerAtOpen      uint64
 	requiredNumberAtOpen uint64
+	summaryAtOpen        Summary
 	skippedFiles         []unreadableFile
 
 	// ioMutex is held shared during each write, and exclusively by Close. It is acquired first.

@@ -8,9 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestEndMarkerOutlastsAnyOneDamagedSector(t *testing.T) {
-	const sectorBytes = 512
-	for offset := int64(0); offset < endMarkerBlockCount*blockBytes; offset += sectorBytes {
+func TestEndMarkerOutlastsAnyOneDamagedBlock(t *testing.T) {
+	for offset := int64(0); offset < endMarkerBlockCount*blockBytes; offset += blockBytes {
 		memory, options := vfs.NewCrashableMem(), testOptions
 		options.IsEndMarkerAwaited = true
 		log := openLog(t, memory, testDirectory, options)
@@ -19,14 +18,14 @@ func TestEndMarkerOutlastsAnyOneDamagedSector(t *testing.T) {
 			appendAndSync(t, log, 1, 10)
 			end = LogEnd{Position{Term: 1, Index: number}, 7}
 			if number != 2 { // The last marker covers two frames.
-				require.NoError(t, log.SyncDescribedEndMarker(EndMarker{Number: number, RequiredNumber: 1, End: end}))
+				require.NoError(t, log.SyncDescribedEndMarker(EndMarker{Number: number, End: end}))
 			}
 		}
 		require.NoError(t, log.Close())
 		flipBitAndParity(t, memory, log.getSegmentPath(1), 2*smallFrameBytes+frameHeaderBytes)
 		file, err := memory.OpenReadWrite(memory.PathJoin(testDirectory, endMarkerFileName), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		_, err = file.WriteAt(make([]byte, sectorBytes), offset)
+		_, err = file.WriteAt(make([]byte, blockBytes), offset)
 		require.NoError(t, errors.Join(err, file.Close()))
 		require.Equal(t, end, openLog(t, memory, testDirectory, options).GetLostTail(), "offset %d", offset)
 	}

@@ -100,7 +100,9 @@ func (r *recovery) recoverLog() error {
 	if marker.logID != r.logID {
 		marker = storedMarker{}
 	}
-	r.endMarkerAtOpen, r.requiredNumberAtOpen = marker.number, cmp.Or(marker.RequiredNumber, marker.number)
+	if r.endMarkerAtOpen = marker.number; !marker.IsDescribed {
+		r.requiredNumberAtOpen = marker.number
+	}
 	r.uncertainTail, r.lostTail = marker.highest, marker.LostTail
 	lastHeader, err := r.findLastFrame()
 	if err != nil {
@@ -116,9 +118,11 @@ func (r *recovery) recoverLog() error {
 		_, _ = rand.Read(logID[:]) // crypto/rand.Read never returns an error.
 		r.logID, r.endMarkerAtOpen, r.requiredNumberAtOpen = binary.LittleEndian.Uint64(logID[:]), 0, 0
 		r.uncertainTail, r.lostTail = Position{}, LogEnd{}
+		marker.Summary = Summary{}
 	} else if err := r.replaySegments(lastHeader.firstLiveNumber); err != nil {
 		return err
 	}
+	r.summaryAtOpen, r.endMarker.summary = marker.Summary, marker.Summary
 	r.firstPendingIndex = r.getLastIndexLocked() + 1
 	if err := r.checkSkippedFiles(marker.firstLiveNumber); err != nil {
 		return err
@@ -346,5 +350,5 @@ func (r *recovery) rewriteEndMarker() error {
 	if r.syncCount < max(r.requiredNumberAtOpen, 1) {
 		return nil
 	}
-	return r.writeEndMarker(EndMarker{Number: r.syncCount})
+	return r.writeEndMarker(EndMarker{Number: r.syncCount}, false)
 }

@@ -119,7 +119,7 @@ func (r *recovery) recordHeaders(searched segment, data []byte) {
 
 // classifyTail separates the tail from the log, and records its entries as lost or uncertain.
 func (r *recovery) classifyTail(marker storedMarker) error {
-	isDescribed := marker.RequiredNumber != 0 && marker.RequiredNumber <= r.syncCount
+	isDescribed := marker.IsDescribed && r.syncCount > 0
 	// Only Salvage finds the valid frames of a file whose first frame is invalid.
 	if r.durableNumber > r.syncCount && r.highestNumber > r.syncCount+1 && (!isDescribed || !r.isSalvaging) {
 		return fmt.Errorf("%w: frame %d is invalid, but the frames up to %d were durable",
@@ -131,7 +131,7 @@ func (r *recovery) classifyTail(marker storedMarker) error {
 	if isDescribed && marker.number > r.syncCount {
 		r.recordLostTail(marker.End)
 	}
-	if r.isTailTorn = marker.IsAwaited && !marker.hasInvalidBlock; r.isTailTorn {
+	if r.isTailTorn = marker.IsAwaited && !marker.mayHaveSuccessor; r.isTailTorn {
 		return nil
 	}
 	var unmarked Position
@@ -144,7 +144,7 @@ func (r *recovery) classifyTail(marker storedMarker) error {
 	for slices.Contains(r.sealNumbers, nextNumber) {
 		nextNumber++
 	}
-	if marker.IsAwaited && marker.RequiredNumber != 0 && nextNumber == r.syncCount+1 && unmarked.Index != 0 {
+	if marker.IsAwaited && marker.IsDescribed && nextNumber == r.syncCount+1 && unmarked.Index != 0 {
 		r.recordLostTail(LogEnd{Position: unmarked})
 	}
 	r.uncertainTail = mergePositions(r.uncertainTail, unmarked)

@@ -18,7 +18,7 @@ func TestPowerLossDuringOpenTurnsNoTornFrameIntoALostOne(t *testing.T) {
 	for number := uint64(1); number <= 2; number++ {
 		appendAndSync(t, log, 1, 10)
 		end := LogEnd{Position: Position{Term: 1, Index: number}}
-		require.NoError(t, log.SyncDescribedEndMarker(EndMarker{Number: number, RequiredNumber: 1, End: end}))
+		require.NoError(t, log.SyncDescribedEndMarker(EndMarker{Number: number, End: end}))
 	}
 	appendAndSync(t, log, 1, 10)
 	require.NoError(t, log.Close())
