@@ -4,6 +4,9 @@ Found by an independent model that tested the importer's second fixes. In a roll
 
 **Cause.** The stored fact has the trucker among its values, and 0.4.0 ignores the mark that makes it private.
 
-**Fix.** None; the bug is open. Storing the trucker in a new field was rejected without a trial: 0.4.0 drops unknown fields, and the trucker is what tells two undated gate-ins apart.
+**Fix.** The stored fact has the trucker in a field of its own. That alone would not do: 0.4.0 drops unknown fields, the trucker tells two undated
+gate-ins apart, and 0.4.0 would share it with the move's next row. So a page with that field has format 2, which 0.4.0 refuses.
 
-**Tests.** `TestStoredFactHidesItsPrivateTruckerFromRelease040` is expected to fail.
+**Cost.** During the upgrade, a node of 0.4.0 fails the rows of such a container. Other containers keep format 1.
+
+**Tests.** `TestStoredFactHidesItsPrivateTruckerFromRelease040`, `TestOnlyAPageWithAPrivateTruckerHasAFormatThatRelease040Refuses`.

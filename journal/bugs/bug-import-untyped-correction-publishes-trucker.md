@@ -4,6 +4,7 @@ Found by an independent model that tested the importer's second fixes. A row tha
 
 **Cause.** Only the latest row's own event type decided whether the trucker is private.
 
-**Fix.** A row without an event type sends no outside party if a row of its move has a private trucker. Open: if no earlier row has a trucker, the facts do not show that the column names one.
+**Fix.** A row without an event type marks its trucker as an arrival does, and the resolver keeps it private if another row of the move is an arrival.
+The first fix looked for a private trucker in the other rows instead. It shared a trucker that the row added, and [dropped a depot](bug-untyped-correction-drops-outside-party.md).
 
-**Tests.** `TestTruckerOfAnArrivalIsNotShared`; `TestTruckerThatARowWithoutAnEventTypeAddsToAnArrivalIsNotShared` is expected to fail.
+**Tests.** `TestTruckerOfAnArrivalIsNotShared`, `TestTruckerThatARowWithoutAnEventTypeAddsToAnArrivalIsNotShared`.

@@ -6,4 +6,6 @@
 
 **Cause.** The fix that keeps such a row's trucker private, `isUntypedEdit` in `omitPrivateTrucker`, clears the outside party whichever column supplied it.
 
-**Open,** and without a test. Undoing that fix would publish the trucker, which cannot be taken back.
+**Fix.** The parser marks the value of a trucker's column in a row without an event type too, so the resolver clears only that one.
+
+**Test.** `TestRowWithoutAnEventTypeSharesAnyOutsidePartyButTheTruckerOfAnArrival`.

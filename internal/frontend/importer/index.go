@@ -16,6 +16,9 @@ import (
 
 const (
 	indexFormat = 1
+	// truckerIndexFormat is that of a page with a private trucker. Release 0.4.0 refuses it, since it would drop that
+	// field and share the trucker of the move's next row.
+	truckerIndexFormat = 2
 	// pageEntryCount is the number of entries on each page of an index but the last.
 	pageEntryCount = 16
 	// maxFactCount is the number of facts above which a container takes no further file, because resolving them takes
@@ -61,6 +64,15 @@ func (p *pageEntries) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
+// encodePage returns the record of page, in the oldest format that has all its fields.
+func encodePage(page indexPage) []byte {
+	page.Format = indexFormat
+	if slices.ContainsFunc(page.Entries, func(entry *reconciler.Entry) bool { return entry.Fact.HasPrivateTrucker() }) {
+		page.Format = truckerIndexFormat
+	}
+	return encodeJSON(&page)
+}
+
 // containerIndex is the state of a container's imports.
 type containerIndex struct {
 	number       string
@@ -89,7 +101,7 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 	readPage := func(pageNumber int) (page indexPage, version uint64, err error) {
 		record, err := r.Query.GetRecord(getPageKey(number, pageNumber))
 		if err == nil && (record.Version != 0 || pageNumber > 0) {
-			err = decodeRecord(record.Key, record.Value, &page, &page.Format, indexFormat)
+			err = decodeRecord(record.Key, record.Value, &page, &page.Format, indexFormat, truckerIndexFormat)
 		}
 		pageBytes := max(indexMemoryFactor*len(record.Value), minEntryMemoryBytes*len(page.Entries))
 		if index.memoryBytes += pageBytes; err == nil {
@@ -175,8 +187,8 @@ func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Updat
 		return nil
 	}
 	for _, number := range i.listChangedPages() {
-		page := &indexPage{Format: indexFormat, Entries: i.entries[(number-1)*pageEntryCount:][:pageEntryCount]}
-		update.Puts = append(update.Puts, &nerovav1.Put{Key: getPageKey(i.number, number), Value: encodeJSON(page)})
+		page := indexPage{Entries: i.entries[(number-1)*pageEntryCount:][:pageEntryCount]}
+		update.Puts = append(update.Puts, &nerovav1.Put{Key: getPageKey(i.number, number), Value: encodePage(page)})
 	}
 	update.Puts = append(update.Puts, i.newHeadPut())
 	return update
@@ -184,8 +196,9 @@ func (i *containerIndex) completeUpdate(update *nerovav1.Update) *nerovav1.Updat
 
 func (i *containerIndex) newHeadPut() *nerovav1.Put {
 	fullPageCount := (len(i.entries) - 1) / pageEntryCount
-	head := &indexPage{
-		indexFormat, i.sequence, fullPageCount, i.pending, i.entries[fullPageCount*pageEntryCount:], i.nextLegacyID,
+	head := indexPage{
+		Sequence: i.sequence, FullPageCount: fullPageCount, Pending: i.pending,
+		Entries: i.entries[fullPageCount*pageEntryCount:], NextLegacyID: i.nextLegacyID,
 	}
-	return &nerovav1.Put{Key: getPageKey(i.number, 0), Value: encodeJSON(head), ExpectedVersion: new(i.version)}
+	return &nerovav1.Put{Key: getPageKey(i.number, 0), Value: encodePage(head), ExpectedVersion: new(i.version)}
 }

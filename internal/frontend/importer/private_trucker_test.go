@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // importTruckerRow imports cells, which are an event type, a time and a trucker, as a version of one move.
@@ -43,6 +42,25 @@ func TestTruckerThatARowWithoutAnEventTypeAddsToAnArrivalIsNotShared(t *testing.
 		r.importTruckerRow("GTIN,2026-07-05 08:00,")
 		r.importTruckerRow(",2026-07-05 09:00,Smit")
 		event := r.listEvents()[0]
-		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Empty(t, event.OutsideParty) })
+		require.Empty(r.t, event.OutsideParty)
 	})
+}
+
+func TestRowWithoutAnEventTypeSharesAnyOutsidePartyButTheTruckerOfAnArrival(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	m.runTripAtPort(t, "the depot of an arrival with a private trucker", func(r *trip) {
+		r.importTruckerRow("GTIN,2026-07-05 08:00,Jansen")
+		r.requireImportWith(r.port, "container,event_type,event_time,Depot,ticket\n#,,2026-07-05 09:00,Waalhaven,T1",
+			&options{Identity: "column:ticket", Column: []string{"outside_party=Depot"}}, "COMMITTED")
+		require.Equal(r.t, "Waalhaven", r.listEvents()[0].OutsideParty)
+		r.importTruckerRow(",2026-07-05 10:00,Smit")
+		require.Equal(r.t, "Waalhaven", r.listEvents()[0].OutsideParty)
+	})
+	for _, firstRow := range []string{"GTOT,2026-07-05 08:00,", "GTOT,2026-07-05 08:00,Jansen", ",2026-07-05 08:00,Jansen"} {
+		m.runTripAtPort(t, "the trucker after "+firstRow, func(r *trip) {
+			r.importTruckerRow(firstRow)
+			r.importTruckerRow(",2026-07-05 09:00,Smit")
+			require.Equal(r.t, "Smit", r.listEvents()[0].OutsideParty)
+		})
+	}
 }

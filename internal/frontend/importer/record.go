@@ -87,9 +87,9 @@ func newRecordError(key string) error {
 	return containerError{fmt.Errorf("record %s is not an import record of a format that this release reads", key)}
 }
 
-// decodeRecord decodes value into target, whose field format must then be expectedFormat.
-func decodeRecord(key string, value []byte, target any, format *int, expectedFormat int) error {
-	if json.Unmarshal(value, target) != nil || *format != expectedFormat {
+// decodeRecord decodes value into target, whose field format must then be one of expectedFormats.
+func decodeRecord(key string, value []byte, target any, format *int, expectedFormats ...int) error {
+	if json.Unmarshal(value, target) != nil || !slices.Contains(expectedFormats, *format) {
 		return newRecordError(key)
 	}
 	return nil

@@ -205,7 +205,9 @@ func (p *csvParser) parseRows() *File {
 func (p *csvParser) parseRow(source record) *nerovav1.ImportRow {
 	cells, cellErr := p.listPrivateCells(source.cells)
 	shared, sharedErr := p.parseSharedFields(source.cells)
-	if p.hasTruckerColumn() && shared.OutsideParty != "" && (&custody.Event{Type: shared.EventType}).IsArrival() {
+	// A row without an event type can be a version of an arrival, which only the other rows of its move show.
+	mayBeArrival := shared.EventType == "" || (&custody.Event{Type: shared.EventType}).IsArrival()
+	if p.hasTruckerColumn() && shared.OutsideParty != "" && mayBeArrival {
 		cells = append(cells, &nerovav1.ImportCell{Name: p.getHeader(fieldOutsideParty), Value: shared.OutsideParty})
 		shared.ClearFields = []string{fieldOutsideParty} // The value still identifies the row.
 	}

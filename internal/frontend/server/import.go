@@ -117,6 +117,9 @@ func listParsedValues(request *nerovav1.ImportRequest) []*nerovav1.CustodyOperat
 		if row.Error == "" {
 			values[index] = proto.CloneOf(row.Shared)
 		}
+		if row.Report == nil && values[index] != nil && values[index].EventType == "" {
+			values[index].ClearFields = nil // It marks a trucker, which is shared unless the row's move is an arrival.
+		}
 	}
 	return values
 }

@@ -4,6 +4,7 @@ package resolver
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -138,10 +139,39 @@ func (f *Fact) IsAmendment() bool {
 func (f *Fact) IsCancellation() bool { return f.Function == importfile.FunctionCancellation }
 
 // HasPrivateTrucker reports whether the fact is a CSV row that both states and clears its outside party. That value
-// identifies the row and its move, but is not sent.
+// identifies the row and its move, but is not sent in an arrival.
 func (f *Fact) HasPrivateTrucker() bool {
 	return !f.IsMessage() && f.Values.OutsideParty != "" && f.ClearedFields == "outside_party"
 }
+
+// factFields is a Fact without its JSON methods.
+type factFields Fact
+
+// storedFact is the JSON of a Fact. Its values are only those that any reader of the format may send.
+type storedFact struct {
+	factFields
+	PrivateTrucker string `json:"private_trucker,omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (f *Fact) MarshalJSON() ([]byte, error) {
+	stored := storedFact{factFields: factFields(*f)}
+	if f.HasPrivateTrucker() {
+		stored.PrivateTrucker, stored.Values.OutsideParty = f.Values.OutsideParty, ""
+	}
+	return json.Marshal(&stored)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (f *Fact) UnmarshalJSON(data []byte) error {
+	var stored storedFact
+	err := json.Unmarshal(data, &stored)
+	*f = Fact(stored.factFields)
+	f.Values.OutsideParty = cmp.Or(stored.PrivateTrucker, f.Values.OutsideParty)
+	return err
+}
+
+func (f *Fact) isArrival() bool { return (&custody.Event{Type: f.Values.EventType}).IsArrival() }
 
 func (f *Fact) isLegacyState() bool { return f.Legacy == LegacyState || f.Legacy == LegacyRejected }
 

@@ -98,15 +98,15 @@ func ResolveMoves(facts []*Fact, sources map[string]*importfile.Source, rejected
 
 // omitPrivateTrucker removes an outside party that only identifies the move.
 func (m *Move) omitPrivateTrucker() {
-	isPrivate := func(fact *Fact) bool {
-		return fact.HasPrivateTrucker() && fact.Values.OutsideParty == m.Values.OutsideParty
-	}
 	// A row without an event type leaves the move an arrival.
-	isUntypedEdit := m.Latest.Values.EventType == "" && slices.ContainsFunc(m.Facts, func(fact *Fact) bool {
-		return fact.HasPrivateTrucker() && !fact.Decision.IsDiscarded
+	hasArrival := slices.ContainsFunc(m.Facts, func(fact *Fact) bool {
+		return fact.isArrival() && !fact.Decision.IsDiscarded
 	})
-	if isPrivate(m.Latest) || isUntypedEdit ||
-		(m.Latest.Values.OutsideParty == "" && slices.ContainsFunc(m.Facts, isPrivate)) {
+	isPrivate := func(fact *Fact) bool {
+		return fact.HasPrivateTrucker() && fact.Values.OutsideParty == m.Values.OutsideParty &&
+			(hasArrival || fact.isArrival())
+	}
+	if isPrivate(m.Latest) || (m.Latest.Values.OutsideParty == "" && slices.ContainsFunc(m.Facts, isPrivate)) {
 		m.Values.OutsideParty = ""
 	}
 }
