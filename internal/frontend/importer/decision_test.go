@@ -14,6 +14,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -32,7 +33,11 @@ func (r *trip) writeFile(text string) string {
 }
 
 func TestSourcesAndDecisions(t *testing.T) {
-	m := startMembers(t, 4)
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testSourcesAndDecisions)
+}
+
+func testSourcesAndDecisions(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	testDecisions(t, m)
 	testSources(t, m)
 	testRowKeys(t, m)

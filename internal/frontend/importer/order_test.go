@@ -366,7 +366,11 @@ func testCancellationTargets(t *testing.T, m *members) {
 }
 
 func TestMoveThatAPlanRecordsAgainKeepsItsManualCorrection(t *testing.T) {
-	startMembers(t, 4).runTripAtPort(t, "a gate-in", func(r *trip) {
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testMoveThatAPlanRecordsAgainKeepsItsManualCorrection)
+}
+
+func testMoveThatAPlanRecordsAgainKeepsItsManualCorrection(t *testing.T, ruleVersion int) {
+	startMembers(t, ruleVersion).runTripAtPort(t, "a gate-in", func(r *trip) {
 		agreement := client.Agree(&client.Custody{Company: "port1", ReceiverReports: true})
 		waitForEntry(r.t, r.port, clustertest.Commit(r.t, r.carrier, agreement).Position)
 		gateIn := formatInterchange(3, "34+N3", "100800")
