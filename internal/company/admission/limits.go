@@ -30,6 +30,9 @@ var (
 	// A credential within SmallCredentialCalls passes a full limit of the node through SmallCredentialReserve.
 	SmallCredentialCalls   = Limit{32, "calls of a credential that uses the reserve"}
 	SmallCredentialReserve = Limit{1024, "calls in the reserve for credentials with few calls"}
+	// The second half of the reserves of calls, watches and connections is only for a credential within FirstCalls, which
+	// are enough for a stream and a watch.
+	FirstCalls = Limit{2, "calls of a credential that uses the second half of the reserve"}
 	// ImportHandlers is below gRPC's limit for a connection, since a cancelled import keeps its handler.
 	ImportHandlers = Limit{3584, "concurrent calls of a connection with an import"}
 	// AbandonedWrites counts a cancelled call as 4. It and ImportHandlers refuse only imports and ordinary shared writes.
@@ -42,12 +45,14 @@ var (
 	SmallCredentialWatches = Limit{1280, "watches"}
 )
 
-// One connection in ReservedConnectionDivisor is for the reserves, and one in AdminConnectionDivisor only for that of
-// administrators. While a write is abandoned, shared writes leave one in PrivateConnectionDivisor to other calls.
+// One connection in ReservedConnectionDivisor is for the reserves, one in FirstCallConnectionDivisor for administrators
+// and FirstCalls, and one in AdminConnectionDivisor only for administrators. While a write is abandoned, shared writes
+// leave one in PrivateConnectionDivisor to other calls.
 const (
-	ReservedConnectionDivisor = 32
-	AdminConnectionDivisor    = 256
-	PrivateConnectionDivisor  = 8
+	ReservedConnectionDivisor  = 32
+	FirstCallConnectionDivisor = 64
+	AdminConnectionDivisor     = 256
+	PrivateConnectionDivisor   = 8
 )
 
 // The limits of writes. Governance may use twice PendingBytes and the outbox, and no delay refuses it.

@@ -38,9 +38,9 @@ type Ticket struct {
 	usage  *credentialUsage
 	// reserve is nil for an ordinary call.
 	reserve *Counter
-	// hasFewCalls means that the credential was within SmallCredentialCalls at the admission.
-	hasFewCalls bool
-	isIdle      atomic.Bool
+	// callCount is the number of the credential's calls at the admission, including this one.
+	callCount int
+	isIdle    atomic.Bool
 }
 
 // credentialUsage counts the calls of one credential.
@@ -57,7 +57,7 @@ func (p *Policy) AdmitCall(ticket *Ticket, connectionRefusal error) error {
 	usage := stored.(*credentialUsage)
 	ticket.policy, ticket.usage = p, usage
 	ticket.isIdle.Store(true)
-	ticket.hasFewCalls = usage.calls.AddUsage(1) <= SmallCredentialCalls.Max
+	ticket.callCount = usage.calls.AddUsage(1)
 	nodeLimit, credentialLimit := IdleCalls, CredentialIdleCalls
 	if ticket.IsStream {
 		nodeLimit, credentialLimit = Streams, CredentialStreams
@@ -67,8 +67,8 @@ func (p *Policy) AdmitCall(ticket *Ticket, connectionRefusal error) error {
 	if err != nil && ticket.IsAdmin {
 		err = ticket.takeReserve(&p.reservedCalls, ReservedCalls)
 	}
-	if err != nil && ticket.hasFewCalls {
-		err = ticket.takeReserve(&p.smallCredentialCalls, SmallCredentialReserve)
+	if err != nil && ticket.callCount <= SmallCredentialCalls.Max {
+		err = ticket.takeReserve(&p.smallCredentialCalls, ticket.getReserveLimit(SmallCredentialReserve, 0))
 	}
 	err = cmp.Or(credentialLimit.CheckUsage(usage.idleCalls.AddUsage(1)), err)
 	if ticket.HeaderBytes > exemptHeaderBytes {
@@ -87,6 +87,17 @@ func (t *Ticket) takeReserve(reserve *Counter, limit Limit) error {
 		t.reserve = reserve
 	}
 	return err
+}
+
+// IsAmongFirstCalls reports whether the credential was within FirstCalls at the admission.
+func (t *Ticket) IsAmongFirstCalls() bool { return t.callCount <= FirstCalls.Max }
+
+// getReserveLimit returns the call's part of limit, whose reserve starts at ordinaryMax.
+func (t *Ticket) getReserveLimit(limit Limit, ordinaryMax int) Limit {
+	if !t.IsAmongFirstCalls() {
+		limit.Max = (ordinaryMax + limit.Max) / 2
+	}
+	return limit
 }
 
 // IsIdle reports whether the call waits for its client.
@@ -116,8 +127,8 @@ func (t *Ticket) Release() {
 
 // AdmitWatch counts the call of ticket as a watch until release.
 func (p *Policy) AdmitWatch(ticket *Ticket) (release func(), err error) {
-	if ticket.hasFewCalls {
-		return p.Watches.AcquireUsage(1, SmallCredentialWatches)
+	if ticket.callCount <= SmallCredentialCalls.Max {
+		return p.Watches.AcquireUsage(1, ticket.getReserveLimit(SmallCredentialWatches, Watches.Max))
 	}
 	return p.Watches.AcquireUsage(1, Watches)
 }

@@ -39,15 +39,19 @@ func countHeaderBytes(header map[string][]string) (byteCount int) {
 // admitCall counts the call, whose ticket describes it, until endCall. It does not wait.
 func (c *call) admitCall(grant *token.Grant) error {
 	c.ticket.Credential, c.ticket.IsAdmin = grant.Name, grant.IsAdmin()
-	var connectionRefusal, err error
+	var connectionRefusal error
 	if c.connection.addCalls(1) == 1 {
 		connectionRefusal = c.connection.table.checkBusyCount(admission.ReservedConnectionDivisor)
 	}
-	if connectionRefusal != nil && !c.ticket.IsAdmin {
-		err = c.connection.table.checkBusyCount(admission.AdminConnectionDivisor)
-	}
-	if err == nil {
-		err = c.policy.AdmitCall(&c.ticket, connectionRefusal)
+	err := c.policy.AdmitCall(&c.ticket, connectionRefusal)
+	if err == nil && connectionRefusal != nil && !c.ticket.IsAdmin {
+		divisor := admission.FirstCallConnectionDivisor
+		if c.ticket.IsAmongFirstCalls() {
+			divisor = admission.AdminConnectionDivisor
+		}
+		if err = c.connection.table.checkBusyCount(divisor); err != nil {
+			c.ticket.Release()
+		}
 	}
 	if err != nil {
 		c.connection.addCalls(-1)
@@ -167,7 +171,7 @@ func (s *Server) admitRequest(handler http.Handler) http.Handler {
 		started.access = callAccess{log: s.options.AccessLog, isDescribed: !strings.HasPrefix(request.URL.Path, "/v1/")}
 		started.access.Entry = accesslog.Entry{
 			Subject: grant.Name, RemoteAddress: request.RemoteAddr, Operation: copyText(request.Method),
-			Resource: copyText(request.URL.Path),
+			Resource: copyText(request.URL.Path), IsRefusal: refusal != nil,
 		}
 		if started.ticket.HeaderBytes = headerBytes; refusal == nil {
 			refusal = started.admitCall(grant)

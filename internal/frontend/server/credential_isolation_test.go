@@ -2,8 +2,11 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,7 +44,10 @@ func TestFewCredentialsCannotTakeEveryConnectionOrWatch(t *testing.T) {
 			}
 		}
 	}
-	for index, expected := range [][2]int{{3968, 1024}, {32, 32}, {32, 32}, {32, 32}, {16, 16}, {0, 0}} {
+	// The reserve has 112 connections, of which the last 48 are for the first two calls of a credential.
+	for index, expected := range slices.Concat(
+		[][2]int{{3968, 1024}, {32, 32}, {32, 32}}, slices.Repeat([][2]int{{2, 2}}, 24), [][2]int{{0, 0}},
+	) {
 		callCount, watchCount := openUntilRefusal(token.Grant{Name: strings.Repeat("a", index)})
 		require.Equal(t, expected, [2]int{callCount, watchCount})
 	}
@@ -101,6 +107,25 @@ func requireUnknownKeyCountsAsRefusal(t *testing.T, level token.Level) {
 	}
 	require.NoError(t, server.options.AccessLog.Close())
 	require.Contains(t, output.String(), "further refused calls are omitted")
+}
+
+func TestHTTPRequestWithAnUnknownKeyIsInTheNodesLog(t *testing.T) {
+	var output bytes.Buffer
+	provider := oidctest.StartIssuer(t)
+	provider.IsDown.Store(true)
+	server := &Server{policy: admission.NewPolicy(), options: Options{
+		Tokens:    openStoreWithGroups(t, provider, token.Entry{Name: "operators", Level: "admin"}),
+		AccessLog: accesslog.New(nil, slog.New(slog.NewJSONHandler(&output, nil))),
+	}}
+	socket := newConnectionTable(1, newReceiveBudget()).admit(&net.TCPConn{}, nil)
+	request := httptest.NewRequestWithContext(context.WithValue(t.Context(), connectionKey{}, socket),
+		http.MethodGet, "https://node/v1/status", nil)
+	request.Header.Set("Authorization", "Bearer "+provider.SignToken(t, nil))
+	response := httptest.NewRecorder()
+	server.admitRequest(server.authenticateRequest(http.NotFoundHandler())).ServeHTTP(response, request)
+	require.Equal(t, http.StatusServiceUnavailable, response.Code)
+	require.NoError(t, server.options.AccessLog.Close())
+	require.Contains(t, output.String(), `"outcome":"UNAVAILABLE"`)
 }
 
 func TestAccessLogNamesTheFiltersOfEvents(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestTwentyCredentialsLeaveAConnectionAndAWatchForAnother(t *testing.T) {
@@ -37,6 +36,6 @@ func TestTwentyCredentialsLeaveAConnectionAndAWatchForAnother(t *testing.T) {
 			callErr, _ = openWatch(grant)
 		}
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, errors.Join(firstCallErrors...)) })
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, errors.Join(firstWatchErrors...)) })
+	require.NoError(t, errors.Join(firstCallErrors...))
+	require.NoError(t, errors.Join(firstWatchErrors...))
 }
