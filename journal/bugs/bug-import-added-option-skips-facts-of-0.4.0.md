@@ -4,6 +4,7 @@ Found by an independent model that tested the importer's second fixes. After the
 
 **Cause.** A settled move of 0.4.0 was planned again only for `import source set`, a decision or one of its rows.
 
-**Fix.** A fact also counts as restated once its source gives it another key or revision column. Open: a party that an import adds.
+**Fix.** A fact also counts as restated once its source gives it another key or revision column. A load that only messages state is planned again
+if the member for its operator's code differs from the receiver that was last applied, which the upgrade alone cannot cause.
 
-**Tests.** `TestAddedRevisionColumnOrdersTheFactsOfRelease040`; `TestAddedPartyAppliesToALoadOfRelease040` is expected to fail.
+**Tests.** `TestAddedRevisionColumnOrdersTheFactsOfRelease040`, `TestAddedPartyAppliesToALoadOfRelease040`.

@@ -6,6 +6,12 @@ import, by an unscoped token, converted it to a fact without a limit and retract
 **Cause.** `AuthorizeRecord` protected four prefixes, but the conversion also reads `import/` and `import-alias/`.
 
 **Fix.** It protects every record that an import reads. Under `import/` those are the keys with a container's marking and a digest, so an
-application keeps keys such as `import/booking/17`. A record that was stored before the fix cannot be told from a real one.
+application keeps keys such as `import/booking/17`.
 
-**Test.** `TestLimitedCredentialWritesNoRecordThatALaterImportRuns`.
+A record that was stored before the upgrade cannot be told from a real one, so a move's record of format 1 or 2 no longer causes an operation by itself.
+A row or a decision since must state it, under a credential that has it. A forged index or waiting record [is still trusted](../limits-without-a-fix.md).
+
+**Cost.** An amendment that 0.3.0 or earlier left unfinished runs only with its own file, and no longer with an earlier file of its move.
+
+**Tests.** `TestLimitedCredentialWritesNoRecordThatALaterImportRuns`, `TestRecordThatWasForgedBeforeTheUpgradeRetractsNothing`,
+`TestUnfinishedAmendmentInARecordOfFormat2RunsOnlyIfItIsImportedAgain`.

@@ -2,10 +2,11 @@
 
 Found by an independent model that tested bad input. 256 KiB with 21,000 unknown tables kept a processor for minutes.
 
-**Cause.** go-toml splits the whole document into lines for each unknown key.
+**Cause.** go-toml's decoder splits the whole document into lines for each unknown key. It also compares all pairs of keys, which took 5.6 s for 37,000
+known ones, and cannot be cancelled.
 
-**Fix.** `ParseTOML` first looks for an unknown top-level key with the library's parser, and reports the first. A source has no nested struct, so no
-other key can be unknown. The library's search for duplicate keys stays quadratic, within the 256 KiB. The call now reserves the parser's memory, which
-also limits how many run at once.
+**Fix.** `ParseFlatTOML` fills a source from the expressions of the library's parser, finds repeated keys in maps, and checks its context after each
+expression. The call reserves the parser's memory. The first fix only searched for an unknown key before decoding. Decoding in parts was rejected,
+because one inline table can hold all keys.
 
-**Test.** `TestSourceFileAllocatesInProportionToItsSize`.
+**Tests.** `TestSourceFileAllocatesInProportionToItsSize`, `TestParsingOfASourceStopsWithItsContext`, `TestFlatTOMLReadsEachDocumentThatTheLibraryReads`.

@@ -10,7 +10,6 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // removeRestatedFlags makes the container's facts those of release 0.4.0, which lacks Entry.IsRestated.
@@ -46,12 +45,7 @@ func TestAddedPartyAppliesToALoadOfRelease040(t *testing.T) {
 			}
 			text := bytes.ReplaceAll([]byte(formatInterchange(3, "34+B+9", "020800")), []byte("#"), []byte(r.number))
 			outcomes := importText(r.t, r.port, string(text), &options{Timezone: "UTC", Party: []string{"MSC=carrier2"}})
-			requireResumedLoad := func(t require.TestingT) { require.Len(t, outcomes, 2) }
-			if isFromRelease040 {
-				knownbug.ExpectFailure(r.t, requireResumedLoad)
-			} else {
-				requireResumedLoad(r.t)
-			}
+			require.Len(r.t, outcomes, 2)
 		})
 	}
 }

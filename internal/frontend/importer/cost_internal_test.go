@@ -45,7 +45,7 @@ func TestSourceFileAllocatesInProportionToItsSize(t *testing.T) {
 			}
 			text.WriteString([]string{"", "]", "=1"}[random.IntN(3)] + strings.Repeat("\n", random.IntN(1024)))
 			request := &nerovav1.ImportRequest{SetSource: true, Source: "terminal", File: []byte(text.String())}
-			byteCount := countAllocatedBytes(func() { _, _ = parseRequestSource(request) })
+			byteCount := countAllocatedBytes(func() { _, _ = parseRequestSource(t.Context(), request) })
 			// A growing slice allocates up to five times its final size.
 			require.Less(t, byteCount, 5*EstimateSourceMemory(request), "%q, then %q", start, part)
 		}

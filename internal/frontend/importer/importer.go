@@ -105,8 +105,8 @@ func Run(
 
 // prepareRequest stores the sources that the request declares, and returns its rows.
 func (r *runner) prepareRequest(ctx context.Context, response *nerovav1.ImportResponse) (rows []*row, err error) {
-	if r.flags, err = parseRequestSource(r.request); err != nil {
-		return nil, newInvalidArgument(err)
+	if r.flags, err = parseRequestSource(ctx, r.request); err != nil {
+		return nil, cmp.Or(ctx.Err(), newInvalidArgument(err))
 	}
 	switch {
 	case r.request.SetSource:

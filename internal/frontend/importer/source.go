@@ -54,14 +54,14 @@ func newInvalidArgument(err error) error {
 }
 
 // parseRequestSource returns the options in the flags of request, or in the file of a set_source request.
-func parseRequestSource(request *nerovav1.ImportRequest) (*importfile.Source, error) {
+func parseRequestSource(ctx context.Context, request *nerovav1.ImportRequest) (*importfile.Source, error) {
 	source := importfile.NewSource(request)
 	if request.SetSource {
 		if len(request.File) > maxSourceBytes {
 			return nil, fmt.Errorf("the source has %d bytes, limit %d", len(request.File), maxSourceBytes)
 		}
 		var declared importfile.Source
-		err := strict.ParseTOML(cmp.Or(request.FileName, "file"), request.File, &declared)
+		err := strict.ParseFlatTOML(ctx, cmp.Or(request.FileName, "file"), request.File, &declared)
 		if err = cmp.Or(err, declared.CheckCodes()); err != nil {
 			return nil, err
 		}

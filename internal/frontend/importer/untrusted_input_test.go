@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
@@ -23,7 +25,7 @@ func TestParsingOfASourceStopsWithItsContext(t *testing.T) {
 	cancel()
 	_, err := importer.Run(ctx, nil, "port1",
 		&options{SetSource: true, Source: "terminal", File: append(text, "K0 = 'port1'\n"...)})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.ErrorContains(t, err, context.Canceled.Error()) })
+	require.ErrorContains(t, err, context.Canceled.Error())
 }
 
 // importAfterForgery stores the cancellation of a movement under the container and suffix, and imports another row. It
@@ -53,6 +55,44 @@ func TestImportIgnoresARecordThatAScopedCredentialCanWrite(t *testing.T) {
 func TestRecordThatWasForgedBeforeTheUpgradeRetractsNothing(t *testing.T) {
 	startMembers(t, 4).runTripAtPort(t, "cancellation", func(r *trip) {
 		eventTypes := r.importAfterForgery("/0123456789abcdef01234567")
-		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Contains(t, eventTypes, "GTIN") })
+		require.Contains(r.t, eventTypes, "GTIN")
+	})
+}
+
+func TestUnfinishedAmendmentInARecordOfFormat2RunsOnlyIfItIsImportedAgain(t *testing.T) {
+	m, original := startMembers(t, consortium.LatestRuleVersion), formatGateOut(1, "9", "SEL+1")
+	for name, test := range map[string]struct {
+		amendment, function string
+		expected            []string
+	}{
+		"cancellation": {formatGateOut(2, "1"), "cancellation", nil},
+		"replacement":  {formatGateOut(2, "5", "SEL+2"), "replacement", []string{"08[2]"}},
+	} {
+		m.runTripAtPort(t, name, func(r *trip) {
+			r.importAll(original)
+			r.downgradeRecords(test.amendment, `"original"`, `"`+test.function+`"`, "COMMITTED", "PENDING",
+				"202608011001", "202608011002")
+			r.requireImport(r.port, original, "REJECTED legacy_conflict")
+			r.requireWaitingCount(0)
+			require.Equal(r.t, []string{"08[1]"}, r.listGateOuts())
+			r.requireImport(r.port, test.amendment, "COMMITTED")
+			require.Equal(r.t, test.expected, r.listGateOuts())
+		})
+	}
+}
+
+// The index has the bytes that an unscoped import of release 0.4.0 stores before it sends a retraction.
+func TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "cancellation", func(r *trip) {
+		r.importAll(formatGateOut(1, "9", "SEL+1"))
+		r.removeRestatedFlags()
+		head := r.readIndexHead()
+		forged := bytes.Replace(head.Value, []byte(`"entries":[`), fmt.Appendf(nil, `"entries":[{"fact":{"id":"%s/0",`+
+			`"sequence":1,"source":"delta","mode":"movement","function":"cancellation","document":"G1",`+
+			`"issue_time":"202608011002","values":{"event_type":"GTOT"}}},`, r.number), 1)
+		clustertest.Commit(r.t, r.port, client.Put(head.Key, forged))
+		importText(r.t, r.port, "container,event_type,event_time\n"+r.number+",INSP,2026-07-03T08:00Z", &options{})
+		gateOuts := r.listGateOuts()
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.NotEmpty(t, gateOuts) })
 	})
 }

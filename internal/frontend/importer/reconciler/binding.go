@@ -268,7 +268,7 @@ func (input *Input) findBase(desired *resolver.Values, record *custody.Record) r
 }
 
 // BindLegacyEntry binds entry, the state in a record of format 1 or 2, to record. isUnsettled means that the ledger may
-// lack the state's last correction or withdrawal.
+// lack the state's last correction or withdrawal. So does a cancellation whose entry stands, whatever its record claims.
 func (input *Input) BindLegacyEntry(entry *Entry, record *custody.Record, isUnsettled bool) {
 	fact, present := &entry.Fact, resolver.NewValues(&record.Event)
 	isCancelled := fact.IsCancellation()
@@ -284,7 +284,7 @@ func (input *Input) BindLegacyEntry(entry *Entry, record *custody.Record, isUnse
 		Position: input.formatPosition(record.Index), Applied: fact.Values, Receiver: t.findReceiver(),
 		IsWithdrawn: isCancelled && !isStanding(record),
 	}
-	if !isUnsettled {
+	if !isUnsettled && (!isCancelled || !isStanding(record)) {
 		return
 	}
 	binding, proposal := &entry.Binding, input.findProposal(record)

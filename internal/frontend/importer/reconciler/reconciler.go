@@ -308,7 +308,7 @@ func (t *task) needsPlan() bool {
 		return false
 	case t.Hold != nil || t.IsCancelled:
 		return t.Hold != nil || t.anchor.isBound()
-	case t.isFromEarlierRelease() && t.Latest.Legacy == "" && !t.mayBeChangedByRequest():
+	case t.isFromEarlierRelease() && t.Latest.Legacy == "" && !t.mayBeChangedByRequest() && !t.hasNewParty():
 		return false
 	default:
 		return !t.anchor.isBound() || binding.Applied != t.Values || binding.Receiver != t.findReceiver()

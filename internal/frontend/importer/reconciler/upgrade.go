@@ -2,7 +2,10 @@ package reconciler
 
 import (
 	"slices"
+	"strings"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
@@ -22,6 +25,13 @@ func (t *task) mayBeChangedByRequest() bool {
 	}))
 }
 
+// hasNewParty reports whether a load has got another member for its operator's code since it was reconciled. The
+// upgrade alone changes no operator of a move that only messages state.
+func (t *task) hasNewParty() bool {
+	return t.Operator != "" && t.anchor.isBound() && t.anchor.Binding.Receiver != t.findReceiver() &&
+		!slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return !fact.IsMessage() })
+}
+
 // checkLoadJoinedByUpgrade holds the amendment of a load whose handoff row and message were two moves in release 0.4.0.
 func (t *task) checkLoadJoinedByUpgrade() {
 	if t.isFromEarlierRelease() && t.Creator.Mode == importfile.ModeHandoff &&
@@ -29,4 +39,33 @@ func (t *task) checkLoadJoinedByUpgrade() {
 		t.holdUntilApplied(CodeDiffers, "an earlier release has imported a handoff row and a message about this load "+
 			"as two moves, and the ledger differs from their sum")
 	}
+}
+
+// isOnlyInLegacyRecord reports whether a record of format 1 or 2, and no file or decision since, calls for an operation
+// with arguments. Up to release 0.4.0, a credential without that operation could write such a record.
+func (t *task) isOnlyInLegacyRecord(purpose string, kind custody.Kind, arguments *nerovav1.CustodyOperation) bool {
+	if t.Latest.Legacy == "" ||
+		slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return fact.Decision.Sequence != 0 }) {
+		return false
+	}
+	isUnstated := func(isMatch func(*resolver.Fact) bool) bool {
+		return !slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool {
+			return fact.Legacy == "" && fact.AllowsOperation(kind) && fact.IsCancellation() == t.IsCancelled && isMatch(fact)
+		})
+	}
+	if purpose != purposeCorrect {
+		return isUnstated(func(fact *resolver.Fact) bool {
+			return t.IsCancelled || (fact.Receiver == t.Latest.Receiver && strings.EqualFold(fact.OperatorCode, t.OperatorCode))
+		})
+	}
+	values := convertArguments(arguments)
+	for field := range resolver.FieldCount {
+		isCleared := slices.Contains(arguments.ClearFields, field.String())
+		if (values.GetField(field) != "" || isCleared) && isUnstated(func(fact *resolver.Fact) bool {
+			return statesValue(fact, &values, field) && (!isCleared || fact.IsAmendment())
+		}) {
+			return true
+		}
+	}
+	return false
 }
