@@ -109,6 +109,15 @@ another. Without a seal or a numbered cell, the ledger and the file hold the sam
 from a recent one only in its time. That passed this test, and rejected the true next voyages in `TestRepeatedImportsMoveNothingTwice`.
 Every shuttle would need a new `--batch` for each file, which turns the check off again.
 
+**A second cancellation can equal the first** (`TestSecondCancellationWithTheBytesOfTheFirstRuns`). After a reissue in the same minute, its bytes are those
+of a repeated file, so no rule is right for both. 0.2.0 runs it, and therefore also a repetition. We skip it. Of 20,512 histories of up to five messages
+in order, with and without equal issue times, 0.2.0 ends right in 45 in which we do not. 44 have two equal messages, and one goes on after a rejection.
+
+**A correction is held after a restore that lost its arrival** (`TestCorrectionCommitsAfterARestoreThatLostItsArrival`). The lost period has an arrival and
+a row with seal 1, which is then repeated, and a row with seal 2 follows. In one run that row is new. In another it is older, and was rejected before the
+arrival, which left no shared entry. The restored ledger and the files are equal in both. We let the row commit. That passed this test, and the old row
+then replaced the new one's seal in `TestRepeatedFilesChangeNoEntryOfTheLostPeriod`, so we undid it. The row is held with its cause, and a revision column orders it.
+
 **A damaged log and a damaged ledger can need a third node** (`TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode`). We made the
 node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.md), which ends this case if the block had reached its file. Up to
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
@@ -160,9 +169,12 @@ and it cannot know a later false time. Offering again for the sender would be a 
 
 ## Open, with a fix that was not made
 
-**A second cancellation can equal the first** (`TestSecondCancellationWithTheBytesOfTheFirstRuns`). After a reissue in the same minute, its bytes are those
-of a repeated file, so no rule is right for both. 0.2.0 runs it, and therefore also a repetition. We reject it. Of 20,512 histories of up to five messages
-in order, with and without equal issue times, 0.2.0 ends right in 45 in which we do not. 44 have two equal messages, and one goes on after a rejection.
+**An index that a scoped token forged under 0.4.0 is trusted** (`TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing`). A move's record of format 1 or 2
+[no longer causes an operation](bugs/bug-scoped-token-retracts-through-legacy-record.md), because it only describes the past. An index or a waiting record
+describes what is still to be sent, and a forged one has the bytes of an interrupted import. Holding each such row would stop every waiting row
+at the upgrade, and a mark of "checked since" could be forged in advance too. The record's last entry names its credential, but a scoped token's real
+imports also rewrite pages with the facts of others. A fix would have to attribute each fact through the page's history, which can be archived,
+and know the scope that each credential had then, which nothing stores. That was not built.
 
 **A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
 [lost writes](bugs/bug-log-repair-trims-the-last-intact-entries.md). A copy without a comparison was built twice: it

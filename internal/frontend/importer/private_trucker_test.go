@@ -56,9 +56,9 @@ func TestRowWithoutAnEventTypeSharesAnyOutsidePartyButTheTruckerOfAnArrival(t *t
 		r.importTruckerRow(",2026-07-05 10:00,Smit")
 		require.Equal(r.t, "Waalhaven", r.listEvents()[0].OutsideParty)
 	})
-	for _, firstRow := range []string{"GTOT,2026-07-05 08:00,", "GTOT,2026-07-05 08:00,Jansen", ",2026-07-05 08:00,Jansen"} {
-		m.runTripAtPort(t, "the trucker after "+firstRow, func(r *trip) {
-			r.importTruckerRow(firstRow)
+	for _, cells := range []string{"GTOT,2026-07-05 08:00,", "GTOT,2026-07-05 08:00,Jansen", ",2026-07-05 08:00,Jansen"} {
+		m.runTripAtPort(t, "the trucker after "+cells, func(r *trip) {
+			r.importTruckerRow(cells)
 			r.importTruckerRow(",2026-07-05 09:00,Smit")
 			require.Equal(r.t, "Smit", r.listEvents()[0].OutsideParty)
 		})

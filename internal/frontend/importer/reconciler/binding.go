@@ -268,7 +268,7 @@ func (input *Input) findBase(desired *resolver.Values, record *custody.Record) r
 }
 
 // BindLegacyEntry binds entry, the state in a record of format 1 or 2, to record. isUnsettled means that the ledger may
-// lack the state's last correction or withdrawal. So does a cancellation whose entry stands, whatever its record claims.
+// lack the state's last correction or withdrawal. A cancellation whose entry stands is always unsettled.
 func (input *Input) BindLegacyEntry(entry *Entry, record *custody.Record, isUnsettled bool) {
 	fact, present := &entry.Fact, resolver.NewValues(&record.Event)
 	isCancelled := fact.IsCancellation()
