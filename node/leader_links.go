@@ -47,14 +47,15 @@ func hasNeededLeaderLinks(config *consortium.Config, linked, reachable []string,
 	case status == nil: // A follower cannot tell which companies vote, so it keeps a defect until the link returns.
 		return false
 	}
-	// A linked company that does not vote cannot replace one without a link.
+	// A linked company that does not vote cannot replace one without a link. If it hides that, only the stall
+	// shows it, which takes a second faulty company unless the link is broken.
 	nonVotingCount := 0
 	for _, company := range status.Companies {
 		if !company.IsReachable || company.LacksSigningKey {
 			nonVotingCount++
 		}
 	}
-	return nonVotingCount <= config.FaultCount
+	return nonVotingCount <= config.FaultCount && !status.IsMissingVoters
 }
 
 // checkLeaderLinks gives detector the node's current connections. Only a voter needs the leaders of other companies.

@@ -46,6 +46,9 @@ type epoch struct {
 	participant *participant
 
 	heartbeatAt time.Duration
+	// progressAt is when progressSlot was certified, or when no work last waited for other voters.
+	progressAt   time.Duration
+	progressSlot uint64
 	// suspicion is why the company suspects the proposer, or "".
 	suspicion string
 	// isFreezeCommitted is Status.IsFrozen.
@@ -63,7 +66,7 @@ func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &epoch{Core: core, config: config, keyring: keyring, group: newPeerGroup(core, config)}
+	e := &epoch{Core: core, config: config, keyring: keyring, group: newPeerGroup(core, config), progressAt: core.now}
 	core.log.discardNext()
 	if core.missingKey = nil; e.group.self >= 0 {
 		e.signer = core.findSigner(config, &config.Members[e.group.self])
@@ -173,6 +176,7 @@ func (e *epoch) step() {
 	e.drainEngine()
 	e.advanceSequence()
 	e.checkProposer()
+	e.updateProgressTime()
 	e.proposeBlock()
 	e.exchangeHeartbeats()
 	e.resendUnsettled()

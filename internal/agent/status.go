@@ -41,6 +41,8 @@ type Status struct {
 	QuotaDebt time.Duration
 	// IsByteQuotaBinding reports that a quorum, but not every member, acknowledges the company's batches.
 	IsByteQuotaBinding bool
+	// IsMissingVoters reports that no slot has been certified for a while, although work waits only for other voters.
+	IsMissingVoters bool
 	// StallCause is empty, or says why shared writes do not complete.
 	StallCause string
 	// LostBatchNumber, unless 0, is a batch that the company has signed and its log lacks.
@@ -96,11 +98,24 @@ func (c *Core) GetStatus() Status {
 	}
 	if self := e.group.self; self >= 0 {
 		status.QuotaDebt = max(0, e.sequence.getCursors()[self].ordinaryAt-e.now)
+		status.IsMissingVoters = e.now > e.progressAt+stallThreshold+e.monitor.getBaseTimeout()
 		status.IsByteQuotaBinding = e.isByteQuotaBinding()
 	} else if e.participant != nil {
 		e.participant.completeStatus(&status)
 	}
 	return status
+}
+
+// updateProgressTime follows checkProposer. Unlike the monitor's timers, progressAt outlasts a view change.
+func (e *epoch) updateProgressTime() {
+	isWaiting := !e.view.IsActive || e.view.HighestSlot > e.view.CertifiedSlot || e.monitor.longestWait >= 0
+	if self := e.group.self; self >= 0 {
+		next := e.batches.pool.findFirstHeld(self, e.sequence.getCursors()[self].number+1)
+		isWaiting = isWaiting || next != nil && !next.hasReached(heldByQuorum)
+	}
+	if slot := e.certifier.getHighest().Slot; !isWaiting || slot != e.progressSlot {
+		e.progressAt, e.progressSlot = e.now, slot
+	}
 }
 
 func (e *epoch) isByteQuotaBinding() bool {

@@ -8,7 +8,7 @@
 
 **Fix.** A leader that lacks a link also hands over if its agent finds more than f companies unreachable.
 
-**Limit.** A voter that sends heartbeats but no votes still hides the need. Handing over at every stall would let one dishonest company
-move the others' leaders at will.
+**Second fix.** A voter that sent heartbeats but no votes still hid the need. The leader now also hands over if work has waited for other voters for about 6 s without a certificate.
+We had feared that one dishonest company could move the others' leaders that way. But it must refuse the link and cause the stall, and that takes a second faulty company.
 
-**Tests.** `e2e.TestLeaderWithoutALinkIsReplacedWhileAnotherVoterIsSilent`.
+**Tests.** `e2e.TestLeaderWithoutALinkIsReplacedWhileAnotherVoterIsSilent` and `TestLeaderWithoutALinkIsReplacedWhileAnotherVoterSendsNoVotes`.

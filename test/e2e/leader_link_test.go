@@ -8,7 +8,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestLeaderThatReachesOnlyTheFollowersOfANeededCompanyIsReplaced(t *testing.T) {
@@ -48,7 +47,7 @@ func TestLeaderWithoutALinkIsReplacedWhileAnotherVoterSendsNoVotes(t *testing.T)
 		first, second := c.findRole(c.Companies[0], "leader"), c.findRole(c.Companies[1], "leader")
 		require.NoError(t, c.Partition(c.newContext(), []*cluster.Node{first}, []*cluster.Node{second}))
 		_, err = c.RunCommand(c.newContext(), "container", "register", clustertest.FormatContainerNumber(index),
-			"--timeout", "12s", "--profile", c.Companies[0].ProfileFile)
+			"--timeout", "1m", "--profile", c.Companies[0].ProfileFile)
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
