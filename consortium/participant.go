@@ -13,6 +13,26 @@ import (
 // MaxParticipantTableBytes limits Participants.Encode. A row with one CA has about 900 bytes.
 const MaxParticipantTableBytes = 3 << 20
 
+// voterTableBytes are added from rule version 5 on. A new voter is a participant until it has caught up, and no other
+// row may grow into them.
+const voterTableBytes = 128 << 10
+
+// GetParticipantTableLimit returns the size of Participants.Encode that the admission of a voter may reach.
+func (c *Config) GetParticipantTableLimit() int {
+	if c.HasRuleVersion(RuleVersion5) {
+		return MaxParticipantTableBytes + voterTableBytes
+	}
+	return MaxParticipantTableBytes
+}
+
+// GetEncodedBytes returns the size of Encode, unless the table has no row.
+func (p *Participants) GetEncodedBytes() int {
+	if p == nil {
+		return 0
+	}
+	return p.encodedBytes + 1
+}
+
 // ParticipantStatus is the state of a participant's row.
 type ParticipantStatus string
 

@@ -72,8 +72,8 @@ func (c *Config) checkRegistry() error {
 	if !c.HasRuleVersion(RuleVersion4) {
 		return fmt.Errorf("version is %d, but participants need rule version 4", c.Version)
 	}
-	if byteCount := c.Participants.encodedBytes + 1; byteCount > MaxParticipantTableBytes {
-		return fmt.Errorf("the participant rows have %d bytes, limit is %d", byteCount, MaxParticipantTableBytes)
+	if byteCount, limit := c.Participants.GetEncodedBytes(), c.GetParticipantTableLimit(); byteCount > limit {
+		return fmt.Errorf("the participant rows have %d bytes, limit is %d", byteCount, limit)
 	}
 	for id, name := range c.visitIdentities {
 		if c.Participants.Find(name) != c.Participants.FindByID(id) {

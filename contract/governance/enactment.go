@@ -17,11 +17,25 @@ func checkChange(ctx *contract.Context, change Change) error {
 	} else if err := change.CheckRuleVersion(ctx.Config); err != nil {
 		return err
 	}
-	_, err := buildNextConfig(ctx, &change)
+	next, err := buildNextConfig(ctx, &change)
+	if err == nil {
+		err = checkTableGrowth(ctx.Config, next, &change)
+	}
 	if admission, _, isSplit := splitAdmission(ctx.Config, change); err == nil && isSplit {
 		_, err = buildNextConfig(ctx, &admission)
 	}
 	return err
+}
+
+// checkTableGrowth keeps the end of the participant table for the admission of voters, and for removals. Before rule
+// version 5, no valid table reaches it.
+func checkTableGrowth(current, next *consortium.Config, change *Change) error {
+	byteCount := next.Participants.GetEncodedBytes()
+	if byteCount > max(consortium.MaxParticipantTableBytes, current.Participants.GetEncodedBytes()) &&
+		len(change.AddParticipants)+len(change.Demote)+len(change.Update) > 0 {
+		return fmt.Errorf("the participant rows have %d bytes, limit is %d", byteCount, consortium.MaxParticipantTableBytes)
+	}
+	return nil
 }
 
 // buildNextConfig returns the valid configuration that change leads to.
@@ -113,6 +127,9 @@ func splitAdmission(current *consortium.Config, change Change) (admission, promo
 func enactProposal(ctx *contract.Context, proposal *Proposal) (*consortium.Config, error) {
 	change, promotion, isSplit := splitAdmission(ctx.Config, proposal.Change)
 	next, err := buildNextConfig(ctx, &change)
+	if err == nil && !isSplit {
+		err = checkTableGrowth(ctx.Config, next, &change)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -269,10 +270,31 @@ func TestNewEncryptionKeyOfAParticipantAwaitsTheEndOfLeases(t *testing.T) {
 }
 
 func TestVoterCanBeAddedToAFullParticipantTable(t *testing.T) {
-	current := consortiumtest.FillParticipantTable(newParticipantLedger(t).Config, 0)
-	require.NoError(t, current.Validate())
-	admission, _, _ := splitAdmission(current, Change{Add: newMembers("newcomer")})
-	next, err := admission.BuildConfig(current)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, next.Validate()) })
+	admitVoter := func(ruleVersion int) error {
+		genesis := contracttest.NewWithVersion(t, ruleVersion, Contract{}).Config
+		current := consortiumtest.FillParticipantTable(genesis, 0)
+		require.NoError(t, current.Validate())
+		admission, _, _ := splitAdmission(current, Change{Add: newMembers("newcomer")})
+		next, err := admission.BuildConfig(current)
+		require.NoError(t, err)
+		return next.Validate()
+	}
+	require.NoError(t, admitVoter(consortium.RuleVersion5))
+	err := admitVoter(consortium.RuleVersion4)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestFullParticipantTableAdmitsOnlyVoters(t *testing.T) {
+	contracts := []contract.Contract{Contract{}, commitment.Contract{}}
+	chain := participantLedger{contracttest.NewWithVersion(t, consortium.RuleVersion5, contracts...), t}
+	for index := 0; chain.Config.Participants.GetEncodedBytes() < consortium.MaxParticipantTableBytes-1000; index++ {
+		members := newMembers(fmt.Sprint("participant", index))
+		freeBytes := consortium.MaxParticipantTableBytes - chain.Config.Participants.GetEncodedBytes()
+		members[0].CACertificates += strings.Repeat(" ", min(max(freeBytes-2000, 0), 15_000))
+		chain.enactChange(Change{AddParticipants: members})
+	}
+	participant := chain.newProposal(Change{AddParticipants: newMembers("newcomer")})
+	execute(t, chain.Ledger, "company0", CodeInvalidChange, participant)
+	chain.enactChange(Change{Add: newMembers("newcomer")})
+	require.True(t, chain.Config.IsVoter("newcomer"))
 }

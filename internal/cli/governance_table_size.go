@@ -17,6 +17,9 @@ func checkParticipantTableSize(change *governance.Change, current, next *consort
 	if len(change.AddParticipants) > 0 {
 		limit -= reservedTableBytes
 	}
+	if len(change.AddParticipants)+len(change.Demote)+len(change.Update) == 0 {
+		limit = current.GetParticipantTableLimit()
+	}
 	if len(change.Add) > 0 && current.HasRuleVersion(consortium.RuleVersion4) {
 		admission := governance.Change{AddParticipants: change.Add}
 		admission.RowVersions = admission.GetRowVersions(current)
