@@ -42,6 +42,9 @@ type Slot struct {
 	AdmitsParticipant, IsFirstAdmission bool
 	// HasParticipantRows is set from the first admission on.
 	HasParticipantRows bool
+	// RecoveryIndex is that of the last offline recovery from rule version 5 on, or else 0. The voters may have restored
+	// backups for it, which hold no snapshot.
+	RecoveryIndex uint64
 	// DiscardsFutureRows is set from rule version 3 on. It discards a schedule or a certified claim that is later than
 	// the slot. Only a custom contract with this Name can have left one, and it would prevent every certification.
 	DiscardsFutureRows bool
@@ -136,6 +139,9 @@ func isSnapshotDue(state contract.Reader, snapshots *series, slot *Slot) bool {
 	// A company that starts to vote has no earlier snapshot to serve.
 	if slot.EndsEpoch && (slot.HasNonVotingMembers || slot.HasParticipantRows) ||
 		slot.AdmitsParticipant && slot.IsFirstAdmission || slot.Size-snapshots.getLastSize() >= SnapshotEntryCount {
+		return true
+	}
+	if slot.HasParticipantRows && slot.RecoveryIndex > 0 && snapshots.getLastSize() <= slot.RecoveryIndex {
 		return true
 	}
 	return snapshots.hasElapsed(slot, JoinSnapshotInterval) && (slot.HasNonVotingMembers || slot.AdmitsParticipant ||

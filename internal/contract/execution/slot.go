@@ -51,6 +51,9 @@ func (e *Executor) EndSlot(size uint64) (points []Point, err error) {
 	e.slot.HasNonVotingMembers = len(cmp.Or(e.nextConfig, e.keyring.Config).NonVotingMembers) > 0
 	e.slot.DiscardsFutureRows = e.keyring.Config.HasRuleVersion(consortium.RuleVersion3)
 	e.slot.HasParticipantRows = (*host)(e).GetNextParticipants() != nil
+	if config := e.keyring.Config; len(config.Recoveries) > 0 && config.HasRuleVersion(consortium.RuleVersion5) {
+		e.slot.RecoveryIndex = config.Recoveries[len(config.Recoveries)-1].Index
+	}
 	e.applyChangedParticipants()
 	e.UpdateSharedState(commitment.Name, func(state contract.State) { points = commitment.EndSlot(state, e.slot) })
 	e.slot = commitment.Slot{} // The slot of a recovery has no header, and opens no point.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
@@ -26,7 +27,13 @@ func (o *outage) admitParticipant(name string) *cluster.Node {
 
 func TestRestoredVotersHaveASnapshotForANewParticipant(t *testing.T) {
 	t.Parallel()
-	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}), t, t.TempDir()}
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion4, bootstrapAfterARecoveryFromBackups)
+}
+
+func bootstrapAfterARecoveryFromBackups(t *testing.T, ruleVersion int) {
+	t.Parallel()
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion}
+	o := &outage{clustertest.Start(t, spec), t, t.TempDir()}
 	clustertest.RunCommand(t, o.Cluster, listBootstrapArguments(o.admitParticipant("forwarder1"))...)
 	_, position := o.registerContainer(o.Companies[0])
 	for _, voter := range o.Companies[:3] {
@@ -34,8 +41,12 @@ func TestRestoredVotersHaveASnapshotForANewParticipant(t *testing.T) {
 		o.runAs(voter, "backup", "create", o.getPath(voter.Name), "--config", voter.Nodes[0].ConfigFile)
 	}
 	o.recoverFromBackups(3)
-	arguments := append(listBootstrapArguments(o.admitParticipant("forwarder2")), "--timeout", "5s")
-	output := tryAs(t, o.Cluster, o.Companies[0], arguments...)
+	arguments := listBootstrapArguments(o.admitParticipant("forwarder2"))
+	if ruleVersion >= consortium.RuleVersion5 {
+		clustertest.RunCommand(t, o.Cluster, arguments...)
+		return
+	}
+	output := tryAs(t, o.Cluster, o.Companies[0], append(arguments, "--timeout", "5s")...)
 	knownbug.ExpectFailure(t, func(recorder require.TestingT) {
 		require.NotContains(recorder, output, "fetch a snapshot")
 	})
