@@ -23,16 +23,33 @@ const (
 	millisecondsPerSecond = 1000
 )
 
+// MaxAttachmentTime is the most that one batch takes from its relay's cost quota from rule version 5 on, even if it is
+// from before a demotion.
+const MaxAttachmentTime = attachmentQuotaSeconds * time.Second
+
+// GetAttachmentCostQuota returns the cost per second at which the voter relay pays for participants' batches. From rule
+// version 5 on, a lowered quota does not apply to them, because they are charged to their own quotas too.
+func (c *Config) GetAttachmentCostQuota(relay *Member) int64 {
+	if c.HasRuleVersion(RuleVersion5) {
+		return max(c.GetCostQuota(relay), DefaultStandardQuota*StandardCost)
+	}
+	return c.GetCostQuota(relay)
+}
+
 // GetAttachmentCostLimit returns the highest cost of a participant's batch that the voter relay attaches.
 func (c *Config) GetAttachmentCostLimit(relay *Member) int64 {
-	return attachmentQuotaSeconds * c.GetCostQuota(relay)
+	return attachmentQuotaSeconds * c.GetAttachmentCostQuota(relay)
 }
 
 // GetRelayQuota returns the lowest quota with which a voter attaches a participant's batch of cost.
 func GetRelayQuota(cost int64) int64 { return (cost-1)/(attachmentQuotaSeconds*StandardCost) + 1 }
 
-// GetParticipantCostLimit returns the highest cost of a participant's batch that f + 1 voters attach.
+// GetParticipantCostLimit returns the highest cost of a participant's batch that f + 1 voters attach. From rule version
+// 5 on, they do so under any later quota.
 func (c *Config) GetParticipantCostLimit() int64 {
+	if c.HasRuleVersion(RuleVersion5) {
+		return attachmentQuotaSeconds * DefaultStandardQuota * StandardCost
+	}
 	limits := make([]int64, len(c.Members))
 	for index := range c.Members {
 		limits[index] = c.GetAttachmentCostLimit(&c.Members[index])

@@ -205,7 +205,7 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | Limit | The fix, and its cost |
 |---|---|
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
-| An approval waits for logged batches that exceed the byte quota (`TestApprovalOvertakesABatchThatWaitsForTheByteQuota`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
+| An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
 | Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
 
 ## No promise is broken

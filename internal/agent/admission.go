@@ -59,7 +59,7 @@ func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 
 func (a *blockAdmission) areBytesCovered(meter *quotaMeter, batch *pooledBatch, proposedAt time.Duration) bool {
 	switch {
-	case batch.hasReached(heldByAll):
+	case batch.isByteQuotaWaived():
 		return true
 	case batch.cost.byteTime <= byteQuotaBurst && batch.reference.BodyBytes <= maxUnacknowledgedBytes:
 		return meter.getBytesPaidTime(batch, heldByFew, proposedAt) <= a.now+voterByteQuotaBurst

@@ -45,8 +45,12 @@ func computeAttachmentCost(
 	config *consortium.Config, model contract.CostModel, relay int, attachment *ledger.Batch,
 ) batchCost {
 	cost := computeTotalCost(model, attachment)
+	costTime := getAccrualTime(cost, config.GetAttachmentCostQuota(&config.Members[relay]))
+	if config.HasRuleVersion(consortium.RuleVersion5) {
+		costTime = min(costTime, consortium.MaxAttachmentTime)
+	}
 	return batchCost{
-		ordinaryTime: attachmentQuotaTime + getAccrualTime(cost, config.GetCostQuota(&config.Members[relay])),
+		ordinaryTime: attachmentQuotaTime + costTime,
 		byteTime:     getAccrualTime(int64(attachment.GetAttachedBytes()), getByteQuota(config, relay)),
 		weight:       1 + cost/consortium.StandardCost,
 	}

@@ -57,6 +57,8 @@ type pooledBatch struct {
 	holders, confirmers memberSet
 	// reachedAt holds the time at which holders reached each availability, or never.
 	reachedAt [availabilityCount]time.Duration
+	// isHeldByRunning is set by waiveByteQuotas.
+	isHeldByRunning bool
 }
 
 func newPooledBatch(reference wire.BatchReference) *pooledBatch {
@@ -89,6 +91,8 @@ type originPool struct {
 	deliveredAt, pushedAt time.Duration
 	// pushedNumber is the number of that batch. The origin has sent or skipped all lower ones.
 	pushedNumber uint64
+	// urgentNumber is that of the last pooled batch for which isUrgent holds.
+	urgentNumber uint64
 }
 
 // batchPool holds the batches that wait to be applied, and which members have acknowledged them. The company
@@ -197,6 +201,9 @@ func (p *batchPool) addBatch(reference wire.BatchReference, contents *batchConte
 	batch.batchContents = contents
 	origin.byteCount += reference.BodyBytes
 	origin.highestNumber = max(origin.highestNumber, reference.Number)
+	if contents.isUrgent() {
+		origin.urgentNumber = max(origin.urgentNumber, reference.Number)
+	}
 	if isFirst {
 		entry.first = batch
 		p.acknowledgeHeldBatches(reference.Origin)

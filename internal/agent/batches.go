@@ -180,7 +180,7 @@ func (x *batchExchange) confirmBatches(references []wire.BatchReference, recipie
 		fitsInBurst := getAccrualTime(pooledBytes, getByteQuota(x.peers.config, reference.Origin)) <= byteQuotaBurst
 		// The step that brought the last acknowledgement may also have applied the batch.
 		batch := x.pool.findBatch(reference)
-		return batch == nil || fitsInBurst && batch.cost.controlTime == 0 || !batch.hasReached(heldByAll)
+		return batch == nil || fitsInBurst && batch.cost.controlTime == 0 || !batch.isByteQuotaWaived()
 	})
 	for _, reference := range references {
 		x.pool.findBatch(reference).confirmers.add(x.peers.self)

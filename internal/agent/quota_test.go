@@ -218,19 +218,32 @@ func TestRestartedProposerLearnsTheDebtsThatHonestMembersReport(t *testing.T) {
 	})
 }
 
+func (n *network) measureApprovalBehindLargeBatches() time.Duration {
+	origin := n.companies[2]
+	for range 2 {
+		origin.submitPayloads(origin.makeHandoffs(10_000)...)
+	}
+	n.runFor(100 * time.Millisecond)
+	origin.contractName = "governance"
+	origin.submit(1)
+	n.requireSettled(time.Minute)
+	return origin.latencies[len(origin.latencies)-1]
+}
+
 func TestApprovalOvertakesABatchThatWaitsForTheByteQuota(t *testing.T) {
 	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
 		n.companies[3].stopAgent()
-		origin := n.companies[2]
-		for range 2 {
-			origin.submitPayloads(origin.makeHandoffs(10_000)...)
+		require.Less(t, n.measureApprovalBehindLargeBatches(), 3*time.Second)
+	})
+}
+
+func TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge(t *testing.T) {
+	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
+		n.companies[3].isFaulty = true
+		n.filter = func(from, _ int, message wire.Message) bool {
+			return from != 3 || message.Kind != wire.KindAcknowledgement
 		}
-		n.runFor(100 * time.Millisecond)
-		origin.contractName = "governance"
-		origin.submit(1)
-		n.requireSettled(time.Minute)
-		knownbug.ExpectFailure(t, func(t require.TestingT) {
-			require.Less(t, origin.latencies[len(origin.latencies)-1], 3*time.Second)
-		})
+		latency := n.measureApprovalBehindLargeBatches()
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, latency, 3*time.Second) })
 	})
 }

@@ -9,7 +9,6 @@
 **Fix.** They attach it. The sender gives it to one relay at a time, and allows for the byte quota in its timeout, so that the usual retransmission to
 2, 4 and 8 relays does not delay them all.
 
-**Cost.** While a voter is down, that relay's own batches wait behind the attachment, as the demoted voter's would have: by calculation 1 s for 200
-KB, and 21 s for 4 MiB. Rule version 4 charges the relay, so no node can avoid that.
+The relay's own batches then waited behind the attachment, which is [fixed too](bug-lowered-quota-blocks-relayed-batches.md).
 
 **Tests.** `simulation.TestOneRelayTakesTheLargeBatchOfADemotedVoterWhileAVoterIsDown`.

@@ -12,8 +12,16 @@ quota.
 Control requests and retries pass in a batch of their own. The debt includes the outbox at the byte quota while that applies, and what the
 other companies report. A held request is `PENDING`, and is dropped if the excess is over 5 s; its node sends it again while the client
 waits. Where a commit takes over 18 ms, a shared write can wait one commit longer. A second sequence of batches for governance was rejected
-for now, because it changes the rules and every reader of batch numbers. An approval therefore still waits for the batches that were in the
-log when a company went down, or that a slow link has not carried.
+for now, because it changes the rules and every reader of batch numbers.
+
+**Second fix:** An approval still waited for the batches that were in the log when a company went down. The byte quota lets a company that was left out fetch a batch, and one that is down
+fetches nothing. So a voter now treats a control batch, and its origin's earlier ones, as held by all once every company holds them that it has heard in the last 1.5 s or so.
+The proposer needs n - f such confirmations, as for any batch without a quota, so it works beside 0.4.0 and under every rule version.
+Cost: while a company is down, a dishonest one that adds control batches is limited only by its cost quota, which lengthens the absent one's catch-up.
+
+**Still open:** A company that is connected and does not acknowledge may be one on a slow link. Letting the approval's predecessors pass on credit would stall every quorum that needs
+that company for the whole transfer, so only a second sequence can help.
 
 **Test:** `TestControlRequestPassesOrdinaryOnesThatWouldWaitForTheQuota` and `TestGovernanceDoesNotWaitForTheByteQuota`.
-`TestApprovalOvertakesABatchThatWaitsForTheByteQuota` is expected to fail.
+`TestApprovalOvertakesABatchThatWaitsForTheByteQuota` shows the second fix.
+`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge` is expected to fail.

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -165,4 +167,35 @@ func (w *world) newCostlyTransactions(count int) (transactions []ledger.Transact
 			w.newCustodyTransaction(custody.Operation{Kind: custody.KindMovement, Container: formatContainer(0)}))
 	}
 	return transactions
+}
+
+func TestLargeBatchOfADemotedVoterDelaysNoRelayWhileAVoterIsDown(t *testing.T) {
+	t.Parallel()
+	runScenario(t, getOptions(t, *firstSeed), 5, 1, func(w *world) {
+		demoted := w.companies[4]
+		w.leavingName, demoted.isMuted = demoted.name, true
+		var transactions []ledger.Transaction
+		for index := range 2000 {
+			remark := fmt.Sprint(strings.Repeat(" ", 900), uniqueMarker, 1_000_000+index)
+			transactions = append(transactions, w.newTransaction(custody.Name,
+				custody.Operation{Kind: custody.KindMovement, Container: formatContainer(0), Event: custody.Event{Remark: remark}}))
+		}
+		submitted := w.submitRequest(demoted, transactions...)
+		w.runFor(100 * time.Millisecond)
+		w.enactChange(governance.Change{Demote: []string{demoted.name}})
+		w.companies[3].nodes[0].killProcess()
+		w.runFor(2 * time.Second)
+		isSent := false
+		w.observeMessages(func(from, _ *company, message wire.Message) {
+			isSent = isSent || from == demoted && message.Kind == wire.KindBatch
+		})
+		demoted.isMuted = false
+		w.waitUntil(time.Minute, "the large batch is sent", func() bool { return isSent })
+		w.runFor(100 * time.Millisecond)
+		for _, voter := range w.companies[:3] {
+			w.submitRequest(voter, w.newRegistration())
+		}
+		w.waitUntil(2*time.Second, "the voters have their results", func() bool { return w.unansweredCount == 0 })
+		w.waitUntil(time.Minute, "the large request has a result", func() bool { return submitted.isAnswered })
+	})
 }

@@ -20,10 +20,10 @@ func (w *world) enactChange(change governance.Change) {
 	w.waitForResults()
 }
 
-func TestCostlyBatchOfADemotedVoterDelaysNoRelay(t *testing.T) {
-	t.Parallel()
+// measureDelayOfRelays returns how long the voters' own requests take after a costly one of a demoted voter.
+func measureDelayOfRelays(t *testing.T, ruleVersion int) (delay time.Duration) {
 	options := getOptions(t, *firstSeed)
-	options.RuleVersion, options.Quota = consortium.RuleVersion4, lowQuota
+	options.RuleVersion, options.Quota = ruleVersion, lowQuota
 	runScenario(t, options, 5, 1, func(w *world) {
 		demoted := w.companies[4]
 		w.leavingName, demoted.isMuted = demoted.name, true
@@ -37,14 +37,28 @@ func TestCostlyBatchOfADemotedVoterDelaysNoRelay(t *testing.T) {
 			w.submitRequest(voter, w.newRegistration())
 		}
 		w.waitUntil(time.Minute, "each voter has a result", func() bool { return w.unansweredCount == 0 })
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, w.now-startedAt, 2*time.Second) })
+		delay = w.now - startedAt
 	})
+	return delay
+}
+
+func TestCostlyBatchOfADemotedVoterDelaysNoRelay(t *testing.T) {
+	t.Parallel()
+	require.Less(t, measureDelayOfRelays(t, consortium.RuleVersion5), 2*time.Second)
+	delay := measureDelayOfRelays(t, consortium.RuleVersion4)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, delay, 2*time.Second) })
 }
 
 func TestBatchOfAParticipantCommitsAfterTheVotersLowerTheirQuotas(t *testing.T) {
 	t.Parallel()
+	for _, ruleVersion := range []int{consortium.RuleVersion4, consortium.RuleVersion5} {
+		lowerQuotasBelowAPendingBatch(t, ruleVersion)
+	}
+}
+
+func lowerQuotasBelowAPendingBatch(t *testing.T, ruleVersion int) {
 	options := getOptions(t, *firstSeed)
-	options.RuleVersion = consortium.RuleVersion4
+	options.RuleVersion = ruleVersion
 	runScenario(t, options, 4, 1, func(w *world) {
 		participant := w.admitParticipants(1)[0]
 		setQuota := func(quota int) { w.enactChange(governance.Change{Limits: &consortium.Limits{Quota: quota}}) }
@@ -54,6 +68,10 @@ func TestBatchOfAParticipantCommitsAfterTheVotersLowerTheirQuotas(t *testing.T) 
 		setQuota(lowQuota)
 		participant.isMuted = false
 		w.runFor(time.Minute)
+		if ruleVersion >= consortium.RuleVersion5 {
+			require.True(t, submitted.isAnswered)
+			return
+		}
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, submitted.isAnswered) })
 		require.Contains(t, participant.nodes[0].process.agent.core.GetStatus().StallCause, "a quota of at least")
 		setQuota(consortium.DefaultStandardQuota)
