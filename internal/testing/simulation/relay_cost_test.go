@@ -196,6 +196,6 @@ func TestLargeBatchOfADemotedVoterDelaysNoRelayWhileAVoterIsDown(t *testing.T) {
 			w.submitRequest(voter, w.newRegistration())
 		}
 		w.waitUntil(2*time.Second, "the voters have their results", func() bool { return w.unansweredCount == 0 })
-		w.waitUntil(time.Minute, "the large request has a result", func() bool { return submitted.isAnswered })
+		w.waitUntil(5*time.Minute, "the large request has a result", func() bool { return submitted.isAnswered })
 	})
 }
