@@ -110,6 +110,7 @@ the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note 
 - [Stalls during merges](tail-latency.md)
 - [Executing a block at a time](batch-execution.md)
 - [Capacity under rule version 4, and each stage's floor](capacity-floors.md)
+- [Where the time goes on 45 machines](time-breakdown.md)
 - [The cost of a commit, and what limits 45 machines](commit-cost.md)
 - [Where a commit spends its time with 3 ms syncs](commit-tail.md)
 - [What the correctness fixes cost](cost-of-fixes.md)

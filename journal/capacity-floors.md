@@ -121,6 +121,25 @@ four of seven, short of the five in six that make a capacity. The three others c
 We did not find it. Every quorum then needs all seven honest companies, and the largest takes more of the load, so a stall of its disk is the first suspect.
 Six runs at 300,000 then met a host that stole 1.5 to 4.8 cores, and all missed. Of six more, two missed with 3 to 5 stolen cores, three held, and one stalled on a quiet host.
 
+## The stall is the disk
+
+The stall looked like an effect of the faulty companies, but their runs warm up for 10 s instead of 3, and so take 20 s instead of 13. We repeated them with
+`2a8f6f13` on a 32-core virtual machine, at 350,000 a second, and sampled the processors and the disk ten times a second. Its host stole 0.1 to 11 cores, so no run met the limits.
+
+| Runs of 20 s | Result |
+|---|---|
+| Two faulty companies, five runs | Three stalled, from the 12th, 15th and 15th second on. The mean disk write went from about 1 ms to between 7 and 18, and the disk's throughput from about 600 MB/s to about 430. Its queue held about 100 requests, and 8 to 19 cores waited for I/O. |
+| No faulty company, four runs | One had the same jump in its last second. Another collapsed while the host stole 9 to 14 cores. |
+| Two faulty companies with the data in `tmpfs`, six runs | All committed 349,000 or more, without a refusal. One had 762 / 1,188 when the host stole 11 cores. |
+| No Nerova: 32 threads write and sync 128 KiB blocks at 642 MB/s | A write took 1.2 ms for 14 s. From the 16th second it took 11 to 13 ms, and the disk gave 320 to 360 MB/s for 12 s. |
+| Two faulty companies with [a machine for each node](time-breakdown.md#more-load), four runs | All committed 350,000, without a refusal. |
+
+The virtual disk thus absorbs about 9 GB at this rate, and then gives about half of it. Waiting for I/O counts as idle time, which is why the processors seemed idle.
+In the stalled runs, the logs had no view change beyond the one that replaces the equivocator, and all 45 nodes named the same proposer. The goroutine dumps
+were taken at the first slow second, which in two runs preceded the jump; 32 to 45 of the nodes were in a write or a sync.
+
+This is no bug, but the healthy capacity of 350,000 is a burst as well. The earlier stalls were not sampled, so that they had this cause is an inference.
+
 ## Stages
 
 These are from `c4a92c80`, for a company of five beside three of one, between seconds 10 and 20 of a run. It took 33,400 standard puts and executed 30,000 handoffs a second, or 24,500 and 22,000 aged ones.
