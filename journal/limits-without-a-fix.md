@@ -39,6 +39,13 @@ has lost its ledger. The third has replayed its log with the right build of a co
 node holds a second result, and the promise that a majority keeps committing obliges the first run to answer. Its copy
 [no longer outvotes](bugs/bug-copied-ledger-outvotes-a-correct-one.md) the node that returns, unless that one is so far behind that it must copy too.
 
+**A log repair waits for the third node** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). One node of three is down, and one cannot
+read an entry that the last has trimmed. That last ledger is right in one run, and was replayed with a wrong build in another. The running nodes see the
+same in both, so a company that commits in the first answers wrongly in the second, which `TestLogRepairCopiesNoLedgerBeforeAComparison` forbids.
+We built it three times. Trimming first [lost writes](bugs/bug-log-repair-trims-the-last-intact-entries.md), an uncompared copy
+[spread a wrong ledger](bugs/bug-log-repair-spreads-a-diverged-ledger.md), and a marked one [let it answer](bugs/bug-log-repair-lets-a-wrong-ledger-answer.md).
+The wait [after a reboot with all three nodes up](bugs/bug-log-repair-needs-a-vouch-after-a-reboot.md) is fixed.
+
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsAWriteThatWasNotUploadedYet`). No other company
 may hold them, so no copy exists. Durability is promised only while a majority survives. Acknowledging a write only after its upload would make that
 copy, but then no write could be acknowledged while the archive is down, or without one, which is promised too.
@@ -98,7 +105,9 @@ may be down oblige the first run to commit, so the second does. The same holds f
 would need a counter that no snapshot includes, or a wait for all n companies after each power loss.
 
 **A rollback that loses no batch goes unnoticed** (`TestCompanyWhoseDisksAreAllRolledBackElectsNoLeader`). The disks hold the same bytes as after a
-reboot at that moment, and no other company has seen a later anchor.
+reboot at that moment, and no other company has seen a later anchor. In one run the company loses power, and in another it first acknowledges a private
+write and is then reverted. Every node reads and receives the same in both, and the first must restart unaided. Only a witness outside the disks could
+tell, and a private write that waits for another company or an archive would break the promise that private writes depend on neither.
 
 **A request can be answered `PENDING` and then be unknown.** A node that has forwarded a request cannot know whether the leader has
 logged it, so any other answer could be false. `PENDING` says only that the request may commit, and a repetition under its id is safe.
@@ -176,21 +185,10 @@ at the upgrade, and a mark of "checked since" could be forged in advance too. Th
 imports also rewrite pages with the facts of others. A fix would have to attribute each fact through the page's history, which can be archived,
 and know the scope that each credential had then, which nothing stores. That was not built.
 
-**A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
-[lost writes](bugs/bug-log-repair-trims-the-last-intact-entries.md). A copy without a comparison was built twice: it
-[spread a wrong ledger](bugs/bug-log-repair-spreads-a-diverged-ledger.md), and with a mark it [let one answer](bugs/bug-log-repair-lets-a-wrong-ledger-answer.md).
-A fix needs engines that vote and append over a damaged log. After a reboot with all three nodes up, the two intact ones could instead compare their
-ledgers without a leader, which needs new messages. That they are both up is no substitute, because one can fail between the copy and the comparison.
-This wait is a regression against 0.2.0, which trimmed first.
-
 **An increment waits if no running node has its value** (`TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue`). We made the node
 [copy the segment](bugs/bug-increment-waits-for-the-archive.md), which fails once the others have archived it too. The outcome depends on the value and its rules
 are frozen, so the node can neither skip nor reject the increment. It could copy the ledger of a node that has applied it, but apply cannot be abandoned
 in the middle of an entry. That was not built.
-
-**Marked copies do not outvote a node that diverges later** (`TestCopiesOutvoteANodeThatDivergesAfterTheCopy`). They have executed the later
-entries independently, but a digest does not show where a difference began. A majority verdict would also clear their marks, and then rebuild an
-independent node that returns. A fix needs a record of which nodes have matched, and a verdict that binds only those. That was not built.
 
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details

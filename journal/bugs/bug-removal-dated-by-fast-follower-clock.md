@@ -9,7 +9,4 @@ Release 0.4.0 did not have this bug.
 
 **Fix.** Of two middle clocks, the one nearer to the leader's counts, so only a majority of the known clocks overrules the leader.
 
-**Cost.** With two known clocks, a slow leader dates the removal again, as in 0.4.0, but not before the issue of any certificate that it has seen.
-Taking the earlier clock would have let one slow follower keep a certificate valid.
-
-**Test.** `companylog.TestRemovalIsNotDatedByTheFastClockOfTheOnlyFollowerThatHasReported`.
+**Replaced.** A wrong leader then dated the removal again, so [a later fix](bug-removal-dated-by-one-of-two-clocks.md) replaced this rule and its test.

@@ -10,7 +10,7 @@ recent certificate stayed valid for messages.
 **Fix:** It is the median of the nodes' last reported clocks, and follows the certificate of every peer that has
 connected.
 
-**Cost and limits:** Of only two clocks [the leader's counts](bug-removal-dated-by-fast-follower-clock.md), so a fast one still blocks the name. Removal times that
+**Cost and limits:** Two clocks needed [another fix](bug-removal-dated-by-one-of-two-clocks.md). Removal times that
 are stored stay as they are.
 
 **Test:** `TestRemovalIsNotDatedByAWrongLeaderClock`.

@@ -202,7 +202,7 @@ func (c *Core) updateReplicatedIndex() {
 // so that the member's snapshot is recent and the whole allowance is available
 // for its catch-up.
 func (c *Core) trimLog() {
-	if c.now.Before(c.applies.trimTime) || c.engine == nil {
+	if c.now.Before(c.applies.trimTime) || c.engine == nil || c.repair.isActive() {
 		return
 	}
 	c.applies.trimTime = c.now.Add(c.options.HeartbeatInterval)

@@ -190,10 +190,28 @@ func (c *Core) startPromotion(name string) error {
 	return nil
 }
 
-// getRemovalTime returns the time before which a removed node's certificates are revoked. A majority of the clocks
-// overrules this node's, and the result is after the issue of every certificate that this node knows.
-func (c *Core) getRemovalTime() time.Time {
-	now := c.monitor.EstimateWallTime(c.now, c.options.GetWallTime())
+// maxRemovalClockSpread limits the error of a removal's time if neither the clocks nor a certificate decide it.
+const maxRemovalClockSpread = time.Minute
+
+// checkRemovalClocks refuses to date a removal by one of two clocks: the earlier could leave an unknown certificate
+// valid, and the later could revoke the certificates of the future.
+func (c *Core) checkRemovalClocks(name string) error {
+	earlier, later := c.monitor.GetMedianWallTimes(c.now, c.options.GetWallTime())
+	if spread := later.Sub(earlier); spread > maxRemovalClockSpread && !c.monitor.HasReported(name) {
+		return fmt.Errorf("cannot remove node %s: its certificate is revoked by time, but the clocks of the nodes differ "+
+			"by %s without a majority; correct them first", name, spread.Round(time.Second))
+	}
+	return nil
+}
+
+// getRemovalTime returns the time before which the certificates of the removed node name are revoked. It is the median
+// of the clocks, and after the issue of every certificate that this node knows. Of two middle clocks, the earlier
+// suffices for a node that has reported, and has thus shown its certificate.
+func (c *Core) getRemovalTime(name string) time.Time {
+	earlier, now := c.monitor.GetMedianWallTimes(c.now, c.options.GetWallTime())
+	if c.monitor.HasReported(name) {
+		now = earlier
+	}
 	if c.options.GetCertificateTime != nil {
 		if issueTime := c.options.GetCertificateTime(); now.Before(issueTime) {
 			return issueTime.Add(time.Second)
@@ -203,11 +221,14 @@ func (c *Core) getRemovalTime() time.Time {
 }
 
 func (c *Core) startRemoval(name string) error {
+	if err := c.checkRemovalClocks(name); err != nil {
+		return err
+	}
 	current := c.saved.configuration
 	index := current.findMember(name)
 	if current.members[index].voterID == 0 {
 		next := current.buildSuccessor()
-		next.removeMember(name, c.getRemovalTime())
+		next.removeMember(name, c.getRemovalTime(name))
 		c.proposeConfiguration(next)
 		return nil
 	}

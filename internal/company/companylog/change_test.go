@@ -205,3 +205,24 @@ func TestRollingRestartLosesNoProposal(t *testing.T) {
 		}
 	})
 }
+
+func TestLeadershipIsTransferredWhileAllDisksAreSlow(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, duration := range []time.Duration{400 * time.Millisecond, 2 * time.Second} {
+			for _, isLoaded := range []bool{false, true} {
+				c := startCluster(t, engine, 3)
+				for _, node := range c.nodes {
+					node.syncDuration, node.markerDuration = duration, duration
+				}
+				c.commitRecords(1)
+				leader, successor := c.findLeader(), c.listFollowers()[0]
+				for range 30 {
+					if c.runFor(duration / 5); isLoaded {
+						c.proposeRecord(leader)
+					}
+				}
+				require.NoError(t, c.applyChange(leader, Change{ChangeTransferLeadership, Member{Name: successor.name}}))
+			}
+		}
+	})
+}

@@ -189,11 +189,11 @@ func (c configuration) hasLeavingMember() bool {
 	return slices.ContainsFunc(c.members, func(member memberRecord) bool { return member.isLeaving })
 }
 
-func (c configuration) removeLeavingMembers(wallTime time.Time) configuration {
+func (c configuration) removeLeavingMembers(getRemovalTime func(name string) time.Time) configuration {
 	next := c.buildSuccessor()
 	for _, member := range c.members {
 		if member.isLeaving {
-			next.removeMember(member.Name, wallTime)
+			next.removeMember(member.Name, getRemovalTime(member.Name))
 		}
 	}
 	return next

@@ -42,12 +42,14 @@ type Core struct {
 	markedConfigurationID configurationID
 	// isLossVouched reports that an operator has accepted a loss of this log, and that no leader was heard since.
 	isLossVouched bool
+	// isLogAccepted reports that a leader has heard this incarnation, and has found no conflict with its log.
+	isLogAccepted bool
 	// candidateLogs has the log of each other node that has campaigned.
 	candidateLogs map[string]candidateLog
 	// rejoinIndex is the commit index at which an admitted disk is verified.
 	rejoinIndex uint64
 
-	// engine is nil while diskState is diskEmpty, and during a repair.
+	// engine is nil while diskState is diskEmpty, and during a repair except for handleElectionDuringRepair.
 	engine      local.Engine
 	commitIndex uint64
 	// uncommittedConfigurations lists the membership entries above commitIndex.
@@ -325,6 +327,8 @@ func (c *Core) handleMessage(from string, received message) {
 			c.handleProtocolMessage(from, received)
 		} else if m, isHeartbeat := received.(*heartbeat); isHeartbeat && m.isEstablished && m.term >= c.saved.Term {
 			c.abandonUnusableLog()
+		} else {
+			c.handleElectionDuringRepair(from, received)
 		}
 	}
 }

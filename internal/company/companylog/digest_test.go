@@ -55,6 +55,18 @@ func TestReturningNodeWithAConflictingLogStops(t *testing.T) {
 	})
 }
 
+// The node has trimmed the leader's commit index, so only the leader sees the conflict.
+func TestReturningNodeWithATrimmedConflictingLogBlamesItsLog(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c, returning := forkCluster(t, engine, 30, 1)
+		returning.isApplyStalled = true
+		returning.start()
+		returning.core.trimTo(returning.core.getLogPoint(returning.GetDurableIndex()))
+		c.waitUntil("the node stops", func() bool { return returning.core.Err() != nil })
+		require.ErrorIs(t, returning.core.Err(), ErrLogDiverged)
+	})
+}
+
 func TestReturningNodeWithAConflictingLogIsNotElected(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c, returning := forkCluster(t, engine, 30, 5)

@@ -208,7 +208,7 @@ func (c *Core) handleElectionTimeout() {
 	e.campaign, e.hasYielded, e.awaitedCandidate = nil, false, ""
 	c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now))
 	c.timer.preVoteCount++
-	if c.engine == nil || !c.membership.IsVoter(c.saved.replicaID) {
+	if c.engine == nil || c.repair.isActive() || !c.membership.IsVoter(c.saved.replicaID) {
 		return
 	}
 	e.campaign = &campaign{id: campaignID, preVotes: map[local.ReplicaID]*preVoteReply{}}
@@ -245,7 +245,7 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 	e := &c.election
 	reply := &preVoteReply{
 		term: c.saved.Term, campaignID: request.campaignID, replicaID: c.saved.replicaID,
-		isVerified: c.diskState == diskVerified, commit: c.getLogPoint(c.commitIndex),
+		isVerified: c.getReportedDiskState() == diskVerified, commit: c.getCommitPoint(),
 		configuration: c.saved.configuration,
 	}
 	if c.recordConflict(from, request.configuration) {

@@ -106,9 +106,7 @@ func (c *Core) adoptTerm(term uint64) {
 }
 
 func (c *Core) saveState() {
-	if !c.repair.isDamaged(c.commitIndex) {
-		c.saved.commit = c.getLogPoint(c.commitIndex)
-	}
+	c.saved.commit = c.getCommitPoint()
 	c.fail(c.log.SetHardState(encodeSavedState(&c.saved)))
 	c.syncs.isNeeded = true
 }
@@ -265,7 +263,7 @@ func (h engineHost) Send(sent local.Message) {
 			c.sendMessage(node, wrapped)
 		}
 	case local.MessageVote:
-		wrapped.campaignID, wrapped.isVerified = c.sender.campaignID, c.diskState == diskVerified
+		wrapped.campaignID, wrapped.isVerified = c.sender.campaignID, c.getReportedDiskState() == diskVerified
 		c.sendAfterSync(node, wrapped)
 	case local.MessageAppend:
 		if follower := c.leadership.findPeer(node); follower != nil {

@@ -30,7 +30,11 @@ func (c *Core) handleHeartbeat(from string, m *heartbeat) {
 	if m.round != 0 {
 		c.election.recordUnheard(m.isUnheard)
 		c.compareAppliedIndex(m.appliedIndex)
-		c.fail(c.states.checkResult(m.lastComparison))
+		if m.incarnation == c.incarnation {
+			c.isLogAccepted = true
+			c.checkStartupIndex()
+			c.fail(c.states.checkResult(m.lastComparison))
+		}
 		c.states.isUncontested = m.appliedIndex == 0 && m.lastComparison.verdict == verdictNone &&
 			c.applies.appliedIndex <= m.commit.index
 		c.sendMessage(from, c.buildHeartbeatReply(m))
@@ -42,11 +46,11 @@ func (c *Core) handleHeartbeat(from string, m *heartbeat) {
 func (c *Core) buildHeartbeatReply(m *heartbeat) *heartbeatReply {
 	reply := &heartbeatReply{
 		term: m.term, round: m.round, replicaID: c.saved.replicaID, incarnation: c.incarnation,
-		diskState: c.diskState, appliedIndex: c.applies.appliedIndex, firstStateIndex: c.states.firstIndex,
-		isServing: c.isServing(), hasOutdatedState: c.hasOutdatedState(),
+		diskState: c.getReportedDiskState(), appliedIndex: c.applies.appliedIndex, firstStateIndex: c.states.firstIndex,
+		isServing: c.isServing(), hasOutdatedState: c.hasOutdatedState() || c.repair.isActive(),
 	}
 	if c.diskState != diskEmpty {
-		reply.commit = c.getLogPoint(c.commitIndex)
+		reply.commit = c.getCommitPoint()
 	}
 	return reply
 }
@@ -71,7 +75,7 @@ func (c *Core) followHeartbeat(m *heartbeat) {
 		commitIndex = m.commit.index
 	}
 	c.followLeader(m.leaderID, m.term, commitIndex)
-	if isAddressee && c.err == nil {
+	if isAddressee && c.err == nil && !c.repair.isActive() {
 		c.acceptAdmission(m)
 	}
 }

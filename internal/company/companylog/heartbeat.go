@@ -70,7 +70,7 @@ func (c *Core) sendHeartbeat(follower *peer, round uint64) {
 	}
 	m.isSyncAwaited = l.transfer != nil
 	if round != 0 {
-		m.lastComparison = l.comparison.lastResult
+		m.lastComparison = l.comparison.getResult(follower.replicaID)
 		m.comparisonIndex = max(l.comparison.index, m.lastComparison.index)
 	}
 	if c.saved.configuration.findNode(follower.replicaID) == follower.name {

@@ -121,65 +121,13 @@ func TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode(t *testing.T
 
 func TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		for _, isRebooted := range []bool{false, true} {
-			c := startLogRepairWithoutALeader(t, engine, isRebooted)
-			damaged, source, third := c.nodes[0], c.nodes[1], c.nodes[2]
-			tryCommit := func() bool {
-				for end := c.now.Add(waitTimeout); c.now.Before(end); c.runStep() {
-					damaged.isRestoreStalled = !source.isStateOffered() // A real source refuses the copy.
-					if leader := c.findLeader(); leader != nil && leader.core.isReady() {
-						c.commitRecords(1)
-						return true
-					}
-				}
-				return false
-			}
-			if isRebooted {
-				third.start()
-			}
-			hasCommitted := tryCommit()
-			knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCommitted) })
-			if isRebooted {
-				require.NoError(t, source.core.Vouch())
-				require.NoError(t, third.core.Vouch())
-			} else {
-				third.start()
-			}
-			require.True(t, tryCommit())
-			damaged.isRestoreStalled = false
-			c.waitUntilHealthy()
-		}
-	})
-}
-
-// Three voters of five have copied the leader's state, and keep their markers because the fifth is down.
-func TestCopiesOutvoteANodeThatDivergesAfterTheCopy(t *testing.T) {
-	c := startCluster(t, engines[0], 5)
-	source, followers := c.findLeader(), c.listFollowers()
-	for _, node := range c.nodes {
-		node.core.options.MaxRetainedBytes = 1
-	}
-	c.commitSealedRecords(20)
-	followers[3].kill()
-	source.kill()
-	source.start()
-	copies := followers[:3]
-	for _, node := range copies {
-		node.kill()
-		node.disk.durableRecords = nil
-		node.start()
-	}
-	c.commitRecords(1)
-	c.waitUntilHealthy()
-	for _, node := range copies {
-		require.True(t, node.core.copyMarker.isSet, node.name)
-	}
-	copies[0].stateError = 1
-	c.proposeRecord(c.findLeader())
-	c.runFor(5 * time.Second)
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.ErrorIs(t, copies[0].core.Err(), ErrStateDiverged)
-		require.True(t, source.core.isReady())
+		c := startLogRepairWithoutALeader(t, engine, false)
+		hasCommitted := c.tryCommitAfterLogRepair()
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCommitted) })
+		c.nodes[2].start()
+		require.True(t, c.tryCommitAfterLogRepair())
+		c.nodes[0].isRestoreStalled = false
+		c.waitUntilHealthy()
 	})
 }
 

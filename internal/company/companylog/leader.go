@@ -98,12 +98,12 @@ func (c *Core) beginLeadership() {
 		selector:   placement.Selector{FutileCount: c.election.handover.futileCount},
 		wasNamed:   c.election.handover.isNamed && c.election.handover.successor == c.options.NodeName,
 		scheduler:  appendScheduler{heartbeatInterval: c.options.HeartbeatInterval},
-		comparison: stateComparison{isRequested: true},
+		comparison: stateComparison{isRequested: true, agreements: stateAgreements{}},
 		probes:     probeState{overdueIndexes: map[local.ReplicaID]uint64{}},
 	}
 	heldAppends := c.election.heldAppends
 	c.election = electionState{challenge: c.election.challenge + 1}
-	c.isLossVouched = false
+	c.isLossVouched, c.isLogAccepted = false, true
 	c.logger.Info("elected leader", "term", c.saved.Term)
 	c.updatePeers()
 	for _, held := range heldAppends {
@@ -183,7 +183,7 @@ func (c *Core) advanceLeadership() {
 	case c.membership.IsJoint() && c.canChangeConfiguration():
 		c.proposeConfiguration(c.saved.configuration.leaveJoint())
 	case c.saved.configuration.hasLeavingMember() && c.canChangeConfiguration():
-		c.proposeConfiguration(c.saved.configuration.removeLeavingMembers(c.getRemovalTime()))
+		c.proposeConfiguration(c.saved.configuration.removeLeavingMembers(c.getRemovalTime))
 	case c.saved.configuration.conflictsWith(c.conflicting) && c.canChangeConfiguration():
 		// The other node adopts a higher version.
 		c.proposeConfiguration(c.saved.configuration.buildSuccessor())
@@ -284,7 +284,7 @@ func (c *Core) finishLeaderInterval() {
 		c.restartEngine()
 	case l.transfer == nil:
 		c.transferToBetterNode()
-	case c.now.After(l.transfer.deadline):
+	case c.now.Sub(l.transfer.startTime) > c.getTransferTimeout():
 		c.abortTransfer()
 	}
 	l.wasQuorumSilent = isQuorumSilent

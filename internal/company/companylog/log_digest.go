@@ -77,7 +77,7 @@ func (c *Core) addDigests(m *engineMessage) {
 // conflictsWith reports whether this log should contain point and does not. point is committed on its sender, or
 // comes from the leader of at least this node's term.
 func (c *Core) conflictsWith(point logPoint) bool {
-	if point.index == 0 || c.diskState == diskEmpty || !c.coversIndex(point.index) {
+	if point.index == 0 || c.diskState == diskEmpty || !c.coversIndex(point.index) || c.repair.isDamaged(point.index) {
 		return false
 	}
 	own := c.getLogPoint(point.index)

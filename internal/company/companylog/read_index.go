@@ -107,7 +107,12 @@ func (c *Core) handleReadReply(reply *readReply) {
 		return
 	}
 	c.reads.recordReply(reply.sequence, reply.index)
-	if r := &c.reads; r.hasStartupIndex() && r.startupAppliedIndex > r.startupIndex {
+	c.checkStartupIndex()
+}
+
+// checkStartupIndex waits for isLogAccepted, because ErrLogDiverged takes precedence.
+func (c *Core) checkStartupIndex() {
+	if r := &c.reads; c.isLogAccepted && r.hasStartupIndex() && r.startupAppliedIndex > r.startupIndex {
 		c.fail(fmt.Errorf("%w: it has applied log index %d, but the company has committed only %d",
 			ErrStateDiverged, r.startupAppliedIndex, r.startupIndex))
 	}

@@ -15,6 +15,7 @@ import (
 //
 // If another node has trimmed a damaged entry, this node copies the state while it goes on requesting the entry. It
 // trims only after the copy is durable, because its other entries may be the last ones that can repair that state.
+// The copy needs a leader, so the node meanwhile counts toward a majority plus one; see handleElectionDuringRepair.
 
 // rereadInterval separates the attempts of a repair to read the files that the log has skipped.
 const rereadInterval = 2 * time.Second
@@ -119,7 +120,7 @@ func (c *Core) beginRepair() {
 // continueRepair is called when no entry up to repairedIndex is damaged any more.
 func (c *Core) continueRepair(repairedIndex uint64) {
 	c.repair.removeThrough(repairedIndex)
-	c.repair.progressTime, c.repair.trimReply = c.now, nil
+	c.repair.progressTime, c.repair.trimReply, c.engine = c.now, nil, nil
 	if c.repair.isActive() {
 		c.requestDamagedEntry()
 		return
@@ -144,6 +145,46 @@ func (c *Core) retryRepair() {
 		}
 	}
 	c.repair.rereadTime = c.options.Now().Add(rereadInterval)
+}
+
+// handleElectionDuringRepair lets a node that waits for a copy of the state vote like an unverified one, which accepts
+// no entry. A leader thus commits, and compares the states, only with a majority of intact logs. The candidate must
+// have committed the damaged entries, so that no vote depends on them.
+func (c *Core) handleElectionDuringRepair(from string, received message) {
+	if c.repair.trimReply == nil || c.hasUncommittedDamage() {
+		return
+	}
+	var isHandled bool
+	switch m := received.(type) {
+	case *preVoteRequest:
+		isHandled = m.commit.index >= slices.Max(c.repair.indexes)
+	case *engineMessage:
+		isHandled = m.Kind == local.MessageVoteRequest
+	case *heartbeat:
+		isHandled = true
+	}
+	if isHandled && c.engine == nil {
+		c.restartEngine()
+	}
+	if isHandled && c.err == nil {
+		c.handleProtocolMessage(from, received)
+	}
+}
+
+// getReportedDiskState is the diskState that the other nodes may rely on.
+func (c *Core) getReportedDiskState() diskState {
+	if c.repair.isActive() {
+		return diskUnverified
+	}
+	return c.diskState
+}
+
+// getCommitPoint returns the last committed point whose digest is known.
+func (c *Core) getCommitPoint() logPoint {
+	if c.repair.isDamaged(c.commitIndex) {
+		return c.saved.commit
+	}
+	return c.getLogPoint(c.commitIndex)
 }
 
 func (c *Core) requestDamagedEntry() {

@@ -248,19 +248,46 @@ func TestStateIsOfferedForALogRepairOnlyAfterAComparison(t *testing.T) {
 			c := startLogRepairWithoutALeader(t, engine, isRebooted)
 			damaged, source, third := c.nodes[0], c.nodes[1], c.nodes[2]
 			require.False(t, source.isStateOffered())
-			third.start()
 			if isRebooted {
-				c.runFor(3 * time.Second)
+				third.stateError = 1
+				third.start()
+				c.runFor(5 * time.Second)
 				require.False(t, source.isStateOffered())
 				require.False(t, third.isStateOffered())
-				require.NoError(t, source.core.Vouch())
-				require.NoError(t, third.core.Vouch())
+				third.kill()
+				third.stateError = 0
 			}
+			third.start()
 			c.waitUntil("the source has passed a comparison", source.isStateOffered)
 			require.NotZero(t, source.core.GetConfirmedIndex())
 			damaged.isRestoreStalled = false
 			c.commitRecords(1)
 			c.waitUntilHealthy()
 		}
+	})
+}
+
+// tryCommitAfterLogRepair reports whether the result of startLogRepairWithoutALeader commits a record.
+func (c *cluster) tryCommitAfterLogRepair() bool {
+	damaged, source := c.nodes[0], c.nodes[1]
+	for end := c.now.Add(waitTimeout); c.now.Before(end); c.runStep() {
+		damaged.isRestoreStalled = !source.isStateOffered() // A real source refuses the copy.
+		if leader := c.findLeader(); leader != nil && leader.core.isReady() {
+			c.commitRecords(1)
+			return true
+		}
+	}
+	return false
+}
+
+func TestLogRepairObtainsALedgerCopyAfterARebootWithoutAVouch(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startLogRepairWithoutALeader(t, engine, true)
+		c.requireNoLeader(c.nodes[:2]...)
+		c.nodes[2].start()
+		require.True(t, c.tryCommitAfterLogRepair())
+		c.nodes[0].isRestoreStalled = false
+		c.waitUntilHealthy()
+		c.requireUnchangedReplicaIDs(3)
 	})
 }

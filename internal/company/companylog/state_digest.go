@@ -46,6 +46,8 @@ type stateVote struct {
 	stateReport
 	// isAwaited reports that the voter can still be expected to report.
 	isAwaited bool
+	// incarnation is the voter's process, whose state digests start at firstStateIndex.
+	incarnation, firstStateIndex uint64
 }
 
 // countStateVotes returns the result at index, or verdictNone while votes are missing.
@@ -175,6 +177,17 @@ type stateComparison struct {
 	// isRequested starts a comparison as soon as none is running.
 	isRequested bool
 	lastResult  comparisonResult
+	// outvotedIDs are the voters for which lastResult has verdictMajority in any case; see stateAgreements.
+	outvotedIDs []local.ReplicaID
+	agreements  stateAgreements
+}
+
+// getResult returns lastResult as it applies to the replica id.
+func (s *stateComparison) getResult(id local.ReplicaID) comparisonResult {
+	if slices.Contains(s.outvotedIDs, id) {
+		return comparisonResult{s.lastResult.statePoint, verdictMajority}
+	}
+	return s.lastResult
 }
 
 // RequestComparison makes a leader compare the nodes' states without waiting for its next heartbeat.
@@ -203,9 +216,12 @@ func (c *Core) advanceComparison() {
 		votes := c.listStateVotes(comparison.index)
 		result := countStateVotes(comparison.index, c.membership, votes)
 		if result.verdict != verdictNone {
-			l.isRoundNeeded = l.isRoundNeeded || result.verdict != comparison.lastResult.verdict
+			result, comparison.outvotedIDs = comparison.agreements.resolveDispute(result, c.membership, votes)
+			comparison.agreements.recordResult(result, votes)
+			l.isRoundNeeded = l.isRoundNeeded || result.verdict != comparison.lastResult.verdict ||
+				comparison.outvotedIDs != nil
 			comparison.index, comparison.lastResult = 0, result
-			c.fail(c.states.checkResult(result))
+			c.fail(c.states.checkResult(comparison.getResult(c.saved.replicaID)))
 		} else if !slices.ContainsFunc(votes, func(vote stateVote) bool { return vote.isAwaited }) {
 			comparison.index = 0
 		}
@@ -224,13 +240,16 @@ func (c *Core) listStateVotes(index uint64) []stateVote {
 			c.saved.replicaID,
 			c.addCopyFlag(c.states.buildReport(index)),
 			c.applies.appliedIndex < index && !c.hasOutdatedState(),
+			c.incarnation, c.states.firstIndex,
 		},
 	)
 	for _, follower := range c.leadership.peers {
 		if c.isActive(follower) && c.membership.IsVoter(follower.replicaID) {
 			isAwaited := follower.stateReport.index != index && follower.firstStateIndex <= index &&
 				!follower.hasOutdatedState
-			votes = append(votes, stateVote{follower.replicaID, follower.stateReport, isAwaited})
+			votes = append(votes, stateVote{
+				follower.replicaID, follower.stateReport, isAwaited, follower.incarnation, follower.firstStateIndex,
+			})
 		}
 	}
 	c.leadership.voteBuffer = votes

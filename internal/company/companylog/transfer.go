@@ -12,10 +12,13 @@ import (
 // namedLeaderDuration is how long a node that an operator made the leader counts as the only preferred one.
 const namedLeaderDuration = 10 * time.Minute
 
+// syncsPerTransfer counts the frame and the end marker of the last entry, and an earlier one of each.
+const syncsPerTransfer = 4
+
 // transfer is a leadership transfer in progress.
 type transfer struct {
 	handover
-	deadline time.Time
+	startTime time.Time
 	// heldRecords are the proposals since the transfer began.
 	heldRecords [][]byte
 }
@@ -103,9 +106,18 @@ func (c *Core) chooseSuccessor() *peer {
 // beginTransfer holds proposals until the successor has the whole log, or until it counts as failed.
 func (c *Core) beginTransfer(target handover) {
 	l := c.leadership
-	l.transfer = &transfer{handover: target, deadline: c.now.Add(l.electionTimeout + 2*c.options.HeartbeatInterval)}
+	l.transfer = &transfer{handover: target, startTime: c.now}
 	l.isRoundNeeded = true
 	l.scheduler.startSelection(c.now, c.log.GetLastIndex()+1)
+}
+
+// getTransferTimeout allows for the successor's syncs. A hung disk reports a growing delay, so that counts only up to
+// the leader's own, or an election timeout.
+func (c *Core) getTransferTimeout() time.Duration {
+	l := c.leadership
+	maxSyncDelay := max(c.monitor.GetSyncDelay(c.options.NodeName), c.options.ElectionTimeout)
+	syncDelay := min(c.monitor.GetSyncDelay(l.transfer.successor), maxSyncDelay)
+	return l.electionTimeout + 2*c.options.HeartbeatInterval + syncsPerTransfer*syncDelay
 }
 
 // abortTransfer proposes the held records, so that a term has no gap between two

@@ -243,24 +243,29 @@ func (m *Monitor) HandleReport(now, wallTime time.Time, from string, report Repo
 	p.isClockDifferent = (time.Duration(wallTime.UnixNano()) - report.WallTime).Abs() > clockTolerance+roundTrip
 }
 
-// EstimateWallTime returns wallTime, or the median of all nodes' clocks if it differs from that. A silent node counts
-// with its last report. Of two middle clocks, the one nearer to wallTime is the median.
-func (m *Monitor) EstimateWallTime(now, wallTime time.Time) time.Time {
+// GetMedianWallTimes returns the two middle clocks of all nodes, which are equal for an odd number. wallTime, which is
+// this node's, replaces a clock that agrees with it. A silent node counts with its last report.
+func (m *Monitor) GetMedianWallTimes(now, wallTime time.Time) (earlier, later time.Time) {
 	times := []time.Time{wallTime}
 	for _, p := range m.peers {
-		if !p.receiveTime.IsZero() {
-			times = append(times, time.Unix(0, int64(p.report.WallTime)).Add(now.Sub(p.receiveTime)))
+		if p.receiveTime.IsZero() {
+			continue
 		}
+		peerTime := time.Unix(0, int64(p.report.WallTime)).Add(now.Sub(p.receiveTime))
+		if peerTime.Sub(wallTime).Abs() <= clockTolerance {
+			peerTime = wallTime
+		}
+		times = append(times, peerTime)
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	median := times[len(times)/2]
-	if median.After(wallTime) {
-		median = times[(len(times)-1)/2]
-	}
-	if median.Sub(wallTime).Abs() > clockTolerance {
-		return median
-	}
-	return wallTime
+	return times[(len(times)-1)/2], times[len(times)/2]
+}
+
+// HasReported reports whether the named node is this one, or has sent a report.
+func (m *Monitor) HasReported(name string) bool {
+	return name == m.name || slices.ContainsFunc(m.peers, func(p *peer) bool {
+		return p.name == name && !p.receiveTime.IsZero()
+	})
 }
 
 // EstimateReplyDelay returns the time within which a majority of the responsive nodes usually answers this one.
