@@ -43,6 +43,8 @@ func (c *containerImport) admitRequest(source reader) error {
 	}
 	for ; c.admittedRowCount < len(c.rows); c.admittedRowCount++ {
 		switch next := c.rows[c.admittedRowCount]; {
+		case source.ctx.Err() != nil:
+			return source.ctx.Err()
 		case next.result != nil:
 		case c.request.Resolve != "":
 			next.setInvalid(c.admitDecision(next))

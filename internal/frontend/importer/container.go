@@ -193,7 +193,11 @@ func (c *containerImport) resolveFacts(source reader) error {
 		}
 		facts[index] = fact
 	}
-	c.moves = resolver.ResolveMoves(facts, source.sources, rejectedIDs...)
+	moves, err := resolver.ResolveMoves(source.ctx, facts, source.sources, rejectedIDs...)
+	if err != nil {
+		return err
+	}
+	c.moves = moves
 	c.input = &reconciler.Input{
 		Company: c.company, Entries: c.index.entries, Moves: c.moves, Pending: c.index.pending,
 		IsFile: c.request.Resolve == "", EncodeOperation: c.node.EncodeOperation, AuthorizeWrite: c.node.AuthorizeWrite,
@@ -225,6 +229,9 @@ func (c *containerImport) planOperation(source reader) (err error) {
 	input.MayLackFact = c.newRestoreCheck(source, &readErr)
 	defer func() { input.DryRun, input.MayLackFact, c.index.pending = nil, nil, input.Pending }()
 	for lastIndex, hadPending := input.DryRun.Container.LastIndex, input.Pending != nil; ; {
+		if err := source.ctx.Err(); err != nil {
+			return err
+		}
 		operation, outcomes, err := input.PlanNextOperation()
 		mayBeOutdated := hadPending || err != nil || slices.ContainsFunc(outcomes, func(outcome reconciler.Outcome) bool {
 			return !IsSuccess(outcome.Result.Status)

@@ -21,8 +21,8 @@ const (
 	truckerIndexFormat = 2
 	// pageEntryCount is the number of entries on each page of an index but the last.
 	pageEntryCount = 16
-	// maxFactCount is the number of facts above which a container takes no further file, because resolving them takes
-	// quadratic time. maxFullPageCount leaves room for the last file and for decisions.
+	// maxFactCount is the number of facts above which a container takes no further file, because each import reads and
+	// resolves them all. maxFullPageCount leaves room for the last file and for decisions.
 	maxFactCount     = 10_000
 	maxFullPageCount = (maxFactCount + 2*MaxContainerRowCount) / pageEntryCount
 	// indexMemoryFactor is the ratio of an index's memory to its encoded size.

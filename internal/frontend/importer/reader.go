@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"context"
 	"strings"
 
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
@@ -23,6 +24,8 @@ func estimateRecordMemory(value []byte) int {
 // reader reads custody and the records of earlier imports in one query.
 type reader struct {
 	*custodyquery.Source
+	// ctx is that of the query.
+	ctx context.Context
 	// sources caches the stored sources by their names.
 	sources map[string]*importfile.Source
 	// sourceMemory covers sources, and recordMemory what the present container has decoded in this round.
@@ -44,12 +47,12 @@ func (m *memoryCharge) releaseBytes() {
 	_ = m.addBytes(-m.byteCount) // A release cannot fail.
 }
 
-func (r *runner) newReader(source *custodyquery.Source) reader {
+func (r *runner) newReader(ctx context.Context, source *custodyquery.Source) reader {
 	sources := map[string]*importfile.Source{"": {}}
 	if r.request.SetSource {
 		sources[strings.ToLower(r.request.Source)] = r.flags
 	}
-	return reader{source, sources, &memoryCharge{runner: r}, &memoryCharge{runner: r}}
+	return reader{source, ctx, sources, &memoryCharge{runner: r}, &memoryCharge{runner: r}}
 }
 
 // ReadSource returns the source called name, which has no options if it is not stored.

@@ -79,7 +79,7 @@ func runConcurrently(
 func (r *runner) planContainers(ctx context.Context, containers []*containerImport) error {
 	return runConcurrently(ctx, containers, queryContainerCount, maxQueryCount, func(part []*containerImport) error {
 		return r.node.Query(ctx, func(source *custodyquery.Source) error {
-			ledger := r.newReader(source)
+			ledger := r.newReader(ctx, source)
 			defer ledger.sourceMemory.releaseBytes()
 			for _, container := range part {
 				if err := ctx.Err(); err != nil {

@@ -94,9 +94,10 @@ func (l *memoryLedger) importFacts(facts ...resolver.Fact) (codes []string) {
 		for _, entry := range l.index.Entries {
 			stored = append(stored, &entry.Fact)
 		}
+		moves, err := resolver.ResolveMoves(l.t.Context(), stored, map[string]*importfile.Source{"": {Identity: "document"}})
+		require.NoError(l.t, err)
 		input := &reconciler.Input{
-			Company: terminal, Config: clock.Config, DryRun: l.replayHistory(), Entries: l.index.Entries,
-			Moves:   resolver.ResolveMoves(stored, map[string]*importfile.Source{"": {Identity: "document"}}),
+			Company: terminal, Config: clock.Config, DryRun: l.replayHistory(), Entries: l.index.Entries, Moves: moves,
 			Pending: l.index.Pending, Requested: requested, EncodeOperation: encodeOperation,
 			AuthorizeWrite: func(*nerovav1.Transaction) error { return nil },
 		}

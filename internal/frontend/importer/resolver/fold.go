@@ -2,14 +2,19 @@ package resolver
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// maxSearchStateCount limits the partial orders of tied facts that are evaluated at once.
-const maxSearchStateCount = 256
+const (
+	// maxSearchStateCount limits the partial orders of tied facts that are evaluated at once.
+	maxSearchStateCount = 256
+	// maxTiedCount limits the facts of one rank that can be ordered.
+	maxTiedCount = 64
+)
 
 // version is a move after some of its facts.
 type version struct {
@@ -115,14 +120,14 @@ func (v version) isRepeatedBy(next *node) bool {
 
 // foldGroup applies the facts of a move in every order that their ranks allow. With a hold, the version is only that of
 // one fact, an original if there is any.
-func foldGroup(group []*node) (version, *Hold) {
+func foldGroup(ctx context.Context, group []*node) (version, *Hold) {
 	original := group[max(0, slices.IndexFunc(group, func(next *node) bool { return !next.IsAmendment() }))]
 	undecided := version{state: original.state, latest: original}
-	versions, predecessors := []version{{}}, listPredecessors(group)
+	versions, predecessors := []version{{}}, listPredecessors(ctx, group)
 	for _, tied := range listTies(group, predecessors) {
 		next, isComplete := applyTiedFacts(versions, tied, predecessors)
-		if !isComplete {
-			return undecided, describeTie([][]*node{tied}, predecessors)
+		if !isComplete || ctx.Err() != nil {
+			return undecided, describeTie(ctx, [][]*node{tied}, predecessors)
 		}
 		if len(next) == 0 {
 			return undecided, describeInvalidSequence(versions[0], tied)
@@ -135,7 +140,7 @@ func foldGroup(group []*node) (version, *Hold) {
 	for _, other := range versions {
 		if other.repetitionCount == result.repetitionCount && (other.isLive != result.isLive ||
 			(other.isLive && (!isSameState(&other.state, &result.state) || other.state.Receiver != result.state.Receiver))) {
-			return undecided, describeTie(listTies(group, predecessors), predecessors)
+			return undecided, describeTie(ctx, listTies(group, predecessors), predecessors)
 		}
 	}
 	return result, nil
@@ -149,7 +154,7 @@ func applyTiedFacts(versions []version, tied []*node, predecessors precedence) (
 		// appliedMask has a bit for each element of tied.
 		appliedMask uint64
 	}
-	if len(tied) > 64 {
+	if len(tied) > maxTiedCount {
 		return nil, false
 	}
 	requiredMasks := make([]uint64, len(tied))
@@ -190,17 +195,22 @@ func applyTiedFacts(versions []version, tied []*node, predecessors precedence) (
 }
 
 // describeTie names two facts whose order is unknown, from the last of ties that has any.
-func describeTie(ties [][]*node, predecessors precedence) *Hold {
+func describeTie(ctx context.Context, ties [][]*node, predecessors precedence) *Hold {
 	for _, tied := range slices.Backward(ties) {
 		// The position of an original usually follows from the functions. The latest decision ends the known order.
 		slices.SortStableFunc(tied, func(left, right *node) int {
 			return cmp.Or(getFunctionRank(right)-getFunctionRank(left), right.Decision.Sequence-left.Decision.Sequence)
 		})
-		for _, earlier := range tied {
-			for _, later := range tied {
+		candidates := tied[:min(len(tied), maxTiedCount)]
+		predecessors := predecessors.restrictTo(tied)
+		for _, earlier := range candidates {
+			for _, later := range candidates {
+				if ctx.Err() != nil {
+					break
+				}
 				// A new --after replaces the fact's previous one, and so must imply it.
 				isLost := func(next *node) bool {
-					return next.ID == later.Decision.After && slices.Contains(tied, next) && !predecessors.hasPath(next, earlier)
+					return next.ID == later.Decision.After && !predecessors.hasPath(next, earlier)
 				}
 				if !predecessors.hasPath(earlier, later) && !predecessors.hasPath(later, earlier) &&
 					!slices.ContainsFunc(predecessors[later], isLost) {

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
@@ -83,12 +84,12 @@ func (n *node) getBatch() string {
 }
 
 // groupNodes returns the facts of each move, in the order of nodes. A fact with a hold is a group of its own.
-func groupNodes(nodes []*node) [][]*node {
+func groupNodes(ctx context.Context, nodes []*node) [][]*node {
 	if len(nodes) > 1 {
 		restoreSeconds(nodes)
 	}
 	baselines := listBaselines(nodes)
-	baselines.markObsoleteFacts(nodes)
+	baselines.markObsoleteFacts(ctx, nodes)
 	joinByKeys(nodes)
 	if len(nodes) > 1 {
 		joinRereadRows(nodes)
@@ -97,10 +98,10 @@ func groupNodes(nodes []*node) [][]*node {
 				joinNodes(target, next)
 			}
 		}
-		baselines.joinGroups(nodes)
+		baselines.joinGroups(ctx, nodes)
 		for _, group := range listGroups(nodes) {
 			holdUnauthorizedAmendments(group)
-			holdCopiesOfDiscardedFacts(group)
+			holdCopiesOfDiscardedFacts(ctx, group)
 		}
 	}
 	return listGroups(nodes)
@@ -280,13 +281,20 @@ func joinRereadRows(nodes []*node) {
 // holdUnauthorizedAmendments separates an amendment of another credential's fact from its group, unless its own
 // credential may amend. The two would otherwise be folded without the operation for which a scope is checked.
 func holdUnauthorizedAmendments(group []*node) {
+	// firstSequences has the lowest sequence of each credential's effective facts, by its operations.
+	firstSequences := map[string]int{}
 	for _, next := range group {
-		kind := next.getAmendmentKind()
-		isAmended := func(other *node) bool {
-			return other.isEffective() && other.Operations != next.Operations &&
-				(next.IsAmendment() || (!next.IsMessage() && other.Sequence < next.Sequence))
+		if first, isKnown := firstSequences[next.Operations]; next.isEffective() && (!isKnown || next.Sequence < first) {
+			firstSequences[next.Operations] = next.Sequence
 		}
-		if next.isEffective() && !next.AllowsOperation(kind) && slices.ContainsFunc(group, isAmended) {
+	}
+	for _, next := range group {
+		kind, amendsOther := next.getAmendmentKind(), false
+		for operations, first := range firstSequences {
+			amendsOther = amendsOther ||
+				(operations != next.Operations && (next.IsAmendment() || (!next.IsMessage() && first < next.Sequence)))
+		}
+		if next.isEffective() && amendsOther && !next.AllowsOperation(kind) {
 			next.hold = newHold(custody.CodeNotAuthorized, "the credential that imported the row lacks the operation %s; "+
 				"run %s, or use --discard", kind, FormatCommand(next.Fact, "--apply"))
 		}
@@ -294,13 +302,23 @@ func holdUnauthorizedAmendments(group []*node) {
 }
 
 // holdCopiesOfDiscardedFacts separates a fact from its group if it would restore what was discarded before it arrived.
-func holdCopiesOfDiscardedFacts(group []*node) {
+func holdCopiesOfDiscardedFacts(ctx context.Context, group []*node) {
+	if !slices.ContainsFunc(group, func(next *node) bool { return next.Decision.IsDiscarded }) {
+		return
+	}
+	nodesByValues := map[Values][]*node{}
+	for _, next := range group {
+		if values := next.state.Values.normalizeFields(); next.isEffective() {
+			nodesByValues[values] = append(nodesByValues[values], next)
+		}
+	}
 	for _, discarded := range group {
-		if !discarded.Decision.IsDiscarded {
+		if !discarded.Decision.IsDiscarded || ctx.Err() != nil {
 			continue
 		}
-		copies := slices.DeleteFunc(slices.Clone(group), func(next *node) bool {
-			return !next.isEffective() || !isSameState(&next.state, &discarded.state) || next.Receiver != discarded.Receiver ||
+		candidates := slices.Clone(nodesByValues[discarded.state.Values.normalizeFields()])
+		copies := slices.DeleteFunc(candidates, func(next *node) bool {
+			return !isSameState(&next.state, &discarded.state) || next.Receiver != discarded.Receiver ||
 				((next.IsAmendment() || discarded.IsAmendment()) && next.Function != discarded.Function)
 		})
 		if slices.ContainsFunc(copies, func(next *node) bool {

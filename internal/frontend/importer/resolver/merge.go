@@ -97,65 +97,94 @@ func (m *Move) mergeMove(later *Move) {
 			"run %s, or use --new-move or --discard", earlier.Latest.ID, later.Latest.ID,
 			FormatCommand(later.Creator, "--same-as "+earlier.Latest.ID))
 	}
-	m.creators = slices.Concat(earlier.creators, later.creators)
+	m.creators = append(earlier.creators, later.creators...)
 	m.addFacts(later)
+}
+
+// timeIndex has the indexes of the moves that have had each instant, in Unix milliseconds, in ascending order.
+type timeIndex map[int64][]int
+
+func (t timeIndex) addTimes(times []custody.EventTime, moveIndex int) {
+	for _, next := range times {
+		if position, isFound := slices.BinarySearch(t[next.UnixMilli], moveIndex); !isFound {
+			t[next.UnixMilli] = slices.Insert(t[next.UnixMilli], position, moveIndex)
+		}
+	}
+}
+
+// absorbMove adds the facts of moves[index] to the first move of its kind that has had its instant and for which
+// isMatch is true, and replaces it with nil. It returns that move, or nil.
+func (t timeIndex) absorbMove(moves []*Move, index int, isMatch func(*Move) bool) *Move {
+	move := moves[index]
+	for _, otherIndex := range t[move.Time.UnixMilli] {
+		if other := moves[otherIndex]; other != nil && other.hasKindOf(move) && isMatch(other) {
+			other.addFacts(move)
+			t.addTimes(move.Times, otherIndex)
+			moves[index] = nil
+			return other
+		}
+	}
+	return nil
+}
+
+func removeAbsorbedMoves(moves []*Move) []*Move {
+	return slices.DeleteFunc(moves, func(move *Move) bool { return move == nil })
 }
 
 // holdDivergedMoves joins and holds two moves if one still has the type and the instant that an amendment has taken
 // from the other. They were one move until then, so the amendment may concern both.
 func holdDivergedMoves(moves []*Move) []*Move {
-	for index := 0; index < len(moves); index++ {
-		move := moves[index]
+	times := timeIndex{}
+	for index, move := range moves {
+		times.addTimes(move.Times, index)
+	}
+	for index, move := range moves {
 		if !move.canMerge() && (!move.isContradictory || move.IsNewMove || !HasTimeOfDay(move.Time)) {
 			continue
 		}
-		amendedIndex := slices.IndexFunc(moves, func(other *Move) bool {
+		amended := times.absorbMove(moves, index, func(other *Move) bool {
 			return (other.IsCancelled || other.Time.UnixMilli != move.Time.UnixMilli) &&
-				(other.Hold == nil || other.Hold.Code == CodeConflict) &&
-				other.hasHadEventOf(move) && !other.IsNewMove && other.Latest.Legacy == "" &&
+				(other.Hold == nil || other.Hold.Code == CodeConflict) && !other.IsNewMove && other.Latest.Legacy == "" &&
 				(!move.Latest.IsMessage() || !other.Latest.IsMessage() || move.issueTime.Compare(other.issueTime) < 0 ||
 					move.Creator.Function == importfile.FunctionDuplicate)
 		})
-		if amendedIndex < 0 {
+		if amended == nil {
 			continue
 		}
-		amended := moves[amendedIndex]
 		amended.IsCancelled, amended.Hold = false, newHold(CodeConflict, "%s amends a move that %s also states; "+
 			"if that is a copy, run %s, or else use --new-move", amended.Latest.ID, move.Latest.ID,
 			FormatCommand(move.Creator, "--discard"))
 		amended.isContradictory = amended.isContradictory || move.isContradictory
-		amended.addFacts(move)
-		moves = slices.Delete(moves, index, index+1)
-		index--
 	}
-	return moves
+	return removeAbsorbedMoves(moves)
 }
 
 // holdReportsOfHeldMoves joins a move to a held one that may have its type and instant. Alone, it would be recorded
 // again, or lose the values of the other's facts.
 func holdReportsOfHeldMoves(moves []*Move) []*Move {
-	held := slices.DeleteFunc(slices.Clone(moves), func(move *Move) bool {
-		return !move.isContradictory || move.IsNewMove
-	})
-	return slices.DeleteFunc(moves, func(move *Move) bool {
-		index := slices.IndexFunc(held, func(other *Move) bool { return move.canMerge() && other.hasHadEventOf(move) })
-		if index >= 0 {
-			held[index].addFacts(move)
+	heldTimes := timeIndex{}
+	for index, move := range moves {
+		if move.isContradictory && !move.IsNewMove {
+			heldTimes.addTimes(move.Times, index)
 		}
-		return index >= 0
-	})
+	}
+	for index, move := range moves {
+		if move.canMerge() {
+			heldTimes.absorbMove(moves, index, func(*Move) bool { return true })
+		}
+	}
+	return removeAbsorbedMoves(moves)
 }
 
-// hasHadEventOf reports whether one of the facts of m has the instant of other, and both are moves of one kind.
-func (m *Move) hasHadEventOf(other *Move) bool {
-	isSameKind := (m.Values.EventType == other.Values.EventType && m.Creator.Mode == other.Creator.Mode) ||
+// hasKindOf reports whether m and other can be one move if they have one instant.
+func (m *Move) hasKindOf(other *Move) bool {
+	return (m.Values.EventType == other.Values.EventType && m.Creator.Mode == other.Creator.Mode) ||
 		(m.isLoadReport() && other.mayBeLoadHandoff()) || (m.mayBeLoadHandoff() && other.isLoadReport())
-	return isSameKind &&
-		slices.ContainsFunc(m.Times, func(next custody.EventTime) bool { return next.UnixMilli == other.Time.UnixMilli })
 }
 
+// addFacts leaves Facts unsorted.
 func (m *Move) addFacts(other *Move) {
-	m.Facts = slices.SortedFunc(slices.Values(slices.Concat(m.Facts, other.Facts)), compareIDs)
+	m.Facts = append(m.Facts, other.Facts...)
 	m.Times, m.Superseded = append(m.Times, other.Times...), append(m.Superseded, other.Superseded...)
 	m.isRejected = m.isRejected && other.isRejected
 	m.HasKey, m.ApplySequence = m.HasKey || other.HasKey, max(m.ApplySequence, other.ApplySequence)

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -29,15 +30,31 @@ func (p precedence) hasPath(earlier, later *node) bool {
 	return visitNode(later)
 }
 
+// restrictTo returns the order among tied, the facts of one rank. No path between those has a fact of another rank.
+func (p precedence) restrictTo(tied []*node) precedence {
+	restricted := precedence{}
+	for _, next := range tied {
+		restricted[next] = nil
+	}
+	for _, next := range tied {
+		for _, predecessor := range p[next] {
+			if _, isTied := restricted[predecessor]; isTied {
+				restricted[next] = append(restricted[next], predecessor)
+			}
+		}
+	}
+	return restricted
+}
+
 // listPredecessors returns the explicit order within group. A newer decision overrides an older one, and any decision
 // a reference.
-func listPredecessors(group []*node) precedence {
+func listPredecessors(ctx context.Context, group []*node) precedence {
 	if len(group) == 1 {
 		return nil
 	}
 	predecessors := precedence{}
 	addEdge := func(earlier, later *node) {
-		if earlier != nil && !later.isLegacyState() && !predecessors.hasPath(later, earlier) {
+		if ctx.Err() == nil && !later.isLegacyState() && !predecessors.hasPath(later, earlier) {
 			predecessors[later] = append(predecessors[later], earlier)
 		}
 	}
@@ -55,7 +72,8 @@ func listPredecessors(group []*node) precedence {
 		documents[next.Document] = append(documents[next.Document], next)
 		readings[next.Labels.TextDigest] = append(readings[next.Labels.TextDigest], next)
 	}
-	delete(readings, "")
+	// No order helps more readings than one rank can have.
+	maps.DeleteFunc(readings, func(text string, rows []*node) bool { return text == "" || len(rows) > maxTiedCount })
 	for _, next := range group {
 		// The readings of one row have one revision, and so need an order of their own.
 		for _, earlier := range readings[next.Labels.TextDigest] {

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
@@ -69,31 +70,40 @@ type Move struct {
 }
 
 // ResolveMoves partitions the facts of one container into moves, which are sorted by their first facts.
-// rejectedIDs lists the handoff rows that have no entry, and that run only if a request repeats them.
-func ResolveMoves(facts []*Fact, sources map[string]*importfile.Source, rejectedIDs ...string) []*Move {
+// rejectedIDs lists the handoff rows that have no entry, and that run only if a request repeats them. The only error is
+// that of ctx, after whose end each step returns early with an incomplete result.
+func ResolveMoves(
+	ctx context.Context, facts []*Fact, sources map[string]*importfile.Source, rejectedIDs ...string,
+) ([]*Move, error) {
 	facts = slices.SortedFunc(slices.Values(facts), compareIDs)
 	facts = slices.CompactFunc(facts, func(left, right *Fact) bool { return left.ID == right.ID })
 	nodes := make([]*node, len(facts))
 	for index, fact := range facts {
 		nodes[index] = newNode(fact, cmp.Or(sources[fact.Source], &importfile.Source{}))
 	}
+	rejectedIDs = slices.Sorted(slices.Values(rejectedIDs))
 	var moves []*Move
-	for _, group := range groupNodes(nodes) {
-		move := resolveGroup(group)
+	for _, group := range groupNodes(ctx, nodes) {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		move := resolveGroup(ctx, group)
 		move.isRejected = !slices.ContainsFunc(group, func(member *node) bool {
-			return !member.Decision.IsDiscarded && !slices.Contains(rejectedIDs, member.ID)
+			_, isRejected := slices.BinarySearch(rejectedIDs, member.ID)
+			return !member.Decision.IsDiscarded && !isRejected
 		})
 		moves = append(moves, move)
 	}
 	if len(moves) > 1 {
 		moves = holdReportsOfHeldMoves(holdDivergedMoves(mergeEqualMoves(moves)))
-		holdPossibleCopies(moves)
+		holdPossibleCopies(ctx, moves)
 		holdPossiblyAmendedMoves(moves, nodes)
 	}
 	for _, move := range moves {
+		slices.SortFunc(move.Facts, compareIDs)
 		move.omitPrivateTrucker()
 	}
-	return moves
+	return moves, ctx.Err()
 }
 
 // omitPrivateTrucker removes an outside party that only identifies the move.
@@ -113,14 +123,15 @@ func (m *Move) omitPrivateTrucker() {
 
 func compareIDs(left, right *Fact) int { return strings.Compare(left.ID, right.ID) }
 
-func resolveGroup(group []*node) *Move {
+func resolveGroup(ctx context.Context, group []*node) *Move {
 	move := &Move{State: group[0].state, Creator: group[0].Fact, Latest: group[0].Fact, IsCancelled: true}
 	var effective []*node
+	hasTime := map[custody.EventTime]bool{}
 	for _, member := range group {
 		move.Facts = append(move.Facts, member.Fact)
 		move.ApplySequence = max(move.ApplySequence, member.Decision.ApplySequence)
-		if !member.time.IsZero() && !member.Decision.IsDiscarded && !slices.Contains(move.Times, member.time) {
-			move.Times = append(move.Times, member.time)
+		if !member.time.IsZero() && !member.Decision.IsDiscarded && !hasTime[member.time] {
+			move.Times, hasTime[member.time] = append(move.Times, member.time), true
 		}
 		if member.isEffective() {
 			effective = append(effective, member)
@@ -131,7 +142,7 @@ func resolveGroup(group []*node) *Move {
 	}
 	if len(effective) > 0 && move.Hold == nil {
 		var result version
-		result, move.Hold = foldGroup(effective)
+		result, move.Hold = foldGroup(ctx, effective)
 		move.isContradictory = move.Hold != nil && move.Hold.Code != CodeMissingOriginal
 		move.State, move.IsCancelled = result.state, !result.isLive
 		move.Providers, move.isRemoved = result.providers, result.isRemoved
@@ -163,106 +174,25 @@ func findCreationHold(move *Move, latest *node) *Hold {
 
 func (m *Move) isLive() bool { return m.Hold == nil && !m.IsCancelled }
 
-// MayBeCopyOf reports whether nothing but its values tells the move from an edited copy of the row of other.
-func (m *Move) MayBeCopyOf(other *Move) bool {
-	batch := m.Latest.Options.Batch
-	return m != other && !m.hasOtherKey(other) && !m.Latest.IsMessage() && !m.Creator.IsMessage() && !other.IsCancelled &&
-		m.Creator.Mode != importfile.ModeRegister && (batch == "" || batch == other.Latest.Options.Batch)
-}
-
-// hasOtherKey reports whether a decision, or a key that both have from one source, tells the move from other.
-func (m *Move) hasOtherKey(other *Move) bool {
-	return m.HasKey && slices.ContainsFunc(m.Facts, func(fact *Fact) bool {
-		return fact.isAssigned() || (fact.Labels.Key != "" && slices.ContainsFunc(other.Facts, func(next *Fact) bool {
-			return next.Labels.Key != "" && next.Source == fact.Source
-		}))
-	})
-}
-
-// hasKeyOf reports whether the move has the value of other in its id column, and no decision separates the two.
-func (m *Move) hasKeyOf(other *Move) bool {
-	return m != other && !m.IsNewMove && !other.IsCancelled && slices.ContainsFunc(m.Facts, func(fact *Fact) bool {
-		return fact.Labels.KeyOriginal != "" &&
-			slices.ContainsFunc(other.Facts, func(next *Fact) bool { return next.ID == fact.Labels.KeyOriginal })
-	})
-}
-
-// NewCopyHold returns the hold of a CSV row that may be an edited copy of the fact original. relation says why.
-func NewCopyHold(move *Move, original *Fact, relation string) *Hold {
-	hold := newHold(CodeRepeatedEvent, "the row may be an edited copy of %s, %s; to correct that move run %s, "+
-		"and for another move use --new-move", original.ID, relation, FormatCommand(move.Creator, "--same-as "+original.ID))
-	hold.Original = original
-	return hold
-}
-
-// holdPossibleCopies holds the CSV rows that have a unique value of a row in an earlier file, from which no key tells
-// them. It never assigns a row to a move.
-func holdPossibleCopies(moves []*Move) {
-	for _, move := range moves {
-		if !move.isLive() {
-			continue
-		}
-		isEarlierOfSameKind := func(other *Fact) bool {
-			own := move.Creator
-			return other.Sequence < own.Sequence && other.Mode == own.Mode && other.Receiver == own.Receiver
-		}
-		for _, other := range moves {
-			if move.hasKeyOf(other) {
-				move.CreationHold = NewCopyHold(move, other.Latest, "which has the same value in the id column")
-			}
-			if move.CreationHold != nil || !other.isLive() || !slices.ContainsFunc(other.creators, isEarlierOfSameKind) ||
-				!move.MayBeCopyOf(other) {
-				continue
-			}
-			if relation := describeCopy(move, other, moves); relation != "" {
-				move.CreationHold = NewCopyHold(move, other.Latest, relation)
-			}
-		}
-	}
-}
-
-// describeCopy returns why move may be an edited copy of other, or "".
-func describeCopy(move, other *Move, moves []*Move) string {
-	event, otherType := custody.Event{Type: move.Values.EventType}, other.Values.EventType
-	// A move between the two, from the same file, shows that the container has returned.
-	isBetween := func(next *Move) bool {
-		return next.Creator.Sequence == move.Creator.Sequence &&
-			cmp.Compare(next.Time.UnixMilli, move.Time.UnixMilli)*cmp.Compare(next.Time.UnixMilli, other.Time.UnixMilli) < 0
-	}
-	hasSameSeal := strings.ContainsAny(move.Values.Seals, "123456789") && event.Type == otherType &&
-		move.Values.HasEqualField(&other.Values, FieldSeals) &&
-		(move.Creator.Mode == importfile.ModeHandoff || event.IsArrival() || event.IsDeparture())
-	line := move.Creator.Labels.LineDigest
-	switch {
-	case move.Time.IsZero() && !other.Time.IsZero() && move.Creator.Mode == importfile.ModeHandoff:
-		return "which has the same receiver and a time"
-	case move.Time.IsZero() || other.Time.IsZero() || (event.Type != otherType && event.Type != "" && otherType != ""):
-	case IsSameReading(move.Time, other.Time) ||
-		isTruncation(getClockTime(move.Time), getClockTime(other.Time), dayMilliseconds):
-		return "whose time differs at most in its precision or UTC offset"
-	case hasSameSeal && !slices.ContainsFunc(moves, isBetween):
-		return "which has the same seal"
-	case line != "" && line == other.Latest.Labels.LineDigest && len(move.Values.ListDifferences(&other.Values)) == 1 &&
-		!slices.ContainsFunc(moves, isBetween):
-		return "which has the same file name, line and private cells"
-	}
-	return ""
-}
-
 // holdPossiblyAmendedMoves keeps a move out of the ledger while an amendment with its document number has no move.
 func holdPossiblyAmendedMoves(moves []*Move, nodes []*node) {
-	for _, amendment := range nodes {
-		if amendment.hold == nil || !amendment.IsAmendment() {
-			continue
+	amendments := map[key][]*node{}
+	for _, next := range nodes {
+		if number := cmp.Or(next.PreviousDocument, next.Document); next.hold != nil && next.IsAmendment() && number != "" {
+			document := key{source: next.Source, eventType: next.Values.EventType, value: number}
+			amendments[document] = append(amendments[document], next)
 		}
-		for _, move := range moves {
-			if original := move.Creator; move.isLive() && original.Source == amendment.Source && original.Document != "" &&
-				original.Document == cmp.Or(amendment.PreviousDocument, amendment.Document) &&
-				original.Values.EventType == amendment.Values.EventType &&
+	}
+	for _, move := range moves {
+		original := move.Creator
+		document := key{source: original.Source, eventType: original.Values.EventType, value: original.Document}
+		for _, amendment := range slices.Backward(amendments[document]) {
+			if move.isLive() &&
 				(amendment.AllowsOperation(amendment.getAmendmentKind()) || amendment.Operations == original.Operations) {
 				move.CreationHold = newHold(amendment.hold.Code, "the held %s %s has this row's document number; "+
 					"run %s, or %s", amendment.Function, amendment.ID,
 					FormatCommand(amendment.Fact, "--same-as "+original.ID), FormatCommand(original, "--apply"))
+				break
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package resolver_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -57,7 +58,9 @@ func parseFacts(text string) (facts []*resolver.Fact) {
 
 func resolveFacts(facts []*resolver.Fact, identity string) []*resolver.Move {
 	source := &importfile.Source{Identity: identity, Timezone: "UTC"}
-	return resolver.ResolveMoves(facts, map[string]*importfile.Source{"terminal": source, "depot": source})
+	sources := map[string]*importfile.Source{"terminal": source, "depot": source}
+	moves, _ := resolver.ResolveMoves(context.Background(), facts, sources) // Only the context can fail it.
+	return moves
 }
 
 // formatMoves returns "HOUR/SEAL" for each desired move, and the code of each hold.

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -78,6 +79,14 @@ func (v *Values) ListDifferences(other *Values) (fields []Field) {
 		}
 	}
 	return fields
+}
+
+// normalizeFields returns equal results for values without differences.
+func (v *Values) normalizeFields() Values {
+	normalized := *v
+	normalized.EventTime = strconv.FormatInt(ParseTime(v.EventTime).UnixMilli, 10)
+	normalized.Seals = FormatSeals(v.ListSeals())
+	return normalized
 }
 
 // IsSubsetOf reports whether other has every value of v.
