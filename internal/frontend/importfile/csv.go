@@ -260,15 +260,21 @@ func (p *csvParser) hasArrivalWithValue(index int) bool {
 // checkMoveIsStated fails if the row's time is empty, and no other cell says that its move has happened. A list of
 // visits has a column of times for each move, and leaves it empty until that move.
 func (p *csvParser) checkMoveIsStated(cells []string) error {
-	header := p.getHeader(fieldEventTime)
+	field, header := fieldEventTime, p.getHeader(fieldEventTime)
 	isMoveList := normalizeName(header) == normalizeName(fieldEventTime) && p.request.EventType == "" &&
 		(p.request.To == "" || p.getCell(cells, fieldTo) != "")
-	if header == "" || p.mode == ModeRegister || p.getTimeText(cells)+p.getCell(cells, fieldEventType) != "" ||
-		isMoveList {
+	if header == "" || p.mode == ModeRegister || p.getCell(cells, fieldEventType) != "" || isMoveList {
+		return nil
+	}
+	// A date column can serve several moves of a visit, so it does not stand for an empty time of day.
+	if p.hasField(fieldTimeOfDay) {
+		field = fieldTimeOfDay
+	}
+	if p.getCell(cells, field) != "" {
 		return nil
 	}
 	return fmt.Errorf("the column %.40q is empty, so the move may not have happened; remove the row, or give it a time",
-		header)
+		p.getHeader(field))
 }
 
 // parseSharedFields is the only path from a cell to a shared entry.

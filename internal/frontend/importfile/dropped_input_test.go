@@ -26,6 +26,18 @@ func TestEmptyTimeOfAVisitListIsNoMove(t *testing.T) {
 	}
 }
 
+func TestEmptyTimeOfDayOfAVisitListIsNoMove(t *testing.T) {
+	const visits = "container,Date,Time Out,Move\nNRVU0000002,2026-07-03,10:30,\nNRVU0000018,2026-07-03,,GTOT\n"
+	for _, request := range []*options{{EventType: "GTOT"}, {To: "port1"}} {
+		request.Column, request.Timezone = []string{"event_time=Date", "time_of_day=Time Out"}, "UTC"
+		rows := parseText(t, visits, request).Rows
+		require.Empty(t, rows[0].Error)
+		require.Contains(t, rows[1].Error, `"Time Out" is empty`)
+		request.Column = append(request.Column, "event_type=Move")
+		require.Empty(t, parseText(t, visits, request).Rows[1].Error)
+	}
+}
+
 func TestTruckerOfAnArrivalStaysPrivate(t *testing.T) {
 	for _, eventType := range []string{"GTIN", "DROP", "DISC", "GTOT"} {
 		for _, header := range []string{"Trucker", "Haulier", "Depot"} {

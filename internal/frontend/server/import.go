@@ -38,7 +38,7 @@ import (
 const (
 	// maxImportNameBytes limits file_name and batch, which are stored with each row.
 	maxImportNameBytes = 256
-	// importSubmitTimeout bounds each write of an import, with its wait for an overloaded node.
+	// importSubmitTimeout bounds each write of an import, and its wait for an overloaded node.
 	importSubmitTimeout = 30 * time.Second
 	importRetryInterval = 100 * time.Millisecond
 	// importParseTimeout bounds how long a file with costly patterns holds its memory. It is below the wait of other
@@ -304,14 +304,32 @@ func (n *importNode) Query(ctx context.Context, read func(*custodyquery.Source) 
 
 func (n *importNode) Submit(
 	ctx context.Context, requestID string, transactions []*nerovav1.Transaction,
-) (*nerovav1.SubmitResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, importSubmitTimeout)
-	defer cancel()
+) (response *nerovav1.SubmitResponse, err error) {
 	request := &nerovav1.SubmitRequest{RequestId: requestID, TimeoutMs: uint32(importSubmitTimeout.Milliseconds())}
-	for {
-		response, err := n.submitOnce(ctx, request, transactions)
-		if status.Code(err) != codes.ResourceExhausted || !timing.Sleep(ctx, importRetryInterval) {
-			return response, err
+	err = retryWhileOverloaded(ctx, func() time.Duration { return n.api.service.GetExcessDebt() }, func() error {
+		attemptContext, cancel := context.WithTimeout(ctx, importSubmitTimeout)
+		defer cancel()
+		response, err = n.submitOnce(attemptContext, request, transactions)
+		return err
+	})
+	return response, err
+}
+
+// retryWhileOverloaded repeats runAttempt for importSubmitTimeout while the node refuses it as overloaded. That time
+// starts again whenever the company pays off a debt beyond its quota, which one request of a participant can exceed.
+func retryWhileOverloaded(ctx context.Context, getExcessDebt func() time.Duration, runAttempt func() error) error {
+	var lastDebt time.Duration
+	for deadline := time.Now().Add(importSubmitTimeout); ; {
+		err := runAttempt()
+		if status.Code(err) != codes.ResourceExhausted {
+			return err
+		}
+		debt := getExcessDebt()
+		if lastDebt > 0 && debt < lastDebt {
+			deadline = time.Now().Add(importSubmitTimeout)
+		}
+		if lastDebt = debt; time.Now().After(deadline) || !timing.Sleep(ctx, importRetryInterval) {
+			return err
 		}
 	}
 }
