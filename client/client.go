@@ -100,6 +100,9 @@ type Client struct {
 	// watchStreamCount counts the open Watch streams, so it omits a refused watch until its retry. It is used
 	// without the mutex.
 	watchStreamCount atomic.Int64
+	// servedWatchCount counts those of them that have received a page.
+	servedWatchCount atomic.Int64
+	fullNodes        fullNodeHistory
 
 	// observedPosition is the end of the longest company ledger that any response has shown.
 	observedPosition     ledger.Position

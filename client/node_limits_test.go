@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"iter"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,4 +55,32 @@ func TestClientWithMoreWatchesThanAnyNodeAllowsKeepsItsNode(t *testing.T) {
 		testTimeout, time.Millisecond)
 	nodes[0].watchStatus.Store(nil)
 	require.Equal(t, "node0", <-origins)
+}
+
+// The watches of other clients leave no node room for all of this one's.
+func TestClientStaysOnceEveryNodeHasRefusedSomeOfItsWatches(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "other", "other")
+	reader := newClient(t, profile, client.Options{DisableLeaderPreference: true, SilenceTimeout: time.Hour})
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	next, stop := iter.Pull2(reader.Watch(ctx, nil))
+	defer stop()
+	_, err, _ := next()
+	require.NoError(t, err)
+	for _, node := range nodes {
+		node.watchStatus.Store(status.New(codes.ResourceExhausted, "1024 watches"))
+	}
+	startTime := time.Now()
+	countConnections := func() int { return int(nodes[0].connectionCount.Load() + nodes[1].connectionCount.Load()) }
+	initialCount := countConnections()
+	group.Go(func() {
+		for _, err := range reader.Watch(ctx, nil) {
+			assert.ErrorIs(t, err, context.Canceled)
+		}
+	})
+	require.Eventually(t, func() bool { return nodes[0].watchCount.Load()+nodes[1].watchCount.Load() > 10 },
+		5*time.Minute, time.Millisecond)
+	require.LessOrEqual(t, countConnections()-initialCount, len(nodes)+int(time.Since(startTime)/(30*time.Second)))
 }

@@ -48,6 +48,10 @@ func (c *Client) receivePages(
 		if page, err = stream.Recv(); err != nil {
 			break
 		}
+		if !hasProgress {
+			c.servedWatchCount.Add(1)
+			defer c.servedWatchCount.Add(-1)
+		}
 		c.observePosition(page.NodePosition)
 		for _, entry := range page.Entries {
 			if !yield(entry, nil) {
@@ -62,7 +66,8 @@ func (c *Client) receivePages(
 	// A node stays at its limit of watches for as long as they last, so the Client must try another. That would
 	// only interrupt its other watches if their streams alone fill the node.
 	refusal := status.Convert(err)
-	if refusal.Code() == codes.ResourceExhausted && c.watchStreamCount.Load() <= nerovav1.MaxWatchCount {
+	if refusal.Code() == codes.ResourceExhausted && c.watchStreamCount.Load() <= nerovav1.MaxWatchCount &&
+		c.shouldLeaveFullNode() {
 		err = status.Error(codes.Unavailable, refusal.Message())
 	}
 	return hasProgress, err
