@@ -3,10 +3,13 @@ package server_test
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -116,4 +119,23 @@ func TestPositionHeader(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A node that cannot serve may have an old ledger, whose position would take a client's later reads back.
+func TestUnavailableSubmitHasNoPosition(t *testing.T) {
+	c := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	company := c.Companies[0]
+	clustertest.Commit(t, clustertest.NewClient(t, company), client.Put("booking", nil))
+	require.NoError(t, c.Kill(t.Context(), company.Nodes...))
+	require.NoError(t, c.Wipe(t.Context(), company.Nodes[0]))
+	require.NoError(t, c.Start(t.Context(), company.Nodes[0]))
+	address := strings.TrimPrefix(company.Nodes[0].HTTPURL, "https://")
+	require.Eventually(t, func() bool {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+		return err == nil && connection.Close() == nil
+	}, 2*time.Minute, 10*time.Millisecond)
+	response := clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/submit",
+		`{"transactions": [{"put": {"key": "booking", "value": 1}}]}`)
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+	require.Empty(t, response.Header.Get(nerovav1.PositionHeader), response.Body)
 }

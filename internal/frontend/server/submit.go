@@ -481,7 +481,10 @@ func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest)
 		return &nerovav1.SubmitResponse{Status: nerovav1.Status_PENDING}, nil
 	}
 	current.response, current.isWritten = finished.memory, true
-	setPositionHeader(ctx, a.service.GetReadProgress())
+	// A node that is not serving can have an old or wrong ledger, and its refusal shows nothing of that.
+	if !errors.Is(finished.err, service.ErrUnavailable) {
+		setPositionHeader(ctx, a.service.GetReadProgress())
+	}
 	return a.finishSubmission(finished, new(resultStorage))
 }
 
