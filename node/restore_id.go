@@ -5,10 +5,16 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
 // loadRestoreID must be called after the company log is opened. It refuses the log of another restore.
 func (n *node) loadRestoreID() error {
+	if n.FS.Remove(config.GetUnstartedRestoreFile(n.Config.DataDirectory)) == nil {
+		if err := durable.SyncDirectory(n.FS, n.GetLogDirectory()); err != nil {
+			return err
+		}
+	}
 	stored, err := config.ReadRestoreID(n.Config.DataDirectory)
 	if err != nil {
 		n.Logger.Error("the log's restore id is unreadable; that of the ledger replaces it", "error", err)

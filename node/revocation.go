@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/generation"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -51,6 +52,7 @@ func (n *node) maintainRevocations() error {
 			list = list.Merge(answer.List)
 			isMerged[name] = list.Generation >= status.Generation || time.Since(startTime) > restoreNoticeTimeout
 		}
+		list = lowerRestoreTime(list, n.service.GetProgress(), time.Now())
 		n.revocations.Store(&list)
 		// A failed write, as on a full disk, is repeated.
 		if encoded := list.Encode(); !bytes.Equal(encoded, stored) &&
@@ -59,6 +61,18 @@ func (n *node) maintainRevocations() error {
 		}
 	}
 	return nil
+}
+
+// lowerRestoreTime dates the restore of list once it is approved. The shared time then follows the restore even if the
+// company's own clocks are slow, provided that another company votes.
+func lowerRestoreTime(list revocation.List, progress *replica.Progress, now time.Time) revocation.List {
+	restore, config := progress.Restore, progress.Keyring.Config
+	hasOtherVoter := len(config.Members) > 1 || !config.IsVoter(progress.Company)
+	if restore.ID.GetGeneration() != list.Generation || !restore.IsApprovedIn(config.Epoch) || !hasOtherVoter {
+		return list
+	}
+	bound := time.UnixMilli(max(now.UnixMilli(), progress.SharedTime)).UTC()
+	return list.Merge(revocation.List{Generation: list.Generation, RestoreTime: bound})
 }
 
 // checkRevocation implements transport.Options.CheckRevocation.

@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/revocation"
 )
 
 func TestAddingANameAgainDoesNotRestoreItsOldCertificate(t *testing.T) {
@@ -43,4 +46,28 @@ func TestRestoredNodeWithAStaleMembershipAcceptsMessagesOfAddedNodes(t *testing.
 		require.NoError(t, checkRestoreRemoval(status, restoreTime, "node4", oldTime, false))
 		require.Error(t, checkRestoreRemoval(status, restoreTime, "node4", oldTime, true))
 	}
+}
+
+func TestRestoreIsDatedOnlyByTheSharedTimeOfOtherVoters(t *testing.T) {
+	slowTime, sharedTime, expiryTime := time.Unix(100, 0).UTC(), time.Unix(200, 0).UTC(), time.Unix(900, 0).UTC()
+	list := revocation.List{Generation: 2, RestoreTime: expiryTime}
+	config := &consortium.Config{Epoch: 1, Members: []consortium.Member{{Name: "carrier1"}, {Name: "port1"}}}
+	progress := &replica.Progress{
+		Company: "carrier1", Keyring: &consortium.Keyring{Config: config}, SharedTime: sharedTime.UnixMilli(),
+	}
+	id := consortium.NewRestoreID(2, 7)
+	for restore, expected := range map[replica.Restore]time.Time{
+		{ID: consortium.FoundingRestoreID}: expiryTime, // The node has yet to copy the ledger.
+		{ID: id}:                           expiryTime,
+		{ID: id, ApprovalEpoch: 1}:         sharedTime,
+	} {
+		progress.Restore = restore
+		require.Equal(t, expected, lowerRestoreTime(list, progress, slowTime).RestoreTime, restore)
+	}
+	progress.Restore = replica.Restore{ID: id, ApprovalEpoch: 1}
+	dated := lowerRestoreTime(list, progress, slowTime)
+	require.Equal(t, sharedTime, lowerRestoreTime(dated, progress, sharedTime.Add(time.Minute)).RestoreTime)
+	require.Equal(t, sharedTime, list.Merge(dated).Merge(list).RestoreTime)
+	config.Members = config.Members[:1]
+	require.Equal(t, expiryTime, lowerRestoreTime(list, progress, slowTime).RestoreTime)
 }

@@ -151,7 +151,7 @@ func (j *restoreJob) stageBackup(ctx context.Context) (consortium.RestoreID, err
 	if err := errors.Join(err, restored.Close()); err != nil {
 		return 0, err
 	}
-	return id, j.stageRevocations(summary.Revocations, id, backup.Time)
+	return id, j.stageRevocations(summary.Revocations, id)
 }
 
 // openStagedLedger opens a copy of the backup, or a new ledger if backupDirectory is "".
@@ -209,6 +209,9 @@ func (j *restoreJob) installLedger(id consortium.RestoreID) error {
 	start := companylog.GetGenerationStart(id.GetGeneration())
 	err := companylog.BootstrapAt(j.FS, j.GetLogDirectory(), j.Config.Name, j.ListFounders(), start)
 	if err != nil || id.IsWildcard() {
+		return err
+	}
+	if err := durable.WriteBytes(j.FS, config.GetUnstartedRestoreFile(j.Config.DataDirectory), nil); err != nil {
 		return err
 	}
 	return j.WriteRestoreID(id)

@@ -13,9 +13,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
-// maxClockSkew is how far a correct clock can be behind the one that has dated a backup.
-const maxClockSkew = 10 * time.Second
-
 // readRevocations returns the list in a backup or a ledger. Create stores it before the file of the nodes.
 func readRevocations(directory string) (revocation.List, error) {
 	if _, err := os.Stat(filepath.Join(directory, backupNodesFileName)); err == nil {
@@ -58,7 +55,7 @@ func (j *restoreJob) readSummary(ctx context.Context) (summary continuous.Summar
 
 // stageRevocations stores list for the restore id. It fails if list revokes this node's certificate, because no other
 // node would then copy its ledger. It only warns of another removed peer, whose certificate may be a later one.
-func (j *restoreJob) stageRevocations(list revocation.List, id consortium.RestoreID, backupTime time.Time) error {
+func (j *restoreJob) stageRevocations(list revocation.List, id consortium.RestoreID) error {
 	credentials, err := j.Config.LoadCredentials(j.Logger)
 	if err != nil {
 		return err
@@ -74,12 +71,7 @@ func (j *restoreJob) stageRevocations(list revocation.List, id consortium.Restor
 				name, removalTime.UTC().Format(time.RFC3339))
 		}
 	}
-	list.Generation, list.RestoreTime, list.RetiredKeys = id.GetGeneration(), time.Now().UTC(), nil
-	// A slow clock cannot tell which certificates are from after the restore, so none counts as that.
-	if list.RestoreTime.Before(issueTime) || backupTime.Sub(list.RestoreTime) > maxClockSkew {
-		j.Logger.Warn(`the clock is behind the certificate or the backup, so each node that peers does not list needs ` +
-			`"nerova node add"`)
-		list.RestoreTime = certificate.NotAfter
-	}
+	// This clock may be slow, so no certificate counts as later than the restore until the nodes have the shared time.
+	list.Generation, list.RestoreTime, list.RetiredKeys = id.GetGeneration(), certificate.NotAfter, nil
 	return revocation.WriteList(j.FS, j.stagingDirectory, list)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/assembly/assemblytest"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestVerificationFindsDamagedOrMissingRevocations(t *testing.T) {
@@ -60,5 +59,5 @@ func TestRestoreUnderASlowClockThatFollowsTheBackupRevokesEveryExistingCertifica
 	require.NoError(t, err)
 	list, err := revocation.ReadList(s.GetStorageDirectory())
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, list.RestoreTime, issueTime) })
+	require.Greater(t, list.RestoreTime, issueTime)
 }

@@ -37,8 +37,7 @@ func (s *settings) updateBackupNodes(
 	mesh.SetPeers(addresses)
 	answers := revocation.FetchResponses(ctx, mesh, slices.Collect(maps.Keys(addresses)))
 	list, listErr := readRevocations(directory)
-	localID, _ := config.ReadRestoreID(s.Config.DataDirectory) // The node may run on another machine.
-	minGeneration := max(previousGeneration, localID.GetGeneration())
+	minGeneration := max(previousGeneration, s.getLocalGeneration())
 	for _, answer := range answers {
 		if list = list.Merge(answer.List); !answer.IsSuperseded {
 			minGeneration = max(minGeneration, answer.LogGeneration)
@@ -78,6 +77,16 @@ func (s *settings) updateBackupNodes(
 	mesh.SetPeers(addresses)
 	sources.names, sources.minGeneration = slices.Sorted(maps.Keys(addresses)), minGeneration
 	return sources, err
+}
+
+// getLocalGeneration returns that of the restore in the node's data directory, or 0 if none has run there. A restore
+// that has never started, as in a drill, has no write that a backup could lack.
+func (s *settings) getLocalGeneration() uint64 {
+	if _, err := s.FS.Stat(config.GetUnstartedRestoreFile(s.Config.DataDirectory)); err == nil {
+		return 0
+	}
+	id, _ := config.ReadRestoreID(s.Config.DataDirectory) // The node may run on another machine.
+	return id.GetGeneration()
 }
 
 // readKnownNodes adds the addresses in nodesFile to configured. It ignores a file without any of those, which is of the

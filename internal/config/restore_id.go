@@ -40,6 +40,11 @@ func GetRestoreIDFile(dataDirectory string) string {
 	return filepath.Join(GetLogDirectory(dataDirectory), "restore-id")
 }
 
+// GetUnstartedRestoreFile returns the path of an empty file that exists from a restore until the node's first start.
+func GetUnstartedRestoreFile(dataDirectory string) string {
+	return filepath.Join(GetLogDirectory(dataDirectory), "restore-unstarted")
+}
+
 // ReadRestoreID returns the ID in GetRestoreIDFile, or 0 if that file is absent.
 func ReadRestoreID(dataDirectory string) (consortium.RestoreID, error) {
 	path := GetRestoreIDFile(dataDirectory)

@@ -1,8 +1,10 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -89,4 +91,52 @@ func TestSharedSegmentsThatACompanyHasLostAreFetchedFromAnother(t *testing.T) {
 		_, err := c.RunCommand(c.newContext(), "audit", "--genesis", c.GetGenesisFile(), "--profile", company.ProfileFile)
 		require.NoError(attempt, err)
 	}, recoveryTimeout, time.Second)
+}
+
+func TestRestoreThatHasNeverStartedBlocksNoBackup(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useDefaultConfig)
+	company, member, directory := c.Companies[0], c.ListNodes()[0], filepath.Join(t.TempDir(), "backup")
+	c.createBackup(company, directory)
+	// This is the node's configuration on the machine that takes the backups.
+	text, err := os.ReadFile(member.ConfigFile)
+	require.NoError(t, err)
+	drillConfig, drillDirectory := member.ConfigFile+".drill", filepath.Join(t.TempDir(), "data")
+	text = regexp.MustCompile(`(?m)^data_directory = .*`).
+		ReplaceAllLiteral(text, fmt.Appendf(nil, "data_directory = '%s'", drillDirectory))
+	require.NoError(t, os.WriteFile(drillConfig, text, 0o600))
+	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", drillConfig, "--from", directory)
+	clustertest.RunCommand(t, c.Cluster, "backup", "create", "--config", drillConfig, directory)
+
+	// A restore that has run can hold writes that the first site lacks.
+	require.NoError(t, c.Stop(c.newContext(), member))
+	require.NoError(t, c.CopyDisk(member))
+	require.NoError(t, c.Wipe(c.newContext(), member))
+	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", member.ConfigFile, "--from", directory)
+	c.startAndConnect()
+	require.NoError(t, c.CutPower(c.newContext(), member))
+	require.NoError(t, os.RemoveAll(drillDirectory))
+	require.NoError(t, os.CopyFS(drillDirectory, os.DirFS(member.DataDirectory)))
+	require.NoError(t, c.RestoreDisk(c.newContext(), member))
+	c.startAndConnect()
+	_, err = c.RunCommand(c.newContext(), "backup", "create", "--config", drillConfig, directory)
+	require.ErrorContains(t, err, "was restored as generation 2")
+}
+
+func TestApprovalDatesARestoreByTheSharedTime(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	member := c.ListNodes()[0]
+	c.restoreAfterWrites(func() {})
+	c.startAndWaitUntilVoting(member)
+	readRestoreTime := func() time.Time {
+		list, err := revocation.ReadList(filepath.Join(member.DataDirectory, "ledger"))
+		assert.NoError(t, err)
+		return list.RestoreTime
+	}
+	startTime := time.Now()
+	require.Greater(t, readRestoreTime(), startTime.Add(24*time.Hour))
+	c.approveNewKey()
+	require.Eventually(t, func() bool { return readRestoreTime().Before(time.Now()) }, recoveryTimeout, pollInterval)
+	require.Greater(t, readRestoreTime(), startTime)
 }

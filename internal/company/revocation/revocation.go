@@ -71,7 +71,8 @@ func (l List) Merge(other List) List {
 			merged.RetiredKeys = append(merged.RetiredKeys, key)
 		}
 	}
-	if other.Generation > l.Generation {
+	// Each RestoreTime of a generation is an upper bound.
+	if other.Generation > l.Generation || other.Generation == l.Generation && other.RestoreTime.Before(l.RestoreTime) {
 		merged.Generation, merged.RestoreTime = other.Generation, other.RestoreTime
 	}
 	return merged
