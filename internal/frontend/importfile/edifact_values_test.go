@@ -56,6 +56,32 @@ func TestIssueTimesKeepTheirOffsetsAndSeconds(t *testing.T) {
 	require.Zero(t, parseTime("0250:203").Compare(parseTime("025030?+02:304")))
 }
 
+func TestBothQualifiersOfATimeOrALocationMustAgree(t *testing.T) {
+	const stated, equipment = "DTM+7:202607051000:203'LOC+165+NLRTM'", "EQD+CN+CSQU3054383'"
+	for segment, isContradiction := range map[string]bool{
+		"DTM+203:202607031000:203": true, "DTM+203:202607051001:203": true, "DTM+203:20260704:102": true,
+		"DTM+203:202607051000:203": false, "DTM+203:20260705100030:204": false, "DTM+203:20260705:102": false,
+		"DTM+203:202607050800UTC:303": false, "DTM+203:202607051000UTC:303": true,
+		"LOC+175+DEHAM": true, "LOC+175+NLRTM+DLT": false, "LOC+175+DLT:TER": false,
+	} {
+		for _, beginning := range []string{"CODECO'BGM+36'", "COARRI'BGM+44'"} {
+			parseError := func(body string) string {
+				text := fmt.Sprintf("UNH+1+%s%sUNT+%d+1'", beginning, body, strings.Count(body, "'")+3)
+				return parseText(t, text, &options{Timezone: "Europe/Amsterdam"}).Rows[0].Error
+			}
+			both := stated + segment + "'"
+			for _, body := range []string{equipment + both, both + equipment} {
+				if isContradiction {
+					require.Contains(t, parseError(body), "contradicts", body)
+				} else {
+					require.Empty(t, parseError(body), body)
+				}
+			}
+			require.Empty(t, parseError(both+equipment+stated), "the move uses neither value of the header")
+		}
+	}
+}
+
 func TestPortsOfHeaderAndContainerMustAgree(t *testing.T) {
 	parseMove := func(headerSegment string) (location, cause string) {
 		text := "UNH+1+COARRI'BGM+44'LOC+11+DEHAM'" + headerSegment +

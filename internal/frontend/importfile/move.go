@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -102,7 +103,8 @@ func (g group) checkSinglePort(qualifier string, locations locationCodes) error 
 
 // groupValues holds what can stand both in a message's header and in an equipment group.
 type groupValues struct {
-	timeText string
+	// timeText is from DTM+7 or DTM+203, and otherTimeText from the other of the two.
+	timeText, otherTimeText string
 	// activityLocation is LOC+165 or LOC+175, and port the port of discharge or of loading, which stands in for it.
 	// oppositePort is the other of those two ports.
 	activityLocation, port, oppositePort moveLocation
@@ -143,7 +145,7 @@ func (g group) readValues(eventType string, locations locationCodes) (groupValue
 	}
 	roadCarrier := g.findSegment("NAD", "GA")
 	values := groupValues{
-		activityLocation: readLocation(g.findSegment("LOC", "165", "175")),
+		activityLocation: g.readActivityLocation(locations),
 		vessel:           mainCarriage.GetValue(8, 0), voyage: mainCarriage.GetValue(2, 0),
 		operatorCode: g.findSegment("NAD", "CF").GetValue(2, 0),
 		carrierCode:  cmp.Or(g.findSegment("NAD", "CA").GetValue(2, 0), mainCarrierCode),
@@ -155,7 +157,7 @@ func (g group) readValues(eventType string, locations locationCodes) (groupValue
 	if !imoNumberPattern.MatchString(values.vessel) {
 		values.vessel = cmp.Or(mainCarriage.GetValue(8, 3), values.vessel)
 	}
-	timeSegment := g.findSegment("DTM", "203", "7")
+	timeSegment, otherTimeSegment := g.findSegment("DTM", "203", "7"), g.findSegment("DTM", "7")
 	loadingPort, dischargePort := readLocation(g.findSegment("LOC", "9")), readLocation(g.findSegment("LOC", "11"))
 	switch eventType {
 	case "DISC":
@@ -165,12 +167,41 @@ func (g group) readValues(eventType string, locations locationCodes) (groupValue
 		values.port, values.oppositePort = loadingPort, dischargePort
 		values.portErr = g.checkSinglePort("9", locations)
 	default:
-		timeSegment = g.findSegment("DTM", "7", "203")
+		timeSegment, otherTimeSegment = g.findSegment("DTM", "7", "203"), g.findSegment("DTM", "203")
 	}
 	var timeErr, referenceErr error
 	values.timeText, timeErr = readTime(timeSegment)
+	values.otherTimeText, _ = readTime(otherTimeSegment) // A value that is no time contradicts nothing.
 	values.references, referenceErr = g.listReferences()
 	return values, cmp.Or(timeErr, referenceErr)
+}
+
+// readActivityLocation reads LOC+165, or else LOC+175. The two may name different parts of one port.
+func (g group) readActivityLocation(locations locationCodes) moveLocation {
+	location := locations.readLocation(g.findSegment("LOC", "165", "175"))
+	other := locations.readLocation(g.findSegment("LOC", "175"))
+	if location.code != "" && other.code != "" && location.code != other.code {
+		return moveLocation{err: fmt.Errorf("LOC+165 names %s, which contradicts %s in LOC+175", location.code, other.code)}
+	}
+	return location
+}
+
+// checkTimesAgree fails if the two times of values differ by more than their precision.
+func (p *messageParser) checkTimesAgree(values *groupValues) error {
+	if values.otherTimeText == "" || values.otherTimeText == values.timeText {
+		return nil
+	}
+	text, _ := cutZone(values.timeText)
+	otherText, _ := cutZone(values.otherTimeText)
+	first, firstErr := p.times.Parse(text)
+	second, secondErr := p.times.Parse(otherText)
+	const dateLength = len("20060102")
+	isSameDate := min(len(text), len(otherText)) == dateLength && text[:dateLength] == otherText[:dateLength]
+	if isSameDate || firstErr != nil || secondErr != nil ||
+		first.Truncate(time.Minute).Equal(second.Truncate(time.Minute)) {
+		return nil
+	}
+	return fmt.Errorf("the time %s contradicts %s; DTM+7 and DTM+203 must agree", values.timeText, values.otherTimeText)
 }
 
 // readTime returns the value of a DTM segment, or of the zero Segment, with a four-digit year.
@@ -318,7 +349,11 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	case "LOAD":
 		shared.Company, shared.To = member, p.request.To
 	}
-	timeText := cmp.Or(values.timeText, defaults.timeText)
+	timeValues := &values
+	if values.timeText == "" {
+		timeValues = defaults
+	}
+	timeText := timeValues.timeText
 	shared.EventTime, err = p.parseMoveTime(timeText)
 	clockText, _ := cutZone(timeText)
 	row.Text = equipment.appendTexts(slices.Clip(header.texts))
@@ -330,6 +365,6 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 		err = cmp.Or(numberErr, err)
 	}
 	setError(row, cmp.Or(normalizeContainer(shared), err, location.err, equipment.checkSingleValues(singleValueSources...),
-		checkFallbacks(header.eventType, defaults, &values)))
+		checkFallbacks(header.eventType, defaults, &values), p.checkTimesAgree(timeValues)))
 	return row, nil
 }
