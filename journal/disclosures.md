@@ -15,7 +15,8 @@ nobody, and marked the entry as corrected.
 The first design covered holds, releases and other companies' remarks. But the node cannot know that its company still holds
 the container at the commit, and the approval of an annulment has the same race. So all four kinds work this way. As a side
 effect they need no read of the state, which saves the round of consensus before a hold takes effect. Transfers and movements
-stay as they were, because the contract rejects them under another holder, and a handoff must not grow.
+stay as they were, because the contract rejects them under another holder, and a handoff must not grow. Rule version 5
+[extends it to the prefix owner](bugs/bug-former-prefix-owner-reads-overtaken-operation.md) of every kind.
 
 ## Where the task is stored
 

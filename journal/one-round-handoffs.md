@@ -69,7 +69,7 @@ during its lease encrypted a handoff for the owner, the prefix moved, and the ha
 
 The former owner can decrypt the rejected entry, whose request arrived while it owned the prefix. Under version 4, operations without a
 `company`, such as movements, also state that they omit an owner, so a new reservation rejects them. Both races remain for a payload that
-was encrypted under version 3.
+was encrypted under version 3. Rule version 5 [discloses to the owner after the commit](bugs/bug-former-prefix-owner-reads-overtaken-operation.md) after all.
 
 ## Measurements
 

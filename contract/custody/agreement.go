@@ -92,6 +92,9 @@ func (e *execution) setAgreement() (outcome contract.Outcome) {
 	if !outcome.IsCommitted() {
 		return outcome
 	}
+	if e.operation.IsRejectionExpected {
+		return e.rejectChangedReaders()
+	}
 	e.output.Action = ActionAgreed
 	if e.operation.Kind == KindRevoke {
 		e.output.Action = ActionRevoked

@@ -13,7 +13,7 @@ const (
 	// RemarkAllowance is the number of remarks in the history. Further ones commit as excess remarks.
 	RemarkAllowance = 16
 	// ProposalAllowance is the number of holds, requests, corrections, retractions and late movements.
-	// Further ones are rejected.
+	// Further ones are rejected. See also countClosingEntry.
 	ProposalAllowance = 32
 	// DisclosureAllowance is the number of disclosures beside the pending ones. Further ones are rejected.
 	DisclosureAllowance = 32
@@ -69,14 +69,24 @@ func (e *execution) useRemarkAllowance() bool {
 	})
 }
 
+// takeProposal is an argument of useAllowance.
+func takeProposal(used allowance) (allowance, bool) {
+	used.proposalCount++
+	return used, used.proposalCount <= ProposalAllowance
+}
+
 func (e *execution) useProposalAllowance() contract.Outcome {
-	isAllowed := e.useAllowance(func(used allowance) (allowance, bool) {
-		used.proposalCount++
-		return used, used.proposalCount <= ProposalAllowance
-	})
-	if isAllowed {
+	if e.useAllowance(takeProposal) {
 		return contract.Outcome{}
 	}
+	return e.rejectExcessProposal()
+}
+
+// countClosingEntry counts, from rule version 5 on, an entry that closes the sender's own request, hold or proposal. It
+// reports whether the allowance had room. A cancellation and a release commit even if not.
+func (e *execution) countClosingEntry() bool { return !e.isVersion5 || e.useAllowance(takeProposal) }
+
+func (e *execution) rejectExcessProposal() contract.Outcome {
 	if e.Origin == e.container.Holder {
 		return contract.Reject(CodeTooManyEntries,
 			"%s has proposed %d corrections for %s without a confirmation, which is the limit",

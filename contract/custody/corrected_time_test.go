@@ -72,5 +72,7 @@ func TestLateMovementCommitsInACustodyThatACorrectionExtends(t *testing.T) {
 	s.agreeOn(carrier, port, s.newCorrection(transferIndex, s.newDatedEvent(8)))
 	require.Equal(t, carrier+"/", s.findCustody(9*day))
 	_, outcome := s.execute(carrier, s.newLateMovement(transferIndex, s.newDatedEvent(9)))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, outcome.Code, outcome.Reason) })
+	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
+		require.Empty(t, outcome.Code, outcome.Reason)
+	})
 }

@@ -264,6 +264,9 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 			return outcome
 		}
 	}
+	if !isRetraction {
+		e.addEdits(corrected.index, entryEdits{correctionCount: 1})
+	}
 	return e.commit(action)
 }
 
@@ -305,6 +308,9 @@ func (e *execution) resolveCorrection() contract.Outcome {
 	e.output.Reference, e.output.Counterparty = correction.HandoffIndex, correction.Proposer
 	if isDecline && e.Origin == correction.Proposer {
 		e.output.Counterparty = correction.Counterparty
+		if !e.countClosingEntry() {
+			return e.rejectExcessProposal()
+		}
 	} else if e.Origin != correction.Counterparty {
 		return contract.Reject(CodeNotAuthorized, "the correction %s awaits %s",
 			e.getPosition(correction.Index), correction.Counterparty)
@@ -344,6 +350,7 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 	if e.isVersion2 && (e.Origin == e.container.Holder || correction.Proposer == e.container.Holder) {
 		e.renewAllowance(correction.Proposer)
 	}
+	e.addEdits(index, entryEdits{correctionCount: 1, latestTime: min(event.time, e.Time)})
 	return e.commit(ActionCorrected)
 }
 

@@ -33,8 +33,8 @@ type execution struct {
 	agreedReceiverID consortium.MemberID
 	// ids are those of the container's holders, once it is in the table.
 	ids holderIDs
-	// isVersion2, isVersion3 and isVersion4 report that the rules have at least that version.
-	isVersion2, isVersion3, isVersion4 bool
+	// isVersion2 to isVersion5 report that the rules have at least that version.
+	isVersion2, isVersion3, isVersion4, isVersion5 bool
 	// isOutsideHistory keeps the entry out of the container's lists.
 	isOutsideHistory bool
 	// isReceiverNameStored saves a handoff the lookup of storeMemberName.
@@ -66,6 +66,7 @@ func (e *execution) setContext(ctx *contract.Context) {
 	e.isVersion2 = ctx.Config.HasRuleVersion(consortium.RuleVersion2)
 	e.isVersion3 = ctx.Config.HasRuleVersion(consortium.RuleVersion3)
 	e.isVersion4 = ctx.Config.HasRuleVersion(consortium.RuleVersion4)
+	e.isVersion5 = ctx.Config.HasRuleVersion(consortium.RuleVersion5)
 }
 
 // executeOperation executes e.operation. Its arguments are the results of packNumber for the container.
@@ -81,14 +82,19 @@ func (e *execution) executeOperation(packedNumber uint64, isStandard bool) contr
 	if outcome := e.dispatch(); !outcome.IsCommitted() {
 		return outcome
 	}
-	if outcome := e.checkReaders(); !outcome.IsCommitted() {
-		return outcome
+	readersOutcome := e.checkReaders()
+	// From rule version 5 on, a rejection by storeContainer keeps its code.
+	if !readersOutcome.IsCommitted() && (!e.isVersion5 || e.container.isInTable) {
+		return readersOutcome
 	}
 	e.queueDisclosures(previousHolder)
 	e.updateReportLog()
 	e.linkEntry(previousVersion)
 	if outcome := e.storeContainer(); !outcome.IsCommitted() {
 		return outcome
+	}
+	if !readersOutcome.IsCommitted() {
+		return readersOutcome
 	}
 	e.output.Version, e.output.Holder = e.container.Version, e.container.Holder
 	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
@@ -144,31 +150,6 @@ func (e *execution) checkConditions() contract.Outcome {
 			container.Number, container.Version, operation.ExpectedVersion)
 	}
 	return e.checkNotFuture()
-}
-
-// checkReaders rejects an operation that would commit, if its sender's node chose the readers for another state.
-func (e *execution) checkReaders() contract.Outcome {
-	operation := &e.operation
-	if operation.IsRejectionExpected {
-		return contract.Reject(CodeReadersChanged,
-			"%s changed after the sender's node had chosen the readers; send a new request", operation.Container)
-	}
-	omitsOwner, expectedOwner := operation.OmitsPrefixOwner, e.Origin
-	if operation.PrefixOwnerID != 0 {
-		expectedOwner = e.Config.GetMemberName(operation.PrefixOwnerID)
-		omitsOwner = omitsOwner || expectedOwner == e.Origin
-	}
-	if expectedOwner != e.Origin && expectedOwner != e.findPrefixOwner() {
-		return contract.Reject(CodeReadersChanged,
-			"the prefix of %s was released after the sender's node had chosen the readers; send a new request",
-			operation.Container)
-	}
-	if omitsOwner && operation.isThirdParty(e.findPrefixOwner(), e.Origin) {
-		return contract.Reject(CodeReadersChanged,
-			"the prefix of %s was reserved after the sender's node had chosen the readers; send a new request",
-			operation.Container)
-	}
-	return contract.Outcome{}
 }
 
 func (e *execution) dispatch() contract.Outcome {

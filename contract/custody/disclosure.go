@@ -85,8 +85,22 @@ func (e *execution) disclose() contract.Outcome {
 	case !e.storeDisclosedKeys():
 		return e.rejectRepeatedDisclosure()
 	}
+	e.countDisclosure()
 	e.output.Action = ActionDisclosed
 	return e.useDisclosureAllowance()
+}
+
+// countDisclosure counts the operation once for its reference, and for each entry of which it has a key.
+func (e *execution) countDisclosure() {
+	indexes := []uint64{e.operation.Reference}
+	for _, key := range e.operation.DisclosedKeys {
+		if !slices.Contains(indexes, key.Index) {
+			indexes = append(indexes, key.Index)
+		}
+	}
+	for _, index := range indexes {
+		e.addEdits(index, entryEdits{disclosureCount: 1})
+	}
 }
 
 func (e *execution) rejectRepeatedDisclosure() contract.Outcome {

@@ -9,6 +9,8 @@ type EventSources struct {
 	Entries []HistoryEntry
 	// Proposals are the open proposals to correct the event.
 	Proposals []HistoryEntry
+	// SubjectIndex is the entry to which the event's corrections refer.
+	SubjectIndex uint64
 }
 
 // ReadEventSources returns the sources of the event of the entry at index. It returns none unless that entry is in the
@@ -34,7 +36,7 @@ func (r *HistoryReader) ReadEventSources(container *Container, index uint64) (so
 	}
 	record, subject := projection.getRecord(index), projection.getRecord(subjectIndex)
 	offer := projection.getRecord(subject.Output.Reference)
-	sources.Entries = []HistoryEntry{record.HistoryEntry}
+	sources.Entries, sources.SubjectIndex = []HistoryEntry{record.HistoryEntry}, subjectIndex
 	if subject.Output.Action == ActionAccepted &&
 		!areSeparateEvents(offer.Operation.Event.Type, subject.Operation.Event.Type) {
 		counterpart := offer

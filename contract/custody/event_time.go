@@ -104,6 +104,12 @@ func (e *execution) checkNotStale(eventTime int64) contract.Outcome {
 			formatTime(eventTime), container.Holder, container.Number, e.getPosition(container.HolderIndex),
 			formatTime(earliestTime))
 	}
+	// A correction has dropped the row's bound, and Operation.EarliestTime belongs to an earlier custody.
+	if eventTime != 0 && container.earliestSecond == 0 && e.operation.HolderIndex != 0 && !e.isCustodyChecked() {
+		return contract.Reject(CodeStaleEvent,
+			"%s received %s in %s, after the sender's node had checked the event time %s; send a new request",
+			container.Holder, container.Number, e.getPosition(container.HolderIndex), formatTime(eventTime))
+	}
 	return contract.Outcome{}
 }
 

@@ -52,16 +52,33 @@ func (f *Forecast) newEventTimeSearch(eventTime int64) func(*HistoryEntry) bool 
 	}
 }
 
-// getMaxEarlierTime returns an upper bound of the event times before entry. The entries before a time correction can
-// have later commit times than those after it.
+// getMaxEarlierTime returns an upper bound of the event times before entry in its history.
 func (f *Forecast) getMaxEarlierTime(entry *HistoryEntry) int64 {
-	commitTime := entry.Time
+	return min(f.getMaxTimeBefore(entry.Index, entry.Time), f.findMaxArchivedTime(entry.Output.PreviousIndex))
+}
+
+// getMaxTimeBefore returns an upper bound of the event times before the entry at index, which has commitTime. The
+// entries before a time correction can have later commit times than those after it.
+func (f *Forecast) getMaxTimeBefore(index uint64, commitTime int64) int64 {
 	for _, correction := range f.Clock.Config.TimeCorrections {
-		if correction.Index < entry.Index {
+		if correction.Index < index {
 			commitTime = max(commitTime, correction.From)
 		}
 	}
 	return commitTime + MaxClockSkew.Milliseconds()
+}
+
+// findMaxArchivedTime returns an upper bound of the event times up to the entry at index, without reading that. It
+// returns math.MaxInt64 unless the entry is archived.
+func (f *Forecast) findMaxArchivedTime(index uint64) int64 {
+	if f.FindLocalSuccessor == nil || f.EventTimes == nil || index == 0 {
+		return math.MaxInt64
+	}
+	successorIndex, commitTime := f.FindLocalSuccessor(index)
+	if successorIndex == 0 {
+		return math.MaxInt64
+	}
+	return f.getMaxTimeBefore(successorIndex, commitTime)
 }
 
 // isLatestEventTime reports whether eventTime is known to follow every event time in the history of container.
@@ -80,6 +97,9 @@ func (f *Forecast) findEventTimeBound(container *Container, eventTime int64) (in
 	bound := eventTimeBound{lastIndex: container.LastIndex}
 	if cached.lastIndex == bound.lastIndex {
 		return cached.unixMilli, nil
+	}
+	if maxTime := f.findMaxArchivedTime(container.LastIndex); maxTime < eventTime {
+		return maxTime, nil
 	}
 	readCount, isOldest := 0, f.newEventTimeSearch(eventTime)
 	err := HistoryAll.Walk(f.ReadEntry, container.Number, container.LastIndex, func(entry HistoryEntry) bool {

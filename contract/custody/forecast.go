@@ -21,8 +21,11 @@ type Forecast struct {
 	HistoryReader
 	// EventTimes, unless nil, spares FindStaleBound the entries that an earlier Forecast has read.
 	EventTimes *EventTimeCache
-	state      bufferedState
-	entries    map[uint64]ledger.Entry
+	// FindLocalSuccessor, unless nil, spares it the archived entries that committed too early for an event time. It
+	// returns zeros if the entry at index is local, and otherwise the first later entry that is.
+	FindLocalSuccessor func(index uint64) (successorIndex uint64, commitTime int64)
+	state              bufferedState
+	entries            map[uint64]ledger.Entry
 	// nextIndex is the forecast index of the next operation.
 	nextIndex uint64
 	cache     historyCache

@@ -19,13 +19,16 @@ func (c *Container) mayAdmitStaleEvent(eventTime int64) bool {
 
 // FindStaleBound returns an Operation.EarliestTime that rejects the dated move operation of origin, if it happened
 // before the holder received the container or repeats a recorded transfer. Otherwise it returns 0. It returns
-// ErrHistoryTooLong only if it cannot exclude a repetition.
+// ErrHistoryTooLong only if it cannot exclude a repetition. From rule version 5 on, it sets operation.HolderIndex.
 func (f *Forecast) FindStaleBound(container *Container, origin string, operation *Operation) (int64, error) {
+	if f.Clock.Config.HasRuleVersion(consortium.RuleVersion5) {
+		operation.HolderIndex = container.HolderIndex
+	}
 	eventTime := operation.Event.Time.UnixMilli
 	mayBeOutOfOrder := container.mayAdmitStaleEvent(eventTime)
 	// A sender that states the version knows of the earlier transfer.
 	mayBeRepeated := operation.Kind != KindMovement && operation.ExpectedVersion == 0 &&
-		(mayBeOutOfOrder || container.mayHaveTransferAt(f.Clock.Config, eventTime))
+		(mayBeOutOfOrder || f.mayHaveTransferAt(container, eventTime))
 	var isLatest, isDated bool
 	var err error
 	if mayBeRepeated || (mayBeOutOfOrder && f.EventTimes != nil) {

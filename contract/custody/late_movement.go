@@ -87,7 +87,7 @@ func (e *execution) recordLateMovement() contract.Outcome {
 	switch action := transfer.Output.Action; {
 	case !action.IsTransfer() || action == ActionReversed || giver != e.Origin:
 		return contract.Reject(CodeNotHolder, "%s is not a transfer from %s", e.getPosition(index), e.Origin)
-	case event.time == 0 || event.time > transfer.Time:
+	case event.time == 0 || event.time > max(transfer.Time, e.loadEdits(index).latestTime):
 		return contract.Reject(CodeNotHolder, "a late movement needs an event time before the transfer %s",
 			e.getPosition(index))
 	case isRepeated:

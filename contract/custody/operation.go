@@ -99,7 +99,7 @@ const (
 	hasTransferDistance
 	hasAnswersOffer
 	hasRestorableDeparture
-	// The remaining bits need rule version 4.
+	// The next bits need rule version 4.
 	hasRecoveryID
 	hasDisclosesToInvolved
 	hasDisclosedKeys
@@ -107,7 +107,12 @@ const (
 	hasDepartureChecked
 	hasPrefixOwner
 	hasAtomicPosition
+	// The remaining bits need rule version 5.
+	hasGiver
+	hasHolderIndex
+	hasEditLimits
 
+	version5Bits = hasGiver | hasHolderIndex | hasEditLimits
 	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
 		hasPrefixOwner | hasAtomicPosition
 	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer |
@@ -120,7 +125,7 @@ var fieldNames = []string{
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
-	"departure checked", "prefix owner", "atomic position",
+	"departure checked", "prefix owner", "atomic position", "giver", "holder index", "edit limits",
 }
 
 const (
@@ -170,7 +175,8 @@ func (k Kind) GetFirstRuleVersion() int {
 
 func (k Kind) isValid() bool { return k >= KindRegister && int(k) < len(kindSpecs) }
 
-// TakesEvent reports whether an operation of this kind can have an Event, and so also IsRejectionExpected.
+// TakesEvent reports whether an operation of this kind can have an Event. Before rule version 5, only those can have
+// IsRejectionExpected.
 func (k Kind) TakesEvent() bool { return kindSpecs[k].optional&hasEvent != 0 }
 
 // concernsOffer reports whether an operation of this kind can depend on the container's offer, or end it.
@@ -247,9 +253,11 @@ type Operation struct {
 	// a departure at the confirmation.
 	MayRestoreDeparture bool
 
-	// The remaining fields need rule version 4.
+	// The next fields need rule version 4.
 
-	// DisclosesToInvolved means that the sender chose VisibilityInvolved for a kind that IsDisclosedAfterCommit.
+	// DisclosesToInvolved means that the sender chose VisibilityInvolved for a kind that IsDisclosedAfterCommit, or from
+	// rule version 5 on for any kind. The owner of the prefix then gets a PendingDisclosure, and PrefixOwnerID is no
+	// condition: it names an owner that reads the details for another reason.
 	DisclosesToInvolved bool
 	// IsDepartureChecked means that the node has computed MayRestoreDeparture for this confirmation.
 	IsDepartureChecked bool
@@ -264,6 +272,16 @@ type Operation struct {
 	DisclosedKeys []DisclosedKey
 	// Atomic is zero unless the operation is part of an atomic request. The host enforces it.
 	Atomic contract.AtomicPosition
+
+	// The remaining fields need rule version 5.
+
+	// GiverID is the company for which the node encrypted a movement as the holder's giver, or the sender if there is
+	// none. The contract rejects the movement in a custody with another giver.
+	GiverID consortium.MemberID
+	// HolderIndex, unless 0, is the Container.HolderIndex up to which the node has read the history for this move. It is
+	// a forecast index if that holder change is in the same request.
+	HolderIndex uint64
+	EditLimits  []EditLimit
 }
 
 // HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
@@ -370,7 +388,8 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.MayRestoreDeparture, hasRestorableDeparture) | selectBit(o.RecoveryID != 0, hasRecoveryID) |
 		selectBit(o.DisclosesToInvolved, hasDisclosesToInvolved) | selectBit(o.ReaderRole != 0, hasReaderRole) |
 		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked) |
-		selectBit(o.PrefixOwnerID != 0, hasPrefixOwner) |
+		selectBit(o.PrefixOwnerID != 0, hasPrefixOwner) | selectBit(o.GiverID != 0, hasGiver) |
+		selectBit(o.HolderIndex != 0, hasHolderIndex) | selectBit(len(o.EditLimits) > 0, hasEditLimits) |
 		selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
@@ -423,7 +442,22 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 	case k == KindConfirmCorrection:
 		allowed |= hasDepartureChecked
 	}
-	return allowed
+	if ruleVersion < consortium.RuleVersion5 {
+		return allowed
+	}
+	if allowed&hasEvent != 0 {
+		allowed |= hasDisclosesToInvolved
+	}
+	switch k {
+	case KindMovement:
+		allowed |= hasGiver | hasHolderIndex
+	case KindHandoff, KindReceive, KindAccept:
+		allowed |= hasHolderIndex
+	case KindCorrect, KindDisclose:
+		allowed |= hasEditLimits
+	default:
+	}
+	return allowed | hasRejectionExpected
 }
 
 // validate checks everything that does not depend on the state. Payload format 1 has the fields of ruleVersion 1.
@@ -450,6 +484,8 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 	case bits&hasAtomicPosition != 0 && !o.Atomic.IsValid():
 		return fmt.Errorf("atomic index %d is not below the count %d, or that exceeds a request", o.Atomic.Index,
 			o.Atomic.Count)
+	case len(o.EditLimits) > MaxEditLimitCount:
+		return fmt.Errorf("edit limits has %d elements, limit is %d", len(o.EditLimits), MaxEditLimitCount)
 	case o.HoldScope > HoldAll || o.Visibility > VisibilityPublic:
 		return fmt.Errorf("hold scope %d or visibility %d is unknown", o.HoldScope, o.Visibility)
 	case len(o.Readers) > consortium.MaxMemberCount:

@@ -114,7 +114,7 @@ func newHandoffContext(t testing.TB, ageMillis int64) (*contract.Context, []byte
 func TestHandoffDoesNotAllocate(t *testing.T) {
 	for ageMillis := range int64(2) {
 		ctx, payload := newHandoffContext(t, ageMillis)
-		for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3, consortium.RuleVersion4} {
+		for ruleVersion := consortium.RuleVersion2; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
 			ctx.Config.Version = ruleVersion
 			var outcome contract.Outcome
 			require.Zero(t, testing.AllocsPerRun(100, func() { outcome = Contract{}.Apply(ctx, payload) }),

@@ -128,6 +128,15 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasReaderRole != 0 {
 		buffer = append(buffer, byte(o.ReaderRole))
 	}
+	if bits&hasGiver != 0 {
+		buffer = codec.AppendUint(buffer, uint64(o.GiverID))
+	}
+	if bits&hasHolderIndex != 0 {
+		buffer = codec.AppendUint(buffer, o.HolderIndex)
+	}
+	if bits&hasEditLimits != 0 {
+		buffer = codec.AppendList(buffer, o.EditLimits, appendEditLimit)
+	}
 	return buffer
 }
 
@@ -141,6 +150,9 @@ func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int)
 	}
 	if ruleVersion < consortium.RuleVersion4 {
 		knownBits &^= version4Bits
+	}
+	if ruleVersion < consortium.RuleVersion5 {
+		knownBits &^= version5Bits
 	}
 	eventBits := o.readLeadingFields(reader, knownBits)
 	o.readArguments(reader, knownBits, numberBuffer)
@@ -230,6 +242,17 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	}
 	if bits&hasReaderRole != 0 {
 		o.ReaderRole = ReaderRole(reader.ReadUint8())
+	}
+	if bits&hasGiver != 0 {
+		o.GiverID = readMemberID(reader)
+	}
+	if bits&hasHolderIndex != 0 {
+		o.HolderIndex = reader.ReadUint()
+	}
+	if bits&hasEditLimits != 0 {
+		for range reader.ReadCount(MaxEditLimitCount) {
+			o.EditLimits = append(o.EditLimits, readEditLimit(reader))
+		}
 	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0

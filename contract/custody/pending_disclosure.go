@@ -2,7 +2,9 @@ package custody
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
@@ -10,6 +12,7 @@ import (
 
 // A batch is broadcast before it is ordered, so whoever a payload names as a reader can decrypt it, whatever its
 // outcome. From rule version 4 on, an operation that commits under any holder therefore has no reader from the state.
+// From version 5 on, no operation has the prefix's owner as such a reader, since governance can replace that owner.
 // The contract stores a PendingDisclosure for each of those, and the sender's leader sends the entry's key.
 
 // ReaderRole says why a company is the recipient of a PendingDisclosure.
@@ -31,6 +34,8 @@ type PendingDisclosure struct {
 	Recipient string
 
 	isExcessRemark bool
+	// correctedIndex is the entry that the correction at Index concerns, or 0 for another kind.
+	correctedIndex uint64
 }
 
 // IsDisclosedAfterCommit reports whether, from rule version 4 on, an operation of this kind gets the readers that its
@@ -42,7 +47,11 @@ func (k Kind) IsDisclosedAfterCommit() bool {
 // queueDisclosures stores the pending disclosures of the committed operation. holder had the container before it.
 func (e *execution) queueDisclosures(holder string) {
 	operation, container := &e.operation, &e.container
-	if !e.isVersion4 || !operation.Kind.IsDisclosedAfterCommit() || !operation.Envelope.IsPresent() {
+	if !e.isVersion4 || !operation.Envelope.IsPresent() {
+		return
+	}
+	if !operation.Kind.IsDisclosedAfterCommit() {
+		e.queueOwnerDisclosure()
 		return
 	}
 	party := holder
@@ -59,15 +68,30 @@ func (e *execution) queueDisclosures(holder string) {
 	}
 }
 
+// queueOwnerDisclosure stores the pending disclosure for the owner of the prefix, unless that is a reader already.
+func (e *execution) queueOwnerDisclosure() {
+	operation := &e.operation
+	if !operation.DisclosesToInvolved {
+		return
+	}
+	owner := e.findPrefixOwner()
+	if operation.isThirdParty(owner, e.Origin) && e.Config.GetMemberID(owner) != operation.PrefixOwnerID {
+		e.storePendingDisclosure(RolePrefixOwner, owner)
+	}
+}
+
 // EncodePendingDisclosureKey returns the state key that exists until sender has sent that disclosure.
 func EncodePendingDisclosureKey(sender string, index uint64, role ReaderRole) []byte {
 	return append(encodeCompanyIndexKey(pendingDisclosurePrefix, sender, index), byte(role))
 }
 
-// storePendingDisclosure stores rowFormat2, Container, Recipient and isExcessRemark.
+// storePendingDisclosure stores rowFormat2, Container, Recipient, isExcessRemark, and correctedIndex unless it is 0.
 func (e *execution) storePendingDisclosure(role ReaderRole, recipient string) {
 	value := codec.AppendString(codec.AppendString(append(e.scratch, rowFormat2), e.container.Number), recipient)
-	e.State.Put(EncodePendingDisclosureKey(e.Origin, e.Index, role), codec.AppendBool(value, e.output.IsExcessRemark))
+	if value = codec.AppendBool(value, e.output.IsExcessRemark); e.operation.Kind == KindCorrect {
+		value = codec.AppendUint(value, e.output.Reference)
+	}
+	e.State.Put(EncodePendingDisclosureKey(e.Origin, e.Index, role), value)
 	e.storeLastWrite(pendingDisclosurePrefix)
 }
 
@@ -80,7 +104,10 @@ func GetLastQueuedDisclosure(state contract.Reader, sender string) uint64 {
 func decodePendingDisclosure(index uint64, role ReaderRole, value []byte) (PendingDisclosure, error) {
 	reader := codec.NewReader(bytes.Clone(value))
 	reader.ReadVersion("pending disclosure row", rowFormat2)
-	pending := PendingDisclosure{index, role, readText(reader), readText(reader), reader.ReadBool()}
+	pending := PendingDisclosure{index, role, readText(reader), readText(reader), reader.ReadBool(), 0}
+	if reader.Len() > 0 {
+		pending.correctedIndex = reader.ReadUint()
+	}
 	return pending, reader.Finish()
 }
 
@@ -96,6 +123,17 @@ func LoadPendingDisclosures(state contract.Reader, entry *HistoryEntry) (queued 
 		}
 	}
 	return queued, nil
+}
+
+// IsDisclosedBySender reports whether the sender of entry has disclosed it to recipient, or has yet to.
+func (f *Forecast) IsDisclosedBySender(entry *HistoryEntry, recipient string) (bool, error) {
+	queued, err := LoadPendingDisclosures(f.state, entry)
+	isForRecipient := func(pending PendingDisclosure) bool { return pending.Recipient == recipient }
+	if err != nil || slices.ContainsFunc(queued, isForRecipient) {
+		return err == nil, err
+	}
+	keys, err := loadReceivedKeys(f.state, encodeReceivedKeysKey(recipient, entry.Operation.Container, entry.Index))
+	return slices.ContainsFunc(keys, func(key ReceivedKey) bool { return key.Discloser == entry.Origin }), err
 }
 
 // completePendingDisclosure executes a disclosure with a ReaderRole. It uses no allowance, because its entry has used
@@ -117,6 +155,7 @@ func (e *execution) completePendingDisclosure() contract.Outcome {
 		return rejectNonMember(operation.Company)
 	}
 	e.State.Delete(key)
+	e.output.Reference = cmp.Or(pending.correctedIndex, operation.Reference) // Feeds read the event from there on.
 	e.isOutsideHistory = !e.storeDisclosedKeys() || pending.isExcessRemark
 	return e.commit(ActionDisclosed)
 }

@@ -13,6 +13,8 @@ const (
 	maxLiveReportCount = 16
 	// liveReportSpan is the age at which the next liveReport deletes one, whose repetition checkNotStale then rejects.
 	liveReportSpan = 2 * MaxClockSkew
+	// minReportLogAge is less than the time in which any consortium commits as many entries as the report log covers.
+	minReportLogAge = 10 * time.Second
 	// minEventTime selects all liveReports.
 	minEventTime = math.MinInt64
 )
@@ -30,6 +32,10 @@ type liveReport struct {
 	// isOfferOnly means that eventTime is that of the offer or request, and not that of the transfer's own event.
 	isOfferOnly bool
 }
+
+// isLost reports whether r stands for the records that the report log has replaced: those up to transferIndex, whose
+// event times are in the second of eventTime or before. Such a report exists from rule version 5 on.
+func (r *liveReport) isLost() bool { return r.giver == "" }
 
 // hasMilliseconds reports whether eventTime identifies a transfer. Several true ones can share a whole second.
 func hasMilliseconds(eventTime int64) bool { return eventTime%time.Second.Milliseconds() != 0 }
@@ -128,12 +134,21 @@ func (e *execution) isRecent(eventTime int64) bool {
 // version knows of that transfer.
 func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 	event := e.operation.getPublicEvent()
-	if !e.isVersion3 || !e.hasComparableReport() || e.operation.ExpectedVersion != 0 ||
-		!e.mayHaveReport(receiver, event.time) {
+	if !e.isVersion3 || !e.hasComparableReport() || e.operation.ExpectedVersion != 0 {
+		return contract.Outcome{}
+	}
+	checksLostReports := e.mayRepeatLostReport(event.time)
+	if !checksLostReports && !e.mayHaveReport(receiver, event.time) {
 		return contract.Outcome{}
 	}
 	var report liveReportCursor
 	for e.openLiveReports(&report, event.time); report.readNext(); {
+		if checksLostReports && report.isLost() && report.transferIndex > e.operation.HolderIndex &&
+			convertToSecond(event.time) <= convertToSecond(report.eventTime) {
+			return contract.Reject(CodeStaleEvent,
+				"the report was pending for too long to be compared with the transfer of %s in %s; send a new request",
+				e.container.Number, e.getPosition(report.transferIndex))
+		}
 		if report.giver == e.container.Holder && report.receiver == receiver && report.eventTime == event.time &&
 			identifiesOneTransfer(event.time, event.eventType, report.eventType) &&
 			e.checkNotWithdrawn(report.transferIndex).IsCommitted() {
@@ -144,6 +159,16 @@ func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 		}
 	}
 	return contract.Outcome{}
+}
+
+// mayRepeatLostReport reports whether the report log can have replaced the record of a transfer at eventTime that the
+// sender's node has not read. A prediction is followed by that read.
+func (e *execution) mayRepeatLostReport(eventTime int64) bool {
+	if _, isPrediction := e.Host.(dryRunHost); isPrediction || !e.isVersion5 || e.isCustodyChecked() {
+		return false
+	}
+	return eventTime < e.Time-minReportLogAge.Milliseconds() ||
+		(e.logHead.index != 0 && e.Index/reportPageLength >= e.logHead.index/reportPageLength+reportPageCount)
 }
 
 // recordLiveReports stores the reports of this entry's transfer from the holder to receiver: that of offer, which is
@@ -196,7 +221,8 @@ func (e *execution) correctLiveReports(index uint64, event publicEvent) {
 	}
 	isReplaced := func(report liveReport) bool {
 		concernsOffer := report.separateType != "" && report.separateType == event.eventType
-		return report.transferIndex == index && report.isOfferOnly == concernsOffer && report.eventTime != event.time
+		return report.transferIndex == index && report.isOfferOnly == concernsOffer && report.eventTime != event.time &&
+			!report.isLost()
 	}
 	var reports [][]byte
 	var stored liveReportCursor

@@ -17,9 +17,10 @@ import (
 const maxTimeRegression = (maxLiveReportCount + 2) * MaxClockSkew
 
 // mayHaveTransferAt reports whether a recorded transfer can have eventTime although the row's latest move is earlier.
-// The clocks of a round can lag behind that transfer's, and an edit or a claimed future time lowers the row's time.
-func (c *Container) mayHaveTransferAt(config *consortium.Config, eventTime int64) bool {
-	return c.HasMoved(config) && (c.flags.has(flagAmended) || c.latestSecond == 0 ||
+// The clocks of a round can lag behind that transfer's, and an edit or a claimed future time lowers the row's time by
+// any amount. Without EventTimes, the search would read two custodies for each report, so the row limits it.
+func (f *Forecast) mayHaveTransferAt(c *Container, eventTime int64) bool {
+	return c.HasMoved(f.Clock.Config) && (f.EventTimes != nil || c.flags.has(flagAmended) || c.latestSecond == 0 ||
 		eventTime <= convertToMilli(c.latestSecond+1)+maxTimeRegression.Milliseconds())
 }
 

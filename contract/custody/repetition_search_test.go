@@ -2,6 +2,7 @@ package custody
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/test/knownbug"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // tryAddStaleBound returns report with the bound that the node of origin attaches in the present state.
@@ -133,5 +134,37 @@ func TestCopyMovesNothingIfAllLaterMovesAreDatedHoursBeforeIt(t *testing.T) {
 	s.agreeOn(port, customs, s.newCorrection(index, s.newDatedEvent(8)))
 	s.commit(customs, newHandoff(carrier, s.newDatedEvent(7)))
 	_, outcome := s.execute(carrier, s.addStaleBound(carrier, report))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, CodeStaleEvent, outcome.Code) })
+	require.Equal(t, CodeStaleEvent, outcome.Code)
+}
+
+func TestNewReportReadsNoArchivedEntry(t *testing.T) {
+	s := newScenarioFromVersion4(t)
+	s.commit(carrier, newHandoff(port, s.newDatedEvent(0)))
+	s.Time += 5 * day.Milliseconds()
+	firstLocalIndex, _ := s.commit(port, Operation{Kind: KindAgree, Company: carrier})
+	firstLocalTime := s.Time
+	s.Time += 5 * day.Milliseconds()
+	findBound := func(age int) error {
+		container, forecast := s.getContainer(), s.newHistoryReader().StartForecast(s.GetReader(Name))
+		readEntry := forecast.ReadEntry
+		forecast.EventTimes = &EventTimeCache{}
+		forecast.ReadEntry = func(index uint64) (ledger.Entry, error) {
+			if index < firstLocalIndex {
+				return ledger.Entry{}, io.ErrNoProgress
+			}
+			return readEntry(index)
+		}
+		forecast.FindLocalSuccessor = func(index uint64) (uint64, int64) {
+			if index < firstLocalIndex {
+				return firstLocalIndex, firstLocalTime
+			}
+			return 0, 0
+		}
+		_, err := forecast.FindStaleBound(&container, port, new(newHandoff(customs, s.newDatedEvent(age))))
+		return err
+	}
+	require.NoError(t, findBound(1))
+	s.commit(customs, Operation{Kind: KindRemark, Event: Event{Remark: "dent"}})
+	require.NoError(t, findBound(1))
+	require.ErrorIs(t, findBound(6), io.ErrNoProgress)
 }

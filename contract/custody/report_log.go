@@ -98,7 +98,12 @@ func (e *execution) appendReportRecord() {
 		}
 		copy(page, appendBigEndian(append(e.scratch, rowFormat2), pageNumber, indexBytes))
 	}
-	record := appendBigEndian(e.scratch, e.logHead.index, indexBytes)
+	previousIndex := e.logHead.index
+	if minTime := e.operation.Event.Time.UnixMilli - liveReportSpan.Milliseconds(); e.isVersion5 &&
+		e.logHead.maxSecond < convertToSecond(minTime) {
+		previousIndex = 0 // No search needs that record, so its replacement must not count as a lost report.
+	}
+	record := appendBigEndian(e.scratch, previousIndex, indexBytes)
 	record = appendBigEndian(record, uint64(e.operation.Event.Time.UnixMilli), indexBytes)
 	record = binary.BigEndian.AppendUint16(record, uint16(e.ids.previous))
 	record = binary.BigEndian.AppendUint16(record, uint16(e.ids.holder))
@@ -139,14 +144,19 @@ func (e *execution) listLoggedReports(minTime int64) (reports [][]byte) {
 	if convertToSecond(minTime) > e.logHead.maxSecond {
 		return nil
 	}
-	index := e.logHead.index
+	index, maxTime := e.logHead.index, convertToMilli(e.logHead.maxSecond)
 	for index != 0 && len(reports) < maxLiveReportCount {
 		report, previousIndex, found := e.readReportRecord(index)
+		if !found && e.isVersion5 {
+			lost := liveReport{transferIndex: index, eventTime: maxTime}
+			reports = append(reports, e.reserve(appendLiveReport(e.scratch, &lost)))
+		}
 		if !found || convertToSecond(report.eventTime) < convertToSecond(minTime) {
 			break
 		}
 		reports = append(reports, e.reserve(appendLiveReport(e.scratch, &report)))
 		index, minTime = previousIndex, max(minTime, report.eventTime-liveReportSpan.Milliseconds())
+		maxTime = report.eventTime
 	}
 	slices.Reverse(reports)
 	if index != 0 {

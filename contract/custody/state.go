@@ -71,6 +71,9 @@ const (
 	// lastWritePrefix + company + 0 + reportAgreementPrefix or pendingDisclosurePrefix: from rule version 4 on, the last
 	// entry that stored such a row of the company. Nodes search for those rows only after it has changed.
 	lastWritePrefix = "z"
+
+	// editsPrefix + index + number: from rule version 5 on, the entryEdits of an entry that was corrected or disclosed.
+	editsPrefix = "E"
 )
 
 // Each value outside the container table starts with its format, which is the rule version that introduced it.

@@ -122,7 +122,7 @@ func TestEncryptionAllowanceCoversTheFieldsThatANodeAdds(t *testing.T) {
 		plain, err := operation.Encode()
 		require.NoError(t, err)
 		operation.Company, operation.EarliestTime = longestName, fullEvent.Time.UnixMilli
-		operation.PrefixOwnerID = math.MaxUint16
+		operation.PrefixOwnerID, operation.HolderIndex = math.MaxUint16, firstForecastIndex
 		sealed, err := operation.AppendSealed(nil, Sender{}, &GroupKey{}, KeyReference{KeyIndex: firstForecastIndex})
 		require.NoError(t, err)
 		encoded := ledger.AppendTransaction(nil, ledger.Transaction{Contract: Name, Payload: sealed})

@@ -176,6 +176,9 @@ func (e *execution) answerRequest() contract.Outcome {
 		}
 		return e.accept(request)
 	}
+	if e.operation.Kind == KindCancel {
+		e.countClosingEntry()
+	}
 	e.storeRequests(slices.Delete(open, index, index+1))
 	return e.commitRefusal(request)
 }

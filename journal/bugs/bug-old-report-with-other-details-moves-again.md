@@ -10,7 +10,6 @@
 the search too early. It now covers 3 hours, the span of the contract's 16 reports, and has no limit on the number of transfers.
 
 **Cost.** A past transfer within 3 hours of the container's latest move reads at least one entry. Without that bound every past handoff
-would read one, and fail while the archive is down. A copy thus still passes if all later moves are dated, or corrected to, over 3
-hours before it.
+would read one, and fail while the archive is down. A [later fix](bug-copy-passes-if-later-moves-are-dated-hours-earlier.md) removed that bound.
 
 **Tests.** `TestHistoryShiftedInTimeHasEqualOutcomes`.

@@ -1,12 +1,12 @@
-# A rejected disclosure is recorded as the first of an atomic request of 2
+# A rejected disclosure had a false atomic count
 
-**Found by** an independent model that tested atomic requests.
+**Found by** an independent model that tested the custody fixes.
 
-**Symptom.** A disclosure beyond the allowance has `atomic` with index 0 and count 2, although it was sent alone.
+**Symptom.** A disclosure beyond the allowance was recorded as the first of an atomic request of 2, although it was sent alone.
 
-**Cause.** `withholdKeys` erases the keys of a disclosure whose rejection is predicted. The false count keeps that disclosure from
-committing without keys if its obstacle ends, because a disclosure takes no condition.
+**Cause.** The node erases the keys of a disclosure that it expects to be rejected, so that disclosure must never commit. Under rule version
+4, an incomplete atomic request is the only condition that a disclosure takes.
 
-**Open.** Such a condition needs a new rule version.
+**Fix.** Under rule version 5 it takes `IsRejectionExpected`.
 
-**Test.** Expected to fail: `TestDisclosureBeyondTheAllowanceHasNoAtomicCount`.
+**Tests.** `TestDisclosureBeyondTheAllowanceHasNoAtomicCount`, which is expected to fail under rule version 4.

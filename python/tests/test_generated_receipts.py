@@ -22,11 +22,12 @@ STEP_COUNT = 40
 FAR_TIME = datetime.now(UTC) + timedelta(days=1)
 
 
-@pytest.fixture
-def sandbox(binary: Path, tmp_path: Path) -> Iterator[Sandbox]:
+@pytest.fixture(params=[4, 5], ids="version{}".format)
+def sandbox(binary: Path, tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Sandbox]:
     started = Sandbox(binary, tmp_path / "sandbox")
     try:
-        started.run_cluster_command("up", "--companies", 5, "--nodes", 1, "--participants", 2)
+        flags = ["--companies", 5, "--nodes", 1, "--participants", 2, "--rule-version", request.param]
+        started.run_cluster_command("up", *flags)
         yield started
     finally:
         started.run_cluster_command("down", "--delete")
@@ -123,12 +124,15 @@ def test_both_verifiers_agree_on_random_histories(sandbox: Sandbox) -> None:
                 Transaction(revoke=CustodyOperation(company="port1")),
                 Transaction(agree=CustodyOperation(company="carrier2", receiver_reports=True)),
             )
-        histories = []
-        for seed, last_holder in enumerate(("port1", REMOVED_VOTER, PARTICIPANT, REMOVED_PARTICIPANT)):
-            histories.append(History(clients, seed, "carrier1"))
+        last_holders = ("port1", REMOVED_VOTER, PARTICIPANT, REMOVED_PARTICIPANT)
+        histories = [History(clients, seed, "carrier1") for seed in range(len(last_holders))]
+        for voter in VOTERS:
+            flags = ["--profile", sandbox.get_profile_file(voter), "--wait=100s"]
+            sandbox.run_command("governance", "set", "carrier2", "--prefixes", "BOX", *flags)
+        for history, last_holder in zip(histories, last_holders, strict=True):
             for _ in range(STEP_COUNT):
-                histories[-1].run_step()
-            histories[-1].hand_over(last_holder)
+                history.run_step()
+            history.hand_over(last_holder)
         for removed in (REMOVED_PARTICIPANT, REMOVED_VOTER):
             for voter in VOTERS:
                 flags = ["--profile", sandbox.get_profile_file(voter), "--wait=100s"]

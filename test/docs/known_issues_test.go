@@ -22,7 +22,7 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 		if strings.Contains(text, `/test/knownbug"`+"\n") {
 			file, err := parser.ParseFile(token.NewFileSet(), name, text, parser.SkipObjectResolution)
 			require.NoError(t, err)
-			expected = append(expected, findTestsThatReach(file, "ExpectFailure")...)
+			expected = append(expected, findTestsThatReach(file, "ExpectFailure", "ExpectFailureIf")...)
 		}
 	})
 	var names []string
@@ -35,9 +35,12 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 	assert.ElementsMatch(t, expected, slices.Compact(names))
 }
 
-// findTestsThatReach returns the tests of file that use the function target, directly or through functions of file.
-func findTestsThatReach(file *ast.File, target string) []string {
-	reachesTarget := map[string]bool{target: true}
+// findTestsThatReach returns the tests of file that use one of targets, directly or through functions of file.
+func findTestsThatReach(file *ast.File, targets ...string) []string {
+	reachesTarget := map[string]bool{}
+	for _, target := range targets {
+		reachesTarget[target] = true
+	}
 	for previousCount := 0; previousCount < len(reachesTarget); {
 		previousCount = len(reachesTarget)
 		for _, declaration := range file.Decls {

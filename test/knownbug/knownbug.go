@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 )
@@ -31,6 +32,16 @@ func ExpectFailure(t TestingT, check func(t require.TestingT)) {
 		return
 	}
 	t.Logf("expected failure:%s", strings.Join(recorder.messages, "\n"))
+}
+
+// ExpectFailureIf is ExpectFailure if hasBug is true, as under an old rule version. Otherwise check must pass.
+func ExpectFailureIf(t *testing.T, hasBug bool, check func(t require.TestingT)) {
+	t.Helper()
+	if hasBug {
+		ExpectFailure(t, check)
+	} else {
+		check(t)
+	}
 }
 
 type failureRecorder struct {

@@ -45,8 +45,8 @@ type Change struct {
 
 // ChangeFilter selects changes. The zero value selects all.
 type ChangeFilter struct {
-	// Actions are those of the entry that makes the change. That of a hold or a remark also selects the disclosure which
-	// its sender owes, since only that brings the details.
+	// Actions are those of the entry that makes the change. Each also selects the disclosure which the sender of such an
+	// entry owes, since only that brings the details.
 	Actions []string
 	// Party is the sender, the holder or the other party of the changed event or hold, or of an entry that deletes it or
 	// changes a container. So a copy gets the deletion of each row that it has.
@@ -65,7 +65,10 @@ func (f *ChangeFilter) matchesParty(entry *custody.HistoryEntry) bool {
 // and the access to details are those of the present.
 func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, cache *SummaryCache) ([]Change, error) {
 	action, number, company := entry.Output.Action, entry.Operation.Container, s.opener.Company
-	hasAction := filter.matchesAction(action.String())
+	hasAction, err := s.hasSelectedAction(entry, filter)
+	if err != nil {
+		return nil, err
+	}
 	mayCompleteEntry := entry.Operation.ReaderRole != 0 &&
 		(filter.matchesAction(custody.ActionHeld.String()) || filter.matchesAction(custody.ActionRemarked.String()))
 	if (filter.Container != "" && filter.Container != number) || (!hasAction && !mayCompleteEntry) ||
@@ -117,6 +120,22 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 		completesEntry := change.Record != nil && filter.matchesAction(change.Record.Output.Action.String())
 		return !change.hasParty || (!hasAction && !completesEntry)
 	}), err
+}
+
+// hasSelectedAction reports whether filter.Actions has the action of entry, or that of the entry which it discloses to
+// the company as the prefix's owner. ListChanges itself selects the disclosure of a hold or a remark.
+func (s *Source) hasSelectedAction(entry *custody.HistoryEntry, filter *ChangeFilter) (bool, error) {
+	operation, hasAction := &entry.Operation, filter.matchesAction(entry.Output.Action.String())
+	if hasAction || operation.ReaderRole != custody.RolePrefixOwner || operation.Company != s.opener.Company {
+		return hasAction, nil
+	}
+	stored, err := s.ReadEntry(operation.Reference)
+	if err != nil {
+		return false, err
+	}
+	disclosed, err := custody.DecodeHistoryEntry(operation.Reference, &stored)
+	hasAction = filter.matchesAction(disclosed.Output.Action.String())
+	return hasAction && !disclosed.Operation.Kind.IsDisclosedAfterCommit(), err
 }
 
 // selectsContainerChange reports whether filter.Party selects the change that entry makes to its container's row.

@@ -31,6 +31,8 @@ type Source struct {
 	isRetried func(error) bool
 	// scannedBytes counts the reads since BeginScan.
 	scannedBytes int
+	// viewStartTime is zero unless the source serves a client's read.
+	viewStartTime time.Time
 }
 
 // NewSource returns the Source of query. It is valid until the query ends.
@@ -63,7 +65,7 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 // may have no certificate yet, so that the answer depends only on its position.
 func NewViewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 	source := NewSource(query, opener)
-	source.Clock = GetViewClock(new(query.GetProgress()))
+	source.Clock, source.viewStartTime = GetViewClock(new(query.GetProgress())), time.Now()
 	return source
 }
 
@@ -116,9 +118,6 @@ func (s *Source) GetContainer(number string) (container custody.Container, found
 func (s *Source) NewDryRun(number string, isOldest func(*custody.HistoryEntry) bool) (*custody.DryRun, error) {
 	return s.StartDryRun(s.state, number, s.Query.GetProgress().Applied.Size, isOldest)
 }
-
-// NewForecast returns the result of custody.HistoryReader.StartForecast, which is valid until the query ends.
-func (s *Source) NewForecast() *custody.Forecast { return s.StartForecast(s.state) }
 
 // StartReadAhead returns a custody.ReadAhead's ReadEntry for a container that query has read. The caller must call stop
 // before the query ends.

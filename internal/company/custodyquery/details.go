@@ -3,6 +3,7 @@ package custodyquery
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -10,6 +11,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+// maxDisclosureWait is the age of an entry up to which a client's read waits for its disclosure to the prefix's owner.
+const maxDisclosureWait = 3 * time.Second
 
 func (s *Source) resetReceivedKeys() {
 	s.receivedKeys = custody.ReceivedKeyReader{State: s.state, Recipient: s.receivedKeys.Recipient}
@@ -42,10 +46,15 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 		return nil, nil
 	}
 	key, err = s.openWithReceivedKeys(entry)
-	isHolder := cmp.Or(entry.Output.Holder, entry.Output.Counterparty) == s.opener.Company
-	if err != nil || entry.Access != custody.AccessConfidential || !entry.Operation.Kind.IsDisclosedAfterCommit() ||
-		(!isHolder && !entry.Operation.DisclosesToInvolved) {
+	if err != nil || entry.Access != custody.AccessConfidential {
 		return key, err
+	}
+	if !entry.Operation.Kind.IsDisclosedAfterCommit() {
+		return s.openAsPrefixOwner(entry)
+	}
+	isHolder := cmp.Or(entry.Output.Holder, entry.Output.Counterparty) == s.opener.Company
+	if !isHolder && !entry.Operation.DisclosesToInvolved {
+		return nil, nil
 	}
 	config, err := s.GetConfig(entry.Index)
 	if err != nil || !config.HasRuleVersion(consortium.RuleVersion4) {
@@ -61,6 +70,28 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 		entry.Access = custody.AccessUndecryptable
 	}
 	return s.openWithReceivedKeys(entry)
+}
+
+// openAsPrefixOwner is OpenDetails for an entry whose key the company can only get by a pending disclosure, as the
+// prefix's owner. A client's read waits for a recent one, so that it sees the entry once, with its details.
+func (s *Source) openAsPrefixOwner(entry *custody.HistoryEntry) (*custody.EntryKey, error) {
+	if !entry.Operation.DisclosesToInvolved ||
+		custody.FindPrefixOwner(s.Clock.Config, entry.Operation.Container) != s.opener.Company {
+		return nil, nil
+	}
+	age := time.Duration(max(s.Clock.Time-entry.Time, 0)) * time.Millisecond
+	for deadline := s.viewStartTime.Add(maxDisclosureWait - age); ; {
+		size := s.Query.GetProgress().Applied.Size
+		isPending, err := s.isDisclosurePending(entry)
+		if err == nil && !isPending {
+			s.resetReceivedKeys()
+			return s.openWithReceivedKeys(entry)
+		}
+		if err != nil || !time.Now().Before(deadline) || !s.Query.WaitForSharedSize(size+1, deadline) {
+			entry.Access = custody.AccessUnavailable
+			return nil, err
+		}
+	}
 }
 
 // isDisclosurePending reports whether the sender of entry has yet to disclose it to the company.

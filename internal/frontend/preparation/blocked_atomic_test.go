@@ -45,7 +45,13 @@ func TestAtomicRequestCommitsIfAReleaseOvertakesIt(t *testing.T) {
 }
 
 func TestRequestThatABlockedConfirmationAbortsReachesNoGiver(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testRequestThatABlockedConfirmationAbortsReachesNoGiver)
+}
+
+func testRequestThatABlockedConfirmationAbortsReachesNoGiver(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	readers := s.listReaders(s.abortByBlockedConfirmation()[0])
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{port}, readers) })
+	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
+		require.Equal(t, []string{port}, readers)
+	})
 }

@@ -8,7 +8,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/ledger"
@@ -16,15 +15,14 @@ import (
 )
 
 // startWithParticipant returns a scenario with one participant, and that participant's name.
-func startWithParticipant(t *testing.T) (*scenario, string) {
+func startWithParticipant(t *testing.T, ruleVersion int) (*scenario, string) {
 	started := clustertest.Start(t,
-		cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1, ParticipantQuota: 10_000})
+		cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1, ParticipantQuota: 10_000, RuleVersion: ruleVersion})
 	clients := map[string]*client.Client{}
 	for _, company := range started.Companies {
 		clients[company.Name] = clustertest.NewClient(t, company)
 	}
-	return &scenario{started, t, consortium.RuleVersion4, clients, clustertest.FormatContainerNumber(1)},
-		started.Companies[4].Name
+	return &scenario{started, t, ruleVersion, clients, clustertest.FormatContainerNumber(1)}, started.Companies[4].Name
 }
 
 // commitCorrectedMovement commits a movement of port that movementReaders and carrier read, and correctionCount
@@ -67,17 +65,29 @@ func (s *scenario) waitForAllEntries(company string) {
 	require.NoError(s.t, err)
 }
 
-// waitUntilDecrypted waits until company reads the entry of result. A request's timeout can precede that.
-func (s *scenario) waitUntilDecrypted(company string, result *nerovav1.Result) {
-	require.Eventually(s.t, func() bool {
-		entry, err := s.clients[company].GetEntry(s.t.Context(), &nerovav1.GetEntryRequest{Position: result.Position})
-		return err == nil && entry.DetailsAccess == nerovav1.DetailsAccess_DECRYPTED
-	}, clustertest.Timeout, 10*time.Millisecond)
+// requireDisclosedByRepetition requires that company reads the entries of results once repeatRequest has returned. Only
+// an answer at the request's timeout may precede the missed disclosures.
+func (s *scenario) requireDisclosedByRepetition(repeatRequest func(), company string, results ...*nerovav1.Result) {
+	startTime := time.Now()
+	repeatRequest()
+	hasTimedOut := time.Since(startTime) >= repetitionTimeout
+	s.waitForAllEntries(company)
+	for _, result := range results {
+		for hasTimedOut && time.Since(startTime) < repetitionTimeout+clustertest.Timeout &&
+			s.getEntry(company, result).DetailsAccess != nerovav1.DetailsAccess_DECRYPTED {
+			s.waitForAllEntries(company)
+		}
+		require.Equal(s.t, nerovav1.DetailsAccess_DECRYPTED, s.getEntry(company, result).DetailsAccess)
+	}
 }
 
 // While rival has a wrong key of the correction, its disclosure lacks that key, as if the correction had overtaken it.
 func TestMissedDisclosureReachesAChainedRecipient(t *testing.T) {
-	s, participant := startWithParticipant(t)
+	runFromRuleVersion4(t, testMissedDisclosureReachesAChainedRecipient)
+}
+
+func testMissedDisclosureReachesAChainedRecipient(t *testing.T, ruleVersion int) {
+	s, participant := startWithParticipant(t, ruleVersion)
 	movement, corrections := s.commitCorrectedMovement(1, rival)
 	s.discloseBlankKeys(rival, corrections)
 	_, repeatRequest := s.submitRepeatable(rival, newDisclosure(movement, customs))
@@ -85,12 +95,15 @@ func TestMissedDisclosureReachesAChainedRecipient(t *testing.T) {
 	s.commit(carrier, newDisclosure(movement, rival))
 	s.waitForAllEntries(participant)
 	require.Equal(t, nerovav1.DetailsAccess_CONFIDENTIAL, s.getEntry(participant, corrections[0]).DetailsAccess)
-	repeatRequest()
-	s.waitUntilDecrypted(participant, corrections[0])
+	s.requireDisclosedByRepetition(repeatRequest, participant, corrections[0])
 }
 
 func TestParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay(t *testing.T) {
-	s, participant := startWithParticipant(t)
+	runFromRuleVersion4(t, testParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay)
+}
+
+func testParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay(t *testing.T, ruleVersion int) {
+	s, participant := startWithParticipant(t, ruleVersion)
 	movement, corrections := s.commitCorrectedMovement(custody.MaxDisclosedKeyCount-1, participant)
 	s.discloseBlankKeys(participant, corrections)
 	s.commit(port, newHandoff(participant, 0)) // The holder's disclosures have no allowance.
@@ -102,8 +115,5 @@ func TestParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay(t *testi
 	_, repeatRequest := s.submitRepeatable(participant, newDisclosure(movement, customs))
 	s.commit(carrier, newDisclosure(movement, participant))
 	s.waitForAllEntries(participant)
-	repeatRequest()
-	for _, correction := range corrections {
-		s.waitUntilDecrypted(customs, correction)
-	}
+	s.requireDisclosedByRepetition(repeatRequest, customs, corrections...)
 }

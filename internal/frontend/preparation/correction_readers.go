@@ -18,6 +18,9 @@ func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container,
 		return nil
 	}
 	sources, err := p.forecast.ReadCorrectedSources(container, target, operation)
+	if err == nil && mayMissRecipient(operation) {
+		err = p.limitDisclosures(next, sources.Entries, 0)
+	}
 	if err != nil {
 		return err
 	}
@@ -137,7 +140,13 @@ func (p *pass) listInvolvedRecipients(container *custody.Container, entry *custo
 		return nil, err
 	}
 	owner := custody.FindPrefixOwner(config, container.Number)
-	if entry.Origin != entry.Output.Holder {
+	// The prefixes of participants can change within the epoch of config.
+	if isRecipient, err := p.forecast.IsDisclosedBySender(entry, owner); err != nil {
+		return nil, err
+	} else if !isRecipient {
+		owner = ""
+	}
+	if entry.Origin != entry.Output.Holder || !entry.Operation.Kind.IsDisclosedAfterCommit() {
 		return []string{owner}, nil
 	}
 	giver, err := p.findGiver(container, entry.Index)
@@ -182,6 +191,9 @@ func (p *pass) checkCorrectionReaders(next *item, container *custody.Container, 
 	}
 	readers, isSealed, err := p.listEventReaders(container, sources.Entries)
 	readers = append(readers, listParties(target)...)
+	if custody.IsForecastIndex(target.Index) && target.Operation.Visibility == custody.VisibilityInvolved {
+		readers = append(readers, custody.FindPrefixOwner(p.forecast.Clock.Config, container.Number))
+	}
 	isNew := func(reader string) bool { return !slices.Contains(readers, reader) }
 	if err == nil && isSealed &&
 		(operation.Visibility == custody.VisibilityPublic || slices.ContainsFunc(operation.Readers, isNew)) {

@@ -10,6 +10,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
 )
 
 // correctTransfer proposes fields for the latest transfer as proposer, confirms that, and returns the proposal.
@@ -77,14 +78,22 @@ var eventSourceCases = map[string]func(s *scenario){
 }
 
 func TestCorrectionsAndDisclosuresCoverAllEntriesOfAnEvent(t *testing.T) {
-	newScenario := startConsortium(t, consortium.RuleVersion4)
+	runFromRuleVersion4(t, testCorrectionsAndDisclosuresCoverAllEntriesOfAnEvent)
+}
+
+func testCorrectionsAndDisclosuresCoverAllEntriesOfAnEvent(t *testing.T, ruleVersion int) {
+	newScenario := startConsortium(t, ruleVersion)
 	for name, run := range eventSourceCases {
 		t.Run(name, func(t *testing.T) { run(newScenario(t)) })
 	}
 }
 
 func TestRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure(t *testing.T) {
-	newScenario := startConsortium(t, consortium.RuleVersion4)
+	runFromRuleVersion4(t, testRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure)
+}
+
+func testRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure(t *testing.T, ruleVersion int) {
+	newScenario := startConsortium(t, ruleVersion)
 	for range 10 {
 		s := newScenario(t)
 		s.startAtPort()
@@ -97,6 +106,9 @@ func TestRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure(t *testing.T
 			arguments.Container = s.number
 			group.Go(func() {
 				response, err := s.clients[sender].Submit(t.Context(), transaction)
+				if err == nil && response.Results[0].Code == custody.CodeReadersChanged && ruleVersion >= consortium.RuleVersion5 {
+					response, err = s.clients[sender].Submit(t.Context(), transaction)
+				}
 				if assert.NoError(t, err) {
 					assert.Equal(t, nerovav1.Status_COMMITTED, response.Status)
 				}

@@ -43,12 +43,12 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 	if _, err := operation.Encode(); err != nil {
 		return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
 	}
-	if err := p.limitRecipients(next, container, sources.Entries); err != nil || len(operation.DisclosedKeys) == 0 {
+	if err := p.limitRecipients(next, container, sources); err != nil || len(operation.DisclosedKeys) == 0 {
 		return err
 	}
 	prediction, err := p.forecast.Predict(p.Opener.Company, operation)
 	if !prediction.IsCommitted() && prediction.Code != custody.CodeAlreadyDisclosed {
-		withholdKeys(operation)
+		p.withholdKeys(operation)
 	}
 	return err
 }
@@ -67,11 +67,13 @@ func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys [
 		}
 		key, err := p.source.OpenDetails(&source)
 		switch {
-		case err != nil || (key == nil && position == 0):
+		case err != nil:
 			return nil, err
 		case source.Access == custody.AccessUnavailable:
 			return nil, fmt.Errorf("%w: transaction %d: the key of an entry that forms the event cannot be read at present",
 				service.ErrUnavailable, next.offset)
+		case key == nil && position == 0:
+			return nil, nil
 		case key == nil:
 			continue
 		}
@@ -86,16 +88,23 @@ func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys [
 
 // limitRecipients stops the disclosure next if its recipient would give the event of sources more readers than a
 // correction can have. It refuses a request of only next. In a longer one it removes the keys, so that the contract
-// rejects next alone.
-func (p *pass) limitRecipients(next *item, container *custody.Container, sources []custody.HistoryEntry) error {
+// rejects next alone. Otherwise it limits the corrections and the disclosures that may overtake next.
+func (p *pass) limitRecipients(next *item, container *custody.Container, sources custody.EventSources) error {
 	config, recipient := p.forecast.Clock.Config, next.operation.Company
-	readers, _, err := p.listEventReaders(container, sources)
-	if err != nil || slices.Contains(readers, recipient) {
+	readers, _, err := p.listEventReaders(container, sources.Entries)
+	if err != nil {
 		return err
 	}
-	readers = append(readers, recipient, custody.FindPrefixOwner(config, container.Number))
-	if len(normalizeReaders(readers, config)) <= groupkey.MaxReaderCount {
-		return nil
+	maxDisclosureCount := custody.UnlimitedEdits
+	if !slices.Contains(readers, recipient) {
+		readers = append(readers, recipient, custody.FindPrefixOwner(config, container.Number))
+		maxDisclosureCount = 1 + groupkey.MaxReaderCount - len(normalizeReaders(readers, config))
+	}
+	if maxDisclosureCount > 0 {
+		if err := p.addEditLimit(next, sources.SubjectIndex, 0, custody.UnlimitedEdits); err != nil {
+			return err
+		}
+		return p.limitDisclosures(next, sources.Entries, maxDisclosureCount)
 	}
 	if next.operation.DisclosedKeys = nil; len(p.items) > 1 {
 		return nil

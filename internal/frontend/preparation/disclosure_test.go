@@ -228,14 +228,18 @@ var disclosureCases = map[string]func(s *scenario){
 }
 
 func TestDisclosuresAddOneReaderOfOneEvent(t *testing.T) {
-	newScenario := startConsortium(t, consortium.RuleVersion4)
+	runFromRuleVersion4(t, testDisclosuresAddOneReaderOfOneEvent)
+}
+
+func testDisclosuresAddOneReaderOfOneEvent(t *testing.T, ruleVersion int) {
+	newScenario := startConsortium(t, ruleVersion)
 	for name, run := range disclosureCases {
 		t.Run(name, func(t *testing.T) { run(newScenario(t)) })
 	}
 }
 
 func TestCorrectionThatWouldAddNoReaderIsRefused(t *testing.T) {
-	runUnderRuleVersions3And4(t, func(s *scenario) {
+	runFromRuleVersion3(t, func(s *scenario) {
 		s.commit(carrier, client.Register(&client.Custody{}), newReport(port, formatDay(1), "S1"))
 		remark := s.commit(customs, client.Remark(&client.Custody{Remark: "dent"}))
 		for _, fields := range []*client.Custody{

@@ -126,7 +126,7 @@ func (r *liveRun) runStep() {
 }
 
 func TestLiveReportsAndForecastsFollowTheModelOnRandomSequences(t *testing.T) {
-	for _, ruleVersion := range []int{consortium.RuleVersion3, consortium.RuleVersion4} {
+	for _, ruleVersion := range []int{consortium.RuleVersion3, consortium.RuleVersion4, consortium.RuleVersion5} {
 		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) { runLiveSequences(t, ruleVersion) })
 	}
 }

@@ -28,7 +28,11 @@ func (s *scenario) discloseOfferWithoutAcceptance() (acceptance *nerovav1.Result
 }
 
 func TestMissedDisclosureOfAnAcceptanceOmitsALaterCorrection(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testMissedDisclosureOfAnAcceptanceOmitsALaterCorrection)
+}
+
+func testMissedDisclosureOfAnAcceptanceOmitsALaterCorrection(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	acceptance, repeatRequest := s.discloseOfferWithoutAcceptance()
 	proposal := s.commit(rival, client.Correct(&client.Custody{Remark: "hole", Visibility: "parties"}))
 	s.commit(port, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}))

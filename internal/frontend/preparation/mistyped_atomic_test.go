@@ -7,7 +7,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -15,14 +14,22 @@ import (
 )
 
 func TestAtomicRequestWithADisclosureToANonMemberIsRefused(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testAtomicRequestWithADisclosureToANonMemberIsRefused)
+}
+
+func testAtomicRequestWithADisclosureToANonMemberIsRefused(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	movement := s.commit(port, client.Register(&client.Custody{}), newMovement("GTIN", 0))
 	_, err := s.trySubmitAtomic(port, newMovement("INSP", 0), newDisclosure(movement, "nonmember"))
 	require.ErrorContains(t, err, "an atomic request cannot include disclose")
 }
 
 func TestRequestThatAnUnregisteredContainerAbortsReachesNoGiver(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testRequestThatAnUnregisteredContainerAbortsReachesNoGiver)
+}
+
+func testRequestThatAnUnregisteredContainerAbortsReachesNoGiver(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	s.startAtPort()
 	reference := s.commit(port, newMovement("GTIN", 0)).Position
 	response, _ := s.clients[port].SubmitRequest(t.Context(), &nerovav1.SubmitRequest{
@@ -38,7 +45,11 @@ func TestRequestThatAnUnregisteredContainerAbortsReachesNoGiver(t *testing.T) {
 }
 
 func TestRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver)
+}
+
+func testRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	s.startAtPort()
 	position, err := ledger.ParsePosition(s.commit(port, newMovement("GTIN", 0)).Position)
 	require.NoError(t, err)
@@ -48,11 +59,17 @@ func TestRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, custody.CodeNoCorrection, results[1].Code)
 	readers := s.listReaders(results[0])
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{port}, readers) })
+	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
+		require.Equal(t, []string{port}, readers)
+	})
 }
 
 func TestDisclosureBeyondTheAllowanceHasNoAtomicCount(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testDisclosureBeyondTheAllowanceHasNoAtomicCount)
+}
+
+func testDisclosureBeyondTheAllowanceHasNoAtomicCount(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	s.commit(rival, client.Register(&client.Custody{}))
 	transactions := make([]*nerovav1.Transaction, custody.DisclosureAllowance+1)
 	for index := range transactions {
@@ -66,5 +83,7 @@ func TestDisclosureBeyondTheAllowanceHasNoAtomicCount(t *testing.T) {
 	rejected := s.submit(rival, transactions...)[custody.DisclosureAllowance]
 	require.Equal(t, custody.CodeTooManyEntries, rejected.Code)
 	position := s.readOperation(rejected).Atomic
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, position) })
+	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
+		require.Zero(t, position)
+	})
 }

@@ -319,7 +319,7 @@ func (r *modelRun) checkViews() {
 }
 
 func TestViewsAndReadersFollowTheModelOnRandomSequences(t *testing.T) {
-	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3, consortium.RuleVersion4} {
+	for ruleVersion := consortium.RuleVersion2; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
 		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
 			newScenario := startConsortium(t, ruleVersion)
 			for seed := range *modelSeedCount {

@@ -16,8 +16,9 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// A disclosure and a default correction of its event can overtake each other, and the contract has no condition for
-// either. The sender of the later one then discloses the correction to the recipient, before it answers its client.
+// A disclosure and a default correction of its event can overtake each other, and before rule version 5 the contract
+// has no condition for either. The sender of the later one then discloses the correction to the recipient, before it
+// answers its client. Under every version, that also completes an offer's disclosure that its acceptance has overtaken.
 
 // mayMissRecipient reports whether operation is a disclosure, or a correction for the readers of its event.
 func mayMissRecipient(operation *custody.Operation) bool {
@@ -90,22 +91,27 @@ func (p *Preparer) sendMissedDisclosures(response service.Response, offsets []in
 	}
 }
 
-// runDisclosureRound sends the disclosures that are missing now, and reports whether one has committed. It tries again
-// after a transient failure, for at most maxReadRetryDuration.
+// runDisclosureRound sends the disclosures that are missing now, and reports whether one has committed.
 func (p *Preparer) runDisclosureRound(response service.Response, offsets []int) (hasCommit bool) {
-	ctx, cancel := context.WithTimeout(p.Lifetime, maxReadRetryDuration)
-	defer cancel()
-	for {
-		transactions, err := p.listMissedDisclosures(ctx, response, offsets)
-		if err == nil && len(transactions) > 0 {
-			if hasCommit, err = p.submitMissedDisclosures(transactions); hasCommit && err == nil {
-				return true
-			}
+	err := retryTransientFailures(p.Lifetime, func() error {
+		transactions, err := p.listMissedDisclosures(p.Lifetime, response, offsets)
+		if hasCommit = false; err == nil && len(transactions) > 0 {
+			hasCommit, err = p.submitMissedDisclosures(transactions)
 		}
+		return err
+	})
+	return hasCommit && err == nil
+}
+
+// retryTransientFailures calls attempt until it succeeds or fails permanently, or until ctx ends. Nothing else would
+// send a missed disclosure, so there is no time limit.
+func retryTransientFailures(ctx context.Context, attempt func() error) error {
+	for interval := retryInterval; ; interval = min(2*interval, disclosureRetryInterval) {
+		err := attempt()
 		isPermanent := errors.Is(err, service.ErrInvalid) || errors.Is(err, custody.ErrForecastTooLong) ||
 			errors.Is(err, custody.ErrHistoryTooLong)
-		if err == nil || isPermanent || !timing.Sleep(ctx, retryInterval) {
-			return false
+		if err == nil || isPermanent || !timing.Sleep(ctx, interval) {
+			return err
 		}
 	}
 }

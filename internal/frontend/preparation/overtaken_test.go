@@ -13,7 +13,11 @@ import (
 )
 
 func TestMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T) {
-	newScenario := startConsortium(t, consortium.RuleVersion4)
+	runFromRuleVersion4(t, testMovementStaysOutOfACustodyWithAnotherGiver)
+}
+
+func testMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T, ruleVersion int) {
+	newScenario := startConsortium(t, ruleVersion)
 	t.Run("open offer", func(t *testing.T) {
 		s := newScenario(t)
 		s.startAtPort()
@@ -23,7 +27,11 @@ func TestMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T) {
 			newMovement("INSP", 0))
 		movement := s.prepareBlocked(port, newMovement("GTOT", 0))[0]
 		s.commit(rival, client.Accept(&client.Custody{}), newHandoff(port, 0))
-		require.Equal(t, custody.CodeVersionMismatch, s.resubmitPayload(port, movement))
+		expectedCode := custody.CodeReadersChanged
+		if ruleVersion < consortium.RuleVersion5 {
+			expectedCode = custody.CodeVersionMismatch
+		}
+		require.Equal(t, expectedCode, s.resubmitPayload(port, movement))
 	})
 	t.Run("receive in the same request", func(t *testing.T) {
 		s := newScenario(t)
@@ -31,22 +39,38 @@ func TestMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T) {
 		results := s.submit(port, client.Receive(&client.Custody{}), newMovement("GTOT", 0))
 		s.requireReaders(results[1], port, carrier)
 		s.commit(port, newHandoff(customs, 0))
-		require.Equal(t, custody.CodeNotHolder, s.resubmitPayload(port, results[0]))
+		if ruleVersion < consortium.RuleVersion5 {
+			require.Equal(t, custody.CodeNotHolder, s.resubmitPayload(port, results[0]))
+			return
+		}
+		s.setAgreement(customs, client.Agree(&client.Custody{Company: port, ReceiverReports: true}))
+		require.Empty(t, s.resubmitPayload(port, results[0]))
+		require.Equal(t, custody.CodeReadersChanged, s.resubmitPayload(port, results[1]))
 	})
 }
 
 func TestMovementOvertakenByAReceiversReportHasItsPresentGiver(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testMovementOvertakenByAReceiversReportHasItsPresentGiver)
+}
+
+func testMovementOvertakenByAReceiversReportHasItsPresentGiver(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	s.startAtPort()
 	s.setAgreement(port, client.Agree(&client.Custody{Company: customs, ReceiverReports: true}))
 	movement := s.prepareBlocked(port, newMovement("GTOT", 0))[0]
 	s.commit(customs, client.Receive(&client.Custody{}), newHandoff(port, 0))
 	code := s.resubmitPayload(port, movement)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, code, "it is encrypted for carrier") })
+	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
+		require.NotEmpty(t, code, "it is encrypted for carrier")
+	})
 }
 
 func TestFormerPrefixOwnerReadsNoOvertakenHandoff(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testFormerPrefixOwnerReadsNoOvertakenHandoff)
+}
+
+func testFormerPrefixOwnerReadsNoOvertakenHandoff(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	s.commit(carrier, client.Register(&client.Custody{}))
 	s.setPrefix(rival, true)
 	handoff := s.prepareBlocked(carrier, newSealedHandoff(port))[0]
@@ -56,7 +80,9 @@ func TestFormerPrefixOwnerReadsNoOvertakenHandoff(t *testing.T) {
 		&nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}})
 	require.NoError(t, err)
 	readers := s.listReaders(response.Results[0])
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, readers, rival) })
+	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
+		require.NotContains(t, readers, rival)
+	})
 }
 
 // The node sends no further disclosure for a payload that is already encrypted, as if it had stopped after the commit.

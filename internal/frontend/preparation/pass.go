@@ -33,6 +33,10 @@ func (p *pass) hasRuleVersion3() bool {
 	return p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion3)
 }
 
+func (p *pass) hasRuleVersion5() bool {
+	return p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion5)
+}
+
 func (p *pass) completeItems(ctx context.Context) error {
 	config, items := p.forecast.Clock.Config, p.items
 	// readEnds holds, for each container, the index after its last item that needs the state. Agreements have none.
@@ -48,7 +52,7 @@ func (p *pass) completeItems(ctx context.Context) error {
 		predictsAll = predictsAll ||
 			(operation.Atomic.IsValid() && readersDependOnOutcome(operation, p.Opener.Company, config))
 	}
-	proofBytes := 0
+	proofBytes, keyBytes := 0, 0
 	for index := range items {
 		next := &items[index]
 		if end := readEnds[next.operation.Container]; index < end || predictsAll {
@@ -64,9 +68,12 @@ func (p *pass) completeItems(ctx context.Context) error {
 			return fmt.Errorf("%w: transaction %d: the proofs of the request exceed its limit of %d bytes; split it",
 				service.ErrInvalid, next.offset, service.MaxSharedRequestBytes)
 		}
+		if keyBytes += custody.WrappedKeyBytes * len(next.operation.DisclosedKeys); keyBytes > maxEncryptedRequestBytes {
+			return newEncryptedSizeError(next)
+		}
 	}
 	if predictsAll {
-		pinAbort(items, p.query.GetProgress().Applied.Size)
+		pinAbort(items, p.query.GetProgress().Applied.Size, p.hasRuleVersion5())
 	}
 	for index := range items {
 		if next := &items[index]; next.isPublicByDefault && next.isRejectionExpected {

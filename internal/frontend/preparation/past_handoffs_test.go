@@ -54,7 +54,11 @@ func TestPastHandoffIsCheckedAfterThePendingOperationsOfItsContainer(t *testing.
 }
 
 func TestHoldersMovesUnderALeaseTakeOneBatchEach(t *testing.T) {
-	newScenario := startConsortium(t, consortium.RuleVersion4)
+	runFromRuleVersion4(t, testHoldersMovesUnderALeaseTakeOneBatchEach)
+}
+
+func testHoldersMovesUnderALeaseTakeOneBatchEach(t *testing.T, ruleVersion int) {
+	newScenario := startConsortium(t, ruleVersion)
 	// On a slow machine, the lease of an attempt can expire or be renewed.
 	for name, move := range map[string]*nerovav1.Transaction{
 		"dated movement": newMovement("GTIN", 3), "undated movement": newMovement("GTIN", 0),

@@ -10,7 +10,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -18,7 +17,11 @@ import (
 
 // Without its private encryption key, port commits a remark but cannot disclose it.
 func TestPendingDisclosureIsUnavailableForEachRecipient(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testPendingDisclosureIsUnavailableForEachRecipient)
+}
+
+func testPendingDisclosureIsUnavailableForEachRecipient(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	s.startAtPort()
 	s.setPrefix(rival, true)
 	sender := s.getCompany(port)

@@ -35,15 +35,20 @@ func (s *scenario) setPrefix(company string, isReserved bool) {
 // resubmitPayload submits the encrypted payload of result. A node does not prepare it again, so this equals a request
 // that all entries since result have overtaken.
 func (s *scenario) resubmitPayload(sender string, result *nerovav1.Result) (code string) {
+	return s.resubmit(sender, result).Code
+}
+
+// resubmit is resubmitPayload with the whole result.
+func (s *scenario) resubmit(sender string, result *nerovav1.Result) *nerovav1.Result {
 	call := &nerovav1.ContractCall{Contract: custody.Name, Shared: true, Payload: s.readPayload(result)}
 	response, err := s.clients[sender].Submit(s.t.Context(),
 		&nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}})
 	require.NoError(s.t, err)
-	return response.Results[0].Code
+	return response.Results[0]
 }
 
 func TestRefusedCorrectionNamesRuleVersion4OnlyBeforeIt(t *testing.T) {
-	runUnderRuleVersions3And4(t, func(s *scenario) {
+	runFromRuleVersion3(t, func(s *scenario) {
 		expectedText := "with disclose, or send it a receipt"
 		if s.ruleVersion < consortium.RuleVersion4 {
 			expectedText = "with disclose, which needs rule version 4, or send it a receipt"

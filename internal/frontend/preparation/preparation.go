@@ -21,8 +21,18 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// sealingBytes is about what encryption adds to a payload.
-const sealingBytes = 48
+const (
+	// sealingBytes is about what encryption adds to a payload.
+	sealingBytes = 48
+	// maxEncryptedRequestBytes ends the preparation of a request that the service would refuse. Each wrapped key takes an
+	// HPKE encryption, so the node must not compute all of them first.
+	maxEncryptedRequestBytes = service.MaxSharedRequestBytes + ledger.MaxEncryptionBytes
+)
+
+func newEncryptedSizeError(next *item) error {
+	return fmt.Errorf("%w: transaction %d: with its encryption, the request exceeds its limit of %d bytes; split it",
+		service.ErrInvalid, next.offset, maxEncryptedRequestBytes)
+}
 
 // Preparer submits requests through one node. It is safe for concurrent use once its exported fields are set.
 type Preparer struct {
@@ -197,7 +207,7 @@ func (p *Preparer) sealAndSubmit(
 		var err error
 		if needsSealing(&next.operation) {
 			readers = listReaders(readers[:0], progress.Company, progress.Keyring.Config, next)
-			p.addContractChecks(&next.operation, progress.Keyring.Config, len(readers))
+			p.addContractChecks(&next.operation, progress.Keyring.Config, readers)
 			buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
 		} else {
 			next.operation.Readers, next.operation.Visibility = nil, custody.VisibilityInvolved
@@ -205,6 +215,9 @@ func (p *Preparer) sealAndSubmit(
 		}
 		if err != nil {
 			return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
+		}
+		if len(buffer) > maxEncryptedRequestBytes {
+			return newEncryptedSizeError(next)
 		}
 		request.Prepared[next.offset].Payload = buffer[start:]
 	}

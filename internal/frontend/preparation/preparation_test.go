@@ -471,10 +471,13 @@ var version3Cases = map[string]func(s *scenario){
 		s.requireReaders(hold, customs)
 		handoff := client.Handoff(&client.Custody{To: port, Seals: []string{"S1"}})
 		operation := s.readOperation(s.commit(carrier, client.Register(&client.Custody{}), handoff))
-		if s.ruleVersion == consortium.RuleVersion3 {
+		switch s.ruleVersion {
+		case consortium.RuleVersion3:
 			require.True(s.t, operation.OmitsPrefixOwner)
-		} else {
+		case consortium.RuleVersion4:
 			require.EqualValues(s.t, 1+slices.Index(companies, carrier), operation.PrefixOwnerID, "the sender's own ID")
+		default:
+			require.True(s.t, operation.DisclosesToInvolved)
 		}
 	},
 	"late movement follows its transfer in one request": func(s *scenario) {
@@ -665,23 +668,29 @@ func TestRoundsOfOneSecondWithOtherSealsCommit(t *testing.T) {
 }
 
 func TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated(t *testing.T) {
-	runUnderRuleVersions3And4(t, testLiveReportWithDetailsAndAWholeSecondIsNotRepeated)
+	runFromRuleVersion3(t, testLiveReportWithDetailsAndAWholeSecondIsNotRepeated)
 }
 
-func runUnderRuleVersions3And4(t *testing.T, test func(s *scenario)) {
-	for _, ruleVersion := range []int{consortium.RuleVersion3, consortium.RuleVersion4} {
-		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) { test(startConsortium(t, ruleVersion)(t)) })
-	}
+func runFromRuleVersion3(t *testing.T, test func(s *scenario)) {
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+		test(startConsortium(t, ruleVersion)(t))
+	})
+}
+
+// runFromRuleVersion4 runs test under each rule version from 4 on, in parallel.
+func runFromRuleVersion4(t *testing.T, test func(t *testing.T, ruleVersion int)) {
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion4, func(t *testing.T, ruleVersion int) {
+		t.Parallel()
+		test(t, ruleVersion)
+	})
 }
 
 // requireFromRuleVersion4 runs check, and expects it to fail under an earlier rule version.
 func (s *scenario) requireFromRuleVersion4(check func(t require.TestingT)) {
-	if s.ruleVersion < consortium.RuleVersion4 {
-		knownbug.ExpectFailure(s.t, check)
-	} else {
-		check(s.t)
-	}
+	knownbug.ExpectFailureIf(s.t, s.ruleVersion < consortium.RuleVersion4, check)
 }
+
+func (s *scenario) isBeforeVersion5() bool { return s.ruleVersion < consortium.RuleVersion5 }
 
 func testLiveReportWithDetailsAndAWholeSecondIsNotRepeated(s *scenario) {
 	eventTime := formatLiveTime(0)
@@ -724,7 +733,7 @@ func TestLateMovementFollowsTwoTransfersInOneRequest(t *testing.T) {
 
 // A node does not prepare an encrypted payload again, so sending one after a transfer equals being overtaken by it.
 func TestOvertakenHoldReleaseAndRemarkReachTheNewHolder(t *testing.T) {
-	runUnderRuleVersions3And4(t, testOvertakenHoldReleaseAndRemarkReachTheNewHolder)
+	runFromRuleVersion3(t, testOvertakenHoldReleaseAndRemarkReachTheNewHolder)
 }
 
 func testOvertakenHoldReleaseAndRemarkReachTheNewHolder(s *scenario) {
@@ -767,7 +776,7 @@ func (s *scenario) readPayload(result *nerovav1.Result) []byte {
 }
 
 func TestOperationOvertakenByAPrefixTransferIsRejected(t *testing.T) {
-	runUnderRuleVersions3And4(t, func(s *scenario) {
+	runFromRuleVersion3(t, func(s *scenario) {
 		newSealedMovement := func() *nerovav1.Transaction { return client.Movement(&client.Custody{Remark: "dent"}) }
 		newSealedHandoff := func() *nerovav1.Transaction { return client.Handoff(&client.Custody{To: port, Remark: "dent"}) }
 		unreservedMovement := s.commit(carrier, client.Register(&client.Custody{}), newSealedMovement())
@@ -780,7 +789,14 @@ func TestOperationOvertakenByAPrefixTransferIsRejected(t *testing.T) {
 		s.requireReaders(s.commit(carrier, newSealedHandoff()), carrier, port, customs)
 		s.commit(port, newHandoff(carrier, 0))
 		for _, original := range []*nerovav1.Result{unreservedMovement, movement, handoff} {
-			code := s.resubmitPayload(carrier, original)
+			result := s.resubmit(carrier, original)
+			code := result.Code
+			// The new owner then gets the key after the commit. The movements are rejected for their giver.
+			if s.ruleVersion >= consortium.RuleVersion5 && original == handoff {
+				require.Empty(s.t, code)
+				s.requireReaders(result, carrier, port, customs)
+				continue
+			}
 			require.Contains(s.t, []string{"", custody.CodeReadersChanged}, code)
 			s.requireFromRuleVersion4(func(t require.TestingT) { require.Equal(t, custody.CodeReadersChanged, code) })
 		}

@@ -252,7 +252,10 @@ func (r *readerRun) overtakeMovement() {
 	sender, receiver := r.holder, r.drawReceiver(r.holder)
 	r.setAgreement(receiver, client.Revoke(&client.Custody{Company: sender}))
 	r.commit(sender, newHandoff(receiver, 0))
-	blocked, preparedReaders := r.prepareBlocked(sender, newMovement("INSP", 0))[0], []string{sender, r.giver, rival}
+	blocked, preparedReaders := r.prepareBlocked(sender, newMovement("INSP", 0))[0], []string{sender, r.giver}
+	if r.ruleVersion < consortium.RuleVersion5 {
+		preparedReaders = append(preparedReaders, rival)
+	}
 	r.expectReaders(blocked, preparedReaders)
 	choice := r.random.IntN(3)
 	if choice > 0 {
@@ -304,7 +307,11 @@ func (r *readerRun) runStep() {
 }
 
 func TestOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T) {
-	newScenario, expected := startConsortium(t, consortium.RuleVersion4), map[string][]string{}
+	runFromRuleVersion4(t, testOnlyTheModelledReadersDecryptAnyRawEntry)
+}
+
+func testOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T, ruleVersion int) {
+	newScenario, expected := startConsortium(t, ruleVersion), map[string][]string{}
 	s := newScenario(t)
 	s.setPrefix(rival, true)
 	for seed := range uint64(4) {

@@ -44,11 +44,17 @@ func namesInactiveCompany(operation *custody.Operation, config *consortium.Confi
 	return isInactive(operation.Company) || slices.ContainsFunc(operation.Readers, isInactive)
 }
 
+// isEncryptedForPrefixOwner reports whether the readers of the payload of operation include the owner of the prefix.
+// Otherwise, with the default visibility, that owner gets the key after the commit.
+func isEncryptedForPrefixOwner(operation *custody.Operation, config *consortium.Config) bool {
+	return operation.Visibility == custody.VisibilityInvolved && !isDisclosedAfterCommit(operation, config) &&
+		!config.HasRuleVersion(consortium.RuleVersion5)
+}
+
 // addsPrefixOwner reports whether the owner of the container's prefix reads operation, which sender sends, for that
 // reason alone. Before rule version 4, governance can end that ownership at once, so no lease covers it.
 func addsPrefixOwner(operation *custody.Operation, sender string, config *consortium.Config) bool {
-	return operation.Visibility == custody.VisibilityInvolved && operation.HasThirdPartyOwner(config, sender) &&
-		!isDisclosedAfterCommit(operation, config) &&
+	return isEncryptedForPrefixOwner(operation, config) && operation.HasThirdPartyOwner(config, sender) &&
 		!slices.Contains(operation.Readers, custody.FindPrefixOwner(config, operation.Container))
 }
 
@@ -62,8 +68,8 @@ func readersDependOnOutcome(operation *custody.Operation, sender string, config 
 }
 
 // addContractChecks lets the contract of rule version 3 check what no confirmation has shown about operation, which is
-// about to be encrypted for readerCount members.
-func (p *Preparer) addContractChecks(operation *custody.Operation, config *consortium.Config, readerCount int) {
+// about to be encrypted for readers.
+func (p *Preparer) addContractChecks(operation *custody.Operation, config *consortium.Config, readers []string) {
 	if !config.HasRuleVersion(consortium.RuleVersion3) {
 		return
 	}
@@ -73,11 +79,17 @@ func (p *Preparer) addContractChecks(operation *custody.Operation, config *conso
 	case operation.Visibility != custody.VisibilityInvolved:
 	case isDisclosedAfterCommit(operation, config):
 		operation.DisclosesToInvolved = true
+	case config.HasRuleVersion(consortium.RuleVersion5):
+		operation.DisclosesToInvolved = true
+		if owner := custody.FindPrefixOwner(config, operation.Container); slices.Contains(readers, owner) &&
+			owner != p.Opener.Company && owner != operation.Company {
+			operation.PrefixOwnerID = config.GetMemberID(owner)
+		}
 	case operation.HasThirdPartyOwner(config, p.Opener.Company):
 		if isVersion4 {
 			operation.PrefixOwnerID = config.GetMemberID(custody.FindPrefixOwner(config, operation.Container))
 		}
-	case readerCount >= len(config.Members) && config.Participants == nil:
+	case len(readers) >= len(config.Members) && config.Participants == nil:
 	case !isVersion4:
 		operation.OmitsPrefixOwner = operation.Company != ""
 	case operation.Kind != custody.KindRegister:
@@ -91,7 +103,7 @@ func listReaders(readers []string, sender string, config *consortium.Config, nex
 	readers = append(append(readers, sender, next.namedCompany), operation.Readers...)
 	if !isDisclosedAfterCommit(operation, config) && !next.isRejectionExpected {
 		readers = append(append(readers, operation.Company), next.readers...)
-		if operation.Visibility == custody.VisibilityInvolved {
+		if isEncryptedForPrefixOwner(operation, config) {
 			readers = append(readers, custody.FindPrefixOwner(config, operation.Container))
 		}
 	}
@@ -115,7 +127,7 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 		if operation.Visibility == custody.VisibilityInvolved && next.readers == nil {
 			giver, err := p.forecast.FindPreviousHolder(container)
 			if next.readers = []string{giver}; kind == custody.KindMovement && p.hasRuleVersion3() {
-				p.pinCustody(next, container)
+				p.pinCustody(next, container, giver)
 			}
 			return err
 		}
@@ -129,10 +141,17 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 	return nil
 }
 
-// pinCustody keeps the holder's movement next out of a custody with another giver. The contract has no condition on
-// the giver, so this covers the two cases in which other companies alone can start such a custody: a receipt in the
-// same request, and an open offer. A version on every movement would reject the holder's concurrent ones.
-func (p *pass) pinCustody(next *item, container *custody.Container) {
+// pinCustody keeps the holder's movement next out of a custody with another giver. Before rule version 5 the contract
+// has no condition on the giver, so this then covers two cases: a receipt in the same request, and an open offer. A
+// version on every movement would reject the holder's concurrent ones.
+func (p *pass) pinCustody(next *item, container *custody.Container, giver string) {
+	if p.hasRuleVersion5() {
+		next.operation.GiverID = p.forecast.Clock.Config.GetMemberID(cmp.Or(giver, p.Opener.Company))
+		if container.IsAfterReversal() {
+			next.operation.HolderIndex = container.HolderIndex
+		}
+		return
+	}
 	if custody.IsForecastIndex(container.HolderIndex) {
 		offset := next.offset - int(p.forecast.GetDistance(container.HolderIndex))
 		index := sort.Search(len(p.items), func(index int) bool { return p.items[index].offset >= offset })

@@ -71,11 +71,12 @@ func (p *pass) pinRejection(next *item, container *custody.Container, code strin
 }
 
 // pinAbort removes the unnamed readers of all items of an atomic request if it can make sure that one of them stays
-// rejected. The obstacles keep their codes, and the others get contract.CodeAtomicAborted. If every obstacle can end
-// and takes no condition, the request keeps its readers, and so may commit. The chain has chainSize entries.
-func pinAbort(items []item, chainSize uint64) {
+// rejected. The obstacles keep their codes, and the others get contract.CodeAtomicAborted. Before rule version 5 some
+// obstacles take no condition. A request with only those keeps its readers, and so may commit. The chain has chainSize
+// entries.
+func pinAbort(items []item, chainSize uint64, isVersion5 bool) {
 	for index := range items {
-		if pinObstacle(&items[index], chainSize) {
+		if pinObstacle(&items[index], chainSize, isVersion5) {
 			for index := range items {
 				items[index].isRejectionExpected = true
 			}
@@ -85,9 +86,11 @@ func pinAbort(items []item, chainSize uint64) {
 }
 
 // pinObstacle reports whether next is predicted to be rejected and cannot commit. It adds the condition for that.
-func pinObstacle(next *item, chainSize uint64) bool {
+func pinObstacle(next *item, chainSize uint64, isVersion5 bool) bool {
 	switch operation, code := &next.operation, next.predictedCode; {
 	case code == "":
+	case isVersion5:
+		operation.IsRejectionExpected = true
 	case code == custody.CodeRegistrationLimit: // The contract checks the condition first, which would hide that code.
 	case operation.Kind.TakesEvent():
 		operation.IsRejectionExpected = true
@@ -100,11 +103,13 @@ func pinObstacle(next *item, chainSize uint64) bool {
 }
 
 // withholdKeys erases the keys of disclosure, whose rejection is predicted. Their indexes stay, so that the contract
-// gives the true cause. A disclosure takes no IsRejectionExpected, so it becomes an incomplete atomic request, which
-// never commits either.
-func withholdKeys(disclosure *custody.Operation) {
+// gives the true cause. Before rule version 5 a disclosure takes no IsRejectionExpected, so it becomes an incomplete
+// atomic request, which never commits either.
+func (p *pass) withholdKeys(disclosure *custody.Operation) {
 	for position := range disclosure.DisclosedKeys {
 		clear(disclosure.DisclosedKeys[position].Wrapped[:])
 	}
-	disclosure.Atomic = contract.AtomicPosition{Count: 2}
+	if disclosure.IsRejectionExpected = p.hasRuleVersion5(); !disclosure.IsRejectionExpected {
+		disclosure.Atomic = contract.AtomicPosition{Count: 2}
+	}
 }

@@ -39,7 +39,7 @@ func TestAbortIsPinnedOnAnOperationThatKeepsItsCode(t *testing.T) {
 	} {
 		operation := custody.Operation{Kind: obstacle.kind, Reference: obstacle.reference}
 		items := newAtomicItems(2, item{operation: operation, predictedCode: obstacle.code})
-		pinAbort(items, chainSize)
+		pinAbort(items, chainSize, false)
 		for index, next := range items {
 			require.Equal(t, obstacle.isPinned, next.isRejectionExpected, obstacle)
 			require.Equal(t, index == 1 && obstacle.hasCondition, next.operation.IsRejectionExpected, obstacle)

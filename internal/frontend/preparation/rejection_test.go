@@ -3,6 +3,7 @@ package preparation_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func newSealedHandoff(receiver string) *nerovav1.Transaction {
@@ -145,9 +147,9 @@ var version4RejectionCases = map[string]func(s *scenario){
 			require.NoError(s.t, err)
 			require.Equal(s.t, []string{contract.CodeAtomicAborted, code}, []string{results[0].Code, results[1].Code})
 			require.EqualValues(s.t, 2, s.readOperation(results[0]).Atomic.Count)
-			if code != custody.CodeOnHold { // TestRequestThatABlockedConfirmationAbortsReachesNoGiver has that case.
-				s.requireReaders(results[0], port)
-			}
+			knownbug.ExpectFailureIf(s.t, code == custody.CodeOnHold && s.isBeforeVersion5(), func(t require.TestingT) {
+				require.Equal(t, []string{port}, s.listReaders(results[0]))
+			})
 		}
 	},
 	"atomic request takes no disclosure": func(s *scenario) {
@@ -170,7 +172,11 @@ var version4RejectionCases = map[string]func(s *scenario){
 		require.Equal(s.t, custody.CodeTooManyEntries, rejected.Code)
 		require.Zero(s.t, s.readOperation(rejected).DisclosedKeys[0].Wrapped)
 		s.commit(carrier, newHandoff(rival, 0))
-		require.Equal(s.t, contract.CodeAtomicAborted, s.resubmitPayload(rival, rejected))
+		expectedCode := custody.CodeReadersChanged
+		if s.ruleVersion < consortium.RuleVersion5 {
+			expectedCode = contract.CodeAtomicAborted
+		}
+		require.Equal(s.t, expectedCode, s.resubmitPayload(rival, rejected))
 	},
 }
 
@@ -190,7 +196,11 @@ func TestRejectedOperationReachesOnlyTheCompaniesThatItNames(t *testing.T) {
 }
 
 func TestReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	runFromRuleVersion4(t, testReadersOfOneEventStayWithinTheLimitOfAGrant)
+}
+
+func testReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	names := s.admitParticipants(groupkey.MaxReaderCount)
 	s.startAtPort()
 	s.requireRefusal("limit is 100", port, client.Handoff(&client.Custody{To: carrier, Remark: "x", Readers: names[1:]}))
@@ -205,6 +215,24 @@ func TestReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T) {
 	}
 	s.requireRefusal("100 readers, which is the limit", port, newDisclosure(movement, customs))
 	s.requireReaders(s.commit(port, newSealCorrection(movement.Position)), port, carrier)
+
+	movement = s.commit(port, newMovement("GTOT", 3))
+	for index := range disclosures {
+		disclosures[index] = newDisclosure(movement, names[index])
+	}
+	first := s.submit(port, disclosures...)[0]
+	code := s.resubmitDisclosure(port, first, customs)
+	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
+		require.Equal(t, custody.CodeReadersChanged, code)
+	})
+
+	// The grants of these readers exceed the request's limit long before the last transaction.
+	remarks := make([]*nerovav1.Transaction, 1000)
+	for index := range remarks {
+		readers := slices.Delete(slices.Clone(names), index%100, index%100+1)
+		remarks[index] = client.Remark(&client.Custody{Remark: "x", Readers: slices.Delete(readers, index/100, index/100+1)})
+	}
+	s.requireRefusal("with its encryption, the request exceeds", port, remarks...)
 }
 
 // admitParticipants admits count participants, whose nodes never start, and returns their names.

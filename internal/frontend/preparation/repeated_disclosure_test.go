@@ -2,13 +2,16 @@ package preparation_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 )
+
+// repetitionTimeout is the longest timeout of a request.
+const repetitionTimeout = time.Minute
 
 // submitRepeatable sends transaction, and returns its result and a function that repeats its request.
 func (s *scenario) submitRepeatable(sender string, transaction *nerovav1.Transaction) (*nerovav1.Result, func()) {
@@ -18,7 +21,10 @@ func (s *scenario) submitRepeatable(sender string, transaction *nerovav1.Transac
 	require.NoError(s.t, err)
 	s.listReaders(first.Results[0])
 	return first.Results[0], func() {
-		request := &nerovav1.SubmitRequest{RequestId: first.RequestId, Transactions: []*nerovav1.Transaction{transaction}}
+		request := &nerovav1.SubmitRequest{
+			RequestId: first.RequestId, Transactions: []*nerovav1.Transaction{transaction},
+			TimeoutMs: uint32(repetitionTimeout.Milliseconds()),
+		}
 		repeated, err := s.clients[sender].SubmitRequest(s.t.Context(), request)
 		require.NoError(s.t, err)
 		require.Equal(s.t, first.Results[0].Position, repeated.Results[0].Position)
@@ -81,6 +87,8 @@ var laterEntryCases = map[string]func(s *scenario){
 
 func TestLaterEntriesAddNoDisclosureToARequest(t *testing.T) {
 	for name, run := range laterEntryCases {
-		t.Run(name, func(t *testing.T) { run(startConsortium(t, consortium.RuleVersion4)(t)) })
+		t.Run(name, func(t *testing.T) {
+			runFromRuleVersion4(t, func(t *testing.T, ruleVersion int) { run(startConsortium(t, ruleVersion)(t)) })
+		})
 	}
 }
