@@ -56,6 +56,11 @@ func (a *adminAPI) RemoveNode(
 		return nil, status.Errorf(codes.InvalidArgument, "name %.200v", err)
 	}
 	return a.runChange(ctx, "remove node", request.GetName(), func(ctx context.Context) error {
+		if !request.GetAcceptLostSegments() {
+			if err := a.node.checkRemainingChains(ctx, request.GetName()); err != nil {
+				return err
+			}
+		}
 		return a.node.log.RemoveNode(ctx, request.GetName())
 	})
 }

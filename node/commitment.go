@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 const (
@@ -50,9 +52,9 @@ func (n *node) compareSharedState() error {
 		}
 		// The pause ends if the node installs a copy of the ledger for another reason.
 		for n.service.GetProgress().SharedPause != nil {
-			isIntact := func(peer string) bool { return n.queryIntactState(peer, divergence.Certified.Point) }
-			if slices.ContainsFunc(n.listRepairSources(), isIntact) {
-				return fmt.Errorf("%w: %w", errWrongState, divergence)
+			point := divergence.Certified.Point
+			if peers := n.listIntactPeers(n.listRepairSources(), point); len(peers) > 0 {
+				return fmt.Errorf("%w: %w; %w", errWrongState, divergence, wrongStateEvidence{point, peers})
 			}
 			if !timing.WaitForTick(n.ctx, intactStateInterval) {
 				return nil
@@ -61,14 +63,49 @@ func (n *node) compareSharedState() error {
 	}
 }
 
-// selectIntactSources returns the sources whose shared state is intact at point, because another may have the same
-// error and not have noticed it yet. It returns all if none can tell, as after their restart.
-func (n *node) selectIntactSources(sources []string, point commitment.Point) []string {
-	intact := slices.DeleteFunc(slices.Clone(sources), func(peer string) bool { return !n.queryIntactState(peer, point) })
-	if len(intact) == 0 {
-		return sources
+// wrongStateEvidence names the peers whose shared state was intact at the Point at which this node's was wrong. It is
+// stored as JSON with the discarded ledger.
+type wrongStateEvidence struct {
+	Point       commitment.Point
+	IntactPeers []string
+}
+
+func (e wrongStateEvidence) Error() string {
+	return fmt.Sprintf("it is intact on the nodes %q", e.IntactPeers)
+}
+
+// selectIntactSources limits the sources of the copy that replaces a wrong state, because a peer may have the same
+// error and not have noticed it. A peer that has restarted cannot tell any more, so its earlier response counts.
+func (n *node) selectIntactSources(sources []string) ([]string, error) {
+	if n.pipeline.GetAppliedIndex() != 0 {
+		return sources, nil
 	}
-	return intact
+	var evidence wrongStateEvidence
+	encoded, err := storage.ReadWrongStateEvidence(n.FS, n.GetStorageDirectory())
+	if err == nil && len(encoded) == 0 {
+		return sources, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(encoded, &evidence)
+	}
+	if err != nil {
+		n.Logger.Error("cannot read why the last ledger was discarded", "error", err)
+		evidence.Point.Kind = commitment.KindTable
+	}
+	intact := n.listIntactPeers(sources, evidence.Point)
+	if len(intact) == 0 {
+		intact = slices.DeleteFunc(slices.Clone(sources),
+			func(peer string) bool { return !slices.Contains(evidence.IntactPeers, peer) })
+	}
+	if len(intact) == 0 {
+		return nil, fmt.Errorf("no node is known to have an intact shared state at size %d; wait for the next state "+
+			"commitment, or move this node's discarded ledger away to copy from any node", evidence.Point.Size)
+	}
+	return intact, nil
+}
+
+func (n *node) listIntactPeers(peers []string, point commitment.Point) []string {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer string) bool { return !n.queryIntactState(peer, point) })
 }
 
 // queryIntactState calls the intactStateService of peer. It returns false if peer does not respond.

@@ -1,12 +1,12 @@
 package node
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -33,8 +33,9 @@ func (s *settings) moveLedgerAside(cause error) error {
 	if !isDivergence(cause) {
 		s.Logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", cause)
 		if errors.Is(cause, errWrongState) {
-			s.divergence, _ = errors.AsType[*attest.Divergence](cause)
-			return storage.DiscardAsWrong(s.FS, directory)
+			evidence, _ := errors.AsType[wrongStateEvidence](cause)
+			encoded, _ := json.Marshal(evidence) // It has only numbers and strings.
+			return storage.DiscardAsWrong(s.FS, directory, encoded)
 		}
 		if _, isReported := errors.AsType[contract.CorruptStateError](cause); isReported {
 			s.hasContractReportedDamage = true

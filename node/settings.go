@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/nerova-freight/ledger/internal/assembly"
-	"github.com/nerova-freight/ledger/internal/company/attest"
 )
 
 // Extensions are engines and contracts beyond the built-in ones, in the fields LocalEngines, GlobalEngines and
@@ -16,9 +15,7 @@ type settings struct {
 	// hasContractReportedDamage keeps this process from taking back a discarded ledger, on which the same code would
 	// fail again. The next process, which may have corrected code, takes it back if no other node has a ledger.
 	hasContractReportedDamage bool
-	// divergence is why this process has discarded its ledger as wrong. It is nil once a copy is installed.
-	divergence *attest.Divergence
-	rulesGuard rulesGuard
+	rulesGuard                rulesGuard
 }
 
 func loadSettings(configFile string, extensions Extensions) (*settings, error) {

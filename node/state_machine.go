@@ -65,8 +65,9 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 	if m.flushUpTo(flushContext, m.pipeline.GetAppliedIndex()) == nil && m.pipeline.GetAppliedIndex() >= minimumIndex {
 		return nil
 	}
-	if m.divergence != nil {
-		sourceNodes = m.selectIntactSources(sourceNodes, m.divergence.Certified.Point)
+	sourceNodes, err := m.selectIntactSources(sourceNodes)
+	if err != nil {
+		return err
 	}
 	target := catchup.Target{
 		MinimumIndex: minimumIndex, Sources: sourceNodes, IgnoresDiscarded: m.hasContractReportedDamage,
@@ -86,7 +87,6 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 		m.group.Go(func() error { return err })
 		return err
 	}
-	m.divergence = nil
 	m.Logger.Info(
 		"restored the state from other nodes",
 		"applied_index",

@@ -137,9 +137,10 @@ func (s *companyStatus) addNode(ctx context.Context, name, address string, isRea
 	})
 }
 
-func (s *companyStatus) removeNode(ctx context.Context, name string) error {
+func (s *companyStatus) removeNode(ctx context.Context, name string, acceptsLostSegments bool) error {
+	request := &nerovav1.RemoveNodeRequest{Name: name, AcceptLostSegments: acceptsLostSegments}
 	return s.changeMembership(name, func(target client.Node) error {
-		return callAdmin(ctx, s.profile, target, nerovav1.AdminClient.RemoveNode, &nerovav1.RemoveNodeRequest{Name: name})
+		return callAdmin(ctx, s.profile, target, nerovav1.AdminClient.RemoveNode, request)
 	})
 }
 
@@ -249,13 +250,18 @@ func newNodePromoteCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newNodeRemoveCommand(flags *globalFlags) *cobra.Command {
-	return flags.newAdminCommand("remove NAME", "Remove a node from the company's membership", cobra.ExactArgs(1),
+	var acceptsLostSegments bool
+	command := flags.newAdminCommand("remove NAME", "Remove a node from the company's membership", cobra.ExactArgs(1),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
 			if err := company.checkMember(arguments[0]); err != nil {
 				return "", err
 			}
-			return fmt.Sprintf("Removed %s. It can be stopped.", arguments[0]), company.removeNode(ctx, arguments[0])
+			return fmt.Sprintf("Removed %s. It can be stopped.", arguments[0]),
+				company.removeNode(ctx, arguments[0], acceptsLostSegments)
 		})
+	command.Flags().BoolVar(&acceptsLostSegments, "accept-lost-segments", false,
+		"remove the node even if it may have the only intact copy of a segment")
+	return command
 }
 
 func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
@@ -282,7 +288,7 @@ func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return "", err
 			}
-			return fmt.Sprintf("Replaced %s with %s.", oldName, newName), company.removeNode(ctx, oldName)
+			return fmt.Sprintf("Replaced %s with %s.", oldName, newName), company.removeNode(ctx, oldName, false)
 		})
 }
 

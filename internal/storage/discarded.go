@@ -24,16 +24,31 @@ func Discard(fs vfs.FS, directory string) error {
 	return nil
 }
 
-// wrongMarkerName is an empty file in a storage that DiscardAsWrong has discarded.
+// wrongMarkerName is a file in a storage that DiscardAsWrong has discarded. It is empty in release 0.4.0.
 const wrongMarkerName = "wrong-state"
 
 // DiscardAsWrong is Discard for a storage whose state passes its checksums, but is known to be wrong. The node never
-// takes that state back.
-func DiscardAsWrong(fs vfs.FS, directory string) error {
-	if err := durable.WriteBytes(fs, fs.PathJoin(directory, currentName, wrongMarkerName), nil); err != nil {
+// takes that state back. evidence is stored for ReadWrongStateEvidence.
+func DiscardAsWrong(fs vfs.FS, directory string, evidence []byte) error {
+	if err := durable.WriteBytes(fs, fs.PathJoin(directory, currentName, wrongMarkerName), evidence); err != nil {
 		return fmt.Errorf("discard the storage in %s: %w", directory, err)
 	}
 	return Discard(fs, directory)
+}
+
+// ReadWrongStateEvidence returns the evidence of the last discarded storage in directory, or nil if that is not wrong.
+func ReadWrongStateEvidence(fs vfs.FS, directory string) ([]byte, error) {
+	l := layout{fs: fs, directory: directory}
+	names := l.listDiscardedNames()
+	if len(names) == 0 || !l.isWrong(names[len(names)-1]) {
+		return nil, nil
+	}
+	file, err := fs.Open(fs.PathJoin(l.getPath(names[len(names)-1]), wrongMarkerName))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 func (l layout) isWrong(name string) bool {

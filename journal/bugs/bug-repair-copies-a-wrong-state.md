@@ -6,8 +6,10 @@
 
 **Cause.** A node discarded its ledger once any peer was intact, but copied from the first peer that answered. That peer had not noticed its own error yet.
 
-**Fix.** The node copies only from the peers that report an intact state at the certified point.
-If none can tell, as after their restart, or if the process itself restarts before the copy, it still uses any peer.
+**Fix.** The node copies only from the peers that report an intact state at the certified point. It stores that point, and the peers that were intact,
+in the discarded ledger. If no peer can tell any more, as after their restart, it copies from those. A first fix kept the point in memory, and
+used any peer then.
 
-**Test.** `TestParticipantWithADifferentSharedStateRepairsItself`. It is a race: with ten processes of eight runs each on four cores,
-nine processes failed before the fix, and none after it.
+**Cost.** If those peers are gone too, the node waits for the next state commitment. Its status says so.
+
+**Tests.** `TestRepairOfADifferentSharedStateCopiesNoWrongPeerAfterARestart`. `TestParticipantWithADifferentSharedStateRepairsItself` shows the race.

@@ -9,14 +9,15 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-func TestRemovalOfTheNodeWithTheOnlyIntactSegmentIsRefused(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
-	company := c.Companies[0]
-	remaining, removed := company.Nodes[:2], company.Nodes[2]
+// startWithOneIntactSegment returns a company of three, whose only copy of a segment is on the stopped node removed.
+func startWithOneIntactSegment(
+	t *testing.T,
+) (c *testCluster, company *cluster.Company, remaining []*cluster.Node, removed *cluster.Node) {
+	c = startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
+	company = c.Companies[0]
+	remaining, removed = company.Nodes[:2], company.Nodes[2]
 	c.putBookings(company, 0, 3000)
 	for _, member := range company.Nodes {
 		c.requireBookings(c.connectToNode(member), 3000)
@@ -32,7 +33,27 @@ func TestRemovalOfTheNodeWithTheOnlyIntactSegmentIsRefused(t *testing.T) {
 			return strings.Contains(status.Body, "damaged segments")
 		}, recoveryTimeout, pollInterval)
 	}
+	return c, company, remaining, removed
+}
 
+func TestRemovalOfTheNodeWithTheOnlyIntactSegmentIsRefused(t *testing.T) {
+	t.Parallel()
+	c, company, remaining, removed := startWithOneIntactSegment(t)
 	_, err := c.RunCommand(c.newContext(), "node", "remove", removed.Name, "--profile", company.ProfileFile)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.ErrorContains(t, err, "damaged") })
+	require.ErrorContains(t, err, "damaged")
+
+	c.startAndWaitUntilVoting(removed)
+	require.Eventually(t, func() bool {
+		_, err := c.RunCommand(c.newContext(), "node", "remove", removed.Name, "--profile", company.ProfileFile)
+		return err == nil
+	}, recoveryTimeout, pollInterval)
+	require.NoError(t, c.Stop(c.newContext(), removed))
+	c.requireBookings(c.connectToNode(remaining[0]), 3000)
+}
+
+func TestNodeIsRemovedDespiteDamagedSegmentsIfTheirLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	c, company, _, removed := startWithOneIntactSegment(t)
+	clustertest.RunCommand(t, c.Cluster, "node", "remove", removed.Name, "--accept-lost-segments",
+		"--profile", company.ProfileFile)
 }

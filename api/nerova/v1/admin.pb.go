@@ -128,10 +128,12 @@ func (x *PromoteNodeRequest) GetName() string {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Removes the node even if every remaining one has damaged segments, or lacks the shared entries before its snapshot.
+	AcceptLostSegments bool `protobuf:"varint,2,opt,name=accept_lost_segments,json=acceptLostSegments,proto3" json:"accept_lost_segments,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
@@ -169,6 +171,13 @@ func (x *RemoveNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetAcceptLostSegments() bool {
+	if x != nil {
+		return x.AcceptLostSegments
+	}
+	return false
 }
 
 type TransferLeadershipRequest struct {
@@ -478,9 +487,10 @@ const file_nerova_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\"(\n" +
 	"\x12PromoteNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"'\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"Y\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x14accept_lost_segments\x18\x02 \x01(\bR\x12acceptLostSegments\"/\n" +
 	"\x19TransferLeadershipRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0e\n" +
 	"\fVouchRequest\"\x1a\n" +

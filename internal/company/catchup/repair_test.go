@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
@@ -173,8 +172,11 @@ func TestDiscardedStorageIsCompletedWithTheStateFilesOfAnother(t *testing.T) {
 			node.FlipBit("current/tables/" + files[1-index].GetName())
 			node.FlipBit(fmt.Sprintf("current/private/%010d.segment", index))
 		}
-		discard := map[bool]func(vfs.FS, string) error{false: storage.Discard, true: storage.DiscardAsWrong}
-		require.NoError(t, discard[name == "undamaged"](node.FS, storagetest.Directory))
+		if name == "undamaged" {
+			require.NoError(t, storage.DiscardAsWrong(node.FS, storagetest.Directory, nil))
+		} else {
+			require.NoError(t, storage.Discard(node.FS, storagetest.Directory))
+		}
 		node.Reopen()
 	}
 	fetchSnapshot := func(name string, minimumIndex uint64, sources ...string) error {

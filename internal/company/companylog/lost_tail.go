@@ -109,6 +109,27 @@ func (c *Core) extendTailCopy(source string, entries []local.Entry) {
 	}
 }
 
+// adoptPartialTailCopies extends the log with the members' copies that end before the lost tail. Their source can be a
+// read replica, whose entries no election recovers.
+func (c *Core) adoptPartialTailCopies() {
+	if c.getCopyableTail().Index == 0 {
+		return
+	}
+	for _, member := range c.saved.configuration.members {
+		copied, lastIndex := c.tailCopies[member.Name], c.log.GetLastIndex()
+		isOutdated := func(entry local.Entry) bool {
+			return entry.Term > c.saved.Term || entry.Index <= lastIndex && entry.Term < c.getTerm(entry.Index)
+		}
+		if len(copied) > 0 && copied[0].Index == c.commitIndex+1 && copied[len(copied)-1].Index > lastIndex &&
+			!slices.ContainsFunc(copied, isOutdated) {
+			c.logger.Info("copied a part of the damaged tail of the company log", "source", member.Name,
+				"last_index", copied[len(copied)-1].Index)
+			engineHost{c}.Append(copied)
+			c.restartEngine()
+		}
+	}
+}
+
 // matchesTail reports whether entries continue the committed log up to tail.
 func (c *Core) matchesTail(entries []local.Entry, tail wal.LogEnd) bool {
 	digest := c.getLogPoint(c.commitIndex).digest

@@ -108,6 +108,46 @@ func TestDamagedLastWriteIsCopiedFromAReadReplicaThatStartsLater(t *testing.T) {
 	})
 }
 
+func TestVouchKeepsThePartOfALostTailThatARunningNodeHolds(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, isHolderAReplica := range []bool{false, true} {
+			c := startClusterWithOneSegment(t, engine, 3, false)
+			holder := c.listFollowers()[0]
+			if isHolderAReplica {
+				holder = c.addReadReplica()
+			}
+			c.runFor(time.Second)
+			syncCounts := map[*testNode]uint64{}
+			for _, node := range c.nodes {
+				node.isFlushDisabled = true
+				if node != holder {
+					syncCounts[node] = node.core.log.GetSyncCount()
+				}
+			}
+			first := c.commitOnAllNodes()
+			keptCount := len(c.committed)
+			c.commitWithout(holder)
+			c.heal()
+			c.committed, c.packets = c.committed[:keptCount:keptCount], nil
+			for _, node := range c.nodes {
+				if node.cutPower(); node != holder {
+					node.zeroFramesAfter(syncCounts[node])
+				}
+				node.start()
+			}
+			c.requireNoLeader(c.nodes...)
+			for _, node := range c.nodes {
+				if node != holder {
+					require.NoError(t, node.core.Vouch())
+				}
+			}
+			require.Contains(t, c.waitForLeader().records, first)
+			c.commitRecords(1)
+			c.waitUntilHealthy()
+		}
+	})
+}
+
 func TestFourOfFiveNodesElectALeaderAfterATornEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for _, isFifthWiped := range []bool{false, true} {

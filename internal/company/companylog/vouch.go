@@ -10,7 +10,7 @@ import (
 )
 
 // An operator's vouch accepts the loss of entries that exist nowhere. It gives up neither an entry that this node's
-// state has applied, nor one that a running voter holds.
+// state has applied, nor one that a running member holds.
 
 // candidateLogLifetime exceeds the longest interval between the pre-votes of a voter that has no leader.
 const candidateLogLifetime = 5 * time.Second
@@ -81,6 +81,9 @@ func (c *Core) Vouch() error {
 func (c *Core) vouchForCurrentLog() error {
 	if err := c.checkCommittedEntries(); err != nil {
 		return err
+	}
+	if !c.repair.isActive() {
+		c.adoptPartialTailCopies()
 	}
 	if c.diskState != diskVerified || c.hasUncommittedDamage() {
 		if err := c.checkAppliedEntries(); err != nil {

@@ -367,7 +367,7 @@ func TestNodeWithoutALedgerRebuildsTheDiscardedOneOfAnother(t *testing.T) {
 	for _, node := range c.nodes {
 		discard := storage.Discard
 		if node == wrong {
-			discard = storage.DiscardAsWrong
+			discard = func(fs vfs.FS, directory string) error { return storage.DiscardAsWrong(fs, directory, nil) }
 		}
 		require.NoError(t, node.replica.Reload(func() error { return discard(node.fs, "ledger") }))
 	}

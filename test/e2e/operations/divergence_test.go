@@ -21,6 +21,11 @@ import (
 // corruptFirstContainer restarts node with one bit of its container table changed, under valid checksums.
 func corruptFirstContainer(t *testing.T, testCluster *cluster.Cluster, node *cluster.Node) {
 	require.NoError(t, testCluster.Stop(newTestContext(t), node))
+	corruptStoppedNode(t, node)
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), node))
+}
+
+func corruptStoppedNode(t *testing.T, node *cluster.Node) {
 	nodeConfig, err := config.Load(node.ConfigFile)
 	require.NoError(t, err)
 	secret, err := nodeConfig.LoadCompanySecret()
@@ -31,13 +36,14 @@ func corruptFirstContainer(t *testing.T, testCluster *cluster.Cluster, node *clu
 	lane := opened.GetLane(storage.SharedChain)
 	require.NoError(t, sharedlane.LoadContainerTable(lane.State, nil))
 	table := lane.State.GetResidentTable()
-	row, err := table.TakeSnapshot().ReadPage(nil, 0)
+	rows := table.TakeSnapshot()
+	page, err := rows.ReadPage(nil, 0)
 	require.NoError(t, err)
+	row := page[:len(page)/rows.GetRowCount()]
 	row[len(row)-1] ^= 1
 	table.Put(row)
 	require.NoError(t, lane.BeginFlush(lane.GetMetadata()).Commit())
 	require.NoError(t, opened.Close())
-	require.NoError(t, testCluster.StartAndWait(newTestContext(t), node))
 }
 
 // requestStateCommitment asks for a receipt that needs a new point.
@@ -70,6 +76,37 @@ func TestNodeWithADifferentSharedStateRepairsItself(t *testing.T) {
 	corruptFirstContainer(t, testCluster, follower)
 	requestStateCommitment(t, testCluster, company)
 	waitForRepair(t, testCluster, follower)
+}
+
+// All three nodes restart after the first has discarded its ledger, and the second has an error that it cannot notice.
+func TestRepairOfADifferentSharedStateCopiesNoWrongPeerAfterARestart(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	company := testCluster.Companies[0]
+	repaired, wrong, intact := company.Nodes[0], company.Nodes[1], company.Nodes[2]
+	clustertest.TrimLogs(t, testCluster, company.Nodes, func(node *cluster.Node) {
+		runAs(t, testCluster, company, "record", "put", "trimmed", "1", "--node", node.Name)
+	})
+	// A file in place of the copy's directory makes each copy fail.
+	obstacle := filepath.Join(repaired.DataDirectory, "ledger", "incoming")
+	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+	require.NoError(t, testCluster.Stop(newTestContext(t), wrong))
+	corruptNodes(t, testCluster, repaired)
+	transferLeadershipTo(t, testCluster, intact)
+	requestStateCommitment(t, testCluster, company)
+	waitUntil(t, "the copy fails", func() bool {
+		log, _ := os.ReadFile(repaired.LogFile)
+		return strings.Contains(string(log), "state restore failed")
+	})
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), wrong))
+	require.NoError(t, testCluster.Stop(newTestContext(t), company.Nodes...))
+	corruptStoppedNode(t, wrong)
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), wrong, intact))
+	transferLeadershipTo(t, testCluster, intact) // The leader is the last source.
+
+	require.NoError(t, os.Remove(obstacle))
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), repaired))
+	runAs(t, testCluster, company, "audit", "--node", repaired.Name, "--genesis", testCluster.GetGenesisFile())
 }
 
 func waitForRepair(t *testing.T, testCluster *cluster.Cluster, node *cluster.Node) {
