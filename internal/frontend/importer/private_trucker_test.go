@@ -64,3 +64,19 @@ func TestRowWithoutAnEventTypeSharesAnyOutsidePartyButTheTruckerOfAnArrival(t *t
 		})
 	}
 }
+
+func TestDiscardingAnArrivalSharesNoTruckerOfItsRowWithoutAnEventType(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "a gate-in", func(r *trip) {
+		response, err := r.port.Import(r.t.Context(), &options{
+			File:     []byte("container,event_type,event_time,ticket\n" + r.number + ",GTIN,2026-07-05T08:00Z,T1"),
+			Identity: "column:ticket",
+		})
+		require.NoError(r.t, err)
+		r.importTruckerRow(",2026-07-05 09:00,Smit")
+		r.requireImportWith(r.port, "", &options{Resolve: response.Rows[0].Fact, Discard: true}, "WAITING differs")
+		require.Empty(r.t, r.listEvents()[0].OutsideParty)
+		r.importTruckerRow("GTIN,2026-07-05 10:00,Smit")
+		require.Empty(r.t, r.listEvents()[0].OutsideParty)
+		r.requireWaitingCount(0)
+	})
+}

@@ -264,6 +264,12 @@ func (t *task) correctFields(fields []resolver.Field) {
 			clearedNames = append(clearedNames, field.String())
 		}
 	}
+	if _, err := custody.ParseFields(clearedNames); err != nil {
+		t.result = NewResult(StatusWaiting, CodeDiffers, "no remaining row of the move has its event type or time, which no "+
+			"correction can remove from %s; import a row with that value, or run %s", t.formatPosition(t.record.Index),
+			resolver.FormatCommand(t.Latest, "--discard"))
+		return
+	}
 	target := t.findCorrectionTarget(t.record)
 	if target != t.record {
 		values.EventType = t.record.Event.Type // It selects the offer's event instead of the acceptance's.
