@@ -205,7 +205,15 @@ func (p *Preparer) adoptRequest(request service.Request) {
 	r.deferral.isSent.Store(true)
 	r.requirements = p.findRequirements(request.ID, r.items, r.arrivalTime)
 	r.isAnswered.Store(true)
-	go p.runInBackground(p.deferred.enterAdopted(r))
+	entered := p.deferred.enterAdopted(r)
+	go func() {
+		p.runInBackground(entered)
+		// The node that received the request may have stopped, so the leader follows it like a pending one of its own.
+		if p.Service.IsLeader() {
+			ignoreAnswer := func(service.Response, error) {}
+			p.addMissedDisclosures(request.ID, r.items, time.Now(), ignoreAnswer)(service.Response{IsPending: true}, nil)
+		}
+	}()
 }
 
 // waitForLeadership returns nil once this node leads, or errNotDeferred once the adopted request r needs no
