@@ -11,12 +11,31 @@ import (
 // leaderLinkTimeout exceeds the time in which another company elects a leader, and the two leaders connect.
 const leaderLinkTimeout = 5 * time.Second
 
+// linkDefectDuration is how long a follower with links to a quorum keeps the defect, which another leader may share.
+// It doubles with each further detection until all links return, because a node that leads again may stall again.
+const linkDefectDuration = 30 * time.Second
+
 // leaderLinkDetector finds a leader that reaches nodes of a quorum of companies, but too few of their leaders.
 type leaderLinkDetector struct {
 	// failureTime is when that was first seen, or zero.
 	failureTime time.Time
 	// isDetected outlasts the leadership. If the other companies have no leaders, each node thus gives it up only once.
 	isDetected bool
+	// ledLinks holds the companies to which the node had a link when it last led, at ledTime.
+	ledLinks []string
+	ledTime  time.Time
+	// expiryCount is the number of times that linkDefectDuration has ended the defect.
+	expiryCount int
+}
+
+// endOutdatedDefect takes the links of a follower that has enough for a quorum. The missing ones may be to companies
+// that have no leader, and then the defect would keep the node from replacing a leader that is cut off.
+func (d *leaderLinkDetector) endOutdatedDefect(now time.Time, linked []string) {
+	if slices.ContainsFunc(linked, func(name string) bool { return !slices.Contains(d.ledLinks, name) }) {
+		d.isDetected = false
+	} else if d.isDetected && now.Sub(d.ledTime)>>d.expiryCount > linkDefectDuration {
+		d.isDetected, d.expiryCount = false, d.expiryCount+1
+	}
 }
 
 // recordSample reports whether the node should leave the leadership to another one. shouldReachLeaders is set for a
@@ -24,7 +43,7 @@ type leaderLinkDetector struct {
 func (d *leaderLinkDetector) recordSample(now time.Time, shouldReachLeaders, reachesLeaders bool) bool {
 	switch {
 	case reachesLeaders:
-		*d = leaderLinkDetector{}
+		d.failureTime, d.isDetected = time.Time{}, false
 	case !shouldReachLeaders:
 		d.failureTime = time.Time{}
 	case d.failureTime.IsZero():
@@ -44,7 +63,7 @@ func hasNeededLeaderLinks(config *consortium.Config, linked, reachable []string,
 		return false
 	case !slices.ContainsFunc(reachable, isUnlinked): // No other leader could have more links.
 		return true
-	case status == nil: // A follower cannot tell which companies vote, so it keeps a defect until the link returns.
+	case status == nil: // A follower cannot tell which companies vote, so only endOutdatedDefect ends a defect.
 		return false
 	}
 	// A linked company that does not vote cannot replace one without a link. If it hides that, only the stall
@@ -73,6 +92,17 @@ func (n *node) checkLeaderLinks(detector *leaderLinkDetector) bool {
 	if isLeader && len(linked) < len(config.Members) {
 		status = new(runner.GetStatus())
 	}
-	return detector.recordSample(time.Now(), isLeader && n.reachesQuorumOfCompanies(),
+	now := time.Now()
+	if len(linked) == len(config.Members) {
+		detector.expiryCount = 0
+	}
+	if !isLeader && len(linked) >= config.GetQuorum() {
+		detector.endOutdatedDefect(now, linked)
+	}
+	isDetected := detector.recordSample(now, isLeader && n.reachesQuorumOfCompanies(),
 		!config.IsVoter(n.Config.Company) || hasNeededLeaderLinks(config, linked, n.link.ListReachableCompanies(), status))
+	if isLeader {
+		detector.ledLinks, detector.ledTime = linked, now
+	}
+	return isDetected
 }

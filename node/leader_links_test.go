@@ -42,3 +42,18 @@ func TestOnlyAMissingLinkThatAnotherLeaderCouldHaveIsNeeded(t *testing.T) {
 	require.False(t, hasNeededLeaderLinks(config, linked, all, nil), "the former leader keeps its defect")
 	require.True(t, hasNeededLeaderLinks(config, linked, all[:2], newStatus(agent.CompanyStatus{})), "d is down")
 }
+
+func TestLinkDefectOfAFollowerEndsWithANewLinkOrAfterADoublingTime(t *testing.T) {
+	ledTime, ledLinks := time.Unix(1, 0), []string{"a", "b", "c"}
+	detector := leaderLinkDetector{ledLinks: ledLinks, ledTime: ledTime}
+	keepsDefect := func(delay time.Duration, linked []string) bool {
+		detector.isDetected = true
+		detector.endOutdatedDefect(ledTime.Add(delay), linked)
+		return detector.isDetected
+	}
+	require.False(t, keepsDefect(0, []string{"a", "b", "d"}))
+	require.True(t, keepsDefect(linkDefectDuration, ledLinks))
+	require.False(t, keepsDefect(linkDefectDuration+time.Second, ledLinks))
+	require.True(t, keepsDefect(linkDefectDuration+time.Second, ledLinks))
+	require.False(t, keepsDefect(2*linkDefectDuration+time.Second, ledLinks))
+}
