@@ -98,7 +98,7 @@ func (p *Preparer) runInBackground(entered *turn) {
 		}
 		isFinal = p.answerIfFinal(r)
 	}
-	changeTime := entered.waitForPredecessors()
+	changeTime := p.deferred.waitForPredecessors(entered)
 	for !isFinal {
 		err := convertTimeout(p.prepareAndSubmit(r, changeTime))
 		isFinal = err == nil || errors.Is(err, errNotDeferred) || !p.handleFailure(r, err)

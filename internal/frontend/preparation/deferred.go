@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
@@ -23,8 +22,8 @@ const (
 // A slow read for one container thus delays no write for another.
 type deferredRequests struct {
 	mutex sync.Mutex
-	// lastTurns holds, for each container, the last deferred request that concerns it.
-	lastTurns  map[string]*turn
+	// containers holds each one that a deferred request concerns.
+	containers map[string]*containerQueue
 	turnsByKey map[replica.RequestKey]*turn
 	// byteCount estimates the memory of the turns, and payloadBytes is the size of their transactions.
 	byteCount, payloadBytes int
@@ -38,11 +37,8 @@ type turn struct {
 	number       uint64
 	byteCount    int
 	predecessors []*turn
-	// submitted is closed once the request is submitted or refused, which is at leaveTime.
+	// submitted is closed once the request is submitted or refused.
 	submitted chan struct{}
-	leaveTime time.Time
-	// changeTime is the latest leaveTime among the request and its predecessors that did more than report.
-	changeTime time.Time
 }
 
 // findTurn returns the turn of the request with id, or nil.
@@ -84,8 +80,8 @@ func (d *deferredRequests) enterAdopted(r *backgroundRequest) *turn {
 
 func (d *deferredRequests) listPredecessors(items []item) (predecessors []*turn) {
 	for index := range items {
-		if last := d.lastTurns[items[index].operation.Container]; last != nil {
-			predecessors = append(predecessors, last)
+		if queue := d.containers[items[index].operation.Container]; queue != nil {
+			predecessors = append(predecessors, queue.last)
 		}
 	}
 	return predecessors
@@ -99,12 +95,16 @@ func (d *deferredRequests) addTurn(r *backgroundRequest) *turn {
 		byteCount: requestBytes + itemBytes*len(r.items) + 2*ledger.CountPayloadBytes(r.request.Transactions),
 	}
 	r.hasPredecessors = len(entered.predecessors) > 0
-	if d.lastTurns == nil {
-		d.lastTurns, d.turnsByKey = map[string]*turn{}, map[replica.RequestKey]*turn{}
+	if d.containers == nil {
+		d.containers, d.turnsByKey = map[string]*containerQueue{}, map[replica.RequestKey]*turn{}
 	}
 	d.turnsByKey[replica.NewRequestKey(r.request.ID)] = entered
 	for index := range r.items {
-		d.lastTurns[r.items[index].operation.Container] = entered
+		number := r.items[index].operation.Container
+		if d.containers[number] == nil {
+			d.containers[number] = &containerQueue{}
+		}
+		d.containers[number].last = entered
 	}
 	d.byteCount += entered.byteCount
 	d.payloadBytes += ledger.CountPayloadBytes(r.request.Transactions)
@@ -130,9 +130,13 @@ func (d *deferredRequests) listDueRequests(now time.Time) (due []*backgroundRequ
 func (d *deferredRequests) leave(finished *turn) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	now := time.Now()
 	for index := range finished.items {
-		if number := finished.items[index].operation.Container; d.lastTurns[number] == finished {
-			delete(d.lastTurns, number)
+		operation := &finished.items[index].operation
+		if queue := d.containers[operation.Container]; queue != nil && queue.last != finished {
+			queue.recordSubmission(now, operation)
+		} else {
+			delete(d.containers, operation.Container)
 		}
 	}
 	if key := replica.NewRequestKey(finished.request.ID); d.turnsByKey[key] == finished {
@@ -140,34 +144,22 @@ func (d *deferredRequests) leave(finished *turn) {
 	}
 	d.byteCount -= finished.byteCount
 	d.payloadBytes -= ledger.CountPayloadBytes(finished.request.Transactions)
-	if finished.leaveTime = time.Now(); !finished.hasOnlyReports() {
-		finished.changeTime = finished.leaveTime
-	}
 	close(finished.submitted)
 }
 
-// hasOnlyReports reports whether the request has only movements, remarks and holds, whose preparation does not depend
-// on each other.
-func (t *turn) hasOnlyReports() bool {
-	return !slices.ContainsFunc(t.items, func(next item) bool {
-		kind := next.operation.Kind
-		return kind != custody.KindMovement && kind != custody.KindRemark && kind != custody.KindHold
-	})
-}
-
-// waitForPredecessors returns when the last of those that can affect the request's preparation has left.
-func (t *turn) waitForPredecessors() time.Time {
-	hasOnlyReports := t.hasOnlyReports()
-	for _, predecessor := range t.predecessors {
+// waitForPredecessors returns when the last request that can affect the preparation of entered has left.
+func (d *deferredRequests) waitForPredecessors(entered *turn) (changeTime time.Time) {
+	for _, predecessor := range entered.predecessors {
 		<-predecessor.submitted
-		changeTime := predecessor.leaveTime
-		if hasOnlyReports {
-			changeTime = predecessor.changeTime
-		}
-		if changeTime.After(t.changeTime) {
-			t.changeTime = changeTime
+	}
+	entered.predecessors = nil
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index := range entered.items {
+		operation := &entered.items[index].operation
+		if next := d.containers[operation.Container].getChangeTime(operation); next.After(changeTime) {
+			changeTime = next
 		}
 	}
-	t.predecessors = nil
-	return t.changeTime
+	return changeTime
 }
