@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -24,6 +25,7 @@ type participant struct {
 	subscription subscriber
 	lag          lagMonitor
 	idleQuery    idleQuery
+	removal      removalProver
 	// restartAt is when the Core starts again from a new barrier.
 	restartAt time.Duration
 }
@@ -45,6 +47,7 @@ func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 		epoch: e, row: config.Participants.Find(e.options.Company), relays: newRelaySelector(e.group, e.random),
 		restartAt: never, idleQuery: idleQuery{answers: make([]idleAnswer, len(config.Members))},
 	}
+	p.removal.stored = agentlog.GetRemovalProof(snapshot.Writes)
 	p.sender = newParticipantSender(p, config, snapshot.Outbox)
 	p.subscription = subscriber{epoch: e, relays: p.relays, claims: make([]certificateClaim, len(config.Members))}
 	e.batches.outbox = nil
@@ -71,6 +74,7 @@ func (p *participant) step() {
 	p.drainEngine()
 	p.subscription.pollVoters()
 	p.sendIdleQuery()
+	p.requestRemovalProof()
 	p.relays.replaceUnusablePrimary()
 	if p.rollbackCheck == nil {
 		p.sender.sendBatches()
@@ -100,7 +104,9 @@ func (p *participant) dispatch(sender *peer, message wire.Message) error {
 		return p.subscription.receiveDelivery(sender, message.Body)
 	case wire.KindIdleSlot:
 		return p.receiveIdleSlot(sender, message.Body)
-	case wire.KindEcho, wire.KindRecoveries, wire.KindFetchResponse:
+	case wire.KindFetchResponse:
+		return cmp.Or(p.receiveRemovalProof(message.Body), p.epoch.dispatch(sender, message))
+	case wire.KindEcho, wire.KindRecoveries:
 		return p.epoch.dispatch(sender, message)
 	}
 	return nil

@@ -26,6 +26,7 @@ func (r *Replica) applyAgentRecord(data []byte) error {
 	if isAccepted && record.Epoch == r.keyring.Config.Epoch {
 		r.agent.Store(record.Writes, record.Blocks)
 		r.abandonedIndex = cmp.Or(r.abandonedIndex, agentlog.GetAbandonedIndex(record.Writes))
+		r.removalProof = cmp.Or(agentlog.GetRemovalProof(record.Writes), r.removalProof)
 		if len(record.Attachments) > 0 {
 			r.outbox.attachments = append(r.outbox.attachments, record.Attachments)
 		}

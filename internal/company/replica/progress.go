@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -21,6 +22,8 @@ type Progress struct {
 	Rewinds          ledger.Rewinds
 	// AbandonedIndex, unless 0, is the first shared entry that the company knows an offline recovery to have replaced.
 	AbandonedIndex uint64
+	// RemovalProof is nil unless the company was removed as a participant. A later Certificate supersedes it.
+	RemovalProof *agentlog.RemovalProof
 	// Keyring holds the consortium ID and the current configuration.
 	Keyring *consortium.Keyring
 	Rules   Rules

@@ -57,6 +57,7 @@ func (r *Replica) publishProgress() Progress {
 			Rewinds: r.rewinds, AbandonedIndex: r.abandonedIndex, AppliedConfig: r.marked.Config,
 			LastBatchNumber: r.outbox.lastNumber, DeferralCount: r.deferred.lastNumber,
 			MarkedBatchNumber: r.marked.LastBatchNumbers[r.options.Company], Skip: r.skip,
+			RemovalProof: r.removalProof,
 		},
 		executedTime: s.position.Time, executedConfig: s.position.Config,
 		hasVersion1Requests: r.requests.hasVersion1Rows(),

@@ -91,6 +91,8 @@ type Replica struct {
 	pendingBarrier *agentlog.BarrierApplied
 	// abandonedIndex is Progress.AbandonedIndex. The stored writes of the agent determine it.
 	abandonedIndex uint64
+	// removalProof is Progress.RemovalProof, from the same writes.
+	removalProof *agentlog.RemovalProof
 	// pendingRewind is the rewind whose entries OpenRewound leaves to StartGeneration, or nil.
 	pendingRewind *rewinder
 
@@ -136,6 +138,7 @@ func (r *Replica) load() (err error) {
 		return errors.Join(err, r.closeStorage())
 	}
 	r.abandonedIndex = agentlog.GetAbandonedIndex(r.agent.ListWrites())
+	r.removalProof = agentlog.GetRemovalProof(r.agent.ListWrites())
 	r.durableIndex.Store(r.appliedIndex)
 	r.publishProgress()
 	return nil
@@ -200,7 +203,7 @@ func (r *Replica) openGeneration() {
 // deferred requests, unless a request list shows this generation which of them the lost one has run.
 func (r *Replica) StartGeneration(appliedIndex uint64, seed LineageSeed) error {
 	r.stateMutex.Lock()
-	r.appliedIndex, r.agent, r.abandonedIndex = appliedIndex, agentlog.NewState(), 0
+	r.appliedIndex, r.agent, r.abandonedIndex, r.removalProof = appliedIndex, agentlog.NewState(), 0, nil
 	if !r.usesRequestLists() {
 		clear(r.deferred.byKey)
 	}

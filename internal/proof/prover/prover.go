@@ -10,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 )
@@ -36,14 +37,45 @@ type builder struct {
 	query           *replica.Query
 	progress        replica.Progress
 	private, shared replica.ChainReader
+	// certifiedSize is the number of the node's entries that progress.Certificate covers.
+	certifiedSize uint64
 }
 
 func newBuilder(query *replica.Query) (*builder, error) {
 	b := &builder{query: query, progress: query.GetProgress()}
+	b.certifiedSize = b.progress.Certificate.Size
 	var privateErr, sharedErr error
 	b.private, _, privateErr = query.GetChain(contract.Private, b.progress.PrivateSize)
 	b.shared, _, sharedErr = query.GetChain(contract.Shared, b.progress.Certificate.Size)
 	return b, errors.Join(privateErr, sharedErr)
+}
+
+// useRemovalProof replaces the certificate by that of the removal proof, if that covers more entries.
+func (b *builder) useRemovalProof() (err error) {
+	if proof := b.progress.RemovalProof; proof != nil && proof.Size > b.certifiedSize {
+		b.progress.Certificate, b.certifiedSize = proof.Certificate, proof.Size
+		b.shared, _, err = b.query.GetChain(contract.Shared, proof.Size)
+	}
+	return err
+}
+
+// proveInclusions proves the shared entries at indexes in the tree of the certificate.
+func (b *builder) proveInclusions(ctx context.Context, indexes []uint64) (proofs [][]chain.Hash, _ error) {
+	treeSize := b.progress.Certificate.Size
+	if b.certifiedSize == treeSize {
+		return b.shared.ProveInclusions(ctx, indexes, treeSize)
+	}
+	for _, index := range indexes {
+		proof, err := b.shared.ProveRange(ctx, index, index+1, b.certifiedSize)
+		if err == nil {
+			proof, err = chain.ExtendInclusionProof(index, b.certifiedSize, treeSize, proof, b.progress.RemovalProof.Hashes)
+		}
+		if err != nil {
+			return nil, err
+		}
+		proofs = append(proofs, proof)
+	}
+	return proofs, nil
 }
 
 // ProveEntry returns the receipt of a shared entry, or the disclosure of a
@@ -52,6 +84,9 @@ func ProveEntry(
 	ctx context.Context, query *replica.Query, scope contract.Scope, index uint64,
 ) (*receipt.Receipt, error) {
 	b, err := newBuilder(query)
+	if err == nil {
+		err = b.useRemovalProof()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +102,7 @@ func ProveEntry(
 // build returns a receipt of the shared entries at the ascending indexes.
 func (b *builder) build(ctx context.Context, indexes ...uint64) (*receipt.Receipt, error) {
 	certificate := b.progress.Certificate
-	if len(certificate.Shares) == 0 || len(indexes) == 0 || indexes[len(indexes)-1] >= certificate.Size {
+	if len(certificate.Shares) == 0 || len(indexes) == 0 || indexes[len(indexes)-1] >= b.certifiedSize {
 		return nil, ErrNotCertified
 	}
 	built := &receipt.Receipt{Format: receipt.Format}
@@ -84,7 +119,7 @@ func (b *builder) build(ctx context.Context, indexes ...uint64) (*receipt.Receip
 		}
 		built.Epochs = append(built.Epochs, change)
 	}
-	proofs, err := b.shared.ProveInclusions(ctx, indexes, certificate.Size)
+	proofs, err := b.proveInclusions(ctx, indexes)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +223,7 @@ func (b *builder) openAnchor(
 func (b *builder) findBatch(
 	ctx context.Context, opening *ledger.Entry,
 ) (headerIndex uint64, anchor ledger.Hash, err error) {
-	end := b.progress.Certificate.Size
+	end := b.certifiedSize
 	err = scanEntries(ctx, b.shared, min(opening.SharedSize, end), end, ledger.KindSlotHeader,
 		func(index uint64, header *ledger.Entry) (bool, error) {
 			for _, batch := range header.Batches {

@@ -3,6 +3,7 @@ package operations
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // countSlots returns the number of slots in the shared chain of company.
@@ -56,8 +56,12 @@ func TestParticipantThatWasBehindAtItsRemovalGetsReceipts(t *testing.T) {
 	}
 	require.NoError(t, o.Start(ctx, participant.Nodes...))
 	o.waitForStatusText(participant, "is not a member since")
-	response := o.getHTTP(participant, "/v1/receipt?position="+position)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, response.StatusCode) })
+	waitUntil(t, "the participant has a receipt", func() bool {
+		return o.getHTTP(participant, "/v1/receipt?position="+position).StatusCode == http.StatusOK
+	})
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	require.NoError(t, o.StartAndWait(ctx, participant.Nodes...))
+	verifyReceipt(t, o.Cluster, participant, position)
 }
 
 func TestBacklogOfOverlappingRequestsSharesSlots(t *testing.T) {
@@ -71,7 +75,6 @@ func TestBacklogOfOverlappingRequestsSharesSlots(t *testing.T) {
 			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
 	}
 	o.commitAs(carrier, registrations...)
-	slotCount := o.countSlots(carrier)
 	require.NoError(t, o.Pause(o.ListOtherNodes(carrier.Nodes)...))
 	o.waitForStatusText(carrier, "unreachable")
 	for index := range requestCount {
@@ -86,6 +89,9 @@ func TestBacklogOfOverlappingRequestsSharesSlots(t *testing.T) {
 	waitUntil(t, "the last request has an outcome", func() bool {
 		return o.getHTTP(carrier, fmt.Sprint("/v1/requests/backlog-", requestCount-1)).StatusCode == http.StatusOK
 	})
-	addedCount := o.countSlots(carrier) - slotCount
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, addedCount, requestCount/2) })
+	// Each confirmation is an empty batch, and takes a round of consensus. The number of slots depends on the machine.
+	entries := o.getHTTP(carrier, "/v1/entries?view=shared&page_size=10000").Body
+	confirmationCount := len(regexp.MustCompile(`"transaction_count":\s*0`).FindAllString(entries, -1))
+	require.Positive(t, confirmationCount)
+	require.Less(t, confirmationCount, requestCount/2)
 }

@@ -1,0 +1,16 @@
+# A participant that was behind at its removal had no receipts
+
+**Found by** an independent model that tested the participants.
+
+**Symptom.** It fetched the entries up to its removal, but a receipt of one was `UNAVAILABLE` for good.
+
+**Cause.** Voters keep only their last certificate, and serve it no later entry. So no certificate was for a slot that it had.
+
+**Fix.** Its agent fetches the range proof of its last entry under that later certificate, and stores both as a write in the company log. The proof holds the hashes of
+the later entries, so every node can extend its own inclusion proofs, also once the voters are gone. Nodes of 0.4.0 keep the write and ignore it.
+
+**Rejected.** The voters could sign the removal's slot again, but only while n - f of them still have that epoch's keys.
+
+**Limit.** `nerova audit` still counts those entries as uncertified, because it reads only the certificates of applied slots.
+
+**Tests.** `operations.TestParticipantThatWasBehindAtItsRemovalGetsReceipts`, `simulation.TestRoleChangeSeeds` and `chain.TestExtendedProofEqualsThatOfTheWholeChain`.
