@@ -38,7 +38,7 @@ func (p *process) startAgent() {
 	w := p.world
 	options := agent.Options{
 		ID: w.genesis.ID, Company: p.company.name,
-		FindLastCheckpoint: p.findDemotionCheckpoint,
+		FindLastCheckpoint: p.findLastCheckpoint,
 		GetKeys:            p.listUsableKeys,
 		GetProposedCost:    p.pipeline.GetProposedCost,
 		Engines:            []global.Factory{w.GlobalEngine},

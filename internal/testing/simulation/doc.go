@@ -22,7 +22,8 @@
 //
 // TestSlowSeeds requires progress on links of 5 to 160 kB/s with slow agents. TestRestoreSeeds restores one company
 // from a backup, or rolls back all its disks. TestParticipantSeeds adds participants, with their removal, promotion and
-// demotion. TestManyParticipants runs 100, of which a third flood.
+// demotion. TestManyParticipants runs 100, of which a third flood. TestRoleChangeSeeds changes three roles while a
+// voter is down, and asks every node for the outcomes and receipts of requests that were pending at the size limits.
 //
 // # Checks
 //

@@ -8,7 +8,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 )
 
-const meshLatency = 100 * time.Microsecond
+const (
+	meshLatency = 100 * time.Microsecond
+	// linkCallerSuffix separates, for a demoted voter, the companies on its link from the same ones as relays.
+	linkCallerSuffix = "/link"
+)
 
 // network holds the conditions of both networks: the mesh between a company's
 // nodes, and the links between companies. Both deliver in order unless degraded.
@@ -23,7 +27,7 @@ type network struct {
 	frameFilters        []frameFilter
 	shouldDeliverRecord func(from *node, record []byte) bool
 	// shouldDropMessage, unless nil, removes single messages from each frame.
-	shouldDropMessage func(wire.Message) bool
+	shouldDropMessage func(from *company, message wire.Message) bool
 	// shouldForward, unless nil, observes each message between pipelines, and drops it by returning false.
 	shouldForward func(from *node, message []byte) bool
 	// busyNode, unless nil, has a company log that refuses every proposal.
@@ -66,7 +70,8 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 		w.checkFrame(a.company, frame.Data, messages)
 	}
 	if w.shouldDropMessage != nil {
-		messages = slices.DeleteFunc(messages, w.shouldDropMessage)
+		messages = slices.DeleteFunc(messages,
+			func(message wire.Message) bool { return w.shouldDropMessage(a.company, message) })
 		frame.Data = wire.EncodeFrame(messages)
 	}
 	if a.sendToRelay(frame, messages) {
@@ -75,7 +80,7 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 	var receivers []*agentRunner
 	for _, peer := range a.peers {
 		isDropped := func(shouldDeliver frameFilter) bool { return !shouldDeliver(a.node, peer.node, messages) }
-		if peer.company.name != frame.To || slices.ContainsFunc(w.frameFilters, isDropped) || a.company.isMuted ||
+		if a.getPeerName(peer) != frame.To || slices.ContainsFunc(w.frameFilters, isDropped) || a.company.isMuted ||
 			a.company.side != peer.company.side {
 			continue
 		}
@@ -86,9 +91,22 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 			return // Its queues have ended with it.
 		}
 		for _, peer := range receivers {
-			w.transmit(peer.process, arrivalDelay, func() { peer.receiveFrame(a.company.name, frame.Data) })
+			w.transmit(peer.process, arrivalDelay, func() { peer.receiveFrame(peer.getPeerName(a), frame.Data) })
 		}
 	})
+}
+
+// getPeerName returns the name under which the agent knows a peer on its link.
+func (a *agentRunner) getPeerName(peer *agentRunner) string {
+	if a.usesRelays {
+		return peer.company.name + linkCallerSuffix
+	}
+	return peer.company.name
+}
+
+func (a *agentRunner) setConnected(peer *agentRunner, isConnected bool) {
+	name := a.getPeerName(peer)
+	a.addInput(func(now time.Duration) { a.core.SetConnected(now, name, isConnected) })
 }
 
 // refreshConnections resets the connections of stopped agents and those across
@@ -97,24 +115,25 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 func (w *world) refreshConnections() {
 	var agents []*agentRunner
 	for _, node := range w.listNodes() {
-		if node.process != nil && node.process.agent != nil && !node.process.agent.usesRelays {
-			agents = append(agents, node.process.agent)
+		if p := node.process; p != nil && p.agent != nil &&
+			(!p.agent.usesRelays || p.progress.Keyring.Config.HasFormerMember(p.company.name)) {
+			agents = append(agents, p.agent)
 		}
 	}
 	for _, a := range agents {
 		previousPeers := a.peers
 		a.peers = slices.DeleteFunc(slices.Clone(agents), func(peer *agentRunner) bool {
-			return peer.company.name == a.company.name || peer.company.side != a.company.side
+			return peer.company.name == a.company.name || peer.company.side != a.company.side || peer.usesRelays && a.usesRelays
 		})
 		for _, peer := range previousPeers {
 			if !slices.ContainsFunc(a.peers, func(other *agentRunner) bool { return other.company.name == peer.company.name }) {
-				a.addInput(func(now time.Duration) { a.core.SetConnected(now, peer.company.name, false) })
+				a.setConnected(peer, false)
 			}
 		}
 		for _, peer := range a.peers {
 			if !slices.Contains(previousPeers, peer) {
-				a.getLink(peer.company.name).DiscardQueues()
-				a.addInput(func(now time.Duration) { a.core.SetConnected(now, peer.company.name, true) })
+				a.getLink(a.getPeerName(peer)).DiscardQueues()
+				a.setConnected(peer, true)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -69,10 +70,14 @@ func (p *process) forwardAttachment(encoded []byte) {
 	}
 }
 
-// findDemotionCheckpoint implements agent.Options.FindLastCheckpoint for a demoted voter.
-func (p *process) findDemotionCheckpoint(company string) (last ledger.Checkpoint, found bool) {
+// findLastCheckpoint implements agent.Options.FindLastCheckpoint. A caller on a demoted voter's link is served the
+// epochs of that voter.
+func (p *process) findLastCheckpoint(company string) (last ledger.Checkpoint, found bool) {
+	if strings.HasSuffix(company, linkCallerSuffix) {
+		company = p.company.name
+	}
 	for epoch, certificate := range p.progress.EpochCertificates {
-		if p.progress.Keyring.Config.Participants.Find(company) != nil && p.world.configs[epoch].IsVoter(company) {
+		if p.world.configs[epoch].IsVoter(company) {
 			last, found = certificate.Checkpoint, true
 		}
 	}
@@ -86,7 +91,9 @@ func (a *agentRunner) followConfig(config *consortium.Config) {
 		!slices.ContainsFunc(config.ListAllMembers(), func(member consortium.Member) bool { return member.Name == name })
 	if usesRelays != a.usesRelays {
 		for _, peer := range a.peers {
-			a.addInput(func(now time.Duration) { a.core.SetConnected(now, peer.company.name, false) })
+			a.setConnected(peer, false)
+			peer.setConnected(a, false)
+			peer.peers = slices.DeleteFunc(peer.peers, func(other *agentRunner) bool { return other == a })
 		}
 		a.usesRelays, a.peers = usesRelays, nil
 		a.dialRelays()

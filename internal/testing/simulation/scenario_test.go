@@ -357,7 +357,7 @@ func TestEpochEndsBelowDecidedSlots(t *testing.T) {
 				return 0
 			}
 			// The slot stays open for longer than the timeout.
-			w.shouldDropMessage = func(message wire.Message) bool {
+			w.shouldDropMessage = func(_ *company, message wire.Message) bool {
 				return getFinalVoteSlot(message) == lastSlot || hasEngineType[bft.Complaint](message)
 			}
 			finalVoters := map[*company]bool{}
