@@ -52,7 +52,7 @@ type Description struct {
 	DamagedSegmentDigests []string `json:"damaged_segment_digests,omitempty"`
 	// LacksHistory reports that some shared entries from before the company's snapshot are missing.
 	LacksHistory bool `json:"lacks_history,omitempty"`
-	// LostSegmentCount is the number of archived segments that Verify could not read.
+	// LostSegmentCount is the number of sealed segments that Create has found nowhere, or that Verify could not read.
 	LostSegmentCount int `json:"lost_segment_count,omitempty"`
 }
 
@@ -121,7 +121,7 @@ func Create(
 	}
 	backup.Time = startTime
 	backup.DownloadedBytes, backup.Source = progress.DownloadedBytes, progress.Source
-	backup.DamagedSegmentDigests = progress.DamagedSegmentDigests
+	backup.DamagedSegmentDigests, backup.LostSegmentCount = progress.DamagedSegmentDigests, progress.LostSegmentCount
 	return backup, s.writeBackupFile(directory, backup)
 }
 
@@ -129,7 +129,8 @@ func (s *settings) fetchBackup(
 	ctx context.Context, mesh *transport.Mesh, names []string, minGeneration uint64, directory string,
 	previous *Description,
 ) (catchup.Progress, error) {
-	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true, MustKeepAllIntactBlocks: true,
+	target := catchup.Target{
+		MustBeCurrent: true, MustVerifyLocal: true, MustCheckArchive: true, MustKeepAllIntactBlocks: true,
 		CheckManifest: func(manifest *storage.Manifest) error {
 			if generation := companylog.GetLogGeneration(replica.GetFlushedIndex(manifest)); generation < minGeneration {
 				return fmt.Errorf("the node is of generation %d, but the company was restored as generation %d; "+

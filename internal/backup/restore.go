@@ -51,7 +51,7 @@ func Restore(ctx context.Context, options RestoreOptions) (id consortium.Restore
 	if err != nil {
 		return 0, err
 	}
-	s.acceptsLostSegments = options.AcceptsLostSegments
+	s.acceptsLostSegments, s.repairsChains = options.AcceptsLostSegments, true
 	firstNode := slices.Min(slices.Collect(maps.Keys(s.Config.GetPeerAddresses())))
 	if err := options.checkForNode(s.Config.Name, firstNode); err != nil {
 		return 0, err

@@ -14,6 +14,8 @@ type settings struct {
 	// acceptsLostSegments lets a copy of a backup lack archived segments, which lostSegments then has as its keys.
 	acceptsLostSegments bool
 	lostSegments        sync.Map
+	// repairsChains lets a copy take a damaged block from the archive or from other companies.
+	repairsChains bool
 }
 
 func loadSettings(configFile string, extensions assembly.Extensions) (*settings, error) {

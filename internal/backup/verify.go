@@ -72,6 +72,7 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 	if err != nil {
 		return backup, err
 	}
+	backup.LostSegmentCount = 0
 	for range s.lostSegments.Range {
 		backup.LostSegmentCount++
 	}
@@ -161,6 +162,26 @@ func (s *settings) openBackupCopy(
 	return s.describeBackup(copied, backup)
 }
 
+// cloneWithRepairs is storage.Clone. A verification without --accept-lost-segments reports damage instead.
+func (s *settings) cloneWithRepairs(ctx context.Context, source, directory string, options storage.Options) error {
+	if s.repairsChains || s.acceptsLostSegments {
+		options.FetchShared = func(
+			ctx context.Context, start, size uint64, root chain.Hash, visit func(uint64, []byte) error,
+		) error {
+			sources, err := s.newContactSources()
+			if err != nil {
+				return err
+			}
+			return sources.FetchEntries(ctx, start, size, root, visit)
+		}
+	}
+	err := storage.Clone(ctx, s.FS, source, directory, options)
+	if errors.Is(err, storage.ErrChainDamaged) && options.FetchShared == nil {
+		return fmt.Errorf(`%w; "backup create" repairs a backup, and a restore tries the archive and other companies`, err)
+	}
+	return err
+}
+
 // cloneLedger reports whether the copy may lack request ids.
 func (s *settings) cloneLedger(
 	ctx context.Context, source, directory string, listed Description,
@@ -175,7 +196,7 @@ func (s *settings) cloneLedger(
 		options.OnSegmentDamage = reportDamage
 	}
 	if !storage.IsDiscarded(s.FS, source) {
-		return false, storage.Clone(ctx, s.FS, source, directory, options)
+		return false, s.cloneWithRepairs(ctx, source, directory, options)
 	}
 	sources, err := s.newContactSources()
 	if err != nil {

@@ -36,7 +36,7 @@ func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cob
 			}
 			return flags.printResult(command, description, func(output io.Writer) {
 				contents := "every write"
-				if len(description.DamagedSegmentDigests) > 0 {
+				if len(description.DamagedSegmentDigests)+description.LostSegmentCount > 0 {
 					contents = "only the still readable writes"
 				}
 				fmt.Fprintf(output, "%s holds %s that %s acknowledged before %s.\n", arguments[0], contents, description.Company,
@@ -110,6 +110,9 @@ func printBackupContents(output io.Writer, description backup.Description) {
 		description.Generation, description.PrivateSize, description.SharedSize)
 	if count := len(description.DamagedSegmentDigests); count > 0 {
 		fmt.Fprintf(output, "damaged segments\t%d\n", count)
+	}
+	if description.LostSegmentCount > 0 {
+		fmt.Fprintf(output, "lost segments\t%d\n", description.LostSegmentCount)
 	}
 	if description.LacksHistory {
 		fmt.Fprintln(output, "shared entries before the snapshot\tincomplete")

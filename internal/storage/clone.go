@@ -17,7 +17,8 @@ import (
 )
 
 // Clone copies the closed storage in source to directory, and verifies the copy.
-// It does not write to source.
+// It does not write to source. With options.FetchShared, it repairs damaged chains as CloneDiscarded does, and passes a
+// segment that stays damaged to options.OnLostSegment.
 func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Options) error {
 	from, to := layout{fs: fs, directory: source}, layout{fs: fs, directory: directory}
 	stored, err := from.checkFormat(options.Identity)
@@ -48,13 +49,47 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if _, err := lsm.ReadManifest(fs, to.getStatePath(currentName)); err != nil && !isUnflushed {
 		return err
 	}
-	opened, err := openDirectory(to, currentName, options)
+	err = to.verifyClone(ctx, options, false)
+	if !errors.Is(err, ErrChainDamaged) || options.FetchShared == nil {
+		return err
+	}
+	repairOptions := options
+	repairOptions.RecentBytes, repairOptions.OnSegmentDamage = 0, nil
+	refuseRebuild := func(context.Context, *Rebuild) error { return err }
+	repairErr := to.discardCurrent()
+	if repairErr == nil {
+		repairErr = to.completeDiscardedCopy(ctx, repairOptions, refuseRebuild)
+	}
+	if repairErr != nil {
+		return fmt.Errorf("%w; its repair has failed: %w", err, repairErr)
+	}
+	if err = to.verifyClone(ctx, options, options.OnLostSegment != nil); errors.Is(err, ErrChainDamaged) {
+		return fmt.Errorf("%w; no other copy has it, and --accept-lost-segments restores the other entries", err)
+	}
+	return err
+}
+
+// ErrChainDamaged is wrapped by an error of Clone for a damaged segment or catalog.
+var ErrChainDamaged = errors.New("chain is damaged")
+
+func (l layout) verifyClone(ctx context.Context, options Options, acceptsDamage bool) error {
+	opened, err := openDirectory(l, currentName, options)
 	if err != nil {
 		return err
 	}
-	return errors.Join(opened.verifyState(ctx), verifyChain(ctx, opened, PrivateChain, options),
-		verifyChain(ctx, opened, SharedChain, options), opened.checkArchivedSegments(ctx, options),
-		opened.Close(), durable.SyncDirectory(fs, directory))
+	err = opened.verifyState(ctx)
+	for _, id := range ChainIDs {
+		if err != nil {
+			break
+		}
+		if err = verifyChain(ctx, opened, id, options, acceptsDamage); errors.Is(err, ErrDamaged) {
+			err = fmt.Errorf("the %s %w: %w", id, ErrChainDamaged, err)
+		}
+	}
+	if err == nil {
+		err = opened.checkArchivedSegments(ctx, options)
+	}
+	return errors.Join(err, opened.Close(), durable.SyncDirectory(l.fs, l.directory))
 }
 
 // verifyState checks the digest of every state file, and repairs those that parity can.
@@ -70,7 +105,7 @@ func (s *Storage) verifyState(ctx context.Context) error {
 }
 
 // verifyChain verifies the whole catalog and the local segments.
-func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Options) error {
+func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Options, acceptsDamage bool) error {
 	source := opened.GetChain(id)
 	sizes, err := source.ListLocalSegments()
 	if err != nil {
@@ -96,6 +131,10 @@ func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Optio
 				options.OnSegmentDamage(id, number, err)
 				err = nil
 			}
+		}
+		if errors.Is(err, ErrDamaged) && acceptsDamage {
+			options.OnLostSegment(id, number, err)
+			err = nil
 		}
 		if err = errors.Join(err, file.Close()); err != nil {
 			return fmt.Errorf("segment %d: %w", number, err)

@@ -35,12 +35,20 @@ func CloneDiscarded(
 	if _, err := vfs.Clone(fs, fs, source, to.getPath(copyName), vfs.CloneSync); err != nil {
 		return err
 	}
-	original, err := to.openSalvageSource(ctx, copyName, true)
+	if err := to.completeDiscardedCopy(ctx, options, rebuild); err != nil {
+		return err
+	}
+	return CheckArchivedSegments(ctx, fs, directory, options)
+}
+
+// completeDiscardedCopy makes the storage in copyName the current one, repaired as far as possible.
+func (l layout) completeDiscardedCopy(ctx context.Context, options Options, rebuild RebuildFunc) error {
+	original, err := l.openSalvageSource(ctx, copyName, true)
 	if err != nil {
 		return err
 	}
 	options.IsLostAtSource = func(ChainID, uint64) bool { return options.OnLostSegment != nil }
-	incoming, err := BeginIncoming(ctx, fs, directory, original.Inventory, options)
+	incoming, err := BeginIncoming(ctx, l.fs, l.directory, original.Inventory, options)
 	if err == nil {
 		err = incoming.copyLocalSegments(ctx)
 	}
@@ -55,10 +63,7 @@ func CloneDiscarded(
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(Install(fs, directory), fs.RemoveAll(to.getPath(copyName))); err != nil {
-		return err
-	}
-	return CheckArchivedSegments(ctx, fs, directory, options)
+	return errors.Join(Install(l.fs, l.directory), l.fs.RemoveAll(l.getPath(copyName)))
 }
 
 func (i *Incoming) copyLocalSegments(ctx context.Context) (err error) {
@@ -68,9 +73,18 @@ func (i *Incoming) copyLocalSegments(ctx context.Context) (err error) {
 				continue
 			}
 			cause := i.writeLocalSegment(ctx, id, segment.Number)
-			if !errors.Is(cause, ErrDamaged) || !i.ReuseDamagedSegment(ctx, id, segment.Segment, nil) {
+			if !errors.Is(cause, ErrDamaged) {
 				err = errors.Join(err, cause)
-			} else if i.options.OnSegmentDamage != nil {
+				continue
+			}
+			if !i.ReuseDamagedSegment(ctx, id, segment.Segment, nil) {
+				// The check of the archived segments decides on one that has no file left.
+				if digest, writeErr := i.WriteRemainder(ctx, id, segment.Segment, nil); digest == "" {
+					err = errors.Join(err, writeErr)
+					continue
+				}
+			}
+			if i.options.OnSegmentDamage != nil {
 				i.options.OnSegmentDamage(id, segment.Number, cause)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +32,8 @@ type Incoming struct {
 	firstLocal [chainCount]uint64
 	// localMarks holds the marks of each local storage whose manifest is readable, by its name.
 	localMarks map[string][chainCount]*chain.Mark
+	// isArchiveDown reports that CanSkipSegment has met an outage, after which it sends no request.
+	isArchiveDown atomic.Bool
 }
 
 // BeginIncoming starts or resumes a copy of what inventory lists.
@@ -105,6 +108,47 @@ func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize {
 	return i.inventory.Segments[id][i.firstLocal[id]:]
 }
 
+// ListSkippedSegments returns the sealed segments that the copy leaves to the archive.
+func (i *Incoming) ListSkippedSegments(id ChainID) []SegmentSize {
+	return i.inventory.Segments[id][:i.firstLocal[id]]
+}
+
+// CanSkipSegment looks up one of ListSkippedSegments, and reads it if the copy would replace a local file of it. If the
+// archive has lost it, the result is false, and the caller must store it. In an outage, it keeps the local file.
+func (i *Incoming) CanSkipSegment(ctx context.Context, id ChainID, segment chain.Segment) bool {
+	isLocal := slices.ContainsFunc(i.layout.listLocalNames(), func(name string) bool {
+		return chain.Files{FS: i.layout.fs, Directory: i.layout.getChainPath(name, id)}.GetFileBytes(segment.Number) > 0
+	})
+	err := chain.ErrArchiveUnavailable
+	if !i.isArchiveDown.Load() {
+		err = i.checkArchivedCopy(ctx, id, segment, isLocal)
+	}
+	if errors.Is(err, ErrDamaged) {
+		i.chains[id].KeepArchivedSegment(segment.Number)
+		return false
+	}
+	if err != nil {
+		if i.isArchiveDown.Store(true); isLocal && i.ReuseSegment(ctx, id, segment, true) {
+			i.chains[id].KeepArchivedSegment(segment.Number)
+		}
+	}
+	return true
+}
+
+func (i *Incoming) checkArchivedCopy(ctx context.Context, id ChainID, segment chain.Segment, shouldRead bool) error {
+	lookupContext, cancel := context.WithTimeout(ctx, archiveQueryTimeout)
+	defer cancel()
+	if err := i.options.Archives[id].FindSegment(lookupContext, segment); err != nil || !shouldRead {
+		return err
+	}
+	file, err := i.options.Archives[id].OpenSegment(ctx, segment)
+	if err != nil {
+		return err
+	}
+	err = chain.VerifySegment(chain.NewSegmentReader(ctx, file), segment, i.options.GetSalt(id))
+	return errors.Join(err, file.Close())
+}
+
 // ReuseSegment takes a sealed segment from the local disk if it is there, and reports whether it was. It checks the
 // checksums of a discarded storage's segment, and with mustCheck those of any other too.
 func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.Segment, mustCheck bool) bool {
@@ -141,6 +185,14 @@ func (i *Incoming) WriteLeastDamagedSegment(
 		remoteCopies = append(slices.Clip(remoteCopies), chain.GetArchivedCopy(ctx, archive, segment))
 	}
 	return i.chains[id].WriteLeastDamagedSegment(ctx, segment, localCopies, remoteCopies)
+}
+
+// WriteRemainder is chain.Copy.WriteRemainder for the local copies and remoteCopies.
+func (i *Incoming) WriteRemainder(
+	ctx context.Context, id ChainID, segment chain.Segment, remoteCopies []chain.OpenCopyFunc,
+) (digest string, _ error) {
+	localCopies := i.layout.listLocalCopies(i.layout.listLocalNames(), id, segment.Number)
+	return i.chains[id].WriteRemainder(ctx, segment, slices.Concat(localCopies, remoteCopies))
 }
 
 // WriteSegment verifies and stores a sealed or the active segment. It takes each block from the local disk, one of

@@ -67,7 +67,7 @@ type Options struct {
 	SharedPrefix chain.Prefix
 	// RecentBytes, unless zero, is how much of each chain a copy takes if the archive has the rest.
 	RecentBytes int64
-	// FetchShared, unless nil, supplies CloneDiscarded with the entries of a damaged segment of the shared chain.
+	// FetchShared, unless nil, supplies Clone and CloneDiscarded with the entries of a damaged shared segment.
 	FetchShared FetchSharedFunc
 	// DamagedSegmentDigests lists the damaged files of sealed segments that Clone passes to OnSegmentDamage, and keeps.
 	DamagedSegmentDigests []string

@@ -80,6 +80,8 @@ type Target struct {
 	// MustVerifyLocal checks the checksums of the current storage's segments before it reuses
 	// them, for a copy that no Repairer looks after.
 	MustVerifyLocal bool
+	// MustCheckArchive looks up each segment that the copy leaves to the archive, and stores one that it has lost.
+	MustCheckArchive bool
 	// AcceptsDamagedSegments keeps the local file of a sealed segment with a block that no source supplies, for a
 	// Repairer to complete later.
 	AcceptsDamagedSegments bool
@@ -136,6 +138,8 @@ type segmentID struct {
 type listedSegment struct {
 	chainID storage.ChainID
 	storage.SegmentSize
+	// isArchived marks a segment that the copy needs only if the archive has lost it.
+	isArchived bool
 }
 
 // fetchJob is one call of Fetch.
@@ -201,8 +205,13 @@ func (j *fetchJob) isLostAtSource(ctx context.Context, id segmentID) bool {
 func (j *fetchJob) runWorkers(ctx context.Context) error {
 	for _, id := range storage.ChainIDs {
 		for _, segment := range j.incoming.ListRequiredSegments(id) {
-			j.segments = append(j.segments, listedSegment{id, segment})
+			j.segments = append(j.segments, listedSegment{chainID: id, SegmentSize: segment})
 			j.counter.totalBytes.Add(segment.Size)
+		}
+		if j.target.MustCheckArchive {
+			for _, segment := range j.incoming.ListSkippedSegments(id) {
+				j.segments = append(j.segments, listedSegment{id, segment, true})
+			}
 		}
 	}
 	j.progress.Store(j.counter)
@@ -225,6 +234,9 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 			break
 		}
 		segment := j.segments[index]
+		if segment.isArchived && j.incoming.CanSkipSegment(ctx, segment.chainID, segment.Segment) {
+			continue
+		}
 		if j.incoming.ReuseSegment(ctx, segment.chainID, segment.Segment, j.target.MustVerifyLocal) {
 			j.counter.doneBytes.Add(segment.Size)
 		} else if err := j.fetchSegment(ctx, sources, segment); err != nil {
@@ -243,14 +255,56 @@ func (j *fetchJob) keepDamagedSegment(ctx context.Context, segment listedSegment
 		return false
 	}
 	if j.target.MustKeepAllIntactBlocks {
-		return j.keepLeastDamagedSegment(ctx, segment)
+		return j.keepLeastDamagedSegment(ctx, segment) || j.keepRemainder(ctx, segment)
 	}
 	var copies []chain.OpenCopyFunc
 	if j.snapshot.stream != nil {
 		sent := request{kind: requestSegment, segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}
 		copies = j.listRequestedCopies(ctx, []string{j.snapshot.source}, sent, func(int) {})
 	}
-	return j.incoming.ReuseDamagedSegment(ctx, segment.chainID, segment.Segment, copies)
+	return j.incoming.ReuseDamagedSegment(ctx, segment.chainID, segment.Segment, copies) ||
+		j.keepRemainder(ctx, segment)
+}
+
+// keepRemainder takes what is left of a segment that has lost its header, its index or its whole file. It requires that
+// the snapshot's source has lost that too, so that a failed download drops nothing.
+func (j *fetchJob) keepRemainder(ctx context.Context, segment listedSegment) bool {
+	sent := request{kind: requestSegment, segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}
+	if !j.isDamagedAtSource(ctx, sent, segment.Segment) {
+		return false
+	}
+	copies := j.listRemoteCopies(ctx, j.target.Sources, request{segment: sent.segment}, func(int) {})
+	digest, err := j.incoming.WriteRemainder(ctx, segment.chainID, segment.Segment, copies)
+	switch {
+	case err != nil:
+		j.options.Logger.Error("cannot keep a damaged segment",
+			"chain", segment.chainID.String(), "segment", segment.Number, "error", err)
+	case digest == "":
+		j.counter.lostSegmentCount.Add(1)
+	default:
+		j.counter.damagedDigests.Store(digest, true)
+	}
+	return err == nil
+}
+
+// isDamagedAtSource reports whether the snapshot's source answers sent with a damaged file, or has lost the file.
+func (j *fetchJob) isDamagedAtSource(ctx context.Context, sent request, segment chain.Segment) bool {
+	if j.snapshot.stream == nil {
+		return false
+	}
+	peer, err := j.dial(ctx, j.snapshot.source)
+	if err != nil {
+		return false
+	}
+	defer peer.close()
+	file, err := peer.requestFile(sent, func(int) {})
+	if err != nil {
+		// The protocol carries an error only as text.
+		return strings.Contains(err.Error(), storage.ErrDamaged.Error())
+	}
+	copied := &remoteCopy{client: j.Client, source: j.snapshot.source, stream: peer, file: file}
+	salt := j.options.Storage.GetSalt(sent.segment.chainID)
+	return errors.Is(chain.VerifySegment(copied, segment, salt), storage.ErrDamaged)
 }
 
 // keepLeastDamagedSegment compares all copies, since no Repairer will fetch the blocks that a worse one lacks.
@@ -259,7 +313,7 @@ func (j *fetchJob) keepLeastDamagedSegment(ctx context.Context, segment listedSe
 	copies := j.listRemoteCopies(ctx, j.target.Sources, sent, func(int) {})
 	digest, err := j.incoming.WriteLeastDamagedSegment(ctx, segment.chainID, segment.Segment, copies)
 	if err != nil {
-		j.options.Logger.Error("cannot keep a damaged segment",
+		j.options.Logger.Warn("no copy of a damaged segment has its header, its index and every intact block",
 			"chain", segment.chainID.String(), "segment", segment.Number, "error", err)
 		return false
 	}
@@ -299,7 +353,7 @@ func (j *fetchJob) fetchStateAndActiveSegments(ctx context.Context) error {
 	for _, id := range storage.ChainIDs {
 		mark := manifest.Marks[id]
 		active := storage.SegmentSize{Segment: chain.Segment{Number: mark.GetSealedCount()}, Size: mark.GetActiveBytes()}
-		if err := j.fetchSegment(ctx, j.target.Sources, listedSegment{id, active}); err != nil {
+		if err := j.fetchSegment(ctx, j.target.Sources, listedSegment{chainID: id, SegmentSize: active}); err != nil {
 			return err
 		}
 	}

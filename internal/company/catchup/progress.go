@@ -22,6 +22,8 @@ type Progress struct {
 	TimeLeft time.Duration
 	// DamagedSegmentDigests identifies the damaged files that a copy with Target.MustKeepAllIntactBlocks has kept.
 	DamagedSegmentDigests []string
+	// LostSegmentCount is the number of sealed segments of which the copy has no file, and the archive none either.
+	LostSegmentCount int
 }
 
 type progressCounter struct {
@@ -29,7 +31,8 @@ type progressCounter struct {
 	startTime                              time.Time
 	doneBytes, totalBytes, downloadedBytes atomic.Int64
 	// damagedDigests has a key for each element of Progress.DamagedSegmentDigests.
-	damagedDigests sync.Map
+	damagedDigests   sync.Map
+	lostSegmentCount atomic.Int64
 }
 
 // newProgressCounter counts the state files and the active segments as to do.
@@ -63,6 +66,7 @@ func (c *progressCounter) getProgress() Progress {
 	progress := Progress{
 		Source: c.source, Elapsed: time.Since(c.startTime),
 		TotalBytes: c.totalBytes.Load(), DownloadedBytes: c.downloadedBytes.Load(),
+		LostSegmentCount: int(c.lostSegmentCount.Load()),
 	}
 	for key := range c.damagedDigests.Range {
 		digest, _ := key.(string)

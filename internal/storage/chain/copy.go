@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,8 @@ type Copy struct {
 	mark      *Mark
 	segments  []Segment
 	salt      SaltFunc
+	// exemptNumbers has the segments whose file Finish neither checks nor deletes.
+	exemptNumbers sync.Map
 }
 
 // BeginCopy writes the catalog of segments, the sealed segments up to mark.
@@ -96,22 +99,32 @@ func (c *Copy) WriteSegment(segment Segment, copies []OpenCopyFunc) error {
 // WriteDamagedSegment stores a copy of a sealed segment that WriteSegment could not complete, and reports whether it
 // has. The header and the index must be intact. A copy without any damage is refused, since WriteSegment can verify it.
 func (c *Copy) WriteDamagedSegment(ctx context.Context, segment Segment, open OpenCopyFunc) bool {
-	source, err := open()
-	if err != nil {
-		return false
-	}
-	defer source.Close()
-	path := getSegmentPath(c.fs, c.directory, segment.Number)
-	err = durable.WriteFile(c.fs, path, func(output io.Writer) error {
-		_, err := io.Copy(output, source)
-		return err
-	})
-	if err == nil && c.HasSegment(ctx, segment, false) &&
+	if c.writeUnverifiedFile(segment, open) == nil && c.HasSegment(ctx, segment, false) &&
 		errors.Is(c.checkFile(ctx, c.directory, segment, true), ErrDamaged) {
 		return true
 	}
-	_ = c.fs.Remove(path) // It may be absent.
+	_ = c.fs.Remove(getSegmentPath(c.fs, c.directory, segment.Number)) // It may be absent.
 	return false
+}
+
+func (c *Copy) writeUnverifiedFile(segment Segment, open OpenCopyFunc) error {
+	source, err := open()
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return durable.WriteFile(c.fs, getSegmentPath(c.fs, c.directory, segment.Number), func(output io.Writer) error {
+		_, err := io.Copy(output, source)
+		return err
+	})
+}
+
+// KeepArchivedSegment makes Finish keep the file of a segment before its firstLocal.
+func (c *Copy) KeepArchivedSegment(number uint64) { c.exemptNumbers.Store(number, true) }
+
+func (c *Copy) isExempt(number uint64) bool {
+	_, isExempt := c.exemptNumbers.Load(number)
+	return isExempt
 }
 
 // WriteActiveSegment verifies and stores the active segment up to the mark.
@@ -150,9 +163,12 @@ func (c *Copy) GetFetchedCopy(
 
 // Finish checks that each segment from number firstLocal on is present and
 // starts from its predecessor's root, so that the mark's root commits to all of
-// them. Earlier segments are in the archive.
+// them. Earlier segments are in the archive. It skips those of WriteRemainder.
 func (c *Copy) Finish(ctx context.Context, firstLocal uint64) error {
 	for number := firstLocal; number <= c.mark.sealedCount; number++ {
+		if c.isExempt(number) {
+			continue
+		}
 		previous := Segment{Root: new(frontier).computeRoot()}
 		if number > 0 {
 			previous = c.segments[number-1]
@@ -164,7 +180,8 @@ func (c *Copy) Finish(ctx context.Context, firstLocal uint64) error {
 	names, err := c.fs.List(c.directory)
 	for _, name := range names {
 		// An earlier Copy may have left a partial file, which would hide the archive's.
-		if number, isSegment := parseSegmentName(name); name != catalogFileName && (!isSegment || number < firstLocal) {
+		number, isSegment := parseSegmentName(name)
+		if name != catalogFileName && (!isSegment || number < firstLocal && !c.isExempt(number)) {
 			err = errors.Join(err, c.fs.Remove(c.fs.PathJoin(c.directory, name)))
 		}
 	}
