@@ -108,6 +108,9 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 	if g.isVersion4() {
 		g.setVersion4Fields(&operation)
 	}
+	if g.isVersion5() {
+		g.setVersion5Fields(&operation)
+	}
 	return operation
 }
 
@@ -228,7 +231,7 @@ func (g *generator) startEnactedEpoch() {
 	}
 }
 
-// TestWriteFixture upgrades from rule version 1 to version 4.
+// TestWriteFixture upgrades from rule version 1 to version 5.
 func TestWriteFixture(t *testing.T) {
 	if *fixtureVersion == "" {
 		t.Skip("pass -write-fixture VERSION")
@@ -259,6 +262,9 @@ func TestWriteFixture(t *testing.T) {
 		if transactionIndex >= 8000 && !g.isVersion4() {
 			g.enactChange(governance.Change{RuleVersion: consortium.RuleVersion4})
 			g.executeVersion4Cases()
+		}
+		if transactionIndex >= 12_000 && !g.isVersion5() {
+			g.enactChange(governance.Change{RuleVersion: consortium.RuleVersion5})
 		}
 		if g.IntN(20) == 0 {
 			g.time += (16 * 24 * time.Hour).Milliseconds()
