@@ -208,6 +208,10 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 
 ## No promise is broken
 
+**An overtaken or blocked operation reaches the parties that it concerns.** A movement's giver, the other party of a `receive`, and the readers of a
+corrected event can decrypt it although it is rejected, also as part of an atomic request. They are its readers in the state for which it was sent.
+Ending that takes [a second entry for nearly every movement](bugs/bug-former-prefix-owner-reads-overtaken-operation.md), which was not built.
+
 | Limit | Argument |
 |---|---|
 | `recovery sign --trust-author` accepts unchecked entries. | The command refuses without the flag, and a recovery is needed only after more than f companies have failed. Signers could execute the entries instead, which would be a feature. |
