@@ -59,8 +59,8 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 		Short: "Prove that a backup can be restored, without contacting any node",
 		Long: "Restore the backup in a temporary directory, check every file and open the ledger.\n" +
 			"The command does not change the backup, and is safe while the company runs.\n\n" +
-			"Once in each archive.base_backup_interval, the leader reads back 32 of each chain's archived segments that it\n" +
-			"still holds, the newest 16 among them, and replaces corrupt ones. If this command names another, delete its\n" +
+			"Once in each archive.base_backup_interval, the leader reads back each chain's newest 16 archived segments\n" +
+			"and 16 older ones that it still holds, and replaces corrupt ones. If this command names another, delete its\n" +
 			"object while the leader holds that segment; the next base backup uploads it.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {

@@ -1,16 +1,20 @@
 package continuous
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/backup/continuous/continuoustest"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -278,5 +282,36 @@ func TestArchiveWithoutDuplicatesSurvivesACorruptSharedFile(t *testing.T) {
 		require.NoError(c, durable.WriteBytes(c.store.FS, sharedPath, beyondRepair))
 		_, _, err := c.restoreLedger(Target{})
 		require.ErrorContains(c, err, strings.TrimPrefix(sharedPath, c.store.Root+"/"))
+	})
+}
+
+func TestCorruptSegmentThatOnlyTheArchiveHasIsReportedAndReplaced(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		var isReported atomic.Bool
+		destination := c.newDestination()
+		destination.Storage.OnSegmentDamage = func(storage.ChainID, uint64, error) { isReported.Store(true) }
+		node := &testNode{replica: c.openReplica(destination), store: &faultyStore{Store: c.store}, fs: vfs.NewMem()}
+		node.Node = continuoustest.NewNode(node.replica)
+		require.NoError(c, node.replica.ActivateLatestRules())
+		c.startUploader(node)
+		c.commitWrites(20, testBaseInterval/10, node)
+		intact := c.readFileFrom(destination.FS, "ledger/current/private/0000000000.segment")
+		require.NoError(c, node.replica.UseStorage(func(opened *storage.Storage) error {
+			return opened.Private.RemoveLocalSegment(0)
+		}))
+		path := c.listPaths("private")[0]
+		c.flipBit(path)
+		corrupt := c.readFile(path)
+		for !isReported.Load() {
+			require.Less(c, c.writeCount, 50, "no scrub has reported the segment")
+			c.commitWrites(1, testBaseInterval/10, node)
+		}
+
+		require.NoError(c, node.replica.UseStorage(func(opened *storage.Storage) error {
+			openCopy := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(intact)), nil }
+			return opened.Private.RepairSegment(c.Context(), 0, openCopy)
+		}))
+		time.Sleep(probeInterval + time.Second)
+		require.False(c, bytes.Equal(corrupt, c.readFile(path)), "the archive still has the corrupt object")
 	})
 }

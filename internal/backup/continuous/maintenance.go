@@ -48,6 +48,7 @@ func (u *Uploader) maintainBases(ctx context.Context) {
 			isDue = u.probeRepository(ctx, state) || u.readNextObjects(ctx, state) || hadOutage || state.hasClockStep
 			probeTime = time.Now()
 			u.replaceMissingSegments(ctx, state.missingSegments, false)
+			u.replaceCorruptSegments(ctx)
 		}
 		if !isDue {
 			continue

@@ -3,7 +3,9 @@ package continuous
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -25,7 +27,8 @@ func (u *Uploader) scrubSegments(ctx context.Context) {
 	}
 	err := u.Source.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) (err error) {
 		for _, id := range storage.ChainIDs {
-			err = cmp.Or(err, u.scrubChain(ctx, id, opened.GetChain(id)))
+			source := opened.GetChain(id)
+			err = cmp.Or(err, u.scrubChain(ctx, id, source), u.findCorruptSegments(ctx, id, source))
 		}
 		return err
 	})
@@ -51,4 +54,43 @@ func (u *Uploader) scrubChain(ctx context.Context, id storage.ChainID, source *c
 		}
 	}
 	return failure
+}
+
+// findCorruptSegments reads the segments that a restore reads, and that only the archive has. The chain reports a
+// corrupt one to the node, which copies it from other nodes or companies for replaceCorruptSegments.
+func (u *Uploader) findCorruptSegments(ctx context.Context, id storage.ChainID, source *chain.Chain) error {
+	localSizes, err := source.ListLocalSegments()
+	var corrupt []chain.Segment
+	end := source.GetDurableSegmentCount()
+	for number := end - min(end, storage.VerifiedSegmentCount); number < end && err == nil; number++ {
+		if _, isLocal := localSizes[number]; isLocal {
+			continue
+		}
+		if err = source.CheckStoredSegment(ctx, number, io.Discard); errors.Is(err, storage.ErrDamaged) {
+			var segment chain.Segment
+			if segment, err = source.GetSegment(number); err == nil {
+				corrupt = append(corrupt, segment)
+			}
+		}
+	}
+	u.corruptSegments[id] = corrupt
+	return err
+}
+
+// replaceCorruptSegments uploads those of the last scrub that this node has obtained since.
+func (u *Uploader) replaceCorruptSegments(ctx context.Context) {
+	for _, id := range storage.ChainIDs {
+		if len(u.corruptSegments[id]) == 0 {
+			continue
+		}
+		// The next probe repeats a failure.
+		_ = u.Source.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
+			source := opened.GetChain(id)
+			localSizes, err := source.ListLocalSegments()
+			u.corruptSegments[id] = slices.DeleteFunc(u.corruptSegments[id], func(segment chain.Segment) bool {
+				return localSizes[segment.Number] > 0 && u.Repository.segments[id].ReplaceCorruptCopy(ctx, source, segment) == nil
+			})
+			return err
+		})
+	}
 }

@@ -56,9 +56,10 @@ type Uploader struct {
 	logByteCount atomic.Int64
 	// uploadMutex serializes the calls of advanceLog.
 	uploadMutex sync.Mutex
-	// retentionClock and readQueue belong to maintainBases.
-	retentionClock retentionClock
-	readQueue      readQueue
+	// retentionClock, readQueue and corruptSegments belong to maintainBases.
+	retentionClock  retentionClock
+	readQueue       readQueue
+	corruptSegments segmentLists
 
 	mutex sync.Mutex
 	state uploaderState
