@@ -50,6 +50,10 @@ The wait [after a reboot with all three nodes up](bugs/bug-log-repair-needs-a-vo
 may hold them, so no copy exists. Durability is promised only while a majority survives. Acknowledging a write only after its upload would make that
 copy, but then no write could be acknowledged while the archive is down, or without one, which is promised too.
 
+**A restore loses a final refusal that followed the backup** (`TestRefusalThatReplacedNoDeferredRequestSurvivesARestore`). A company must answer a private request
+while the others are down, so its refusal then exists only on its site. After the loss of that site, every remaining byte is the same as if the request had never been
+sent, and then it must run. We [tried a shared entry for each refusal](bugs/bug-restore-loses-final-refusal.md), and undid it.
+
 **An archive that is rolled back as a whole restores without an error** (`TestRestoreNoticesThatTheWholeArchiveWasRolledBack`). An
 [end marker](bugs/bug-restore-misses-lost-newest-object.md) shows the loss of the newest object. Without both, the archive has the bytes that it had a second
 earlier, and a restore after a site failure at that moment must succeed. Further markers only raise the number of objects that must be lost. 0.4.0 stored none.
