@@ -39,10 +39,15 @@ type skipTest struct {
 	container string
 	// lastSerialNumber is separate from that of generateContainerNumber, which these tests would exhaust.
 	lastSerialNumber int
+	admissionCount   int
 }
 
-func startSkipTest(t *testing.T, nodeCount int) *skipTest {
-	return startSkipTestWithSpec(t, cluster.Spec{NodeCount: nodeCount, RuleVersion: consortium.RuleVersion3})
+// runSkipTest runs test under each rule version that has snapshots.
+func runSkipTest(t *testing.T, nodeCount int, test func(*testing.T, *skipTest)) {
+	t.Parallel()
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+		test(t, startSkipTestWithSpec(t, cluster.Spec{NodeCount: nodeCount, RuleVersion: ruleVersion}))
+	})
 }
 
 func startSkipTestWithSpec(t *testing.T, spec cluster.Spec) *skipTest {
@@ -142,6 +147,11 @@ func (s *skipTest) certifySnapshot(memberName string) (container string) {
 	founders := s.Companies
 	admitCompany(s.t, s.Cluster, s.sources, memberName)
 	s.Companies = founders // The new member never starts.
+	s.admissionCount++
+	if s.Spec.RuleVersion >= consortium.RuleVersion4 && s.admissionCount > 1 {
+		// A second admission within ten minutes opens no snapshot, but a new epoch does.
+		enactChange(s.t, s.Cluster, s.sources, "set", s.sources[0].Name, "--quota", fmt.Sprint(100_000+s.admissionCount))
+	}
 	for _, node := range s.sources[0].Nodes {
 		waitUntil(s.t, "only the new snapshot is left", func() bool {
 			current := listSnapshotFiles(node, ".digests")
@@ -223,7 +233,10 @@ func (s *skipTest) waitForUpload() {
 }
 
 func TestSkipToASnapshotSurvivesAPowerLossAndKeepsOutcomes(t *testing.T) {
-	s := startSkipTest(t, 3)
+	runSkipTest(t, 3, testSkipWithAPowerLoss)
+}
+
+func testSkipWithAPowerLoss(t *testing.T, s *skipTest) {
 	nodes := s.lagging.Nodes
 	s.killWithPendingRequests()
 	sharedWriter := startLoad(t, s.sources[0].ProfileFile, "carrier2")
@@ -268,7 +281,10 @@ func (s *skipTest) watchUntil(reader *client.Client, request *nerovav1.WatchRequ
 }
 
 func TestSkippedEntriesOfTwoAbsencesAreWatchedAndRebuilt(t *testing.T) {
-	s := startSkipTest(t, 1)
+	runSkipTest(t, 1, testTwoSkips)
+}
+
+func testTwoSkips(t *testing.T, s *skipTest) {
 	node := s.lagging.Nodes[0]
 	_, position := s.registerContainer(s.lagging)
 	var skippedContainer, lastContainer string
@@ -288,8 +304,7 @@ func TestSkippedEntriesOfTwoAbsencesAreWatchedAndRebuilt(t *testing.T) {
 }
 
 // skipWithoutLastNode leaves the third node stopped, and no company with the snapshot to which the others have skipped.
-func skipWithoutLastNode(t *testing.T) (s *skipTest, container string) {
-	s = startSkipTest(t, 3)
+func (s *skipTest) skipWithoutLastNode(t *testing.T) (container string) {
 	nodes := s.lagging.Nodes
 	require.NoError(t, s.Stop(newTestContext(t), nodes...))
 	container = s.certifySnapshot("port2")
@@ -300,11 +315,15 @@ func skipWithoutLastNode(t *testing.T) (s *skipTest, container string) {
 			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, name)))
 		}
 	}
-	return s, container
+	return container
 }
 
 func TestReplayOfSkippedEntriesResumesAfterARestart(t *testing.T) {
-	s, container := skipWithoutLastNode(t)
+	runSkipTest(t, 3, testRestartedReplay)
+}
+
+func testRestartedReplay(t *testing.T, s *skipTest) {
+	container := s.skipWithoutLastNode(t)
 	node, nodes := s.lagging.Nodes[2], s.lagging.Nodes[2:]
 	require.NoError(t, s.SetBandwidth(newTestContext(t), nodes, s.ListOtherNodes(nodes), 400<<10))
 	require.NoError(t, s.Start(newTestContext(t), node))
@@ -323,7 +342,11 @@ func TestReplayOfSkippedEntriesResumesAfterARestart(t *testing.T) {
 }
 
 func TestSkippedEntriesAreExecutedByANodeThatFindsNoSnapshot(t *testing.T) {
-	s, container := skipWithoutLastNode(t)
+	runSkipTest(t, 3, testReplayWithoutASnapshot)
+}
+
+func testReplayWithoutASnapshot(t *testing.T, s *skipTest) {
+	container := s.skipWithoutLastNode(t)
 	nodes := s.lagging.Nodes
 	require.NoError(t, s.Start(newTestContext(t), nodes[2]))
 	s.waitForLogLines(skipAppliedMessage, 1, nodes[2])
@@ -336,7 +359,10 @@ func TestSkippedEntriesAreExecutedByANodeThatFindsNoSnapshot(t *testing.T) {
 }
 
 func TestSkipOfARestoredCompanyKeepsTheRequestIDsOfItsLostGeneration(t *testing.T) {
-	s := startSkipTest(t, 1)
+	runSkipTest(t, 1, testSkipOfARestoredCompany)
+}
+
+func testSkipOfARestoredCompany(t *testing.T, s *skipTest) {
 	node := s.lagging.Nodes[0]
 	s.runAs(s.lagging, "backup", "create", s.getPath("backup"), "--config", node.ConfigFile)
 	handoff := client.Handoff(&client.Custody{Container: s.container, To: s.sources[0].Name})
@@ -378,7 +404,10 @@ func TestSkipOfARestoredCompanyKeepsTheRequestIDsOfItsLostGeneration(t *testing.
 }
 
 func TestSkipDoesNotHideARollback(t *testing.T) {
-	s := startSkipTest(t, 1)
+	runSkipTest(t, 1, testSkipAfterARollback)
+}
+
+func testSkipAfterARollback(t *testing.T, s *skipTest) {
 	node := s.lagging.Nodes[0]
 	require.NoError(t, s.Stop(newTestContext(t), node))
 	require.NoError(t, s.CopyDisk(node))
@@ -394,9 +423,14 @@ func TestSkipDoesNotHideARollback(t *testing.T) {
 
 func TestSkipWithinAnEpochLetsTheCompanyVote(t *testing.T) {
 	t.Parallel()
-	for _, engine := range []string{"pbft", "fastbft"} {
-		t.Run(engine, func(t *testing.T) {
-			s := startSkipTestWithSpec(t, cluster.Spec{NodeCount: 1, GlobalEngine: engine, RuleVersion: consortium.RuleVersion4})
+	for _, spec := range []cluster.Spec{
+		{NodeCount: 1, GlobalEngine: "pbft", RuleVersion: consortium.RuleVersion4},
+		{NodeCount: 1, GlobalEngine: "fastbft", RuleVersion: consortium.RuleVersion4},
+		{NodeCount: 1, GlobalEngine: "pbft", RuleVersion: consortium.LatestRuleVersion},
+		{NodeCount: 1, GlobalEngine: "fastbft", RuleVersion: consortium.LatestRuleVersion},
+	} {
+		t.Run(fmt.Sprint(spec.GlobalEngine, "-version", spec.RuleVersion), func(t *testing.T) {
+			s := startSkipTestWithSpec(t, spec)
 			founders, node := s.Companies, s.lagging.Nodes[0]
 			participant, err := s.CreateCompany(newTestContext(t), "depot1")
 			require.NoError(t, err)
