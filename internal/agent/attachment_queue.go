@@ -307,9 +307,9 @@ func (e *epoch) relayAttachments() {
 	}
 }
 
-// hasQuotaForAttachments reports whether a carrier would wait no longer than the company's own next request may. Its
-// governance would wait behind either.
-func (e *epoch) hasQuotaForAttachments() bool {
+// getOwnQuotaDebt returns Status.QuotaDebt of a voter. Its own requests are held by the same figure as the attachments,
+// so they cannot keep it above maxRelayDebt.
+func (e *epoch) getOwnQuotaDebt() time.Duration {
 	cursor := &e.sequence.getCursors()[e.group.self]
 	debt := max(0, cursor.ordinaryAt-e.now)
 	for _, batch := range e.batches.sender.own {
@@ -317,6 +317,13 @@ func (e *epoch) hasQuotaForAttachments() bool {
 			debt += batch.cost.ordinaryTime
 		}
 	}
+	return debt
+}
+
+// hasQuotaForAttachments reports whether a carrier would wait no longer than the company's own next request may. Its
+// governance would wait behind either.
+func (e *epoch) hasQuotaForAttachments() bool {
+	debt := e.getOwnQuotaDebt()
 	if e.options.GetProposedCost != nil {
 		debt += getAccrualTime(e.options.GetProposedCost(), e.config.GetCostQuota(&e.config.Members[e.group.self]))
 	}

@@ -247,3 +247,19 @@ func TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge(t *testing
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, latency, 3*time.Second) })
 	})
 }
+
+// The leader holds ordinary requests by this figure, and a relay its attachments.
+func TestQuotaDebtIncludesTheBatchesThatWaitForIt(t *testing.T) {
+	runWithConfig(t, 4, func(config *consortium.Config) { config.Limits.Quota = 100 }, func(t *testing.T, n *network) {
+		origin := n.companies[1]
+		for range 2 {
+			origin.submitPayloads(origin.makeHandoffs(1000)...)
+			n.runFor(time.Second)
+		}
+		status := origin.core.GetStatus()
+		require.Equal(t, 1, status.PendingBatchCount)
+		require.Len(t, origin.latencies, 1)
+		n.requireSettled(time.Minute)
+		require.Greater(t, status.QuotaDebt, origin.latencies[1]+2*time.Second)
+	})
+}

@@ -37,7 +37,7 @@ type Status struct {
 	PendingBatchCount int
 	// Timeout is how long a batch may wait before the company suspects the proposer.
 	Timeout time.Duration
-	// QuotaDebt is the time until the company's cost quota has covered its ordered batches.
+	// QuotaDebt is the time until the company's cost quota has covered its ordered batches, and a voter's signed ones.
 	QuotaDebt time.Duration
 	// IsByteQuotaBinding reports that a quorum, but not every member, acknowledges the company's batches.
 	IsByteQuotaBinding bool
@@ -96,8 +96,8 @@ func (c *Core) GetStatus() Status {
 	if c.rollbackCheck != nil && c.rollbackCheck.hasLostBatch {
 		status.StallCause, status.LostBatchNumber = lostBatchCause, c.rollbackCheck.lostNumber
 	}
-	if self := e.group.self; self >= 0 {
-		status.QuotaDebt = max(0, e.sequence.getCursors()[self].ordinaryAt-e.now)
+	if e.group.self >= 0 {
+		status.QuotaDebt = e.getOwnQuotaDebt()
 		status.IsMissingVoters = e.now > e.progressAt+stallThreshold+e.monitor.getBaseTimeout()
 		status.IsByteQuotaBinding = e.isByteQuotaBinding()
 	} else if e.participant != nil {

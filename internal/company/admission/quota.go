@@ -115,7 +115,9 @@ func (q *Quota) HandleApplied(now time.Time, output *replica.Output) {
 			// Ordering bounds the debt. A node that replays its log would otherwise charge all batches at once.
 			for _, header := range event.Batches {
 				for header.Origin == output.Progress.Company && len(q.unordered) > 0 && q.unordered[0].number <= header.Number {
-					q.paidTime = now.Add(min(q.paidTime.Sub(now), maxOrderedDebt+q.unorderedDebt))
+					if q.unordered[0].debt > 0 { // A control batch is ordered at any debt.
+						q.paidTime = now.Add(min(q.paidTime.Sub(now), maxOrderedDebt+q.unorderedDebt))
+					}
 					q.unorderedDebt, q.unordered = q.unorderedDebt-q.unordered[0].debt, q.unordered[1:]
 				}
 			}

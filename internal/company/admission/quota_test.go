@@ -49,3 +49,17 @@ func TestRaisedQuotaOfAParticipantCoversItsDebtSooner(t *testing.T) {
 	quota.HandleApplied(now, &replica.Output{Progress: progress})
 	require.InDelta(t, 1, quota.GetDebt(now, &progress).Seconds(), 0.1)
 }
+
+func TestOrderedBatchWithoutOrdinaryCostForgivesNoDebt(t *testing.T) {
+	progress := replica.Progress{Company: "company0", Keyring: consortiumtest.New("pbft", 4, 1).Keyring}
+	quota, now := NewQuota(nil, nil), time.Now()
+	costly := ledger.AppendTransaction(nil, ledger.Transaction{Payload: make([]byte, 4_000_000)})
+	for offset, body := range [][]byte{costly, costly, nil} {
+		header := ledger.BatchHeader{Origin: progress.Company, Number: uint64(1 + offset)}
+		quota.HandleApplied(now, &replica.Output{Progress: progress, Agent: []agentlog.Event{
+			agentlog.BatchCreated{Batch: ledger.Batch{BatchHeader: header, Body: body}},
+			agentlog.SlotApplied{Batches: []ledger.BatchHeader{header}},
+		}})
+	}
+	require.Greater(t, quota.GetDebt(now, &progress), 2*maxOrderedDebt)
+}

@@ -1,0 +1,13 @@
+# A participant committed nothing while every voter exceeded its quota
+
+**Found by** an independent model that tested the ordering between companies.
+
+**Symptom.** Under a closed-loop load above all voters' quotas, a participant's second request stayed `PENDING` for as long as the load lasted.
+
+**Cause.** A relay attaches while its debt is under 3.2 s, and admits its own requests under 3 s. But the two used different figures. The second omitted attachments,
+and took the ordering of any batch as proof of a debt under 1 s, although a state claim is ordered at any debt. Its own requests then kept the true debt above 5 s.
+
+**Fix.** The leader holds its own requests by the agent's figure, and only a batch with an ordinary cost bounds a node's estimate.
+
+**Tests.** `agent.TestQuotaDebtIncludesTheBatchesThatWaitForIt` and `admission.TestOrderedBatchWithoutOrdinaryCostForgivesNoDebt`. We could not
+starve a participant in the simulator, whose clients retry only every 300 ms.
