@@ -6,4 +6,9 @@
 
 **Cause.** The primary keys exist throughout and `reset_cursor` is disabled, so the sink resumes once `cursors` is loaded, and deletes the hold before its row is loaded.
 
-**Still open.** Test, expected to fail: `TestSinkRemovesAHoldThatARestoreAddsWithDisabledTriggers`. Copying again after a missing cursor row would not suffice: the restore can load `holds` after that copy. Stop the sink during such a restore.
+**Fix.** The triggers are gone. Each write adds the hash of its new row to a checksum beside the cursor, and subtracts that of the old row, so no later write
+hides a foreign change. A third connection scans the tables, and empties the cursor if the sums differ. Row counts would miss a restore of older rows
+with the same keys. Cost: each write also reads and hashes the old row, the scans take up to 5% of one server core, and a large copy is repaired only after the next one.
+Rows that a user's job or `AFTER` trigger deletes or edits come back.
+
+**Tests.** `TestSinkRemovesAHoldThatARestoreAddsWithDisabledTriggers`, `TestSinkRepairsEachKindOfChangeToItsTables`, `TestOwnWritesAndAddedColumnsChangeNoChecksum`.

@@ -6,4 +6,6 @@
 
 **Cause.** `replaceRecords` reads the next page only after it has written the last. The node then refuses it with `ABORTED`, and the sink starts again.
 
-**Still open,** without a test.
+**Fix.** After an expired list, the next one has pages of a quarter of the size. Cost: the slow page is written more than once.
+
+**Tests.** `TestSinkFillsRecordsAlthoughAFullPageOutlastsTheList`, with a simulated node.

@@ -6,4 +6,5 @@
 
 **Cause.** Only the creation of the tables installed `reset_cursor`.
 
-**Fix.** The upgrade from version 1 installs it too, if the role of the sink owns the tables and may create in the schema. Test: `TestUpgradeOfSchemaVersion1CreatesTheResetTriggers`.
+**Fix.** The upgrade first installed it too. A second tester then showed that a restore of an old dump drops the triggers and keeps their function, which the
+upgrade took for proof of them. [A checksum](bug-data-only-restore-revives-released-hold.md) has replaced them. Test: `TestSinkRepairsEachKindOfChangeToItsTables`.

@@ -32,8 +32,8 @@ type Postgres struct {
 	SkipsRecords bool
 	Logger       *slog.Logger
 
-	source string
-	tables sqlTables
+	source               string
+	tables, stagedTables sqlTables
 	// minResponseTimeout replaces responseTimeout in tests.
 	minResponseTimeout time.Duration
 }
@@ -43,7 +43,8 @@ func (p *Postgres) Run(ctx context.Context) (err error) {
 	if p.source, err = describeSource(ctx, p.Reader); err != nil {
 		return err
 	}
-	p.tables, p.minResponseTimeout = newSQLTables(p.Schema), cmp.Or(p.minResponseTimeout, responseTimeout)
+	p.tables, p.stagedTables = newSQLTables(p.Schema, ""), newSQLTables(p.Schema, stagedPrefix)
+	p.minResponseTimeout = cmp.Or(p.minResponseTimeout, responseTimeout)
 	// A wrong URL is reported at once.
 	connection, err := p.openConnection(ctx)
 	if err != nil {
@@ -56,6 +57,7 @@ func (p *Postgres) Run(ctx context.Context) (err error) {
 	if !p.SkipsRecords {
 		streams.Go(func() error { return p.runStream(ctx, recordsStream, (*postgresSession).copyRecords) })
 	}
+	streams.Go(func() error { return p.runVerifier(ctx) })
 	return streams.Wait()
 }
 
@@ -74,7 +76,7 @@ func (p *Postgres) runStream(
 	ctx context.Context, stream string, copyStream func(*postgresSession, context.Context) error,
 ) error {
 	var previousErr error
-	state := &streamState{writeTimeout: p.minResponseTimeout}
+	state := &streamState{writeTimeout: p.minResponseTimeout, listPageSize: maxListPageSize}
 	return retryWithBackoff(ctx, p.Logger.With("stream", stream), func() error {
 		connection, err := p.openConnection(ctx)
 		if err != nil {

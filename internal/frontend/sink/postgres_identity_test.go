@@ -35,16 +35,3 @@ func TestSinkWaitsAMinuteForARestoreOnANewServerWithTheSameOID(t *testing.T) {
 		}
 	}
 }
-
-func TestUpgradeOfSchemaVersion1CreatesTheResetTriggers(t *testing.T) {
-	tables := openFilledDatabase(t)
-	stopSink := tables.startSink()
-	tables.waitUntilEqualToAPI(3)
-	stopSink()
-	tables.executeStatements("DROP FUNCTION reset_cursor CASCADE; UPDATE cursors SET schema_version = 1; " +
-		"UPDATE containers SET state = 'outdated'")
-	tables.startSink()
-	tables.waitUntilEqualToAPI(3)
-	require.Equal(t, []string{"4"},
-		tables.queryRows("SELECT count(*)::text FROM pg_trigger WHERE tgfoid = to_regproc('reset_cursor')"))
-}

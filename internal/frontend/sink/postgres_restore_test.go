@@ -1,6 +1,7 @@
 package sink_test
 
 import (
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -69,4 +70,90 @@ func TestSinkCopiesAPageThatTakesLongerThanItsTimeout(t *testing.T) {
 	tables.startSink()
 	clustertest.Commit(t, tables.sink.Reader, client.Put("later", nil))
 	tables.waitUntilEqualToAPI(4)
+}
+
+// startFilledSink returns the database of openFilledDatabase once its running sink has copied everything.
+func startFilledSink(t *testing.T) (_ *database, stopSink func()) {
+	tables := openFilledDatabase(t)
+	stopSink = tables.startSink()
+	tables.waitUntilEqualToAPI(3)
+	return tables, stopSink
+}
+
+const (
+	insertHoldStatement = "INSERT INTO holds (position, container, issuer, scope) " +
+		"VALUES ('shared:1', 'CSQU3054383', 'customs1', 'all');"
+	// downgradeStatements give the tables of release 0.4.0.
+	downgradeStatements = "ALTER TABLE cursors DROP IF EXISTS checksum, DROP IF EXISTS is_staged; " +
+		"UPDATE cursors SET schema_version = 1;"
+)
+
+func TestSinkRemovesAHoldThatARestoreAddsWithDisabledTriggers(t *testing.T) {
+	tables, _ := startFilledSink(t)
+	// These are the statements of a data-only restore that reaches holds after the sink has resumed.
+	tables.executeStatements(
+		"ALTER TABLE holds DISABLE TRIGGER ALL; " + insertHoldStatement + "ALTER TABLE holds ENABLE TRIGGER ALL")
+	tables.waitUntilEqualToAPI(3)
+}
+
+func TestSinkRepairsEachKindOfChangeToItsTables(t *testing.T) {
+	tables, _ := startFilledSink(t)
+	for _, statements := range []string{
+		"TRUNCATE records; TRUNCATE events",
+		"UPDATE containers SET holder = 'port1'; UPDATE records SET version = version - 1",
+		"LOCK cursors; " + downgradeStatements + "DELETE FROM records",
+		insertHoldStatement,
+	} {
+		tables.executeStatements(statements)
+		tables.waitUntilEqualToAPI(3)
+	}
+}
+
+func TestSinkCompletesRecordsAfterItHasWrittenIntoAPartialRestore(t *testing.T) {
+	tables, stopSink := startFilledSink(t)
+	stopSink()
+	tables.executeStatements("TRUNCATE records")
+	clustertest.Commit(t, tables.sink.Reader, client.Put("later", nil))
+	tables.startSink()
+	tables.waitUntilEqualToAPI(4)
+}
+
+func TestCopyingAgainKeepsTheRowsThatReferToTheTables(t *testing.T) {
+	for _, action := range []string{"NO ACTION", "CASCADE"} {
+		t.Run(action, func(t *testing.T) {
+			tables, stopSink := startFilledSink(t)
+			stopSink()
+			tables.executeStatements(fmt.Sprintf(`CREATE TABLE notes (container text REFERENCES containers ON DELETE %s,
+				key text, raw_key bytea, FOREIGN KEY (key, raw_key) REFERENCES records ON DELETE %[1]s);
+				INSERT INTO notes SELECT container, key, raw_key FROM containers, records;`, action) +
+				downgradeStatements + insertHoldStatement + "UPDATE records SET version = 1")
+			tables.startSink()
+			tables.waitUntilEqualToAPI(3)
+			// A restore gives the cursor of a copy in progress, without its tables and then without their rows.
+			tables.executeStatements("UPDATE cursors SET is_staged = true; UPDATE containers SET state = 'outdated'")
+			tables.waitUntilEqualToAPI(3)
+			tables.executeStatements(`UPDATE cursors SET is_staged = true WHERE stream = 'custody';
+				UPDATE containers SET state = 'outdated'; CREATE TABLE nerova_staged_holds (LIKE holds INCLUDING ALL);
+				CREATE TABLE nerova_staged_containers (LIKE containers INCLUDING ALL);
+				CREATE TABLE nerova_staged_events (LIKE events INCLUDING ALL)`)
+			tables.waitUntilEqualToAPI(3)
+			require.Equal(t, []string{"booking"}, tables.queryRows("SELECT key FROM notes"))
+			require.Equal(t, []string{"0"}, tables.queryRows("SELECT count(to_regclass('nerova_staged_events'))::text"))
+		})
+	}
+}
+
+func TestOwnWritesAndAddedColumnsChangeNoChecksum(t *testing.T) {
+	tables, _ := startFilledSink(t)
+	tables.executeStatements("LOCK cursors; ALTER TABLE containers ADD note text; UPDATE containers SET note = 'dent'")
+	clustertest.Commit(t, tables.sink.Reader, client.Put("booking", []byte("1")), client.Put("later", nil))
+	moved := &client.Custody{Container: clustertest.FormatContainerNumber(1), EventType: "LOAD", Seals: []string{"7"}}
+	moved.Reference = clustertest.Commit(t, tables.sink.Reader, client.Movement(moved)).Position
+	tables.waitUntilEqualToAPI(5)
+	clustertest.Commit(t, tables.sink.Reader, client.Delete("later"))
+	clustertest.Commit(t, tables.sink.Reader,
+		client.Retract(&client.Custody{Container: moved.Container, Reference: moved.Reference}))
+	tables.waitUntilEqualToAPI(3)
+	require.Equal(t, []string{"dent"}, tables.queryRows("SELECT note FROM containers"))
+	require.Equal(t, []string{"true", "true"}, tables.queryRows(tables.sink.FormatChecksumQuery()))
 }

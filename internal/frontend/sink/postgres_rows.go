@@ -13,8 +13,12 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// sqlTable holds the statements that change one table of schema.sql.
-type sqlTable struct{ upsert, deletion string }
+// sqlTable holds the statements that change one table of schema.sql. Each returns what it adds to the checksum.
+type sqlTable struct {
+	upsert, deletion string
+	// name is quoted. keys and values are lists of columns, and rowHash is an expression of those.
+	name, keys, values, rowHash string
+}
 
 // newSQLTable returns statements whose arguments are the keyColumns and, for the upsert, the valueColumns.
 func newSQLTable(schema, name, keyColumns, valueColumns string) sqlTable {
@@ -23,28 +27,46 @@ func newSQLTable(schema, name, keyColumns, valueColumns string) sqlTable {
 	for index := range len(keys) + len(values) {
 		parameters = append(parameters, fmt.Sprint("$", index+1))
 	}
-	table := pgx.Identifier{schema, name}.Sanitize()
-	keyList, valueList := strings.Join(keys, ", "), strings.Join(values, ", ")
-	return sqlTable{
-		upsert: fmt.Sprintf("INSERT INTO %s (%s, %s) VALUES (%s) ON CONFLICT (%[2]s) DO UPDATE SET (%[3]s) = (%[5]s)",
-			table, keyList, valueList, strings.Join(parameters, ", "), strings.Join(parameters[len(keys):], ", ")),
-		deletion: fmt.Sprintf("DELETE FROM %s WHERE (%s) = (%s)", table, keyList, strings.Join(parameters[:len(keys)], ", ")),
+	table := sqlTable{
+		name: pgx.Identifier{schema, name}.Sanitize(), keys: strings.Join(keys, ", "), values: strings.Join(values, ", "),
 	}
+	table.rowHash = fmt.Sprintf(rowHashFormat, table.keys+", "+table.values)
+	selection := fmt.Sprintf("%s WHERE (%s) = (%s)", table.name, table.keys, strings.Join(parameters[:len(keys)], ", "))
+	// The last subquery sees the table as it was before the statement.
+	table.upsert = table.formatUpsert("VALUES ("+strings.Join(parameters, ", ")+")") +
+		fmt.Sprintf(" SELECT coalesce((SELECT hash FROM written) - coalesce((SELECT %s FROM %s), 0), 0)",
+			table.rowHash, selection)
+	table.deletion = fmt.Sprintf(
+		"WITH deleted AS (DELETE FROM %s RETURNING %s AS hash) SELECT coalesce((SELECT -hash FROM deleted), 0)",
+		selection, table.rowHash)
+	return table
+}
+
+// formatUpsert returns a WITH clause that upserts the result of query. Its table written has the hash of each row.
+func (t sqlTable) formatUpsert(query string) string {
+	return fmt.Sprintf("WITH written AS (INSERT INTO %s (%s, %s) %s ON CONFLICT (%[2]s) DO UPDATE SET (%[3]s) = (%[5]s) "+
+		"RETURNING %[6]s AS hash)",
+		t.name, t.keys, t.values, query, qualifyColumns("excluded", t.values), t.rowHash)
+}
+
+func qualifyColumns(table, columns string) string {
+	return table + "." + strings.ReplaceAll(columns, ", ", ", "+table+".")
 }
 
 // sqlTables maps the name of each table to its statements.
 type sqlTables map[string]sqlTable
 
-func newSQLTables(schema string) sqlTables {
+// newSQLTables returns the statements for tables whose names start with prefix.
+func newSQLTables(schema, prefix string) sqlTables {
 	return sqlTables{
-		"containers": newSQLTable(schema, "containers", "container", `holder owner state held_since
+		"containers": newSQLTable(schema, prefix+"containers", "container", `holder owner state held_since
 			location facility vessel voyage load with_outside_party outside_party
 			last_event last_event_time last_event_position details_access`),
-		"events": newSQLTable(schema, "events", "position", `entry_index container action origin holder giver receiver
-			commit_time event_type event_time event_time_text location facility vessel voyage load seals remark
+		"events": newSQLTable(schema, prefix+"events", "position", `entry_index container action origin holder giver
+			receiver commit_time event_type event_time event_time_text location facility vessel voyage load seals remark
 			with_outside_party outside_party details_access corrected_by`),
-		"holds":   newSQLTable(schema, "holds", "position", "container issuer scope reason details_access"),
-		"records": newSQLTable(schema, "records", "key raw_key", "value document version position time"),
+		"holds":   newSQLTable(schema, prefix+"holds", "position", "container issuer scope reason details_access"),
+		"records": newSQLTable(schema, prefix+"records", "key raw_key", "value document version position time"),
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// schemaVersion identifies the tables of schema.sql, and the meaning of their rows. Version 1 has the same columns,
-	// but its nodes derived other custody rows from the same entries.
+	// schemaVersion identifies the tables of schema.sql, and the meaning of their rows. Version 1 has no checksums,
+	// and its nodes derived other custody rows from the same entries.
 	schemaVersion = 2
 	// A running sink leaves missing tables to a restore for that long, in the same database and in a new one.
 	droppedSchemaDelay = time.Second
@@ -44,28 +44,36 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 	if err == nil {
 		err = s.checkPrimaryKeys(ctx)
 	}
+	if err == nil {
+		err = s.addChecksumColumns(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	var source string
 	var version int
-	query := "SELECT cursor, source, schema_version FROM " + cursors + " WHERE stream = $1"
-	if err := s.connection.QueryRow(ctx, query, s.stream).Scan(&s.cursor, &source, &version); err != nil {
+	query := "SELECT cursor, checksum, is_staged, source, schema_version FROM " + cursors + " WHERE stream = $1"
+	err = s.connection.QueryRow(ctx, query, s.stream).Scan(&s.cursor, &s.checksum, &s.isStaged, &source, &version)
+	if err != nil {
 		return err
 	}
 	if source != s.source || version > schemaVersion {
 		return permanentError{fmt.Errorf("schema %q has version %d and the data of %s, expected version %d and %s",
 			s.Schema, version, source, schemaVersion, s.source)}
 	}
-	if version < schemaVersion && s.stream == custodyStream {
-		s.Logger.Warn("an earlier release wrote containers, events and holds, so they are copied again")
-		if err := s.createMissingTriggers(ctx); err != nil {
-			return err
-		}
-		s.cursor = ""
-		_, err = s.connection.Exec(ctx,
-			"UPDATE "+cursors+" SET (cursor, schema_version) = ('', $2) WHERE stream = $1", s.stream, schemaVersion)
+	isResumable := true
+	if version < schemaVersion {
+		s.Logger.Warn("an earlier release wrote the tables, so they are copied again", "tables", streamTables[s.stream])
+		isResumable = false
+	} else if s.isStaged {
+		isResumable, err = s.hasPrimaryKeys(ctx, s.listTableNames(s.stagedTables)) // A restore can have left them out.
 	}
+	if err != nil || isResumable {
+		return err
+	}
+	s.cursor = ""
+	_, err = s.connection.Exec(ctx,
+		"UPDATE "+cursors+" SET (cursor, schema_version) = ('', $2) WHERE stream = $1", s.stream, schemaVersion)
 	return err
 }
 
@@ -96,32 +104,35 @@ func (s *postgresSession) createTables(ctx context.Context, hasSchema bool) erro
 	return err
 }
 
-// createMissingTriggers runs the last part of schema.sql, which version 1 lacks, if the sink's role owns the tables.
-func (s *postgresSession) createMissingTriggers(ctx context.Context) error {
-	const query = `SELECT has_schema_privilege($1::text, 'CREATE') AND to_regproc($2) IS NULL AND count(*) = 4
-		FROM pg_tables WHERE schemaname = $1::text AND tableowner = current_user
-		AND tablename IN ('containers', 'events', 'holds', 'records')`
-	var needsTriggers bool
-	err := s.connection.QueryRow(ctx, query, s.Schema, s.quoteTable("reset_cursor")).Scan(&needsTriggers)
-	if err != nil || !needsTriggers {
+// addChecksumColumns adds the columns of cursors that version 1 lacks.
+func (s *postgresSession) addChecksumColumns(ctx context.Context) error {
+	const query = "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = 'checksum')"
+	var hasColumns bool
+	if err := s.connection.QueryRow(ctx, query, s.quoteTable("cursors")).Scan(&hasColumns); err != nil || hasColumns {
 		return err
 	}
-	statements := schemaStatements[strings.Index(schemaStatements, "CREATE OR REPLACE FUNCTION reset_cursor"):]
-	_, err = s.connection.Exec(ctx, "SET LOCAL search_path = "+pgx.Identifier{s.Schema}.Sanitize()+";\n"+statements)
-	return err
+	statement := "ALTER TABLE " + s.quoteTable("cursors") +
+		" ADD checksum bigint NOT NULL DEFAULT 0, ADD is_staged boolean NOT NULL DEFAULT false"
+	if _, err := s.connection.Exec(ctx, statement); err != nil {
+		return fmt.Errorf("the upgrade needs `%s`: %w", statement, err)
+	}
+	return nil
 }
 
 // checkPrimaryKeys fails during a restore, which adds each table's key after its rows.
 func (s *postgresSession) checkPrimaryKeys(ctx context.Context) error {
-	const query = "SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass($1) AND indisunique)"
-	for _, name := range append([]string{"cursors"}, streamTables[s.stream]...) {
-		var hasKey bool
-		if err := s.connection.QueryRow(ctx, query, s.quoteTable(name)).Scan(&hasKey); err != nil {
-			return err
-		}
-		if !hasKey {
-			return fmt.Errorf("table %s or its primary key is missing, as during a restore", s.quoteTable(name))
-		}
+	names := append(s.listTableNames(s.tables), s.quoteTable("cursors"))
+	hasKeys, err := s.hasPrimaryKeys(ctx, names)
+	if err == nil && !hasKeys {
+		err = fmt.Errorf("one of the tables %s or its primary key is missing, as during a restore", strings.Join(names, ", "))
 	}
-	return nil
+	return err
+}
+
+// hasPrimaryKeys reports whether each of the quoted tables exists with its key.
+func (s *postgresSession) hasPrimaryKeys(ctx context.Context, tables []string) (hasKeys bool, err error) {
+	const query = `SELECT bool_and(EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(name) AND indisunique))
+		FROM unnest($1::text[]) AS name`
+	err = s.queryRow(ctx, &hasKeys, query, tables)
+	return hasKeys, err
 }

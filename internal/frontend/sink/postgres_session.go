@@ -20,11 +20,10 @@ const (
 
 // transactionSettings make the server release the locks of a sink that has vanished, and make a sink that waits for a
 // lock report that. They are local to each transaction, so they also pass a connection pooler. The argument is in ms.
-// The triggers of schema.sql read nerova.is_sink.
 const transactionSettings = `SELECT set_config('lock_timeout', '10s', true),
 	set_config('idle_in_transaction_session_timeout', '%d', true), set_config('tcp_user_timeout', '30s', true),
 	set_config('tcp_keepalives_idle', '10s', true), set_config('tcp_keepalives_interval', '5s', true),
-	set_config('tcp_keepalives_count', '4', true), set_config('nerova.is_sink', 'on', true)`
+	set_config('tcp_keepalives_count', '4', true)`
 
 var errNoResponse = errors.New("PostgreSQL has not responded")
 
@@ -38,6 +37,8 @@ type streamState struct {
 	// writeTimeout limits each round trip. A slow link or trigger is as silent as a dead connection, so the
 	// timeout doubles when it expires. A commit sets it from that transaction's longest wait.
 	writeTimeout time.Duration
+	// listPageSize is that of the next list of records.
+	listPageSize uint32
 }
 
 // postgresSession is one connection, with its stream's row of the table cursors. It ends with its first SQL error.
@@ -46,6 +47,8 @@ type postgresSession struct {
 	*streamState
 	connection     *pgx.Conn
 	stream, cursor string
+	checksum       int64
+	isStaged       bool
 	// checkTime is when the stored cursor was last compared.
 	checkTime           time.Time
 	hasCommitted        bool
@@ -105,8 +108,9 @@ func (s *postgresSession) checkIdleCursor(ctx context.Context) error {
 }
 
 func (s *postgresSession) queueCursorCheck(batch *pgx.Batch, lockingClause string) {
-	query := "SELECT FROM " + s.quoteTable("cursors") + " WHERE (stream, cursor) = ($1, $2)" + lockingClause
-	batch.Queue(query, s.stream, s.cursor).Exec(func(result pgconn.CommandTag) error {
+	query := "SELECT FROM " + s.quoteTable("cursors") +
+		" WHERE (stream, cursor, checksum, is_staged) = ($1, $2, $3, $4)" + lockingClause
+	batch.Queue(query, s.stream, s.cursor, s.checksum, s.isStaged).Exec(func(result pgconn.CommandTag) error {
 		if result.RowsAffected() > 0 {
 			return nil
 		}
@@ -126,16 +130,23 @@ func (s *postgresSession) commitChanges(ctx context.Context, write func() error)
 			return err
 		}
 		return s.sendBatch(ctx, func(batch *pgx.Batch) {
-			batch.Queue("UPDATE "+s.quoteTable("cursors")+" SET (cursor, updated_at) = ($2, now()) WHERE stream = $1",
-				s.stream, s.cursor)
+			batch.Queue("UPDATE "+s.quoteTable("cursors")+
+				" SET (cursor, checksum, is_staged, updated_at) = ($2, $3, $4, now()) WHERE stream = $1",
+				s.stream, s.cursor, s.checksum, s.isStaged)
 		})
 	})
+	s.hasCommitted = s.hasCommitted || err == nil
+	s.adjustWriteTimeout(err)
+	return err
+}
+
+// adjustWriteTimeout takes the result of a transaction.
+func (s *postgresSession) adjustWriteTimeout(err error) {
 	if err == nil {
-		s.hasCommitted, s.writeTimeout = true, max(s.minResponseTimeout, (3*s.longestWait).Round(time.Second))
+		s.writeTimeout = max(s.minResponseTimeout, (3 * s.longestWait).Round(time.Second))
 	} else if errors.Is(err, errNoResponse) {
 		s.writeTimeout *= 2
 	}
-	return err
 }
 
 // sendBatch sends the statements that queue adds, in one round trip.
@@ -145,12 +156,23 @@ func (s *postgresSession) sendBatch(ctx context.Context, queue func(*pgx.Batch))
 	return s.runWithTimeout(ctx, func(ctx context.Context) error { return s.connection.SendBatch(ctx, batch).Close() })
 }
 
-// clearTables deletes all rows of the stream's tables. Unlike TRUNCATE, that blocks no reader.
-func (s *postgresSession) clearTables(ctx context.Context) error {
-	for _, name := range streamTables[s.stream] {
-		if err := s.executeStatements(ctx, "DELETE FROM "+s.quoteTable(name)); err != nil {
-			return err
-		}
+// queryRow scans the only row of query into destination.
+func (s *postgresSession) queryRow(ctx context.Context, destination any, query string, arguments ...any) error {
+	return s.runWithTimeout(ctx, func(ctx context.Context) error {
+		return s.connection.QueryRow(ctx, query, arguments...).Scan(destination)
+	})
+}
+
+// writeRows sends the statements that queue takes from the tables which the stream now fills, and updates the checksum.
+func (s *postgresSession) writeRows(ctx context.Context, queue func(sqlTables, *pgx.Batch)) error {
+	tables := s.tables
+	if s.isStaged {
+		tables = s.stagedTables
 	}
-	return nil
+	return s.sendBatch(ctx, func(batch *pgx.Batch) {
+		queue(tables, batch)
+		for _, statement := range batch.QueuedQueries {
+			statement.QueryRow(s.addToChecksum)
+		}
+	})
 }

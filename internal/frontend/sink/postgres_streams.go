@@ -2,41 +2,53 @@ package sink
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
+
+// maxListPageSize is the initial value of streamState.listPageSize.
+const maxListPageSize = 1000
 
 // copyCustody maintains the tables containers, events and holds until an error occurs.
 func (s *postgresSession) copyCustody(ctx context.Context) error {
 	request := &nerovav1.ListEntriesRequest{After: s.cursor, PageSize: nerovav1.MaxPageSize}
 	err := followEvents(ctx, s.Reader, request, func(page *nerovav1.EntryPage) error {
-		if page.Cursor == s.cursor {
+		if page.Cursor == s.cursor && !s.isStaged {
 			return s.checkIdleCursor(ctx)
 		}
-		return s.commitChanges(ctx, func() error {
-			if s.cursor == "" {
-				if err := s.clearTables(ctx); err != nil {
-					return err
-				}
-			}
-			s.cursor = page.Cursor
-			return s.sendBatch(ctx, func(batch *pgx.Batch) { s.tables.queueChanges(batch, page.Entries) })
-		})
+		err := s.commitChanges(ctx, func() error { return s.writeEvents(ctx, page) })
+		if err == nil && s.cursor != page.Cursor {
+			err = errors.New("a restore or another writer has changed the staged tables, so they are copied again")
+		}
+		return err
 	})
 	if !isPositionLost(err) {
 		return err
 	}
 	s.Logger.Warn("the ledger has lost the cursor's entry, so containers, events and holds are copied again", "cause", err)
-	err = s.commitChanges(ctx, func() error {
-		s.cursor = ""
-		return s.clearTables(ctx)
-	})
-	if err != nil {
+	if err := s.commitChanges(ctx, func() error { return s.startCopy(ctx) }); err != nil {
 		return err
 	}
 	return s.copyCustody(ctx)
+}
+
+func (s *postgresSession) writeEvents(ctx context.Context, page *nerovav1.EntryPage) error {
+	if s.cursor == "" {
+		if err := s.startCopy(ctx); err != nil {
+			return err
+		}
+	}
+	s.cursor = page.Cursor
+	err := s.writeRows(ctx, func(tables sqlTables, batch *pgx.Batch) { tables.queueChanges(batch, page.Entries) })
+	if err != nil || !page.AtEnd {
+		return err
+	}
+	return s.finishCopy(ctx)
 }
 
 // copyRecords maintains the table records until an error occurs.
@@ -57,18 +69,27 @@ func (s *postgresSession) copyRecords(ctx context.Context) error {
 
 // replaceRecords copies a list of all records, and sets the cursor to its position.
 func (s *postgresSession) replaceRecords(ctx context.Context) error {
-	if err := s.clearTables(ctx); err != nil {
+	if err := s.startCopy(ctx); err != nil {
 		return err
 	}
-	for page, err := range s.Reader.WatchRecords(ctx, "", "") {
-		if err == nil {
-			err = s.writeRecords(ctx, page)
+	request := &nerovav1.ListRecordsRequest{PageSize: s.listPageSize}
+	for recordCount := 0; ; {
+		page, err := s.Reader.ListRecords(ctx, request)
+		if status.Code(err) == codes.Aborted {
+			// The list has expired, as it does whenever a page takes too long to write.
+			s.listPageSize = uint32(max(1, recordCount/4))
 		}
-		if err != nil || page.Cursor != "" {
+		if err == nil {
+			err = s.writeRecords(ctx, page.Records, page.Position)
+		}
+		if err != nil {
 			return err
 		}
+		if request.PageToken, recordCount = page.NextPageToken, len(page.Records); request.PageToken == "" {
+			s.listPageSize = maxListPageSize
+			return s.finishCopy(ctx)
+		}
 	}
-	return ctx.Err()
 }
 
 func (s *postgresSession) followRecords(ctx context.Context) error {
@@ -78,7 +99,7 @@ func (s *postgresSession) followRecords(ctx context.Context) error {
 		case page.Cursor == s.cursor:
 			err = s.checkIdleCursor(ctx)
 		default:
-			err = s.commitChanges(ctx, func() error { return s.writeRecords(ctx, page) })
+			err = s.commitChanges(ctx, func() error { return s.writeRecords(ctx, page.Changes, page.Cursor) })
 		}
 		if err != nil {
 			return err
@@ -87,7 +108,7 @@ func (s *postgresSession) followRecords(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *postgresSession) writeRecords(ctx context.Context, page *nerovav1.ListRecordChangesResponse) error {
-	s.cursor = page.Cursor
-	return s.sendBatch(ctx, func(batch *pgx.Batch) { s.tables.queueRecords(batch, page.Changes) })
+func (s *postgresSession) writeRecords(ctx context.Context, records []*nerovav1.Record, cursor string) error {
+	s.cursor = cursor
+	return s.writeRows(ctx, func(tables sqlTables, batch *pgx.Batch) { tables.queueRecords(batch, records) })
 }

@@ -1,10 +1,13 @@
--- stream is "custody", for containers, events and holds, or "records".
+-- stream is "custody", for containers, events and holds, or "records". checksum is the sum of the hashes of
+-- the rows that the sink has written. While is_staged is set, both describe the tables nerova_staged_NAME.
 CREATE TABLE cursors (
     stream text PRIMARY KEY,
     cursor text NOT NULL DEFAULT '',
     updated_at timestamptz NOT NULL DEFAULT now(),
     source text NOT NULL,
-    schema_version integer NOT NULL
+    schema_version integer NOT NULL,
+    checksum bigint NOT NULL DEFAULT 0,
+    is_staged boolean NOT NULL DEFAULT false
 );
 
 CREATE TABLE containers (
@@ -74,18 +77,3 @@ CREATE TABLE records (
     time timestamptz,
     PRIMARY KEY (key, raw_key)
 );
-
--- Rows from another writer, such as a restore into these tables, do not match the cursor. The sink then copies again.
-CREATE OR REPLACE FUNCTION reset_cursor() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-    EXECUTE format('UPDATE %I.cursors SET cursor = DEFAULT WHERE stream = $1', TG_TABLE_SCHEMA) USING TG_ARGV[0];
-    RETURN NULL;
-END $$;
-CREATE TRIGGER reset_cursor AFTER INSERT ON containers
-    WHEN (current_setting('nerova.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION reset_cursor('custody');
-CREATE TRIGGER reset_cursor AFTER INSERT ON events
-    WHEN (current_setting('nerova.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION reset_cursor('custody');
-CREATE TRIGGER reset_cursor AFTER INSERT ON holds
-    WHEN (current_setting('nerova.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION reset_cursor('custody');
-CREATE TRIGGER reset_cursor AFTER INSERT ON records
-    WHEN (current_setting('nerova.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION reset_cursor('records');
