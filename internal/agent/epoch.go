@@ -368,8 +368,8 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 		return e.receiveHeartbeat(sender, message)
 	case wire.KindRecoveries:
 		return e.receiveRecoveries(sender, message)
-	case wire.KindTimeFloor:
-		return e.receiveTimeFloor(sender, message.Body)
+	case wire.KindClockReport:
+		return e.receiveClockReport(sender, message.Body)
 	case wire.KindEcho:
 		sender.roundTrip.receiveEcho(e.now, message.Body)
 	case wire.KindBatch:

@@ -48,8 +48,9 @@ type peerReport struct {
 	missedRecovery consortium.Recovery
 	// ordinaryEpoch, unless 0, is an epoch that the peer has started without an offline recovery.
 	ordinaryEpoch uint64
-	// timeFloor is the last one that the peer has sent.
-	timeFloor int64
+	// clock is the peer's last report of its clock, which arrived at clockReceivedAt.
+	clock           wire.ClockReport
+	clockReceivedAt time.Duration
 }
 
 // resendState decides when a peer gets all unsettled messages again.
@@ -104,7 +105,8 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
 	*report = peerReport{
 		Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now,
-		sentAfter: sender.roundTrip.answeredAt, ordinaryEpoch: report.ordinaryEpoch, timeFloor: report.timeFloor,
+		sentAfter: sender.roundTrip.answeredAt, ordinaryEpoch: report.ordinaryEpoch,
+		clock: report.clock, clockReceivedAt: report.clockReceivedAt,
 	}
 	e.group.send(sender, wire.KindEcho, heartbeat.Nonce[:])
 	return nil
@@ -168,7 +170,7 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 	recipient.roundTrip.addProbe(e.now, heartbeat.Nonce)
 	e.group.send(recipient, wire.KindHeartbeat, heartbeat.Encode())
 	e.sendRecoveries(recipient)
-	e.sendTimeFloor(recipient)
+	e.sendClockReport(recipient)
 }
 
 // detectStall requests a retransmission to a peer that lacks something and has not advanced for a while. It repairs

@@ -19,7 +19,7 @@ func (e *epoch) getIdleTime() time.Duration {
 	idleTimes := []time.Duration{getEarliestTime(e.now, e.timeFloor)}
 	for _, other := range e.group.others {
 		if e.isPeerIdle(other) {
-			idleTimes = append(idleTimes, getEarliestTime(other.report.sentAfter, other.report.timeFloor))
+			idleTimes = append(idleTimes, getEarliestTime(other.report.sentAfter, other.report.clock.Floor))
 		}
 	}
 	quorum := e.config.GetQuorum()

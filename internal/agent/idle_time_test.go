@@ -65,7 +65,7 @@ func TestVotersRefuseABlockBelowTheirTimeFloor(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		liar, reader := n.companies[0], n.companies[3]
 		n.filter = func(from, to int, message wire.Message) bool {
-			return from != 0 || to != 1 || message.Kind != wire.KindTimeFloor
+			return from != 0 || to != 1 || message.Kind != wire.KindClockReport
 		}
 		n.runFor(2 * time.Second)
 		pollTime := reader.getPollTime()
@@ -129,5 +129,42 @@ func TestTimeFloorEndsWithTheCorrectionOfAllClocks(t *testing.T) {
 		n.requireSettled(time.Second)
 		require.LessOrEqual(t, n.companies[3].progress.SharedTime, wallEpoch.Add(n.now).UnixMilli())
 		n.requireView(0)
+	})
+}
+
+func TestVoterWithAFastClockStillVotesAfterTheProposerHasStopped(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.companies[3].clockOffset = time.Hour
+		n.runFor(time.Second)
+		n.companies[0].stopAgent()
+		n.runFor(6 * time.Second)
+		n.companies[1].submit(1)
+		n.requireSettled(5 * time.Second)
+	})
+}
+
+func TestReplacedProposerWithAFastClockStillVotes(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.companies[0].clockOffset = time.Hour
+		n.runFor(time.Second)
+		n.companies[1].submit(1)
+		n.requireSettled(5 * time.Second)
+		n.companies[3].stopAgent()
+		n.companies[1].submit(1)
+		n.requireSettled(5 * time.Second)
+	})
+}
+
+func TestTimeFloorEndsWithTheCorrectionOfTheOtherClocks(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		for _, company := range n.companies {
+			company.clockOffset = time.Hour
+		}
+		n.runFor(time.Second)
+		n.companies[2].stopAgent()
+		n.companies[0].clockOffset, n.companies[1].clockOffset = 0, 0
+		n.runFor(time.Second)
+		n.companies[1].submit(1)
+		n.requireSettled(5 * time.Second)
 	})
 }

@@ -251,3 +251,34 @@ func TestStallsOfANeededVoterPenalizeNoOrigin(t *testing.T) {
 	load.run(9 * time.Second)
 	require.InDelta(t, expected, load.run(900*time.Millisecond).median, float64(10*time.Millisecond))
 }
+
+// Its three links carry 360 kB/s, and the handoffs have 80 kB/s.
+func TestVoterOnSlowInboundLinksKeepsUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n := newVoterNetwork(t, 4, threeContinents)
+	slow := n.companies[2]
+	for _, sender := range n.companies {
+		sender.getLink(slow).BytesPerSecond = 120_000
+	}
+	n.newUnevenLoad(1000).run(6 * time.Second)
+	n.checkChains()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, slow.getLatency(99), 3*time.Second) })
+}
+
+// Every agent stalls, as on saturated processors, and that of the largest company for twice as long.
+func TestOverloadedVotersKeepAnHonestProposer(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n := newVoterNetwork(t, 4, oneContinent)
+	for index, c := range n.companies {
+		stallDuration := 500 * time.Millisecond
+		if c.entryDuration = 200 * time.Microsecond; index == 0 {
+			stallDuration *= 2
+		}
+		n.schedule(time.Duration(index)*100*time.Millisecond, func() { c.stallPeriodically(stallDuration) })
+	}
+	n.newUnevenLoad(6000).run(3 * time.Second)
+	n.checkChains()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, n.companies[1].core.GetStatus().View) })
+}

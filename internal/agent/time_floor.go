@@ -11,6 +11,7 @@ import (
 // A company's time floor is the earliest time, in Unix milliseconds, of a new block that it proposes or votes for. An
 // idle proposer raises its floor to its clock, and the voters adopt that floor. So the floors of n - f companies bound
 // the time of the next block, and yet no block of a correct proposer is refused, even if its clock is slow.
+// A floor never passes the clocks of f + 1 others, so a company whose clock is ahead still votes for correct blocks.
 
 // floorTakeoverDelay is how long the proposer must be down, beyond the usual timeout, before a voter raises its floor
 // alone. A block of that proposer which arrives later costs a view change.
@@ -24,10 +25,26 @@ func (c *Core) getTimeFloor(wallTime time.Time) int64 {
 	return c.timeFloor
 }
 
-// raiseTimeFloor raises the floor to limit, but not above the company's clock.
-func (c *Core) raiseTimeFloor(limit int64) {
-	wallTime := c.options.GetWallTime()
-	c.timeFloor = max(c.getTimeFloor(wallTime), min(limit, wallTime.UnixMilli()))
+// listPeerTimes returns, in ascending order, a lower estimate of each clock that another member has reported.
+func (e *epoch) listPeerTimes() (times []int64) {
+	for _, other := range e.group.others {
+		if report := &other.report; report.clock.Time != 0 {
+			times = append(times, report.clock.Time+(e.now-report.clockReceivedAt).Milliseconds())
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+// raiseTimeFloor raises the floor to limit, but neither above the company's clock nor above those of f + 1 others.
+func (e *epoch) raiseTimeFloor(limit int64) {
+	times, wallTime := e.listPeerTimes(), e.options.GetWallTime()
+	if index := len(times) - 1 - e.config.FaultCount; index >= 0 {
+		limit = min(limit, times[index])
+	} else if len(e.group.others) > 0 {
+		return
+	}
+	e.timeFloor = max(e.getTimeFloor(wallTime), min(limit, wallTime.UnixMilli()))
 }
 
 // isIdle reports whether the company is in an active view, and has voted on no unapplied slot.
@@ -45,6 +62,10 @@ func (e *epoch) isPeerIdle(other *peer) bool {
 
 // advanceTimeFloor precedes the periodic heartbeats.
 func (e *epoch) advanceTimeFloor() {
+	if times, index := e.listPeerTimes(), e.config.FaultCount; index < len(times) &&
+		e.timeFloor-ClockTolerance.Milliseconds() > times[index] {
+		e.timeFloor = 0 // The others' clocks have been corrected, and this one's has not.
+	}
 	if !e.isIdle() || e.builder.hasWaitingBatch() {
 		return
 	}
@@ -54,21 +75,24 @@ func (e *epoch) advanceTimeFloor() {
 	}
 }
 
-// sendTimeFloor follows a heartbeat.
-func (e *epoch) sendTimeFloor(recipient *peer) {
-	if e.isIdle() && !recipient.isObserver && e.timeFloor != recipient.resend.timeFloor {
+// sendClockReport follows a heartbeat. It adds nothing to the links of a busy consortium.
+func (e *epoch) sendClockReport(recipient *peer) {
+	isBusy := (!e.isIdle() || e.builder.hasWaitingBatch()) && e.now < e.progressAt+floorTakeoverDelay
+	if e.group.self >= 0 && !recipient.isObserver && (!isBusy || e.timeFloor != recipient.resend.timeFloor) {
 		recipient.resend.timeFloor = e.timeFloor
-		e.group.send(recipient, wire.KindTimeFloor, wire.EncodeTimeFloor(e.timeFloor))
+		report := wire.ClockReport{Time: e.options.GetWallTime().UnixMilli(), Floor: e.timeFloor}
+		e.group.send(recipient, wire.KindClockReport, report.Encode())
 	}
 }
 
-func (e *epoch) receiveTimeFloor(sender *peer, body []byte) error {
-	floor, err := wire.DecodeTimeFloor(body)
+func (e *epoch) receiveClockReport(sender *peer, body []byte) error {
+	report, err := wire.DecodeClockReport(body)
 	if err != nil {
 		return err
 	}
-	if sender.report.timeFloor = floor; sender.index == e.view.Proposer && e.isIdle() && e.isPeerIdle(sender) {
-		e.raiseTimeFloor(floor)
+	sender.report.clock, sender.report.clockReceivedAt = report, e.now
+	if sender.index == e.view.Proposer && e.isIdle() && e.isPeerIdle(sender) {
+		e.raiseTimeFloor(report.Floor)
 	}
 	return nil
 }
@@ -78,7 +102,7 @@ func (e *epoch) receiveTimeFloor(sender *peer, body []byte) error {
 func (e *epoch) getBlockTime() int64 {
 	wallTime, floors := e.options.GetWallTime(), make([]int64, e.config.FaultCount+1)
 	for _, other := range e.group.others {
-		if floor := other.report.timeFloor; floor <= wallTime.Add(ClockTolerance).UnixMilli() {
+		if floor := other.report.clock.Floor; floor <= wallTime.Add(ClockTolerance).UnixMilli() {
 			floors = append(floors, floor)
 		}
 	}

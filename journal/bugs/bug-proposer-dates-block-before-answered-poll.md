@@ -12,7 +12,10 @@ refuses a block below it, even one that another honest voter has voted for. A po
 a slow clock delays the poll and replaces nobody, which was the objection to floors that the voters set. They set their own only once the proposer has been down for over 2 s.
 In a busy consortium, the poll also waits until the shared time has reached it.
 
-**Cost.** About 10 bytes for each idle heartbeat. A poll waits for as long as the proposer's clock is behind the node's, up to 10 s. It also takes 10 s while the proposer,
+**Regression.** An independent model that tested this fix gave one voter a clock an hour ahead, and stopped the proposer. That voter raised its floor to its own clock, and refused
+every correct block, so shared writes halted. Companies now report their clocks with their floors. A floor never passes the clocks of f + 1 others, and ends once f + 1 are over 10 s behind it.
+
+**Cost.** About 16 bytes for each idle heartbeat. A poll waits for as long as the proposer's clock is behind the node's, up to 10 s. It also takes 10 s while the proposer,
 or more than f voters, run 0.4.0.
 
 **Limit.** A floor is not stored, because that would take five commits a second in an idle consortium. A dishonest proposer can thus still backdate one block

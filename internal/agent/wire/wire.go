@@ -55,7 +55,7 @@ const (
 	KindQuotaDebts      Kind = 16 // EncodeQuotaDebts, in the order of the members
 	KindSubscription    Kind = 17 // Subscription, from a participant
 	KindDelivery        Kind = 18 // Delivery, to a participant
-	KindTimeFloor       Kind = 19 // EncodeTimeFloor; it follows a Heartbeat
+	KindClockReport     Kind = 19 // ClockReport; it follows a Heartbeat
 	KindIdleQuery       Kind = 20 // IdleSlot without a slot, from a participant
 	KindIdleSlot        Kind = 21 // IdleSlot, to a participant
 )
@@ -173,14 +173,18 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	return heartbeat, reader.Finish()
 }
 
-// EncodeTimeFloor takes the earliest time, in Unix milliseconds, of a new block that the sender proposes or votes for.
-func EncodeTimeFloor(floor int64) []byte { return codec.AppendInt(nil, floor) }
+// ClockReport holds the sender's clock, and the earliest time of a new block that it proposes or votes for, in Unix
+// milliseconds.
+type ClockReport struct{ Time, Floor int64 }
 
-// DecodeTimeFloor reads what EncodeTimeFloor wrote.
-func DecodeTimeFloor(body []byte) (int64, error) {
+// Encode returns the fields in order.
+func (r ClockReport) Encode() []byte { return codec.AppendInt(codec.AppendInt(nil, r.Time), r.Floor) }
+
+// DecodeClockReport reads what ClockReport.Encode wrote.
+func DecodeClockReport(body []byte) (ClockReport, error) {
 	reader := codec.NewReader(body)
-	floor := reader.ReadInt()
-	return floor, reader.Finish()
+	report := ClockReport{Time: reader.ReadInt(), Floor: reader.ReadInt()}
+	return report, reader.Finish()
 }
 
 // EncodeRecoveries returns a list of each recovery's epoch, slot, index and ID.
