@@ -180,7 +180,25 @@ forbid valid corrections of containers that have no hold.
 alone](bugs/bug-false-shared-time-extends-lifetimes.md), and is frozen. The node could only store another expiry, which would be wrong without a correction,
 and it cannot know a later false time. Offering again for the sender would be a new entry that nobody asked for, with another version of the container.
 
+**Consecutive liars cost a timeout each** (`TestFourResponsiveLiarsInARowPauseDistantVotersForUnderTwoSeconds`). Until its timeout, a proposer that has sent every message so far
+looks like an honest one whose next is late, and the [order of the turns](proposer-order.md) is public. No rule version changes that; a common coin would need threshold keys.
+We built a check that passes over a successor which has not joined the complaint. It cut this test's pause from 4.5 to 1.8 s, but a liar need only send that complaint, and an honest company
+with a slow log would lose its turn. We undid it.
+
+**Overloaded voters replace an honest proposer** (`TestOverloadedVotersKeepAnHonestProposer`). An agent that gets no processor for a second sends what a paused one sends.
+The timeouts follow a quorum's delays, so an equal overload replaces nobody: in virtual time, a proposer that executed ten times as slowly as the others kept its turn. Allowing for the proposer's own
+delay would let a dishonest one claim it.
+
+**A flooding participant looks like a new one** (`TestFloodersThatReadEachEntryOnceDoNotSlowACatchUp`). Both read each entry once, so any order among them starves an honest one as readily.
+Repeated fetches, and those that keep up with the chain, [have their own shares](relaying-for-participants.md).
+
 ## Open, with a fix that was not made
+
+**A voter on slow inbound links falls behind** (`TestVoterOnSlowInboundLinksKeepsUp`). The [case of 31 voters](weak-members.md) now keeps up, with a p99 of 450 ms. Among four, the 120 slots a second put
+65 kB/s of votes, signatures and acknowledgements on each link, batches take the rest, and the entries that it fetches have the lowest class. We made the senders shed those messages
+for a member that is over a window behind while its link has a backlog. With seven voters on 40 kB/s it then applied about a third of the slots instead of almost none, but the lag still grew: its first
+requests follow the rate of its outbound link, and each goes to one source. With four voters the senders saw no backlog, and nothing changed. We undid it. A fix needs the receiver to report its
+inbound rate, and a way back to voting.
 
 **An index that a scoped token forged under 0.4.0 is trusted** (`TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing`). A move's record of format 1 or 2
 [no longer causes an operation](bugs/bug-scoped-token-retracts-through-legacy-record.md), because it only describes the past. An index or a waiting record
@@ -227,6 +245,7 @@ Ending that takes [a second entry for nearly every movement](bugs/bug-former-pre
 | `node vouch` and `--assume-new` can lose writes. | Each states a fact that the node cannot know, and needs an explicit flag. The node could check only by asking the nodes whose absence made the flag necessary. |
 | Offers expire early if many clocks are ahead. | More than f clocks, counting liars, must be wrong, which no node can tell from the passing of time. Order and durability hold, and a committed outcome cannot change. |
 | A company that has lied counts toward f until the next epoch. | Its signatures stay valid in that epoch, so three companies that lie in turn can supply what three liars at once could. The fault model bounds the companies that misbehave, without saying "at a time". |
+| A company that equivocates can stop itself. | The shared chain then holds a batch with its signature that its log lacks. A second installation with its key leaves the same bytes, and going on would equivocate again. The other companies are not affected. |
 | A stolen node keeps the company's keys and secret. | The fault model trusts a company's own nodes, and nothing takes back what a machine has read. The documented rotation ends its access to the other nodes and companies, also if 0.1.0 removed it and so did not revoke it. |
 | A custom contract that hangs or exits stops its lane. | Go cannot end a goroutine, and a timeout would give different outcomes on different nodes. Skipping the transaction would fork the ledger, so the node waits for corrected code. |
 | Rule versions 1 and 2 keep their faults, and the command line of an earlier release cannot read a later version. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |

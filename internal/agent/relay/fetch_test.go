@@ -18,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
@@ -43,7 +44,9 @@ func (c *responseCounter) Send(frame []byte) {
 	}
 }
 
-func TestRepeatedFetchesLeaveHalfOfTheRateToAParticipantThatCatchesUp(t *testing.T) {
+// measureCatchUpShare returns the fraction of the fetch rate that one participant gets beside 50 flooders. Those
+// request the first entry again, or each entry once.
+func measureCatchUpShare(t *testing.T, isRepeating bool) (share float64) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		const participantCount, chainSize = 51, 1 << 20
 		members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
@@ -67,8 +70,12 @@ func TestRepeatedFetchesLeaveHalfOfTheRateToAParticipantThatCatchesUp(t *testing
 		floodFor := func(duration time.Duration, afterStep func()) {
 			const stepInterval = 100 * time.Millisecond
 			for range duration / stepInterval {
-				for _, flooder := range sessions[1:] {
-					requestEntry(flooder, 0)
+				for index := 1; index < participantCount; index++ {
+					if isRepeating {
+						requestEntry(sessions[index], 0)
+					} else {
+						requestEntry(sessions[index], counters[index].Load())
+					}
 				}
 				afterStep()
 				time.Sleep(stepInterval)
@@ -80,8 +87,19 @@ func TestRepeatedFetchesLeaveHalfOfTheRateToAParticipantThatCatchesUp(t *testing
 
 		const responseBytes = wire.FullParticipantFetchBytes + fetchOverheadBytes
 		totalCount := 20 * config.GetLinkBytesPerSecond() / fetchShareDivisor / responseBytes
-		require.InEpsilon(t, totalCount/2, counters[0].Load(), 0.1)
+		share = float64(counters[0].Load()) / float64(totalCount)
 	})
+	return share
+}
+
+func TestRepeatedFetchesLeaveHalfOfTheRateToAParticipantThatCatchesUp(t *testing.T) {
+	require.InEpsilon(t, 0.5, measureCatchUpShare(t, true), 0.1)
+}
+
+func TestFloodersThatReadEachEntryOnceDoNotSlowACatchUp(t *testing.T) {
+	share := measureCatchUpShare(t, false)
+	require.Positive(t, share)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, share, 0.25) })
 }
 
 // smallEntryChain has entries of the size of a handoff.
