@@ -107,6 +107,17 @@ func (c *Config) HasFormerMember(name string) bool {
 	return slices.ContainsFunc(c.FormerMembers, func(former FormerMember) bool { return former.Name == name })
 }
 
+// ListRemovedNames returns the names of the removed voters and participants. A demoted voter is still a member.
+func (c *Config) ListRemovedNames() []string {
+	names := slices.Collect(c.Participants.VisitRemovedNames)
+	for _, former := range c.FormerMembers {
+		if c.GetAnyMember(former.Name) == nil {
+			names = append(names, former.Name)
+		}
+	}
+	return names
+}
+
 // GetMemberID returns the ID of the current or former member called name, or 0.
 func (c *Config) GetMemberID(name string) MemberID {
 	if row := c.Participants.Find(name); row != nil {

@@ -6,6 +6,10 @@ The [README](../README.md#known-issues) lists every open bug; the files in [bugs
 
 ## Open, and no fix exists
 
+**A removed company's entry that nobody else reads stays undisclosed** (`TestEntryThatOnlyARemovedCompanyReadsReachesItsOtherReaders`). Only that
+company has the key. Giving it to anyone before the commit is the leak that the disclosure prevents, and a removal cannot wait for a company that is down.
+[Other readers send the key](bugs/bug-removed-sender-never-discloses.md) wherever there are any.
+
 **A rebooted bare majority waits** (`TestRebootedBareMajorityElectsALeader`). This breaks the promise that a company with a
 majority keeps committing. Take five nodes, of which 1 and 2 are down. In one run, 3, 4 and 5 have merely rebooted. In another, 1, 2 and 3
 acknowledged a write, and 3 was then restored from an earlier copy. The three disks hold the same bytes in both runs, so any rule that commits

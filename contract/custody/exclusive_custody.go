@@ -68,13 +68,8 @@ func HasAnyReportAgreement(state contract.Reader, config *consortium.Config, giv
 			return true
 		}
 	}
-	for name := range config.Participants.VisitRemovedNames {
-		if HasReportAgreement(state, giver, name) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(config.FormerMembers,
-		func(former consortium.FormerMember) bool { return HasReportAgreement(state, giver, former.Name) })
+	return slices.ContainsFunc(config.ListRemovedNames(),
+		func(name string) bool { return HasReportAgreement(state, giver, name) })
 }
 
 // HasExclusiveCustody reports whether company, which has proposals and no report agreement, has exclusive custody of

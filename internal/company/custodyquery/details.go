@@ -3,6 +3,7 @@ package custodyquery
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -61,7 +62,7 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 		return nil, err
 	}
 	if isPending, err := s.isDisclosurePending(entry); isPending || err != nil {
-		entry.Access = custody.AccessUnavailable
+		entry.Access = s.getPendingAccess(entry)
 		return nil, err
 	}
 	// The disclosure can have completed since receivedKeys was read. It has no key if its recipient was no member then.
@@ -88,10 +89,20 @@ func (s *Source) openAsPrefixOwner(entry *custody.HistoryEntry) (*custody.EntryK
 			return s.openWithReceivedKeys(entry)
 		}
 		if err != nil || !time.Now().Before(deadline) || !s.Query.WaitForSharedSize(size+1, deadline) {
-			entry.Access = custody.AccessUnavailable
+			entry.Access = s.getPendingAccess(entry)
 			return nil, err
 		}
 	}
+}
+
+// getPendingAccess returns the access to entry while its disclosure is pending. That is final once no member is left
+// that has the key.
+func (s *Source) getPendingAccess(entry *custody.HistoryEntry) custody.Access {
+	isMember := func(name string) bool { return s.Clock.Config.GetAnyMember(name) != nil }
+	if isMember(entry.Origin) || slices.ContainsFunc(entry.Operation.Readers, isMember) {
+		return custody.AccessUnavailable
+	}
+	return custody.AccessUndecryptable
 }
 
 // isDisclosurePending reports whether the sender of entry has yet to disclose it to the company.

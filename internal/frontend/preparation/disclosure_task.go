@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -32,8 +33,12 @@ const (
 	disclosureRetryInterval = 10 * time.Second
 )
 
-// RunDisclosures sends the company's pending disclosures while this node leads, until Lifetime ends.
+// RunDisclosures sends the company's pending disclosures, and those of removed companies, while this node leads, until
+// Lifetime ends.
 func (p *Preparer) RunDisclosures(logger *slog.Logger) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { p.runOrphanedDisclosures(logger) })
 	for timing.Sleep(p.Lifetime, retryInterval) {
 		if !p.maySendDisclosures() {
 			continue
@@ -79,7 +84,7 @@ func (p *Preparer) sendDisclosuresAsLeader(logger *slog.Logger) error {
 			return err
 		})
 		if err == nil && len(pending) > 0 {
-			err = p.sendDisclosures(pending, logger)
+			err = p.sendDisclosures(pending, p.encodePendingDisclosure, logger)
 		}
 		if err != nil {
 			return err
@@ -103,8 +108,12 @@ func (p *Preparer) waitForSharedEntries(size uint64) {
 	_, _ = p.Service.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.Applied.Size != size })
 }
 
-// sendDisclosures submits pending, in requests that a participant can send too, and waits for their outcomes.
-func (p *Preparer) sendDisclosures(pending []custody.PendingDisclosure, logger *slog.Logger) error {
+// sendDisclosures submits pending, in requests that a participant can send too, and waits for their outcomes. It skips
+// one for which encode returns no payload.
+func (p *Preparer) sendDisclosures(
+	pending []custody.PendingDisclosure, encode func(*custodyquery.Source, custody.PendingDisclosure) ([]byte, error),
+	logger *slog.Logger,
+) error {
 	if now := time.Now(); !p.useLease(now) {
 		if err := p.ConfirmState(p.Lifetime, now); err != nil {
 			return err
@@ -112,15 +121,15 @@ func (p *Preparer) sendDisclosures(pending []custody.PendingDisclosure, logger *
 	}
 	var transactions []ledger.Transaction
 	var lastFailure error
+	failureCount := 0
 	err := p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) error {
 		source := custodyquery.NewSource(query, p.Opener)
 		for _, next := range pending {
-			payload, err := p.encodePendingDisclosure(source, next)
-			if err != nil {
-				lastFailure = err
-				continue
+			if payload, err := encode(source, next); err != nil {
+				lastFailure, failureCount = err, failureCount+1
+			} else if payload != nil {
+				transactions = append(transactions, ledger.Transaction{Contract: custody.Name, Payload: payload})
 			}
-			transactions = append(transactions, ledger.Transaction{Contract: custody.Name, Payload: payload})
 		}
 		return nil
 	})
@@ -128,8 +137,7 @@ func (p *Preparer) sendDisclosures(pending []custody.PendingDisclosure, logger *
 		return err
 	}
 	if lastFailure != nil {
-		logger.Warn("the node cannot prepare some pending disclosures",
-			"count", len(pending)-len(transactions), "error", lastFailure)
+		logger.Warn("the node cannot prepare some pending disclosures", "count", failureCount, "error", lastFailure)
 	}
 	for chunk := range slices.Chunk(transactions, p.getDisclosureChunkLength(transactions)) {
 		request := service.Request{ID: p.Service.NewRequestID(), Transactions: chunk}

@@ -208,7 +208,9 @@ func (p *Preparer) sealAndSubmit(
 		if needsSealing(&next.operation) {
 			readers = listReaders(readers[:0], progress.Company, progress.Keyring.Config, next)
 			p.addContractChecks(&next.operation, progress.Keyring.Config, readers)
-			buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
+			if err = checkReaderCount(next, progress.Keyring.Config, readers); err == nil {
+				buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
+			}
 		} else {
 			next.operation.Readers, next.operation.Visibility = nil, custody.VisibilityInvolved
 			buffer, err = next.operation.Append(buffer)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 )
 
 func needsSealing(operation *custody.Operation) bool {
@@ -108,6 +109,16 @@ func listReaders(readers []string, sender string, config *consortium.Config, nex
 		}
 	}
 	return normalizeReaders(readers, config)
+}
+
+// checkReaderCount applies the limit of a grant to readers and to the prefix's owner, if that gets the key after
+// the commit. A default correction is encrypted for all of them.
+func checkReaderCount(next *item, config *consortium.Config, readers []string) error {
+	if len(readers) != groupkey.MaxReaderCount || !next.operation.DisclosesToInvolved || next.isRejectionExpected {
+		return nil // The grant checks a longer list.
+	}
+	withOwner := append(slices.Clone(readers), custody.FindPrefixOwner(config, next.operation.Container))
+	return groupkey.CheckReaderCount(len(normalizeReaders(withOwner, config)))
 }
 
 // normalizeReaders sorts readers, and removes repetitions and the names of no member.

@@ -233,6 +233,12 @@ func testReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T, ruleVersion i
 		remarks[index] = client.Remark(&client.Custody{Remark: "x", Readers: slices.Delete(readers, index/100, index/100+1)})
 	}
 	s.requireRefusal("with its encryption, the request exceeds", port, remarks...)
+
+	// The sender, its giver and the prefix's owner count too.
+	s.setPrefix(rival, true)
+	s.requireRefusal("limit is 100", port, client.Movement(&client.Custody{Remark: "x", Readers: names[2:]}))
+	movement = s.commit(port, client.Movement(&client.Custody{Remark: "x", Readers: names[3:]}))
+	s.requireReaders(s.commit(port, newSealCorrection(movement.Position)), port, carrier, rival)
 }
 
 // admitParticipants admits count participants, whose nodes never start, and returns their names.
