@@ -211,6 +211,15 @@ at the upgrade, and a mark of "checked since" could be forged in advance too. Th
 imports also rewrite pages with the facts of others. A fix would have to attribute each fact through the page's history, which can be archived,
 and know the scope that each credential had then, which nothing stores. That was not built.
 
+**A restore without request ids cannot classify the last requests before a crash** (`TestReplayKnowsTheRetriesOfTheLastEntryBeforeACrash`).
+We [record each retry in the next frame](bugs/bug-lost-request-ids-lose-intact-writes.md). A node answers before that frame, so a new request and the retry of a lost id
+leave the same log. The record would have to precede the answer, which is a third sync in each commit. That was not built.
+
+**A lost shared id without a date runs again** (`TestLostSharedRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore`). We built a refusal by the first transaction
+for private requests. A node prepares a custody operation anew for each attempt, so only its kind and container repeat, and such ids never expire.
+The same rule would refuse every later handoff of that container for good. The ids could be read from the request lists of all the company's batches since rule
+version 3, which was not built.
+
 **An increment waits if no running node has its value** (`TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue`). We made the node
 [copy the segment](bugs/bug-increment-waits-for-the-archive.md), which fails once the others have archived it too. The outcome depends on the value and its rules
 are frozen, so the node can neither skip nor reject the increment. It could copy the ledger of a node that has applied it, but apply cannot be abandoned

@@ -65,15 +65,20 @@ func (n *node) openCompanyLog() (err error) {
 
 // queryPeer sends request to a mesh service whose response is one byte, 1 for true or 0 for false.
 func (n *node) queryPeer(ctx context.Context, peer, service string, request []byte) (response bool, err error) {
+	err = n.callPeer(ctx, peer, service, request, &response)
+	return response, err
+}
+
+// callPeer sends request to a mesh service, and reads a response of fixed size in big endian.
+func (n *node) callPeer(ctx context.Context, peer, service string, request []byte, response any) error {
 	stream, err := n.mesh.DialStream(ctx, peer, service)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
 	_, _ = stream.Write(request) // The read reports a closed stream.
-	err = binary.Read(stream, binary.BigEndian, &response)
-	return response, err
+	return binary.Read(stream, binary.BigEndian, response)
 }
 
 func (n *node) getLeader() string { return n.service.GetView().Leader }

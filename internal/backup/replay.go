@@ -31,13 +31,18 @@ func (s *settings) findSourceLog(source string) (string, error) {
 
 // replaySourceLog applies the writes that followed the last flush of source to copied, which is its copy in directory.
 // With hasLostIDs, it skips the retries that the log has recorded, and stops before an unrecorded request that may have
-// run already. The copy then refuses the unknown UUIDv7 ids from the period of the lost ones.
+// run already. The copy then refuses the unknown ids that may be lost ones.
 func (s *settings) replaySourceLog(
 	ctx context.Context, source, directory string, copied *replica.Replica, hasLostIDs bool,
-) error {
+) (err error) {
 	if hasLostIDs {
 		// An id that was dated ahead must not make the company refuse new ones.
 		defer copied.ExpireUnknownIDs(slices.MinFunc([]time.Time{copied.GetLastIDTime(), time.Now()}, time.Time.Compare))
+		defer func() {
+			if err == nil {
+				err = copied.ExpireRepeatedWrites(ctx, time.Duration(s.Config.RequestIDWindow))
+			}
+		}()
 	}
 	logDirectory, err := s.findSourceLog(source)
 	if err != nil {
@@ -59,6 +64,15 @@ func (s *settings) replaySourceLog(
 			_, err := copied.Apply(index, data)
 			return cmp.Or(err, ctx.Err())
 		},
+	}
+	if s.onUncertainEntries != nil {
+		replay.BeginUncommitted = func() error {
+			progress, err := copied.GetProgress()
+			if err == nil {
+				s.onUncertainEntries(progress.PrivateSize)
+			}
+			return err
+		}
 	}
 	if hasLostIDs {
 		err = s.stopBeforeRetries(ctx, source, &replay, copied)

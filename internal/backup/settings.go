@@ -13,7 +13,9 @@ type settings struct {
 	*assembly.Settings
 	// acceptsLostSegments lets a copy of a backup lack archived segments, which lostSegments then has as its keys.
 	acceptsLostSegments bool
-	lostSegments        sync.Map
+	// onUncertainEntries is VerifyOptions.OnUncertainEntries.
+	onUncertainEntries func(firstIndex uint64)
+	lostSegments       sync.Map
 	// repairsChains lets a copy take a damaged block from the archive or from other companies.
 	repairsChains bool
 }

@@ -38,6 +38,9 @@ type VerifyOptions struct {
 	// the call. A discarded ledger is then only read: the error names the entries that are unreadable.
 	VisitEntry func(index uint64, entry *ledger.Entry) error
 	FirstIndex uint64
+	// OnUncertainEntries, unless nil, adds the entries that the log beside a ledger does not know to be committed. It
+	// is called with the first index that they can have, before any entry is visited.
+	OnUncertainEntries func(firstIndex uint64)
 }
 
 // Verify restores a backup in a temporary directory, as Restore would, and describes what it holds. It
@@ -48,7 +51,7 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 	if err != nil {
 		return backup, err
 	}
-	s.acceptsLostSegments = options.AcceptsLostSegments
+	s.acceptsLostSegments, s.onUncertainEntries = options.AcceptsLostSegments, options.OnUncertainEntries
 	if options.VisitEntry != nil && storage.IsDiscarded(s.FS, options.Directory) {
 		return backup, storage.SalvagePrivateEntries(ctx, s.FS, options.Directory, options.FirstIndex, options.visitEncoded)
 	}

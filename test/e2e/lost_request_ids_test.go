@@ -1,13 +1,22 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
@@ -21,12 +30,25 @@ func (c *testCluster) putWithID(sender *client.Client, requestID, key string) st
 	return response.Results[0].Position
 }
 
-// overflowRetryHistory sends more retries than the company log records.
+// overflowRetryHistory sends many retries, each in a log entry of its own.
 func (c *testCluster) overflowRetryHistory(company *cluster.Company) {
 	sender, requestID := c.connect(company.Profile), client.NewRequestID()
 	for range 140 {
 		c.putWithID(sender, requestID, "overflow")
 	}
+}
+
+// eraseRetryHistory rewrites the log of a stopped node as one frame. As in 0.4.0, that records no earlier retry.
+func eraseRetryHistory(t *testing.T, member *cluster.Node) {
+	directory := filepath.Join(member.DataDirectory, "log", "current")
+	original, err := wal.Open(vfs.Default, directory, wal.Options{})
+	require.NoError(t, err)
+	entries, err := original.ReadEntries(original.GetFirstIndex(), original.GetLastIndex()+1, math.MaxUint64)
+	require.NoError(t, errors.Join(err, original.Close(), os.RemoveAll(directory)))
+	rewritten, err := wal.Open(vfs.Default, directory, wal.Options{})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(rewritten.Reset(original.GetSnapshot()), rewritten.Append(entries),
+		rewritten.SetHardState(original.GetHardState()), rewritten.Sync(), rewritten.Close()))
 }
 
 // restoreWithoutRequestIDs calls write between a flush and a crash, and then restores the ledger without its ids.
@@ -81,7 +103,7 @@ func TestRestoreWithoutRequestIDsKeepsTheWritesBeforeManyRetries(t *testing.T) {
 		c.overflowRetryHistory(c.Companies[0])
 	})
 	_, err := reader.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: key, Linearizable: true})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestLostRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore(t *testing.T) {
@@ -93,5 +115,31 @@ func TestLostRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore(t *testing.T) {
 	_, _ = reader.SubmitWithID(c.newContext(), "undated", client.Put("key", []byte("1"))) // A refusal is correct too.
 	record, err := reader.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "key", Linearizable: true})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, record.GetPosition()) })
+	require.Equal(t, expected, record.GetPosition())
+	c.putWithID(reader, "another undated", "another key")
+	c.putWithID(reader, client.NewRequestID(), "key")
+}
+
+func TestLostSharedRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useSmallSegments)
+	registration := client.Register(&client.Custody{Container: provedContainer})
+	register := func(sender *client.Client) (position string) {
+		response, err := sender.SubmitWithID(c.newContext(), "undated", registration)
+		if status.Code(err) == codes.FailedPrecondition {
+			return "" // A refusal is correct too.
+		}
+		require.NoError(t, err)
+		return response.Results[0].Position
+	}
+	first := register(c.connect(c.Companies[0].Profile))
+	require.NotEmpty(t, first)
+	reader := c.restoreWithoutRequestIDs(func(sender *client.Client) { c.putWithID(sender, client.NewRequestID(), "new") })
+	company := c.Companies[0]
+	clustertest.RunCommand(t, c.Cluster, "company", "rotate-key", "--dir", company.Files.GetPath())
+	for _, approver := range c.Companies[1:] {
+		c.runAs(approver, "governance", "update-company", company.Files.GetPath(founding.MemberFileName))
+	}
+	repeated := register(reader)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, []string{"", first}, repeated) })
 }

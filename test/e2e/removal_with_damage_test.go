@@ -51,6 +51,26 @@ func TestRemovalOfTheNodeWithTheOnlyIntactSegmentIsRefused(t *testing.T) {
 	c.requireBookings(c.connectToNode(remaining[0]), 3000)
 }
 
+func TestRemovalIsRefusedForDamageThatNoRemainingNodeHasNoticed(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, func(member *cluster.Node, text string) string {
+		return strings.Replace(useSmallSegments(member, text), "[storage]", "[storage]\nindex_history_on_demand = true", 1)
+	})
+	company := c.Companies[0]
+	remaining, removed := company.Nodes[:2], company.Nodes[2]
+	c.putBookings(company, 0, 3000)
+	for _, member := range company.Nodes {
+		c.requireBookings(c.connectToNode(member), 3000)
+	}
+	require.NoError(t, c.Stop(c.newContext(), company.Nodes...))
+	for _, member := range remaining {
+		require.NoError(t, os.Remove(listPrivateSegments(t, member)[1]))
+	}
+	c.startAndWaitUntilVoting(remaining...)
+	_, err := c.RunCommand(c.newContext(), "node", "remove", removed.Name, "--profile", company.ProfileFile)
+	require.ErrorContains(t, err, "damaged")
+}
+
 func TestNodeIsRemovedDespiteDamagedSegmentsIfTheirLossIsAccepted(t *testing.T) {
 	t.Parallel()
 	c, company, _, removed := startWithOneIntactSegment(t)

@@ -209,6 +209,7 @@ func TestRestoreStopsBeforeARetryThatNoSegmentShows(t *testing.T) {
 		})
 		clustertest.RemoveStateFiles(t, member, "dn")
 		clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
+		eraseRetryHistory(t, member)
 		output := c.verifyLedger(member, filepath.Join(member.DataDirectory, "ledger", "discarded-1"))
 		require.Contains(t, output, "may repeat a request whose id is lost")
 		c.restoreFromNode(member, "ledger/discarded-1")
@@ -247,6 +248,7 @@ func TestRestoreRefusesALogThatWouldRunARetryAgain(t *testing.T) {
 	})
 	clustertest.RemoveStateFiles(t, member, "dn")
 	clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
+	eraseRetryHistory(t, member)
 	arguments := []string{
 		"backup", "verify", "--config", member.ConfigFile, filepath.Join(member.DataDirectory, "ledger", "discarded-1"),
 	}

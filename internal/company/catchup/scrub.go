@@ -79,8 +79,15 @@ func scrubChain(ctx context.Context, target *chain.Chain, round uint64, output p
 	if firstLocal > 0 {
 		err = errors.Join(err, target.CheckSegmentExists(ctx, round%firstLocal))
 	}
-	// Archiving removes only a prefix, so the segments that may have been deleted are those after the first local
-	// one, and those just before it.
+	checkMissingSegments(ctx, target, sizes)
+	return err
+}
+
+// checkMissingSegments takes the local segments. Archiving removes only a prefix, so the segments that may have been
+// deleted are those after the first local one, and those just before it.
+func checkMissingSegments(ctx context.Context, target *chain.Chain, sizes map[uint64]int64) {
+	sealedCount := target.GetDurableSegmentCount()
+	firstLocal := slices.Min(append(slices.Collect(maps.Keys(sizes)), sealedCount))
 	for number := sealedCount; number > 0 && ctx.Err() == nil; number-- {
 		if _, isLocal := sizes[number-1]; isLocal {
 			continue
@@ -92,7 +99,24 @@ func scrubChain(ctx context.Context, target *chain.Chain, round uint64, output p
 			break
 		}
 	}
-	return err
+}
+
+// CheckLocalSegments checks the sealed segments on the local disk, until ctx ends. It first looks for missing
+// files, which takes no read. The damage goes to storage.Options.OnSegmentDamage.
+func CheckLocalSegments(ctx context.Context, opened *storage.Storage) {
+	output := newPacedDiscarder(ctx)
+	var checks []func() error
+	for _, id := range storage.ChainIDs {
+		target := opened.GetChain(id)
+		sizes, _ := target.ListLocalSegments() // After an error, each segment counts as missing.
+		checkMissingSegments(ctx, target, sizes)
+		for number := range sizes {
+			checks = append(checks, func() error { return target.CheckSegment(ctx, number, output) })
+		}
+	}
+	for i := 0; i < len(checks) && ctx.Err() == nil; i++ {
+		_ = checks[i]()
+	}
 }
 
 // pacedDiscarder discards its input at a limited rate.

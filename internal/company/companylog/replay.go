@@ -26,14 +26,18 @@ type Replay struct {
 	AppliedIndex uint64
 	// Apply takes the next entry. data is empty for an entry of the log's own.
 	Apply func(index uint64, data []byte) error
+	// BeginUncommitted, unless nil, makes Run go on with the entries of the current log that are not known to be
+	// committed. It is called before the first of them.
+	BeginUncommitted func() error
 
-	retries retryHistory
+	retries retriesByIndex
 }
 
 // FindRetries returns the Entry.RetryIndexes with which the node has applied the entry at index, if the log has
 // recorded them. Apply can call it.
 func (r *Replay) FindRetries(index uint64) (retryIndexes []int, isKnown bool) {
-	return r.retries.findRetries(index)
+	retryIndexes, isKnown = r.retries[index]
+	return retryIndexes, isKnown
 }
 
 // Run applies the entries of the retired log, and then those of the current one.
@@ -60,19 +64,20 @@ func (r *Replay) replayCopy(name string) error {
 	if !exists {
 		return err
 	}
-	log, gaps, err := copied.salvageLog(wal.Options{})
+	r.retries = retriesByIndex{}
+	log, gaps, err := copied.salvageLog(wal.Options{VisitHardState: r.retries.addHardState})
 	if err != nil {
 		return err
 	}
 	if log.GetHardState() != nil {
-		err = r.replayLog(log, gaps)
+		err = r.replayLog(log, gaps, name == currentDirectory)
 	} else if log.GetEndMarker() > 0 {
 		err = fmt.Errorf("%w: only its end marker remains", ErrIncompleteReplay)
 	}
 	return errors.Join(err, log.Close())
 }
 
-func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap) error {
+func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap, isCurrent bool) error {
 	saved, err := decodeSavedState(log.GetHardState())
 	if err == nil && saved.identity != (identity.Identity{}) {
 		err = r.Identity.Check(saved.identity)
@@ -84,21 +89,14 @@ func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap) error {
 		return fmt.Errorf("%w: it starts at index %d, but the ledger ends at index %d",
 			ErrIncompleteReplay, firstIndex, r.AppliedIndex)
 	}
-	commitIndex := findKnownCommitIndex(log, &saved)
-	r.retries = saved.retries
-	for r.AppliedIndex < commitIndex {
-		entries, err := log.ReadEntries(r.AppliedIndex+1, commitIndex+1, maxBatchBytes)
-		if damaged, isDamaged := errors.AsType[wal.DamagedEntryError](err); isDamaged && damaged.Index > r.AppliedIndex+1 {
-			entries, err = log.ReadEntries(r.AppliedIndex+1, damaged.Index, maxBatchBytes)
+	err = r.applyEntries(log, gaps, findKnownCommitIndex(log, &saved))
+	if err == nil && isCurrent && r.BeginUncommitted != nil {
+		if err = r.BeginUncommitted(); err == nil {
+			err = r.applyEntries(log, gaps, log.GetLastIndex())
 		}
-		if err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			if err := r.applyEntry(log, gaps, entry); err != nil {
-				return err
-			}
-		}
+	}
+	if err != nil {
+		return err
 	}
 	if log.GetSyncCount() < log.GetEndMarker() {
 		return fmt.Errorf("%w: it has %d syncs, and its end marker has %d",
@@ -111,6 +109,24 @@ func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap) error {
 	if lastIndex := log.GetLastIndex(); lastIndex > r.AppliedIndex {
 		return fmt.Errorf("%w: entries %d to %d are not known to be committed",
 			ErrIncompleteReplay, r.AppliedIndex+1, lastIndex)
+	}
+	return nil
+}
+
+func (r *Replay) applyEntries(log *wal.Log, gaps []wal.Gap, lastIndex uint64) error {
+	for r.AppliedIndex < lastIndex {
+		entries, err := log.ReadEntries(r.AppliedIndex+1, lastIndex+1, maxBatchBytes)
+		if damaged, isDamaged := errors.AsType[wal.DamagedEntryError](err); isDamaged && damaged.Index > r.AppliedIndex+1 {
+			entries, err = log.ReadEntries(r.AppliedIndex+1, damaged.Index, maxBatchBytes)
+		}
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if err := r.applyEntry(log, gaps, entry); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -40,6 +40,30 @@ func TestReplayLeavesOutTheEntriesOfADeposedLeader(t *testing.T) {
 	})
 }
 
+func TestReplayCanGoOnWithAnEntryWhoseCommitIsNotStored(t *testing.T) {
+	c := startCluster(t, engines[0], 3)
+	leader := c.findLeader()
+	c.runFor(time.Second)
+	appliedIndex := leader.core.commitIndex
+	record := c.commitWithout()
+	leader.kill()
+	var steps []string
+	replay := Replay{
+		FS: leader.disk.fs, Directory: logDirectory, WorkDirectory: "replay", AppliedIndex: appliedIndex,
+		Identity: identity.Identity{Company: "carrier1"},
+		Apply: func(_ uint64, data []byte) error {
+			steps = append(steps, string(data))
+			return nil
+		},
+		BeginUncommitted: func() error {
+			steps = append(steps, "uncommitted")
+			return nil
+		},
+	}
+	require.NoError(t, replay.Run())
+	require.Equal(t, []string{"uncommitted", record}, steps)
+}
+
 func TestReplayEndsBeforeADamagedEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)

@@ -1,12 +1,13 @@
 package companylog
 
-import "slices"
-
-// maxRecordedRetries bounds the hard state, which every frame repeats.
-const maxRecordedRetries = 128
+import (
+	"math"
+	"slices"
+)
 
 // retryHistory lists the retries that the state machine has skipped in the entries after startIndex, up to endIndex.
 // With it, a Replay repeats those entries exactly on a state that has lost the ids by which it recognizes a retry.
+// Each frame holds the part that the earlier ones lack, and stays in the log for as long as those entries.
 type retryHistory struct {
 	startIndex, endIndex uint64
 	// retries is in the order of the log.
@@ -18,7 +19,7 @@ type recordedRetry struct{ logIndex, retryIndex uint64 }
 
 func (h *retryHistory) visitFields(c *fieldCoder) {
 	c.visitUints(&h.startIndex, &h.endIndex)
-	visitLength(c, &h.retries, maxRecordedRetries)
+	visitLength(c, &h.retries, math.MaxInt)
 	for i := range h.retries {
 		c.visitUints(&h.retries[i].logIndex, &h.retries[i].retryIndex)
 	}
@@ -36,9 +37,6 @@ func (h *retryHistory) addEntry(entry Entry) {
 	for _, retryIndex := range entry.RetryIndexes {
 		h.retries = append(h.retries, recordedRetry{entry.Index, uint64(retryIndex)})
 	}
-	if excess := len(h.retries) - maxRecordedRetries; excess > 0 {
-		h.dropThrough(h.retries[excess-1].logIndex)
-	}
 }
 
 func (h *retryHistory) dropThrough(index uint64) {
@@ -46,13 +44,21 @@ func (h *retryHistory) dropThrough(index uint64) {
 	h.retries = slices.DeleteFunc(h.retries, func(retry recordedRetry) bool { return retry.logIndex <= index })
 }
 
-func (h *retryHistory) findRetries(index uint64) (retryIndexes []int, isKnown bool) {
-	for _, retry := range h.retries {
-		if retry.logIndex == index {
-			retryIndexes = append(retryIndexes, int(retry.retryIndex))
-		}
+// retriesByIndex has a key for each entry that a retryHistory covers, with its Entry.RetryIndexes.
+type retriesByIndex map[uint64][]int
+
+// addHardState adds the history in one frame. It ignores an undecodable one, whose entries then stay unknown.
+func (r retriesByIndex) addHardState(data []byte) {
+	saved, err := decodeSavedState(data)
+	if err != nil {
+		return
 	}
-	return retryIndexes, h.startIndex < index && index <= h.endIndex
+	for index := saved.retries.startIndex; index < saved.retries.endIndex; index++ {
+		r[index+1] = nil
+	}
+	for _, retry := range saved.retries.retries {
+		r[retry.logIndex] = append(r[retry.logIndex], int(retry.retryIndex))
+	}
 }
 
 // recordRetries adds the entries of apply to the hard state. In an idle log, a seal stores them.

@@ -146,8 +146,11 @@ func (c *Core) TakeWrite() *Write {
 		return &Write{log: c.log, preallocation: step}
 	}
 	isSeal := !s.isNeeded && s.deferredDeadline.IsZero()
-	if c.diskState != diskEmpty && (isSeal || c.saved.commit.index < c.commitIndex) {
+	retries := &c.saved.retries
+	if c.diskState != diskEmpty &&
+		(isSeal || c.saved.commit.index < c.commitIndex || retries.startIndex < retries.endIndex) {
 		c.saveState()
+		retries.dropThrough(retries.endIndex)
 	}
 	write := &Write{
 		log: c.log, isSeal: isSeal, isVerified: c.diskState == diskVerified, lastIndex: c.log.GetLastIndex(), held: s.held,

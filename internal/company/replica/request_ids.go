@@ -16,7 +16,7 @@ const (
 	// PhaseApplied means that its entries are in their chain. A shared request is
 	// final once a certificate covers them.
 	PhaseApplied
-	// PhaseExpired means that it was not run: its UUIDv7 id is as old as a forgotten one.
+	// PhaseExpired means that it was not run: its UUIDv7 id is as old as a forgotten one, or its id may be a lost one.
 	PhaseExpired
 	// PhaseOversized is reported but never stored. One copy of a private request was not run, because its shared rows
 	// exceed execution.MaxCollectedBytes.
@@ -194,14 +194,17 @@ func (t *requestTable) admit(request *Request) (known RequestState, isAdmitted b
 		return known, false
 	}
 	idTime := request.Key.GetTime()
+	expired := RequestState{Phase: PhaseExpired, Scope: request.Scope, Digest: request.Digest}
 	if idTime == 0 {
+		if t.mayRepeatLostRequest(request) {
+			return expired, false
+		}
 		// Once that bucket is forgotten, an earlier copy of the same call may have run.
 		if t.usesBuckets {
 			return RequestState{}, request.ExpiryBucket >= t.clock.forgottenUndatedEnd
 		}
 		return RequestState{}, request.ExpiryBucket >= t.version1.head
 	}
-	expired := RequestState{Phase: PhaseExpired, Scope: request.Scope, Digest: request.Digest}
 	if idTime <= t.getForgottenTime() {
 		return expired, false
 	}

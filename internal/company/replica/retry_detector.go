@@ -89,8 +89,12 @@ func (d *RetryDetector) addFingerprints(request *Request) (fingerprints []uint64
 	return fingerprints
 }
 
-// computeFingerprint omits the fields that a node can prepare differently for each attempt.
 func (d *RetryDetector) computeFingerprint(transaction ledger.Transaction) uint64 {
+	return maphash.Bytes(d.seed, encodeRepeatedFields(transaction))
+}
+
+// encodeRepeatedFields omits the fields that a node can prepare differently for each attempt.
+func encodeRepeatedFields(transaction ledger.Transaction) []byte {
 	switch payload := transaction.Payload; {
 	case transaction.Contract == custody.Name:
 		if operation, err := custody.DecodeOperation(payload); err == nil {
@@ -105,7 +109,7 @@ func (d *RetryDetector) computeFingerprint(transaction ledger.Transaction) uint6
 			transaction.Payload, _ = operation.Encode() // After an error it matches more transactions.
 		}
 	}
-	return maphash.Bytes(d.seed, ledger.AppendTransaction(nil, transaction))
+	return ledger.AppendTransaction(nil, transaction)
 }
 
 // FindPossibleRetries maps the index of each added entry that may hold a retry to the most private entries that its

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"sort"
+	"time"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// A lost id without a date cannot be recognized, but the transactions of its request are in the chain. A restore
+// therefore stores a row for each recent private transaction that no id covers. For one request window, an unknown
+// undated id is refused as expired if its request starts with such a transaction. The rows are those of undated ids
+// that no client can send.
+
+// lostWritesKey has a row while any key that it prefixes has one.
+const lostWritesKey RequestKey = "\xfe"
+
+// lostWritesPerFlush bounds the memory of ExpireRepeatedWrites.
+const lostWritesPerFlush = 1 << 18
+
+func makeLostWriteKey(transaction ledger.Transaction) RequestKey {
+	digest := sha256.Sum256(encodeRepeatedFields(transaction))
+	return lostWritesKey + RequestKey(digest[:len(RequestDigest{})])
+}
+
+// mayRepeatLostRequest takes a request whose undated id is unknown.
+func (t *requestTable) mayRepeatLostRequest(request *Request) bool {
+	if request.Scope != contract.Private || request.Count == 0 || !t.usesBuckets {
+		return false
+	}
+	if _, hasLostWrites := t.find(lostWritesKey); !hasLostWrites {
+		return false
+	}
+	name, payload := ledger.ReadTransaction(codec.NewReader(request.Body))
+	_, isLost := t.find(makeLostWriteKey(ledger.Transaction{Contract: string(name), Payload: payload}))
+	return isLost
+}
+
+// ExpireRepeatedWrites stores those rows for the entries of the last window. It is for a replica that has lost ids,
+// and that nothing else uses meanwhile.
+func (r *Replica) ExpireRepeatedWrites(ctx context.Context, window time.Duration) error {
+	requests, size := &r.requests, r.storage.Private.GetSize()
+	if !requests.usesBuckets || requests.clock.undatedEnd <= requests.clock.firstUndatedBucket {
+		return nil // It had no undated private id.
+	}
+	start := r.findFirstEntrySince(ctx, time.Now().Add(-window))
+	covered, undatedCount, err := r.listCoveredEntries(start, size)
+	if err != nil || start >= requests.counts.start.private && undatedCount >= requests.counts.undated.sumCounts() {
+		return err
+	}
+	row := RequestState{Phase: PhaseExpired, Scope: contract.Private, FirstIndex: size}
+	var rowCount int
+	var flushErr error
+	for next := start; next < size && cmp.Or(flushErr, ctx.Err()) == nil; next++ {
+		// An unreadable entry is skipped, since the restore has reported it.
+		_ = r.storage.Private.Read(ctx, next, size, func(index uint64, data []byte) error {
+			next = index + 1
+			entry, err := ledger.DecodeEntry(data)
+			if err != nil || entry.Kind != ledger.KindPrivate || covered.contains(index) {
+				return nil
+			}
+			requests.store(makeLostWriteKey(entry.Transaction), row)
+			if rowCount++; rowCount%lostWritesPerFlush == 0 && r.CanFlush() {
+				flushErr = r.BeginFlush()()
+			}
+			return flushErr
+		})
+	}
+	if rowCount > 0 {
+		requests.store(lostWritesKey, row)
+	}
+	return cmp.Or(flushErr, ctx.Err(), r.writer.Err())
+}
+
+// findFirstEntrySince searches the private chain, in which an unreadable or undated entry counts as a recent one.
+func (r *Replica) findFirstEntrySince(ctx context.Context, startTime time.Time) uint64 {
+	private := r.storage.Private
+	return uint64(sort.Search(int(private.GetSize()), func(index int) bool {
+		data, err := private.Get(ctx, uint64(index))
+		if err != nil {
+			return true
+		}
+		entry, err := ledger.DecodeEntry(data)
+		return err != nil || entry.Time == 0 || entry.Time >= startTime.UnixMilli()
+	}))
+}
+
+// listCoveredEntries returns the private indexes in [start, end) that belong to a stored id, and the number of undated
+// private ids that requestCounts covers.
+func (r *Replica) listCoveredEntries(start, end uint64) (covered indexSet, undatedCount uint64, err error) {
+	covered = indexSet{}
+	for _, keyspace := range []byte{tableDatedRequests, tableUndatedRequests} {
+		rows := r.writer.State.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
+		for rows.Next() {
+			request := decodeRequestRow(rows.Key(), rows.Value())
+			if request.FirstLinkedIndex != 0 {
+				covered.addRange(request.FirstLinkedIndex, request.LinkedCount, start, end)
+			}
+			if request.Scope != contract.Private {
+				continue
+			}
+			covered.addRange(request.FirstIndex, request.Count, start, end)
+			if keyspace == tableUndatedRequests && !r.requests.counts.start.includesRequest(request) {
+				undatedCount++
+			}
+		}
+		err = cmp.Or(err, rows.Close())
+	}
+	return covered, undatedCount, err
+}
