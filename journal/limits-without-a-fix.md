@@ -89,7 +89,8 @@ apart, so each such read would have to write to every company's ledger, for any 
 **`GetRequest` cannot report a pending request's refusal under apply rules 5** (`TestGetRequestReturnsTheRefusalOfAPendingRequestUnderApplyRules5`). The call has no digest, so
 its `INVALID_ARGUMENT` is true only if no other contents can commit under the id; otherwise [a request runs twice](bugs/bug-get-request-reports-refusal-of-other-contents.md).
 Nodes of 0.4.0 admit other contents unless the id has an outcome or is deferred, and upgraded ones must apply the log as they do. A placeholder with either
-state would make those nodes report a result, or `PENDING` for good, for a refused request. Before rule version 3, no request list can carry the refusal across a restore.
+state would make those nodes report a result, or `PENDING` for good, for a refused request. Before rule version 3, a company whose nodes are all upgraded could
+use up the id in the refusal's row. That was not built: the answer is safe, and the upgrade of the rule version ends it.
 
 **A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
 Take a backup with a pending batch. In one run, the lost generation gave it a new number and anchor, and it committed. In another, it never

@@ -191,6 +191,13 @@ func (s *settings) cloneLedger(
 ) (hasLostRows bool, _ error) {
 	options := s.getCopyOptions()
 	options.DamagedSegmentDigests = listed.DamagedSegmentDigests
+	options.FetchSharedProof = func(ctx context.Context, start, size uint64, root chain.Hash) ([]chain.Hash, error) {
+		sources, err := s.newContactSources()
+		if err != nil {
+			return nil, err
+		}
+		return sources.FetchProof(ctx, start, size, root)
+	}
 	reportDamage := func(id storage.ChainID, number uint64, cause error) {
 		s.Logger.Error("a segment has lost a block, whose entries stay unreadable; another node's ledger may have it",
 			"chain", id.String(), "segment", number, "error", cause)

@@ -47,6 +47,13 @@ func (l layout) completeDiscardedCopy(ctx context.Context, options Options, rebu
 	if err != nil {
 		return err
 	}
+	for _, id := range ChainIDs {
+		// A damaged catalog record can follow from segments that only the archive has.
+		files := chain.Files{FS: l.fs, Directory: l.getChainPath(copyName, id), Archive: options.Archives[id]}
+		if err := original.readSegments(ctx, id, files); err != nil {
+			return fmt.Errorf("%s chain: %w", id, err)
+		}
+	}
 	options.IsLostAtSource = func(ChainID, uint64) bool { return options.OnLostSegment != nil }
 	incoming, err := BeginIncoming(ctx, l.fs, l.directory, original.Inventory, options)
 	if err == nil {
@@ -98,7 +105,8 @@ func (i *Incoming) writeLocalSegment(ctx context.Context, id ChainID, number uin
 	var copies []chain.OpenCopyFunc
 	if id == SharedChain && i.options.FetchShared != nil {
 		local := i.layout.listLocalCopies([]string{copyName}, id, number)[0]
-		copies = append(copies, i.chains[id].GetFetchedCopy(ctx, number, local, i.options.FetchShared))
+		copies = append(copies,
+			i.chains[id].GetFetchedCopy(ctx, number, local, i.options.FetchShared, i.options.FetchSharedProof))
 	}
 	return i.WriteSegment(ctx, id, number, copies)
 }

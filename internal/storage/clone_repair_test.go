@@ -2,6 +2,8 @@ package storage_test
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,15 +24,66 @@ func createDamagedSource(t *testing.T, pattern string) (*storagetest.Fixture, st
 	require.NoError(t, fixture.FS.Rename(storagetest.Directory, "source"))
 	err := storage.Clone(t.Context(), fixture.FS, "source", "verified", options)
 	require.ErrorIs(t, err, storage.ErrChainDamaged, pattern)
-	options.FetchShared = func(
-		_ context.Context, start, size uint64, _ chain.Hash, visit func(uint64, []byte) error,
-	) (err error) {
-		for index := start; index < size && err == nil; index++ {
-			err = visit(index, []byte(storagetest.MakeEntry(storage.SharedChain, int(index))))
-		}
-		return err
-	}
+	options.FetchShared = fetchSharedEntries
 	return fixture, options
+}
+
+func fetchSharedEntries(
+	_ context.Context, start, size uint64, _ chain.Hash, visit func(uint64, []byte) error,
+) (err error) {
+	for index := start; index < size && err == nil; index++ {
+		err = visit(index, []byte(storagetest.MakeEntry(storage.SharedChain, int(index))))
+	}
+	return err
+}
+
+func TestCloneReplacesAMissingActiveSharedSegment(t *testing.T) {
+	other := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+	other.WriteAndFlush(540)
+	segment, err := other.Storage.Shared.GetSegment(3)
+	require.NoError(t, err)
+	for _, writeCount := range []int{int(segment.End), int(segment.End) + 1, 540} {
+		options := storagetest.GetOptions()
+		fixture := storagetest.New(t, vfs.NewMem(), options)
+		fixture.WriteAndFlush(writeCount)
+		path := fmt.Sprintf("source/current/shared/%010d.segment", fixture.Storage.Shared.GetDurableSegmentCount())
+		require.NoError(t, fixture.Storage.Close())
+		require.NoError(t, fixture.FS.Rename(storagetest.Directory, "source"))
+		require.NoError(t, fixture.FS.Remove(path))
+		options.FetchShared = fetchSharedEntries
+		options.FetchSharedProof = func(ctx context.Context, start, size uint64, _ chain.Hash) ([]chain.Hash, error) {
+			return other.Storage.Shared.ProveRange(ctx, start, start+1, size)
+		}
+		require.NoError(t, storage.Clone(t.Context(), fixture.FS, "source", storagetest.Directory, options), writeCount)
+		fixture.Reopen()
+		fixture.RequireWrites(writeCount)
+	}
+}
+
+// copyingArchive is a directoryArchive that also supplies repairs.
+type copyingArchive struct{ directoryArchive }
+
+func (a copyingArchive) OpenCopy(_ context.Context, segment chain.Segment) (io.ReadCloser, error) {
+	return chain.GetLocalCopy(a.fs, "archive", segment.Number)()
+}
+
+func TestCloneRepairsTheCatalogRecordOfAnArchivedSegment(t *testing.T) {
+	fs, options := vfs.NewMem(), storagetest.GetOptions()
+	options.Archives[storage.PrivateChain] = copyingArchive{directoryArchive{fs: fs}}
+	fixture := storagetest.New(t, fs, options)
+	fixture.WriteAndFlush(1000)
+	require.NoError(t, fs.MkdirAll("archive", 0o700))
+	for number := range fixture.Storage.Private.GetDurableSegmentCount() {
+		name := fmt.Sprintf("/%010d.segment", number)
+		require.NoError(t, fs.Rename(storagetest.Directory+"/current/private"+name, "archive"+name))
+	}
+	fixture.FlipBit("current/private/catalog")
+	require.NoError(t, fixture.Storage.Close())
+	require.NoError(t, fs.Rename(storagetest.Directory, "source"))
+	options.FetchShared = fetchSharedEntries
+	require.NoError(t, storage.Clone(t.Context(), fs, "source", storagetest.Directory, options))
+	fixture.Reopen()
+	fixture.RequireWrites(1000)
 }
 
 func TestCloneRepairsTheSharedChainAndTheCatalogs(t *testing.T) {

@@ -69,6 +69,8 @@ type Options struct {
 	RecentBytes int64
 	// FetchShared, unless nil, supplies Clone and CloneDiscarded with the entries of a damaged shared segment.
 	FetchShared FetchSharedFunc
+	// FetchSharedProof, unless nil, replaces the header of such a segment.
+	FetchSharedProof chain.FetchProofFunc
 	// DamagedSegmentDigests lists the damaged files of sealed segments that Clone passes to OnSegmentDamage, and keeps.
 	DamagedSegmentDigests []string
 	// OnSegmentDamage is called when a segment or its catalog record is found damaged. It must not block.

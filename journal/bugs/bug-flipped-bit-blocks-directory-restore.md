@@ -9,5 +9,9 @@
 **Fix:** If a chain of its copy is damaged, a restore repairs that copy in the same way: from the archive, the other companies and, for a catalog, the segments. A
 sealed segment that stays damaged needs the flag. `backup verify` without the flag still fails, because the backup should be repaired while the nodes run.
 
-**Test:** `TestCloneRepairsTheSharedChainAndTheCatalogs`, `TestCloneOfALostPrivateBlockNeedsConsent`,
+An independent model that tested this fix found two more bits that still stopped the restore: one in the catalog record of an archived segment, and one in the
+header of the active shared segment. The record now follows from the archive's segments too, and the header from another company's proof.
+
+**Test:** `TestCloneRepairsTheCatalogRecordOfAnArchivedSegment`, `TestCloneReplacesAMissingActiveSharedSegment`,
+`TestCloneRepairsTheSharedChainAndTheCatalogs`, `TestCloneOfALostPrivateBlockNeedsConsent`,
 `TestRestoreRepairsTheSharedChainAndItsNodesCopyALedgerWithoutASegment`.

@@ -139,10 +139,13 @@ func (c *Copy) WriteActiveSegment(copies []OpenCopyFunc) error {
 // FetchEntriesFunc calls visit for the entries from start on of the chain with the given size and root.
 type FetchEntriesFunc = func(ctx context.Context, start, size uint64, root Hash, visit func(uint64, []byte) error) error
 
+// FetchProofFunc is EntrySource.FetchProof.
+type FetchProofFunc = func(ctx context.Context, start, size uint64, root Hash) ([]Hash, error)
+
 // GetFetchedCopy returns a copy of a sealed or the active segment that is encoded from the entries of fetch. It takes
-// the segment's header from headerCopy.
+// the segment's header from headerCopy, or else from fetchProof, which may be nil.
 func (c *Copy) GetFetchedCopy(
-	ctx context.Context, number uint64, headerCopy OpenCopyFunc, fetch FetchEntriesFunc,
+	ctx context.Context, number uint64, headerCopy OpenCopyFunc, fetch FetchEntriesFunc, fetchProof FetchProofFunc,
 ) OpenCopyFunc {
 	segment := Segment{Start: c.mark.activeStart, End: c.mark.GetSize(), Root: c.mark.GetRoot()}
 	blocksEnd := c.mark.tail.start
@@ -152,10 +155,20 @@ func (c *Copy) GetFetchedCopy(
 	return func() (io.ReadCloser, error) {
 		salvager := &blockSalvager{open: headerCopy, start: segment.Start}
 		tree, hasHeader := salvager.findHeader()
-		if err := salvager.close(); !hasHeader && segment.Start > 0 {
-			return nil, errors.Join(fmt.Errorf("%w: segment %d has no intact header", ErrDamaged, number), err)
-		} else if !hasHeader {
+		switch err := salvager.close(); {
+		case hasHeader:
+		case segment.Start == 0:
 			tree = frontier{}
+		case segment.Start == c.mark.GetSize():
+			tree = c.mark.tree
+		case fetchProof == nil:
+			return nil, errors.Join(fmt.Errorf("%w: segment %d has no intact header", ErrDamaged, number), err)
+		default:
+			proof, err := fetchProof(ctx, segment.Start, segment.End, segment.Root)
+			if err != nil {
+				return nil, err
+			}
+			tree = newFrontier(segment.Start, proof)
 		}
 		return segmentEncoding{segment, tree, blocksEnd, c.mark.blockBytes, c.salt}.fetchCopy(ctx, fetch)
 	}
