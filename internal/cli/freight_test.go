@@ -211,7 +211,11 @@ func TestFreightTasks(t *testing.T) {
 			"import --column container=Box --column to=Receiver", inputFile)
 		require.Contains(t, output, "transferred")
 
-		carrier.requireSuccess(t, "container remark --remark =HYPERLINK(1)", number)
+		var remark struct{ Results []struct{ Position string } }
+		output = carrier.requireSuccess(t, "container remark --json --remark =HYPERLINK(1)", number)
+		require.NoError(t, json.Unmarshal([]byte(output), &remark))
+		// The remark's disclosure to the holder would otherwise appear in a later export.
+		clustertest.WaitForDisclosures(t, clustertest.NewClient(t, companies[0]), remark.Results[0].Position)
 		// A node's claim of the shared state can extend the ledger between two exports.
 		lines := carrier.requireSuccess(t, "export")
 		for earlierLines := ""; earlierLines != lines; lines = carrier.requireSuccess(t, "export") {
