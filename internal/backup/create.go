@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ type Description struct {
 	// Source is the node whose state files the backup has. The next run asks it first, to reuse them.
 	Source string `json:"source,omitempty"`
 	// DamagedSegmentDigests has the SHA-256 of each sealed segment's file with a block that no reachable node had intact.
+	// That of an empty file stands for the lost segments, because scripts check this field for any loss.
 	DamagedSegmentDigests []string `json:"damaged_segment_digests,omitempty"`
 	// LacksHistory reports that some shared entries from before the company's snapshot are missing.
 	LacksHistory bool `json:"lacks_history,omitempty"`
@@ -91,6 +93,9 @@ func Create(
 	}
 	if err != nil {
 		return backup, err
+	}
+	if progress.LostSegmentCount > 0 {
+		progress.DamagedSegmentDigests = append(progress.DamagedSegmentDigests, fmt.Sprintf("%x", sha256.Sum256(nil)))
 	}
 	defer lockBackupContents(directory)()
 	// An interrupted run leaves either ledger, so the description must list the damaged segments of both.

@@ -195,6 +195,20 @@ func (i *Incoming) WriteRemainder(
 	return i.chains[id].WriteRemainder(ctx, segment, slices.Concat(localCopies, remoteCopies))
 }
 
+// CheckKeepsLocalEntries returns an error if the copy's damaged segment lacks an entry that the current storage has.
+func (i *Incoming) CheckKeepsLocalEntries(ctx context.Context, id ChainID, segment chain.Segment) error {
+	mark := i.localMarks[currentName][id]
+	if mark == nil {
+		return nil
+	}
+	index, isDropped := i.chains[id].FindDroppedEntry(ctx, segment, i.layout.getChainPath(currentName, id), mark)
+	if isDropped {
+		return fmt.Errorf("%s may hold the last copy of %s entry %d, which the nodes have lost; keep it, and use another "+
+			"directory", i.layout.directory, id, index)
+	}
+	return ctx.Err()
+}
+
 // WriteSegment verifies and stores a sealed or the active segment. It takes each block from the local disk, one of
 // otherCopies or the archive.
 func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,

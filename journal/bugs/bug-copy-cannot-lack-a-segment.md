@@ -11,5 +11,10 @@
 index and each block, and a later repair checks the root. An outage of the source's archive is no such answer. A backup lists the file as
 damaged, or counts the segment under `lost_segment_count`.
 
-**Test:** `TestCopyKeepsWhatRemainsOfASegmentThatEveryNodeHasLost`, `TestCopyOmitsNoSegmentThatItsSourceOnlyCannotReach`,
+An independent model that tested this fix found two regressions. A repeated `create` replaced a backup that held the last copy of some of the segment's entries. It now
+fails if the new file lacks any entry of the previous backup, also one in its manifest. Merging is no option there, because without the root nothing proves that both
+files are of one history. And scripts of 0.4.0 check only `damaged_segment_digests`, which now has an element for lost segments too.
+
+**Test:** `TestBackupIsNotReplacedByOneThatLacksItsEntries`,
+`TestCopyKeepsWhatRemainsOfASegmentThatEveryNodeHasLost`, `TestCopyOmitsNoSegmentThatItsSourceOnlyCannotReach`,
 `TestRestoreRepairsTheSharedChainAndItsNodesCopyALedgerWithoutASegment`.

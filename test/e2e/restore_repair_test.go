@@ -45,5 +45,7 @@ func TestRestoreRepairsTheSharedChainAndItsNodesCopyALedgerWithoutASegment(t *te
 	c.startAndWaitUntilVoting(company.Nodes...)
 	c.clients[company] = c.connect(company.Profile)
 	c.putBookings(company, 5000, 5001)
-	require.Equal(t, 1, c.createBackup(company, filepath.Join(t.TempDir(), "later")).LostSegmentCount)
+	later := c.createBackup(company, filepath.Join(t.TempDir(), "later"))
+	require.Equal(t, 1, later.LostSegmentCount)
+	require.NotEmpty(t, later.DamagedSegmentDigests)
 }

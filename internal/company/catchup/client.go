@@ -85,7 +85,8 @@ type Target struct {
 	// AcceptsDamagedSegments keeps the local file of a sealed segment with a block that no source supplies, for a
 	// Repairer to complete later.
 	AcceptsDamagedSegments bool
-	// MustKeepAllIntactBlocks limits AcceptsDamagedSegments to a file with every block that any copy has intact.
+	// MustKeepAllIntactBlocks limits AcceptsDamagedSegments to a file with every block that any copy has intact, or
+	// else the best copy. Either must have every entry that the current storage has.
 	MustKeepAllIntactBlocks bool
 	// IntactPrivateEnd, unless zero, exempts the private segments with at least that End from AcceptsDamagedSegments.
 	IntactPrivateEnd uint64
@@ -242,6 +243,11 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 		} else if err := j.fetchSegment(ctx, sources, segment); err != nil {
 			if !j.target.AcceptsDamagedSegments || !j.keepDamagedSegment(ctx, segment) {
 				return err
+			}
+			if j.target.MustKeepAllIntactBlocks {
+				if err := j.incoming.CheckKeepsLocalEntries(ctx, segment.chainID, segment.Segment); err != nil {
+					return err
+				}
 			}
 			j.options.Logger.Error("keeping a damaged segment that could not be repaired yet", "error", err)
 		}

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -162,5 +163,38 @@ func TestBackupKeepsOrCountsASegmentThatTheArchiveHasLost(t *testing.T) {
 		previous.RequireWrites(500)
 		lostCount, _ = fetchBackup(storagetest.New(t, vfs.NewMem(), storagetest.GetOptions()))
 		require.Equal(t, fault == "missing", lostCount == 1, fault)
+	}
+}
+
+func TestBackupIsNotReplacedByOneThatLacksItsEntries(t *testing.T) {
+	for name, damage := range map[string]func(data []byte) []byte{
+		"first block": func(data []byte) []byte { return slices.Concat(data[:400], make([]byte, 8), data[408:]) },
+		"index":       func(data []byte) []byte { return data[:len(data)-512] },
+		"file":        func([]byte) []byte { return nil },
+	} {
+		company := newCompany(t, map[string]int{"source": 500})
+		source := company["source"]
+		segment, err := source.Storage.Private.GetSegment(1)
+		require.NoError(t, err)
+		damaged := damage(readWholeFile(t, source.FS, secondSegmentPath))
+		require.NoError(t, durable.WriteBytes(source.FS, secondSegmentPath, damaged))
+		source.Reopen()
+		target := Target{
+			Sources: []string{"source"}, MustVerifyLocal: true, AcceptsDamagedSegments: true, MustKeepAllIntactBlocks: true,
+		}
+		// The backup has the first entry of the segment only in its manifest.
+		backup := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+		backup.WriteAndFlush(int(segment.Start) + 1)
+		_, err = company.newClient(t, backup).Fetch(t.Context(), target)
+		require.ErrorContains(t, err, fmt.Sprintf("the last copy of private entry %d,", segment.Start), name)
+
+		// An earlier backup has nothing to lose, and neither has its successor.
+		backup = storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+		backup.WriteAndFlush(int(segment.Start))
+		for range 2 {
+			_, err = company.newClient(t, backup).Fetch(t.Context(), target)
+			require.NoError(t, err, name)
+			installCopy(t, backup)
+		}
 	}
 }

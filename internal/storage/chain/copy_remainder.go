@@ -49,3 +49,53 @@ func (c *Copy) WriteRemainder(ctx context.Context, segment Segment, copies []Ope
 	}
 	return digest, nil
 }
+
+// FindDroppedEntry returns the first entry of a damaged segment that the chain in directory has, and that the copy
+// lacks or cannot read as that chain can. flushed is the mark of that chain.
+func (c *Copy) FindDroppedEntry(
+	ctx context.Context, segment Segment, directory string, flushed *Mark,
+) (index uint64, isDropped bool) {
+	if segment.Number > flushed.sealedCount {
+		return 0, false
+	}
+	previous, wasReadable := c.listIntactRanges(ctx, directory, segment)
+	if segment.Number == flushed.sealedCount {
+		previous, wasReadable = append(previous, entryRange{flushed.tail.start, flushed.GetSize()}), true
+	}
+	kept, isReadable := c.listIntactRanges(ctx, c.directory, segment)
+	if wasReadable && !isReadable {
+		kept = nil
+	}
+	for _, required := range previous {
+		for _, next := range kept {
+			if next.start <= required.start && required.start < next.end {
+				required.start = next.end
+			}
+		}
+		if required.start < min(required.end, segment.End) {
+			return required.start, true
+		}
+	}
+	return 0, false
+}
+
+// entryRange is the entries [start, end).
+type entryRange struct{ start, end uint64 }
+
+// listIntactRanges returns the intact blocks of the segment's file in directory, in the order of the file.
+func (c *Copy) listIntactRanges(
+	ctx context.Context, directory string, segment Segment,
+) (ranges []entryRange, hasIndex bool) {
+	salvager := &blockSalvager{open: GetLocalCopy(c.fs, directory, segment.Number), start: segment.Start, end: segment.End}
+	for frame := salvager.peekFrame(); frame != nil; frame = salvager.peekFrame() {
+		header, _ := decodeBlockHeader(frame) // The salvager has checked it.
+		ranges = append(ranges, entryRange{header.start, header.start + uint64(header.entryCount)})
+		salvager.offset += len(frame)
+	}
+	_ = salvager.close() // A missing file has no block.
+	if file, err := OpenFile(c.fs, getSegmentPath(c.fs, directory, segment.Number)); err == nil {
+		_, err = readFooter(ctx, file, segment)
+		hasIndex = errors.Join(err, file.Close()) == nil
+	}
+	return ranges, hasIndex
+}
