@@ -9,5 +9,5 @@
 **Fix.** The dependency is now between operations on one container. A handoff does not depend on a movement, unless it states a version or is dated no later than the movement.
 The order of submission is unchanged. Operations that do depend on each other, such as a correction and its event, still take a round each.
 
-**Tests.** `operations.TestBacklogOfOverlappingRequestsSharesSlots`, which now counts confirmations because the number of slots depends on the machine's speed, and
+**Tests.** `operations.TestBacklogOfOverlappingRequestsSharesSlots` and
 `preparation.TestHandoffWaitsOnlyForAMovementThatCanChangeItsOutcome`.

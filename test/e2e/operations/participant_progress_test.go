@@ -3,7 +3,7 @@ package operations
 import (
 	"fmt"
 	"net/http"
-	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,9 +89,9 @@ func TestBacklogOfOverlappingRequestsSharesSlots(t *testing.T) {
 	waitUntil(t, "the last request has an outcome", func() bool {
 		return o.getHTTP(carrier, fmt.Sprint("/v1/requests/backlog-", requestCount-1)).StatusCode == http.StatusOK
 	})
-	// Each confirmation is an empty batch, and takes a round of consensus. The number of slots depends on the machine.
-	entries := o.getHTTP(carrier, "/v1/entries?view=shared&page_size=10000").Body
-	confirmationCount := len(regexp.MustCompile(`"transaction_count":\s*0`).FindAllString(entries, -1))
-	require.Positive(t, confirmationCount)
-	require.Less(t, confirmationCount, requestCount/2)
+	// Only the slots of these requests count, because the number of others depends on the machine's speed.
+	slots := strings.Split(o.getHTTP(carrier, "/v1/entries?view=shared&page_size=10000").Body, `"SLOT_HEADER"`)
+	slots = slices.DeleteFunc(slots, func(slot string) bool { return !strings.Contains(slot, `"GTIN"`) })
+	require.NotEmpty(t, slots)
+	require.Less(t, len(slots), requestCount/2)
 }
