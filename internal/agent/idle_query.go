@@ -12,7 +12,7 @@ const idleQueryInterval = 200 * time.Millisecond
 
 // idleAnswer is a voter's wire.IdleSlot for the query that was sent at askedAt.
 type idleAnswer struct {
-	slot    uint64
+	wire.IdleSlot
 	askedAt time.Duration
 }
 
@@ -45,17 +45,17 @@ func (p *participant) sendIdleQuery() {
 func (p *participant) receiveIdleSlot(sender *peer, body []byte) error {
 	idle, err := wire.DecodeIdleSlot(body)
 	if askedAt := idle.QueryID - p.incarnation; err == nil && askedAt <= uint64(p.now) {
-		p.idleQuery.answers[sender.index] = idleAnswer{idle.Slot, time.Duration(askedAt)}
+		p.idleQuery.answers[sender.index] = idleAnswer{idle, time.Duration(askedAt)}
 	}
 	return err
 }
 
 // getConfirmedIdleTime returns the latest time for which more than f voters have named a slot that is applied, or 0.
 func (p *participant) getConfirmedIdleTime() time.Duration {
-	times := make([]time.Duration, p.config.FaultCount+1)
+	wallTime, times := p.options.GetWallTime(), make([]time.Duration, p.config.FaultCount+1)
 	for _, answer := range p.idleQuery.answers {
-		if answer.slot <= p.weaver.applied.Slot {
-			times = append(times, answer.askedAt)
+		if answer.Slot <= p.weaver.applied.Slot {
+			times = append(times, p.getEarliestBlockTime(wallTime, answer.askedAt, answer.Time))
 		}
 	}
 	slices.Sort(times)

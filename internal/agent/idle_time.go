@@ -10,16 +10,11 @@ func (e *epoch) getIdleTime() time.Duration {
 	if !e.isIdle() {
 		return 0
 	}
-	wallTime, maxBlockAge := e.options.GetWallTime(), ClockTolerance+e.monitor.getExcessDelay()
-	// A voter that was idle at idleAt refuses a block below its floor, and one that is too old.
-	getEarliestTime := func(idleAt time.Duration, floor int64) time.Duration {
-		floorAge := max(wallTime.Sub(time.UnixMilli(floor)), 0)
-		return max(min(idleAt, e.now-floorAge), idleAt-maxBlockAge)
-	}
-	idleTimes := []time.Duration{getEarliestTime(e.now, e.timeFloor)}
+	wallTime := e.options.GetWallTime()
+	idleTimes := []time.Duration{e.getEarliestBlockTime(wallTime, e.now, e.timeFloor)}
 	for _, other := range e.group.others {
 		if e.isPeerIdle(other) {
-			idleTimes = append(idleTimes, getEarliestTime(other.report.sentAfter, other.report.clock.Floor))
+			idleTimes = append(idleTimes, e.getEarliestBlockTime(wallTime, other.report.sentAfter, other.report.clock.Floor))
 		}
 	}
 	quorum := e.config.GetQuorum()
@@ -28,6 +23,13 @@ func (e *epoch) getIdleTime() time.Duration {
 	}
 	slices.Sort(idleTimes)
 	return max(idleTimes[len(idleTimes)-quorum], 0)
+}
+
+// getEarliestBlockTime returns, on the Core's clock, the earliest time of a block that gets the vote of a company which
+// was idle at idleAt. That refuses one below floor, and one that is too old.
+func (e *epoch) getEarliestBlockTime(wallTime time.Time, idleAt time.Duration, floor int64) time.Duration {
+	floorAge := max(wallTime.Sub(time.UnixMilli(floor)), 0)
+	return max(min(idleAt, e.now-floorAge), idleAt-ClockTolerance-e.monitor.getExcessDelay())
 }
 
 // GetIdleSlot returns a slot, and the latest known time before which no later slot can be dated.

@@ -39,9 +39,9 @@ func (s *Server) answerIdleQueries() {
 		queries := s.queries
 		s.queries = map[*Session]idleQuery{}
 		s.mutex.Unlock()
-		if slot, isKnown := s.options.FetchIdleSlot(); isKnown {
+		if idle, isKnown := s.options.FetchIdleSlot(); isKnown {
 			for session, query := range queries {
-				idle := wire.IdleSlot{QueryID: query.id, Slot: slot}
+				idle.QueryID = query.id
 				session.send(wire.Message{Kind: wire.KindIdleSlot, Epoch: query.epoch, Body: idle.Encode()})
 			}
 		}

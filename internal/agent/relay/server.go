@@ -53,8 +53,8 @@ type Options struct {
 	GetView func() View
 	// Forward passes an encoded wire.Attachment to the company's agent. It may lose it.
 	Forward func(attachment []byte)
-	// FetchIdleSlot, unless nil, returns a slot after which no block can be dated before the call.
-	FetchIdleSlot func() (slot uint64, isKnown bool)
+	// FetchIdleSlot, unless nil, returns the Slot and the Time of the answer to the queries so far.
+	FetchIdleSlot func() (idle wire.IdleSlot, isKnown bool)
 	Scheduler     timing.Scheduler
 	Logger        *slog.Logger
 }

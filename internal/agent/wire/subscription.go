@@ -73,15 +73,21 @@ func DecodeAttachment(data []byte) (Attachment, error) {
 	return attachment, reader.Finish()
 }
 
-// IdleSlot answers the query with QueryID: no slot after Slot can be dated before the arrival of that query.
-type IdleSlot struct{ QueryID, Slot uint64 }
+// IdleSlot answers the query with QueryID: no slot after Slot can be dated before Time, which is the voter's clock
+// after the arrival of that query, in Unix milliseconds.
+type IdleSlot struct {
+	QueryID, Slot uint64
+	Time          int64
+}
 
 // Encode returns the fields in order.
-func (s IdleSlot) Encode() []byte { return codec.AppendUint(codec.AppendUint(nil, s.QueryID), s.Slot) }
+func (s IdleSlot) Encode() []byte {
+	return codec.AppendInt(codec.AppendUint(codec.AppendUint(nil, s.QueryID), s.Slot), s.Time)
+}
 
 // DecodeIdleSlot reads what IdleSlot.Encode wrote.
 func DecodeIdleSlot(body []byte) (IdleSlot, error) {
 	reader := codec.NewReader(body)
-	idle := IdleSlot{QueryID: reader.ReadUint(), Slot: reader.ReadUint()}
+	idle := IdleSlot{QueryID: reader.ReadUint(), Slot: reader.ReadUint(), Time: reader.ReadInt()}
 	return idle, reader.Finish()
 }

@@ -56,7 +56,7 @@ const (
 	KindSubscription    Kind = 17 // Subscription, from a participant
 	KindDelivery        Kind = 18 // Delivery, to a participant
 	KindClockReport     Kind = 19 // ClockReport; it follows a Heartbeat
-	KindIdleQuery       Kind = 20 // IdleSlot without a slot, from a participant
+	KindIdleQuery       Kind = 20 // IdleSlot with only its QueryID, from a participant
 	KindIdleSlot        Kind = 21 // IdleSlot, to a participant
 )
 

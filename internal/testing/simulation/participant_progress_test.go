@@ -45,3 +45,22 @@ func TestParticipantAppliesDeliveriesThatArriveAfterItsNextSubscription(t *testi
 		isSlow = false
 	})
 }
+
+func TestIdleTimeOfAParticipantFollowsTheClocksOfTheVoters(t *testing.T) {
+	runParticipantScenario(t, 4, func(t *testing.T, w *world, participant *company) {
+		const clockOffset = 5 * time.Second
+		runner := participant.nodes[0].process.agent
+		participant.nodes[0].clockOffset = clockOffset
+		w.runFor(2 * clockOffset)
+		w.observeMessages(func(from, to *company, message wire.Message) {
+			if idle, _ := wire.DecodeIdleSlot(message.Body); from == participant && message.Kind == wire.KindIdleQuery {
+				idle.Slot, idle.Time = uint64(len(w.checkpoints)), w.getTime().UnixMilli()
+				runner.receiveFrame(to.name, wire.EncodeFrame([]wire.Message{{Kind: wire.KindIdleSlot, Body: idle.Encode()}}))
+			}
+		})
+		askedAt := w.now - runner.startedAt
+		runner.addInput(func(time.Duration) { runner.core.RequestIdleTime() })
+		w.runFor(time.Second)
+		require.InDelta(t, askedAt-clockOffset, runner.core.GetStatus().IdleAt, float64(time.Second))
+	})
+}
