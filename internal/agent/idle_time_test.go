@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestIdleTimeAdvancesOnlyWhileNoBlockIsMissing(t *testing.T) {
@@ -60,19 +61,36 @@ func TestProposerCannotDateABlockBeforeAnAnsweredPoll(t *testing.T) {
 
 func (c *company) getPollTime() int64 { return wallEpoch.Add(c.core.GetStatus().IdleAt).UnixMilli() }
 
-// The proposer has withheld its floor from company 1, whose vote would overrule the others' clocks.
+// backdateBlock reports whether the proposer, which has withheld its floor from company 1, gets a block applied that is
+// dated before a poll. afterPoll runs in between.
+func (n *network) backdateBlock(afterPoll func()) (isApplied bool) {
+	liar, reader, isPolled := n.companies[0], n.companies[3], false
+	n.filter = func(from, to int, message wire.Message) bool {
+		return from != 0 || message.Kind != wire.KindClockReport || to != 1 && !isPolled
+	}
+	n.runFor(2 * time.Second)
+	pollTime := reader.getPollTime()
+	require.Greater(n.t, pollTime, wallEpoch.Add(n.now-time.Second).UnixMilli())
+	isPolled = true
+	afterPoll()
+	liar.injectProposal(1, ledger.Block{Time: pollTime - 1000, Batches: []ledger.Batch{liar.signBatch(1, 1, 1)}})
+	n.runFor(100 * time.Millisecond)
+	return reader.progress.Applied.Slot > 0
+}
+
+// The vote of company 1 would overrule the others' clocks.
 func TestVotersRefuseABlockBelowTheirTimeFloor(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) { require.False(t, n.backdateBlock(func() {})) })
+}
+
+func TestTimeFloorsOutlastARestart(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		liar, reader := n.companies[0], n.companies[3]
-		n.filter = func(from, to int, message wire.Message) bool {
-			return from != 0 || to != 1 || message.Kind != wire.KindClockReport
-		}
-		n.runFor(2 * time.Second)
-		pollTime := reader.getPollTime()
-		require.Greater(t, pollTime, wallEpoch.Add(n.now-time.Second).UnixMilli())
-		liar.injectProposal(1, ledger.Block{Time: pollTime - 1000, Batches: []ledger.Batch{liar.signBatch(1, 1, 1)}})
-		n.runFor(100 * time.Millisecond)
-		require.Zero(t, reader.progress.Applied.Slot)
+		isApplied := n.backdateBlock(func() {
+			n.companies[2].startAgent()
+			n.companies[3].startAgent()
+			n.runFor(100 * time.Millisecond)
+		})
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isApplied) })
 	})
 }
 

@@ -20,7 +20,8 @@ or more than f voters, run 0.4.0.
 
 **Limit.** A floor is not stored, because that would take five commits a second in an idle consortium. A dishonest proposer can thus still backdate one block
 if it withholds its floor from some voters and another one has just restarted, or, under `fastbft`, if those voters' claims select the block in a view change.
-`Nerova-Complete-Until` holds in those cases too.
+`Nerova-Complete-Until` holds in those cases too. Starting with a floor at the clock would refuse the blocks in flight at each change of leader.
+`TestTimeFloorsOutlastARestart` is expected to fail.
 
 **Tests.** `agent.TestProposerCannotDateABlockBeforeAnAnsweredPoll`, `TestVotersRefuseABlockBelowTheirTimeFloor`, `TestIdleTimeAdvancesWhileTheProposerIsPaused`,
 and the others in `idle_time_test.go`.
