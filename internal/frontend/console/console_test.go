@@ -111,8 +111,8 @@ func issueToken(t *testing.T, company *cluster.Company, grant token.Grant) strin
 func TestNothingOfARevokedTokenStaysOnThePage(t *testing.T) {
 	members := startConsortium(t)
 	company := members.cluster.Companies[0]
-	commitTransaction(t, members.carrier, client.Put("booking/secret", []byte("1")))
-	tab := openConsole(t, company.Nodes[0], "#/entries")
+	position := commitTransaction(t, members.carrier, client.Put("booking/secret", []byte("1")))
+	tab := openConsole(t, company.Nodes[0], "#/entries/"+position)
 	tab.pressKeys(issueToken(t, company, token.Grant{Name: "full", Level: token.LevelRead}) + kb.Enter)
 	tab.waitForText("#dag .private", "booking/secret")
 
@@ -126,20 +126,24 @@ func TestNothingOfARevokedTokenStaysOnThePage(t *testing.T) {
 func TestTokenOfSharedDataAndStatusSeesTheSharedChain(t *testing.T) {
 	members := startConsortium(t)
 	company := members.cluster.Companies[0]
-	commitCustody(t, members.carrier, client.Register, &client.Custody{})
+	registration := commitCustody(t, members.carrier, client.Register, &client.Custody{})
 	tab := openConsole(t, company.Nodes[0], "#/entries")
 	scope := token.Scope{Operations: []string{token.ReadShared, token.ReadStatus}}
 	tab.pressKeys(issueToken(t, company, token.Grant{Name: "shared", Level: token.LevelRead, Scope: scope}) + kb.Enter)
-	tab.waitForText("#dag .shared", "register")
-	commitCustody(t, members.customs, client.Hold, &client.Custody{})
-	tab.waitForText("#dag .shared", "hold")
+	tab.waitUntilLaneReaches("#dag .shared", registration)
+	hold := commitCustody(t, members.customs, client.Hold, &client.Custody{})
+	tab.waitUntilLaneReaches("#dag .shared", hold)
+	tab.submitSearch(registration)
+	tab.waitForText("#dag .shared[aria-current=true]", "register")
+	tab.submitSearch(hold)
+	tab.waitForText("#dag .shared[aria-current=true]", "hold")
 }
 
 func TestTokenOfSharedDataSeesItWithANoticeThatItMayBeOld(t *testing.T) {
 	members := startConsortium(t)
 	company := members.cluster.Companies[0]
 	commitCustody(t, members.carrier, client.Register, &client.Custody{})
-	commitCustody(t, members.customs, client.Hold, &client.Custody{})
+	hold := commitCustody(t, members.customs, client.Hold, &client.Custody{})
 	tab := openConsole(t, company.Nodes[0], "")
 	scope := token.Scope{Operations: []string{token.ReadShared}}
 	tab.pressKeys(issueToken(t, company, token.Grant{Name: "shared", Level: token.LevelRead, Scope: scope}) + kb.Enter)
@@ -149,5 +153,7 @@ func TestTokenOfSharedDataSeesItWithANoticeThatItMayBeOld(t *testing.T) {
 	tab.waitForText("#offers", "None.")
 	tab.waitForText("#requests", "None.")
 	tab.activateByKeyboard("#ledger-link")
-	tab.waitForText("#dag .shared", "hold")
+	tab.waitUntilLaneReaches("#dag .shared", hold)
+	tab.submitSearch(hold)
+	tab.waitForText("#dag .shared[aria-current=true]", "hold")
 }

@@ -86,8 +86,9 @@ func TestLedgerViewExplainsEmptyLanesAndFindsNewerEntries(t *testing.T) {
 
 	tab.submitSearch(clustertest.Commit(t, members.carrier, client.Put("booking/1", nil)).Position)
 	tab.waitForText("#dag [aria-current=true]", "booking/1")
-	clustertest.Commit(t, members.carrier, client.Put("booking/2", nil))
+	newer := clustertest.Commit(t, members.carrier, client.Put("booking/2", nil))
 	tab.waitForText("#private-lane a", "Newer")
+	tab.waitUntilLaneReaches("#private-lane a", newer.Position) // Until a refresh, the link can end at an earlier marker.
 	tab.activateByKeyboard("#private-lane a:last-of-type")
 	tab.waitForText("#dag .private", "booking/2")
 }

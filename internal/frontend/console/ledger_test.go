@@ -18,6 +18,16 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
+// waitUntilLaneReaches waits until a link at selector names position or a later entry. State commitments can displace
+// the entry itself from the latest ones.
+func (b browser) waitUntilLaneReaches(selector, position string) {
+	b.t.Helper()
+	b.waitUntil(`(selector, index) => [...document.querySelectorAll(selector)]
+		.some((link) => link.checkVisibility() && Number(link.getAttribute("href").split(":").at(-1)) >= index)`,
+		selector, clustertest.ParsePosition(b.t, position).Index)
+	b.waitForText(selector, "")
+}
+
 func TestEntryURLShowsTheEntryInTheDAG(t *testing.T) {
 	members := startConsortium(t)
 	commitCustody(t, members.carrier, client.Register, &client.Custody{})
@@ -29,7 +39,7 @@ func TestEntryURLShowsTheEntryInTheDAG(t *testing.T) {
 	tab := signIn(t, members.cluster.Companies[0], "#/entries/"+booking.Position)
 	tab.waitForText("#entry-json", value)
 	tab.waitForText("#dag .private[aria-current=true]", "booking/1")
-	for _, edge := range []string{"previous", "weave", "anchor", "container", "transfer"} {
+	for _, edge := range []string{"previous", "weave", "anchor", "transfer"} {
 		tab.waitForText("#dag path."+edge, "")
 	}
 
@@ -38,6 +48,13 @@ func TestEntryURLShowsTheEntryInTheDAG(t *testing.T) {
 	index, isShared := strings.CutPrefix(tab.evaluateText("location.hash"), "#/entries/shared:")
 	require.True(t, isShared)
 	members.requireValidReceipt(t, tab.downloadFile("#entry-download", "receipt-shared-"+index+".json"))
+
+	// In one request, no state commitment separates the two entries of the container.
+	remark := client.Remark(&client.Custody{Container: containerNumber, Remark: "dent"})
+	position := clustertest.Commit(t, members.carrier, remark, remark).Position
+	tab.submitSearch(position)
+	tab.waitForText("#dag .shared[aria-current=true]", position)
+	tab.waitForText("#dag path.container", "")
 
 	tab.submitSearch("Port1: 1")
 	tab.waitForText("#entry-problem", "port1:1 is not in the ledger of carrier1")

@@ -44,7 +44,7 @@ func TestLongListHasATrueCountTheFocusAndANoticeInView(t *testing.T) {
 
 func TestFiltersAndDetailsShowWhatTheyHold(t *testing.T) {
 	members := startConsortium(t)
-	commitCustody(t, members.carrier, client.Register,
+	registration := commitCustody(t, members.carrier, client.Register,
 		&client.Custody{Seals: []string{"\u202e7400"}, Vessel: "Ma\u200bas"})
 	tab := signIn(t, members.cluster.Companies[0], "#/containers?state=In_Yard")
 	waitForValue := func(name, expected string) {
@@ -65,7 +65,7 @@ func TestFiltersAndDetailsShowWhatTheyHold(t *testing.T) {
 	tab.waitForText("#timeline dd", `\u202e7400`)
 
 	tab.activateByKeyboard("#ledger-link")
-	tab.waitForText("#dag .shared", "#") // Any entry, since state commitments displace the registration.
+	tab.waitUntilLaneReaches("#dag .shared", registration)
 	const hasVisibility = `(expected) => getComputedStyle(document.getElementById("dag-pause")).visibility === expected`
 	tab.waitUntil(hasVisibility, "hidden")
 	tab.focusByTab("#dag a")
