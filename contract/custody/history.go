@@ -203,8 +203,9 @@ type HistoryReader struct {
 	// ReserveMemory, unless nil, is called with the size of a long projection as that grows. Its error ends the query.
 	ReserveMemory func(byteCount int) error
 	Clock         Clock
-	// Outline, unless nil, is that of the one container which is read. It serves ReadSummary and ReadChangeProjection.
-	Outline *Outline
+	// Outline and outlineAccess are set by SetOutline.
+	Outline       *Outline
+	outlineAccess outlineAccess
 }
 
 // GetEntry returns the entry at index of container number, decrypted if possible.
@@ -235,6 +236,10 @@ func (r *HistoryReader) openEntry(entry *HistoryEntry) error {
 		}
 	}
 	if r.Open == nil || entry.Access != AccessConfidential {
+		return nil
+	}
+	if access, isUnreadable := r.outlineAccess.unreadable[entry.Index]; isUnreadable {
+		entry.Access = access
 		return nil
 	}
 	return r.Open(entry)

@@ -21,6 +21,8 @@ type Outline struct {
 	rows []outlineRow
 	// previousIndex is the entry before the first row, or 0.
 	previousIndex uint64
+	// effects holds those of the corrections of often corrected events, by their indexes.
+	effects map[uint64]correctionEffect
 }
 
 type outlineRow struct {
@@ -33,11 +35,11 @@ type outlineRow struct {
 	kind                  Kind
 }
 
-// GetRowCount returns the number of cached entries, each of which takes 40 bytes.
+// GetRowCount returns the size of the outline in rows of 40 bytes.
 func (o *Outline) GetRowCount() int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return len(o.rows)
+	return len(o.rows) + 2*len(o.effects)
 }
 
 // readOutlineRows returns the rows, oldest first, from startIndex back until continues returns false, with the index

@@ -10,17 +10,43 @@ import (
 // This file selects the entries that decide a query from an Outline. Project alone interprets them.
 
 // projectSelection projects the entries in isSelected and the holder changes in rows, with the entries in rows that
-// amend one of those.
+// amend one of those. It also returns all corrections of each movement and remark, of which it can leave some out.
 func (r *HistoryReader) projectSelection(
 	number string, rows []outlineRow, isSelected map[uint64]bool,
-) (*Projection, error) {
+) (_ *Projection, corrections map[uint64][]*outlineRow, _ error) {
+	corrections = map[uint64][]*outlineRow{}
 	for position := range rows {
 		row := &rows[position]
-		if row.action.IsHolderChange() ||
-			(row.kind != KindMovement && row.action != ActionDisclosed && isSelected[row.reference]) {
+		earlier, isFiltered := corrections[row.reference]
+		switch {
+		case row.action == ActionMoved || row.action == ActionRemarked:
+			if isSelected[row.index] {
+				corrections[row.index] = nil
+			}
+		case isFiltered && row.action == ActionCorrected && row.kind == KindCorrect:
+			corrections[row.reference] = append(earlier, row)
+		case row.action.IsHolderChange(),
+			row.kind != KindMovement && row.action != ActionDisclosed && isSelected[row.reference]:
 			isSelected[row.index] = true
 		}
 	}
+	for _, eventCorrections := range corrections {
+		if len(eventCorrections) <= maxUnfilteredCorrectionCount {
+			for _, row := range eventCorrections {
+				isSelected[row.index] = true
+			}
+		} else if err := r.selectCorrections(number, eventCorrections, isSelected); err != nil {
+			return nil, nil, err
+		}
+	}
+	projection, err := r.projectIndexes(number, isSelected, rows[len(rows)-1].index)
+	return projection, corrections, err
+}
+
+// projectIndexes projects the entries in isSelected, and those before lastIndex that they depend on.
+func (r *HistoryReader) projectIndexes(
+	number string, isSelected map[uint64]bool, lastIndex uint64,
+) (*Projection, error) {
 	if len(isSelected) > MaxScannedEntryCount {
 		return nil, errNoOutline
 	}
@@ -33,7 +59,7 @@ func (r *HistoryReader) projectSelection(
 		}
 		entries = append(entries, entry)
 	}
-	return r.projectClosure(&meter, entries, rows[len(rows)-1].index, isSelected)
+	return r.projectClosure(&meter, entries, lastIndex, isSelected)
 }
 
 // projectOutlinedChange is ReadChangeProjection for a correction, a retraction or a disclosure.
@@ -62,9 +88,14 @@ func (r *HistoryReader) projectOutlinedChange(container *Container, entry *Histo
 	if err != nil {
 		return nil, err
 	}
-	projection, err := r.projectSelection(container.Number, rows, isSelected)
+	projection, corrections, err := r.projectSelection(container.Number, rows, isSelected)
 	if err != nil {
 		return nil, err
+	}
+	for index, eventCorrections := range corrections {
+		if len(eventCorrections) > maxUnfilteredCorrectionCount {
+			projection.getRecord(index).CorrectedBy = listRowIndexes(eventCorrections)
+		}
 	}
 	return r.addEarlierWithdrawals(projection, container, rows[0].index)
 }
@@ -99,7 +130,8 @@ func (r *HistoryReader) projectOutlinedCustody(
 	if err = cmp.Or(err, walkErr); err != nil {
 		return nil, err
 	}
-	return r.projectSelection(number, rows, selector.isSelected)
+	projection, _, err := r.projectSelection(number, rows, selector.isSelected)
+	return projection, err
 }
 
 // movementSelector finds the movements that Projection.findLatestMove and tenure.findFirstMovement can return. It gets

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -39,7 +40,8 @@ func describeChanges(t *testing.T, reader *HistoryReader, entry *HistoryEntry, h
 	projection, err := reader.ReadChangeProjection(entry, holderIndex)
 	require.NoError(t, err)
 	for _, record := range projection.ListChangedRecords(entry.Index) {
-		changes = append(changes, record.Index, record.Event, record.IsEffective, record.CorrectedBy, record.EventAccess)
+		changes = append(changes, record.Index, record.Event, record.IsEffective, record.CorrectedBy, record.EventAccess,
+			record.EventDisclosedBy, record.OutsideParty)
 	}
 	return changes
 }
@@ -60,7 +62,7 @@ func TestOutlinedReadsAgreeWithTheWholeHistory(t *testing.T) {
 				entries = append(entries, record.HistoryEntry)
 			}
 			outlined, holderIndex := s.newHistoryReader(), s.getContainer().HolderIndex
-			outlined.Outline = &Outline{}
+			outlined.SetOutline(&Outline{}, s.getContainer().LastIndex)
 			for _, position := range random.Perm(len(entries)) {
 				entry := &entries[position]
 				summary, err := outlined.ReadSummary(number, entry.Index)
@@ -79,7 +81,8 @@ func TestOutlinedReadsAgreeWithTheWholeHistory(t *testing.T) {
 func (s scenario) countFeedReads(t *testing.T, indexes []uint64) (readCount int) {
 	reader := s.newHistoryReader()
 	readEntry := reader.ReadEntry
-	reader.Outline, reader.ReadEntry = &Outline{}, func(index uint64) (ledger.Entry, error) {
+	reader.SetOutline(&Outline{}, s.getContainer().LastIndex)
+	reader.ReadEntry = func(index uint64) (ledger.Entry, error) {
 		readCount++
 		return readEntry(index)
 	}
@@ -126,8 +129,91 @@ func TestFeedReadsFewEntriesForEachCorrectionOfOneEvent(t *testing.T) {
 		s.Time += time.Minute.Milliseconds()
 		indexes[position], _ = s.commit(carrier, s.newCorrection(movementIndex, Event{Remark: "dent"}))
 	}
+	require.Less(t, s.countFeedReads(t, indexes), 15*len(indexes))
+}
+
+func TestFeedReadsFewEntriesForEachCorrectionOfARegistration(t *testing.T) {
+	s, indexes := newScenario(t), make([]uint64, 200)
+	registrationIndex := s.getContainer().HolderIndex
+	for position := range indexes {
+		s.Time += time.Minute.Milliseconds()
+		indexes[position], _ = s.commit(carrier, s.newCorrection(registrationIndex, Event{Remark: "dent"}))
+	}
 	readCount := s.countFeedReads(t, indexes)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, readCount, 15*len(indexes)) })
+}
+
+// executeRandomCorrection sets or clears some fields of the event at index. Half of the corrections are encrypted.
+func (s scenario) executeRandomCorrection(random *rand.Rand, index uint64) {
+	s.Time += int64(random.IntN(3)) * 700
+	var event Event
+	var cleared Fields
+	text := fmt.Sprint("V", random.IntN(100))
+	for _, setField := range []func(){
+		func() { event.Type = []string{"INSP", "GTIN", "GTOT"}[random.IntN(3)] },
+		func() { event.Time = s.getTimeBefore(time.Duration(random.IntN(8)-2) * time.Second) },
+		func() { event.Time = s.readProjection().FindRecord(index).Operation.Event.Time },
+		func() { event.Voyage = text }, func() { event.Remark = text }, func() { event.OutsideParty = text },
+		func() { cleared = []Fields{FieldVoyage, FieldRemark, FieldOutsideParty}[random.IntN(3)] },
+	} {
+		if random.IntN(5) == 0 {
+			setField()
+		}
+	}
+	correction := s.newCorrection(index, event)
+	if correction.Container, correction.ClearedFields = number, cleared; random.IntN(2) == 0 {
+		s.executeIfValid(correction.Encode())
+	} else {
+		s.executeIfValid(correction.AppendSealed(nil, Sender{}, &GroupKey{}, KeyReference{KeyIndex: 1}))
+	}
+}
+
+func (s scenario) executeIfValid(payload []byte, err error) {
+	if err == nil {
+		s.Execute(carrier, Name, payload)
+	}
+}
+
+func TestOutlinedReadsAgreeForOftenCorrectedEvents(t *testing.T) {
+	for seed := range uint64(12) {
+		s, random := newScenario(t), rand.New(rand.NewPCG(seed, 2))
+		var indexes []uint64
+		for range 2 {
+			index, _ := s.commit(carrier, newMovement(Event{Type: "INSP", Time: s.getTimeBefore(-2 * time.Second)}))
+			indexes = append(indexes, index)
+		}
+		for range 60 {
+			s.executeRandomCorrection(random, indexes[random.IntN(2)])
+		}
+		records, holderIndex := s.readProjection().Records, s.getContainer().HolderIndex
+		require.Greater(t, len(records), 25)
+		whole, outlined := s.newHistoryReader(), s.newHistoryReader()
+		outline := &Outline{}
+		// In each round, a disclosure has opened more entries.
+		for round := range uint64(3) {
+			whole.Open = func(entry *HistoryEntry) error {
+				entryRandom := rand.New(rand.NewPCG(seed, entry.Index))
+				if entryRandom.Uint64N(30) < 2-round {
+					entry.Access = AccessConfidential + Access(entryRandom.IntN(3))
+					return nil
+				}
+				entry.Access, entry.DisclosedBy = AccessDecrypted, entryRandom.Uint64N(1000)
+				return entry.Operation.Open(Sender{}, new(entry.Operation.Envelope.DeriveEntryKey(Sender{}, &GroupKey{})))
+			}
+			outlined.Open = whole.Open
+			outlined.SetOutline(outline, round)
+			for _, position := range random.Perm(len(records)) {
+				entry := &records[position].HistoryEntry
+				expected, err := whole.ReadSummary(number, entry.Index)
+				require.NoError(t, err)
+				summary, err := outlined.ReadSummary(number, entry.Index)
+				require.NoError(t, err)
+				require.Equal(t, expected, summary, "seed %d, entry %d", seed, entry.Index)
+				require.Equal(t, describeChanges(t, whole, entry, holderIndex),
+					describeChanges(t, outlined, entry, holderIndex), "seed %d, entry %d", seed, entry.Index)
+			}
+		}
+	}
 }
 
 func TestSummaryDecryptsOnlyTheLatestMove(t *testing.T) {

@@ -6,9 +6,6 @@
 
 **Cause.** One limit of 512 reads counted grants and disclosed entries, whether or not they were local.
 
-**Fix.** Local entries are not counted, and disclosures have their own count. Archived grants keep the limit, because a dishonest sender
-could otherwise cause one archive read for each entry. An honest request reaches it only after it has been pending for 2 million entries, or
-from release 0.4.0; that stays open.
+**Fix.** Local entries are not counted, and disclosures have their own count. For archived grants, see [the next bug](bug-archived-grants-drop-details-from-feeds.md).
 
-**Tests.** `TestLocalGrantsAreReadAtAnyDistance`, `TestDisclosuresDoNotUseTheLimitOnDistantGrants`; open:
-`TestFeedReadsAThousandArchivedGrantsOfOneSender`.
+**Tests.** `TestLocalGrantsAreReadAtAnyDistance`, `TestDisclosuresDoNotUseTheLimitOnDistantGrants`.

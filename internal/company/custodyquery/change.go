@@ -45,8 +45,8 @@ type Change struct {
 
 // ChangeFilter selects changes. The zero value selects all.
 type ChangeFilter struct {
-	// Actions are those of the entry that makes the change. Each also selects the disclosure which the sender of such an
-	// entry owes, since only that brings the details.
+	// Actions are those of the entry that makes the change. Each also selects the disclosures that bring the details of
+	// such an entry.
 	Actions []string
 	// Party is the sender, the holder or the other party of the changed event or hold, or of an entry that deletes it or
 	// changes a container. So a copy gets the deletion of each row that it has.
@@ -69,8 +69,8 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	if err != nil {
 		return nil, err
 	}
-	mayCompleteEntry := entry.Operation.ReaderRole != 0 &&
-		(filter.matchesAction(custody.ActionHeld.String()) || filter.matchesAction(custody.ActionRemarked.String()))
+	mayCompleteEntry := action == custody.ActionDisclosed && (entry.Operation.ReaderRole == 0 ||
+		filter.matchesAction(custody.ActionHeld.String()) || filter.matchesAction(custody.ActionRemarked.String()))
 	if (filter.Container != "" && filter.Container != number) || (!hasAction && !mayCompleteEntry) ||
 		(entry.IsSelfContained() && !filter.matchesParty(entry)) {
 		return nil, nil
@@ -96,13 +96,13 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	if err != nil || !isOwned {
 		return nil, err
 	}
-	startBytes := s.scannedBytes
-	s.Outline = cache.findOutline(s.Clock.Config, number)
+	startBytes, inputs := s.scannedBytes, s.getSummaryInputs()
+	s.SetOutline(cache.findOutline(inputs, number), container.LastIndex)
 	defer func() {
 		if s.Outline != nil || s.scannedBytes-startBytes >= minOutlinedBytes {
-			cache.storeOutline(s.Clock.Config, strings.Clone(number), cmp.Or(s.Outline, &custody.Outline{}))
+			cache.storeOutline(inputs, strings.Clone(number), cmp.Or(s.Outline, &custody.Outline{}))
 		}
-		s.Outline = nil
+		s.SetOutline(nil, 0)
 	}()
 	changes, err := s.listRecordChanges(entry, container.HolderIndex, filter)
 	if err == nil && entry.MayChangeSummary(company) {
@@ -123,7 +123,7 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 }
 
 // hasSelectedAction reports whether filter.Actions has the action of entry, or that of the entry which it discloses to
-// the company as the prefix's owner. ListChanges itself selects the disclosure of a hold or a remark.
+// the company as the prefix's owner. ListChanges itself selects the other disclosures.
 func (s *Source) hasSelectedAction(entry *custody.HistoryEntry, filter *ChangeFilter) (bool, error) {
 	operation, hasAction := &entry.Operation, filter.matchesAction(entry.Output.Action.String())
 	if hasAction || operation.ReaderRole != custody.RolePrefixOwner || operation.Company != s.opener.Company {

@@ -3,6 +3,7 @@ package custodyquery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -56,7 +57,7 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 	}
 	source.Open = func(entry *custody.HistoryEntry) error {
 		_, err := source.OpenDetails(entry)
-		return err
+		return cmp.Or(err, query.Err()) // An outline must not keep the access that a failed read of the state gives.
 	}
 	return source
 }

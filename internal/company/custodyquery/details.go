@@ -30,7 +30,10 @@ func (s *Source) RequireGrants() {
 }
 
 func (s *Source) getChain() groupkey.Chain {
-	return groupkey.Chain{ReadEntry: s.ReadEntry, IsLocal: s.Query.IsSharedEntryLocal, IsRetried: s.isRetried}
+	return groupkey.Chain{
+		ReadEntry: s.ReadEntry, IsLocal: s.Query.IsSharedEntryLocal, IsRetried: s.isRetried,
+		CountArchiveRead: func() { s.scannedBytes += archiveReadBytes },
+	}
 }
 
 // OpenDetails decrypts the details of entry, which has an envelope, with its group key or a disclosed key. It sets

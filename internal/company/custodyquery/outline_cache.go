@@ -1,7 +1,6 @@
 package custodyquery
 
 import (
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
@@ -15,8 +14,7 @@ const (
 
 // outlineCache holds the outlines of the long histories that feeds have needed.
 type outlineCache struct {
-	// config is as in cachedSummary.
-	config   *consortium.Config
+	inputs   summaryInputs
 	outlines map[string]cachedOutline
 	rowCount int
 }
@@ -27,23 +25,23 @@ type cachedOutline struct {
 }
 
 // findOutline returns nil if the container number has no outline.
-func (c *SummaryCache) findOutline(config *consortium.Config, number string) *custody.Outline {
+func (c *SummaryCache) findOutline(inputs summaryInputs, number string) *custody.Outline {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.histories.config != config {
+	if c.histories.inputs != inputs {
 		return nil
 	}
 	return c.histories.outlines[number].outline
 }
 
 // storeOutline adds outline, or counts its growth. It evicts random outlines, which a cyclic order cannot defeat.
-func (c *SummaryCache) storeOutline(config *consortium.Config, number string, outline *custody.Outline) {
+func (c *SummaryCache) storeOutline(inputs summaryInputs, number string, outline *custody.Outline) {
 	stored := cachedOutline{outline, outline.GetRowCount() + outlineOverheadRowCount}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	histories := &c.histories
-	if histories.config != config {
-		*histories = outlineCache{config: config, outlines: map[string]cachedOutline{}}
+	if histories.inputs != inputs {
+		*histories = outlineCache{inputs: inputs, outlines: map[string]cachedOutline{}}
 	}
 	histories.rowCount += stored.rowCount - histories.outlines[number].rowCount
 	histories.outlines[number] = stored

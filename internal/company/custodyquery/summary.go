@@ -13,6 +13,8 @@ const (
 	// companies, decide the lengths of their histories. A read counts as its payload and entryReadOverheadBytes.
 	maxScanBytes           = custody.MaxScannedBytes
 	entryReadOverheadBytes = maxScanBytes / custody.MaxScannedEntryCount
+	// A distant grant in the archive counts as archiveReadBytes, so that a page ends before its request times out.
+	archiveReadBytes = maxScanBytes / 32
 )
 
 // BeginScan prepares the source for reading many containers, and starts the count of HasReachedScanLimit.

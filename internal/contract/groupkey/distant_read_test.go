@@ -3,6 +3,7 @@ package groupkey_test
 import (
 	"crypto/ecdh"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
@@ -78,7 +78,32 @@ func TestFeedReadsAThousandArchivedGrantsOfOneSender(t *testing.T) {
 	entry, err := openDistantEntries(&groupkey.Opener{Company: receiver},
 		groupkey.Chain{ReadEntry: readEmptyEntry, IsRetried: func(error) bool { return true }})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, custody.AccessUnavailable, entry.Access) })
+	require.NotEqual(t, custody.AccessUnavailable, entry.Access)
+}
+
+func TestFeedLimitsOnlyTheReferencesToMissingGrants(t *testing.T) {
+	const entryCount = 3000
+	f := newFixture(t)
+	index := f.submitRequest(2, sender, receiver)[0]
+	stored, err := f.GetEntryFunc(contract.Shared)(index)
+	require.NoError(t, err)
+	opener := groupkey.Opener{Consortium: f.Consortium.ID, Company: receiver}
+	// Every archived entry has a grant of sender, and none of rival.
+	for origin, expectedCount := range map[string]int{sender: entryCount, rival: 1024} {
+		readCount := 0
+		chain := groupkey.Chain{
+			ReadEntry: func(uint64) (ledger.Entry, error) { return stored, nil },
+			IsRetried: func(error) bool { return true }, CountArchiveRead: func() { readCount++ },
+		}
+		for keyIndex := range uint64(entryCount) {
+			entry := custody.HistoryEntry{Index: distantIndex, Origin: origin}
+			entry.Operation.Envelope.KeyIndex = index + keyIndex
+			_, err := opener.Open(chain, &entry)
+			require.NoError(t, err)
+			require.Equal(t, origin == sender, slices.Contains(entry.Operation.Readers, receiver))
+		}
+		require.Equal(t, expectedCount, readCount, origin)
+	}
 }
 
 func TestGrantThatDoesNotOpenIsReadAgainOnlyWithANewKey(t *testing.T) {
