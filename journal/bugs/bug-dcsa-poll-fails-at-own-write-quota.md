@@ -11,5 +11,6 @@ It does not trust a clock that is over 10 s behind the shared time.
 
 **Still open.** A node with a slow clock whose company cannot write can thus end a poll early while it catches up. `Nerova-Complete-Until` stays right.
 A wait with neither a write nor a clock needs the highest proposed slot in the voters' heartbeats, which is a change of protocol.
+Time floors do not help, because only an idle voter raises its floor. Waiting 10 s more would delay each such poll, and cover only a clock within that tolerance.
 
-**Tests.** `TestDCSAPollOfACompanyOverItsQuotaIsAnswered`.
+**Tests.** `TestDCSAPollOfACompanyOverItsQuotaIsAnswered`; open: `TestPollOfALaggingNodeThatCannotWriteDoesNotTrustItsClock`.

@@ -9,7 +9,9 @@
 **Fix.** The schema has version 2. A sink that finds version 1 copies `containers`, `events` and `holds` again.
 Cost: those tables are incomplete until it has caught up, and a sink of 0.4.0 refuses the schema.
 
-**Still open.** A page does not name its node's release, so a sink that is upgraded before its nodes copies the old summaries again. The receiver of a webhook,
-and any other reader with a stored cursor, keeps them too. Refusing old cursors would stop all of those readers.
+When rule version 5 starts, no node runs 0.4.0 any more, and the view `events` repeats every summary. That repairs all other copies, at the cost of one upsert for each container.
 
-**Tests.** `TestSinkCopiesTheCustodyRowsOfSchemaVersion1Again`.
+**Still open before rule version 5.** Neither a page nor a cursor names its node's release, so a reader with a stored cursor keeps the old summaries, and so does a sink that is
+upgraded before its nodes. Refusing old cursors would stop all of those readers, and no earlier entry marks the upgrade of the nodes.
+
+**Tests.** `TestSinkCopiesTheCustodyRowsOfSchemaVersion1Again`; `TestFeedReplacesASummaryThatAnEarlierReleaseGave`, which is expected to fail until its consortium upgrades.

@@ -18,12 +18,15 @@ const ActionConfigured = "configured"
 // maxReconfiguredCount limits the containers that one call of VisitReconfiguredContainers examines.
 const maxReconfiguredCount = 20_000
 
-// Reconfiguration is an entry by which governance changes the owners or the times of containers.
+// Reconfiguration is an entry by which governance changes the owners, the times or the rules of containers.
 type Reconfiguration struct {
 	index uint64
 	// previousOwners is like governance.Output.PreviousPrefixOwners.
 	previousOwners map[string]string
 	correctsTime   bool
+	// repeatsSummaries marks the start of rule version 5. From then on no node runs release 0.4.0, which derived other
+	// summaries from the same entries, so each copy gets all of them again.
+	repeatsSummaries bool
 }
 
 // FindReconfiguration returns nil unless the shared entry at index is a Reconfiguration whose action filter selects.
@@ -40,7 +43,10 @@ func (s *Source) FindReconfiguration(
 		}
 		owners := custody.ListChangedPrefixes(custody.ListPrefixOwners(previous.WithParticipants(nil)),
 			custody.ListPrefixOwners(next))
-		return &Reconfiguration{index, owners, len(next.TimeCorrections) > len(previous.TimeCorrections)}, nil
+		return &Reconfiguration{
+			index: index, previousOwners: owners, correctsTime: len(next.TimeCorrections) > len(previous.TimeCorrections),
+			repeatsSummaries: next.HasRuleVersion(consortium.RuleVersion5) && !previous.HasRuleVersion(consortium.RuleVersion5),
+		}, nil
 	case entry.Transaction.Contract == governance.Name && entry.Outcome.IsCommitted():
 		if output, err := governance.DecodeOutput(entry.Outcome.Output); len(output.PreviousPrefixOwners) > 0 {
 			return &Reconfiguration{index: index, previousOwners: output.PreviousPrefixOwners}, err
@@ -55,7 +61,7 @@ func (s *Source) VisitReconfiguredContainers(
 	reconfiguration *Reconfiguration, filter *ChangeFilter, after string, visit func(number string, change *Change) bool,
 ) (isComplete bool, err error) {
 	prefixes, examinedCount := slices.Sorted(maps.Keys(reconfiguration.previousOwners)), 0
-	if reconfiguration.correctsTime {
+	if reconfiguration.correctsTime || reconfiguration.repeatsSummaries {
 		prefixes = []string{""}
 	}
 	isComplete = true
@@ -95,9 +101,9 @@ func (s *Source) findReconfiguredRow(
 		}
 	}
 	_, isPreviousUnknown := reconfiguration.previousOwners[""]
-	hasNewOwner := owner != previousOwner || isPreviousUnknown
+	isChanged := owner != previousOwner || isPreviousUnknown || reconfiguration.repeatsSummaries
 	isOwned := slices.Contains([]string{"", owner, previousOwner}, filter.Owner) || isPreviousUnknown
-	if err != nil || !isOwned || (!hasNewOwner && !reconfiguration.correctsTime) {
+	if err != nil || !isOwned || (!isChanged && !reconfiguration.correctsTime) {
 		return nil, err
 	}
 	lastIndex, err := s.FindLastIndexBefore(&container, reconfiguration.index)
@@ -109,7 +115,7 @@ func (s *Source) findReconfiguredRow(
 		return nil, err
 	}
 	summary, err := s.readFinalSummary(number, lastIndex)
-	if err != nil || (!hasNewOwner && !summary.DependsOnClock) {
+	if err != nil || (!isChanged && !summary.DependsOnClock) {
 		return nil, err
 	}
 	return &Change{Table: TableContainers, Summary: &summary, Holder: last.Output.Holder, Owner: owner}, nil
