@@ -43,6 +43,15 @@ has lost its ledger. The third has replayed its log with the right build of a co
 node holds a second result, and the promise that a majority keeps committing obliges the first run to answer. Its copy
 [no longer outvotes](bugs/bug-copied-ledger-outvotes-a-correct-one.md) the node that returns, unless that one is so far behind that it must copy too.
 
+**A restore by 0.3.0 is not recognized without its key** (`TestApprovedRestoreOfAnEarlierReleaseIsRecognizedWithoutItsKey`). That restore drew no id, and
+only listed the keys that it knew. In one run the operators then rotated the key, and its file is gone. In another, the lost generation had rotated it after
+the backup, and the restored company has not yet reached all that this generation acknowledged. Both ledgers show an epoch with an unlisted key, so serving in the
+first gives stale reads in the second. Asking the followers helps only if one has the key, and the company cannot sign until its leader has it either.
+
+**A write that is erased with both copies of its end marker goes unnoticed** (`TestWriteThatIsErasedWithBothCopiesOfItsEndMarkerIsDetected`). We
+[added the second copy](bugs/bug-damaged-write-after-seal-discarded.md). Without both, no trace of the write remains, and the disk equals one that has lost two
+blocks of an older marker and nothing else. A third copy would only move the limit.
+
 **A log repair waits for the third node** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). One node of three is down, and one cannot
 read an entry that the last has trimmed. That last ledger is right in one run, and was replayed with a wrong build in another. The running nodes see the
 same in both, so a company that commits in the first answers wrongly in the second, which `TestLogRepairCopiesNoLedgerBeforeAComparison` forbids.
@@ -220,11 +229,6 @@ leave the same log. The record would have to precede the answer, which is a thir
 for private requests. A node prepares a custody operation anew for each attempt, so only its kind and container repeat, and such ids never expire.
 The same rule would refuse every later handoff of that container for good. The ids could be read from the request lists of all the company's batches since rule
 version 3, which was not built.
-
-**An increment waits if no running node has its value** (`TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue`). We made the node
-[copy the segment](bugs/bug-increment-waits-for-the-archive.md), which fails once the others have archived it too. The outcome depends on the value and its rules
-are frozen, so the node can neither skip nor reject the increment. It could copy the ledger of a node that has applied it, but apply cannot be abandoned
-in the middle of an entry. That was not built.
 
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details

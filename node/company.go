@@ -39,7 +39,7 @@ func (n *node) openCompanyLog() (err error) {
 		Identity: identity.New(n.Genesis.ComputeID(), n.Config.Company, n.Secret), IsConfiguredAlone: n.isConfiguredAlone,
 		OnAppend: n.pipeline.PrepareEntries, GetCertificateTime: n.getLastCertificateTime,
 		StateDirectory: n.GetStorageDirectory(), GetRetention: n.getLogRetention,
-		UsesSingleSync: n.Config.Storage.SingleSync,
+		UsesSingleSync: n.Config.Storage.SingleSync, CopyIndex: n.entryWait.copyIndex,
 	})
 	if err != nil {
 		return err

@@ -116,7 +116,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	for repairTime := (time.Time{}); ; repairTime = time.Now() {
 		err := (&node{settings: loaded, faults: faults}).run(ctx)
-		for errors.Is(err, errSharedContractFailed) || loaded.rulesGuard.recordFailure(err) {
+		for errors.Is(err, errSharedContractFailed) || errors.Is(err, errEntryUnavailable) && ctx.Err() == nil ||
+			loaded.rulesGuard.recordFailure(err) {
 			err = (&node{settings: loaded, faults: faults}).run(ctx)
 		}
 		if !needsNewLedger(err) || time.Since(repairTime) < minimumRepairInterval {

@@ -18,6 +18,22 @@ const (
 	entryReadRetryInterval = time.Second
 )
 
+// The wait for an entry ends after minEntryWait if another node is ahead, and doubles with each copy that this costs.
+const (
+	minEntryWait      = 3 * time.Second
+	maxEntryWaitShift = 8
+)
+
+// errEntryUnavailable starts the node again, because apply cannot be abandoned within a log entry.
+var errEntryUnavailable = errors.New("an increment needs an entry that this node cannot read")
+
+// entryWait outlasts the restarts for errEntryUnavailable.
+type entryWait struct {
+	// copyIndex is companylog.Options.CopyIndex.
+	copyIndex    uint64
+	restartCount int
+}
+
 // openDrivenReplica opens the replica that n.stateMachine drives.
 func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Replica, error) {
 	guard, err := openCrashGuard(n.Config.DataDirectory, n.Contracts)
@@ -42,8 +58,10 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 }
 
 // retryEntryRead implements replica.Options.RetryEntryRead. A failed read starts the repair of its segment, also if
-// that is archived, so it neither stops the node nor condemns its ledger.
+// that is archived, so it neither stops the node nor condemns its ledger. If that takes long, and another node has
+// applied the increment, the node copies the ledger instead.
 func (n *node) retryEntryRead(read func(context.Context) error) error {
+	deadline := time.Now().Add(minEntryWait << min(n.entryWait.restartCount, maxEntryWaitShift))
 	for {
 		ctx, cancel := context.WithTimeout(n.ctx, entryReadTimeout)
 		err := read(ctx)
@@ -52,6 +70,14 @@ func (n *node) retryEntryRead(read func(context.Context) error) error {
 			return nil
 		}
 		n.Logger.Warn("an increment waits for an earlier entry that this node cannot read", "error", err)
+		if n.log != nil && time.Now().After(deadline) && n.ctx.Err() == nil {
+			if status := n.log.Status(); status.IsLagging {
+				n.Logger.Warn("starting again to copy the ledger of a node that has applied the increment")
+				n.entryWait = entryWait{status.CommitIndex, n.entryWait.restartCount + 1}
+				n.group.Go(func() error { return errEntryUnavailable })
+				<-n.ctx.Done()
+			}
+		}
 		if !timing.Sleep(n.ctx, entryReadRetryInterval) {
 			return n.ctx.Err()
 		}

@@ -15,6 +15,7 @@ type settings struct {
 	// hasContractReportedDamage keeps this process from taking back a discarded ledger, on which the same code would
 	// fail again. The next process, which may have corrected code, takes it back if no other node has a ledger.
 	hasContractReportedDamage bool
+	entryWait                 entryWait
 	rulesGuard                rulesGuard
 }
 

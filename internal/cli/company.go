@@ -163,11 +163,16 @@ func newCompanyPromoteNodeCommand(flags *companyFlags) *cobra.Command {
 }
 
 func newCompanyRemoveNodeCommand(flags *companyFlags) *cobra.Command {
-	return flags.newEditCommand("remove-node NAME", "Remove a node from the admin profile and the member file", 1,
+	var command *cobra.Command
+	command = flags.newEditCommand("remove-node NAME", "Remove a node from the admin profile and the member file", 1,
 		func(company *founding.Company, arguments []string) (string, error) {
+			if running := findServingCompany(command.Context(), company); running != nil {
+				company.AdoptReadReplicas(func(name string) bool { return running.findMember(name).GetReadOnly() })
+			}
 			return fmt.Sprintf("Removed %s from the company's files. Its directory was not deleted.", arguments[0]),
 				company.RemoveNode(arguments[0])
 		})
+	return command
 }
 
 func newCompanyRenewCommand(flags *companyFlags) *cobra.Command {

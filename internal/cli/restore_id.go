@@ -50,16 +50,24 @@ func describeKeyRestore(id consortium.RestoreID) string {
 
 // findRestoreID returns the restore ID of the running company, or else that of its stopped nodes, or 0.
 func findRestoreID(ctx context.Context, company *founding.Company) consortium.RestoreID {
-	var running *companyStatus
-	profile, err := client.LoadProfile(company.GetPath(founding.ProfileFileName))
-	if err == nil {
-		running, err = fetchProfileStatus(ctx, profile)
-	}
-	if err != nil || !running.best.status.GetServing() {
+	running := findServingCompany(ctx, company)
+	if running == nil {
 		return company.ReadLocalRestoreID()
 	}
 	if id, err := consortium.ParseRestoreID(running.best.status.GetRestoreId()); err == nil {
 		return id
 	}
 	return consortium.FoundingRestoreID
+}
+
+// findServingCompany returns the status that the admin profile of company obtains, or nil unless a node serves.
+func findServingCompany(ctx context.Context, company *founding.Company) (running *companyStatus) {
+	profile, err := client.LoadProfile(company.GetPath(founding.ProfileFileName))
+	if err == nil {
+		running, err = fetchProfileStatus(ctx, profile)
+	}
+	if err != nil || !running.best.status.GetServing() {
+		return nil
+	}
+	return running
 }

@@ -249,6 +249,16 @@ func (c *Company) inferReadReplicas() {
 	}
 }
 
+// AdoptReadReplicas lists the nodes for which isReadReplica holds, for the next change to store. Beside several voters,
+// only the running company knows a read replica of release 0.4.0.
+func (c *Company) AdoptReadReplicas(isReadReplica func(name string) bool) {
+	for _, node := range c.listVoters() {
+		if isReadReplica(node.Name) {
+			c.ReadReplicas = append(c.ReadReplicas, node.Name)
+		}
+	}
+}
+
 func (c *Company) removeReadReplica(name string) {
 	c.ReadReplicas = slices.DeleteFunc(slices.Clone(c.ReadReplicas), func(other string) bool { return other == name })
 }

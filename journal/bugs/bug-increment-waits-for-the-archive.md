@@ -14,9 +14,11 @@ archive, so the receiving node still has it. No outcome or format changes.
 **Cost.** The node serves nothing during the copy, and first [waits 3 s](bug-hung-archive-delays-each-segment.md) if the archive hangs. It reports the segment as damaged meanwhile, and keeps it
 beyond `local_size` until it seals the next one.
 
-**Still open.** A node waits if [no running node has the segment](../limits-without-a-fix.md).
+**If no running node has the segment.** A returning node waited for the archive, although the others had applied the increment. Apply cannot be abandoned
+within an entry, so after 3 s a node that lags starts again within its process, and copies a ledger before it applies anything. If that copy fails, it applies
+the log as before, and waits twice as long. If no running node has the value or its result, nothing can replace the wait.
 
 **A missing object discards no ledger.** `ErrNotArchived` counts as damage, which is what starts its repair. A review suspected that it could therefore discard
 every ledger. Apply never returns that error, as the case `missing objects` shows, which passed before this fix too.
 
-**Test.** `TestIncrementsObtainArchivedValuesFromAnotherNode`.
+**Tests.** `TestIncrementsObtainArchivedValuesFromAnotherNode` and `TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue`.

@@ -7,6 +7,7 @@
 **Fix.** Without that key, a node whose configuration lists only itself as a peer is the sole voter, and the others are replicas. The command also
 accepts a node that already counts as a voter, as an old replica beside several voters does.
 
-**Limit.** Such a replica counts as a voter in `company remove-node`, until the operator lists it.
+**A second symptom.** Such a replica counted as a voter in `company remove-node`, so the last voter kept its peers, and did not lead after a reboot. No file
+tells the two apart, so the command now asks the running company. If none answers, the voter's status still warns of its peers.
 
-**Test.** `founding.TestReadReplicaOfAnEarlierReleaseCanBePromoted`.
+**Tests.** `founding.TestReadReplicaOfAnEarlierReleaseCanBePromoted` and `TestRemovalLeavesASoleVoterBesideAnUnlistedReadReplica`.

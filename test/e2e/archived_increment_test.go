@@ -2,13 +2,11 @@ package e2e_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // startWithArchivedCounters returns a company of three and increments beyond the limit of bases. The first node accepts
@@ -103,8 +100,9 @@ func TestReturningNodeServesIfOnlyTheUnavailableArchiveHasAnIncrementedValue(t *
 	require.NoError(t, c.Start(c.newContext(), returning))
 	c.commit(c.connectToNode(receiving), client.Put("later", nil))
 	sender := c.connectToNode(returning)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	_, err := sender.Submit(ctx, client.Put("last", nil))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	c.commit(sender, client.Put("last", nil))
+	lastKey := increments[len(increments)-1].GetIncrement().Key
+	record, err := sender.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: lastKey})
+	require.NoError(t, err)
+	require.True(t, bytes.HasPrefix(record.Value, []byte(`{"count":2,`)))
 }

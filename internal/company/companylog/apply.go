@@ -118,11 +118,15 @@ func (c *Core) TakeApply() *Apply {
 	apply := &Apply{
 		stateMachine: c.options.StateMachine, log: c.log, start: c.applies.appliedIndex + 1, end: c.getApplyEnd(),
 	}
-	if !c.hasApplicableEntries() {
+	switch copyIndex := c.applies.copyIndex; {
+	case c.isRestoring():
 		apply.start, apply.end = c.log.GetFirstIndex(), 0
-		if !c.isRestoring() {
-			apply.start = max(c.repair.trimReply.point.index, c.applies.appliedIndex) + 1
-		}
+	case !c.hasApplicableEntries():
+		apply.start, apply.end = max(c.repair.trimReply.point.index, c.applies.appliedIndex)+1, 0
+	case copyIndex > c.applies.appliedIndex:
+		apply.start, apply.end, c.applies.copyIndex = copyIndex+1, 0, 0
+	}
+	if apply.end == 0 {
 		c.copyMarker.isSet, c.copyMarker.isRestoreRunning = true, true
 		apply.sourceNodes, apply.copyMarker = c.listRestoreSources(), c.copyMarker
 		c.logger.Info("restoring the state from other nodes",

@@ -15,6 +15,8 @@ type applyTracker struct {
 	// restoreTime is the earliest time for the next attempt after a failed Restore.
 	restoreTime         time.Time
 	restoreFailureCount int
+	// copyIndex is Options.CopyIndex until its attempt has started.
+	copyIndex uint64
 	// targetIndex, unless zero, is what another node had applied at targetTime.
 	targetIndex uint64
 	targetTime  time.Time

@@ -142,6 +142,8 @@ type Status struct {
 	IsReady bool
 	// IsRestoring reports that the state machine is behind the log's first index.
 	IsRestoring bool
+	// IsLagging reports that another node has applied more entries for longer than an election timeout.
+	IsLagging bool
 	// Leader is the name of the node that accepts proposals, or empty if unknown.
 	Leader string
 	// Reason says what the node is waiting for. It is empty on a healthy node.
@@ -227,6 +229,9 @@ type Options struct {
 	// GetRetention returns what a reader of Log.ReadCommitted still needs. It must not block or call the log. The
 	// default retains nothing.
 	GetRetention func() Retention
+	// CopyIndex, if the state has not applied it, starts the log with one attempt to restore a state that has. It is
+	// for an entry that this node cannot apply.
+	CopyIndex uint64
 	// UsesSingleSync lets three or more voters reply before the end marker covers a frame; see config.Storage.SingleSync.
 	UsesSingleSync bool
 	// WAL configures the write-ahead log. CacheBytes defaults to 8 MiB.

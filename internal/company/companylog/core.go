@@ -116,7 +116,7 @@ func OpenCore(options Options) (*Core, error) {
 	c.monitor = placement.NewMonitor(options.NodeName, c.now, c.generateNonce())
 	c.applies = applyTracker{
 		appliedIndex: options.StateMachine.GetAppliedIndex(), durableIndex: options.StateMachine.GetDurableIndex(),
-		lagTimeout: options.ElectionTimeout,
+		lagTimeout: options.ElectionTimeout, copyIndex: options.CopyIndex,
 	}
 	c.states = newStateHistory(statePoint{c.applies.appliedIndex, options.StateMachine.GetStateDigest()})
 	c.copyMarker = loadCopyMarker(options.FS, options.StateDirectory)

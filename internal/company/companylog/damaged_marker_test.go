@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // commitAndCutPower commits a record that directly follows a seal, and passes each stopped node to damageLog with the
@@ -61,4 +62,15 @@ func TestWriteThatIsErasedWithItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
 		require.Empty(t, c.runElectionWithoutRecord(record, c.nodes...))
 		require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex)
 	})
+}
+
+func TestWriteThatIsErasedWithBothCopiesOfItsEndMarkerIsDetected(t *testing.T) {
+	c := startCluster(t, engines[0], 3)
+	record := c.commitAndCutPower(func(node *testNode, record string, markerNumber uint64) {
+		node.damageBlocksOfFrame(record, func(_ int, block []byte) { clear(block) })
+		node.damageEndMarker(markerNumber)
+		node.damageEndMarker(markerNumber)
+	})
+	electedNames := c.runElectionWithoutRecord(record, c.nodes...)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, electedNames) })
 }

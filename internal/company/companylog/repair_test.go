@@ -214,6 +214,21 @@ func TestDamagedEntryIsTakenFromANodeThatMissedItsCommit(t *testing.T) {
 	})
 }
 
+func TestLogStartsWithOneAttemptToCopyTheStateAtCopyIndex(t *testing.T) {
+	for _, isRestoreStalled := range []bool{false, true} {
+		c := startCluster(t, engines[0], 3)
+		c.disableSnapshots()
+		node := c.listFollowers()[0]
+		node.kill()
+		c.commitRecords(3)
+		node.isRestoreStalled = isRestoreStalled
+		node.start()
+		node.core.applies.copyIndex = uint64(len(c.committed))
+		c.waitUntilHealthy()
+		require.Equal(t, !isRestoreStalled, node.restoreCount == 1)
+	}
+}
+
 // isStateOffered reports whether the node would serve a snapshot of its state.
 func (n *testNode) isStateOffered() bool {
 	return n.core != nil && (n.core.GetConfirmedIndex() >= n.GetAppliedIndex() || n.core.HasOnlyState())

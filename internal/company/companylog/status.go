@@ -129,7 +129,7 @@ func (c *Core) GetStatus() Status {
 		Role: c.getRole(), IsReady: c.isReady(), IsRestoring: c.isRestoring(), Leader: c.getLeaderName(),
 		Reason: c.getReason(), Term: c.saved.Term, ReplicaID: c.saved.replicaID,
 		CommitIndex: c.commitIndex, AppliedIndex: c.applies.appliedIndex, DiscardedIndex: c.syncs.discardedIndex,
-		Generation: c.getGeneration(), RemovalTimes: map[string]time.Time{},
+		Generation: c.getGeneration(), RemovalTimes: map[string]time.Time{}, IsLagging: c.applies.isLagging,
 	}
 	for _, removed := range c.saved.configuration.removals {
 		status.RemovalTimes[removed.name] = time.Unix(int64(removed.unixSeconds), 0)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -55,4 +56,25 @@ func TestReadReplicaServesWithoutAVoteUntilItsPromotion(t *testing.T) {
 		writer.waitForProgress()
 		writer.verify(testCluster.ListNodes()...)
 	})
+}
+
+// Like those of release 0.4.0, the company's files do not list the read replica.
+func TestRemovalLeavesASoleVoterBesideAnUnlistedReadReplica(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 2})
+	company := testCluster.Companies[0]
+	voter, removed := company.Nodes[0], company.Nodes[1]
+	replica, err := testCluster.CreateNode(company.Name)
+	require.NoError(t, err)
+	settings, err := company.Files.FindNode(replica.Name)
+	require.NoError(t, err)
+	require.NoError(t, testCluster.Start(newTestContext(t), replica))
+	runAs(t, testCluster, company, "node", "add", replica.Name, settings.GetCompanyAddress(), "--read-only", "--wait")
+	transferLeadershipTo(t, testCluster, voter)
+
+	runAs(t, testCluster, company, "node", "remove", removed.Name)
+	clustertest.RunCommand(t, testCluster, "company", "remove-node", removed.Name, "--dir", company.Files.Directory)
+	voterConfig, err := config.Load(voter.ConfigFile)
+	require.NoError(t, err)
+	require.Len(t, voterConfig.Peers, 1)
 }
