@@ -52,6 +52,10 @@ first gives stale reads in the second. Asking the followers helps only if one ha
 [added the second copy](bugs/bug-damaged-write-after-seal-discarded.md). Without both, no trace of the write remains, and the disk equals one that has lost two
 blocks of an older marker and nothing else. A third copy would only move the limit.
 
+**Two clocks cannot date the removal of an unheard node** (`TestRemovalOfAnUnheardNodeIsNotDatedByAWrongLeaderAmongTwoClocks`). A slow leader and a fast
+follower send the same reports, and the node's certificate is unknown, so each choice is wrong in one run. We built a refusal, and
+[undid it](bugs/bug-removal-dated-by-one-of-two-clocks.md).
+
 **A log repair waits for the third node** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). One node of three is down, and one cannot
 read an entry that the last has trimmed. That last ledger is right in one run, and was replayed with a wrong build in another. The running nodes see the
 same in both, so a company that commits in the first answers wrongly in the second, which `TestLogRepairCopiesNoLedgerBeforeAComparison` forbids.
@@ -157,7 +161,8 @@ A catch-up takes an archived segment as proof that all earlier ones are archived
 which the archive lacked too, so replacing the nodes would delete its intact blocks. Nodes of 0.2.0 copy in the same way.
 The index listed 2,948 of a record's 3,000 versions without an error, and still did after the block was repaired. It would need to store its gaps, which is a
 new format, and the oldest page of every record's history would still fail.
-An active segment has no index of its blocks, so a copy of it cannot be verified past the loss.
+An active segment has no index of its blocks, so a copy of it cannot be verified past the loss. A restore could store it unverified, but the other nodes could
+not copy that ledger, and the company needs a majority of copies before it commits the entries that would seal the segment. That was not built.
 
 **A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
 [third file in another directory](bugs/bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the

@@ -9,4 +9,6 @@ Release 0.4.0 did not have this bug.
 
 **Fix.** Of two middle clocks, the one nearer to the leader's counts, so only a majority of the known clocks overrules the leader.
 
-**Replaced.** A wrong leader then dated the removal again, so [a later fix](bug-removal-dated-by-one-of-two-clocks.md) replaced this rule and its test.
+**Cost.** With two known clocks, a wrong leader dates the removal again, as in 0.4.0, [unless it has heard the node](bug-removal-dated-by-one-of-two-clocks.md).
+
+**Test.** `companylog.TestRemovalIsNotDatedByTheFastClockOfTheOnlyFollowerThatHasReported`.

@@ -7,9 +7,10 @@
 **Cause.** Two clocks have no majority, so the leader's counted.
 
 **Fix.** If the removed node has reported to this leader, its certificate is known. The earlier clock then counts, and the time follows that certificate,
-which is right whichever clock is wrong. Otherwise neither choice is safe, and the leader refuses while the two middle clocks differ by over a minute.
+which is right whichever clock is wrong.
 
-**Cost.** In that case an operator must first correct the clock.
+**Failed attempt.** For any other node, neither choice is safe, so the leader refused while the two clocks differed by over a minute. An independent model
+that checked the changed tests objected: one follower's wrong clock then blocked the removal of a dead node among three. That is far more frequent than
+the bug, so we undid it, and [the leader's clock counts](../limits-without-a-fix.md#open-and-no-fix-exists).
 
-**Tests.** `companylog.TestRemovalAmongTwoNodesIsNotDatedByAFastClock`, `TestRemovedNodeWithASlowClockKeepsNoCertificate` and
-`TestRemovalOfAnUnseenNodeIsNotDatedByOneOfTwoDifferentClocks`.
+**Tests.** `companylog.TestRemovalAmongTwoNodesIsNotDatedByAFastClock` and `TestRemovedNodeWithASlowClockKeepsNoCertificate`.

@@ -6,7 +6,8 @@
 
 **Cause.** A copy of a lost tail was stored only if it reached the tail's end, where its digest can be verified.
 
-**Fix.** A voter with more entries [wins the election](bug-vouch-discards-writes-that-exist.md). A read replica cannot, so `Vouch` first appends each partial
-copy that extends the log and lowers the term of no entry.
+**Fix.** A voter with more entries [wins the election](bug-vouch-discards-writes-that-exist.md). A read replica cannot, so `Vouch` first stores the partial
+copy with the highest term and index, if it lowers the term of no entry. A first fix compared only the indexes, and the same model made it take the longer,
+uncommitted tail of a deposed leader.
 
-**Test.** `companylog.TestVouchKeepsThePartOfALostTailThatARunningNodeHolds`.
+**Tests.** `companylog.TestVouchKeepsThePartOfALostTailThatARunningNodeHolds` and `TestVouchPrefersAReplicasRecordToTheTailOfADeposedLeader`.

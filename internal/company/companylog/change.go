@@ -190,27 +190,14 @@ func (c *Core) startPromotion(name string) error {
 	return nil
 }
 
-// maxRemovalClockSpread limits the error of a removal's time if neither the clocks nor a certificate decide it.
-const maxRemovalClockSpread = time.Minute
-
-// checkRemovalClocks refuses to date a removal by one of two clocks: the earlier could leave an unknown certificate
-// valid, and the later could revoke the certificates of the future.
-func (c *Core) checkRemovalClocks(name string) error {
-	earlier, later := c.monitor.GetMedianWallTimes(c.now, c.options.GetWallTime())
-	if spread := later.Sub(earlier); spread > maxRemovalClockSpread && !c.monitor.HasReported(name) {
-		return fmt.Errorf("cannot remove node %s: its certificate is revoked by time, but the clocks of the nodes differ "+
-			"by %s without a majority; correct them first", name, spread.Round(time.Second))
-	}
-	return nil
-}
-
 // getRemovalTime returns the time before which the certificates of the removed node name are revoked. It is the median
 // of the clocks, and after the issue of every certificate that this node knows. Of two middle clocks, the earlier
-// suffices for a node that has reported, and has thus shown its certificate.
+// suffices for a node that has reported, and has thus shown its certificate. Otherwise this node's counts.
 func (c *Core) getRemovalTime(name string) time.Time {
-	earlier, now := c.monitor.GetMedianWallTimes(c.now, c.options.GetWallTime())
-	if c.monitor.HasReported(name) {
-		now = earlier
+	wallTime := c.options.GetWallTime()
+	now, later := c.monitor.GetMedianWallTimes(c.now, wallTime)
+	if !c.monitor.HasReported(name) && now.Before(wallTime) {
+		now = later
 	}
 	if c.options.GetCertificateTime != nil {
 		if issueTime := c.options.GetCertificateTime(); now.Before(issueTime) {
@@ -221,9 +208,6 @@ func (c *Core) getRemovalTime(name string) time.Time {
 }
 
 func (c *Core) startRemoval(name string) error {
-	if err := c.checkRemovalClocks(name); err != nil {
-		return err
-	}
 	current := c.saved.configuration
 	index := current.findMember(name)
 	if current.members[index].voterID == 0 {

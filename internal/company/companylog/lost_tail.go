@@ -1,6 +1,7 @@
 package companylog
 
 import (
+	"math"
 	"slices"
 
 	"github.com/nerova-freight/ledger/consensus/local"
@@ -109,25 +110,39 @@ func (c *Core) extendTailCopy(source string, entries []local.Entry) {
 	}
 }
 
-// adoptPartialTailCopies extends the log with the members' copies that end before the lost tail. Their source can be a
-// read replica, whose entries no election recovers.
-func (c *Core) adoptPartialTailCopies() {
+// adoptPartialTailCopy stores the latest of the members' copies that end before the lost tail, if it is ahead of the
+// log. Its source can be a read replica, whose entries no election recovers.
+func (c *Core) adoptPartialTailCopy() {
 	if c.getCopyableTail().Index == 0 {
 		return
 	}
+	var best []local.Entry
+	bestPosition, lastIndex := c.getLogPosition(), c.log.GetLastIndex()
+	isOutdated := func(entry local.Entry) bool {
+		return entry.Term > c.saved.Term || entry.Index <= lastIndex && entry.Term < c.getTerm(entry.Index)
+	}
 	for _, member := range c.saved.configuration.members {
-		copied, lastIndex := c.tailCopies[member.Name], c.log.GetLastIndex()
-		isOutdated := func(entry local.Entry) bool {
-			return entry.Term > c.saved.Term || entry.Index <= lastIndex && entry.Term < c.getTerm(entry.Index)
+		copied := c.tailCopies[member.Name]
+		if len(copied) == 0 || copied[0].Index != c.commitIndex+1 || slices.ContainsFunc(copied, isOutdated) {
+			continue
 		}
-		if len(copied) > 0 && copied[0].Index == c.commitIndex+1 && copied[len(copied)-1].Index > lastIndex &&
-			!slices.ContainsFunc(copied, isOutdated) {
-			c.logger.Info("copied a part of the damaged tail of the company log", "source", member.Name,
-				"last_index", copied[len(copied)-1].Index)
-			engineHost{c}.Append(copied)
-			c.restartEngine()
+		for _, entry := range copied {
+			if end := (position{entry.Term, entry.Index}); bestPosition.isBefore(end) {
+				best, bestPosition = copied, end
+			}
 		}
 	}
+	if best == nil {
+		return
+	}
+	end := best[len(best)-1].Index + 1
+	c.logger.Info("copied a part of the damaged tail of the company log", "last_index", end-1)
+	if c.options.Engine.HasIndependentSlots && end <= lastIndex { // The later slots may be chosen.
+		suffix, _ := engineHost{c}.ReadEntries(end, lastIndex+1, math.MaxInt) // an error sets c.err
+		best = slices.Concat(best, suffix)
+	}
+	engineHost{c}.Append(best)
+	c.restartEngine()
 }
 
 // matchesTail reports whether entries continue the committed log up to tail.

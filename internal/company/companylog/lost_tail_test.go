@@ -148,6 +148,45 @@ func TestVouchKeepsThePartOfALostTailThatARunningNodeHolds(t *testing.T) {
 	})
 }
 
+// The deposed leader comes first among the members, and its uncommitted tail is the longest.
+func TestVouchPrefersAReplicasRecordToTheTailOfADeposedLeader(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startClusterWithOneSegment(t, engine, 3, false)
+		deposed, damaged, replica := c.findLeader(), c.listFollowers(), c.addReadReplica()
+		c.runFor(time.Second)
+		syncCounts := []uint64{damaged[0].core.log.GetSyncCount(), damaged[1].core.log.GetSyncCount()}
+		for _, node := range c.nodes {
+			node.isFlushDisabled = true
+		}
+		c.partition(deposed)
+		for range 6 {
+			c.proposeRecord(deposed)
+		}
+		c.runFor(2 * time.Second)
+		first := c.proposeRecord(c.waitForLeader())
+		c.runFor(time.Second)
+		keptCount := len(c.committed)
+		replica.cutPower()
+		c.commitRecords(10)
+		c.heal()
+		c.committed, c.packets = c.committed[:keptCount:keptCount], nil
+		for _, node := range c.nodes {
+			node.cutPower()
+		}
+		for i, node := range damaged {
+			node.zeroFramesAfter(syncCounts[i])
+		}
+		for _, node := range c.nodes {
+			node.start()
+		}
+		c.requireNoLeader(c.nodes...)
+		for _, node := range damaged {
+			require.NoError(t, node.core.Vouch())
+		}
+		require.Contains(t, c.waitForLeader().records, first)
+	})
+}
+
 func TestFourOfFiveNodesElectALeaderAfterATornEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for _, isFifthWiped := range []bool{false, true} {

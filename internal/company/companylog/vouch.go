@@ -83,7 +83,7 @@ func (c *Core) vouchForCurrentLog() error {
 		return err
 	}
 	if !c.repair.isActive() {
-		c.adoptPartialTailCopies()
+		c.adoptPartialTailCopy()
 	}
 	if c.diskState != diskVerified || c.hasUncommittedDamage() {
 		if err := c.checkAppliedEntries(); err != nil {
