@@ -36,3 +36,46 @@ func TestActionSelectsTheManualDisclosureOfItsEntries(t *testing.T) {
 		require.Equal(t, expected, details, action)
 	}
 }
+
+func TestAcceptanceSelectsTheLateDisclosureOfItsOfferToThePrefixOwner(t *testing.T) {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	newClient := func(index int) *client.Client { return clustertest.NewClient(t, started.Companies[index]) }
+	number, holder, owner, port := "CSQU3054383", newClient(0), newClient(1), newClient(2)
+	enactChange := func(arguments ...string) {
+		for _, voter := range started.Companies[1:] {
+			clustertest.RunCommand(t, started,
+				append([]string{"governance", "set", "--wait", "1m", "--profile", voter.ProfileFile}, arguments...)...)
+		}
+	}
+	clustertest.Commit(t, holder, client.Register(&client.Custody{Container: number}))
+	clustertest.Commit(t, port, client.Revoke(&client.Custody{Company: "carrier1"}))
+	enactChange("carrier2", "--prefixes", number[:4])
+	enactChange("carrier1", "--quota", "1")
+	_, err := cluster.FetchConfig(t.Context(), holder, true)
+	require.NoError(t, err)
+	// The registrations use up the holder's quota, which delays its disclosure.
+	request := []*nerovav1.Transaction{client.Handoff(&client.Custody{Container: number, To: "port1", Location: "NLRTM"})}
+	for index := range 2000 {
+		request = append(request, client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
+	}
+	response, err := holder.Submit(t.Context(), request...)
+	require.NoError(t, err)
+	acceptance := clustertest.Commit(t, port, client.Accept(&client.Custody{Container: number}))
+	cursor, location := "", ""
+	pollFeed := func(position string) {
+		page, err := owner.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{
+			View: nerovav1.View_EVENTS, Action: []string{"accepted"}, After: cursor, MinimumPosition: position,
+		})
+		require.NoError(t, err)
+		for _, entry := range page.Entries {
+			if entry.Change.Key == acceptance.Position {
+				location = entry.Change.Event.Location
+			}
+		}
+		cursor = page.Cursor
+	}
+	pollFeed(acceptance.Position)
+	enactChange("carrier1", "--quota", "100000")
+	pollFeed(clustertest.WaitForDisclosures(t, owner, response.Results[0].Position))
+	require.Equal(t, "NLRTM", location)
+}

@@ -134,8 +134,15 @@ func (s *Source) hasSelectedAction(entry *custody.HistoryEntry, filter *ChangeFi
 		return false, err
 	}
 	disclosed, err := custody.DecodeHistoryEntry(operation.Reference, &stored)
-	hasAction = filter.matchesAction(disclosed.Output.Action.String())
-	return hasAction && !disclosed.Operation.Kind.IsDisclosedAfterCommit(), err
+	action := disclosed.Output.Action
+	switch action { // The details of these take effect with the answer.
+	case custody.ActionOffered, custody.ActionRequested:
+		action = custody.ActionAccepted
+	case custody.ActionCorrectionProposed:
+		action = custody.ActionCorrected
+	default:
+	}
+	return filter.matchesAction(action.String()) && !disclosed.Operation.Kind.IsDisclosedAfterCommit(), err
 }
 
 // selectsContainerChange reports whether filter.Party selects the change that entry makes to its container's row.

@@ -83,8 +83,7 @@ func (s *Source) openAsPrefixOwner(entry *custody.HistoryEntry) (*custody.EntryK
 		custody.FindPrefixOwner(s.Clock.Config, entry.Operation.Container) != s.opener.Company {
 		return nil, nil
 	}
-	age := time.Duration(max(s.Clock.Time-entry.Time, 0)) * time.Millisecond
-	for deadline := s.viewStartTime.Add(maxDisclosureWait - age); ; {
+	for deadline := s.getDisclosureDeadline(entry); ; {
 		size := s.Query.GetProgress().Applied.Size
 		isPending, err := s.isDisclosurePending(entry)
 		if err == nil && !isPending {
@@ -106,6 +105,13 @@ func (s *Source) getPendingAccess(entry *custody.HistoryEntry) custody.Access {
 		return custody.AccessUnavailable
 	}
 	return custody.AccessUndecryptable
+}
+
+// getDisclosureDeadline returns when a client's read stops waiting for the disclosure of entry.
+func (s *Source) getDisclosureDeadline(entry *custody.HistoryEntry) time.Time {
+	// Clock.Time can be the shared time, which stands still while the consortium is idle.
+	age := time.Duration(max(s.Clock.Time, s.viewStartTime.UnixMilli(), entry.Time)-entry.Time) * time.Millisecond
+	return s.viewStartTime.Add(maxDisclosureWait - age)
 }
 
 // isDisclosurePending reports whether the sender of entry has yet to disclose it to the company.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -156,4 +157,36 @@ func TestOwnWritesAndAddedColumnsChangeNoChecksum(t *testing.T) {
 	tables.waitUntilEqualToAPI(3)
 	require.Equal(t, []string{"dent"}, tables.queryRows("SELECT note FROM containers"))
 	require.Equal(t, []string{"true", "true"}, tables.queryRows(tables.sink.FormatChecksumQuery()))
+}
+
+func TestCopyingAgainKeepsTheValuesOfAddedColumns(t *testing.T) {
+	tables, _ := startFilledSink(t)
+	tables.executeStatements(`LOCK cursors; ALTER TABLE containers ADD note text; ALTER TABLE records ADD note text;
+		UPDATE containers SET note = 'dent', state = 'outdated'; UPDATE records SET note = 'paid', version = 1`)
+	tables.waitUntilEqualToAPI(3)
+	require.Equal(t, []string{"dent paid"},
+		tables.queryRows("SELECT concat_ws(' ', containers.note, records.note) FROM containers, records"))
+}
+
+func TestWritesScanNoTableThatTheStatisticsShowAsEmpty(t *testing.T) {
+	tables, stopSink := startFilledSink(t)
+	stopSink()
+	// The trigger records how often the transaction has scanned records.
+	tables.executeStatements(`DELETE FROM records; UPDATE cursors SET cursor = ''; CREATE TABLE scans (scan_count bigint);
+		CREATE FUNCTION count_scans() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS
+			'BEGIN INSERT INTO scans VALUES (pg_stat_get_xact_numscans(TG_RELID)); RETURN NULL; END';
+		CREATE TRIGGER count_scans AFTER INSERT ON records FOR EACH ROW EXECUTE FUNCTION count_scans()`)
+	tables.executeStatements("VACUUM ANALYZE records")
+	var puts []*nerovav1.Transaction
+	for index := range 200 {
+		puts = append(puts, client.Put(fmt.Sprint(index), nil))
+	}
+	clustertest.Commit(t, tables.sink.Reader, puts...)
+	tables.startSink()
+	var scanCounts []string
+	for deadline := time.Now().Add(clustertest.Timeout); len(scanCounts) == 0 && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+		scanCounts = tables.queryRows("SELECT (max(scan_count) - min(scan_count))::text FROM scans HAVING count(*) > 200")
+	}
+	require.Equal(t, []string{"0"}, scanCounts)
 }

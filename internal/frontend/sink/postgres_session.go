@@ -170,9 +170,12 @@ func (s *postgresSession) writeRows(ctx context.Context, queue func(sqlTables, *
 		tables = s.stagedTables
 	}
 	return s.sendBatch(ctx, func(batch *pgx.Batch) {
+		// A plan that was made for a small table would scan it for each row. Without a scan, costs can look high to the JIT.
+		batch.Queue("SELECT set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)")
 		queue(tables, batch)
-		for _, statement := range batch.QueuedQueries {
+		for _, statement := range batch.QueuedQueries[1:] {
 			statement.QueryRow(s.addToChecksum)
 		}
+		batch.Queue("SET LOCAL enable_seqscan TO DEFAULT")
 	})
 }

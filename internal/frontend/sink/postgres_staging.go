@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// A stream that copies again deletes its rows first, unless a foreign key refers to its tables: that would fail, or
-// delete the referring rows. It then fills staged tables, and merges them once they are complete.
+// A stream that copies again deletes its rows first, unless a user's data depends on them: a foreign key that refers to
+// its tables, or an added column. It then fills staged tables, and merges them once they are complete.
 
 const stagedPrefix = "nerova_staged_"
 
@@ -20,8 +20,14 @@ func (s *postgresSession) startCopy(ctx context.Context) error {
 		return err
 	}
 	s.cursor, s.checksum = "", 0
-	const query = "SELECT EXISTS (SELECT FROM pg_constraint WHERE confrelid = ANY ($1::text[]::regclass[]))"
-	err := s.queryRow(ctx, &s.isStaged, query, s.listTableNames(s.tables))
+	const query = `SELECT EXISTS (SELECT FROM pg_constraint WHERE confrelid = ANY ($1::text[]::regclass[])) OR
+		count(*) > $2 FROM pg_attribute WHERE attrelid = ANY ($1::text[]::regclass[]) AND attnum > 0
+		AND NOT attisdropped`
+	columnCount := 0
+	for _, name := range streamTables[s.stream] {
+		columnCount += len(strings.Fields(s.tables[name].keys + " " + s.tables[name].values))
+	}
+	err := s.queryRow(ctx, &s.isStaged, query, s.listTableNames(s.tables), columnCount)
 	for _, name := range streamTables[s.stream] {
 		table := s.tables[name]
 		statements := "DELETE FROM " + table.name // Unlike TRUNCATE, that blocks no reader.
