@@ -7,7 +7,17 @@ from pathlib import Path
 import pytest
 from fake_node import Exchange, open_fake_client
 
-from nerova import Batcher, CustodyOperation, ImportRequest, NerovaError, PendingError, Put, StatusCode, Transaction
+from nerova import (
+    Batcher,
+    CustodyOperation,
+    ImportRequest,
+    NerovaError,
+    PendingError,
+    Put,
+    StatusCode,
+    StatusError,
+    Transaction,
+)
 from nerova.messages import GovernanceOperation, Result
 
 TIMEOUT_SECONDS = 30
@@ -144,7 +154,7 @@ def test_malformed_proposal_fails_alone_after_an_unanswered_attempt(tmp_path: Pa
     proposal = Transaction(propose=GovernanceOperation(change={"refused": True}))
     futures = submit_batch(tmp_path, remark, proposal, StatusCode.INVALID_ARGUMENT, is_named=True, first_answer="lost")
     assert_fails_alone(futures)
-    assert isinstance(futures[1].exception(), PendingError)
+    assert isinstance(futures[1].exception(), StatusError)
 
 
 def test_batch_that_a_node_has_admitted_is_not_divided(tmp_path: Path) -> None:

@@ -176,7 +176,7 @@ class Client:
             return self._transport.run_with_failover(run_attempt, seeks_later_version=not is_batch, deadline=deadline)
         except UnknownOutcomeError as error:
             refusal = error.__cause__
-            if is_batch and not is_admitted and isinstance(refusal, StatusError) and _is_refused_everywhere(refusal):
+            if not (is_admitted or is_final) and isinstance(refusal, StatusError) and _is_refused_everywhere(refusal):
                 raise refusal from None
             if _is_state_refusal(refusal, includes_denial=not is_admitted):
                 if is_final:
