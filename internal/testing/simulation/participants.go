@@ -14,10 +14,9 @@ import (
 // admissionTimeout is the time in which a new participant must be able to write.
 const admissionTimeout = 10 * time.Minute
 
-// RunWithParticipants is Run under rule version 4 with several participants, of which any but the first may misbehave.
-// Governance sometimes rotates a participant's key, removes or promotes one, or demotes a voter.
+// RunWithParticipants is Run with several participants, of which any but the first may misbehave. Governance sometimes
+// rotates a participant's key, removes or promotes one, or demotes a voter. options.RuleVersion must be 4 or later.
 func RunWithParticipants(options Options) (Result, error) {
-	options.RuleVersion = consortium.RuleVersion4
 	return runRandomWorld(options, capacity{}, (*world).planParticipants)
 }
 

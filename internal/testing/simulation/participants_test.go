@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"path"
 	"slices"
@@ -23,12 +24,36 @@ import (
 
 var participantCount = flag.Int("participants", 100, "number of participants in TestManyParticipants")
 
-func TestParticipantSeeds(t *testing.T) { runSeeds(t, RunWithParticipants) }
+// runUnderParticipantRules runs test under each rule version that has participants.
+func runUnderParticipantRules(t *testing.T, test func(t *testing.T, ruleVersion int)) {
+	for version := consortium.RuleVersion4; version <= consortium.LatestRuleVersion; version++ {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) { test(t, version) })
+	}
+}
+
+// runWithEachParticipantCombination is runWithEachCombination under each rule version that has participants.
+func runWithEachParticipantCombination(t *testing.T, test func(*testing.T, Options)) {
+	t.Parallel()
+	runUnderParticipantRules(t, func(t *testing.T, ruleVersion int) {
+		runWithEachCombination(t, func(t *testing.T, options Options) {
+			options.RuleVersion = ruleVersion
+			test(t, options)
+		})
+	})
+}
+
+func TestParticipantSeeds(t *testing.T) {
+	runUnderParticipantRules(t, func(t *testing.T, ruleVersion int) {
+		runSeeds(t, func(options Options) (Result, error) {
+			options.RuleVersion = ruleVersion
+			return RunWithParticipants(options)
+		})
+	})
+}
 
 // runParticipantScenario runs scenario with voterCount voters and one participant.
 func runParticipantScenario(t *testing.T, voterCount int, scenario func(*testing.T, *world, *company)) {
-	runWithEachCombination(t, func(t *testing.T, options Options) {
-		options.RuleVersion = consortium.RuleVersion4
+	runWithEachParticipantCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, voterCount, 1, func(w *world) {
 			participant := w.admitParticipants(1)[0]
 			w.commitRequest(participant, w.newRegistration())
@@ -184,8 +209,13 @@ func TestRemovedParticipantGetsNoLaterEntry(t *testing.T) {
 func TestManyParticipants(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
+	runUnderParticipantRules(t, runManyParticipants)
+}
+
+func runManyParticipants(t *testing.T, ruleVersion int) {
+	t.Parallel()
 	options := getOptions(t, *firstSeed)
-	options.RuleVersion = consortium.RuleVersion4
+	options.RuleVersion = ruleVersion
 	runScenario(t, options, 9, 1, func(w *world) {
 		participants := w.admitParticipants(slices.Repeat([]int{1}, *participantCount)...)
 		flooders, honest := participants[:len(participants)/3], participants[len(participants)/3:]
@@ -220,7 +250,7 @@ func TestManyParticipants(t *testing.T) {
 func TestFlushWritesTheParticipantTableAtMostTwice(t *testing.T) {
 	t.Parallel()
 	options := getOptions(t, *firstSeed)
-	options.RuleVersion = consortium.RuleVersion4
+	options.RuleVersion = consortium.LatestRuleVersion
 	runScenario(t, options, 4, 1, func(w *world) {
 		participant := w.admitParticipants(1)[0]
 		w.commitRequest(participant, w.newRegistration())

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -20,9 +20,17 @@ import (
 // lowQuota covers about 35 registrations a second.
 const lowQuota = 100
 
-func runLowQuotaScenario(t *testing.T, scenario func(*testing.T, *world, *company)) {
+// runVersion4LowQuotaScenario uses the only rule version in which the voters' quotas limit the cost of a batch.
+func runVersion4LowQuotaScenario(t *testing.T, scenario func(*testing.T, *world, *company)) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		options.RuleVersion, options.Quota = consortium.RuleVersion4, lowQuota
+		runScenario(t, options, 4, 1, func(w *world) { scenario(t, w, w.admitParticipants(1)[0]) })
+	})
+}
+
+func runLowQuotaScenario(t *testing.T, scenario func(*testing.T, *world, *company)) {
+	runWithEachParticipantCombination(t, func(t *testing.T, options Options) {
+		options.Quota = lowQuota
 		runScenario(t, options, 4, 1, func(w *world) { scenario(t, w, w.admitParticipants(1)[0]) })
 	})
 }
@@ -35,7 +43,7 @@ func (w *world) newVoterCall() ledger.Transaction {
 }
 
 func TestParticipantRefusesARequestThatWouldBlockItsRelay(t *testing.T) {
-	runLowQuotaScenario(t, func(t *testing.T, w *world, participant *company) {
+	runVersion4LowQuotaScenario(t, func(t *testing.T, w *world, participant *company) {
 		for _, transactions := range [][]ledger.Transaction{
 			w.newRegistrations(1000), slices.Repeat([]ledger.Transaction{w.newVoterCall()}, 4),
 		} {
@@ -48,7 +56,7 @@ func TestParticipantRefusesARequestThatWouldBlockItsRelay(t *testing.T) {
 }
 
 func TestConcurrentRequestsOfAParticipantFormNoBatchThatRelaysRefuse(t *testing.T) {
-	runLowQuotaScenario(t, func(t *testing.T, w *world, participant *company) {
+	runVersion4LowQuotaScenario(t, func(t *testing.T, w *world, participant *company) {
 		w.observeMessages(func(from, _ *company, message wire.Message) {
 			if from == participant && message.Kind == wire.KindBatch {
 				batch, err := wire.DecodeBatch(message.Body)
@@ -111,8 +119,7 @@ func TestOneRelayTakesTheLargeBatchOfADemotedVoterWhileAVoterIsDown(t *testing.T
 }
 
 func TestEachNodeOfARemovedParticipantAnswersItsLastRequest(t *testing.T) {
-	runWithEachCombination(t, func(t *testing.T, options Options) {
-		options.RuleVersion = consortium.RuleVersion4
+	runWithEachParticipantCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 1, func(w *world) {
 			participant := w.admitParticipants(3)[0]
 			w.commitRequest(participant, w.newRegistration())

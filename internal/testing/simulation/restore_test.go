@@ -30,22 +30,26 @@ func runRestoreSeeds(t *testing.T, isParticipant bool) {
 	slowtest.SkipIfShort(t)
 	var failureCount atomic.Uint64
 	for offset := range max(*seedCount/4, 1) {
-		options := getOptions(t, *firstSeed+offset)
-		// Before rule version 3, a restore repeats shared requests. Seed%8 selects the engines and the rules of apply.
-		options.RuleVersion = consortium.RuleVersion3 + int(options.Seed/8%2)
+		seed := *firstSeed + offset
+		// Before rule version 3, a restore repeats shared requests. seed%8 selects the engines and the rules of apply.
+		oldVersion := consortium.RuleVersion3 + int(seed/8%2)
 		if isParticipant {
-			options.RuleVersion = consortium.RuleVersion4
+			oldVersion = consortium.RuleVersion4
 		}
-		t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {
-			t.Parallel()
-			if failureCount.Load() >= maxFailureCount {
-				t.Skip("too many seeds have failed")
-			}
-			if err := runRestores(options, isParticipant); err != nil {
-				failureCount.Add(1)
-				t.Errorf("seed %d (%s) %v", options.Seed, describeEngines(options), err)
-			}
-		})
+		for _, version := range []int{oldVersion, consortium.LatestRuleVersion} {
+			options := getOptions(t, seed)
+			options.RuleVersion = version
+			t.Run(fmt.Sprint(seed, "-version", version), func(t *testing.T) {
+				t.Parallel()
+				if failureCount.Load() >= maxFailureCount {
+					t.Skip("too many seeds have failed")
+				}
+				if err := runRestores(options, isParticipant); err != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d (%s) %v", seed, describeEngines(options), err)
+				}
+			})
+		}
 	}
 }
 
@@ -53,6 +57,11 @@ func runRestoreSeeds(t *testing.T, isParticipant bool) {
 // backup, or its disks are rolled back first. Its nodes keep every key file.
 func runRestores(options Options, isParticipant bool) error {
 	faultCount, nodeCounts := drawShape(rand.New(rand.NewPCG(options.Seed, 0)))
+	// From rule version 4 on, fastbft needs a fifth member. shiftClock then does not shorten its jumps.
+	if options.RuleVersion >= consortium.RuleVersion4 && options.GlobalEngine.Name == consortium.EngineFastBFT &&
+		len(nodeCounts) == 4 {
+		nodeCounts = append(nodeCounts, 1)
+	}
 	return runWorld(options, faultCount, nodeCounts, func(w *world) {
 		w.linkLatency = drawItem(w, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 40 * time.Millisecond})
 		w.submitReadiness(map[readinessKey]bool{})
