@@ -66,7 +66,7 @@ func (r *randomRun) vouchForUncertainTails() {
 	}
 }
 
-// isWaitingForLostVoter reports the wait after a torn entry in docs/operate/recovery.md: a voter's log is lost,
+// isWaitingForLostVoter reports the wait after a torn entry under storage.single_sync: a voter's log is lost,
 // and the others would be a majority plus one without the uncertain tails that no node holds.
 // Only usesSingleSync excuses it. All nodes must be running.
 func (c *cluster) isWaitingForLostVoter() bool {

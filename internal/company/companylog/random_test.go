@@ -17,7 +17,7 @@ var (
 	seedCount = flag.Uint64("seed-count", 100, "number of seeds of TestRandomFaults")
 )
 
-// faultProfile bounds the faults to those from which a company recovers unaided, or by vouchForUncertainTails.
+// faultProfile bounds the faults to those from which a company recovers unaided. Only usesSingleSync may need a vouch.
 type faultProfile struct {
 	nodeCount int
 	// maxLostDisks limits the wiped or restored disks that are not yet repaired.
@@ -136,7 +136,9 @@ func runRandomFaults(t *testing.T, engine local.Factory, profiles []faultProfile
 	r.clearFaults()
 	r.packets = append(r.packets, r.delayed...)
 	r.runFor(3 * time.Second)
-	r.vouchForUncertainTails()
+	if profile.usesSingleSync {
+		r.vouchForUncertainTails()
+	}
 	r.waitUntilHealthy()
 	r.commitRecords(1)
 	r.waitUntilHealthy()
