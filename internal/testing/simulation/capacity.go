@@ -3,16 +3,28 @@ package simulation
 import (
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/network/link/linktest"
 )
 
-// capacity limits the links between companies and the agents' processors. The zero value is unlimited. Unlike a fault,
-// it stays when the world heals, so progress is required under it.
+// capacity limits the links between companies, the agents' processors and the logs' disks. The zero value is unlimited.
+// Unlike a fault, it stays when the world heals, so progress is required under it.
 type capacity struct {
 	// linkBytesPerSecond applies to each direction of each link.
 	linkBytesPerSecond int
 	// An agent is busy for stepCost after each step, and for frameCost and byteCost for each frame and byte in it.
 	stepCost, frameCost, byteCost time.Duration
+	// logByteCost is the time for which each byte of a log entry occupies a node's disk.
+	logByteCost time.Duration
+}
+
+// occupyDisk queues entries for the disk of p, and returns the time until it has written all queued entries.
+func (p *process) occupyDisk(entries []companylog.Entry) time.Duration {
+	p.diskIdleAt = max(p.diskIdleAt, p.world.now)
+	for _, entry := range entries {
+		p.diskIdleAt += time.Duration(len(entry.Data)) * p.world.logByteCost
+	}
+	return p.diskIdleAt - p.world.now
 }
 
 // agentLoad holds the queues in front of one agent's links and processor.

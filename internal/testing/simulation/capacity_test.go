@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
@@ -63,5 +65,43 @@ func TestSlowProcessorsStillReplaceASilentProposer(t *testing.T) {
 				w.waitUntil(100*stepCost, "the request has a result", func() bool { return submitted.isAnswered })
 			}), "step cost %s", stepCost)
 		}
+	})
+}
+
+// measureMaxPrivateLatency returns the longest of the private writes that origin commits in about three seconds.
+func (w *world) measureMaxPrivateLatency(origin *company) (maxLatency time.Duration) {
+	for range 60 {
+		w.runFor(50 * time.Millisecond)
+		startedAt := w.now
+		w.commitRequest(origin, w.newPut())
+		maxLatency = max(maxLatency, w.now-startedAt)
+	}
+	return maxLatency
+}
+
+// newLargeRequest returns about 3 MB of incompressible custody transactions, which the contract rejects.
+func (w *world) newLargeRequest() (transactions []ledger.Transaction) {
+	for range 100 {
+		payload := make([]byte, 30_000)
+		for index := range payload {
+			payload[index] = byte(w.random.Uint32())
+		}
+		transactions = append(transactions, ledger.Transaction{Contract: custody.Name, Payload: payload})
+	}
+	return transactions
+}
+
+// A company stores the other companies' batches in the log that also orders its private writes.
+func TestLargeBlocksOfTwoCompaniesRaiseThePrivateLatencyByAtMostAFifth(t *testing.T) {
+	t.Parallel()
+	runScenario(t, getOptions(t, *firstSeed), 4, 1, func(w *world) {
+		w.logByteCost = 90 * time.Nanosecond // 45 nodes share a disk of 500 MB/s.
+		idleLatency := w.measureMaxPrivateLatency(w.companies[1])
+		for _, sender := range w.companies[2:] {
+			w.submitRequest(sender, w.newLargeRequest()...)
+		}
+		loadedLatency := w.measureMaxPrivateLatency(w.companies[1])
+		w.waitForResults()
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, loadedLatency, idleLatency*6/5) })
 	})
 }

@@ -96,7 +96,8 @@ func (p *process) getSizes() chainSizes {
 }
 
 func (w *world) rememberProposedRecord(proposer *company, data []byte) {
-	if w.FragmentBytes == 0 {
+	const minFragmentBytes = 64 << 10 // That of package intake, without FragmentBytes.
+	if w.FragmentBytes == 0 && len(data) <= minFragmentBytes {
 		return
 	}
 	record, err := agentlog.DecodeRecord(data)

@@ -44,7 +44,8 @@ type process struct {
 	agent      *agentRunner
 	tickTimer  timer
 	// writes are the syncs of the log that are in flight.
-	writes []*companylog.Write
+	writes     []*companylog.Write
+	diskIdleAt time.Duration
 
 	relayServer *relay.Server
 	relayView   relay.View
@@ -191,7 +192,9 @@ func (p *process) driveLog() {
 	for _, packet := range p.log.TakePackets() {
 		p.sendLogMessage(packet.Node, packet.Data)
 	}
-	p.pipeline.PrepareEntries(p.log.TakeAppendedEntries())
+	appended := p.log.TakeAppendedEntries()
+	queueDelay := p.occupyDisk(appended)
+	p.pipeline.PrepareEntries(appended)
 	p.reportConfirmations()
 	if err := p.log.Err(); err != nil {
 		w.fail("the log of %s stopped: %v", p.name, err)
@@ -199,7 +202,7 @@ func (p *process) driveLog() {
 	for p.log.HasWrite() {
 		write := p.log.TakeWrite()
 		p.writes = append(p.writes, write)
-		p.schedule(p.diskDelay+w.drawDuration(100*time.Microsecond, 2*time.Millisecond), func() {
+		p.schedule(p.diskDelay+queueDelay+w.drawDuration(100*time.Microsecond, 2*time.Millisecond), func() {
 			write.Execute()
 			p.writes = slices.DeleteFunc(p.writes, func(other *companylog.Write) bool { return other == write })
 			p.scheduleSoon(func() { p.log.FinishWrite(write) })
