@@ -15,6 +15,9 @@ majority keeps committing. Take five nodes, of which 1 and 2 are down. In one ru
 acknowledged a write, and 3 was then restored from an earlier copy. The three disks hold the same bytes in both runs, so any rule that commits
 in the first loses a write in the second. We chose to wait for a fourth node or an operator.
 
+**With one sync, a torn write makes four of five nodes wait** (`TestFourOfFiveSingleSyncNodesElectALeaderAfterATornWrite`). The node with that write cannot tell whether it
+had acknowledged it, so it [does not count](one-sync.md) in the election, and the other three are a rebooted bare majority. The default of two syncs has no such wait.
+
 **Two old disks can elect a leader that lacks a write** (`TestTwoOldDisksCannotElect`). By the same argument, tolerating k old disks
 after a reboot takes a majority plus k nodes. For two, that is all five, so one dead machine would stop the restart after every power
 loss, and a company of three could never restart. The limit would only move to three old disks.
@@ -22,12 +25,6 @@ loss, and a company of three could never restart. The limit would only move to t
 **A machine that is restored with its memory passes as current** (`TestDiskRestoredWithItsSyncCounterCannotElect`). It holds no trace of
 the restore, and its process need not even restart. Only a node that remembers its later acknowledgement can tell. To be safe without
 that node, every election would need a majority plus one, and a company of three would survive no failure.
-
-**With `fastbft` among four companies, a block from the future stalls the other three while one is down**
-(`TestThreeOfFourFastBFTMembersResumeAfterAClockIsCorrected`). One claim of such a block is either a lie or the only trace of a decision.
-Dropping it can fork the order, and accepting it lets one liar set the shared time. See [the engines](global-engines.md#what-went-wrong). `pbft` has no such wait.
-Even the proposer cannot withdraw its own vote: the silent company and one liar may have completed the quorum. No rule of execution helps, because
-the engines must agree on the block first. Only another protocol avoids the case, in which a block needs the signed times of f + 1 companies. That was not built.
 
 **A handoff commits after its deadline if an outage interrupts the votes** (`TestHandoffWithADeadlineIsDatedAfterAnOutageThatInterruptsItsVotes`).
 A quorum has executed the block in time and signed its outcomes, and those signatures are then lost. In another run one company receives them,
@@ -105,12 +102,6 @@ Nodes of 0.4.0 admit other contents unless the id has an outcome or is deferred,
 state would make those nodes report a result, or `PENDING` for good, for a refused request. Before rule version 3, a company whose nodes are all upgraded could
 use up the id in the refusal's row. That was not built: the answer is safe, and the upgrade of the rule version ends it.
 
-**A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
-Take a backup with a pending batch. In one run, the lost generation gave it a new number and anchor, and it committed. In another, it never
-left the outbox, and a different request with equal transactions committed. The new anchor is a salted hash of private entries that are lost,
-so the backup and the shared chain cannot tell the runs apart. Dropping the batch loses a request in the second run, and reports another's
-results for it. Batches that this release renumbers are recognized.
-
 **The signer of a cancelled plan waits for the other participants** (`TestSignerOfACancelledPlanCatchesUpWhileAnotherRecoveringVoterIsDown`).
 Among four companies, S has signed a plan with the participants A and C. C is down, and A and B show S a certified ordinary end of the epoch.
 In one run the operators cancelled the plan. In another, C lost that end with its data, signed and applied the plan, and A signed too and
@@ -130,9 +121,6 @@ would need a counter that no snapshot includes, or a wait for all n companies af
 reboot at that moment, and no other company has seen a later anchor. In one run the company loses power, and in another it first acknowledges a private
 write and is then reverted. Every node reads and receives the same in both, and the first must restart unaided. Only a witness outside the disks could
 tell, and a private write that waits for another company or an archive would break the promise that private writes depend on neither.
-
-**A request can be answered `PENDING` and then be unknown.** A node that has forwarded a request cannot know whether the leader has
-logged it, so any other answer could be false. `PENDING` says only that the request may commit, and a repetition under its id is safe.
 
 **A CSV row whose time is edited past the container's return moves it again** (`TestUnmarkedRowWithAnEditedTimeMovesNothingTwice`).
 A carrier imports a handoff of 2 July, and the container returns on 5 July. A row for 6 July is the next voyage in one run, and an edit in
@@ -182,23 +170,6 @@ been heard. It fixed this test, but a company that had been down while three of 
 (`TestCompanyCatchesUpAfterMostOfItsEpochHasLeft`), so we undid it. A silent member may have left or may have recovered, and the abandoned
 entries can say that it has left. Catching up across epochs conflicts here with never showing an abandoned entry. No position is reused.
 
-**An overtaken hold, release or remark keeps its earlier readers** (`TestOvertakenHoldReleaseAndRemarkReachTheNewHolder`). The manual of 0.2.0
-named "the holder that the receiving node knows", but that was a caveat: the former holder reads a reason that is meant for the holder. We reproduced
-it with a delay of 1.5 s on the links of customs. These operations take neither a company, a version nor a deadline, and their two conditions do not
-depend on the holder. No payload of the frozen rule versions therefore commits under one holder and is rejected under the next. A new condition would
-not end the leak, because a rejected entry keeps its ciphertext, and it would let a transfer defeat a hold. The key would have to be granted
-after the commit, which is a new entry format.
-
-**A hold and the upgrade can overtake a confirmation** (`TestHoldCoversAConfirmationThatWasPreparedBeforeTheUpgrade`). We reproduced it with the same
-delay, and [fixed the case of an earlier hold](bugs/bug-version2-confirmation-bypasses-hold.md). Version 3 checks the hold only if the proposal or the confirmation
-has presence bit 20, which version 2 rejects. So each confirmation that can commit under version 2 also passes a hold under version 3. Waiting
-while an upgrade is proposed would not suffice, because a signed batch can be delayed for the whole procedure. Blocking every such confirmation under version 2 would
-forbid valid corrections of containers that have no hold.
-
-**A time correction shortens a sender's `offer_expiry`** (`TestTimeCorrectionKeepsTheSendersOfferExpiry`). Rule version 3 [decides by the stored expiry
-alone](bugs/bug-false-shared-time-extends-lifetimes.md), and is frozen. The node could only store another expiry, which would be wrong without a correction,
-and it cannot know a later false time. Offering again for the sender would be a new entry that nobody asked for, with another version of the container.
-
 **Consecutive liars cost a timeout each** (`TestFourResponsiveLiarsInARowPauseDistantVotersForUnderTwoSeconds`). Until its timeout, a proposer that has sent every message so far
 looks like an honest one whose next is late, and the [order of the turns](proposer-order.md) is public. No rule version changes that; a common coin would need threshold keys.
 We built a check that passes over a successor which has not joined the complaint. It cut this test's pause from 4.5 to 1.8 s, but a liar need only send that complaint, and an honest company
@@ -235,6 +206,29 @@ for private requests. A node prepares a custody operation anew for each attempt,
 The same rule would refuse every later handoff of that container for good. The ids could be read from the request lists of all the company's batches since rule
 version 3, which was not built.
 
+| Limit | The fix, and its cost |
+|---|---|
+| Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
+| An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
+| Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. Blocks no longer fill the entries in flight, but they share the log with private writes (`TestLargeBlocksOfTwoCompaniesRaiseThePrivateLatencyByAtMostAFifth`). Storing batches elsewhere changes a stored format. |
+
+## Open only under rule versions 1 to 3
+
+Rule version 4 has none of these for its own entries. The arguments say why the [frozen versions](../docs/operate/old-rule-versions.md) keep them.
+
+**With `fastbft` among four companies, a block from the future stalls the other three while one is down**
+(`TestThreeOfFourFastBFTMembersResumeAfterAClockIsCorrected`). One claim of such a block is either a lie or the only trace of a decision.
+Dropping it can fork the order, and accepting it lets one liar set the shared time. See [the engines](global-engines.md#what-went-wrong). `pbft` has no such wait.
+Even the proposer cannot withdraw its own vote: the silent company and one liar may have completed the quorum. No rule of execution helps, because
+the engines must agree on the block first. Only another protocol avoids the case, in which a block needs the signed times of f + 1 companies. That was not built.
+
+**An overtaken hold, release or remark keeps its earlier readers** (`TestOvertakenHoldReleaseAndRemarkReachTheNewHolder`). The manual of 0.2.0
+named "the holder that the receiving node knows", but that was a caveat: the former holder reads a reason that is meant for the holder. We reproduced
+it with a delay of 1.5 s on the links of customs. These operations take neither a company, a version nor a deadline, and their two conditions do not
+depend on the holder. No payload of the frozen rule versions therefore commits under one holder and is rejected under the next. A new condition would
+not end the leak, because a rejected entry keeps its ciphertext, and it would let a transfer defeat a hold. The key would have to be granted
+after the commit, which is a new entry format.
+
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details
 [leaked them](bugs/bug-derived-nonce-leaks-details.md), and ignoring the details [rejected true transfers](bugs/bug-distinct-transfers-of-one-second-rejected.md).
@@ -245,13 +239,26 @@ That leaves the sender's node. We built a third attempt, in which each such hand
 have this form, and their p99 tripled (4 companies, 5,500 writes a second, a busy machine). The test still failed, because a node's bound ends at the
 commit time and so rejects no report from a clock that is ahead. A new field could lift that limit, but not the second round of consensus. We undid it.
 
-| Limit | The fix, and its cost |
-|---|---|
-| Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
-| An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
-| Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
+**A hold and the upgrade can overtake a confirmation** (`TestHoldCoversAConfirmationThatWasPreparedBeforeTheUpgrade`). We reproduced it with the same
+delay, and [fixed the case of an earlier hold](bugs/bug-version2-confirmation-bypasses-hold.md). Version 3 checks the hold only if the proposal or the confirmation
+has presence bit 20, which version 2 rejects. So each confirmation that can commit under version 2 also passes a hold under version 3. Waiting
+while an upgrade is proposed would not suffice, because a signed batch can be delayed for the whole procedure. Blocking every such confirmation under version 2 would
+forbid valid corrections of containers that have no hold.
+
+**A time correction shortens a sender's `offer_expiry`** (`TestTimeCorrectionKeepsTheSendersOfferExpiry`). Rule version 3 [decides by the stored expiry
+alone](bugs/bug-false-shared-time-extends-lifetimes.md), and is frozen. The node could only store another expiry, which would be wrong without a correction,
+and it cannot know a later false time. Offering again for the sender would be a new entry that nobody asked for, with another version of the container.
+
+**A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
+Take a backup with a pending batch. In one run, the lost generation gave it a new number and anchor, and it committed. In another, it never
+left the outbox, and a different request with equal transactions committed. The new anchor is a salted hash of private entries that are lost,
+so the backup and the shared chain cannot tell the runs apart. Dropping the batch loses a request in the second run, and reports another's
+results for it. Batches that this release renumbers are recognized.
 
 ## No promise is broken
+
+**A request can be answered `PENDING` and then be unknown.** A node that has forwarded a request cannot know whether the leader has
+logged it, so any other answer could be false. `PENDING` says only that the request may commit, and a repetition under its id is safe.
 
 **An overtaken or blocked operation reaches the parties that it concerns.** A movement's giver, the other party of a `receive`, and the readers of a
 corrected event can decrypt it although it is rejected, also as part of an atomic request. They are its readers in the state for which it was sent.
@@ -271,7 +278,7 @@ Ending that takes [a second entry for nearly every movement](bugs/bug-former-pre
 | A company that equivocates can stop itself. | The shared chain then holds a batch with its signature that its log lacks. A second installation with its key leaves the same bytes, and going on would equivocate again. The other companies are not affected. |
 | A stolen node keeps the company's keys and secret. | The fault model trusts a company's own nodes, and nothing takes back what a machine has read. The documented rotation ends its access to the other nodes and companies, also if 0.1.0 removed it and so did not revoke it. |
 | A custom contract that hangs or exits stops its lane. | Go cannot end a goroutine, and a timeout would give different outcomes on different nodes. Skipping the transaction would fork the ledger, so the node waits for corrected code. |
-| Rule versions 1 and 2 keep their faults, and the command line of an earlier release cannot read a later version. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |
+| Rule versions 1 to 4 keep their faults, and the command line of an earlier release cannot read a later version. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |
 | A private request runs again after the window, unless its id is a UUIDv7. | An id without a date cannot be both forgotten and refused. Keeping all would add a row for each request for good. The manual promises the window, and both clients generate UUIDv7 ids. |
 | Two holders can lengthen a container's history beyond a receipt's limit. | Each such handoff is legal, and the receipt states what it omits. They can no longer block an annulment, because from rule version 2 on its approvals do not depend on the holder. |
 | A dishonest sender can encrypt details that a party cannot open. | The contract has no key, and such a sender could as well omit the details. The reader is told `UNDECRYPTABLE`, and the DCSA feed counts the omission. The choice of readers on a lagging node is [fixed](bugs/bug-movement-details-reach-wrong-company.md). |

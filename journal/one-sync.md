@@ -34,7 +34,7 @@ and one of 900 seeds then waited for an operator although two nodes held the ent
 
 The price is availability. If one of five voters is down or has lost its disk, and a power loss tears an entry that no other node holds, the four wait for an operator.
 Random schedules that lose a disk and reorder the writes in flight reached that state in 3 of 1,800 runs.
-The power-loss profiles reached it in 4 of 600. `TestRandomFaults` vouches only if the uncertain tails alone have prevented an election for 30 s.
+The power-loss profiles reached it in 4 of 600. `TestRandomFaults` vouches only under `storage.single_sync`, and only if the uncertain tails alone have prevented an election for 30 s.
 
 ## Zeros ahead of the frames
 

@@ -60,6 +60,6 @@ The cause is thus in the entry, and an audit needs no knowledge of the set. Whil
 `TestRestoreSeeds` restores any earlier backup or rolls all disks back, under random faults, and leaves every key file in place. The agent's
 rollback check had to move from its runner into its core for that. Of the first 32 seeds one stalled: four `fastbft` members, one of them
 unapproved, and a clock an hour ahead. That is the known wait of that engine with one member silent, so a company that loses its disks now
-counts toward f there. 400 seeds then passed.
+counts toward f there. 400 seeds then passed. From rule version 4 on that engine needs five members, so only the seeds of version 3 have shorter jumps.
 
 The withheld senders stay in apply. They change private entries, so every node must decide them from the log alone.
