@@ -1,7 +1,8 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and the wrong guesses. A file describes its own time;
-the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note for each bug that was fixed up to release 0.3.0.
+the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note for each bug: who found it, its symptom and cause, and its fix and test or the failed attempts.
+The [README](../README.md#known-issues) says which are still open.
 
 ## Between companies
 

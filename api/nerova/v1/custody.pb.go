@@ -119,7 +119,7 @@ type CustodyOperation struct {
 	Voyage string `protobuf:"bytes,18,opt,name=voyage,proto3" json:"voyage,omitempty"`
 	// The code of the terminal or depot at location. At most 64 bytes.
 	Facility string `protobuf:"bytes,19,opt,name=facility,proto3" json:"facility,omitempty"`
-	// The operation is rejected if it would commit later than this.
+	// The operation is rejected if the time of its block is later than this.
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// When an offer expires. The default is 7 days after its commit time.
 	OfferExpiry *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=offer_expiry,json=offerExpiry,proto3" json:"offer_expiry,omitempty"`

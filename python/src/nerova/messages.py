@@ -45,7 +45,7 @@ class CustodyOperation:
     voyage: str = ""
     # The code of the terminal or depot at location. At most 64 bytes.
     facility: str = ""
-    # The operation is rejected if it would commit later than this.
+    # The operation is rejected if the time of its block is later than this.
     deadline: datetime | None = None
     # When an offer expires. The default is 7 days after its commit time.
     offer_expiry: datetime | None = None
