@@ -30,6 +30,8 @@ type outage struct {
 	*cluster.Cluster
 	t             *testing.T
 	sender, other *cluster.Company
+	// registration is the position of outageContainer's registration.
+	registration string
 }
 
 func startOutage(t *testing.T) *outage {
@@ -38,9 +40,9 @@ func startOutage(t *testing.T) *outage {
 
 func startOutageWithVersion(t *testing.T, ruleVersion int) *outage {
 	started := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 3, RuleVersion: ruleVersion})
-	o := &outage{started, t, started.Companies[0], started.Companies[1]}
-	clustertest.Commit(t, clustertest.NewClient(t, o.sender),
-		client.Register(&client.Custody{Container: outageContainer, EventTime: formatDay(1)}))
+	o := &outage{Cluster: started, t: t, sender: started.Companies[0], other: started.Companies[1]}
+	o.registration = clustertest.Commit(t, clustertest.NewClient(t, o.sender),
+		client.Register(&client.Custody{Container: outageContainer, EventTime: formatDay(1)})).Position
 	require.NoError(t, o.Stop(t.Context(), o.other.Nodes...))
 	return o
 }
@@ -130,50 +132,72 @@ func TestRequestWithAnUnknownReaderIsNeverPending(t *testing.T) {
 	o.waitForStatus(o.sender.Nodes[0], "/v1/submit", invalid, http.StatusBadRequest, "stranger")
 }
 
-// listOversizedRemarks returns a request that exceeds the size limit of rule version 3 only after its encryption.
-func listOversizedRemarks() []*nerovav1.Transaction {
-	remark := client.Remark(&client.Custody{Container: outageContainer, Remark: strings.Repeat("x", 380)})
-	return slices.Repeat([]*nerovav1.Transaction{remark}, nerovav1.MaxTransactionCount)
+// invalidRequest becomes pending in an outage, because only its preparation shows that it is invalid.
+type invalidRequest struct {
+	transactions []*nerovav1.Transaction
+	reason       string
 }
 
-func (o *outage) submitOversized() (*nerovav1.SubmitResponse, error) {
+// newOversizedRequest exceeds the size limit of rule version 3 only after its encryption.
+func newOversizedRequest() invalidRequest {
+	remark := client.Remark(&client.Custody{Container: outageContainer, Remark: strings.Repeat("x", 380)})
+	return invalidRequest{slices.Repeat([]*nerovav1.Transaction{remark}, nerovav1.MaxTransactionCount), "limit 4194304"}
+}
+
+// newEmptyCorrection names a reader, and changes nothing in the registration.
+func (o *outage) newEmptyCorrection() invalidRequest {
+	correction := client.Correct(&client.Custody{
+		Container: outageContainer, Reference: o.registration, Readers: []string{o.other.Name},
+	})
+	return invalidRequest{[]*nerovav1.Transaction{correction}, "apply only to a correction's own details"}
+}
+
+func (o *outage) submitInvalid(request invalidRequest) (*nerovav1.SubmitResponse, error) {
 	connection, err := client.Dial(o.sender.Profile, o.sender.Profile.Nodes[0])
 	require.NoError(o.t, err)
 	defer connection.Close()
 	return nerovav1.NewLedgerClient(connection).Submit(o.t.Context(), &nerovav1.SubmitRequest{
-		RequestId: "invalid", TimeoutMs: 500, Transactions: listOversizedRemarks(),
+		RequestId: "invalid", TimeoutMs: 500, Transactions: request.transactions,
 	})
 }
 
-// startOutageWithInvalidRequest returns once every node reports the request of submitOversized as pending.
-func startOutageWithInvalidRequest(t *testing.T) *outage {
-	o := startOutageWithVersion(t, consortium.RuleVersion3)
-	require.Eventually(t, func() bool {
-		response, _ := o.submitOversized()
-		return response.GetStatus() == nerovav1.Status_PENDING
-	}, clustertest.Timeout, 10*time.Millisecond)
-	o.waitOnAllNodes("invalid", http.StatusAccepted, "")
-	return o
+// runWithInvalidRequest calls test under each rule version from 3, once every node reports its request as pending.
+func runWithInvalidRequest(t *testing.T, test func(*testing.T, *outage, invalidRequest)) {
+	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+		o := startOutageWithVersion(t, ruleVersion)
+		request := o.newEmptyCorrection()
+		if ruleVersion == consortium.RuleVersion3 {
+			request = newOversizedRequest()
+		}
+		require.Eventually(t, func() bool {
+			response, _ := o.submitInvalid(request)
+			return response.GetStatus() == nerovav1.Status_PENDING
+		}, clustertest.Timeout, 10*time.Millisecond)
+		o.waitOnAllNodes("invalid", http.StatusAccepted, "")
+		test(t, o, request)
+	})
 }
 
 func TestInvalidPendingRequestBlocksNoLaterOne(t *testing.T) {
-	o := startOutageWithInvalidRequest(t)
-	o.submitPending(o.sender.Nodes[1], "valid", fmt.Sprintf(remarkFormat, outageContainer, ""))
-	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
-	o.waitOnAllNodes("valid", http.StatusOK, `"COMMITTED"`)
-	o.waitOnAllNodes("invalid", http.StatusBadRequest, "limit 4194304")
-	body, err := protojson.Marshal(&nerovav1.SubmitRequest{RequestId: "invalid", Transactions: listOversizedRemarks()})
-	require.NoError(t, err)
-	o.waitForStatus(o.sender.Nodes[2], "/v1/submit", string(body), http.StatusBadRequest, "limit 4194304")
+	runWithInvalidRequest(t, func(t *testing.T, o *outage, request invalidRequest) {
+		o.submitPending(o.sender.Nodes[1], "valid", fmt.Sprintf(remarkFormat, outageContainer, ""))
+		require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
+		o.waitOnAllNodes("valid", http.StatusOK, `"COMMITTED"`)
+		o.waitOnAllNodes("invalid", http.StatusBadRequest, request.reason)
+		body, err := protojson.Marshal(&nerovav1.SubmitRequest{RequestId: "invalid", Transactions: request.transactions})
+		require.NoError(t, err)
+		o.waitForStatus(o.sender.Nodes[2], "/v1/submit", string(body), http.StatusBadRequest, request.reason)
+	})
 }
 
 func TestInvalidPendingRequestReportsItsRefusal(t *testing.T) {
-	o := startOutageWithInvalidRequest(t)
-	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
-	var response clustertest.HTTPResponse
-	require.Eventually(t, func() bool {
-		response = clustertest.RequestHTTP(t, o.sender.Nodes[0], o.sender.Profile.Token, "/v1/requests/invalid", "")
-		return response.StatusCode != http.StatusAccepted && response.StatusCode < http.StatusInternalServerError
-	}, clustertest.Timeout, 10*time.Millisecond)
-	require.Contains(t, response.Body, "limit 4194304")
+	runWithInvalidRequest(t, func(t *testing.T, o *outage, request invalidRequest) {
+		require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
+		var response clustertest.HTTPResponse
+		require.Eventually(t, func() bool {
+			response = clustertest.RequestHTTP(t, o.sender.Nodes[0], o.sender.Profile.Token, "/v1/requests/invalid", "")
+			return response.StatusCode != http.StatusAccepted && response.StatusCode < http.StatusInternalServerError
+		}, clustertest.Timeout, 10*time.Millisecond)
+		require.Contains(t, response.Body, request.reason)
+	})
 }
