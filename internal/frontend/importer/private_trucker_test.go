@@ -1,11 +1,15 @@
 package importer_test
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 )
 
@@ -79,4 +83,52 @@ func TestDiscardingAnArrivalSharesNoTruckerOfItsRowWithoutAnEventType(t *testing
 		require.Empty(r.t, r.listEvents()[0].OutsideParty)
 		r.requireWaitingCount(0)
 	})
+}
+
+// importDecidedRow imports cells as in importTruckerRow, and decides that they correct the move's other event type.
+func (r *trip) importDecidedRow(cells string) {
+	response, err := r.port.Import(r.t.Context(), completeRequest(
+		"container,event_type,event_time,Trucker,ticket\n"+r.number+","+cells+",T1",
+		&options{Identity: "column:ticket", Column: []string{"outside_party=Trucker"}, Timezone: "UTC"}))
+	require.NoError(r.t, err)
+	original := regexp.MustCompile(`--same-as ([^" ]+)`).FindStringSubmatch(response.Rows[0].Reason)
+	require.NotNil(r.t, original, response)
+	r.requireImportWith(r.port, "", &options{Resolve: response.Rows[0].Fact, SameAs: original[1]}, "COMMITTED")
+}
+
+// Each step has an event type and a trucker. "decided" needs --same-as, and "manual" is an operator's correction.
+func TestTruckerFollowsThePresentEventTypeOfItsMove(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	for steps, expected := range map[string]string{
+		"row GTIN, | decided GTOT,Jansen | row ,Smit": "GTOT,Smit",
+		"row GTOT, | decided GTIN, | row ,Smit":       "GTIN,",
+		"row , | manual GTIN, | row ,Smit":            "GTIN,",
+		"row GTOT, | manual GTIN, | row ,Smit":        "GTIN,",
+		"row GTIN, | manual GTOT, | row ,Smit":        "GTOT,Smit",
+		"row ,Jansen | row GTIN,Smit":                 "GTIN,",
+		"row ,Jansen | row GTIN,":                     "GTIN,",
+		"row ,Jansen | row GTOT,":                     "GTOT,Jansen",
+		"row GTOT,Jansen | decided GTIN,Smit":         "GTIN,",
+		"row GTOT,Jansen | decided GTIN,":             "GTIN,",
+	} {
+		m.runTripAtPort(t, steps, func(r *trip) {
+			position := ""
+			for index, step := range strings.Split(steps, " | ") {
+				kind, values, _ := strings.Cut(step, " ")
+				eventType, trucker, _ := strings.Cut(values, ",")
+				switch cells := fmt.Sprintf("%s,2026-07-05 08:0%d,%s", eventType, index, trucker); kind {
+				case "row":
+					r.importTruckerRow(cells)
+				case "decided":
+					r.importDecidedRow(cells)
+				default:
+					r.commit(r.port, client.Correct, &client.Custody{Reference: position, EventType: eventType})
+				}
+				position = cmp.Or(position, r.getContainer().Position)
+			}
+			event := r.listEvents()[0]
+			require.Equal(r.t, expected, event.EventType+","+event.OutsideParty)
+			r.requireUnrelatedImport()
+		})
+	}
 }

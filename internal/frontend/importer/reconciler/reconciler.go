@@ -240,6 +240,9 @@ func (t *task) omitUnrepeatedRows() {
 func (t *task) keepAppliedCells() {
 	applied, values := &t.anchor.Binding.Applied, t.Values
 	for _, field := range values.ListDifferences(applied) {
+		if field == resolver.FieldOutsideParty && t.endsAppliedOutsideParty() {
+			continue
+		}
 		isKept := !t.Latest.IsMessage()
 		for _, fact := range t.listProviders(field) {
 			if fact.Values.GetField(field) != applied.GetField(field) {
@@ -351,6 +354,9 @@ func (input *Input) PlanNextOperation() (*Operation, []Outcome, error) {
 	p := input.newPlanner()
 	p.bindRecords()
 	active := slices.DeleteFunc(slices.Clone(p.tasks), func(t *task) bool { return !t.isActive })
+	for _, t := range active {
+		t.decideUntypedTrucker()
+	}
 	sortTasks(active)
 	newestFirst := slices.SortedStableFunc(slices.Values(active), func(left, right *task) int {
 		return cmp.Compare(getIndex(right.record), getIndex(left.record))

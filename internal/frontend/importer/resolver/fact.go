@@ -171,8 +171,6 @@ func (f *Fact) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-func (f *Fact) isArrival() bool { return (&custody.Event{Type: f.Values.EventType}).IsArrival() }
-
 func (f *Fact) isLegacyState() bool { return f.Legacy == LegacyState || f.Legacy == LegacyRejected }
 
 // IsReadingOf reports whether the fact and other are one event of one CSV row, under any options. A row can hold two.

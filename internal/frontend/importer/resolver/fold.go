@@ -20,6 +20,8 @@ const (
 type version struct {
 	state  State
 	isLive bool
+	// lastEventType is that of the last fact that has one.
+	lastEventType string
 	// creator is the fact that began the present version, and latest the last one with an effect.
 	creator, latest *node
 	// repetitionCount counts the facts that only repeat an earlier one. An order without them is preferred.
@@ -47,7 +49,7 @@ func (v *version) setState(state State, next *node) {
 	if !state.hasSameParties(&v.state) || (next.state.hasSameParties(&state) && v.providers.Receiver != nil) {
 		v.providers.Receiver = provider
 	}
-	v.state = state
+	v.state, v.lastEventType = state, cmp.Or(state.Values.EventType, v.lastEventType)
 }
 
 func mergeStates(base, change State, clearedNames []string) State {
@@ -70,7 +72,7 @@ func isSameState(left, right *State) bool {
 func (v version) applyFact(next *node) (version, bool) {
 	switch {
 	case next.isLegacyState():
-		return version{state: next.state, isLive: !next.IsCancellation(), creator: next, latest: next}, true
+		v = version{state: next.state, isLive: !next.IsCancellation(), creator: next, lastEventType: next.Values.EventType}
 	case v.isRepeatedBy(next):
 		v.repetitionCount++
 		return v, true

@@ -74,7 +74,7 @@ func (m *Move) mergeMove(later *Move) {
 		later.isLoadReport() && earlier.Creator.Mode == importfile.ModeMovement && !earlier.Creator.IsMessage() {
 		m.Creator = later.Creator
 	}
-	m.Receiver = cmp.Or(m.Creator.Receiver, m.Receiver)
+	m.Receiver, m.lastEventType = cmp.Or(m.Creator.Receiver, m.Receiver), cmp.Or(later.lastEventType, m.lastEventType)
 	isContradicted := !earlier.Values.IsSubsetOf(&m.Values) ||
 		cmp.Or(earlier.OperatorCode, m.OperatorCode) != m.OperatorCode
 	for field := range FieldCount {

@@ -56,7 +56,12 @@ type Move struct {
 	IsNewMove bool
 	// ApplySequence is the highest Decision.ApplySequence of Facts.
 	ApplySequence int
+	// UntypedTrucker is the trucker of a row without an event type. Values has it unless the facts make the move an
+	// arrival, but the event type of the move's entry takes precedence over those.
+	UntypedTrucker string
 
+	// lastEventType is that of State, or else of the last fact that has one.
+	lastEventType string
 	// issueTime is that of Latest.
 	issueTime importfile.IssueTime
 	// isRemoved marks the fields that an amendment has emptied.
@@ -108,15 +113,16 @@ func ResolveMoves(
 
 // omitPrivateTrucker removes an outside party that only identifies the move.
 func (m *Move) omitPrivateTrucker() {
-	// A row without an event type leaves the move an arrival.
-	hasArrival := slices.ContainsFunc(m.Facts, func(fact *Fact) bool {
-		return fact.isArrival() && !fact.Decision.IsDiscarded
-	})
-	isPrivate := func(fact *Fact) bool {
-		return fact.HasPrivateTrucker() && fact.Values.OutsideParty == m.Values.OutsideParty &&
-			(hasArrival || fact.isArrival())
+	isTrucker := func(fact *Fact) bool {
+		return fact.HasPrivateTrucker() && fact.Values.OutsideParty == m.Values.OutsideParty
 	}
-	if isPrivate(m.Latest) || (m.Latest.Values.OutsideParty == "" && slices.ContainsFunc(m.Facts, isPrivate)) {
+	if !isTrucker(m.Latest) && (m.Latest.Values.OutsideParty != "" || !slices.ContainsFunc(m.Facts, isTrucker)) {
+		return
+	}
+	if m.Values.EventType == "" {
+		m.UntypedTrucker = m.Values.OutsideParty
+	}
+	if (&custody.Event{Type: cmp.Or(m.Values.EventType, m.lastEventType)}).IsArrival() {
 		m.Values.OutsideParty = ""
 	}
 }
@@ -145,7 +151,7 @@ func resolveGroup(ctx context.Context, group []*node) *Move {
 		result, move.Hold = foldGroup(ctx, effective)
 		move.isContradictory = move.Hold != nil && move.Hold.Code != CodeMissingOriginal
 		move.State, move.IsCancelled = result.state, !result.isLive
-		move.Providers, move.isRemoved = result.providers, result.isRemoved
+		move.Providers, move.isRemoved, move.lastEventType = result.providers, result.isRemoved, result.lastEventType
 		move.Creator, move.Latest = cmp.Or(result.creator, result.latest).Fact, result.latest.Fact
 		move.CreationHold, move.issueTime = findCreationHold(move, result.latest), result.latest.issueTime
 	}

@@ -30,9 +30,10 @@ type Field int
 
 // The fields that need special handling, and the number of all fields.
 const (
-	FieldEventTime Field = 1
-	FieldSeals     Field = 4
-	FieldCount     Field = 10
+	FieldEventTime    Field = 1
+	FieldSeals        Field = 4
+	FieldOutsideParty Field = 6
+	FieldCount        Field = 10
 )
 
 // String returns the field's name in the API.
