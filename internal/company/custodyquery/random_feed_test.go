@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -28,7 +31,7 @@ const (
 )
 
 // feedFilter has the filters of a request for the view EVENTS.
-type feedFilter struct{ container, party, owner string }
+type feedFilter struct{ container, party, owner, action string }
 
 // feedCopy is a client's copy of the view EVENTS. It holds the JSON of each row by its key.
 type feedCopy struct {
@@ -136,7 +139,7 @@ func (r *randomRun) listChanges(filter feedFilter, cursor string) (entries []*ne
 	for {
 		page, err := r.clients[observer].ListEntries(r.t.Context(), &nerovav1.ListEntriesRequest{
 			View: nerovav1.View_EVENTS, Container: filter.container, Party: filter.party, Owner: filter.owner,
-			After: cursor, PageSize: 50,
+			Action: strings.Fields(filter.action), After: cursor, PageSize: 50,
 		})
 		require.NoError(r.t, err)
 		if entries, cursor = append(entries, page.Entries...), page.Cursor; page.AtEnd {
@@ -161,6 +164,7 @@ func (r *randomRun) checkWatch(filter feedFilter) {
 	var watched []*nerovav1.Entry
 	for entry, err := range r.clients[observer].Watch(r.t.Context(), &nerovav1.WatchRequest{
 		View: nerovav1.View_EVENTS, Container: filter.container, Party: filter.party, Owner: filter.owner,
+		Action: strings.Fields(filter.action),
 	}) {
 		require.NoError(r.t, err)
 		if watched = append(watched, entry); entry.GetCursor() == expected[len(expected)-1].GetCursor() {
@@ -209,6 +213,62 @@ func (r *randomRun) updateCopy(copied *feedCopy) *feedCopy {
 	return copied
 }
 
+// checkActionFilters requires each action to select its changes, and otherwise only those of disclosures.
+func (r *randomRun) checkActionFilters() {
+	all, _ := r.listChanges(feedFilter{}, "")
+	for _, action := range custodyquery.ChangeActions {
+		selected, _ := r.listChanges(feedFilter{action: action}, "")
+		selected = slices.DeleteFunc(selected, func(entry *nerovav1.Entry) bool {
+			return entry.Change.Action == "disclosed" && action != "disclosed"
+		})
+		expected := slices.DeleteFunc(slices.Clone(all),
+			func(entry *nerovav1.Entry) bool { return entry.Change.Action != action })
+		require.Equal(r.t, formatChanges(expected), formatChanges(selected), action)
+	}
+}
+
+// checkListFilters requires each filter of a list to select the containers that match it in a copy of the feed.
+func (r *randomRun) checkListFilters() {
+	type listFilter struct {
+		holder, state, voyage string
+		isOnHold              bool
+	}
+	entries, _ := r.listChanges(feedFilter{}, "")
+	rows, expected := map[string]*nerovav1.RowChange{}, map[listFilter]map[string]bool{}
+	for _, entry := range entries {
+		rows[entry.Change.Key] = entry.Change
+	}
+	// An earlier row adds its filters too, which may now select nothing.
+	for _, entry := range entries {
+		change, filters := entry.Change, []listFilter{}
+		if summary := change.Summary; summary != nil {
+			filters = []listFilter{{holder: summary.Holder}, {state: summary.State}, {voyage: summary.Voyage}}
+		} else if change.Hold != nil {
+			filters = []listFilter{{isOnHold: true}}
+		}
+		for _, filter := range filters {
+			if expected[filter] == nil {
+				expected[filter] = map[string]bool{}
+			}
+			if rows[change.Key] == change {
+				expected[filter][change.Container] = true
+			}
+		}
+	}
+	delete(expected, listFilter{})
+	for filter, numbers := range expected {
+		page, err := r.clients[observer].ListContainers(r.t.Context(), &nerovav1.ListContainersRequest{
+			Holder: filter.holder, State: filter.state, Voyage: filter.voyage, OnHold: filter.isOnHold,
+		})
+		require.NoError(r.t, err)
+		listed := map[string]bool{}
+		for _, row := range page.Containers {
+			listed[row.Container] = true
+		}
+		require.Equal(r.t, numbers, listed, "%+v", filter)
+	}
+}
+
 // checkViews compares the existing copies with the present, and starts further ones.
 func (r *randomRun) checkViews() {
 	r.waitForPosition(observer)
@@ -224,9 +284,11 @@ func (r *randomRun) checkViews() {
 			require.Contains(r.t, allRows, key, "%+v", copied.feedFilter)
 		}
 	}
+	r.checkActionFilters()
+	r.checkListFilters()
 	for _, filter := range r.filters {
 		r.checkWatch(filter)
-		if filter.party == "" {
+		if filter.party == "" && filter.action == "" {
 			r.copies = append(r.copies, r.listContainers(filter))
 		}
 		if filter.owner == "" { // A new owner gets no earlier events.
@@ -264,7 +326,7 @@ func TestListsFeedsAndWatchesAgreeOnRandomHistories(t *testing.T) {
 				random: rand.New(rand.NewPCG(seed, 0)), clients: map[string]*client.Client{},
 				filters: []feedFilter{
 					{}, {container: clustertest.FormatContainerNumber(0)}, {party: observer}, {party: "port1"},
-					{party: customs}, {owner: observer}, {owner: "port1"},
+					{party: customs}, {owner: observer}, {owner: "port1"}, {action: "held released"},
 				},
 			}
 			for _, company := range r.Companies {
