@@ -54,7 +54,7 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 }
 
 // wrapEntryKeys returns the company's keys of sources, for the recipient of next. It returns none if the company
-// cannot read the first.
+// cannot read the first, or still awaits the key of one.
 func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys []custody.DisclosedKey, _ error) {
 	keyring := p.query.GetProgress().Keyring
 	for position, source := range sources {
@@ -69,6 +69,8 @@ func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys [
 		switch {
 		case err != nil:
 			return nil, err
+		case source.Access == custody.AccessUnavailable && len(source.Operation.Readers) > 0:
+			return nil, nil // Its sender has yet to disclose it, and may be down for long.
 		case source.Access == custody.AccessUnavailable:
 			return nil, fmt.Errorf("%w: transaction %d: the key of an entry that forms the event cannot be read at present",
 				service.ErrUnavailable, next.offset)

@@ -165,6 +165,14 @@ func TestPrefixOwnerGetsTheKeyAfterTheCommit(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, entry.DetailsAccess, company)
 	}
+	// A refusal as UNAVAILABLE would make a pending request wait for port, and the later ones behind it.
+	response, err := s.clients[rival].Submit(t.Context(),
+		client.Disclose(&client.Custody{Container: s.number, Reference: handoff.Position, To: customs}),
+		client.Disclose(&client.Custody{Container: s.number, Reference: undetailed.Position, To: customs}))
+	require.NoError(t, err)
+	for _, result := range response.Results {
+		require.Equal(t, custody.CodeNotDisclosable, result.Code)
+	}
 
 	restartWithKeys(keyDirectory+".moved", keyDirectory)
 	s.requireReaders(correction, port, carrier, rival)
