@@ -67,3 +67,8 @@ timed out, which the console reports and does not retry. We did not confirm that
 The test's store now dates it, as a real file system does. `TestFloodersBeyondTheTotalRateDelayNoOtherParticipant` crashed the race detector in 7 of 24 processes, with 333 timers in one `synctest` bubble.
 One goroutine now drives the same flooders, with the same assertions.
 The [cause of those crashes](bugs/bug-race-detector-crashes-in-virtual-time.md) is in Go's runtime.
+
+## `TestSkipWithinAnEpochLetsTheCompanyVote`
+
+It killed its only node once `GetRequest` showed two requests as `PENDING`, which a node also says of an open call that it has not logged yet. The test now
+commits a later write first. With 100 ms added to each sync, one run without that write lost the first request, and one with it passed.

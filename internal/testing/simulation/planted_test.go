@@ -77,6 +77,10 @@ var plantedBugs = []plantedBug{
 		replacement: "r.queueSharedRequest(request); r.executePrivateRequest(request)",
 	},
 	{
+		name: "signature with a key from before the restore", file: "internal/company/generation/keys.go", promise: "P8",
+		original: " && progress.Restore.IsApprovedIn(current.Epoch)", test: "TestRestoreSeeds",
+	},
+	{
 		name: "usable key from before the restore", file: "internal/company/generation/keys.go", promise: "P13",
 		original: " && progress.Restore.IsApprovedIn(current.Epoch)", test: "TestRestoreSeeds",
 	},
@@ -105,7 +109,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", bug.writeOverlay(t), "-vet=off", ".", "-run",
-				"^"+cmp.Or(bug.test, "TestSeeds")+"$", "-seeds", "5000")
+				"^"+cmp.Or(bug.test, "TestSeeds")+"$", "-seeds", "5000", "-promise", bug.promise)
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "the simulator passes with the bug")
 			finding := regexp.MustCompile(`seed \d+ \S+ at \S+: ` + bug.promise + `: .{0,120}`).Find(output)

@@ -3,10 +3,12 @@ package simulation
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,6 +23,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
+
+var expectedPromise = flag.String("promise", "", "run the restore seeds until one breaks this promise, such as P8")
 
 func TestRestoreSeeds(t *testing.T) { runRestoreSeeds(t, false) }
 
@@ -45,7 +49,11 @@ func runRestoreSeeds(t *testing.T, isParticipant bool) {
 					t.Skip("too many seeds have failed")
 				}
 				if err := runRestores(options, isParticipant); err != nil {
-					failureCount.Add(1)
+					if *expectedPromise == "" {
+						failureCount.Add(1)
+					} else if strings.Contains(err.Error(), *expectedPromise+": ") {
+						failureCount.Store(maxFailureCount)
+					}
 					t.Errorf("seed %d (%s) %v", seed, describeEngines(options), err)
 				}
 			})
