@@ -21,6 +21,8 @@ type leaderLinkDetector struct {
 	failureTime time.Time
 	// isDetected outlasts the leadership. If the other companies have no leaders, each node thus gives it up only once.
 	isDetected bool
+	// extraTimeout is the result of getExtraTimeout.
+	extraTimeout time.Duration
 	// ledLinks holds the companies to which the node had a link when it last led, at ledTime.
 	ledLinks []string
 	ledTime  time.Time
@@ -48,7 +50,7 @@ func (d *leaderLinkDetector) recordSample(now time.Time, shouldReachLeaders, rea
 		d.failureTime = time.Time{}
 	case d.failureTime.IsZero():
 		d.failureTime = now
-	case now.Sub(d.failureTime) > leaderLinkTimeout:
+	case now.Sub(d.failureTime) > leaderLinkTimeout+d.extraTimeout:
 		d.isDetected = true
 	}
 	return d.isDetected
@@ -61,20 +63,36 @@ func hasNeededLeaderLinks(config *consortium.Config, linked, reachable []string,
 	switch {
 	case len(linked) < config.GetQuorum():
 		return false
-	case !slices.ContainsFunc(reachable, isUnlinked): // No other leader could have more links.
+	case len(linked) == len(config.Members):
 		return true
 	case status == nil: // A follower cannot tell which companies vote, so only endOutdatedDefect ends a defect.
 		return false
+	case status.IsMissingVoters:
+		// A linked company may hide that it does not vote, and another node may reach one that this one does not. A
+		// single dishonest company can refuse its link, but cannot also cause the stall.
+		return false
+	case !slices.ContainsFunc(reachable, isUnlinked):
+		return true
 	}
-	// A linked company that does not vote cannot replace one without a link. If it hides that, only the stall
-	// shows it, which takes a second faulty company unless the link is broken.
+	// A linked company that does not vote cannot replace one without a link.
 	nonVotingCount := 0
 	for _, company := range status.Companies {
 		if !company.IsReachable || company.LacksSigningKey {
 			nonVotingCount++
 		}
 	}
-	return nonVotingCount <= config.FaultCount && !status.IsMissingVoters
+	return nonVotingCount <= config.FaultCount
+}
+
+// getExtraTimeout lets the other end of a single broken link hand over first, if that company has the lower name. If
+// both did so at once, their successors could again lack a link.
+func getExtraTimeout(config *consortium.Config, company string, linked, reachable []string) time.Duration {
+	unlinked := slices.DeleteFunc(slices.Clone(reachable),
+		func(name string) bool { return config.GetMember(name) == nil || slices.Contains(linked, name) })
+	if len(unlinked) == 1 && unlinked[0] < company {
+		return leaderLinkTimeout
+	}
+	return 0
 }
 
 // checkLeaderLinks gives detector the node's current connections. Only a voter needs the leaders of other companies.
@@ -92,7 +110,8 @@ func (n *node) checkLeaderLinks(detector *leaderLinkDetector) bool {
 	if isLeader && len(linked) < len(config.Members) {
 		status = new(runner.GetStatus())
 	}
-	now := time.Now()
+	now, reachable := time.Now(), n.link.ListReachableCompanies()
+	detector.extraTimeout = getExtraTimeout(config, n.Config.Company, linked, reachable)
 	if len(linked) == len(config.Members) {
 		detector.expiryCount = 0
 	}
@@ -100,7 +119,7 @@ func (n *node) checkLeaderLinks(detector *leaderLinkDetector) bool {
 		detector.endOutdatedDefect(now, linked)
 	}
 	isDetected := detector.recordSample(now, isLeader && n.reachesQuorumOfCompanies(),
-		!config.IsVoter(n.Config.Company) || hasNeededLeaderLinks(config, linked, n.link.ListReachableCompanies(), status))
+		!config.IsVoter(n.Config.Company) || hasNeededLeaderLinks(config, linked, reachable, status))
 	if isLeader {
 		detector.ledLinks, detector.ledTime = linked, now
 	}

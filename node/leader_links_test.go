@@ -41,6 +41,9 @@ func TestOnlyAMissingLinkThatAnotherLeaderCouldHaveIsNeeded(t *testing.T) {
 	require.False(t, hasNeededLeaderLinks(config, linked, all, newStatus(agent.CompanyStatus{})))
 	require.False(t, hasNeededLeaderLinks(config, linked, all, nil), "the former leader keeps its defect")
 	require.True(t, hasNeededLeaderLinks(config, linked, all[:2], newStatus(agent.CompanyStatus{})), "d is down")
+	stalled := newStatus(voting)
+	stalled.IsMissingVoters = true
+	require.False(t, hasNeededLeaderLinks(config, linked, all[:2], stalled), "another node may reach d")
 }
 
 func TestLinkDefectOfAFollowerEndsWithANewLinkOrAfterADoublingTime(t *testing.T) {
@@ -56,4 +59,11 @@ func TestLinkDefectOfAFollowerEndsWithANewLinkOrAfterADoublingTime(t *testing.T)
 	require.False(t, keepsDefect(linkDefectDuration+time.Second, ledLinks))
 	require.True(t, keepsDefect(linkDefectDuration+time.Second, ledLinks))
 	require.False(t, keepsDefect(2*linkDefectDuration+time.Second, ledLinks))
+}
+
+func TestOneEndOfABrokenLinkHandsOverFirst(t *testing.T) {
+	config := &consortium.Config{Members: []consortium.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	require.Zero(t, getExtraTimeout(config, "a", []string{"a", "c"}, []string{"b", "c"}))
+	require.Positive(t, getExtraTimeout(config, "b", []string{"b", "c"}, []string{"a", "c"}))
+	require.Zero(t, getExtraTimeout(config, "c", []string{"c"}, []string{"a", "b"}), "it is the end of both links")
 }
