@@ -9,6 +9,9 @@
 **Fix.** Its agent fetches the range proof of its last entry under that later certificate, and stores both as a write in the company log. The proof holds the hashes of
 the later entries, so every node can extend its own inclusion proofs, also once the voters are gone. Nodes of 0.4.0 keep the write and ignore it.
 
+A history's receipt uses that proof too. If no state from before the removal has the container's last entry, any removed company now gets `FAILED_PRECONDITION` instead of the advice to wait,
+which an independent model that tested this fix had found.
+
 **Rejected.** The voters could sign the removal's slot again, but only while n - f of them still have that epoch's keys.
 
 **Limit.** `nerova audit` still counts those entries as uncertified, because it reads only the certificates of applied slots.

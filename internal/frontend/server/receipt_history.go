@@ -39,6 +39,10 @@ const (
 	pointRequestInterval   = commitment.RequestInterval / 4
 )
 
+var errNoStateBeforeRemoval = status.Error(codes.FailedPrecondition, "this node has no state that was certified "+
+	"before this company's removal and has the container's last entry; get each entry's receipt by position, "+
+	"or ask a member for the history's")
+
 // historyProver proves one container's history, in as many attempts as it takes to get a certified table.
 type historyProver struct {
 	api       *ledgerAPI
@@ -90,6 +94,9 @@ func (a *ledgerAPI) getHistoryReceipt(
 		select {
 		case <-time.After(commitmentPollInterval):
 		case <-waitContext.Done():
+			if ctx.Err() == nil && isRemoved(a.service.GetProgress().Keyring.Config, a.options.Company) {
+				err = errNoStateBeforeRemoval // A restart has lost the certified table.
+			}
 			return nil, err
 		}
 	}
@@ -106,6 +113,11 @@ func checkSharedTimeLead(progress *replica.Progress, now time.Time) error {
 	return nil
 }
 
+func isRemoved(config *consortium.Config, company string) bool {
+	return config.GetAnyMember(company) == nil &&
+		(config.HasFormerMember(company) || config.Participants.Find(company) != nil)
+}
+
 func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*receipt.Receipt, error) {
 	container, err := findContainer(h.api.newCustodySource(query), h.container)
 	if err != nil {
@@ -119,6 +131,10 @@ func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*recei
 	certified := commitment.GetCertified(query.GetCommitmentState(), commitment.KindTable)
 	if err := checkSharedTimeLead(new(query.GetProgress()), time.Now()); err != nil {
 		return nil, err
+	}
+	if config := query.GetProgress().Keyring.Config; h.lastIndex >= certified.Size &&
+		config.HasRuleVersion(consortium.RuleVersion2) && isRemoved(config, h.api.options.Company) {
+		return nil, errNoStateBeforeRemoval
 	}
 	isOld := certified.Size > 0 && h.startTime.Sub(time.UnixMilli(certified.Time)) > maxCommitmentAge
 	if isOld && time.Since(h.startTime) < refreshTimeout && h.canWrite {

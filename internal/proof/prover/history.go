@@ -35,11 +35,11 @@ type TableFunc func(size uint64) (*rowtable.Snapshot, *rowtable.Tree, bool)
 func ProveHistory(
 	ctx context.Context, query *replica.Query, getTable TableFunc, container *custody.Container, lastIndex uint64,
 ) (*receipt.Receipt, error) {
-	b, err := newBuilder(query)
+	b, err := newReceiptBuilder(query)
 	if err != nil {
 		return nil, err
 	}
-	if lastIndex >= b.progress.Certificate.Size {
+	if lastIndex >= b.certifiedSize {
 		return nil, ErrNotCertified
 	}
 	var state *receipt.StateProof
@@ -64,7 +64,7 @@ func (b *builder) proveRow(
 	if !isKept || lastIndex >= certified.Size || current.GetTableKey() == nil {
 		return nil, nil, ErrNoCommitment
 	}
-	if certified.Index >= b.progress.Certificate.Size {
+	if certified.Index >= b.certifiedSize {
 		return nil, nil, ErrNotCertified
 	}
 	// Either read fails only if a newer certified table has replaced the snapshot.
@@ -80,10 +80,14 @@ func (b *builder) proveRow(
 	state := &receipt.StateProof{
 		PageIndex: uint64(pageIndex), Page: custody.AppendPageLeaf(nil, rows), Proof: tree.ProvePage(pageIndex),
 	}
-	state.Commitment, err = proveInclusion(ctx, b.shared, certified.Index, b.progress.Certificate.Size)
+	proved, err := b.proveEntries(ctx, []uint64{certified.Index})
+	if err != nil {
+		return nil, nil, err
+	}
+	state.Commitment = proved[0]
 	heads := &custody.DecodePageLeaf(state.Page)[rowIndex%rowtable.PageRowCount]
 	heads.Number = current.Number
-	return heads, state, err
+	return heads, state, nil
 }
 
 func (b *builder) proveHistory(
@@ -95,7 +99,7 @@ func (b *builder) proveHistory(
 	payloadBytes := 0 // A receipt has them in base64.
 	isTooLong := func() bool { return len(indexes) > receipt.MaxEntryCount || payloadBytes/3*4 > receipt.MaxBytes }
 	addEntry := func(entry custody.HistoryEntry) bool {
-		if entry.Index < b.progress.Certificate.Size {
+		if entry.Index < b.certifiedSize {
 			indexes = append(indexes, entry.Index)
 		}
 		return !isTooLong()

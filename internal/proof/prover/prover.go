@@ -50,13 +50,30 @@ func newBuilder(query *replica.Query) (*builder, error) {
 	return b, errors.Join(privateErr, sharedErr)
 }
 
-// useRemovalProof replaces the certificate by that of the removal proof, if that covers more entries.
-func (b *builder) useRemovalProof() (err error) {
-	if proof := b.progress.RemovalProof; proof != nil && proof.Size > b.certifiedSize {
+// newReceiptBuilder is newBuilder with the certificate of the removal proof, if that covers more entries.
+func newReceiptBuilder(query *replica.Query) (*builder, error) {
+	b, err := newBuilder(query)
+	if proof := b.progress.RemovalProof; err == nil && proof != nil && proof.Size > b.certifiedSize {
 		b.progress.Certificate, b.certifiedSize = proof.Certificate, proof.Size
-		b.shared, _, err = b.query.GetChain(contract.Shared, proof.Size)
+		b.shared, _, err = query.GetChain(contract.Shared, proof.Size)
 	}
-	return err
+	return b, err
+}
+
+// proveEntries returns the shared entries at indexes with their proofs.
+func (b *builder) proveEntries(ctx context.Context, indexes []uint64) (entries []receipt.ProvedEntry, _ error) {
+	proofs, err := b.proveInclusions(ctx, indexes)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range indexes {
+		data, err := b.shared.Get(ctx, index)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, receipt.ProvedEntry{Index: index, Data: data, Proof: proofs[position]})
+	}
+	return entries, nil
 }
 
 // proveInclusions proves the shared entries at indexes in the tree of the certificate.
@@ -83,10 +100,7 @@ func (b *builder) proveInclusions(ctx context.Context, indexes []uint64) (proofs
 func ProveEntry(
 	ctx context.Context, query *replica.Query, scope contract.Scope, index uint64,
 ) (*receipt.Receipt, error) {
-	b, err := newBuilder(query)
-	if err == nil {
-		err = b.useRemovalProof()
-	}
+	b, err := newReceiptBuilder(query)
 	if err != nil {
 		return nil, err
 	}
@@ -119,16 +133,9 @@ func (b *builder) build(ctx context.Context, indexes ...uint64) (*receipt.Receip
 		}
 		built.Epochs = append(built.Epochs, change)
 	}
-	proofs, err := b.proveInclusions(ctx, indexes)
-	if err != nil {
+	var err error
+	if built.Entries, err = b.proveEntries(ctx, indexes); err != nil {
 		return nil, err
-	}
-	for position, index := range indexes {
-		data, err := b.shared.Get(ctx, index)
-		if err != nil {
-			return nil, err
-		}
-		built.Entries = append(built.Entries, receipt.ProvedEntry{Index: index, Data: data, Proof: proofs[position]})
 	}
 	built.Checkpoint, err = b.formatNote(certificate, configIndex)
 	return built, err

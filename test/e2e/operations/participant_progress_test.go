@@ -47,6 +47,8 @@ func TestParticipantThatWasBehindAtItsRemovalGetsReceipts(t *testing.T) {
 	o := &outage{clustertest.Start(t, participantSpec), t, t.TempDir()}
 	ctx, carrier, participant := newTestContext(t), o.Companies[0], o.Companies[4]
 	require.NoError(t, o.Stop(ctx, participant.Nodes...))
+	certifiedContainer, _ := o.registerContainer(carrier)
+	o.runAs(carrier, "receipt", "get", "--container", certifiedContainer) // It has the state certified.
 	container, _ := o.registerContainer(carrier)
 	position := o.handOffWithRemark(carrier, participant, container, "dent")
 	o.enactRowChange("remove-company", participant.Name)
@@ -59,6 +61,13 @@ func TestParticipantThatWasBehindAtItsRemovalGetsReceipts(t *testing.T) {
 	waitUntil(t, "the participant has a receipt", func() bool {
 		return o.getHTTP(participant, "/v1/receipt?position="+position).StatusCode == http.StatusOK
 	})
+	receiptFile := o.getPath("history.json")
+	o.runAs(participant, "receipt", "get", "--container", certifiedContainer, "--output", receiptFile)
+	clustertest.RunCommand(t, o.Cluster, "receipt", "verify", "--genesis", o.GetGenesisFile(), receiptFile)
+	// A slow run can have had the later container certified too.
+	if response := o.getHTTP(participant, "/v1/receipt?container="+container); response.StatusCode != http.StatusOK {
+		require.Contains(t, response.Body, "before this company's removal")
+	}
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	require.NoError(t, o.StartAndWait(ctx, participant.Nodes...))
 	verifyReceipt(t, o.Cluster, participant, position)
