@@ -60,7 +60,7 @@ func (f *Forecast) FindEarliestTime(container *Container, isReversal bool) (int6
 }
 
 // projectTenures returns a Projection of the present custody, and of all that can include the event time unixMilli. It
-// may lack the forecast's remarks, and its movements in the present custody.
+// may lack the forecast's remarks, and its movements in the present custody. It has no encrypted details.
 func (f *Forecast) projectTenures(container *Container, unixMilli int64) (*Projection, error) {
 	unixMilli -= MaxClockSkew.Milliseconds()
 	cached := &f.cache.lastProjection
@@ -79,6 +79,7 @@ func (f *Forecast) projectTenures(container *Container, unixMilli int64) (*Proje
 		}
 		return isCovered
 	}
-	cached.projection, cached.err = f.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
+	public := f.getPublicReader()
+	cached.projection, cached.err = public.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
 	return cached.projection, cached.err
 }

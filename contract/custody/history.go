@@ -208,6 +208,13 @@ type HistoryReader struct {
 	outlineAccess outlineAccess
 }
 
+// getPublicReader returns a copy that decrypts nothing. Each entry can cost an HPKE attempt, if its sender chooses.
+func (r *HistoryReader) getPublicReader() *HistoryReader {
+	public := *r
+	public.Open = nil
+	return &public
+}
+
 // GetEntry returns the entry at index of container number, decrypted if possible.
 func (r *HistoryReader) GetEntry(number string, index uint64) (HistoryEntry, error) {
 	entry, err := readHistoryEntry(r.ReadEntry, number, index)
@@ -475,6 +482,7 @@ func (r *HistoryReader) FindEarliestTime(container *Container, isReversal bool) 
 	// An undated transfer takes its bound from the latest dated move before it, at any distance.
 	const initialTenureCount, growthFactor = 16, 4
 	var earliestTime int64
+	r = r.getPublicReader()
 	for searchedCount := initialTenureCount; ; searchedCount *= growthFactor {
 		// boundaryIndex is the oldest holder change of the search, or 0 if the search has read the whole history.
 		var boundaryIndex uint64

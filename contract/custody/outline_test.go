@@ -235,4 +235,9 @@ func TestSummaryDecryptsOnlyTheLatestMove(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, AccessUndecryptable, summary.Access)
 	require.Equal(t, []uint64{lastIndex}, openedIndexes)
+
+	// The bound that a write needs depends on no details.
+	_, err = reader.FindEarliestTime(new(s.getContainer()), false)
+	require.NoError(t, err)
+	require.Len(t, openedIndexes, 1)
 }

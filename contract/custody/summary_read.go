@@ -9,8 +9,7 @@ import (
 // ReadSummary returns the Summary of container number after the entry of its history at lastIndex. It decrypts only the
 // entries of the latest move, since the others' public fields suffice.
 func (r *HistoryReader) ReadSummary(number string, lastIndex uint64) (Summary, error) {
-	public := *r
-	public.Open = nil
+	public := r.getPublicReader()
 	projection, err := public.projectCustody(number, lastIndex, math.MaxInt64)
 	if err != nil {
 		return Summary{}, err
