@@ -57,7 +57,7 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 	command := &cobra.Command{
 		Use:   "verify --config FILE {DIRECTORY | --from-archive [--until TIME]}",
 		Short: "Prove that a backup can be restored, without contacting any node",
-		Long: "Restore the backup in a temporary directory, check every file and open the ledger.\n" +
+		Long: "Restore the backup in a temporary directory, check all that a restore needs and open the ledger.\n" +
 			"The command does not change the backup, and is safe while the company runs.\n\n" +
 			"Once in each archive.base_backup_interval, the leader reads back each chain's newest 16 archived segments\n" +
 			"and 16 older ones that it still holds, and replaces corrupt ones. If this command names another, delete its\n" +
