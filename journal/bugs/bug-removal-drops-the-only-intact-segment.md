@@ -11,6 +11,7 @@ has damage, which ends within seconds if another has the block, or if all lack t
 `--accept-lost-segments` skips the check.
 
 **A first fix** was content with one node that knew of no damage. An independent model that tested it passed it by restarting a damaged node.
+Another found that the second fix left out the active segment (`catchup.TestCheckOfLocalSegmentsCoversTheActiveOne`).
 
 **Limit.** A corrupt block that no remaining node has read yet, beyond about 200 MB, does not count. A node of 0.4.0 gives no response.
 

@@ -101,7 +101,7 @@ func checkMissingSegments(ctx context.Context, target *chain.Chain, sizes map[ui
 	}
 }
 
-// CheckLocalSegments checks the sealed segments on the local disk, until ctx ends. It first looks for missing
+// CheckLocalSegments checks the active and the other local segments, until ctx ends. It first looks for missing
 // files, which takes no read. The damage goes to storage.Options.OnSegmentDamage.
 func CheckLocalSegments(ctx context.Context, opened *storage.Storage) {
 	output := newPacedDiscarder(ctx)
@@ -110,7 +110,7 @@ func CheckLocalSegments(ctx context.Context, opened *storage.Storage) {
 		target := opened.GetChain(id)
 		sizes, _ := target.ListLocalSegments() // After an error, each segment counts as missing.
 		checkMissingSegments(ctx, target, sizes)
-		for number := range sizes {
+		for _, number := range slices.AppendSeq([]uint64{target.GetDurableSegmentCount()}, maps.Keys(sizes)) {
 			checks = append(checks, func() error { return target.CheckSegment(ctx, number, output) })
 		}
 	}

@@ -6,9 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/storagetest"
 	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
@@ -24,4 +26,18 @@ func TestScrubberWarnsOfAFailedRoundButNotOfACancelledOne(t *testing.T) {
 		require.Contains(t, runRounds(storage.ErrDamaged), "the background check of the storage failed")
 		require.Empty(t, runRounds(context.Canceled))
 	})
+}
+
+func TestCheckOfLocalSegmentsCoversTheActiveOne(t *testing.T) {
+	repairer, options := NewRepairer(), storagetest.GetOptions()
+	options.OnSegmentDamage = repairer.ReportDamage
+	fixture := storagetest.New(t, vfs.NewMem(), options)
+	fixture.WriteAndFlush(50)
+	CheckLocalSegments(t.Context(), fixture.Storage)
+	require.Zero(t, repairer.GetDamagedCount())
+
+	require.Zero(t, fixture.Storage.Private.GetDurableSegmentCount())
+	fixture.FlipBit("current/private/0000000000.segment")
+	CheckLocalSegments(t.Context(), fixture.Storage)
+	require.Equal(t, 1, repairer.GetDamagedCount())
 }

@@ -82,3 +82,20 @@ func TestRemovedNodeWithASlowClockKeepsNoCertificate(t *testing.T) {
 		require.True(t, leader.core.GetStatus().RemovalTimes[removed.name].After(c.certificateTime))
 	})
 }
+
+func TestRemovalIsNotDatedByTheSlowClockOfTheOnlyFollowerThatHasReported(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		removed := c.nodes[2]
+		removed.kill()
+		for _, node := range c.nodes[:2] {
+			node.kill()
+			node.start()
+		}
+		leader := c.waitForLeader()
+		c.listFollowers()[0].clockOffset = -time.Hour
+		c.runFor(2 * time.Second)
+		require.NoError(t, c.applyChange(leader, Change{ChangeRemoveNode, Member{Name: removed.name}}))
+		require.WithinDuration(t, c.now, leader.core.GetStatus().RemovalTimes[removed.name], time.Minute)
+	})
+}
