@@ -70,6 +70,8 @@ func TestFiltersAndDetailsShowWhatTheyHold(t *testing.T) {
 	tab.waitUntil(hasVisibility, "hidden")
 	tab.focusByTab("#dag a")
 	tab.waitUntil(hasVisibility, "visible")
+	tab.submitSearch(registration)
+	tab.waitForText("#dag .shared[aria-current=true]", "register")
 }
 
 func TestParticipantOnASlowLinkSaysThatItIsBehind(t *testing.T) {

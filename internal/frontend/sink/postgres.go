@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,6 +35,8 @@ type Postgres struct {
 
 	source               string
 	tables, stagedTables sqlTables
+	// waitingStreamCount counts the streams that have no connection.
+	waitingStreamCount *atomic.Int32
 	// minResponseTimeout replaces responseTimeout in tests.
 	minResponseTimeout time.Duration
 }
@@ -52,6 +55,7 @@ func (p *Postgres) Run(ctx context.Context) (err error) {
 	}
 	_ = connection.Close(ctx) // It has done nothing.
 	p.Logger.Info("copying to PostgreSQL", "source", p.source, "schema", p.Schema)
+	p.waitingStreamCount = new(atomic.Int32)
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.Go(func() error { return p.runStream(ctx, custodyStream, (*postgresSession).copyCustody) })
 	if !p.SkipsRecords {
@@ -76,6 +80,7 @@ func (p *Postgres) runStream(
 	ctx context.Context, stream string, copyStream func(*postgresSession, context.Context) error,
 ) error {
 	var previousErr error
+	p.waitingStreamCount.Add(1)
 	state := &streamState{writeTimeout: p.minResponseTimeout, listPageSize: maxListPageSize}
 	return retryWithBackoff(ctx, p.Logger.With("stream", stream), func() error {
 		connection, err := p.openConnection(ctx)
@@ -83,6 +88,8 @@ func (p *Postgres) runStream(
 			return err
 		}
 		defer connection.Close(ctx)
+		p.waitingStreamCount.Add(-1)
+		defer p.waitingStreamCount.Add(1)
 		session := &postgresSession{Postgres: p, streamState: state, connection: connection, stream: stream}
 		err = session.runTransaction(ctx, func() error { return session.loadCursor(ctx) })
 		if err == nil {

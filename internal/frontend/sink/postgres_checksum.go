@@ -53,14 +53,25 @@ func (t sqlTables) formatChecksum(stream string) string {
 func (p *Postgres) runVerifier(ctx context.Context) error {
 	state := &streamState{writeTimeout: p.minResponseTimeout}
 	var duration, previousDuration time.Duration
-	return retryWithBackoff(ctx, p.Logger.With("task", "comparison of checksums"), func() error {
-		connection, err := p.openConnection(ctx)
-		if err != nil {
-			return err
+	return retryWithBackoff(ctx, p.Logger.With("task", "comparison of checksums"), func() (err error) {
+		var connection *pgx.Conn
+		closeConnection := func() {
+			if connection != nil {
+				_, connection = connection.Close(ctx), nil // It has no changes to lose.
+			}
 		}
-		defer connection.Close(ctx)
+		defer closeConnection()
 		// A single slow scan, as on a server that stalls, does not lengthen the pause.
 		for err == nil && timing.Sleep(ctx, max(minScanPause, scanPauseFactor*min(duration, previousDuration))) {
+			if p.waitingStreamCount.Load() > 0 { // The role may have no connection to spare.
+				closeConnection()
+				continue
+			}
+			if connection == nil {
+				if connection, err = p.openConnection(ctx); err != nil {
+					return err
+				}
+			}
 			session := &postgresSession{Postgres: p, streamState: state, connection: connection, stream: custodyStream}
 			startTime := time.Now()
 			err = session.verifyChecksum(ctx)

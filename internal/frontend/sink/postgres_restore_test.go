@@ -1,12 +1,14 @@
 package sink_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -189,4 +191,35 @@ func TestWritesScanNoTableThatTheStatisticsShowAsEmpty(t *testing.T) {
 		scanCounts = tables.queryRows("SELECT (max(scan_count) - min(scan_count))::text FROM scans HAVING count(*) > 200")
 	}
 	require.Equal(t, []string{"0"}, scanCounts)
+}
+
+func TestCopyingAgainNeverDeletesARowThatStays(t *testing.T) {
+	tables, stopSink := startFilledSink(t)
+	stopSink()
+	// The trigger stands for a foreign key that a restore has yet to add.
+	tables.executeStatements(downgradeStatements + insertHoldStatement + `
+		CREATE FUNCTION refuse_deletion() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE foreign_key_violation; END';
+		CREATE TRIGGER refuse_deletion BEFORE DELETE ON containers FOR EACH ROW EXECUTE FUNCTION refuse_deletion()`)
+	tables.startSink()
+	tables.waitUntilEqualToAPI(3)
+}
+
+func TestRoleWithTwoConnectionsAndNoPrivilegeToCreateCopiesAgain(t *testing.T) {
+	tables, stopSink := startFilledSink(t)
+	stopSink()
+	role := "sink" + strings.ToLower(rand.Text())
+	tables.executeStatements(fmt.Sprintf("CREATE ROLE %s LOGIN CONNECTION LIMIT 2; GRANT USAGE ON SCHEMA %s TO %[1]s; "+
+		"GRANT ALL ON ALL TABLES IN SCHEMA %[2]s TO %[1]s", role, pgx.Identifier{tables.sink.Schema}.Sanitize()))
+	tables.sink.URL += "&user=" + role
+	for range 5 {
+		tables.executeStatements("UPDATE cursors SET cursor = ''; UPDATE records SET version = 1;" + insertHoldStatement)
+		stopSink = tables.startSink()
+		tables.waitUntilEqualToAPI(3)
+		stopSink()
+		deadline := time.Now().Add(clustertest.Timeout)
+		for len(tables.queryRows("SELECT pid::text FROM pg_stat_activity WHERE usename = '"+role+"'")) > 0 {
+			require.False(t, time.Now().After(deadline), "the sink's sessions have not ended")
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
 }

@@ -9,30 +9,39 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// A stream that copies again deletes its rows first, unless a user's data depends on them: a foreign key that refers to
-// its tables, or an added column. It then fills staged tables, and merges them once they are complete.
+// A stream that copies again fills staged tables, and merges them once they are complete. Deleting its rows first would
+// lose the values of added columns, and break or follow the foreign keys that refer to them, or that a restore is about
+// to add. It does that only if it may create no table, and finds neither. Staged tables are unlogged, so no publication
+// replicates them.
 
 const stagedPrefix = "nerova_staged_"
+
+// needsStaging runs in a transaction.
+func (s *postgresSession) needsStaging(ctx context.Context) (needsStaging bool, err error) {
+	columnCount, rowQueries := 0, []string{}
+	for _, name := range streamTables[s.stream] {
+		columnCount += len(strings.Fields(s.tables[name].keys + " " + s.tables[name].values))
+		rowQueries = append(rowQueries, "EXISTS (SELECT FROM "+s.tables[name].name+")")
+	}
+	query := "SELECT (" + strings.Join(rowQueries, " OR ") + `) AND (has_schema_privilege($3::text, 'CREATE') OR
+		EXISTS (SELECT FROM pg_constraint WHERE confrelid = ANY ($1::text[]::regclass[])) OR count(*) > $2)
+		FROM pg_attribute WHERE attrelid = ANY ($1::text[]::regclass[]) AND attnum > 0 AND NOT attisdropped`
+	err = s.queryRow(ctx, &needsStaging, query, s.listTableNames(s.tables), columnCount, s.Schema)
+	return needsStaging, err
+}
 
 // startCopy runs in a transaction. It empties the cursor, and the tables that the stream fills next.
 func (s *postgresSession) startCopy(ctx context.Context) error {
 	if err := s.dropStagedTables(ctx); err != nil {
 		return err
 	}
-	s.cursor, s.checksum = "", 0
-	const query = `SELECT EXISTS (SELECT FROM pg_constraint WHERE confrelid = ANY ($1::text[]::regclass[])) OR
-		count(*) > $2 FROM pg_attribute WHERE attrelid = ANY ($1::text[]::regclass[]) AND attnum > 0
-		AND NOT attisdropped`
-	columnCount := 0
-	for _, name := range streamTables[s.stream] {
-		columnCount += len(strings.Fields(s.tables[name].keys + " " + s.tables[name].values))
-	}
-	err := s.queryRow(ctx, &s.isStaged, query, s.listTableNames(s.tables), columnCount)
+	isStaged, err := s.needsStaging(ctx)
+	s.cursor, s.checksum, s.isStaged = "", 0, isStaged
 	for _, name := range streamTables[s.stream] {
 		table := s.tables[name]
 		statements := "DELETE FROM " + table.name // Unlike TRUNCATE, that blocks no reader.
 		if s.isStaged {
-			statements = fmt.Sprintf("CREATE TABLE %s AS SELECT %s, %s FROM %s WITH NO DATA; "+
+			statements = fmt.Sprintf("CREATE UNLOGGED TABLE %s AS SELECT %s, %s FROM %s WITH NO DATA; "+
 				"ALTER TABLE %[1]s ADD PRIMARY KEY (%[2]s)", s.stagedTables[name].name, table.keys, table.values, table.name)
 		}
 		if err == nil {
