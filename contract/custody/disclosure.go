@@ -56,6 +56,8 @@ func (o *Operation) validateDisclosure() error {
 			len(o.DisclosedKeys), MaxDisclosedKeyCount)
 	case o.ReaderRole > RolePrefixOwner:
 		return fmt.Errorf("reader role %d is unknown", o.ReaderRole)
+	case o.RemovedSenderID != 0 && (o.ReaderRole == 0 || len(o.DisclosedKeys) == 0):
+		return errors.New("disclose with a removed sender requires a reader role and a key")
 	case o.ReaderRole != 0 && slices.ContainsFunc(o.DisclosedKeys, isOtherEntry):
 		return errors.New("disclose with a reader role takes only the key of its reference")
 	}

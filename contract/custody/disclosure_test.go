@@ -159,3 +159,19 @@ func TestDisclosuresOfAThirdCompanyAreBounded(t *testing.T) {
 	require.Len(t, s.readProjection().Records, recordCount+2*RemarkAllowance)
 	s.commit(customs, Operation{Kind: KindHold})
 }
+
+func TestEachMemberSendsAPendingDisclosureOfARemovedCompanyOnce(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion5)
+	index, _ := s.executeSealed(customs, KindHold, true)
+	disclosure := newDisclosure(index, carrier, RoleParty, 1)
+	disclosure.RemovedSenderID = s.Config.GetMemberID(customs)
+	s.requireRejection(CodeNotDisclosable, port, disclosure)
+
+	s.removeMember(customs)
+	s.commit(insurer, disclosure)
+	s.requireRejection(CodeAlreadyDisclosed, insurer, disclosure)
+	s.commit(port, disclosure)
+	require.Len(t, s.listReceivedKeys(carrier, index), 2)
+	disclosure.Company = insurer
+	s.requireRejection(CodeNotDisclosable, port, disclosure)
+}

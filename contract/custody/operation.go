@@ -111,8 +111,9 @@ const (
 	hasGiver
 	hasHolderIndex
 	hasEditLimits
+	hasRemovedSender
 
-	version5Bits = hasGiver | hasHolderIndex | hasEditLimits
+	version5Bits = hasGiver | hasHolderIndex | hasEditLimits | hasRemovedSender
 	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
 		hasPrefixOwner | hasAtomicPosition
 	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer |
@@ -125,7 +126,7 @@ var fieldNames = []string{
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
-	"departure checked", "prefix owner", "atomic position", "giver", "holder index", "edit limits",
+	"departure checked", "prefix owner", "atomic position", "giver", "holder index", "edit limits", "removed sender",
 }
 
 const (
@@ -282,6 +283,8 @@ type Operation struct {
 	// a forecast index if that holder change is in the same request.
 	HolderIndex uint64
 	EditLimits  []EditLimit
+	// RemovedSenderID, unless 0, is the removed company whose PendingDisclosure the ReaderRole selects.
+	RemovedSenderID consortium.MemberID
 }
 
 // HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
@@ -390,6 +393,7 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked) |
 		selectBit(o.PrefixOwnerID != 0, hasPrefixOwner) | selectBit(o.GiverID != 0, hasGiver) |
 		selectBit(o.HolderIndex != 0, hasHolderIndex) | selectBit(len(o.EditLimits) > 0, hasEditLimits) |
+		selectBit(o.RemovedSenderID != 0, hasRemovedSender) |
 		selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
@@ -453,8 +457,10 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 		allowed |= hasGiver | hasHolderIndex
 	case KindHandoff, KindReceive, KindAccept:
 		allowed |= hasHolderIndex
-	case KindCorrect, KindDisclose:
+	case KindCorrect:
 		allowed |= hasEditLimits
+	case KindDisclose:
+		allowed |= hasEditLimits | hasRemovedSender
 	default:
 	}
 	return allowed | hasRejectionExpected

@@ -137,6 +137,9 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasEditLimits != 0 {
 		buffer = codec.AppendList(buffer, o.EditLimits, appendEditLimit)
 	}
+	if bits&hasRemovedSender != 0 {
+		buffer = codec.AppendUint(buffer, uint64(o.RemovedSenderID))
+	}
 	return buffer
 }
 
@@ -253,6 +256,9 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 		for range reader.ReadCount(MaxEditLimitCount) {
 			o.EditLimits = append(o.EditLimits, readEditLimit(reader))
 		}
+	}
+	if bits&hasRemovedSender != 0 {
+		o.RemovedSenderID = readMemberID(reader)
 	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0

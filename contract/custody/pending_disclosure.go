@@ -137,10 +137,16 @@ func (f *Forecast) IsDisclosedBySender(entry *HistoryEntry, recipient string) (b
 }
 
 // completePendingDisclosure executes a disclosure with a ReaderRole. It uses no allowance, because its entry has used
-// one. It has no key if the recipient is no member any more, or if there is none.
+// one. It has no key if the recipient is no member any more, or if there is none. Each member can send the key once
+// for a removed sender. The row then stays, because the contract cannot tell a reader from a liar.
 func (e *execution) completePendingDisclosure() contract.Outcome {
-	operation := &e.operation
-	key := EncodePendingDisclosureKey(e.Origin, operation.Reference, operation.ReaderRole)
+	operation, sender := &e.operation, e.Origin
+	if operation.RemovedSenderID != 0 {
+		if sender = e.Config.GetMemberName(operation.RemovedSenderID); sender == "" || e.Config.GetAnyMember(sender) != nil {
+			return contract.Reject(CodeNotDisclosable, "%d is not the id of a removed company", operation.RemovedSenderID)
+		}
+	}
+	key := EncodePendingDisclosureKey(sender, operation.Reference, operation.ReaderRole)
 	value, isPending := e.State.Get(key)
 	if !isPending {
 		return e.rejectRepeatedDisclosure()
@@ -154,9 +160,14 @@ func (e *execution) completePendingDisclosure() contract.Outcome {
 	case len(operation.DisclosedKeys) > 0 && e.Config.GetAnyMember(operation.Company) == nil:
 		return rejectNonMember(operation.Company)
 	}
-	e.State.Delete(key)
+	hasNewKey := e.storeDisclosedKeys()
+	if sender == e.Origin {
+		e.State.Delete(key)
+	} else if !hasNewKey {
+		return e.rejectRepeatedDisclosure()
+	}
 	e.output.Reference = cmp.Or(pending.correctedIndex, operation.Reference) // Feeds read the event from there on.
-	e.isOutsideHistory = !e.storeDisclosedKeys() || pending.isExcessRemark
+	e.isOutsideHistory = !hasNewKey || pending.isExcessRemark
 	return e.commit(ActionDisclosed)
 }
 

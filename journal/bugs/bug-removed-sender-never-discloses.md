@@ -8,11 +8,12 @@ owner had them as `UNAVAILABLE` for good. Under rule version 4, that could happe
 **Cause.** Only the sender's leader completed a pending disclosure. [Disclosing to the owner after the
 commit](bug-former-prefix-owner-reads-overtaken-operation.md) had extended that to every kind.
 
-**Fix.** After a removal, the leader of each other company in the entry's grant sends the key as an ordinary disclosure, which needs no
-rule. If no such company is left, the access is `UNDECRYPTABLE`.
+**Fix.** After a removal, the leader of each other company in the entry's grant sends the key. If no such company is left, the access is
+`UNDECRYPTABLE`. The first fix sent ordinary disclosures, and a tester showed that those stop at the reader's allowance of 32. Under rule version 5
+they name the removed sender instead, and use no allowance. Each member can send one for each pending row, so a liar blocks no reader.
 
-**Cost.** Those disclosures count among their sender's 32 for a container that it does not hold. The pending rows stay, and each node reads
-them once after its start, when it leads.
+**Cost.** The pending rows stay, and each node reads them once after its start, when it leads. Under rule version 4 the allowance still applies.
 
-**Tests.** `TestOtherReadersSendThePendingDisclosuresOfARemovedCompany`. `TestEntryThatOnlyARemovedCompanyReadsReachesItsOtherReaders` is
-expected to fail: no member has that key, and a removal cannot wait for a company that is down or dishonest.
+**Tests.** `TestOtherReadersSendThePendingDisclosuresOfARemovedCompany`, `TestDisclosuresOfARemovedCompanyUseNoAllowance`,
+`TestEachMemberSendsAPendingDisclosureOfARemovedCompanyOnce`. `TestEntryThatOnlyARemovedCompanyReadsReachesItsOtherReaders` is expected to fail: no
+member has that key, and a removal cannot wait for a company that is down or dishonest.

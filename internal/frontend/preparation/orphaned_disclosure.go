@@ -15,7 +15,7 @@ import (
 )
 
 // A removed company cannot send its pending disclosures. The leader of each other reader of such an entry sends the key
-// instead, as an ordinary disclosure. The pending row stays, because the contract cannot tell a reader from a liar.
+// instead. Under rule version 4 that is an ordinary disclosure, which uses its allowance.
 
 // runOrphanedDisclosures sends those disclosures while this node leads, until Lifetime ends.
 func (p *Preparer) runOrphanedDisclosures(logger *slog.Logger) {
@@ -101,7 +101,7 @@ func (p *Preparer) encodeOrphanedDisclosure(
 	if err == nil && entry.Access == custody.AccessUnavailable && len(readers) == 0 {
 		err = fmt.Errorf("%w: the grant of entry %d cannot be read at present", service.ErrUnavailable, entry.Index)
 	}
-	if key == nil || entry.DisclosedBy != 0 || entry.Output.IsExcessRemark || slices.Contains(readers, recipient) {
+	if key == nil || entry.DisclosedBy != 0 || slices.Contains(readers, recipient) {
 		return nil, err
 	}
 	receivedKeys := custody.ReceivedKeyReader{State: source.Query.GetState(custody.Name), Recipient: recipient}
@@ -117,6 +117,11 @@ func (p *Preparer) encodeOrphanedDisclosure(
 	operation := custody.Operation{
 		Kind: custody.KindDisclose, Container: pending.Container, Company: recipient,
 		DisclosedKeys: []custody.DisclosedKey{wrapped},
+	}
+	if keyring.Config.HasRuleVersion(consortium.RuleVersion5) {
+		operation.ReaderRole, operation.RemovedSenderID = pending.Role, keyring.Config.GetMemberID(entry.Origin)
+	} else if entry.Output.IsExcessRemark {
+		return nil, nil // The contract would reject it.
 	}
 	operation.SetDefaultReference(keyring.Config, pending.Index)
 	return operation.Encode()

@@ -11,7 +11,9 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/receipt"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
@@ -67,4 +69,20 @@ func TestEntryThatOnlyARemovedCompanyReadsReachesItsOtherReaders(t *testing.T) {
 	require.Contains(t,
 		[]nerovav1.DetailsAccess{nerovav1.DetailsAccess_UNDECRYPTABLE, nerovav1.DetailsAccess_DECRYPTED}, access)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, access) })
+}
+
+func TestDisclosuresOfARemovedCompanyUseNoAllowance(t *testing.T) {
+	movements := make([]*nerovav1.Transaction, custody.DisclosureAllowance+1)
+	for index := range movements {
+		movements[index] = newMovement("INSP", 0)
+	}
+	s, results := commitAndRemoveParticipant(t, movements...)
+	for _, result := range results {
+		require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, result))
+	}
+	s.commit(carrier, newDisclosure(results[0], customs))
+	document, err := s.clients[rival].GetReceipt(t.Context(), &nerovav1.GetReceiptRequest{Container: s.number})
+	require.NoError(t, err)
+	_, err = receipt.Verify(s.readGenesis(), document)
+	require.NoError(t, err)
 }

@@ -118,20 +118,22 @@ def _read_format_2(reader: Reader, bits: int, payload: CustodyPayload) -> None:
         payload.disclosed_indexes = tuple(reader.read_list(_read_disclosed_index))
     if has_bit(bits, 24):
         reader.read_byte()  # The reader role of an automatic disclosure.
-    _skip_version_5_conditions(reader, bits)
+    _skip_version_5_fields(reader, bits)
     if has_bit(event_bits, 3):
         payload.details = read_details(reader)
     elif is_encrypted:
         payload.details = None
 
 
-def _skip_version_5_conditions(reader: Reader, bits: int) -> None:
+def _skip_version_5_fields(reader: Reader, bits: int) -> None:
     if has_bit(bits, 28):
         reader.read_uint()  # The id of the giver for which a movement was encrypted.
     if has_bit(bits, 29):
         reader.read_uint()  # The last holder change that the sender's node had read.
     if has_bit(bits, 30):
         reader.read_list(lambda limits: [limits.read_uint() for _ in range(3)])
+    if has_bit(bits, 31):
+        reader.read_uint()  # The id of the removed company that owed this disclosure.
 
 
 def _skip_grant(reader: Reader, event_bits: int) -> bool:
