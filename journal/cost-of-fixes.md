@@ -72,3 +72,9 @@ The host took the most processor time in the first pair of runs. At 250,000 for 
 against 55 / 190, 32 / 139 and 34 / 145. Processor time is unchanged. The handoff p99 at the high rates was higher in five of six pairs, but the ranges overlap.
 
 On a busier host at 44,000, the same code had 40 / 159, 17 / 81 and 16 / 69 on 13.5 to 13.8 cores. Release 0.1.0, which syncs once, had 28 / 134, 16 / 64 and 9 / 36 on 11.0 to 12.6.
+
+## The second sync, and rule version 5
+
+The [manual](../docs/performance.md#one-machine) has the runs of `a5e7dec2`, with rule version 5 and an end marker of three blocks. Before those two, `12a67995` had
+16 / 78, 16 / 83, 18 / 100 and 27 / 127, and with 3 ms syncs 27 / 148, 29 / 161, 32 / 172 and 34 / 180. On a quiet host they thus cost nothing that these runs can show,
+and the difference to 0.4.0 remains that of the second sync. The standard mix reserves no prefix, so it omits the disclosure that version 5 sends to a prefix's owner.
