@@ -311,13 +311,13 @@ func (e *epoch) relayAttachments() {
 // so they cannot keep it above maxRelayDebt.
 func (e *epoch) getOwnQuotaDebt() time.Duration {
 	cursor := &e.sequence.getCursors()[e.group.self]
-	debt := max(0, cursor.ordinaryAt-e.now)
+	paidAt := cursor.ordinaryAt
 	for _, batch := range e.batches.sender.own {
-		if batch.Number > cursor.number {
-			debt += batch.cost.ordinaryTime
+		if batch.Number > cursor.number { // It accrues from its creation, so an outage adds no debt.
+			paidAt = max(paidAt, batch.arrivedAt) + batch.cost.ordinaryTime
 		}
 	}
-	return debt
+	return max(0, paidAt-e.now)
 }
 
 // hasQuotaForAttachments reports whether a carrier would wait no longer than the company's own next request may. Its

@@ -263,3 +263,16 @@ func TestQuotaDebtIncludesTheBatchesThatWaitForIt(t *testing.T) {
 		require.Greater(t, status.QuotaDebt, origin.latencies[1]+2*time.Second)
 	})
 }
+
+func TestQuotaDebtFallsDuringAnOutage(t *testing.T) {
+	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
+		n.stopAgents(2, 3)
+		origin := n.companies[1]
+		for range 20 {
+			origin.submitPayloads(origin.makeHandoffs(3000)...)
+			n.runFor(time.Second)
+		}
+		require.Equal(t, 20, origin.core.GetStatus().PendingBatchCount)
+		require.Zero(t, origin.core.GetStatus().QuotaDebt)
+	})
+}

@@ -9,5 +9,8 @@ and took the ordering of any batch as proof of a debt under 1 s, although a stat
 
 **Fix.** The leader holds its own requests by the agent's figure, and only a batch with an ordinary cost bounds a node's estimate.
 
+**Regression.** That figure first counted each unordered batch in full, so an outage ended in refusals once 3 s of quota were waiting. An independent model that tested the fix found that.
+A batch's cost now accrues from its creation (`agent.TestQuotaDebtFallsDuringAnOutage`).
+
 **Tests.** `agent.TestQuotaDebtIncludesTheBatchesThatWaitForIt` and `admission.TestOrderedBatchWithoutOrdinaryCostForgivesNoDebt`. We could not
 starve a participant in the simulator, whose clients retry only every 300 ms.
