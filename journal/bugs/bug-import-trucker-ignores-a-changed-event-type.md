@@ -7,5 +7,7 @@ dropped its new trucker. A move that a manual correction had made a gate-in shar
 
 **Fix.** The last row with an event type decides, and the reconciler lets the entry's own type override that. A correction to an arrival clears the
 outside party if that is a trucker, or that of a departure. Arrivals that are already recorded do not change.
+A departure's row with a new outside party is held as `ledger_changed` if a manual correction has made its entry an arrival, which the first fix missed.
+An arrival's row keeps its trucker private whatever its entry has become.
 
-**Test.** `TestTruckerFollowsThePresentEventTypeOfItsMove`.
+**Tests.** `TestTruckerFollowsThePresentEventTypeOfItsMove`, `TestDepartureRowAddsNoTruckerToAManuallyCorrectedArrival`.

@@ -132,3 +132,25 @@ func TestTruckerFollowsThePresentEventTypeOfItsMove(t *testing.T) {
 		})
 	}
 }
+
+func TestDepartureRowAddsNoTruckerToAManuallyCorrectedArrival(t *testing.T) {
+	const row = "container,event_type,event_time,Trucker,ticket\n#,GTOT,2026-07-05 09:00,Smit,T1"
+	m := startMembers(t, consortium.LatestRuleVersion)
+	for expected, decision := range map[string]*options{"GTOT,Smit": {Apply: true}, "GTIN,": {Discard: true}} {
+		m.runTripAtPort(t, expected, func(r *trip) {
+			r.importTruckerRow("GTOT,2026-07-05 08:00,")
+			r.commit(r.port, client.Correct, &client.Custody{Reference: r.getContainer().Position, EventType: "GTIN"})
+			response, err := r.port.Import(r.t.Context(), completeRequest(strings.ReplaceAll(row, "#", r.number),
+				&options{Identity: "column:ticket", Column: []string{"outside_party=Trucker"}, Timezone: "UTC"}))
+			require.NoError(r.t, err)
+			require.Equal(r.t, "ledger_changed", response.Rows[0].Code)
+			require.Empty(r.t, r.listEvents()[0].OutsideParty)
+			decision.Resolve = response.Rows[0].Fact
+			_, err = r.port.Import(r.t.Context(), decision)
+			require.NoError(r.t, err)
+			event := r.listEvents()[0]
+			require.Equal(r.t, expected, event.EventType+","+event.OutsideParty)
+			r.requireWaitingCount(0)
+		})
+	}
+}

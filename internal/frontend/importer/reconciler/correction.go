@@ -198,7 +198,7 @@ func (t *task) classifyDifferences(actual *resolver.Values) (changed, conflictin
 		case isApplied && t.Values.GetField(field) == "":
 		case actual.HasEqualField(applied, field) || (isLatestProposal && countStatedFields(proposal, field) > 0):
 			changed = append(changed, field)
-		case isApplied:
+		case isApplied && (field != resolver.FieldEventType || !t.addsOutsidePartyToArrival(actual)):
 			overridden = append(overridden, field)
 		case t.isForced():
 			changed = append(changed, field)

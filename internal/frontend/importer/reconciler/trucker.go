@@ -38,3 +38,11 @@ func (t *task) decideUntypedTrucker() {
 	}
 	t.setValues(values)
 }
+
+// addsOutsidePartyToArrival reports whether a CSV row of another event type has a new outside party for an entry with
+// actual, which is an arrival. That party can be a trucker, so the row cannot be sent without its event type.
+func (t *task) addsOutsidePartyToArrival(actual *resolver.Values) bool {
+	party, rowType := t.Values.OutsideParty, t.Latest.Values.EventType
+	return !t.Latest.IsMessage() && rowType != "" && !isArrivalType(rowType) && isArrivalType(actual.EventType) &&
+		party != "" && party != actual.OutsideParty && party != t.anchor.Binding.Applied.OutsideParty
+}

@@ -30,6 +30,7 @@ type Field int
 
 // The fields that need special handling, and the number of all fields.
 const (
+	FieldEventType    Field = 0
 	FieldEventTime    Field = 1
 	FieldSeals        Field = 4
 	FieldOutsideParty Field = 6
