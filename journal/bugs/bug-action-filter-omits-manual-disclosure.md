@@ -6,6 +6,7 @@
 
 **Cause.** `ListChanges` examined only automatic disclosures.
 
-**Fix.** Every action selects the upserts that a manual disclosure makes to entries of that action.
+**Fix.** Every action selects the upserts that a manual disclosure makes to entries of that action. A second tester found that `corrected` still missed them,
+and the keys that another reader sends for a removed company; it now selects those of every corrected event.
 
 **Tests.** `TestActionSelectsTheManualDisclosureOfItsEntries`.

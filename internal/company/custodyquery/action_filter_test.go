@@ -18,13 +18,17 @@ func TestActionSelectsTheManualDisclosureOfItsEntries(t *testing.T) {
 	clustertest.Commit(t, holder, client.Register(&client.Custody{Container: number}))
 	movement := clustertest.Commit(t, holder,
 		client.Movement(&client.Custody{Container: number, EventType: "INSP", Remark: "dent"}))
+	clustertest.Commit(t, holder,
+		client.Correct(&client.Custody{Container: number, Reference: movement.Position, Remark: "deep dent"}))
 	hold := clustertest.Commit(t, newClient(3), client.Hold(&client.Custody{Container: number, Remark: "X-ray"}))
 	cursor := clustertest.WaitForDisclosures(t, holder, hold.Position)
 	for _, reference := range []string{movement.Position, hold.Position} {
 		clustertest.Commit(t, holder,
 			client.Disclose(&client.Custody{Container: number, Reference: reference, To: "carrier2"}))
 	}
-	for action, expected := range map[string][]string{"held": {"X-ray"}, "moved": {"dent"}, "transferred": nil} {
+	for action, expected := range map[string][]string{
+		"held": {"X-ray"}, "moved": {"deep dent"}, "corrected": {"deep dent"}, "transferred": nil,
+	} {
 		page, err := reader.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{
 			View: nerovav1.View_EVENTS, Action: []string{action}, After: cursor, MinimumPosition: cursor, Linearizable: true,
 		})

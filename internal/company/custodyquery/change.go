@@ -57,6 +57,18 @@ func (f *ChangeFilter) matchesAction(name string) bool {
 	return len(f.Actions) == 0 || slices.Contains(f.Actions, name)
 }
 
+// matchesDetailsOf reports whether the filter selects the entry that puts the details of one with action into effect.
+func (f *ChangeFilter) matchesDetailsOf(action custody.Action) bool {
+	switch action {
+	case custody.ActionOffered, custody.ActionRequested:
+		action = custody.ActionAccepted
+	case custody.ActionCorrectionProposed:
+		action = custody.ActionCorrected
+	default:
+	}
+	return f.matchesAction(action.String())
+}
+
 func (f *ChangeFilter) matchesParty(entry *custody.HistoryEntry) bool {
 	return f.Party == "" || f.Party == entry.Origin || f.Party == entry.Output.Holder || f.Party == entry.GetOtherParty()
 }
@@ -70,7 +82,8 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 		return nil, err
 	}
 	mayCompleteEntry := action == custody.ActionDisclosed && (entry.Operation.ReaderRole == 0 ||
-		filter.matchesAction(custody.ActionHeld.String()) || filter.matchesAction(custody.ActionRemarked.String()))
+		slices.ContainsFunc([]custody.Action{custody.ActionHeld, custody.ActionRemarked, custody.ActionCorrected},
+			filter.matchesDetailsOf))
 	if (filter.Container != "" && filter.Container != number) || (!hasAction && !mayCompleteEntry) ||
 		(entry.IsSelfContained() && !filter.matchesParty(entry)) {
 		return nil, nil
@@ -117,7 +130,8 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 		changes[index].Sequence = index + 1
 	}
 	return slices.DeleteFunc(changes, func(change Change) bool {
-		completesEntry := change.Record != nil && filter.matchesAction(change.Record.Output.Action.String())
+		completesEntry := change.Record != nil && (filter.matchesDetailsOf(change.Record.Output.Action) ||
+			(len(change.Record.CorrectedBy) > 0 && filter.matchesDetailsOf(custody.ActionCorrected)))
 		return !change.hasParty || (!hasAction && !completesEntry)
 	}), err
 }
@@ -134,15 +148,7 @@ func (s *Source) hasSelectedAction(entry *custody.HistoryEntry, filter *ChangeFi
 		return false, err
 	}
 	disclosed, err := custody.DecodeHistoryEntry(operation.Reference, &stored)
-	action := disclosed.Output.Action
-	switch action { // The details of these take effect with the answer.
-	case custody.ActionOffered, custody.ActionRequested:
-		action = custody.ActionAccepted
-	case custody.ActionCorrectionProposed:
-		action = custody.ActionCorrected
-	default:
-	}
-	return filter.matchesAction(action.String()) && !disclosed.Operation.Kind.IsDisclosedAfterCommit(), err
+	return filter.matchesDetailsOf(disclosed.Output.Action) && !disclosed.Operation.Kind.IsDisclosedAfterCommit(), err
 }
 
 // selectsContainerChange reports whether filter.Party selects the change that entry makes to its container's row.
