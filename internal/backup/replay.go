@@ -37,10 +37,12 @@ func (s *settings) replaySourceLog(
 ) (err error) {
 	if hasLostIDs {
 		// An id that was dated ahead must not make the company refuse new ones.
-		defer copied.ExpireUnknownIDs(slices.MinFunc([]time.Time{copied.GetLastIDTime(), time.Now()}, time.Time.Compare))
+		lastIDTime := copied.GetLastIDTime()
+		expiredTime := slices.MinFunc([]time.Time{lastIDTime, time.Now()}, time.Time.Compare)
+		defer copied.ExpireUnknownIDs(expiredTime)
 		defer func() {
 			if err == nil {
-				err = copied.ExpireRepeatedWrites(ctx, time.Duration(s.Config.RequestIDWindow))
+				err = copied.ExpireRepeatedWrites(ctx, time.Duration(s.Config.RequestIDWindow), expiredTime, lastIDTime)
 			}
 		}()
 	}

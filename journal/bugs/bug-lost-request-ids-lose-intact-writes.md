@@ -24,6 +24,10 @@ the company refuses an unknown undated id as expired if its request starts with 
 their own ids for a day. The rows exist only after a restore, which starts apply rules 6. Each undated private request costs one more lookup, and a new
 request that equals a lost one needs a UUIDv7 during that window.
 
+**Ids that are dated ahead.** An independent model that tested requests found that these ran again too, because the refusal by date ends at the restore.
+A permanent row now has the last lost date. An unknown id up to it is refused if its request starts with a lost transaction, or once its date is a
+quarter of the window ago (`TestLostRequestIDThatIsDatedAheadRunsOnceAcrossARestore`).
+
 **Still open.** The [last 100 ms before a crash, and undated shared ids](../limits-without-a-fix.md).
 
 **Tests.** `e2e.TestRestoreWithoutRequestIDsKeepsEveryWriteAndRepeatsNone`, `TestRestoreWithoutRequestIDsKeepsTheWritesBeforeManyRetries`,

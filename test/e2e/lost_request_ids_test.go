@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/api/requestid"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -118,6 +120,20 @@ func TestLostRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore(t *testing.T) {
 	require.Equal(t, expected, record.GetPosition())
 	c.putWithID(reader, "another undated", "another key")
 	c.putWithID(reader, client.NewRequestID(), "key")
+}
+
+func TestLostRequestIDThatIsDatedAheadRunsOnceAcrossARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	idTime := time.Now().Add(12 * time.Hour)
+	lostID := requestid.New(idTime)
+	c.putWithID(c.connect(c.Companies[0].Profile), lostID, "key")
+	reader := c.restoreWithoutRequestIDs(func(sender *client.Client) { c.putWithID(sender, client.NewRequestID(), "new") })
+
+	_, err := reader.SubmitWithID(c.newContext(), lostID, client.Put("key", []byte("1")))
+	require.ErrorContains(t, err, "expired")
+	c.putWithID(reader, client.NewRequestID(), "another key")
+	c.putWithID(reader, requestid.New(idTime.Add(time.Minute)), "key")
 }
 
 func TestLostSharedRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"sort"
 	"time"
 
@@ -15,10 +16,14 @@ import (
 // A lost id without a date cannot be recognized, but the transactions of its request are in the chain. A restore
 // therefore stores a row for each recent private transaction that no id covers. For one request window, an unknown
 // undated id is refused as expired if its request starts with such a transaction. The rows are those of undated ids
-// that no client can send.
+// that no client can send. They also cover the lost UUIDv7 ids that are dated after the restore, since refusing all ids
+// of such dates would refuse the new ones.
 
 // lostWritesKey has a row while any key that it prefixes has one.
 const lostWritesKey RequestKey = "\xfe"
+
+// lateIDsKey has a permanent row whose Digest starts with the last date of those ids, in big endian.
+const lateIDsKey RequestKey = "\xfd"
 
 // lostWritesPerFlush bounds the memory of ExpireRepeatedWrites.
 const lostWritesPerFlush = 1 << 18
@@ -28,7 +33,22 @@ func makeLostWriteKey(transaction ledger.Transaction) RequestKey {
 	return lostWritesKey + RequestKey(digest[:len(RequestDigest{})])
 }
 
-// mayRepeatLostRequest takes a request whose undated id is unknown.
+func (t *requestTable) getLateIDTime() int64 {
+	if t.lateIDTime == nil {
+		row, _ := t.find(lateIDsKey)
+		t.lateIDTime = new(int64(binary.BigEndian.Uint64(row.Digest[:])))
+	}
+	return *t.lateIDTime
+}
+
+// mayBeLostLateID takes a request whose UUIDv7 id is unknown. The rows of the transactions last for one window, so an
+// id that is too old to be a new one is refused without them.
+func (t *requestTable) mayBeLostLateID(request *Request, idTime int64) bool {
+	return t.usesBuckets && idTime <= t.getLateIDTime() &&
+		(idTime < t.clock.trustedTime-t.stamp.window/4 || t.mayRepeatLostRequest(request))
+}
+
+// mayRepeatLostRequest takes a request whose id is unknown.
 func (t *requestTable) mayRepeatLostRequest(request *Request) bool {
 	if request.Scope != contract.Private || request.Count == 0 || !t.usesBuckets {
 		return false
@@ -42,15 +62,26 @@ func (t *requestTable) mayRepeatLostRequest(request *Request) bool {
 }
 
 // ExpireRepeatedWrites stores those rows for the entries of the last window. It is for a replica that has lost ids,
-// and that nothing else uses meanwhile.
-func (r *Replica) ExpireRepeatedWrites(ctx context.Context, window time.Duration) error {
+// and that nothing else uses meanwhile. lastIDTime is GetLastIDTime at the loss, and ExpireUnknownIDs covers the ids up
+// to expiredTime.
+func (r *Replica) ExpireRepeatedWrites(
+	ctx context.Context, window time.Duration, expiredTime, lastIDTime time.Time,
+) error {
 	requests, size := &r.requests, r.storage.Private.GetSize()
-	if !requests.usesBuckets || requests.clock.undatedEnd <= requests.clock.firstUndatedBucket {
+	hasLateIDs := lastIDTime.After(expiredTime)
+	if !requests.usesBuckets || !hasLateIDs && requests.clock.undatedEnd <= requests.clock.firstUndatedBucket {
 		return nil // It had no undated private id.
+	}
+	if hasLateIDs {
+		late := RequestState{Phase: PhaseExpired, Scope: contract.Shared}
+		binary.BigEndian.PutUint64(late.Digest[:], uint64(max(requests.getLateIDTime(), lastIDTime.UnixMilli())))
+		requests.store(lateIDsKey, late)
+		requests.lateIDTime = nil
 	}
 	start := r.findFirstEntrySince(ctx, time.Now().Add(-window))
 	covered, undatedCount, err := r.listCoveredEntries(start, size)
-	if err != nil || start >= requests.counts.start.private && undatedCount >= requests.counts.undated.sumCounts() {
+	hasUndatedIDs := start >= requests.counts.start.private && undatedCount >= requests.counts.undated.sumCounts()
+	if err != nil || hasUndatedIDs && !hasLateIDs {
 		return err
 	}
 	row := RequestState{Phase: PhaseExpired, Scope: contract.Private, FirstIndex: size}

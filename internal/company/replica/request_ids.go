@@ -93,10 +93,12 @@ type requestTable struct {
 	// stamp is that of the log entry that is being applied.
 	stamp    stampMilliseconds
 	key, row []byte
+	// lateIDTime, unless nil, caches the row of lateIDsKey.
+	lateIDTime *int64
 }
 
 func (t *requestTable) attachStore(rows *state.Store) {
-	t.rows = rows
+	t.rows, t.lateIDTime = rows, nil
 	t.dropExpiredBuckets()
 }
 
@@ -205,7 +207,7 @@ func (t *requestTable) admit(request *Request) (known RequestState, isAdmitted b
 		}
 		return RequestState{}, request.ExpiryBucket >= t.version1.head
 	}
-	if idTime <= t.getForgottenTime() {
+	if idTime <= t.getForgottenTime() || t.mayBeLostLateID(request, idTime) {
 		return expired, false
 	}
 	if !t.usesBuckets && idTime < t.stamp.time-t.stamp.window {
