@@ -88,6 +88,12 @@ func (l layout) verifyClone(ctx context.Context, options Options, acceptsDamage 
 	}
 	if err == nil {
 		err = opened.checkArchivedSegments(ctx, options)
+		// A repair can fetch missing shared segments, which is worth its time only if no private one is missing.
+		sizes, _ := opened.Private.ListLocalSegments() // checkArchivedSegments has reported a failure.
+		if errors.Is(err, ErrDamaged) && options.Archives[SharedChain] == nil &&
+			uint64(len(sizes)) == opened.Private.GetDurableSegmentCount() {
+			err = fmt.Errorf("the %s %w: %w", SharedChain, ErrChainDamaged, err)
+		}
 	}
 	return errors.Join(err, opened.Close(), durable.SyncDirectory(l.fs, l.directory))
 }

@@ -60,6 +60,19 @@ func TestCloneReplacesAMissingActiveSharedSegment(t *testing.T) {
 	}
 }
 
+func TestCloneFetchesAMissingSealedSharedSegment(t *testing.T) {
+	options := storagetest.GetOptions()
+	fixture := storagetest.New(t, vfs.NewMem(), options)
+	fixture.WriteAndFlush(540)
+	require.NoError(t, fixture.Storage.Close())
+	require.NoError(t, fixture.FS.Rename(storagetest.Directory, "source"))
+	require.NoError(t, fixture.FS.Remove("source/current/shared/0000000000.segment"))
+	options.FetchShared = fetchSharedEntries
+	require.NoError(t, storage.Clone(t.Context(), fixture.FS, "source", storagetest.Directory, options))
+	fixture.Reopen()
+	fixture.RequireWrites(540)
+}
+
 // copyingArchive is a directoryArchive that also supplies repairs.
 type copyingArchive struct{ directoryArchive }
 

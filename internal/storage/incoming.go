@@ -187,11 +187,14 @@ func (i *Incoming) WriteLeastDamagedSegment(
 	return i.chains[id].WriteLeastDamagedSegment(ctx, segment, localCopies, remoteCopies)
 }
 
-// WriteRemainder is chain.Copy.WriteRemainder for the local copies and remoteCopies.
+// WriteRemainder is chain.Copy.WriteRemainder for the local, remote and archived copies.
 func (i *Incoming) WriteRemainder(
 	ctx context.Context, id ChainID, segment chain.Segment, remoteCopies []chain.OpenCopyFunc,
 ) (digest string, _ error) {
 	localCopies := i.layout.listLocalCopies(i.layout.listLocalNames(), id, segment.Number)
+	if archive := i.options.Archives[id]; archive != nil {
+		remoteCopies = append(slices.Clip(remoteCopies), chain.GetArchivedCopy(ctx, archive, segment))
+	}
 	return i.chains[id].WriteRemainder(ctx, segment, slices.Concat(localCopies, remoteCopies))
 }
 

@@ -9,6 +9,12 @@
 **Fix:** It looks up each one, and reads the archive's copy before it drops its own. It keeps or fetches a segment that the archive has lost, and otherwise
 counts it and says so. In an outage of the archive, it keeps its files.
 
+An independent model that tested this fix found that a corrupt first chunk of the object made each run fail with a transfer error. The archive's own answer now
+counts as the report of the loss, and its readable rest as a copy (`TestBackupKeepsWhatRemainsOfACorruptArchivedSegment`).
+
+That model also showed that a run in an outage drops the start of an archived segment, which the previous backup had as its active one. We left that: a backup omits archived
+segments by design, the nodes have read the object back, and failing instead would stop the backups for the whole outage.
+
 **Cost:** One lookup for each archived segment in each run, and a second download of each segment that the backup drops.
 
 **Test:** `TestBackupKeepsOrCountsASegmentThatTheArchiveHasLost`.

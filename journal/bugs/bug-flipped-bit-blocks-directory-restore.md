@@ -10,7 +10,8 @@
 sealed segment that stays damaged needs the flag. `backup verify` without the flag still fails, because the backup should be repaired while the nodes run.
 
 An independent model that tested this fix found two more bits that still stopped the restore: one in the catalog record of an archived segment, and one in the
-header of the active shared segment. The record now follows from the archive's segments too, and the header from another company's proof.
+header of the active shared segment. The record now follows from the archive's segments too, and the header from another company's proof. Without an archive, a missing sealed
+shared segment is fetched too (`TestCloneFetchesAMissingSealedSharedSegment`).
 
 **Test:** `TestCloneRepairsTheCatalogRecordOfAnArchivedSegment`, `TestCloneReplacesAMissingActiveSharedSegment`,
 `TestCloneRepairsTheSharedChainAndTheCatalogs`, `TestCloneOfALostPrivateBlockNeedsConsent`,

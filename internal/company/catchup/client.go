@@ -273,10 +273,10 @@ func (j *fetchJob) keepDamagedSegment(ctx context.Context, segment listedSegment
 }
 
 // keepRemainder takes what is left of a segment that has lost its header, its index or its whole file. It requires that
-// the snapshot's source has lost that too, so that a failed download drops nothing.
+// the snapshot's source or the archive has reported that loss, so that a failed download drops nothing.
 func (j *fetchJob) keepRemainder(ctx context.Context, segment listedSegment) bool {
 	sent := request{kind: requestSegment, segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}
-	if !j.isDamagedAtSource(ctx, sent, segment.Segment) {
+	if (!segment.isArchived || segment.Size > 0) && !j.isDamagedAtSource(ctx, sent, segment.Segment) {
 		return false
 	}
 	copies := j.listRemoteCopies(ctx, j.target.Sources, request{segment: sent.segment}, func(int) {})

@@ -198,3 +198,40 @@ func TestBackupIsNotReplacedByOneThatLacksItsEntries(t *testing.T) {
 		}
 	}
 }
+
+// brokenReadArchive fails each read by range, as one does in a corrupt chunk of an encrypted object.
+type brokenReadArchive struct{ directoryArchive }
+
+type brokenReadFile struct{ chain.SegmentFile }
+
+func (a brokenReadArchive) OpenSegment(ctx context.Context, segment chain.Segment) (chain.SegmentFile, error) {
+	file, err := a.directoryArchive.OpenSegment(ctx, segment)
+	return brokenReadFile{file}, err
+}
+
+func (brokenReadFile) ReadAt(context.Context, []byte, int64) error { return storage.ErrDamaged }
+
+func TestBackupKeepsWhatRemainsOfACorruptArchivedSegment(t *testing.T) {
+	const name = "private/0000000000.segment"
+	company := newCompany(t, map[string]int{"source": 500})
+	source, backup := company["source"], storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+	backup.WriteAndFlush(1)
+	require.NoError(t, source.FS.MkdirAll("archive/private", 0o700))
+	damaged := readWholeFile(t, source.FS, currentPath+name)
+	damaged[0] ^= 1
+	damaged[len(damaged)/2] ^= 1
+	require.NoError(t, durable.WriteBytes(source.FS, "archive/"+name, damaged))
+	require.NoError(t, source.FS.Remove(currentPath+name))
+	archive := brokenReadArchive{directoryArchive{fs: source.FS}}
+	source.Options.Archives[storage.PrivateChain], backup.Options.Archives[storage.PrivateChain] = archive, archive
+	source.Reopen()
+	backup.Reopen()
+	progress, err := company.newClient(t, backup).Fetch(t.Context(), Target{
+		Sources: []string{"source"}, MustVerifyLocal: true, MustCheckArchive: true,
+		AcceptsDamagedSegments: true, MustKeepAllIntactBlocks: true,
+	})
+	require.NoError(t, err)
+	require.Len(t, progress.DamagedSegmentDigests, 1)
+	installCopy(t, backup)
+	require.Equal(t, damaged, readWholeFile(t, backup.FS, currentPath+name))
+}
