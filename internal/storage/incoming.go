@@ -115,7 +115,10 @@ func (i *Incoming) ListSkippedSegments(id ChainID) []SegmentSize {
 
 // CanSkipSegment looks up one of ListSkippedSegments, and reads it if the copy would replace a local file of it. If the
 // archive has lost it, the result is false, and the caller must store it. In an outage, it keeps the local file.
-func (i *Incoming) CanSkipSegment(ctx context.Context, id ChainID, segment chain.Segment) bool {
+// If the current storage has only a part of the segment, the caller must then store all of it, or fail with outageErr.
+func (i *Incoming) CanSkipSegment(
+	ctx context.Context, id ChainID, segment chain.Segment,
+) (canSkip bool, outageErr error) {
 	isLocal := slices.ContainsFunc(i.layout.listLocalNames(), func(name string) bool {
 		return chain.Files{FS: i.layout.fs, Directory: i.layout.getChainPath(name, id)}.GetFileBytes(segment.Number) > 0
 	})
@@ -125,14 +128,26 @@ func (i *Incoming) CanSkipSegment(ctx context.Context, id ChainID, segment chain
 	}
 	if errors.Is(err, ErrDamaged) {
 		i.chains[id].KeepArchivedSegment(segment.Number)
-		return false
+		return false, nil
 	}
-	if err != nil {
-		if i.isArchiveDown.Store(true); isLocal && i.ReuseSegment(ctx, id, segment, true) {
-			i.chains[id].KeepArchivedSegment(segment.Number)
-		}
+	if err == nil {
+		return true, nil
 	}
-	return true
+	if i.isArchiveDown.Store(true); isLocal && i.ReuseSegment(ctx, id, segment, true) {
+		i.chains[id].KeepArchivedSegment(segment.Number)
+		return true, nil
+	}
+	mark := i.localMarks[currentName][id]
+	if mark == nil {
+		return true, nil
+	}
+	index, isStored := i.chains[id].FindStoredEntry(ctx, segment, i.layout.getChainPath(currentName, id), mark)
+	if !isStored {
+		return true, nil
+	}
+	i.chains[id].KeepArchivedSegment(segment.Number)
+	return false, fmt.Errorf("%s may hold the last copy of %s entry %d, which no node supplies; keep it, and use another "+
+		"directory until the archive is reachable: %w", i.layout.directory, id, index, err)
 }
 
 func (i *Incoming) checkArchivedCopy(ctx context.Context, id ChainID, segment chain.Segment, shouldRead bool) error {

@@ -12,9 +12,11 @@ counts it and says so. In an outage of the archive, it keeps its files.
 An independent model that tested this fix found that a corrupt first chunk of the object made each run fail with a transfer error. The archive's own answer now
 counts as the report of the loss, and its readable rest as a copy (`TestBackupKeepsWhatRemainsOfACorruptArchivedSegment`).
 
-That model also showed that a run in an outage drops the start of an archived segment, which the previous backup had as its active one. We left that: a backup omits archived
-segments by design, the nodes have read the object back, and failing instead would stop the backups for the whole outage.
+That model also showed that a run in an outage drops the start of an archived segment, which the previous backup had as its active one. The run kept only
+complete files. It now fetches such a segment from the nodes, and fails only if none supplies it (`TestBackupInAnArchiveOutageDropsNoEntryOfThePreviousOne`).
+Keeping the part would not suffice, because a sealed segment cannot be read without its index.
 
 **Cost:** One lookup for each archived segment in each run, and a second download of each segment that the backup drops.
+After that failure, backups need another directory until the archive is reachable.
 
 **Test:** `TestBackupKeepsOrCountsASegmentThatTheArchiveHasLost`.

@@ -235,12 +235,20 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 			break
 		}
 		segment := j.segments[index]
-		if segment.isArchived && j.incoming.CanSkipSegment(ctx, segment.chainID, segment.Segment) {
+		var canSkip bool
+		var outageErr error
+		if segment.isArchived {
+			canSkip, outageErr = j.incoming.CanSkipSegment(ctx, segment.chainID, segment.Segment)
+		}
+		if canSkip {
 			continue
 		}
 		if j.incoming.ReuseSegment(ctx, segment.chainID, segment.Segment, j.target.MustVerifyLocal) {
 			j.counter.doneBytes.Add(segment.Size)
 		} else if err := j.fetchSegment(ctx, sources, segment); err != nil {
+			if outageErr != nil {
+				return errors.Join(outageErr, err)
+			}
 			if !j.target.AcceptsDamagedSegments || !j.keepDamagedSegment(ctx, segment) {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -88,6 +89,10 @@ func (unreachableArchive) FindSegment(context.Context, chain.Segment) error {
 }
 
 func (unreachableArchive) OpenSegment(context.Context, chain.Segment) (chain.SegmentFile, error) {
+	return nil, chain.ErrArchiveUnavailable
+}
+
+func (unreachableArchive) OpenCopy(context.Context, chain.Segment) (io.ReadCloser, error) {
 	return nil, chain.ErrArchiveUnavailable
 }
 
@@ -234,4 +239,46 @@ func TestBackupKeepsWhatRemainsOfACorruptArchivedSegment(t *testing.T) {
 	require.Len(t, progress.DamagedSegmentDigests, 1)
 	installCopy(t, backup)
 	require.Equal(t, damaged, readWholeFile(t, backup.FS, currentPath+name))
+}
+
+func TestBackupInAnArchiveOutageDropsNoEntryOfThePreviousOne(t *testing.T) {
+	company := newCompany(t, map[string]int{"source": 500, "other": 500})
+	source := company["source"]
+	segment, err := source.Storage.Private.GetSegment(1)
+	require.NoError(t, err)
+	source.Options.Archives[storage.PrivateChain] = unreachableArchive{}
+	for _, name := range []string{"private/0000000000.segment", "private/0000000001.segment"} {
+		require.NoError(t, source.FS.Remove(currentPath+name))
+	}
+	source.Reopen()
+	fetchBackup := func(backup *storagetest.Fixture, sources ...string) error {
+		backup.Options.Archives[storage.PrivateChain] = unreachableArchive{}
+		progress, err := company.newClient(t, backup).Fetch(t.Context(), Target{
+			Sources: sources, HedgeDelay: time.Hour, MustVerifyLocal: true, MustCheckArchive: true,
+			AcceptsDamagedSegments: true, MustKeepAllIntactBlocks: true,
+		})
+		require.Zero(t, progress.LostSegmentCount)
+		return err
+	}
+
+	// The previous backup has the first entry only in its manifest, or has most of the segment in its active file.
+	for _, entryCount := range []uint64{segment.Start + 1, segment.End - 1} {
+		backup := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+		backup.WriteAndFlush(int(entryCount))
+		err := fetchBackup(backup, "source")
+		require.ErrorIs(t, err, chain.ErrArchiveUnavailable)
+		require.ErrorContains(t, err, fmt.Sprintf("the last copy of private entry %d,", segment.Start))
+
+		require.NoError(t, fetchBackup(backup, "source", "other"))
+		installCopy(t, backup)
+		backup.RequireWrites(500)
+	}
+
+	// A backup without an entry of the segment is replaced, and so is its successor.
+	backup := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+	backup.WriteAndFlush(int(segment.Start))
+	for range 2 {
+		require.NoError(t, fetchBackup(backup, "source"))
+		installCopy(t, backup)
+	}
 }

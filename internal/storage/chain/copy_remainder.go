@@ -55,13 +55,7 @@ func (c *Copy) WriteRemainder(ctx context.Context, segment Segment, copies []Ope
 func (c *Copy) FindDroppedEntry(
 	ctx context.Context, segment Segment, directory string, flushed *Mark,
 ) (index uint64, isDropped bool) {
-	if segment.Number > flushed.sealedCount {
-		return 0, false
-	}
-	previous, wasReadable := c.listIntactRanges(ctx, directory, segment)
-	if segment.Number == flushed.sealedCount {
-		previous, wasReadable = append(previous, entryRange{flushed.tail.start, flushed.GetSize()}), true
-	}
+	previous, wasReadable := c.listFlushedRanges(ctx, directory, segment, flushed)
 	kept, isReadable := c.listIntactRanges(ctx, c.directory, segment)
 	if wasReadable && !isReadable {
 		kept = nil
@@ -77,6 +71,33 @@ func (c *Copy) FindDroppedEntry(
 		}
 	}
 	return 0, false
+}
+
+// FindStoredEntry returns the first entry of segment that the chain in directory has. flushed is that chain's mark.
+func (c *Copy) FindStoredEntry(
+	ctx context.Context, segment Segment, directory string, flushed *Mark,
+) (index uint64, isStored bool) {
+	ranges, _ := c.listFlushedRanges(ctx, directory, segment, flushed)
+	for _, stored := range ranges {
+		if stored.start < min(stored.end, segment.End) {
+			return stored.start, true
+		}
+	}
+	return 0, false
+}
+
+// listFlushedRanges is listIntactRanges for a chain whose mark is flushed. It adds the block that only the mark holds.
+func (c *Copy) listFlushedRanges(
+	ctx context.Context, directory string, segment Segment, flushed *Mark,
+) (ranges []entryRange, isReadable bool) {
+	if segment.Number > flushed.sealedCount {
+		return nil, false
+	}
+	ranges, isReadable = c.listIntactRanges(ctx, directory, segment)
+	if segment.Number == flushed.sealedCount {
+		return append(ranges, entryRange{flushed.tail.start, flushed.GetSize()}), true
+	}
+	return ranges, isReadable
 }
 
 // entryRange is the entries [start, end).
