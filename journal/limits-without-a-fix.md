@@ -208,6 +208,7 @@ version 3, which was not built.
 
 | Limit | The fix, and its cost |
 |---|---|
+| The timeline of an abandoned restore with a higher generation never expires (`TestAbandonedRestoreWithAHigherGenerationExpires`). | An unapproved restore acknowledges private writes, and its timeline may be their only copy. The older site cannot tell whether it or the restore was abandoned, so nothing proves that timeline unneeded (`TestSiteFromBeforeARestoreNeverExpiresIt`). A fix needs a command by which an operator records the abandonment, which was not built. The timeline does not grow, and the next restore expires it. |
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
 | An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
 | Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. Blocks no longer fill the entries in flight, but they share the log with private writes (`TestLargeBlocksOfTwoCompaniesRaiseThePrivateLatencyByAtMostAFifth`). Storing batches elsewhere changes a stored format. |
@@ -267,7 +268,6 @@ Ending that takes [a second entry for nearly every movement](bugs/bug-former-pre
 | Limit | Argument |
 |---|---|
 | `recovery sign --trust-author` accepts unchecked entries. | The command refuses without the flag, and a recovery is needed only after more than f companies have failed. Signers could execute the entries instead, which would be a feature. |
-| The timeline of an abandoned restore with a higher generation never expires. | An unapproved restore acknowledges private writes, and its timeline may be their only copy. The older site cannot tell whether it or the restore was abandoned, so nothing proves that timeline unneeded (`TestSiteFromBeforeARestoreNeverExpiresIt`). It does not grow, and the next restore expires it. |
 | An offline recovery can lose an acknowledged shared entry. | Its n - f signers and the n - f participants share more than f companies. All of those must have lost their data or lie. An offline verifier cannot learn that a receipt's entry was lost. |
 | During the catch-up after a restore, a holder condition uses the earlier holder. | It is promised to hold at its position in the company ledger, where the later handoff follows it. Refusing it would let other companies stall a private write (`TestPrivateCallsDoNotWaitForTheCatchUpAfterARestore`). |
 | A restore can reorder pending shared requests. | A batch whose number the lost generation has used moves to the end of the outbox. A request is never divided, so its transactions keep their order. Requests that are pending together have no promised order. |

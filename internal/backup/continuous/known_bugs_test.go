@@ -49,3 +49,17 @@ func TestArchiveWithoutDuplicatesSurvivesAMissingSharedFile(t *testing.T) {
 		knownbug.ExpectFailure(c, func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
+
+// The archive is that of TestSiteFromBeforeARestoreNeverExpiresIt, so a fix needs a record of the abandonment.
+func TestAbandonedRestoreWithAHigherGenerationExpires(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		abandoned := c.startRestoredNode(c.commitWrites(3, time.Second, node)...)
+		c.commitWrites(3, time.Second, abandoned)
+		abandoned.stop()
+		require.Len(c, c.listTimelines(), 2)
+		c.commitWrites(30, testRetention/10, node)
+		timelineCount := len(c.listTimelines())
+		knownbug.ExpectFailure(c, func(t require.TestingT) { require.Equal(t, 1, timelineCount) })
+	})
+}
