@@ -28,6 +28,17 @@ type leaderLinkDetector struct {
 	ledTime  time.Time
 	// expiryCount is the number of times that linkDefectDuration has ended the defect.
 	expiryCount int
+	// ledSlot is the certified slot at ledTime. hasUsedProgress reports that a later one has ended a defect.
+	ledSlot         uint64
+	hasUsedProgress bool
+}
+
+// observeProgress takes the certified slot of a follower with links to a quorum. A later slot may show that the stall
+// had another cause, or only that the next leader has the missing link. So it ends one defect until all links return.
+func (d *leaderLinkDetector) observeProgress(certifiedSlot uint64) {
+	if d.isDetected && !d.hasUsedProgress && certifiedSlot > d.ledSlot {
+		d.isDetected, d.hasUsedProgress = false, true
+	}
 }
 
 // endOutdatedDefect takes the links of a follower that has enough for a quorum. The missing ones may be to companies
@@ -65,7 +76,7 @@ func hasNeededLeaderLinks(config *consortium.Config, linked, reachable []string,
 		return false
 	case len(linked) == len(config.Members):
 		return true
-	case status == nil: // A follower cannot tell which companies vote, so only endOutdatedDefect ends a defect.
+	case status == nil: // A follower cannot tell which companies vote, so its defect lasts until it is outdated.
 		return false
 	case status.IsMissingVoters:
 		// A linked company may hide that it does not vote, and another node may reach one that this one does not. A
@@ -111,17 +122,19 @@ func (n *node) checkLeaderLinks(detector *leaderLinkDetector) bool {
 		status = new(runner.GetStatus())
 	}
 	now, reachable := time.Now(), n.link.ListReachableCompanies()
+	certifiedSlot := n.service.GetProgress().Certificate.Slot
 	detector.extraTimeout = getExtraTimeout(config, n.Config.Company, linked, reachable)
 	if len(linked) == len(config.Members) {
-		detector.expiryCount = 0
+		detector.expiryCount, detector.hasUsedProgress = 0, false
 	}
 	if !isLeader && len(linked) >= config.GetQuorum() {
 		detector.endOutdatedDefect(now, linked)
+		detector.observeProgress(certifiedSlot)
 	}
 	isDetected := detector.recordSample(now, isLeader && n.reachesQuorumOfCompanies(),
 		!config.IsVoter(n.Config.Company) || hasNeededLeaderLinks(config, linked, reachable, status))
 	if isLeader {
-		detector.ledLinks, detector.ledTime = linked, now
+		detector.ledLinks, detector.ledTime, detector.ledSlot = linked, now, certifiedSlot
 	}
 	return isDetected
 }

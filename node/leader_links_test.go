@@ -67,3 +67,14 @@ func TestOneEndOfABrokenLinkHandsOverFirst(t *testing.T) {
 	require.Positive(t, getExtraTimeout(config, "b", []string{"b", "c"}, []string{"a", "c"}))
 	require.Zero(t, getExtraTimeout(config, "c", []string{"c"}, []string{"a", "b"}), "it is the end of both links")
 }
+
+func TestNewCertificateEndsTheLinkDefectOfAFollowerOnce(t *testing.T) {
+	detector := leaderLinkDetector{isDetected: true, ledSlot: 5}
+	detector.observeProgress(5)
+	require.True(t, detector.isDetected)
+	detector.observeProgress(6)
+	require.False(t, detector.isDetected)
+	detector.isDetected = true
+	detector.observeProgress(7)
+	require.True(t, detector.isDetected, "a preferred node must not take the leadership back after each stall")
+}

@@ -10,4 +10,7 @@ without a leader never allows. So the followers looked as bad as their leader.
 **Fix.** A follower with links to a quorum drops the defect if it has one that it lacked as leader, or else after 30 s. That time doubles with each such expiry, because
 a preferred node behind a broken link takes the role back, and stalls shared writes for about 6 s.
 
+After a stall with one company down, no new link appears, and the same model measured a handover of 27 s. A new certificate therefore ends the defect too, but only once until all links
+return (`TestNewCertificateEndsTheLinkDefectOfAFollowerOnce`). After a second such stall, a handover can still wait for the expiry.
+
 **Test.** `node.TestLinkDefectOfAFollowerEndsWithANewLinkOrAfterADoublingTime`.
