@@ -201,6 +201,10 @@ and know the scope that each credential had then, which nothing stores. That was
 We [record each retry in the next frame](bugs/bug-lost-request-ids-lose-intact-writes.md). A node answers before that frame, so a new request and the retry of a lost id
 leave the same log. The record would have to precede the answer, which is a third sync in each commit. That was not built.
 
+**A lost id that is dated far ahead runs again, or refuses new writes** (`TestLostIDThatIsDatedFarAheadIsRefusedAfterAWindow`,
+`TestLostIDsOfAnHourAndAMonthAheadRefuseNoNewWrite`). The expiry clock keeps only the first and the last such date, so a new id between them may be a lost one.
+The rows of the lost transactions last for one window. Keeping them until the last date would end the repetition, but prolong the refusals as far. That was not built.
+
 **A lost shared id without a date runs again** (`TestLostSharedRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore`). We built a refusal by the first transaction
 for private requests. A node prepares a custody operation anew for each attempt, so only its kind and container repeat, and such ids never expire.
 The same rule would refuse every later handoff of that container for good. The ids could be read from the request lists of all the company's batches since rule

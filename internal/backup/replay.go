@@ -39,10 +39,11 @@ func (s *settings) replaySourceLog(
 		// An id that was dated ahead must not make the company refuse new ones.
 		lastIDTime := copied.GetLastIDTime()
 		expiredTime := slices.MinFunc([]time.Time{lastIDTime, time.Now()}, time.Time.Compare)
+		firstLateTime := copied.GetFirstIDTimeAfter(expiredTime)
 		defer copied.ExpireUnknownIDs(expiredTime)
 		defer func() {
 			if err == nil {
-				err = copied.ExpireRepeatedWrites(ctx, time.Duration(s.Config.RequestIDWindow), expiredTime, lastIDTime)
+				err = copied.ExpireRepeatedWrites(ctx, time.Duration(s.Config.RequestIDWindow), firstLateTime, lastIDTime)
 			}
 		}()
 	}

@@ -25,10 +25,11 @@ their own ids for a day. The rows exist only after a restore, which starts apply
 request that equals a lost one needs a UUIDv7 during that window.
 
 **Ids that are dated ahead.** An independent model that tested requests found that these ran again too, because the refusal by date ends at the restore.
-A permanent row now has the last lost date. An unknown id up to it is refused if its request starts with a lost transaction, or once its date is a
-quarter of the window ago (`TestLostRequestIDThatIsDatedAheadRunsOnceAcrossARestore`).
+A permanent row now has the first and the last lost date. An unknown id between them is refused if its request starts with a lost transaction, or once its date is a
+quarter of the window ago (`TestLostRequestIDThatIsDatedAheadRunsOnceAcrossARestore`). That model then found that the row, which had only the last
+date, let one id far ahead refuse new writes of the present (`TestLostIDThatIsDatedFarAheadRefusesNoNewWrite`).
 
-**Still open.** The [last 100 ms before a crash, and undated shared ids](../limits-without-a-fix.md).
+**Still open.** The [last 100 ms before a crash, undated shared ids, and ids far ahead](../limits-without-a-fix.md).
 
 **Tests.** `e2e.TestRestoreWithoutRequestIDsKeepsEveryWriteAndRepeatsNone`, `TestRestoreWithoutRequestIDsKeepsTheWritesBeforeManyRetries`,
 `TestLostRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore` and `companylog.TestReplayKnowsTheRetriesOfEveryEntrySinceTheFlush`.

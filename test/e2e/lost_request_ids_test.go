@@ -136,6 +136,35 @@ func TestLostRequestIDThatIsDatedAheadRunsOnceAcrossARestore(t *testing.T) {
 	c.putWithID(reader, requestid.New(idTime.Add(time.Minute)), "key")
 }
 
+// repeatPutAfterLostIDs loses an id of each offset from the present. It then returns the error of a put that equals a
+// lost one, under a new id.
+func repeatPutAfterLostIDs(t *testing.T, offsets ...time.Duration) error {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	var lostIDs []string
+	for _, offset := range offsets {
+		lostIDs = append(lostIDs, requestid.New(time.Now().Add(offset)))
+		c.putWithID(c.connect(c.Companies[0].Profile), lostIDs[len(lostIDs)-1], "key")
+	}
+	reader := c.restoreWithoutRequestIDs(func(sender *client.Client) { c.putWithID(sender, client.NewRequestID(), "new") })
+	for _, lostID := range lostIDs {
+		_, err := reader.SubmitWithID(c.newContext(), lostID, client.Put("key", []byte("1")))
+		require.ErrorContains(t, err, "expired")
+	}
+	_, err := reader.SubmitWithID(c.newContext(), client.NewRequestID(), client.Put("key", []byte("1")))
+	return err
+}
+
+func TestLostIDThatIsDatedFarAheadRefusesNoNewWrite(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, repeatPutAfterLostIDs(t, 0, 720*time.Hour, 721*time.Hour))
+}
+
+func TestLostIDsOfAnHourAndAMonthAheadRefuseNoNewWrite(t *testing.T) {
+	t.Parallel()
+	err := repeatPutAfterLostIDs(t, time.Hour, 720*time.Hour)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
 func TestLostSharedRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useSmallSegments)

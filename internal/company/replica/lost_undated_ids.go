@@ -22,7 +22,7 @@ import (
 // lostWritesKey has a row while any key that it prefixes has one.
 const lostWritesKey RequestKey = "\xfe"
 
-// lateIDsKey has a permanent row whose Digest starts with the last date of those ids, in big endian.
+// lateIDsKey has a permanent row whose Digest has the last and then the first date of those ids, in big endian.
 const lateIDsKey RequestKey = "\xfd"
 
 // lostWritesPerFlush bounds the memory of ExpireRepeatedWrites.
@@ -33,18 +33,35 @@ func makeLostWriteKey(transaction ledger.Transaction) RequestKey {
 	return lostWritesKey + RequestKey(digest[:len(RequestDigest{})])
 }
 
-func (t *requestTable) getLateIDTime() int64 {
-	if t.lateIDTime == nil {
+// idTimeRange is the dates from first to last, in Unix milliseconds. Both are 0 if it is empty.
+type idTimeRange struct{ first, last int64 }
+
+func (t *requestTable) getLateIDTimes() idTimeRange {
+	if t.lateIDTimes == nil {
 		row, _ := t.find(lateIDsKey)
-		t.lateIDTime = new(int64(binary.BigEndian.Uint64(row.Digest[:])))
+		t.lateIDTimes = &idTimeRange{
+			first: int64(binary.BigEndian.Uint64(row.Digest[8:])), last: int64(binary.BigEndian.Uint64(row.Digest[:])),
+		}
 	}
-	return *t.lateIDTime
+	return *t.lateIDTimes
+}
+
+// addLateIDTimes extends the stored range, which an earlier restore may have left, to include added.
+func (t *requestTable) addLateIDTimes(added idTimeRange) {
+	if stored := t.getLateIDTimes(); stored.last > t.getForgottenTime() {
+		added = idTimeRange{first: min(stored.first, added.first), last: max(stored.last, added.last)}
+	}
+	row := RequestState{Phase: PhaseExpired, Scope: contract.Shared}
+	binary.BigEndian.PutUint64(row.Digest[:], uint64(added.last))
+	binary.BigEndian.PutUint64(row.Digest[8:], uint64(added.first))
+	t.store(lateIDsKey, row)
+	t.lateIDTimes = nil
 }
 
 // mayBeLostLateID takes a request whose UUIDv7 id is unknown. The rows of the transactions last for one window, so an
 // id that is too old to be a new one is refused without them.
 func (t *requestTable) mayBeLostLateID(request *Request, idTime int64) bool {
-	return t.usesBuckets && idTime <= t.getLateIDTime() &&
+	return t.usesBuckets && idTime <= t.getLateIDTimes().last && idTime >= t.getLateIDTimes().first &&
 		(idTime < t.clock.trustedTime-t.stamp.window/4 || t.mayRepeatLostRequest(request))
 }
 
@@ -62,21 +79,18 @@ func (t *requestTable) mayRepeatLostRequest(request *Request) bool {
 }
 
 // ExpireRepeatedWrites stores those rows for the entries of the last window. It is for a replica that has lost ids,
-// and that nothing else uses meanwhile. lastIDTime is GetLastIDTime at the loss, and ExpireUnknownIDs covers the ids up
-// to expiredTime.
+// and that nothing else uses meanwhile. The lost ids that ExpireUnknownIDs does not cover are dated from firstLateTime
+// to lastIDTime.
 func (r *Replica) ExpireRepeatedWrites(
-	ctx context.Context, window time.Duration, expiredTime, lastIDTime time.Time,
+	ctx context.Context, window time.Duration, firstLateTime, lastIDTime time.Time,
 ) error {
 	requests, size := &r.requests, r.storage.Private.GetSize()
-	hasLateIDs := lastIDTime.After(expiredTime)
+	hasLateIDs := !lastIDTime.Before(firstLateTime)
 	if !requests.usesBuckets || !hasLateIDs && requests.clock.undatedEnd <= requests.clock.firstUndatedBucket {
 		return nil // It had no undated private id.
 	}
 	if hasLateIDs {
-		late := RequestState{Phase: PhaseExpired, Scope: contract.Shared}
-		binary.BigEndian.PutUint64(late.Digest[:], uint64(max(requests.getLateIDTime(), lastIDTime.UnixMilli())))
-		requests.store(lateIDsKey, late)
-		requests.lateIDTime = nil
+		requests.addLateIDTimes(idTimeRange{first: firstLateTime.UnixMilli(), last: lastIDTime.UnixMilli()})
 	}
 	start := r.findFirstEntrySince(ctx, time.Now().Add(-window))
 	covered, undatedCount, err := r.listCoveredEntries(start, size)

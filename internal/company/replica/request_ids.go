@@ -93,12 +93,12 @@ type requestTable struct {
 	// stamp is that of the log entry that is being applied.
 	stamp    stampMilliseconds
 	key, row []byte
-	// lateIDTime, unless nil, caches the row of lateIDsKey.
-	lateIDTime *int64
+	// lateIDTimes, unless nil, caches the row of lateIDsKey.
+	lateIDTimes *idTimeRange
 }
 
 func (t *requestTable) attachStore(rows *state.Store) {
-	t.rows, t.lateIDTime = rows, nil
+	t.rows, t.lateIDTimes = rows, nil
 	t.dropExpiredBuckets()
 }
 
