@@ -71,6 +71,7 @@ func (d *leaderLinkDetector) recordSample(now time.Time, shouldReachLeaders, rea
 // has the companies of which any node answers. status is nil for a follower.
 func hasNeededLeaderLinks(config *consortium.Config, linked, reachable []string, status *agent.Status) bool {
 	isUnlinked := func(name string) bool { return config.GetMember(name) != nil && !slices.Contains(linked, name) }
+	isSaturated := func(company agent.CompanyStatus) bool { return company.IsLinkSaturated }
 	switch {
 	case len(linked) < config.GetQuorum():
 		return false
@@ -78,9 +79,11 @@ func hasNeededLeaderLinks(config *consortium.Config, linked, reachable []string,
 		return true
 	case status == nil: // A follower cannot tell which companies vote, so its defect lasts until it is outdated.
 		return false
-	case status.IsMissingVoters:
+	case status.IsMissingVoters &&
+		(slices.ContainsFunc(reachable, isUnlinked) || !slices.ContainsFunc(status.Companies, isSaturated)):
 		// A linked company may hide that it does not vote, and another node may reach one that this one does not. A
-		// single dishonest company can refuse its link, but cannot also cause the stall.
+		// single dishonest company can refuse its link, but cannot also cause the stall. If the missing company seems to
+		// be down, one saturated link explains the stall, and a handover would only restart its transfer.
 		return false
 	case !slices.ContainsFunc(reachable, isUnlinked):
 		return true

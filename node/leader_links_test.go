@@ -44,6 +44,9 @@ func TestOnlyAMissingLinkThatAnotherLeaderCouldHaveIsNeeded(t *testing.T) {
 	stalled := newStatus(voting)
 	stalled.IsMissingVoters = true
 	require.False(t, hasNeededLeaderLinks(config, linked, all[:2], stalled), "another node may reach d")
+	stalled.Companies[2].IsLinkSaturated = true
+	require.True(t, hasNeededLeaderLinks(config, linked, all[:2], stalled), "d is down, and c is slow")
+	require.False(t, hasNeededLeaderLinks(config, linked, all, stalled), "c may read slowly on purpose")
 }
 
 func TestLinkDefectOfAFollowerEndsWithANewLinkOrAfterADoublingTime(t *testing.T) {

@@ -42,7 +42,7 @@ type Status struct {
 	// IsByteQuotaBinding reports that a quorum, but not every member, acknowledges the company's batches.
 	IsByteQuotaBinding bool
 	// IsMissingVoters reports that no slot has been certified for a while, although work waits only for other voters,
-	// and no link is saturated.
+	// and at most f links are saturated.
 	IsMissingVoters bool
 	// StallCause is empty, or says why shared writes do not complete.
 	StallCause string
@@ -100,7 +100,7 @@ func (c *Core) GetStatus() Status {
 	if e.group.self >= 0 {
 		status.QuotaDebt = e.getOwnQuotaDebt()
 		status.IsMissingVoters = e.now > e.progressAt+stallThreshold+e.monitor.getBaseTimeout() &&
-			!slices.ContainsFunc(e.group.others, (*peer).isLinkSaturated)
+			!e.group.isCongested()
 		status.IsByteQuotaBinding = e.isByteQuotaBinding()
 	} else if e.participant != nil {
 		e.participant.completeStatus(&status)
