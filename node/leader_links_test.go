@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestMissingLeaderLinksAreADefectFromTheTimeoutUntilTheyReturn(t *testing.T) {
@@ -80,4 +81,23 @@ func TestNewCertificateEndsTheLinkDefectOfAFollowerOnce(t *testing.T) {
 	detector.isDetected = true
 	detector.observeProgress(7)
 	require.True(t, detector.isDetected, "a preferred node must not take the leadership back after each stall")
+}
+
+// A follower with the defect does not replace a leader that is cut off. One of four companies is down throughout.
+func TestFollowerHasNoLinkDefectAfterASecondStall(t *testing.T) {
+	now, linked := time.Unix(1, 0), []string{"a", "b", "c"}
+	var detector leaderLinkDetector
+	keepsDefectAfterStall := func(stalledSlot uint64) bool {
+		detector.recordSample(now, true, false)
+		now = now.Add(leaderLinkTimeout + time.Second)
+		require.True(t, detector.recordSample(now, true, false))
+		detector.ledLinks, detector.ledTime, detector.ledSlot = linked, now, stalledSlot
+		now = now.Add(linkDefectDuration / 2)
+		detector.endOutdatedDefect(now, linked)
+		detector.observeProgress(stalledSlot + 1)
+		return detector.recordSample(now, false, false)
+	}
+	require.False(t, keepsDefectAfterStall(5))
+	hasDefect := keepsDefectAfterStall(100)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasDefect) })
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // tryAddStaleBound returns report with the bound that the node of origin attaches in the present state.
@@ -126,15 +127,34 @@ func TestLongHistoryAdmitsNewTransfersButNoCopy(t *testing.T) {
 	s.commit(carrier, s.addStaleBound(carrier, newReport(port, 63*time.Minute)))
 }
 
-func TestCopyMovesNothingIfAllLaterMovesAreDatedHoursBeforeIt(t *testing.T) {
-	s := newScenarioFromVersion4(t)
+// commitBackdatedRound returns the carrier's report of a round whose later moves are dated days before that report.
+func (s scenario) commitBackdatedRound() Operation {
 	report := newHandoff(port, s.newDatedEvent(5))
 	s.commit(carrier, report)
 	index, _ := s.commit(port, newHandoff(customs, s.newDatedEvent(4)))
 	s.agreeOn(port, customs, s.newCorrection(index, s.newDatedEvent(8)))
 	s.commit(customs, newHandoff(carrier, s.newDatedEvent(7)))
-	_, outcome := s.execute(carrier, s.addStaleBound(carrier, report))
+	return report
+}
+
+func TestCopyMovesNothingIfAllLaterMovesAreDatedHoursBeforeIt(t *testing.T) {
+	s := newScenarioFromVersion4(t)
+	_, outcome := s.execute(carrier, s.addStaleBound(carrier, s.commitBackdatedRound()))
 	require.Equal(t, CodeStaleEvent, outcome.Code)
+}
+
+func TestCopyMovesNothingAfterAnUpgradeFromRuleVersion1(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion1)
+	s.Config.Version = consortium.LatestRuleVersion
+	report := s.commitBackdatedRound()
+	// The node of such a ledger leaves Forecast.EventTimes nil.
+	container, forecast := s.getContainer(), s.newHistoryReader().StartForecast(s.GetReader(Name))
+	report.Container = number
+	var err error
+	report.EarliestTime, err = forecast.FindStaleBound(&container, carrier, &report)
+	require.NoError(t, err)
+	_, outcome := s.execute(carrier, report)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, outcome.IsCommitted()) })
 }
 
 func TestNewReportReadsNoArchivedEntry(t *testing.T) {

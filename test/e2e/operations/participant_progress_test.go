@@ -12,8 +12,10 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // countSlots returns the number of slots in the shared chain of company.
@@ -55,6 +57,9 @@ func TestParticipantThatWasBehindAtItsRemovalGetsReceipts(t *testing.T) {
 	_, laterPosition := o.registerContainer(carrier)
 	for _, voter := range o.Companies[:4] {
 		waitForPosition(t, voter, laterPosition)
+		waitUntil(t, "the voter has a certificate after the removal", func() bool {
+			return o.getHTTP(voter, "/v1/receipt?position="+laterPosition).StatusCode == http.StatusOK
+		})
 	}
 	require.NoError(t, o.Start(ctx, participant.Nodes...))
 	o.waitForStatusText(participant, "is not a member since")
@@ -68,6 +73,9 @@ func TestParticipantThatWasBehindAtItsRemovalGetsReceipts(t *testing.T) {
 	if response := o.getHTTP(participant, "/v1/receipt?container="+container); response.StatusCode != http.StatusOK {
 		require.Contains(t, response.Body, "before this company's removal")
 	}
+	report := runJSON[audit.Report](t, o.Cluster, "audit", "--profile", participant.ProfileFile, "--genesis",
+		o.GetGenesisFile())
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, report.SharedSize, report.CertifiedSize) })
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	require.NoError(t, o.StartAndWait(ctx, participant.Nodes...))
 	verifyReceipt(t, o.Cluster, participant, position)
