@@ -72,3 +72,9 @@ The [cause of those crashes](bugs/bug-race-detector-crashes-in-virtual-time.md) 
 
 It killed its only node once `GetRequest` showed two requests as `PENDING`, which a node also says of an open call that it has not logged yet. The test now
 commits a later write first. With 100 ms added to each sync, one run without that write lost the first request, and one with it passed.
+
+## `TestRecoveryAfterTwoRestoresKeepsEveryEntry`
+
+It failed once at a load average over 200. The test kills all nodes, and the one with the longest chain then had four entries without a certificate, probably state commitments,
+which nodes submit at any time. A restored company rightly refused to sign them. The test now takes the manual's step, `--trust-author`, but only after that refusal, and only if
+the planner's status shows uncertified entries.

@@ -276,3 +276,20 @@ func TestQuotaDebtFallsDuringAnOutage(t *testing.T) {
 		require.Zero(t, origin.core.GetStatus().QuotaDebt)
 	})
 }
+
+func TestQuotaDebtStaysLowAfterARestartInAnOutage(t *testing.T) {
+	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
+		n.stopAgents(2, 3)
+		origin := n.companies[1]
+		for range 20 {
+			origin.submitPayloads(origin.makeHandoffs(3000)...)
+			n.runFor(time.Second)
+		}
+		origin.stopAgent()
+		origin.startAgent()
+		n.runFor(time.Second)
+		status := origin.core.GetStatus()
+		require.Equal(t, 20, status.PendingBatchCount)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, status.QuotaDebt) })
+	})
+}

@@ -142,8 +142,15 @@ func (o *outage) waitForStatusText(company *cluster.Company, expected string) {
 // signAndApplyPlan performs steps 3 and 4.
 func (o *outage) signAndApplyPlan(planner *cluster.Company, voters []*cluster.Company) {
 	arguments := []string{"recovery", "apply", o.getPath("plan.json")}
+	status, err := clustertest.NewClient(o.t, planner).GetStatus(newTestContext(o.t))
+	require.NoError(o.t, err)
 	for index, company := range voters {
-		o.requireOutput(company, "The recovery assumes", o.listSignArguments(company)...)
+		output := tryAs(o.t, o.Cluster, company, o.listSignArguments(company)...)
+		// The nodes may have stopped between a state commitment and its certificate. Only then may a signer refuse.
+		if status.CertifiedSize < o.readPlan().Base.Size && strings.Contains(output, "neither a certificate nor") {
+			output = tryAs(o.t, o.Cluster, company, append(o.listSignArguments(company), "--trust-author")...)
+		}
+		require.Contains(o.t, output, "The recovery assumes")
 		arguments = append(arguments, o.getPath(company.Name+".json"))
 		if index == len(voters)-2 {
 			repeated := append(slices.Clone(arguments), arguments[len(arguments)-1])
