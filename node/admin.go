@@ -19,7 +19,8 @@ const adminTimeout = 30 * time.Second
 // adminAPI implements the Admin service.
 type adminAPI struct {
 	nerovav1.UnsafeAdminServer
-	node *node
+	node          *node
+	removalChecks removalChecks
 }
 
 func (a *adminAPI) AddNode(ctx context.Context, request *nerovav1.AddNodeRequest) (*nerovav1.AdminResponse, error) {
@@ -57,7 +58,7 @@ func (a *adminAPI) RemoveNode(
 	}
 	return a.runChange(ctx, "remove node", request.GetName(), func(ctx context.Context) error {
 		if !request.GetAcceptLostSegments() {
-			if err := a.node.checkRemainingChains(ctx, request.GetName()); err != nil {
+			if err := a.removalChecks.waitForProof(ctx, a.node, request.GetName()); err != nil {
 				return err
 			}
 		}
@@ -90,6 +91,8 @@ func (a *adminAPI) runChange(
 	switch {
 	case err == nil:
 		return &nerovav1.AdminResponse{}, nil
+	case errors.Is(err, errCheckIsRunning):
+		return nil, status.Errorf(codes.Aborted, "%s: %v", action, err)
 	case ctx.Err() != nil || errors.Is(err, companylog.ErrStopped):
 		return nil, status.Errorf(codes.DeadlineExceeded, "%s has not completed and may still take effect: %v", action, err)
 	default:

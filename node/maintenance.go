@@ -46,7 +46,8 @@ func (n *node) openMaintenance() storage.Options {
 	server.LogAccess = n.logLedgerCopy
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
 	n.mesh.HandleStream(intactStateService, n.serveIntactState)
-	n.mesh.HandleStream(completeChainsService, n.serveCompleteChains)
+	n.mesh.HandleStream(ledgerCheckService, n.serveLedgerCheck)
+	n.mesh.HandleStream(localRangesService, n.serveLocalRanges)
 	n.maintenance.archiver = &archive.Archiver{
 		Archives: n.Archives, LocalBytes: int64(n.Config.Archive.GetLocalSize()),
 		UseStorage: n.stateMachine.UseStorage, Logger: n.Logger,

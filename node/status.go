@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -140,6 +142,7 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	status.Participant = config.GetParticipant(status.Company) != nil
 	r.node.describeRestore(status)
 	status.Members, status.Proposer, status.View = report.GetMembers(), report.GetProposer(), report.GetView()
+	status.RemovedNodes = report.GetRemovedNodes()
 	for _, company := range status.GetCompanies() {
 		for _, reported := range report.GetCompanies() {
 			if reported.GetName() == company.GetName() {
@@ -152,6 +155,8 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 // buildReport returns the fields of a NodeStatus that are complete only on the leader.
 func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 	report := &nerovav1.NodeStatus{}
+	report.RemovedNodes = slices.DeleteFunc(slices.Sorted(maps.Keys(logStatus.RemovalTimes)),
+		func(name string) bool { return isMember(logStatus, name) })
 	for _, member := range logStatus.Members {
 		memberStatus := &nerovav1.MemberStatus{
 			Name: member.Name, Address: member.Address, Voter: member.IsVoter, Role: string(member.Role),

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -41,6 +43,9 @@ func callAdmin[Request any](ctx context.Context, profile *client.Profile, node c
 	if code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
 		return fmt.Errorf("%w: %w", errUnknownOutcome, err)
 	}
+	if code == codes.Aborted {
+		return progressError{err}
+	}
 	if code == codes.FailedPrecondition {
 		return refusalError{err}
 	}
@@ -51,6 +56,9 @@ var errUnknownOutcome = errors.New(`the change may or may not have been made; "n
 
 // refusalError means that the company's current state does not allow a change.
 type refusalError struct{ error }
+
+// progressError means that the node still checks whether a change is safe, and expects the call again.
+type progressError struct{ error }
 
 // changeMembership sends a change, which can be repeated safely, to one member after another until its outcome is
 // known. The node called removedName is last, because a removed node may never learn of the commit.
@@ -75,6 +83,14 @@ func (s *companyStatus) changeMembership(removedName string, send func(client.No
 		}
 	}
 	return err
+}
+
+// checkPresentOrFormerMember lets a removal be repeated, but refuses a mistyped name.
+func (s *companyStatus) checkPresentOrFormerMember(name string) error {
+	if slices.Contains(s.best.status.GetRemovedNodes(), name) {
+		return nil
+	}
+	return s.checkMember(name)
 }
 
 func (s *companyStatus) checkMember(name string) error {
@@ -137,10 +153,19 @@ func (s *companyStatus) addNode(ctx context.Context, name, address string, isRea
 	})
 }
 
-func (s *companyStatus) removeNode(ctx context.Context, name string, acceptsLostSegments bool) error {
+// removeNode writes the progress of a long check to progressOutput.
+func (s *companyStatus) removeNode(
+	ctx context.Context, name string, acceptsLostSegments bool, progressOutput io.Writer,
+) error {
 	request := &nerovav1.RemoveNodeRequest{Name: name, AcceptLostSegments: acceptsLostSegments}
 	return s.changeMembership(name, func(target client.Node) error {
-		return callAdmin(ctx, s.profile, target, nerovav1.AdminClient.RemoveNode, request)
+		for {
+			err := callAdmin(ctx, s.profile, target, nerovav1.AdminClient.RemoveNode, request)
+			if _, isRunning := errors.AsType[progressError](err); !isRunning {
+				return err
+			}
+			fmt.Fprintln(progressOutput, err)
+		}
 	})
 }
 
@@ -251,21 +276,23 @@ func newNodePromoteCommand(flags *globalFlags) *cobra.Command {
 
 func newNodeRemoveCommand(flags *globalFlags) *cobra.Command {
 	var acceptsLostSegments bool
-	command := flags.newAdminCommand("remove NAME", "Remove a node from the company's membership", cobra.ExactArgs(1),
+	var command *cobra.Command
+	command = flags.newAdminCommand("remove NAME", "Remove a node from the company's membership", cobra.ExactArgs(1),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
-			if err := company.checkMember(arguments[0]); err != nil {
+			if err := company.checkPresentOrFormerMember(arguments[0]); err != nil {
 				return "", err
 			}
 			return fmt.Sprintf("Removed %s. It can be stopped.", arguments[0]),
-				company.removeNode(ctx, arguments[0], acceptsLostSegments)
+				company.removeNode(ctx, arguments[0], acceptsLostSegments, command.ErrOrStderr())
 		})
 	command.Flags().BoolVar(&acceptsLostSegments, "accept-lost-segments", false,
-		"remove the node even if it may have the only intact copy of a segment")
+		"remove the node at once, although it may have the only intact copy of a segment")
 	return command
 }
 
 func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
-	return flags.newAdminCommand("replace OLD_NAME NEW_NAME HOST:PORT",
+	var command *cobra.Command
+	command = flags.newAdminCommand("replace OLD_NAME NEW_NAME HOST:PORT",
 		"Add a node, wait until it votes, and then remove another", cobra.ExactArgs(3),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
 			oldName, newName := arguments[0], arguments[1]
@@ -274,10 +301,13 @@ func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
 					errors.New("OLD_NAME equals NEW_NAME; to replace only the disk or machine, start the node with an empty " +
 						"data directory")
 			}
-			if err := company.checkMember(oldName); err != nil {
+			if err := company.checkPresentOrFormerMember(oldName); err != nil {
 				return "", err
 			}
-			isReadOnly := company.findMember(oldName).GetReadOnly()
+			if company.findMember(oldName) == nil && company.findMember(newName) == nil {
+				return "", fmt.Errorf(`node %s has been removed; run "nerova node add" for %s`, oldName, newName)
+			}
+			isReadOnly := cmp.Or(company.findMember(oldName), company.findMember(newName)).GetReadOnly()
 			if !isReadOnly && company.findMember(newName).GetReadOnly() {
 				return "", fmt.Errorf(`node %s is a read replica; run "nerova node promote %[1]s" first`, newName)
 			}
@@ -288,8 +318,10 @@ func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return "", err
 			}
-			return fmt.Sprintf("Replaced %s with %s.", oldName, newName), company.removeNode(ctx, oldName, false)
+			return fmt.Sprintf("Replaced %s with %s.", oldName, newName),
+				company.removeNode(ctx, oldName, false, command.ErrOrStderr())
 		})
+	return command
 }
 
 func newTransferLeadershipCommand(flags *globalFlags) *cobra.Command {

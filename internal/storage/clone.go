@@ -77,7 +77,7 @@ func (l layout) verifyClone(ctx context.Context, options Options, acceptsDamage 
 	if err != nil {
 		return err
 	}
-	err = opened.verifyState(ctx)
+	err = opened.VerifyState(ctx, io.Discard)
 	for _, id := range ChainIDs {
 		if err != nil {
 			break
@@ -98,12 +98,13 @@ func (l layout) verifyClone(ctx context.Context, options Options, acceptsDamage 
 	return errors.Join(err, opened.Close(), durable.SyncDirectory(l.fs, l.directory))
 }
 
-// verifyState checks the digest of every state file, and repairs those that parity can.
-func (s *Storage) verifyState(ctx context.Context) error {
+// VerifyState checks the digest of every state file, and repairs those that parity can. It writes the files to output,
+// which can limit the rate.
+func (s *Storage) VerifyState(ctx context.Context, output io.Writer) error {
 	version := s.tree.AcquireVersion()
 	defer version.Release()
 	for _, descriptor := range version.ListFiles() {
-		if err := cmp.Or(ctx.Err(), version.CopyFile(descriptor, io.Discard)); err != nil {
+		if err := cmp.Or(ctx.Err(), version.CopyFile(descriptor, output)); err != nil {
 			return err
 		}
 	}

@@ -122,6 +122,9 @@ func (s *Storage) ListDiscardedCopies(id ChainID, number uint64) []chain.OpenCop
 	return s.layout.listLocalCopies(s.layout.listDiscardedNames(), id, number)
 }
 
+// HasDiscarded reports whether a discarded storage is left.
+func (s *Storage) HasDiscarded() bool { return len(s.layout.listDiscardedNames()) > 0 }
+
 // RemoveDiscarded deletes each discarded storage whose private entries are all flushed in this one. The shared chain
 // is not compared, since other companies have it. A storage with other entries becomes a diverged ledger. One with
 // more entries stays. So does each segment until this storage or the archive has it intact.

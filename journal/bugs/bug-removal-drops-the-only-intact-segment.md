@@ -6,14 +6,14 @@
 
 **Cause.** The leader checked that the remaining voters serve. A node with a damaged segment, or without the entries before its snapshot, does.
 
-**Fix.** The node that receives the call asks the remaining members, which first look for missing segments and read the others for up to 3 s. It refuses if one
-has damage, which ends within seconds if another has the block, or if all lack the history. A dead or stolen node must stay removable, so
-`--accept-lost-segments` skips the check.
+**Fix.** A removal needs a proof. One remaining node applies every committed entry, and then reads its state, its local segments, its history and each archived
+segment that the removed node may hold, without a time limit. The node that receives the call runs that check in the background, and each call returns
+the progress after 5 s. A dead or stolen node must stay removable, so `--accept-lost-segments` skips the check.
 
-**A first fix** was content with one node that knew of no damage. An independent model that tested it passed it by restarting a damaged node.
-Another found that the second fix left out the active segment (`catchup.TestCheckOfLocalSegmentsCoversTheActiveOne`).
+**Three earlier fixes** took the absence of known damage for a proof, and independent models that tested them broke each. The first was passed by restarting a
+damaged node. The second left out the active segment. The third stopped reading after 3 s, which a hung archive or 200 MB exceed, looked up only the newest
+archived segment, took a partly copied history for a whole one, and went ahead if no node responded.
 
-**Limit.** A corrupt block that no remaining node has read yet, beyond about 200 MB, does not count. A node of 0.4.0 gives no response.
+**Cost.** A removal takes as long as reading a ledger at 64 MiB/s, and that of a dead node downloads the archive. A client of the Admin API must repeat the call.
 
-**Tests.** `e2e.TestRemovalOfTheNodeWithTheOnlyIntactSegmentIsRefused`, `TestRemovalIsRefusedForDamageThatNoRemainingNodeHasNoticed` and
-`TestNodeIsRemovedDespiteDamagedSegmentsIfTheirLossIsAccepted`.
+**Tests.** `catchup.TestCheckBeforeARemovalFindsAllDamage`, and those of `test/e2e/removal_with_damage_test.go`.

@@ -130,7 +130,7 @@ func (x *PromoteNodeRequest) GetName() string {
 type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Removes the node even if a remaining one has damaged segments, or all lack the entries before their snapshot.
+	// Removes the node without the check, although it may have the only intact copy of some entries.
 	AcceptLostSegments bool `protobuf:"varint,2,opt,name=accept_lost_segments,json=acceptLostSegments,proto3" json:"accept_lost_segments,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

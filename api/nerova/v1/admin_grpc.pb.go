@@ -40,7 +40,9 @@ type AdminClient interface {
 	AddNode(ctx context.Context, in *AddNodeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// PromoteNode lets a read replica vote once it has caught up.
 	PromoteNode(ctx context.Context, in *PromoteNodeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
-	// RemoveNode removes a node from the company log's membership.
+	// RemoveNode removes a node from the company log's membership, once a remaining node has read its whole ledger.
+	// While that check runs, a call fails with ABORTED and the progress. The check continues if the call is repeated
+	// on the same node within a minute.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// TransferLeadership returns once the named node leads.
 	TransferLeadership(ctx context.Context, in *TransferLeadershipRequest, opts ...grpc.CallOption) (*AdminResponse, error)
@@ -155,7 +157,9 @@ type AdminServer interface {
 	AddNode(context.Context, *AddNodeRequest) (*AdminResponse, error)
 	// PromoteNode lets a read replica vote once it has caught up.
 	PromoteNode(context.Context, *PromoteNodeRequest) (*AdminResponse, error)
-	// RemoveNode removes a node from the company log's membership.
+	// RemoveNode removes a node from the company log's membership, once a remaining node has read its whole ledger.
+	// While that check runs, a call fails with ABORTED and the progress. The check continues if the call is repeated
+	// on the same node within a minute.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*AdminResponse, error)
 	// TransferLeadership returns once the named node leads.
 	TransferLeadership(context.Context, *TransferLeadershipRequest) (*AdminResponse, error)

@@ -110,7 +110,9 @@ type NodeStatus struct {
 	// Empty for a company that was never restored, unless a restore has superseded it.
 	RestoreState string `protobuf:"bytes,81,opt,name=restore_state,json=restoreState,proto3" json:"restore_state,omitempty"`
 	// Absent if the node has no continuous backup.
-	Backup        *BackupStatus `protobuf:"bytes,90,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup *BackupStatus `protobuf:"bytes,90,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The nodes that have been removed from the company and are no members now, in alphabetical order.
+	RemovedNodes  []string `protobuf:"bytes,91,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *NodeStatus) GetRestoreState() string {
 func (x *NodeStatus) GetBackup() *BackupStatus {
 	if x != nil {
 		return x.Backup
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetRemovedNodes() []string {
+	if x != nil {
+		return x.RemovedNodes
 	}
 	return nil
 }
@@ -631,7 +640,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xeb\a\n" +
+	"\x10GetStatusRequest\"\x90\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -665,7 +674,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18P \x01(\tR\trestoreId\x12#\n" +
 	"\rrestore_state\x18Q \x01(\tR\frestoreState\x12/\n" +
-	"\x06backup\x18Z \x01(\v2\x17.nerova.v1.BackupStatusR\x06backup\"h\n" +
+	"\x06backup\x18Z \x01(\v2\x17.nerova.v1.BackupStatusR\x06backup\x12#\n" +
+	"\rremoved_nodes\x18[ \x03(\tR\fremovedNodes\"h\n" +
 	"\fBackupStatus\x12\x1f\n" +
 	"\vlag_seconds\x18\x01 \x01(\x01R\n" +
 	"lagSeconds\x127\n" +

@@ -101,24 +101,6 @@ func checkMissingSegments(ctx context.Context, target *chain.Chain, sizes map[ui
 	}
 }
 
-// CheckLocalSegments checks the active and the other local segments, until ctx ends. It first looks for missing
-// files, which takes no read. The damage goes to storage.Options.OnSegmentDamage.
-func CheckLocalSegments(ctx context.Context, opened *storage.Storage) {
-	output := newPacedDiscarder(ctx)
-	var checks []func() error
-	for _, id := range storage.ChainIDs {
-		target := opened.GetChain(id)
-		sizes, _ := target.ListLocalSegments() // After an error, each segment counts as missing.
-		checkMissingSegments(ctx, target, sizes)
-		for _, number := range slices.AppendSeq([]uint64{target.GetDurableSegmentCount()}, maps.Keys(sizes)) {
-			checks = append(checks, func() error { return target.CheckSegment(ctx, number, output) })
-		}
-	}
-	for i := 0; i < len(checks) && ctx.Err() == nil; i++ {
-		_ = checks[i]()
-	}
-}
-
 // pacedDiscarder discards its input at a limited rate.
 type pacedDiscarder struct {
 	ctx     context.Context

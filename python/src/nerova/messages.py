@@ -1161,3 +1161,5 @@ class NodeStatus:
     restore_state: str = ""
     # Absent if the node has no continuous backup.
     backup: BackupStatus | None = None
+    # The nodes that have been removed from the company and are no members now, in alphabetical order.
+    removed_nodes: list[str] = dataclasses.field(default_factory=list)
