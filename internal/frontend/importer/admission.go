@@ -47,7 +47,11 @@ func (c *containerImport) admitRequest(source reader) error {
 			return source.ctx.Err()
 		case next.result != nil:
 		case c.request.Resolve != "":
-			next.setInvalid(c.admitDecision(next))
+			if next.setInvalid(c.admitDecision(next)); next.result == nil {
+				if err := c.confirmFact(source, c.index.findEntry(next.fact.ID)); err != nil {
+					return err
+				}
+			}
 		case c.isUpdateFull():
 			return errUpdateFull
 		default:
@@ -234,12 +238,16 @@ func (c *containerImport) addFact(source *row, fileName string) (*reconciler.Ent
 	if len(value) > records.MaxValueBytes {
 		return nil, fmt.Errorf("the row's private record has %d bytes, limit %d", len(value), records.MaxValueBytes)
 	}
-	if !c.request.DryRun {
-		c.update.Puts = append(c.update.Puts, &nerovav1.Put{Key: FactPrefix + source.fact.ID, Value: value})
-	}
+	c.putFactRecord(source.fact.ID, value)
 	entry := &reconciler.Entry{Fact: source.fact, File: fileName, Line: source.Line, Segment: source.Segment}
 	c.index.entries = append(c.index.entries, entry)
 	return entry, nil
+}
+
+func (c *containerImport) putFactRecord(id string, value []byte) {
+	if c.authenticIDs[id] = true; !c.request.DryRun {
+		c.update.Puts = append(c.update.Puts, &nerovav1.Put{Key: FactPrefix + id, Value: value})
+	}
 }
 
 // includesScope reports whether the credential of imported may do all that the credential of stored may.

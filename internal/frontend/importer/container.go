@@ -48,6 +48,8 @@ type containerImport struct {
 	admittedRowCount, storedRowCount int
 	// columnKeys caches the values of the id column in facts whose labels lack it, by header and ID.
 	columnKeys map[[2]string]string
+	// authenticIDs caches the results of isAuthenticFact, and has the facts whose records this import writes.
+	authenticIDs map[string]bool
 	// update, unless nil, is the round's private write. After it, operation is sent, unless it is the last.
 	update       *nerovav1.Update
 	operation    *reconciler.Operation
@@ -90,6 +92,7 @@ func (c *containerImport) planWrites(source reader) (err error) {
 		if c.index, err = source.readIndex(c.number); err != nil {
 			return err
 		}
+		c.authenticIDs = map[string]bool{}
 		if count := len(c.index.entries); count > maxFactCount && len(c.request.Rows) > 0 && c.storedRowCount == 0 {
 			return containerError{fmt.Errorf("the container has %d imported rows, limit %d", count, maxFactCount)}
 		}
@@ -146,7 +149,7 @@ func (c *containerImport) readCells(source reader, id string) ([]*nerovav1.Impor
 	return stored.GetPrivateCells(), err
 }
 
-// readRow returns the row of the fact with id, or nil if it is from a record of format 1 or 2.
+// readRow returns the row of the fact with id, or nil if no import has stored one, as for a record of format 1 or 2.
 func (c *containerImport) readRow(source reader, id string) (*nerovav1.ImportRow, error) {
 	index := slices.IndexFunc(c.rows, func(next *row) bool { return next.fact.ID == id && next.Shared != nil })
 	if index >= 0 {
@@ -227,7 +230,12 @@ func (c *containerImport) planOperation(source reader) (err error) {
 	}
 	var readErr error
 	input.MayLackFact = c.newRestoreCheck(source, &readErr)
-	defer func() { input.DryRun, input.MayLackFact, c.index.pending = nil, nil, input.Pending }()
+	input.IsAuthentic = func(fact *resolver.Fact) bool {
+		isAuthentic, err := c.isAuthenticFact(source, fact.ID)
+		readErr = cmp.Or(readErr, err)
+		return isAuthentic
+	}
+	defer func() { input.DryRun, input.MayLackFact, input.IsAuthentic, c.index.pending = nil, nil, nil, input.Pending }()
 	for lastIndex, hadPending := input.DryRun.Container.LastIndex, input.Pending != nil; ; {
 		if err := source.ctx.Err(); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 )
 
@@ -98,8 +99,8 @@ func (i *containerIndex) getWaitingKey() string { return WaitingPrefix + i.numbe
 
 func (r reader) readIndex(number string) (*containerIndex, error) {
 	index := &containerIndex{number: number}
-	readPage := func(pageNumber int) (page indexPage, version uint64, err error) {
-		record, err := r.Query.GetRecord(getPageKey(number, pageNumber))
+	readPage := func(pageNumber int) (page indexPage, record records.Record, err error) {
+		record, err = r.Query.GetRecord(getPageKey(number, pageNumber))
 		if err == nil && (record.Version != 0 || pageNumber > 0) {
 			err = decodeRecord(record.Key, record.Value, &page, &page.Format, indexFormat, truckerIndexFormat)
 		}
@@ -107,9 +108,15 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 		if index.memoryBytes += pageBytes; err == nil {
 			err = r.recordMemory.addBytes(pageBytes)
 		}
-		return page, record.Version, err
+		return page, record, err
 	}
-	head, version, err := readPage(0)
+	head, headRecord, err := readPage(0)
+	if err == nil && head.Pending != nil {
+		var isAuthentic bool
+		if isAuthentic, err = isAuthenticRecord(r.Source, headRecord); !isAuthentic {
+			head.Pending = nil
+		}
+	}
 	if err == nil && head.FullPageCount > maxFullPageCount {
 		err = containerError{fmt.Errorf("record %s lists %d pages, limit %d",
 			getPageKey(number, 0), head.FullPageCount, maxFullPageCount)}
@@ -127,7 +134,7 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 	if head.Pending != nil && (head.Pending.Arguments == nil || index.findEntry(head.Pending.Fact) == nil) {
 		return nil, newRecordError(getPageKey(number, 0))
 	}
-	index.markStored(version)
+	index.markStored(headRecord.Version)
 	index.isListed, index.nextLegacyID = waitingVersion != 0, head.NextLegacyID
 	return index, nil
 }

@@ -47,7 +47,10 @@ func (*failingNode) EncodeOperation(kind custody.Kind, arguments *nerovav1.Custo
 	return custody.Operation{Kind: kind, Container: arguments.Container}.Encode()
 }
 
-func TestFailedQueryFailsItsRows(t *testing.T) {
+func (*failingNode) ReserveMemory(int) error { return nil }
+
+// openReplica returns an empty replica in which the records with corruptKeys are unreadable.
+func openReplica(t *testing.T, corruptKeys ...string) *replica.Replica {
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
 	require.NoError(t, err)
 	secret := ledger.NewSecret([32]byte{})
@@ -55,15 +58,20 @@ func TestFailedQueryFailsItsRows(t *testing.T) {
 		Company: "company0", Genesis: consortiumtest.New("pbft", 4, 1).Config, Secret: secret, Contracts: contracts,
 		OpenStorage: func() (*storage.Storage, error) {
 			stored, err := storage.Open(vfs.NewMem(), "ledger", storage.Options{Secret: secret})
-			if err == nil {
-				key := slices.Concat(contracts.GetKeyPrefix(records.Name), []byte("import-waiting/UNREADABLE/index"))
-				stored.State.Put(key, []byte{0xff})
+			require.NoError(t, err)
+			for _, key := range corruptKeys {
+				stored.State.Put(slices.Concat(contracts.GetKeyPrefix(records.Name), []byte(key)), []byte{0xff})
 			}
-			return stored, err
+			return stored, nil
 		},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return opened
+}
+
+func TestFailedQueryFailsItsRows(t *testing.T) {
+	opened := openReplica(t, "import-waiting/UNREADABLE/index")
 	for container, queryErr := range map[string]error{"UNREADABLE": nil, "ABSENT": context.Canceled} {
 		t.Run("the index is "+container, func(t *testing.T) {
 			row := &nerovav1.ImportRow{

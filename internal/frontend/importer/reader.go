@@ -57,7 +57,7 @@ func (r *runner) newReader(ctx context.Context, source *custodyquery.Source) rea
 
 // ReadSource returns the source called name, which has no options if it is not stored.
 func ReadSource(source *custodyquery.Source, name string) (*importfile.Source, error) {
-	record, err := source.Query.GetRecord(GetSourceKey(name))
+	record, err := readSourceRecord(source, name)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func (r reader) readSource(name string) (*importfile.Source, error) {
 	if r.sources[name] != nil {
 		return r.sources[name], nil
 	}
-	record, err := r.Query.GetRecord(GetSourceKey(name))
+	record, err := readSourceRecord(r.Source, name)
 	if err == nil {
 		err = r.sourceMemory.addBytes(estimateRecordMemory(record.Value))
 	}

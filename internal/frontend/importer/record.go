@@ -34,7 +34,7 @@ const (
 	digestLength = 24
 )
 
-// factRecord is a row as its first import read it. It never changes.
+// factRecord is a row as its first import read it. It never changes. Row is nil if a decision has written it.
 type factRecord struct {
 	Format int                 `json:"format"`
 	File   string              `json:"file,omitempty"`

@@ -78,7 +78,7 @@ func (r *runner) updateSource(
 	for range maxConflictCount {
 		var put *nerovav1.Put
 		err := r.node.Query(ctx, func(source *custodyquery.Source) error {
-			record, err := source.Query.GetRecord(key)
+			record, err := readSourceRecord(source, name)
 			stored, decodeErr := DecodeSource(key, record.Value)
 			if err := cmp.Or(err, decodeErr); err != nil {
 				return err

@@ -12,7 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // Only the last line is invalid, so its error shows that the parser has compared all pairs of keys.
@@ -92,7 +91,6 @@ func TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing(t *testing.T) {
 			`"issue_time":"202608011002","values":{"event_type":"GTOT"}}},`, r.number), 1)
 		clustertest.Commit(r.t, r.port, client.Put(head.Key, forged))
 		importText(r.t, r.port, "container,event_type,event_time\n"+r.number+",INSP,2026-07-03T08:00Z", &options{})
-		gateOuts := r.listGateOuts()
-		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.NotEmpty(t, gateOuts) })
+		require.NotEmpty(r.t, r.listGateOuts())
 	})
 }

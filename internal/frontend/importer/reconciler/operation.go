@@ -94,6 +94,9 @@ func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, ar
 			"again, or run %s", t.Latest.ID, resolver.FormatCommand(t.Latest, "--discard"))
 		return
 	}
+	if !t.runChecks((*task).checkAuthenticity) {
+		return
+	}
 	if t.isOnlyInLegacyRecord(purpose, kind, arguments) {
 		t.result = NewResult(StatusRejected, resolver.CodeLegacyConflict, "the row is superseded by %s, which an earlier "+
 			"release has not completed; import that row again, or run %s", t.Latest.ID,

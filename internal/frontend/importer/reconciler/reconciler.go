@@ -107,7 +107,9 @@ type Input struct {
 	// IsSourceChange means that the request sets the options of a source.
 	IsSourceChange bool
 	// MayLackFact, unless nil, reports whether a restore can have lost the fact of the company's entry.
-	MayLackFact     func(*custody.Record) bool
+	MayLackFact func(*custody.Record) bool
+	// IsAuthentic reports whether an import has admitted the fact, or a decision has confirmed it.
+	IsAuthentic     func(*resolver.Fact) bool
 	EncodeOperation func(custody.Kind, *nerovav1.CustodyOperation) ([]byte, error)
 	AuthorizeWrite  func(*nerovav1.Transaction) error
 

@@ -100,6 +100,7 @@ func (l *memoryLedger) importFacts(facts ...resolver.Fact) (codes []string) {
 			Company: terminal, Config: clock.Config, DryRun: l.replayHistory(), Entries: l.index.Entries, Moves: moves,
 			Pending: l.index.Pending, Requested: requested, EncodeOperation: encodeOperation,
 			AuthorizeWrite: func(*nerovav1.Transaction) error { return nil },
+			IsAuthentic:    func(*resolver.Fact) bool { return true },
 		}
 		operation, outcomes, err := input.PlanNextOperation()
 		require.NoError(l.t, err)

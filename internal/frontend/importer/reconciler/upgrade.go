@@ -41,11 +41,24 @@ func (t *task) checkLoadJoinedByUpgrade() {
 	}
 }
 
+// checkAuthenticity holds a move with a fact that a credential can have put in the index before release 0.4.0.
+func (t *task) checkAuthenticity() {
+	for _, fact := range t.Facts {
+		if fact.Legacy == "" && !t.IsAuthentic(fact) {
+			t.result = NewResult(StatusWaiting, custody.CodeNotAuthorized, "no record shows that an import has stored %s, "+
+				"so it may be forged; run %s, or use --apply, each with --dry-run first", fact.ID,
+				resolver.FormatCommand(fact, "--discard"))
+			return
+		}
+	}
+}
+
 // isOnlyInLegacyRecord reports whether a record of format 1 or 2, and no file or decision since, calls for an operation
 // with arguments. Up to release 0.4.0, a credential without that operation could write such a record.
 func (t *task) isOnlyInLegacyRecord(purpose string, kind custody.Kind, arguments *nerovav1.CustodyOperation) bool {
-	if t.Latest.Legacy == "" ||
-		slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return fact.Decision.Sequence != 0 }) {
+	if t.Latest.Legacy == "" || slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool {
+		return fact.Decision.Sequence != 0 && t.IsAuthentic(fact)
+	}) {
 		return false
 	}
 	isUnstated := func(isMatch func(*resolver.Fact) bool) bool {
