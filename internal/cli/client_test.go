@@ -34,6 +34,13 @@ func TestClientCommands(t *testing.T) {
 	number := clustertest.FormatContainerNumber(1)
 	admin.requireSuccess(t, "container register", number)
 
+	t.Run("an empty expiry issues no token", func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "profile.toml")
+		admin.requireFailure(t, `--expires is ""`, "token issue temporary", "--expires", "", "--output", path,
+			"--dir", company.Files.GetPath(""))
+		require.NoFileExists(t, path)
+	})
+
 	t.Run("an integer with leading zeros is decimal", func(t *testing.T) {
 		require.Contains(t, admin.requireSuccess(t, "record increment count --by 0070 --max 0100"), "now 70")
 		require.Contains(t, admin.requireSuccess(t, "record increment count --by -010 --min 00"), "now 60")

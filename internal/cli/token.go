@@ -34,7 +34,8 @@ func newTokenIssueCommand(flags *companyFlags) *cobra.Command {
 	var levelName, outputFile, expiryText string
 	var isCertificate bool
 	var scope token.Scope
-	command := flags.newEditCommand("issue NAME", "Issue a token, and write a client profile that holds it", 1,
+	var command *cobra.Command
+	command = flags.newEditCommand("issue NAME", "Issue a token, and write a client profile that holds it", 1,
 		func(company *founding.Company, arguments []string) (string, error) {
 			level, err := token.ParseLevel(levelName)
 			if err != nil {
@@ -48,7 +49,7 @@ func newTokenIssueCommand(flags *companyFlags) *cobra.Command {
 				issue = company.IssueClientCertificate
 			}
 			grant := token.Grant{Name: arguments[0], Level: level, Scope: scope}
-			if expiryText != "" {
+			if command.Flags().Changed("expires") {
 				if grant.Expiry, err = parseTokenExpiry(expiryText); err != nil {
 					return "", err
 				}
