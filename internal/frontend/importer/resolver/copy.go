@@ -1,7 +1,9 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -36,18 +38,34 @@ func NewCopyHold(move *Move, original *Fact, relation string) *Hold {
 
 // trait is something that a CSV row shares with each move of which describeCopy takes it for a copy.
 type trait struct {
-	kind, mode, receiver string
+	kind, mode, receiver, batch string
 	// number is a minute or a day.
 	number int64
 	text   string
 	values Values
 }
 
+// The kinds of trait that count only between the times of a row's neighbors in its file.
+const (
+	sealTrait = "seal"
+	lineTrait = "line"
+)
+
+// hasIdentifyingSeal reports whether the move has a numbered seal, and in mode is of a kind that happens once under it.
+func (m *Move) hasIdentifyingSeal(mode string) bool {
+	event := custody.Event{Type: m.Values.EventType}
+	return strings.ContainsAny(m.Values.Seals, "123456789") &&
+		(mode == importfile.ModeHandoff || event.IsArrival() || event.IsDeparture())
+}
+
 // listTraits returns the traits of the move as an original or as a copy. creator is that of one of its reports.
 func (m *Move) listTraits(creator *Fact, isOriginal bool) (traits []trait) {
 	addTrait := func(added trait) {
-		added.mode, added.receiver = creator.Mode, creator.Receiver
-		traits = append(traits, added)
+		added.mode, added.receiver, added.batch = creator.Mode, creator.Receiver, m.Latest.Options.Batch
+		if traits = append(traits, added); isOriginal && added.batch != "" { // A row without a batch can copy it too.
+			added.batch = ""
+			traits = append(traits, added)
+		}
 	}
 	if creator.Mode == importfile.ModeHandoff && m.Time.IsZero() != isOriginal {
 		addTrait(trait{kind: "receiver"})
@@ -65,14 +83,14 @@ func (m *Move) listTraits(creator *Fact, isOriginal bool) (traits []trait) {
 	}
 	values := m.Values.normalizeFields()
 	values.EventTime = "" // Moves with equal times share another trait.
-	if strings.ContainsAny(values.Seals, "123456789") {
-		addTrait(trait{kind: "seal", values: Values{EventType: values.EventType, Seals: values.Seals}})
+	if m.hasIdentifyingSeal(creator.Mode) {
+		addTrait(trait{kind: sealTrait, values: Values{EventType: values.EventType, Seals: values.Seals}})
 	}
 	if isOriginal {
 		line = m.Latest.Labels.LineDigest
 	}
 	if line != "" {
-		addTrait(trait{kind: "line", text: line, values: values})
+		addTrait(trait{kind: lineTrait, text: line, values: values})
 	}
 	return traits
 }
@@ -98,7 +116,7 @@ type copyFinder struct {
 	moves []*Move
 	// indexByFact has the index of each fact's move.
 	indexByFact map[string]int
-	// indexesByTrait has the indexes of the live moves in ascending order, by one of the sources that give them a key.
+	// indexesByTrait has the indexes of the live moves in the order of their times, by one of the sources that give them a key.
 	indexesByTrait map[trait]map[keySource][]int
 	// timesBySequence has the sorted times of the moves that each import has created, in Unix milliseconds.
 	timesBySequence map[int][]int64
@@ -127,6 +145,13 @@ func newCopyFinder(moves []*Move) *copyFinder {
 	}
 	for _, times := range f.timesBySequence {
 		slices.Sort(times)
+	}
+	for _, indexesBySource := range f.indexesByTrait {
+		for _, indexes := range indexesBySource {
+			slices.SortStableFunc(indexes, func(left, right int) int {
+				return cmp.Compare(moves[left].Time.UnixMilli, moves[right].Time.UnixMilli)
+			})
+		}
 	}
 	return f
 }
@@ -166,23 +191,23 @@ func (f *copyFinder) findKeyOriginal(move *Move) *Move {
 	return f.moves[lastIndex]
 }
 
-// findCopyHold returns the hold for the first move of which move may be an edited copy, or nil.
+// findCopyHold returns the hold for a move of which move may be an edited copy, or nil.
 func (f *copyFinder) findCopyHold(move *Move) (hold *Hold) {
 	own, firstIndex, nearby := move.Creator, len(f.moves), f.findNeighborTimes(move)
 	isEarlierOfSameKind := func(other *Fact) bool {
 		return other.Sequence < own.Sequence && other.Mode == own.Mode && other.Receiver == own.Receiver
 	}
-	for _, indexes := range f.listCandidates(move) {
-		for _, index := range indexes {
-			if index >= firstIndex {
-				break
-			}
+	for _, indexes := range f.listCandidates(move, nearby) {
+		for index := range f.listNearestFirst(indexes, move.Time.UnixMilli) {
 			other := f.moves[index]
 			if !slices.ContainsFunc(other.creators, isEarlierOfSameKind) || !move.MayBeCopyOf(other) {
 				continue
 			}
 			if relation := describeCopy(move, other, nearby); relation != "" {
-				firstIndex, hold = index, NewCopyHold(move, other.Latest, relation)
+				if index < firstIndex {
+					firstIndex, hold = index, NewCopyHold(move, other.Latest, relation)
+				}
+				break
 			}
 		}
 	}
@@ -190,11 +215,14 @@ func (f *copyFinder) findCopyHold(move *Move) (hold *Hold) {
 }
 
 // listCandidates returns lists of the indexes of the moves that share a trait with move. It omits those that a key from
-// one of its own sources tells from it.
-func (f *copyFinder) listCandidates(move *Move) (candidates [][]int) {
+// one of its own sources tells from it. nearby is the result of findNeighborTimes.
+func (f *copyFinder) listCandidates(move *Move, nearby interval) (candidates [][]int) {
 	ownSources := move.listKeySources()
 	for _, shared := range move.listTraits(move.Creator, false) {
 		for source, indexes := range f.indexesByTrait[shared] {
+			if shared.kind == sealTrait || shared.kind == lineTrait {
+				indexes = indexes[f.countEarlierMoves(indexes, nearby.start):f.countEarlierMoves(indexes, nearby.end+1)]
+			}
 			if !move.HasKey || !source.hasKey || !slices.Contains(ownSources, source) {
 				candidates = append(candidates, indexes)
 			}
@@ -203,9 +231,29 @@ func (f *copyFinder) listCandidates(move *Move) (candidates [][]int) {
 	return candidates
 }
 
+// countEarlierMoves returns how many of indexes, a list of indexesByTrait, have a time before unixMilli.
+func (f *copyFinder) countEarlierMoves(indexes []int, unixMilli int64) int {
+	count, _ := slices.BinarySearchFunc(indexes, unixMilli, func(index int, unixMilli int64) int {
+		return cmp.Compare(f.moves[index].Time.UnixMilli, unixMilli)
+	})
+	return count
+}
+
+// listNearestFirst yields indexes, a list of indexesByTrait, alternately before and after unixMilli.
+func (f *copyFinder) listNearestFirst(indexes []int, unixMilli int64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		after := f.countEarlierMoves(indexes, unixMilli)
+		for before := after - 1; before >= 0 || after < len(indexes); before, after = before-1, after+1 {
+			if (before >= 0 && !yield(indexes[before])) || (after < len(indexes) && !yield(indexes[after])) {
+				return
+			}
+		}
+	}
+}
+
 // findNeighborTimes returns the times of the previous and the next move from the file of move.
 func (f *copyFinder) findNeighborTimes(move *Move) interval {
-	times, nearby := f.timesBySequence[move.Creator.Sequence], interval{math.MinInt64, math.MaxInt64}
+	times, nearby := f.timesBySequence[move.Creator.Sequence], interval{math.MinInt64, math.MaxInt64 - 1}
 	if index, _ := slices.BinarySearch(times, move.Time.UnixMilli); index > 0 {
 		nearby.start = times[index-1]
 	}
@@ -228,9 +276,8 @@ func describeCopy(move, other *Move, nearby interval) string {
 		return "whose time differs at most in its precision or UTC offset"
 	// A move between the two, from the same file, shows that the container has returned.
 	case other.Time.UnixMilli < nearby.start || other.Time.UnixMilli > nearby.end:
-	case strings.ContainsAny(move.Values.Seals, "123456789") && event.Type == otherType &&
-		move.Values.HasEqualField(&other.Values, FieldSeals) &&
-		(move.Creator.Mode == importfile.ModeHandoff || event.IsArrival() || event.IsDeparture()):
+	case move.hasIdentifyingSeal(move.Creator.Mode) && event.Type == otherType &&
+		move.Values.HasEqualField(&other.Values, FieldSeals):
 		return "which has the same seal"
 	case line != "" && line == other.Latest.Labels.LineDigest && len(move.Values.ListDifferences(&other.Values)) == 1:
 		return "which has the same file name, line and private cells"

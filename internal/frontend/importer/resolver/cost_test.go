@@ -12,6 +12,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/test/parsercost"
 )
 
 // Each fact is the same line of another file. Comparing two such moves allocates, so the allocations count the pairs.
@@ -70,4 +71,21 @@ func TestResolutionStopsWithItsContext(t *testing.T) {
 	moves, err := resolver.ResolveMoves(ctx, newFactList(100, func(int, *resolver.Fact) {}), nil)
 	require.ErrorIs(t, err, context.Canceled)
 	require.Empty(t, moves)
+}
+
+func TestResolutionOfRowsWithOneSealTakesLinearTime(t *testing.T) {
+	for name, editFact := range map[string]func(int, *resolver.Fact){
+		"files of 1,000 rows":      func(index int, fact *resolver.Fact) { fact.Sequence = 1 + index/1000 },
+		"inspections":              func(_ int, fact *resolver.Fact) { fact.Values.EventType = "INSP" },
+		"a batch for each row":     func(index int, fact *resolver.Fact) { fact.Options.Batch = fmt.Sprint(index) },
+		"files with earlier times": func(index int, fact *resolver.Fact) { fact.Sequence = 1_000_000 - index },
+	} {
+		parsercost.RequireLinearCost(t, name, 10_000, func(factCount int) func() {
+			facts := newFactList(factCount, func(index int, fact *resolver.Fact) {
+				fact.Values.Seals = "7"
+				editFact(index, fact)
+			})
+			return func() { resolveFacts(facts, "") }
+		})
+	}
 }
