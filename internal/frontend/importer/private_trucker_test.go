@@ -105,6 +105,7 @@ func TestTruckerFollowsThePresentEventTypeOfItsMove(t *testing.T) {
 		"row , | manual GTIN, | row ,Smit":            "GTIN,",
 		"row GTOT, | manual GTIN, | row ,Smit":        "GTIN,",
 		"row GTIN, | manual GTOT, | row ,Smit":        "GTOT,Smit",
+		"row GTIN, | manual GTOT, | row GTIN,Smit":    "GTOT,",
 		"row ,Jansen | row GTIN,Smit":                 "GTIN,",
 		"row ,Jansen | row GTIN,":                     "GTIN,",
 		"row ,Jansen | row GTOT,":                     "GTOT,Jansen",

@@ -21,6 +21,9 @@ var (
 		`(?i)(^|[^a-z])((in|out)?gate|truck|haul|driver|plate|discharg|vessel|voyage|move|event|date|time)`)
 	// truckerHeaderPattern matches the header of a column that names who brings a container, as well as who takes it.
 	truckerHeaderPattern = regexp.MustCompile(`(?i)truck|haul|driver|plate|transport`)
+	// yearOrClockPattern matches a day and a month before four digits that can be a time of day. Its group is the hour.
+	yearOrClockPattern = regexp.MustCompile(
+		`(?i)^(?:[a-z]+,? +)?(?:\d\d?[ ./-]*[a-z]{3,9}|[a-z]{3,9}[ ./-]*\d\d?)[ ,./-]+([01]\d|2[0-3])[0-5]\d$`)
 )
 
 // csvParser converts the records of one table.
@@ -29,6 +32,8 @@ type csvParser struct {
 	*parsedOptions
 	mode         string
 	privateNames []string
+	// yearlessLine, unless 0, is a line whose time has a time of day instead of a year.
+	yearlessLine int
 }
 
 func parseCSV(text []byte, options *parsedOptions) (*File, error) {
@@ -194,7 +199,7 @@ func (p *csvParser) checkLoadColumn() error {
 }
 
 func (p *csvParser) parseRows() *File {
-	p.privateNames = p.listPrivateNames()
+	p.privateNames, p.yearlessLine = p.listPrivateNames(), p.findYearlessLine()
 	file := &File{Layout: p.describeLayout(p.mode), Rows: make([]*nerovav1.ImportRow, len(p.rows))}
 	for index, source := range p.rows {
 		file.Rows[index] = p.parseRow(source)
@@ -243,6 +248,25 @@ func (p *csvParser) getTimeText(cells []string) string {
 		return date
 	}
 	return strings.TrimSpace(midnightPattern.ReplaceAllString(date, "") + " " + timeOfDay)
+}
+
+// findYearlessLine returns the first line with a time such as "5 Jan 1405", or 0. Only an hour of 20 can begin a year.
+func (p *csvParser) findYearlessLine() int {
+	for _, row := range p.rows {
+		if match := yearOrClockPattern.FindStringSubmatch(p.getTimeText(row.cells)); match != nil && match[1] != "20" {
+			return row.line
+		}
+	}
+	return 0
+}
+
+// checkYearIsStated fails for a time such as "5 Jan 2015" in a column that has times of day instead of years.
+func (p *csvParser) checkYearIsStated(text string) error {
+	if p.yearlessLine == 0 || !yearOrClockPattern.MatchString(text) {
+		return nil
+	}
+	return fmt.Errorf("event_time %.80q may have a time of day and no year, as in line %d; add the year to each time",
+		text, p.yearlessLine)
 }
 
 func (p *csvParser) hasTruckerColumn() bool {
@@ -296,8 +320,19 @@ func (p *csvParser) parseSharedFields(cells []string) (*nerovav1.CustodyOperatio
 			return shared, err
 		}
 	}
-	return shared, cmp.Or(p.checkContainerAndReceiver(shared), timeErr, typeErr, loadErr, locationErr,
-		p.checkFreeText(cells), p.checkMoveIsStated(cells))
+	return shared, cmp.Or(p.checkContainerAndReceiver(shared), p.checkYearIsStated(p.getTimeText(cells)), timeErr,
+		typeErr, loadErr, locationErr, p.checkFreeText(cells), p.checkMoveIsStated(cells), p.checkRowHasValue(cells))
+}
+
+// checkRowHasValue fails if a list of typed or dated movements has a row with only a container. Its empty movement would
+// put a departed container back in the yard.
+func (p *csvParser) checkRowHasValue(cells []string) error {
+	hasValue := func(field string) bool { return field != fieldContainer && p.getCell(cells, field) != "" }
+	if p.mode != ModeMovement || p.request.EventType != "" || slices.ContainsFunc(allFields, hasValue) ||
+		(!p.hasField(fieldEventType) && !p.hasField(fieldEventTime)) {
+		return nil
+	}
+	return errors.New("the row shares only its container, so it states no move; remove it, or give it a type or a time")
 }
 
 func checkCodeIsText(field, text string) error {

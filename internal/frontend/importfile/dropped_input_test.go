@@ -162,3 +162,54 @@ func TestContradictingFallbackIsInvalidOnlyIfItIsUsed(t *testing.T) {
 		require.Equal(t, isValid, row.Error == "", "%v: %s", segments, row.Error)
 	}
 }
+
+func TestTimeOfDayInPlaceOfTheYearIsNoYear(t *testing.T) {
+	parseTimes := func(first, second string) []*nerovav1.ImportRow {
+		text := "container,event_type,event_time\nNRVU0000002,GTIN," + first + "\nNRVU0000018,GTIN," + second
+		return parseText(t, text, &options{Timezone: "UTC"}).Rows
+	}
+	for first, second := range map[string]string{
+		"5 Jan 2015": "5 Jan 1405", "Jan 5 2015": "Jan 6 0030", "05-JAN 2015": "05-JAN 1930",
+		"Tue 5 January 2015": "Tue 5 January 2130",
+	} {
+		for _, row := range parseTimes(first, second) {
+			require.Contains(t, row.Error, "no year, as in line 3", first)
+		}
+	}
+	for _, second := range []string{"6 Jan 2015", "6 Jan 2015 1405", "6 Jan 1999", "16 Jan 15 1405"} {
+		require.Equal(t, "2015-01-05T00:00:00Z", parseTimes("5 Jan 2015", second)[0].Shared.EventTime, second)
+	}
+}
+
+func TestRowWithOnlyAContainerIsNoMovement(t *testing.T) {
+	for text, isValid := range map[string]bool{
+		"event_type,event_time\nNRVU0000002,,": false, "event_time,booking\nNRVU0000002,,BK1": false,
+		"event_type\nNRVU0000002,": false, "event_type,location\nNRVU0000002,,NLRTM": true,
+		"outside_party\nNRVU0000002,": true,
+	} {
+		row := parseText(t, "container,"+text, &options{Pattern: []string{"outside_party=any"}}).Rows[0]
+		require.Equal(t, isValid, row.Error == "", "%s: %s", text, row.Error)
+	}
+}
+
+func TestAttachedContainersAreReported(t *testing.T) {
+	const text = "UNH+1+CODECO'BGM+34'DTM+7:202607011400:203'EQD+CN+CSQU3054383'EQA+CH+CHAS1'EQA+CN+NRVU0000002'" +
+		"EQA+CN+NRVU0000018'EQA+CN+NRVU0000023'EQD+CN+NRVU0000002'UNT+10+1'"
+	file := parseText(t, text, &options{Timezone: "UTC"})
+	require.Len(t, file.Rows, 2)
+	require.Equal(t, []string{
+		`Attached containers (EQA+CN) without their own EQD get no move: 2, the first "NRVU0000018" in segment 7.`,
+	}, file.Layout.Notes)
+}
+
+func TestCancellationCanRepeatTheContradictionsOfItsOriginal(t *testing.T) {
+	for _, segments := range []string{
+		"DTM+203:202607011500:203'", "LOC+165+NLRTM'LOC+175+BEANR'", "NAD+CA+MSK'NAD+CA+CMA'",
+	} {
+		for function, isValid := range map[string]bool{"9": false, "4": false, "1": true} {
+			row, err := parseMessageRow("COARRI'BGM+46+L1+"+function, "", segments)
+			require.NoError(t, err)
+			require.Equal(t, isValid, row.Error == "", "%s in function %s: %s", segments, function, row.Error)
+		}
+	}
+}

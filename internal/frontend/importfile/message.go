@@ -37,6 +37,9 @@ type messageParser struct {
 	*parsedOptions
 	// otherEquipmentCount counts the EQD segments that are no containers.
 	otherEquipmentCount int
+	// attachedContainerCount counts the containers that only an EQA segment names. firstAttachment is the first.
+	attachedContainerCount int
+	firstAttachment        edifact.Segment
 }
 
 // parseEDIFACT reads each message under options, or without --source under what readOptions returns for its sender.
@@ -75,6 +78,11 @@ func parseEDIFACT(
 		}
 	} else if len(file.Rows) == 0 {
 		return nil, errors.New("the file has no EDIFACT message")
+	}
+	if p.attachedContainerCount > 0 {
+		file.Layout.Notes = append(file.Layout.Notes, fmt.Sprintf("Attached containers (EQA+CN) without their own EQD "+
+			"get no move: %d, the first %.20q in segment %d.", p.attachedContainerCount, p.firstAttachment.GetValue(2, 0),
+			p.firstAttachment.Number))
 	}
 	file.Layout.Notes = append(file.Layout.Notes, describeUnusedFlags(map[string]bool{
 		"--pattern": len(request.Pattern) > 0, "--ignore-rows": len(request.IgnoreRows) > 0,
@@ -135,7 +143,29 @@ func (p *messageParser) parseMessage(message edifact.Message) (rows []*nerovav1.
 		}
 		rows = append(rows, row)
 	}
+	p.countAttachedContainers(message.Segments)
 	return rows, checkEquipmentCount(message.Segments, len(groups)-1, len(rows))
+}
+
+// countAttachedContainers takes the segments of one message, which can list a bundle of flat racks under one EQD.
+func (p *messageParser) countAttachedContainers(segments group) {
+	var hasGroup map[string]bool
+	for attachment := range segments.listSegments("EQA") {
+		if qualifier := attachment.GetValue(1, 0); qualifier != "CN" && qualifier != "SW" {
+			continue
+		}
+		if hasGroup == nil {
+			hasGroup = map[string]bool{}
+			for segment := range segments.listSegments("EQD") {
+				hasGroup[segment.GetValue(2, 0)] = true
+			}
+		}
+		if !hasGroup[attachment.GetValue(2, 0)] {
+			if p.attachedContainerCount++; p.attachedContainerCount == 1 {
+				p.firstAttachment = attachment
+			}
+		}
+	}
 }
 
 // checkEquipmentCount checks CNT+16, which counts all equipment or only the containers. Several senders write 1 for any

@@ -358,13 +358,17 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	clockText, _ := cutZone(timeText)
 	row.Text = equipment.appendTexts(slices.Clip(header.texts))
 	row.HasLocalTime = clockText != "" && !strings.ContainsAny(clockText, "+-Z")
-	if timeText == "" && header.function != FunctionCancellation {
+	if timeText == "" && header.function != FunctionCancellation && header.function != FunctionChange {
 		err = errors.New("the move has no DTM+7 or DTM+203 with its time")
 	}
 	if _, numberErr := custody.ParseNumber(shared.Container); !p.request.AsMarked {
 		err = cmp.Or(numberErr, err)
 	}
-	setError(row, cmp.Or(normalizeContainer(shared), err, location.err, equipment.checkSingleValues(singleValueSources...),
-		checkFallbacks(header.eventType, defaults, &values), p.checkTimesAgree(timeValues)))
+	err = cmp.Or(normalizeContainer(shared), err, equipment.checkSingleValues(singleValueSources...))
+	// A cancellation shares no value, and can repeat the contradictions of an original that release 0.4.0 has recorded.
+	if header.function != FunctionCancellation {
+		err = cmp.Or(err, location.err, checkFallbacks(header.eventType, defaults, &values), p.checkTimesAgree(timeValues))
+	}
+	setError(row, err)
 	return row, nil
 }

@@ -57,9 +57,10 @@ func (t *task) checkSimilarEntries() {
 		giver, _ := record.GetParties()
 		isMovement := record.Output.Action == custody.ActionMoved
 		switch {
-		case t.owners[record.Index] != nil || record.Event.Type != t.event.Type ||
-			!t.hasTime(record, resolver.IsSameReading):
+		case t.owners[record.Index] != nil || !t.hasTime(record, resolver.IsSameReading):
 			return false
+		case record.Event.Type != t.event.Type:
+			return t.mayBeUntypedVersionOf(record)
 		case t.isOwn(record) || (isStanding(record) && giver == t.Company):
 			return isStanding(record)
 		case !isStanding(record) && !isMovement:
@@ -75,10 +76,18 @@ func (t *task) checkSimilarEntries() {
 	case !isStanding(similar):
 		t.rejectWithdrawnMove(similar, string(similar.State))
 	default:
-		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s of %s has the row's event type and "+
-			"clock time; if the row is another move, run %s, or else use --discard", t.formatPosition(similar.Index),
+		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s of %s has the row's clock time and no "+
+			"other event type; if the row is another move, run %s, or else use --discard", t.formatPosition(similar.Index),
 			similar.Origin, resolver.FormatCommand(t.Creator, "--new-move"))
 	}
+}
+
+// mayBeUntypedVersionOf reports whether record, which has the move's clock time, is the company's own report, and only
+// one of the two has an event type. An untyped handoff or registration is no version of a movement.
+func (t *task) mayBeUntypedVersionOf(record *custody.Record) bool {
+	return t.Creator.Mode == importfile.ModeMovement && resolver.HasTimeOfDay(t.Time) && t.isOwn(record) &&
+		isStanding(record) &&
+		(t.event.Type == "" || (record.Event.Type == "" && record.Output.Action == custody.ActionMoved))
 }
 
 // checkRecordedInstants holds a new move if another move's entry has its type and instant. The resolver has merged

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
@@ -155,6 +156,18 @@ func rankIntervals(intervals map[*node]interval) map[*node]int64 {
 		ranks[next], end = rank, max(end, intervals[next].end)
 	}
 	return ranks
+}
+
+// inheritIssueZone reads the issue time of a message with neither a zone nor an event time in the zone of another message
+// of group, which can have its zone from the offset of its event time.
+func inheritIssueZone(group []*node) {
+	hasZone := func(next *node) bool { return next.location != nil || !next.time.IsZero() }
+	index := slices.IndexFunc(group, func(next *node) bool { return hasZone(next) && !next.issueTime.Time.IsZero() })
+	for _, next := range group {
+		if index >= 0 && !hasZone(next) {
+			next.issueTime = importfile.ParseIssueTime(next.IssueTime, group[index].issueTime.Time.Location())
+		}
+	}
 }
 
 // rankMessages orders messages by their issue times, at the precision that all have. One in the hour that repeats in
