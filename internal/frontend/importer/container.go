@@ -235,7 +235,9 @@ func (c *containerImport) planOperation(source reader) (err error) {
 		readErr = cmp.Or(readErr, err)
 		return isAuthentic
 	}
-	defer func() { input.DryRun, input.MayLackFact, input.IsAuthentic, c.index.pending = nil, nil, nil, input.Pending }()
+	defer func() {
+		input.DryRun, input.MayLackFact, input.IsAuthentic, c.index.pending = nil, nil, nil, input.Pending
+	}()
 	for lastIndex, hadPending := input.DryRun.Container.LastIndex, input.Pending != nil; ; {
 		if err := source.ctx.Err(); err != nil {
 			return err

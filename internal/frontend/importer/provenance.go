@@ -50,11 +50,16 @@ func (c *containerImport) isAuthenticFact(source reader, id string) (bool, error
 	return c.authenticIDs[id], err
 }
 
-// confirmFact adds a record without a row to the update, unless the fact of entry has an authentic one.
+// confirmFact adds a record without a row to the update, unless the fact of entry has an authentic one. Such a
+// fact can name any shared entry, so discarding it withdraws none.
 func (c *containerImport) confirmFact(source reader, entry *reconciler.Entry) error {
 	isAuthentic, err := c.isAuthenticFact(source, entry.Fact.ID)
-	if err == nil && !isAuthentic {
-		c.putFactRecord(entry.Fact.ID, encodeJSON(&factRecord{Format: factFormat, File: entry.File}))
+	if err != nil || isAuthentic {
+		return err
 	}
-	return err
+	if binding := &entry.Binding; c.request.Discard && entry.Fact.Legacy == "" && binding.Position != "" {
+		binding.Adopted, binding.Amendment, binding.IsProposed = new(binding.Applied), "", false
+	}
+	c.putFactRecord(entry.Fact.ID, encodeJSON(&factRecord{Format: factFormat, File: entry.File}))
+	return nil
 }

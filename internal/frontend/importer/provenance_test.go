@@ -76,12 +76,22 @@ func TestSourceFromBeforeRelease040IsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "record import-source/delta precedes release 0.4.0")
 }
 
-func TestDecisionConfirmsAFactWithoutARecord(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "deleted record", func(r *trip) {
+func TestDecisionAboutAFactWithoutARecord(t *testing.T) {
+	importWithoutRecord := func(r *trip) (fact string) {
 		original := formatGateOut(1, "9", "SEL+1")
 		r.importAll(original)
-		fact := r.predictRow(r.port, original).Fact
+		fact = r.predictRow(r.port, original).Fact
 		clustertest.Commit(r.t, r.port, client.Delete(importer.FactPrefix+fact))
+		return fact
+	}
+	m := startMembers(t, consortium.LatestRuleVersion)
+	m.runTripAtPort(t, "--discard withdraws nothing", func(r *trip) {
+		r.requireImportWith(r.port, "", &options{Resolve: importWithoutRecord(r), Discard: true}, "SKIPPED discarded")
+		require.Equal(r.t, []string{"08[1]"}, r.listGateOuts())
+		r.requireUnrelatedImport()
+	})
+	m.runTripAtPort(t, "--apply confirms it", func(r *trip) {
+		fact := importWithoutRecord(r)
 		r.requireImport(r.port, formatGateOut(2, "4", "SEL+2"), "WAITING not_authorized")
 		r.requireImportWith(r.port, "", &options{Resolve: fact, Apply: true}, "COMMITTED")
 		r.requireImport(r.port, formatGateOut(3, "4", "SEL+3"), "COMMITTED")

@@ -46,7 +46,7 @@ func (t *task) checkAuthenticity() {
 	for _, fact := range t.Facts {
 		if fact.Legacy == "" && !t.IsAuthentic(fact) {
 			t.result = NewResult(StatusWaiting, custody.CodeNotAuthorized, "no record shows that an import has stored %s, "+
-				"so it may be forged; run %s, or use --apply, each with --dry-run first", fact.ID,
+				"so it may be forged; run %s, or use --apply if that row is yours", fact.ID,
 				resolver.FormatCommand(fact, "--discard"))
 			return
 		}

@@ -1,0 +1,12 @@
+# A change without a time was invalid, and a cancellation without one was misordered
+
+**Found by** an independent model that tested the clients. The order came up in the fix.
+
+**Symptom.** A change (4) with only a seal was `INVALID`. Without `--timezone`, and with offsets in the event times, a cancellation without a time was ordered hours
+before its original or after its reissue.
+
+**Cause.** Only a cancellation could omit its time. An issue time without a zone takes that of its own event time, and so was read as UTC in such a message.
+
+**Fix.** A change may omit its time. A message with neither a zone nor a time takes the zone of another message of its move.
+
+**Tests.** `TestChangeWithoutATimeCorrectsTheFieldsThatItHas`, `TestAmendmentWithoutATimeIsOrderedInTheZoneOfItsMove`.

@@ -1,0 +1,12 @@
+# A time of day was read as a year
+
+**Found by** an independent model that tested the clients. In a file without years, `5 Jan 2015` (20:15) became midnight in 2015.
+
+**Cause.** Each cell was read alone, and that one is a valid date.
+
+**Fix.** If any time of the column ends in four digits that are a time of day and no year from 2000 on, such as `5 Jan 1405`, all times of that form are `INVALID`.
+A file whose times all lie between 20:00 and 20:59 has the bytes of a list of dates, so no rule can refuse it and accept those.
+
+**Cost.** One mistyped year, such as 1027, invalidates the other dates of that form, and names its line.
+
+**Test.** `TestTimeOfDayInPlaceOfTheYearIsNoYear`.
