@@ -37,8 +37,10 @@ type Postgres struct {
 	tables, stagedTables sqlTables
 	// waitingStreamCount counts the streams that have no connection.
 	waitingStreamCount *atomic.Int32
-	// minResponseTimeout replaces responseTimeout in tests.
-	minResponseTimeout time.Duration
+	// scanRequests has the scans that the custody stream runs on its connection, because the role gets no third one.
+	scanRequests chan scanRequest
+	// Tests replace responseTimeout and slowPageDuration with these.
+	minResponseTimeout, minSlowPageDuration time.Duration
 }
 
 // Run returns when ctx ends, or with an error that a retry cannot resolve.
@@ -48,6 +50,7 @@ func (p *Postgres) Run(ctx context.Context) (err error) {
 	}
 	p.tables, p.stagedTables = newSQLTables(p.Schema, ""), newSQLTables(p.Schema, stagedPrefix)
 	p.minResponseTimeout = cmp.Or(p.minResponseTimeout, responseTimeout)
+	p.minSlowPageDuration = cmp.Or(p.minSlowPageDuration, slowPageDuration)
 	// A wrong URL is reported at once.
 	connection, err := p.openConnection(ctx)
 	if err != nil {
@@ -55,7 +58,7 @@ func (p *Postgres) Run(ctx context.Context) (err error) {
 	}
 	_ = connection.Close(ctx) // It has done nothing.
 	p.Logger.Info("copying to PostgreSQL", "source", p.source, "schema", p.Schema)
-	p.waitingStreamCount = new(atomic.Int32)
+	p.waitingStreamCount, p.scanRequests = new(atomic.Int32), make(chan scanRequest)
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.Go(func() error { return p.runStream(ctx, custodyStream, (*postgresSession).copyCustody) })
 	if !p.SkipsRecords {
@@ -65,8 +68,9 @@ func (p *Postgres) Run(ctx context.Context) (err error) {
 	return streams.Wait()
 }
 
-// permanentSQLClasses lists the classes of SQLSTATE for bad data, constraints, and missing tables or permissions.
-var permanentSQLClasses = []string{"22", "23", "42"}
+// permanentSQLClasses lists the classes of SQLSTATE for bad data, and missing tables or permissions. A constraint's
+// refusal is not among them, because it ends when the user deletes the row that refers to the sink's.
+var permanentSQLClasses = []string{"22", "42"}
 
 func hasPermanentSQLClass(err error) bool {
 	failure, isSQL := errors.AsType[*pgconn.PgError](err)

@@ -23,6 +23,8 @@ const (
 	// The pause between two scans is scanPauseFactor times their duration, and at least minScanPause.
 	scanPauseFactor = 20
 	minScanPause    = time.Second
+	// connectionRetryInterval is the time for which scans use a stream's connection after their own was refused.
+	connectionRetryInterval = time.Minute
 	// scanSettings keep a scan on one core. It also gives up before a restore that waits for it detects a deadlock.
 	scanSettings = "SET LOCAL lock_timeout = '500ms'; SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off"
 )
@@ -49,10 +51,50 @@ func (t sqlTables) formatChecksum(stream string) string {
 	return fmt.Sprintf("(%s) %% %d", strings.Join(sums, " + "), int64(checksumModulus))
 }
 
-// runVerifier scans the tables until ctx ends. It has a connection of its own, so a scan delays no change.
+// scanRequest asks a stream to call scan with its connection, and to send the error to result.
+type scanRequest struct {
+	scan   func(*pgx.Conn) error
+	result chan error
+}
+
+// runRequestedScan runs between two transactions. An error ends the session, since it leaves a transaction open.
+func (s *postgresSession) runRequestedScan() (err error) {
+	select {
+	case request := <-s.scanRequests:
+		err = request.scan(s.connection)
+		request.result <- err
+	default:
+	}
+	return err
+}
+
+// requestScan returns once the custody stream has called scan.
+func (p *Postgres) requestScan(ctx context.Context, scan func(*pgx.Conn) error) error {
+	request := scanRequest{scan, make(chan error)}
+	select {
+	case p.scanRequests <- request:
+		return <-request.result
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// runVerifier scans the tables until ctx ends. If it gets a connection of its own, a scan delays no change.
 func (p *Postgres) runVerifier(ctx context.Context) error {
 	state := &streamState{writeTimeout: p.minResponseTimeout}
 	var duration, previousDuration time.Duration
+	scanTables := func(connection *pgx.Conn) error {
+		session := &postgresSession{Postgres: p, streamState: state, connection: connection, stream: custodyStream}
+		startTime := time.Now()
+		err := session.verifyChecksum(ctx)
+		if session.stream = recordsStream; err == nil && !p.SkipsRecords {
+			err = session.verifyChecksum(ctx)
+		}
+		duration, previousDuration = time.Since(startTime), duration
+		session.adjustWriteTimeout(err)
+		return err
+	}
+	var refusalTime time.Time
 	return retryWithBackoff(ctx, p.Logger.With("task", "comparison of checksums"), func() (err error) {
 		var connection *pgx.Conn
 		closeConnection := func() {
@@ -67,19 +109,19 @@ func (p *Postgres) runVerifier(ctx context.Context) error {
 				closeConnection()
 				continue
 			}
-			if connection == nil {
+			if connection == nil && time.Since(refusalTime) >= connectionRetryInterval {
 				if connection, err = p.openConnection(ctx); err != nil {
-					return err
+					if refusalTime.IsZero() {
+						p.Logger.Warn("the comparison of checksums has no connection, so it delays changes", "cause", err)
+					}
+					refusalTime = time.Now()
 				}
 			}
-			session := &postgresSession{Postgres: p, streamState: state, connection: connection, stream: custodyStream}
-			startTime := time.Now()
-			err = session.verifyChecksum(ctx)
-			if session.stream = recordsStream; err == nil && !p.SkipsRecords {
-				err = session.verifyChecksum(ctx)
+			if connection != nil {
+				err = scanTables(connection)
+			} else {
+				err = p.requestScan(ctx, scanTables)
 			}
-			duration, previousDuration = time.Since(startTime), duration
-			session.adjustWriteTimeout(err)
 		}
 		return cmp.Or(err, ctx.Err())
 	})

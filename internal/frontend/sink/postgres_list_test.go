@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,10 +105,42 @@ func serveNode(t *testing.T, node nerovav1.LedgerServer) *client.Client {
 func TestSinkFillsRecordsAlthoughAFullPageOutlastsTheList(t *testing.T) {
 	tables := openDatabase(t)
 	tables.sink.Reader = serveNode(t, expiringListNode{})
+	tables.sink.SetMinSlowPageDuration(time.Nanosecond) // The node only simulates the time of a write.
 	tables.startSink()
 	deadline := time.Now().Add(clustertest.Timeout)
 	for tables.queryRows("SELECT count(*)::text FROM records")[0] != fmt.Sprint(listedRecordCount) {
 		require.False(t, time.Now().After(deadline), "the sink has not filled records")
 		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// refusingNode gives refusal to the first calls for a later page of its list, and keeps the last page size.
+type refusingNode struct {
+	expiringListNode
+	refusal                    error
+	refusalCount, lastPageSize atomic.Uint32
+}
+
+func (n *refusingNode) ListRecords(
+	ctx context.Context, request *nerovav1.ListRecordsRequest,
+) (*nerovav1.ListRecordsResponse, error) {
+	if n.lastPageSize.Store(request.PageSize); request.PageToken != "" && n.refusalCount.Add(1) <= 3 {
+		return nil, n.refusal
+	}
+	request.PageSize = writableRecordCount
+	return n.expiringListNode.ListRecords(ctx, request)
+}
+
+func TestSinkGoesOnWithFullPagesAfterARestartOrAnExpiredToken(t *testing.T) {
+	for _, code := range []codes.Code{codes.Aborted, codes.Unauthenticated} {
+		t.Run(code.String(), func(t *testing.T) {
+			tables, node := openDatabase(t), &refusingNode{refusal: status.Error(code, "expired")}
+			tables.sink.Reader = serveNode(t, node)
+			tables.startSink()
+			require.Eventually(t, func() bool {
+				return tables.queryRows("SELECT count(*)::text FROM records")[0] == fmt.Sprint(listedRecordCount)
+			}, clustertest.Timeout, 20*time.Millisecond)
+			require.EqualValues(t, 1000, node.lastPageSize.Load())
+		})
 	}
 }

@@ -204,13 +204,30 @@ func TestCopyingAgainNeverDeletesARowThatStays(t *testing.T) {
 	tables.waitUntilEqualToAPI(3)
 }
 
+// useRoleWithTwoConnections gives the sink a new role that cannot create tables, and returns its name.
+func (d *database) useRoleWithTwoConnections() (role string) {
+	role = "sink" + strings.ToLower(rand.Text())
+	d.executeStatements(fmt.Sprintf("CREATE ROLE %s LOGIN CONNECTION LIMIT 2; GRANT USAGE ON SCHEMA %s TO %[1]s; "+
+		"GRANT ALL ON ALL TABLES IN SCHEMA %[2]s TO %[1]s", role, pgx.Identifier{d.sink.Schema}.Sanitize()))
+	d.sink.URL += "&user=" + role
+	return role
+}
+
+func TestRoleWithTwoConnectionsComparesChecksums(t *testing.T) {
+	tables, stopSink := startFilledSink(t)
+	stopSink()
+	tables.useRoleWithTwoConnections()
+	tables.startSink()
+	for _, statement := range []string{insertHoldStatement, "UPDATE records SET version = 1"} {
+		tables.executeStatements(statement)
+		tables.waitUntilEqualToAPI(3)
+	}
+}
+
 func TestRoleWithTwoConnectionsAndNoPrivilegeToCreateCopiesAgain(t *testing.T) {
 	tables, stopSink := startFilledSink(t)
 	stopSink()
-	role := "sink" + strings.ToLower(rand.Text())
-	tables.executeStatements(fmt.Sprintf("CREATE ROLE %s LOGIN CONNECTION LIMIT 2; GRANT USAGE ON SCHEMA %s TO %[1]s; "+
-		"GRANT ALL ON ALL TABLES IN SCHEMA %[2]s TO %[1]s", role, pgx.Identifier{tables.sink.Schema}.Sanitize()))
-	tables.sink.URL += "&user=" + role
+	role := tables.useRoleWithTwoConnections()
 	for range 5 {
 		tables.executeStatements("UPDATE cursors SET cursor = ''; UPDATE records SET version = 1;" + insertHoldStatement)
 		stopSink = tables.startSink()

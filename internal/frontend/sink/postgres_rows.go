@@ -113,9 +113,21 @@ func keepLastOfEachKey[Item any](items []Item, getKey func(Item) string) (kept [
 	return kept
 }
 
-func (t sqlTables) queueChanges(batch *pgx.Batch, entries []*nerovav1.Entry) {
+// queueChanges queues the upserts in the order of tableNames, and then the deletions in the opposite order.
+func (t sqlTables) queueChanges(batch *pgx.Batch, entries []*nerovav1.Entry, tableNames []string) {
+	getRank := func(change *nerovav1.RowChange) int {
+		index := slices.Index(tableNames, change.Table)
+		if change.Deleted {
+			return 2*len(tableNames) - index
+		}
+		return index
+	}
 	// No two tables have a key in common.
-	for _, entry := range keepLastOfEachKey(entries, func(entry *nerovav1.Entry) string { return entry.Change.Key }) {
+	entries = keepLastOfEachKey(entries, func(entry *nerovav1.Entry) string { return entry.Change.Key })
+	slices.SortStableFunc(entries, func(left, right *nerovav1.Entry) int {
+		return getRank(left.Change) - getRank(right.Change)
+	})
+	for _, entry := range entries {
 		change := entry.Change
 		table, isKnown := t[change.Table]
 		switch event, hold := change.Event, change.Hold; {

@@ -47,6 +47,9 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 	if err == nil {
 		err = s.addChecksumColumns(ctx)
 	}
+	if err == nil {
+		err = s.loadWriteOrder(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -117,6 +120,18 @@ func (s *postgresSession) addChecksumColumns(ctx context.Context) error {
 		return fmt.Errorf("the upgrade needs `%s`: %w", statement, err)
 	}
 	return nil
+}
+
+// loadWriteOrder sets writeOrder. Events and holds can refer to containers, and last_event_position to events.
+func (s *postgresSession) loadWriteOrder(ctx context.Context) error {
+	const query = "SELECT EXISTS (SELECT FROM pg_constraint " +
+		"WHERE conrelid = to_regclass($1) AND confrelid = to_regclass($2) AND NOT condeferrable)"
+	var refersToEvents bool
+	err := s.queryRow(ctx, &refersToEvents, query, s.tables["containers"].name, s.tables["events"].name)
+	if s.writeOrder = streamTables[s.stream]; refersToEvents && s.stream == custodyStream {
+		s.writeOrder = []string{"events", "containers", "holds"}
+	}
+	return err
 }
 
 // checkPrimaryKeys fails during a restore, which adds each table's key after its rows.

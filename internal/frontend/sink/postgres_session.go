@@ -49,6 +49,8 @@ type postgresSession struct {
 	stream, cursor string
 	checksum       int64
 	isStaged       bool
+	// writeOrder has the stream's tables, each before those that refer to it.
+	writeOrder []string
 	// checkTime is when the stored cursor was last compared.
 	checkTime           time.Time
 	hasCommitted        bool
@@ -65,7 +67,7 @@ func (s *postgresSession) quoteTable(name string) string {
 func (s *postgresSession) runTransaction(ctx context.Context, run func() error) error {
 	// Under a stricter default, a statement after a lock would miss what the lock's last holder has committed.
 	settings := fmt.Sprintf(transactionSettings, max(s.writeTimeout, responseTimeout).Milliseconds())
-	err := s.executeStatements(ctx, "BEGIN ISOLATION LEVEL READ COMMITTED; "+settings)
+	err := s.executeStatements(ctx, "BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL DEFERRED; "+settings)
 	if err == nil {
 		err = run()
 	}

@@ -67,12 +67,12 @@ func (s *postgresSession) finishCopy(ctx context.Context) error {
 	}
 	s.checksum, s.isStaged = 0, false
 	err := s.sendBatch(ctx, func(batch *pgx.Batch) {
-		for _, name := range streamTables[s.stream] {
+		for _, name := range s.writeOrder {
 			table := s.tables[name]
 			rows := fmt.Sprintf("SELECT %s, %s FROM %s", table.keys, table.values, s.stagedTables[name].name)
 			batch.Queue(table.formatUpsert(rows) + " SELECT " + formatHashSum("hash", "written")).QueryRow(s.addToChecksum)
 		}
-		for _, name := range slices.Backward(streamTables[s.stream]) {
+		for _, name := range slices.Backward(s.writeOrder) {
 			table := s.tables[name]
 			batch.Queue(fmt.Sprintf("DELETE FROM %s AS present WHERE NOT EXISTS (SELECT FROM %s WHERE (%s) = (%s))",
 				table.name, s.stagedTables[name].name, table.keys, qualifyColumns("present", table.keys)))

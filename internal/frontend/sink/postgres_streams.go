@@ -3,6 +3,8 @@ package sink
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/grpc/codes"
@@ -11,13 +13,24 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
 
-// maxListPageSize is the initial value of streamState.listPageSize.
-const maxListPageSize = 1000
+const (
+	// maxListPageSize is the initial value of streamState.listPageSize.
+	maxListPageSize = 1000
+	// slowPageDuration is a quarter of the time after which a node ends a list without a further page.
+	slowPageDuration = 30 * time.Second
+)
 
 // copyCustody maintains the tables containers, events and holds until an error occurs.
 func (s *postgresSession) copyCustody(ctx context.Context) error {
 	request := &nerovav1.ListEntriesRequest{After: s.cursor, PageSize: nerovav1.MaxPageSize}
+	var heldChanges []*nerovav1.Entry
 	err := followEvents(ctx, s.Reader, request, func(page *nerovav1.EntryPage) error {
+		if err := s.runRequestedScan(); err != nil {
+			return err
+		}
+		if page, heldChanges = cutUnfinishedEntry(heldChanges, page); page == nil {
+			return nil
+		}
 		if page.Cursor == s.cursor && !s.isStaged {
 			return s.checkIdleCursor(ctx)
 		}
@@ -37,6 +50,29 @@ func (s *postgresSession) copyCustody(ctx context.Context) error {
 	return s.copyCustody(ctx)
 }
 
+// cutUnfinishedEntry joins earlier and page, and separates the last changes if the next page can have more of their
+// ledger entry. A foreign key between the tables holds only between entries. finished is nil if nothing else remains.
+func cutUnfinishedEntry(
+	earlier []*nerovav1.Entry, page *nerovav1.EntryPage,
+) (finished *nerovav1.EntryPage, rest []*nerovav1.Entry) {
+	entries := append(earlier, page.Entries...)
+	finished = &nerovav1.EntryPage{Entries: entries, Cursor: page.Cursor, AtEnd: page.AtEnd}
+	if page.AtEnd || len(entries) == 0 {
+		return finished, nil
+	}
+	// A reconfiguration can change every container, but adds or removes no row.
+	last := entries[len(entries)-1]
+	if last.GetCursor() != page.Cursor || last.Change.Action == "configured" {
+		return finished, nil
+	}
+	count := slices.IndexFunc(entries, func(entry *nerovav1.Entry) bool { return entry.Position == last.Position })
+	if count == 0 {
+		return nil, entries
+	}
+	finished.Entries, finished.Cursor = entries[:count], entries[count-1].GetCursor()
+	return finished, slices.Clone(entries[count:])
+}
+
 func (s *postgresSession) writeEvents(ctx context.Context, page *nerovav1.EntryPage) error {
 	if s.cursor == "" {
 		if err := s.startCopy(ctx); err != nil {
@@ -44,7 +80,9 @@ func (s *postgresSession) writeEvents(ctx context.Context, page *nerovav1.EntryP
 		}
 	}
 	s.cursor = page.Cursor
-	err := s.writeRows(ctx, func(tables sqlTables, batch *pgx.Batch) { tables.queueChanges(batch, page.Entries) })
+	err := s.writeRows(ctx, func(tables sqlTables, batch *pgx.Batch) {
+		tables.queueChanges(batch, page.Entries, s.writeOrder)
+	})
 	if err != nil || !page.AtEnd {
 		return err
 	}
@@ -73,14 +111,17 @@ func (s *postgresSession) replaceRecords(ctx context.Context) error {
 		return err
 	}
 	request := &nerovav1.ListRecordsRequest{PageSize: s.listPageSize}
+	var writeDuration time.Duration
 	for recordCount := 0; ; {
 		page, err := s.Reader.ListRecords(ctx, request)
-		if status.Code(err) == codes.Aborted {
-			// The list has expired, as it does whenever a page takes too long to write.
+		// A list also expires at a node's restart, or when it takes too long as a whole, as smaller pages would.
+		if status.Code(err) == codes.Aborted && writeDuration >= s.minSlowPageDuration {
 			s.listPageSize = uint32(max(1, recordCount/4))
 		}
 		if err == nil {
+			startTime := time.Now()
 			err = s.writeRecords(ctx, page.Records, page.Position)
+			writeDuration = time.Since(startTime)
 		}
 		if err != nil {
 			return err

@@ -30,11 +30,10 @@ type permanentError struct{ error }
 
 func (e permanentError) Unwrap() error { return e.error }
 
+// isPermanent is false for an expired or revoked credential, since the client loads its replacement from the profile.
 func isPermanent(err error) bool {
 	_, isMarked := errors.AsType[permanentError](err)
-	permanentCodes := []codes.Code{
-		codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented,
-	}
+	permanentCodes := []codes.Code{codes.InvalidArgument, codes.PermissionDenied, codes.Unimplemented}
 	return isMarked || slices.Contains(permanentCodes, status.Code(err))
 }
 
