@@ -190,13 +190,6 @@ for a member that is over a window behind while its link has a backlog. With sev
 requests follow the rate of its outbound link, and each goes to one source. With four voters the senders saw no backlog, and nothing changed. We undid it. A fix needs the receiver to report its
 inbound rate, and a way back to voting.
 
-**An index that a scoped token forged under 0.4.0 is trusted** (`TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing`). A move's record of format 1 or 2
-[no longer causes an operation](bugs/bug-scoped-token-retracts-through-legacy-record.md), because it only describes the past. An index or a waiting record
-describes what is still to be sent, and a forged one has the bytes of an interrupted import. Holding each such row would stop every waiting row
-at the upgrade, and a mark of "checked since" could be forged in advance too. The record's last entry names its credential, but a scoped token's real
-imports also rewrite pages with the facts of others. A fix would have to attribute each fact through the page's history, which can be archived,
-and know the scope that each credential had then, which nothing stores. That was not built.
-
 **A restore without request ids cannot classify the last requests before a crash** (`TestReplayKnowsTheRetriesOfTheLastEntryBeforeACrash`).
 We [record each retry in the next frame](bugs/bug-lost-request-ids-lose-intact-writes.md). A node answers before that frame, so a new request and the retry of a lost id
 leave the same log. The record would have to precede the answer, which is a third sync in each commit. That was not built.

@@ -9,6 +9,8 @@ for messages or readings of one rank: 500 readings of one row had not finished a
 a dry run's plan check the call's context. On 60,000 random sets of up to 10 facts, the old and the new resolver gave equal moves and holds.
 
 **Cost.** At the limit of 10,000 facts, on a busy machine, 17 kinds take under 0.3 s; the worst had taken 8 to 12 s, or not finished. Rows without an id that all have one
-seal are still compared in pairs, which took 1.2 s.
+seal were still compared in pairs, which took up to 4 s with a batch for each row. Their index is now sorted by time and divided by batch, and the search
+starts at the row's own time, so a hold names the nearest original.
 
-**Tests.** `TestResolutionOfTwiceTheFactsTakesAboutTwiceTheWork`, `TestResolutionOfLongHistoriesAllocatesInProportionToTheirFacts`, `TestResolutionStopsWithItsContext`.
+**Tests.** `TestResolutionOfTwiceTheFactsTakesAboutTwiceTheWork`, `TestResolutionOfLongHistoriesAllocatesInProportionToTheirFacts`, `TestResolutionStopsWithItsContext`,
+`TestResolutionOfRowsWithOneSealTakesLinearTime`.

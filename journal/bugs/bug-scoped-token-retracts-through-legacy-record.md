@@ -9,7 +9,7 @@ import, by an unscoped token, converted it to a fact without a limit and retract
 application keeps keys such as `import/booking/17`.
 
 A record that was stored before the upgrade cannot be told from a real one, so a move's record of format 1 or 2 no longer causes an operation by itself.
-A row or a decision since must state it, under a credential that has it. A forged index or waiting record [is still trusted](../limits-without-a-fix.md).
+A row or a decision since must state it, under a credential that has it. A forged index [causes none either](bug-import-trusts-index-from-before-0.4.0.md).
 
 **Cost.** An amendment that 0.3.0 or earlier left unfinished runs only with its own file, and no longer with an earlier file of its move.
 
