@@ -33,7 +33,7 @@ func readSourceRecord(source *custodyquery.Source, name string) (records.Record,
 	}
 	isAuthentic, err := isAuthenticRecord(source, record)
 	if err == nil && !isAuthentic {
-		err = containerError{fmt.Errorf("record %s precedes release 0.4.0, so no import has stored it; delete it", record.Key)}
+		err = containerError{fmt.Errorf("record %s precedes release 0.4.0, so no import stored it; delete it", record.Key)}
 	}
 	return record, err
 }

@@ -324,8 +324,8 @@ func (p *csvParser) parseSharedFields(cells []string) (*nerovav1.CustodyOperatio
 		typeErr, loadErr, locationErr, p.checkFreeText(cells), p.checkMoveIsStated(cells), p.checkRowHasValue(cells))
 }
 
-// checkRowHasValue fails if a list of typed or dated movements has a row with only a container. Its empty movement would
-// put a departed container back in the yard.
+// checkRowHasValue fails if a list of typed or dated movements has a row with only a container. Its empty movement
+// would put a departed container back in the yard.
 func (p *csvParser) checkRowHasValue(cells []string) error {
 	hasValue := func(field string) bool { return field != fieldContainer && p.getCell(cells, field) != "" }
 	if p.mode != ModeMovement || p.request.EventType != "" || slices.ContainsFunc(allFields, hasValue) ||

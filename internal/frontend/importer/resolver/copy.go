@@ -116,7 +116,7 @@ type copyFinder struct {
 	moves []*Move
 	// indexByFact has the index of each fact's move.
 	indexByFact map[string]int
-	// indexesByTrait has the indexes of the live moves in the order of their times, by one of the sources that give them a key.
+	// indexesByTrait has the indexes of the live moves sorted by time, by one of the sources that give them a key.
 	indexesByTrait map[trait]map[keySource][]int
 	// timesBySequence has the sorted times of the moves that each import has created, in Unix milliseconds.
 	timesBySequence map[int][]int64

@@ -158,8 +158,8 @@ func rankIntervals(intervals map[*node]interval) map[*node]int64 {
 	return ranks
 }
 
-// inheritIssueZone reads the issue time of a message with neither a zone nor an event time in the zone of another message
-// of group, which can have its zone from the offset of its event time.
+// inheritIssueZone reads the issue time of a message with neither a zone nor an event time in the zone of another
+// message of group, which can have its zone from the offset of its event time.
 func inheritIssueZone(group []*node) {
 	hasZone := func(next *node) bool { return next.location != nil || !next.time.IsZero() }
 	index := slices.IndexFunc(group, func(next *node) bool { return hasZone(next) && !next.issueTime.Time.IsZero() })
