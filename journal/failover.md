@@ -73,3 +73,10 @@ The run with 215 ms had two failed operations. A node or a lane that is overload
 The 9 x 5 runs do not measure the failover, because their median write took about 500 ms, and the second was as slow before the kill. Release 0.1.0 held that load with a p99 of 25 ms. The cause is not proved.
 Handoffs took only 40 to 65 ms longer than private writes, and the generator was 56 and 438 ms late, so the queue is probably in the generator. The host took 0.6 and 3 cores.
 Three later runs of that load on a quiet machine, without a fault, had a median of 8 to 11 ms.
+
+We then repeated that case on a machine of 32 cores that ran nothing else: 9 x 5, 44,000 writes a second on 10,000 connections, and the largest company's leader killed after 12 of 30 s.
+In four runs each, the private median was 9 to 11 ms with 1d0c150f, and 11 to 13 ms with 1e6ca6ff. The longest private pause was 31 to 119 and 33 to 54 ms, and no request failed.
+
+The generator needs 4.4 cores for that load. We limited it to three, with no fault. The three runs on a quiet host, one of 1d0c150f and two of 1e6ca6ff, had the signs of the slow ones:
+a private median of 627 to 635 ms, handoffs 49 to 57 ms later, and a generator that was 122 to 127 ms late. In three further runs the host took 2.5 to 17 cores, and the median was 0.9 to 9 s.
+So a generator without enough processors gives these figures, and a failover does not.

@@ -64,6 +64,9 @@ type verification struct {
 	err    error
 }
 
+// ErrNoIntactEntry refuses a credential whose entry, or that of one of its groups, an invalid tokens file lacks.
+var ErrNoIntactEntry = errors.New("this node's tokens file is invalid, and has no intact entry for the credential")
+
 // IsJWT reports whether token has the form of a signed JWT.
 func IsJWT(token string) bool {
 	return !strings.HasPrefix(token, tokenPrefix) && strings.Count(token, ".") == 2
@@ -114,10 +117,15 @@ func (v *verification) verifyToken(token string) error {
 			continue
 		}
 		err = fmt.Errorf("%w: credential %q is in no group of the company's tokens file", ErrDenied, v.name)
-		if grant, isKnown := v.loaded.grants[credentialKey{Group: group}]; isKnown && hasClaim(allClaims, group) {
-			grant.Name, grant.Expiry = v.name, new(claims.Expiry.Time())
-			v.grants = append(v.grants, grant)
+		if !hasClaim(allClaims, group) {
+			continue
 		}
+		grant, isIntact := v.loaded.grants[credentialKey{Group: group}]
+		if !isIntact { // The other groups would deny what this one allows, and a denial can be final.
+			return ErrNoIntactEntry
+		}
+		grant.Name, grant.Expiry = v.name, new(claims.Expiry.Time())
+		v.grants = append(v.grants, grant)
 	}
 	if v.grants == nil {
 		return err

@@ -1,10 +1,12 @@
 package token
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -69,6 +71,43 @@ func TestJWTNeedsItsIssuerAudienceSignatureAndGroup(t *testing.T) {
 		require.Zero(t, grant.Level)
 	}
 	require.Zero(t, other.RequestCount.Load(), "a token must not choose the URL of its keys")
+}
+
+func TestJWTIsNotDeniedByItsRemainingGroupsWhileTheFileIsInvalid(t *testing.T) {
+	t.Parallel()
+	provider, path := oidctest.StartIssuer(t), filepath.Join(t.TempDir(), "tokens.toml")
+	for _, name := range []string{"staff", "gate"} {
+		group := Group{Issuer: provider.URL, Audience: oidctest.Audience, Claim: "groups", Value: name}
+		scope := Scope{Prefixes: []string{name + "/"}}
+		require.NoError(t, AddEntries(path, Entry{Name: name, Level: "write", Group: group, Scope: scope}))
+	}
+	store, err := Open(path, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	store.StartReloading(t.Context())
+	bothGroups := provider.SignToken(t, map[string]any{"groups": []any{"staff", "gate"}})
+	intactGroup := provider.SignToken(t, map[string]any{"groups": "staff"})
+	requireGateAccess := func() {
+		grant, err := checkAfterFetch(store, bothGroups)
+		require.NoError(t, err)
+		require.NoError(t, grant.CheckKey("gate/1"))
+	}
+	requireGateAccess()
+
+	valid, err := os.ReadFile(path)
+	require.NoError(t, err)
+	replaceFile := func(data []byte, isValid bool) {
+		require.NoError(t, os.WriteFile(path+".new", data, 0o600))
+		require.NoError(t, os.Rename(path+".new", path))
+		require.Eventually(t, func() bool { return (store.Err() == nil) == isValid }, time.Minute, 10*time.Millisecond)
+	}
+	replaceFile(valid[:bytes.LastIndex(valid, []byte("gate/"))], false)
+	_, err = checkAfterFetch(store, bothGroups)
+	require.ErrorIs(t, err, ErrNoIntactEntry)
+	_, err = checkAfterFetch(store, intactGroup)
+	require.NoError(t, err)
+
+	replaceFile(valid, true)
+	requireGateAccess()
 }
 
 func TestGroupClaimCanBeNested(t *testing.T) {

@@ -76,10 +76,9 @@ func (c *credential) getGrant(level token.Level) (*token.Grant, error) {
 	case status.Code(err) == codes.Unauthenticated:
 	case isKeyUnknown:
 		err = recodedError{err, codes.Unavailable}
-	case c.tokens.Err() != nil:
+	case c.tokens.Err() != nil || errors.Is(err, token.ErrNoIntactEntry):
 		// The file may be half written, so the client tries another node. The cause is for known clients only.
-		err = status.Error(codes.Unavailable,
-			"this node's tokens file is invalid, and has no intact entry for the credential")
+		err = recodedError{token.ErrNoIntactEntry, codes.Unavailable}
 	case !errors.Is(err, token.ErrDenied):
 		err = recodedError{err, codes.Unauthenticated}
 	}
