@@ -18,5 +18,5 @@ flagged in its hard state record, and the rule skips seals.
 
 **Limit.** If both blocks are lost on every node, and the frame's headers are too, the disks equal those before the write.
 
-**Tests.** `companylog.TestDamageToAWriteAfterASealAndToItsEndMarkerIsDetected`, `TestWriteThatIsErasedWithItsEndMarkerOnEveryNodeIsDetected`,
+**Tests.** `companylog.TestDamageToAWriteAfterASealAndToItsEndMarkerIsDetected`, `TestWriteThatIsErasedWithAnyBlockOfTheEndMarkerOnEveryNodeIsDetected`,
 `TestTornEndMarkerAndTornNextFrameAreNoLoss` and `wal.TestEndMarkerOutlastsAnyOneDamagedBlock`.

@@ -1,9 +1,11 @@
 package companylog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
@@ -52,25 +54,33 @@ func TestTornEndMarkerAndTornNextFrameAreNoLoss(t *testing.T) {
 	})
 }
 
-func TestWriteThatIsErasedWithItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
+func TestWriteThatIsErasedWithAnyBlockOfTheEndMarkerOnEveryNodeIsDetected(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for blockIndex := range int64(3) {
+			c := startCluster(t, engine, 3)
+			record := c.commitAndCutPower(func(node *testNode, record string, _ uint64) {
+				node.damageBlocksOfFrame(record, func(_ int, block []byte) { clear(block) })
+				path := node.disk.fs.PathJoin(logDirectory, currentDirectory, "end-marker")
+				file, err := node.disk.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				_, err = file.WriteAt(make([]byte, blockBytes), blockIndex*blockBytes)
+				require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+			})
+			require.Empty(t, c.runElectionWithoutRecord(record, c.nodes...))
+			require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex)
+		}
+	})
+}
+
+func TestWriteThatIsErasedWithBothCopiesOfItsEndMarkerIsDetected(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		record := c.commitAndCutPower(func(node *testNode, record string, markerNumber uint64) {
 			node.damageBlocksOfFrame(record, func(_ int, block []byte) { clear(block) })
 			node.damageEndMarker(markerNumber)
+			node.damageEndMarker(markerNumber)
 		})
-		require.Empty(t, c.runElectionWithoutRecord(record, c.nodes...))
-		require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex)
+		c.runElectionWithoutRecord(record, c.nodes...)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex) })
 	})
-}
-
-func TestWriteThatIsErasedWithBothCopiesOfItsEndMarkerIsDetected(t *testing.T) {
-	c := startCluster(t, engines[0], 3)
-	record := c.commitAndCutPower(func(node *testNode, record string, markerNumber uint64) {
-		node.damageBlocksOfFrame(record, func(_ int, block []byte) { clear(block) })
-		node.damageEndMarker(markerNumber)
-		node.damageEndMarker(markerNumber)
-	})
-	electedNames := c.runElectionWithoutRecord(record, c.nodes...)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, electedNames) })
 }

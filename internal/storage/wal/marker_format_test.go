@@ -1,0 +1,46 @@
+package wal
+
+import (
+	"encoding/hex"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// The blocks of the marker after two writes, without their trailing zeros.
+const (
+	firstMarkerHex = "ecde5aae4e574c039b71a7ba37adc5d22900000000000000030000000000000028000000000000005a00000000000000" +
+		"22fc40540000000000000000000000000000000000000000000000000000000067a5c562010000000000000029000000" +
+		"000000000700000000000000000000000000000000000000000000000000000000000000010000000000000002000000" +
+		"000000000300000000000000040000000000000005000000000000000101"
+	secondMarkerHex = "41280e594e574c039b71a7ba37adc5d22a00000000000000030000000000000029000000000000005a00000000000000" +
+		"0e16c1fb000000000000000000000000000000000000000000000000000000004ad80ac501000000000000002a000000" +
+		"000000000700000000000000000000000000000000000000000000000000000000000000010000000000000002000000" +
+		"000000000300000000000000040000000000000005000000000000000101"
+)
+
+func TestEndMarkerKeepsItsFormat(t *testing.T) {
+	memory, _ := loadFixture(t, formatVersion) // It fixes the id of the log.
+	log := openLog(t, memory, testDirectory, Options{IsEndMarkerAwaited: true})
+	for _, lastIndex := range []uint64{41, 42} {
+		appendAndSync(t, log, 1, 10)
+		require.NoError(t, log.SyncDescribedEndMarker(EndMarker{
+			Number: log.GetSyncCount(), End: LogEnd{Position{Term: 1, Index: lastIndex}, 7}, Summary: Summary{1, 2, 3, 4, 5},
+		}))
+	}
+	require.NoError(t, log.Close())
+	file, err := memory.OpenReadWrite(memory.PathJoin(testDirectory, endMarkerFileName), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	require.NoError(t, err)
+	var blocks []string
+	for block := range slices.Chunk(data, blockBytes) {
+		blocks = append(blocks, strings.TrimRight(hex.EncodeToString(block), "0"))
+	}
+	require.Equal(t, []string{firstMarkerHex, secondMarkerHex, secondMarkerHex}, blocks)
+}
