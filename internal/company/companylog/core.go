@@ -75,7 +75,7 @@ type Core struct {
 	states      stateHistory
 	copyMarker  copyMarker
 	repair      logRepair
-	tailCopies  map[string][]local.Entry // by source node; see requestLostTail
+	tailCopies  map[string]*tailCopy // by source node; see requestLostTail
 	outbox      outbox
 	monitor     *placement.Monitor
 	slowNodes   []string

@@ -1,10 +1,6 @@
 package companylog
 
 import (
-	"math"
-	"slices"
-
-	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -64,94 +60,4 @@ func (c *Core) getCopyableTail() wal.LogEnd {
 		return tail
 	}
 	return wal.LogEnd{}
-}
-
-// requestLostTail asks each member for the next of its entries after the commit index. The copies are kept apart,
-// because the members' uncommitted entries can differ.
-func (c *Core) requestLostTail() {
-	if c.getCopyableTail().Index == 0 {
-		c.tailCopies = nil
-		return
-	}
-	if c.tailCopies == nil {
-		c.tailCopies = map[string][]local.Entry{}
-	}
-	for _, member := range c.saved.configuration.members {
-		if member.Name != c.options.NodeName {
-			c.sendMessage(member.Name, &entryRequest{c.getNextCopyIndex(member.Name)})
-		}
-	}
-}
-
-func (c *Core) getNextCopyIndex(source string) uint64 {
-	return c.commitIndex + uint64(len(c.tailCopies[source])) + 1
-}
-
-// extendTailCopy adds entries to the copy from source, and stores that copy once it matches the lost tail.
-func (c *Core) extendTailCopy(source string, entries []local.Entry) {
-	if c.tailCopies == nil || len(entries) == 0 || entries[0].Index != c.getNextCopyIndex(source) {
-		return
-	}
-	tail := c.getCopyableTail()
-	if tail.Index == 0 {
-		return
-	}
-	copied := append(c.tailCopies[source], entries...)
-	if c.tailCopies[source] = copied; c.getNextCopyIndex(source) <= tail.Index {
-		c.sendMessage(source, &entryRequest{c.getNextCopyIndex(source)})
-		return
-	}
-	delete(c.tailCopies, source)
-	if copied = copied[:tail.Index-c.commitIndex]; c.matchesTail(copied, tail) {
-		c.logger.Info("copied the damaged tail of the company log", "source", source, "last_index", tail.Index)
-		engineHost{c}.Append(copied)
-		c.restartEngine()
-		c.shortenElectionTimeout()
-	}
-}
-
-// adoptPartialTailCopy stores the latest of the members' copies that end before the lost tail, if it is ahead of the
-// log. Its source can be a read replica, whose entries no election recovers.
-func (c *Core) adoptPartialTailCopy() {
-	if c.getCopyableTail().Index == 0 {
-		return
-	}
-	var best []local.Entry
-	bestPosition, lastIndex := c.getLogPosition(), c.log.GetLastIndex()
-	isOutdated := func(entry local.Entry) bool {
-		return entry.Term > c.saved.Term || entry.Index <= lastIndex && entry.Term < c.getTerm(entry.Index)
-	}
-	for _, member := range c.saved.configuration.members {
-		copied := c.tailCopies[member.Name]
-		if len(copied) == 0 || copied[0].Index != c.commitIndex+1 || slices.ContainsFunc(copied, isOutdated) {
-			continue
-		}
-		for _, entry := range copied {
-			if end := (position{entry.Term, entry.Index}); bestPosition.isBefore(end) {
-				best, bestPosition = copied, end
-			}
-		}
-	}
-	if best == nil {
-		return
-	}
-	end := best[len(best)-1].Index + 1
-	c.logger.Info("copied a part of the damaged tail of the company log", "last_index", end-1)
-	if c.options.Engine.HasIndependentSlots && end <= lastIndex { // The later slots may be chosen.
-		suffix, _ := engineHost{c}.ReadEntries(end, lastIndex+1, math.MaxInt) // an error sets c.err
-		best = slices.Concat(best, suffix)
-	}
-	engineHost{c}.Append(best)
-	c.restartEngine()
-}
-
-// matchesTail reports whether entries continue the committed log up to tail.
-func (c *Core) matchesTail(entries []local.Entry, tail wal.LogEnd) bool {
-	digest := c.getLogPoint(c.commitIndex).digest
-	for _, entry := range entries {
-		digest = computeDigest(digest, entry)
-	}
-	last := entries[len(entries)-1]
-	return digest == tail.Digest && last.Index == tail.Index && last.Term == tail.Term &&
-		!slices.ContainsFunc(entries, func(entry local.Entry) bool { return entry.Term > tail.Term })
 }

@@ -223,7 +223,7 @@ func (c *Core) handleEntryReply(from string, reply *entryReply) {
 	case !c.repair.isActive() && c.needsLongerLog():
 		c.adoptLongerLog(from, reply)
 	case !c.repair.isActive():
-		c.extendTailCopy(from, reply.entries)
+		c.extendTailCopy(from, reply)
 	case len(reply.entries) > 0:
 		c.replaceDamagedEntries(reply)
 	case reply.point.index < c.repair.indexes[0], c.hasUncommittedDamage():
