@@ -40,6 +40,7 @@ The [README](../README.md#known-issues) says which are still open.
 - [The audit, the export and the Python batcher](other-interfaces.md)
 - [Expiring credentials and the access log](access-control.md)
 - [Request id expiry](request-id-expiry.md)
+- [Request ids in the private chain](request-journal.md)
 - [Two lanes](two-lanes.md)
 - [What a local engine does, and what its host does](local-engine-seam.md)
 - [Multi-Paxos as the second local engine](paxos.md)

@@ -158,6 +158,11 @@ manifest holds the agent's votes and the unordered batches from before the log's
 chains, so a company that resumed could contradict itself. A restore drops the votes anyway, and could in principle derive the rest from the
 chains. That was not built; `backup writes` lists their entries.
 
+**A private id that was lost before any journal had it cannot be recognized** (`TestRestoreWithoutAJournalKeepsAWriteThatEqualsALostOne`,
+`TestLostIDThatIsDatedFarAheadIsRefusedAfterAWindow`, `TestLostIDsThatNoJournalHasRefuseNoNewWrite`). Under apply rules 5, the lost file was its only copy, and the metadata has only
+the first and the last future date. Two runs that differ in that id leave the same bytes, so the same request is a retry in one and new in the other. Nodes of 0.4.0 must apply the
+log alike, so the [journal](request-journal.md) cannot start earlier. We built a list of the skipped retries in the log, and removed it with the journal, since no log of 0.4.0 has one.
+
 **A fresh id can be refused after clocks were ahead for long** (`TestFreshIDIsAcceptedAfterClocksWereAheadForManyWindows`). While all clocks
 are ahead, a node cannot tell that from the true time, so it must forget ids at the usual rate or grow without a bound. After the correction,
 a fresh id has the date of forgotten ones. It may be the retry of one, and the node has the same bytes in both cases, so it must refuse both
@@ -190,18 +195,8 @@ for a member that is over a window behind while its link has a backlog. With sev
 requests follow the rate of its outbound link, and each goes to one source. With four voters the senders saw no backlog, and nothing changed. We undid it. A fix needs the receiver to report its
 inbound rate, and a way back to voting.
 
-**A restore without request ids cannot classify the last requests before a crash** (`TestReplayKnowsTheRetriesOfTheLastEntryBeforeACrash`).
-We [record each retry in the next frame](bugs/bug-lost-request-ids-lose-intact-writes.md). A node answers before that frame, so a new request and the retry of a lost id
-leave the same log. The record would have to precede the answer, which is a third sync in each commit. That was not built.
-
-**A lost id that is dated far ahead runs again, or refuses new writes** (`TestLostIDThatIsDatedFarAheadIsRefusedAfterAWindow`,
-`TestLostIDsOfAnHourAndAMonthAheadRefuseNoNewWrite`). The expiry clock keeps only the first and the last such date, so a new id between them may be a lost one.
-The rows of the lost transactions last for one window. Keeping them until the last date would end the repetition, but prolong the refusals as far. That was not built.
-
-**A lost shared id without a date runs again** (`TestLostSharedRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore`). We built a refusal by the first transaction
-for private requests. A node prepares a custody operation anew for each attempt, so only its kind and container repeat, and such ids never expire.
-The same rule would refuse every later handoff of that container for good. The ids could be read from the request lists of all the company's batches since rule
-version 3, which was not built.
+**A lost shared id from before apply rules 6 runs again** (`TestLostSharedIDThatNoJournalHasRunsOnce`). The [journal](request-journal.md) has every later id, and up to
+262,144 earlier undated ones. The others could be read from the request lists of all the company's batches since rule version 3, which was not built.
 
 | Limit | The fix, and its cost |
 |---|---|

@@ -42,6 +42,9 @@ const (
 	// entry of a Rewind, and holds what private transactions read while the shared chain had AbandonedSize entries.
 	// An empty Config is that of the previous entry.
 	KindAbandonedState EntryKind = 10
+	// KindRequestRows: SharedSize, and RequestRows as a byte string. It holds the ids of earlier requests, from which the
+	// company's nodes can rebuild their table of them. No receipt shows it.
+	KindRequestRows EntryKind = 11
 )
 
 // WriteDigestBytes is the length of an Entry.WriteDigest.
@@ -109,6 +112,8 @@ type Entry struct {
 	AbandonedSize uint64
 	// SharedRows is a list of rows of the shared state: the key, whether the row exists, and the value.
 	SharedRows []byte
+	// RequestRows is a sequence of rows of the company's own state: the key and the value as byte strings.
+	RequestRows []byte
 }
 
 // Sender is a run of a batch's transactions that one credential sent. Credential is empty for a node's own.
@@ -176,6 +181,8 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	case KindAbandonedState:
 		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.SharedSize), entry.AbandonedSize)
 		return codec.AppendBytes(codec.AppendBytes(buffer, entry.Config), entry.SharedRows)
+	case KindRequestRows:
+		return codec.AppendBytes(codec.AppendUint(buffer, entry.SharedSize), entry.RequestRows)
 	}
 	panic("ledger: entry has no valid kind")
 }
@@ -284,6 +291,8 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindAbandonedState:
 		entry.SharedSize, entry.AbandonedSize = reader.ReadUint(), reader.ReadUint()
 		entry.Config, entry.SharedRows = reader.ReadBytes(), reader.ReadBytes()
+	case KindRequestRows:
+		entry.SharedSize, entry.RequestRows = reader.ReadUint(), reader.ReadBytes()
 	default:
 		reader.Fail("entry has unknown kind %d", entry.Kind)
 	}

@@ -30,8 +30,8 @@ func (s *settings) findSourceLog(source string) (string, error) {
 }
 
 // replaySourceLog applies the writes that followed the last flush of source to copied, which is its copy in directory.
-// With hasLostIDs, it skips the retries that the log has recorded, and stops before an unrecorded request that may have
-// run already. The copy then refuses the unknown ids that may be lost ones.
+// With hasLostIDs, it stops before a request that may have run already. The copy then refuses the unknown ids that may
+// be lost ones.
 func (s *settings) replaySourceLog(
 	ctx context.Context, source, directory string, copied *replica.Replica, hasLostIDs bool,
 ) (err error) {
@@ -97,9 +97,8 @@ func (s *settings) replaySourceLog(
 	return nil
 }
 
-// stopBeforeRetries makes replay skip the retries that the log has recorded. Among the other entries, it ends at the
-// first that may hold a retry of a lost id, unless the segments of source cover its results, which
-// compareReplayedEntries then checks.
+// stopBeforeRetries makes replay end at the first entry that may hold a retry of a lost id, unless the segments of
+// source cover its results, which compareReplayedEntries then checks.
 func (s *settings) stopBeforeRetries(
 	ctx context.Context, source string, replay *companylog.Replay, copied *replica.Replica,
 ) error {
@@ -123,9 +122,9 @@ func (s *settings) stopBeforeRetries(
 	})
 	applyEntry := replay.Apply
 	replay.Apply = func(index uint64, data []byte) error {
-		if retryIndexes, isKnown := replay.FindRetries(index); isKnown {
-			_, err := copied.ApplyWithRetries(index, data, retryIndexes)
-			return cmp.Or(err, ctx.Err())
+		if detector.StartsJournal(index) {
+			return fmt.Errorf("%w: entry %d copies the lost request ids to the private chain",
+				companylog.ErrIncompleteReplay, index)
 		}
 		if entryCount, mayBeRetry := possibleRetries[index]; mayBeRetry {
 			progress, err := copied.GetProgress()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -64,10 +63,7 @@ func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
 	c.putBookings(company, 0, bookingCount)
 	writeCount := bookingCount + c.trimLogsAndStop(company)
 	clustertest.RemoveStateFiles(t, member, "plshdn")
-	require.NoError(t, c.Start(c.newContext(), member))
-	require.Eventually(t, func() bool { return strings.Contains(member.ReadLogTail(), "copy of the request id") },
-		recoveryTimeout, 20*time.Millisecond)
-	require.NoError(t, c.Stop(c.newContext(), member))
+	require.NoError(t, storage.Discard(vfs.Default, filepath.Join(member.DataDirectory, "ledger")))
 
 	discarded := filepath.Join(t.TempDir(), "discarded-1")
 	require.NoError(t, os.CopyFS(discarded, os.DirFS(filepath.Join(member.DataDirectory, "ledger", "discarded-1"))))
@@ -86,6 +82,14 @@ func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
 // killBeforeNextFlush leaves a company killed, with the last call of write only in the log of member. A node
 // chooses the time of its first flush at random, so that can take several attempts.
 func (c *testCluster) killBeforeNextFlush(member *cluster.Node, write func()) {
+	for isKilled := false; !isKilled; isKilled = c.killWithoutFlush(member, write) {
+		c.trimLogsAndStop(member.Company)
+	}
+}
+
+// killWithoutFlush starts a stopped company, calls write and kills it. If member has flushed meanwhile, it starts the
+// company again and returns false.
+func (c *testCluster) killWithoutFlush(member *cluster.Node, write func()) bool {
 	readFlushedIndex := func() uint64 {
 		stored, err := lsm.ReadManifest(vfs.Default, filepath.Join(member.DataDirectory, "ledger", "current", "tables"))
 		require.NoError(c.t, err)
@@ -93,17 +97,15 @@ func (c *testCluster) killBeforeNextFlush(member *cluster.Node, write func()) {
 		require.NoError(c.t, err)
 		return replica.GetFlushedIndex(manifest)
 	}
-	for {
-		c.trimLogsAndStop(member.Company)
-		flushedIndex := readFlushedIndex()
-		c.startAndWaitUntilVoting(member.Company.Nodes...)
-		write()
-		require.NoError(c.t, c.Kill(c.newContext(), member.Company.Nodes...))
-		if readFlushedIndex() == flushedIndex {
-			return
-		}
-		c.startAndWaitUntilVoting(member.Company.Nodes...)
+	flushedIndex := readFlushedIndex()
+	c.startAndWaitUntilVoting(member.Company.Nodes...)
+	write()
+	require.NoError(c.t, c.Kill(c.newContext(), member.Company.Nodes...))
+	if readFlushedIndex() == flushedIndex {
+		return true
 	}
+	c.startAndWaitUntilVoting(member.Company.Nodes...)
+	return false
 }
 
 func TestRestoreFromADiscardedLedgerKeepsTheWritesAfterItsLastFlush(t *testing.T) {
@@ -188,35 +190,6 @@ func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T
 	require.Equal(t, expected, put())
 }
 
-func TestRestoreStopsBeforeARetryThatNoSegmentShows(t *testing.T) {
-	t.Parallel()
-	for _, arguments := range [][]string{
-		{"record", "put", "once", "1", "--request-id", "once"},
-		{"container", "register", provedContainer, "--request-id", uuid.Must(uuid.NewV7()).String()},
-	} {
-		c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
-		company := c.Companies[0]
-		member := company.Nodes[0]
-		c.runAs(company, arguments...)
-		c.runAs(company, "record", "put", "repeated", "1")
-		var key string
-		c.killBeforeNextFlush(member, func() {
-			key += "new"
-			c.runAs(company, "record", "put", "repeated", "1") // Its id is dated after the lost ones.
-			c.runAs(company, "record", "put", key, "1", "--request-id", key)
-			c.runAs(company, arguments...)
-			c.overflowRetryHistory(company)
-		})
-		clustertest.RemoveStateFiles(t, member, "dn")
-		clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
-		eraseRetryHistory(t, member)
-		output := c.verifyLedger(member, filepath.Join(member.DataDirectory, "ledger", "discarded-1"))
-		require.Contains(t, output, "may repeat a request whose id is lost")
-		c.restoreFromNode(member, "ledger/discarded-1")
-		c.runAs(company, "record", "get", key)
-	}
-}
-
 // waitUntilInSegment waits for the background writer of the private chain, which can follow the acknowledgement.
 func (c *testCluster) waitUntilInSegment(member *cluster.Node, positionText string) {
 	position, err := ledger.ParsePosition(positionText)
@@ -231,31 +204,6 @@ func (c *testCluster) waitUntilInSegment(member *cluster.Node, positionText stri
 			})
 		return isWritten
 	}, recoveryTimeout, 20*time.Millisecond)
-}
-
-func TestRestoreRefusesALogThatWouldRunARetryAgain(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
-	company := c.Companies[0]
-	member := company.Nodes[0]
-	putOnce := func() { c.runAs(company, "record", "put", "once", "1", "--request-id", "once") }
-	putOnce()
-	c.killBeforeNextFlush(member, func() {
-		putOnce()
-		c.overflowRetryHistory(company)
-		results := c.putBookings(company, 0, 3000) // They fill segments.
-		c.waitUntilInSegment(member, results[0].Position)
-	})
-	clustertest.RemoveStateFiles(t, member, "dn")
-	clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
-	eraseRetryHistory(t, member)
-	arguments := []string{
-		"backup", "verify", "--config", member.ConfigFile, filepath.Join(member.DataDirectory, "ledger", "discarded-1"),
-	}
-	_, err := c.RunCommand(c.newContext(), arguments...)
-	require.ErrorContains(t, err, "differs from that in")
-	require.NoError(t, os.RemoveAll(filepath.Join(member.DataDirectory, "log")))
-	clustertest.RunCommand(t, c.Cluster, arguments...)
 }
 
 func TestOnlyNodeWithoutItsManifestRepairsItself(t *testing.T) {

@@ -68,7 +68,6 @@ func (c *Core) compareAppliedIndex(otherIndex uint64) {
 func (c *Core) recordApply(apply *Apply) {
 	if apply.end != 0 {
 		c.states.appendEntries(apply.entries)
-		c.recordRetries(apply)
 		c.fail(c.states.checkPendingResult())
 		c.sendStateReport()
 	} else if apply.appliedIndex != c.applies.appliedIndex {

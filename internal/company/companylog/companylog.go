@@ -78,8 +78,6 @@ type Entry struct {
 	Digest uint64
 	// StateDigest is set by StateMachine.Apply, to what GetStateDigest returns after this entry.
 	StateDigest uint64
-	// RetryIndexes is set by StateMachine.Apply, to the parts of Data that it has skipped as retries; see retryHistory.
-	RetryIndexes []int
 }
 
 // StateMachine consumes the log. Its methods are never called concurrently, and

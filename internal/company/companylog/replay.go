@@ -29,15 +29,6 @@ type Replay struct {
 	// BeginUncommitted, unless nil, makes Run go on with the entries of the current log that are not known to be
 	// committed. It is called before the first of them.
 	BeginUncommitted func() error
-
-	retries retriesByIndex
-}
-
-// FindRetries returns the Entry.RetryIndexes with which the node has applied the entry at index, if the log has
-// recorded them. Apply can call it.
-func (r *Replay) FindRetries(index uint64) (retryIndexes []int, isKnown bool) {
-	retryIndexes, isKnown = r.retries[index]
-	return retryIndexes, isKnown
 }
 
 // Run applies the entries of the retired log, and then those of the current one.
@@ -64,8 +55,7 @@ func (r *Replay) replayCopy(name string) error {
 	if !exists {
 		return err
 	}
-	r.retries = retriesByIndex{}
-	log, gaps, err := copied.salvageLog(wal.Options{VisitHardState: r.retries.addHardState})
+	log, gaps, err := copied.salvageLog(wal.Options{})
 	if err != nil {
 		return err
 	}

@@ -50,9 +50,7 @@ type savedState struct {
 	configuration configuration
 	// identity is zero after Bootstrap and in version 1.
 	identity identity.Identity
-	// retries and earlierHistories are zero before version 3.
-	retries retryHistory
-	// earlierHistories are the last histories that this log continues, oldest first.
+	// earlierHistories are the last histories that this log continues, oldest first. It is empty before version 3.
 	earlierHistories []historyEnd
 }
 
@@ -66,7 +64,6 @@ func (s *savedState) visitFields(c *fieldCoder, version uint8) {
 		c.visitIdentity(&s.identity)
 	}
 	if version >= 3 {
-		s.retries.visitFields(c)
 		visitLength(c, &s.earlierHistories, maxEarlierHistories)
 		for i := range s.earlierHistories {
 			c.visitUints(&s.earlierHistories[i].historyID, &s.earlierHistories[i].syncCount)

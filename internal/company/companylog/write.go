@@ -146,11 +146,8 @@ func (c *Core) TakeWrite() *Write {
 		return &Write{log: c.log, preallocation: step}
 	}
 	isSeal := !s.isNeeded && s.deferredDeadline.IsZero()
-	retries := &c.saved.retries
-	if c.diskState != diskEmpty &&
-		(isSeal || c.saved.commit.index < c.commitIndex || retries.startIndex < retries.endIndex) {
+	if c.diskState != diskEmpty && (isSeal || c.saved.commit.index < c.commitIndex) {
 		c.saveState()
-		retries.dropThrough(retries.endIndex)
 	}
 	write := &Write{
 		log: c.log, isSeal: isSeal, isVerified: c.diskState == diskVerified, lastIndex: c.log.GetLastIndex(), held: s.held,
@@ -218,14 +215,10 @@ func (c *Core) storeSyncCount(syncCount uint64) {
 	}
 }
 
-func (c *Core) scheduleSeal() {
-	syncDelay := c.monitor.GetSyncDelay(c.options.NodeName)
-	c.syncs.sealDeadline = c.now.Add(c.options.HeartbeatInterval + syncsPerSealDelay*syncDelay)
-}
-
 func (c *Core) sendHeldMessages(write *Write) {
 	if !write.isSeal {
-		c.scheduleSeal()
+		syncDelay := c.monitor.GetSyncDelay(c.options.NodeName)
+		c.syncs.sealDeadline = c.now.Add(c.options.HeartbeatInterval + syncsPerSealDelay*syncDelay)
 	}
 	c.syncs.syncedIndex = write.lastIndex
 	for _, held := range write.held {

@@ -39,7 +39,7 @@ func (p *Pipeline) applyEntry(entry *companylog.Entry) (err error) {
 	} else {
 		output, err = p.replica.Apply(entry.Index, entry.Data)
 	}
-	entry.StateDigest, entry.RetryIndexes = p.replica.GetStateDigest(), output.RetryIndexes
+	entry.StateDigest = p.replica.GetStateDigest()
 	if err == nil {
 		p.deliverOutputLocked(*entry, output)
 	}

@@ -17,8 +17,6 @@ type Output struct {
 	Agent    []agentlog.Event
 	// LaneRecords are proposed in this order if the node leads. They may be lost.
 	LaneRecords [][]byte
-	// RetryIndexes are the indexes of the entry's records whose request did not run, because its id was known.
-	RetryIndexes []int
 	// RanCustomContract reports that a custom private contract ran, whose code may differ between nodes.
 	RanCustomContract bool
 	// AgentBytes is the size of the entry's agent records, which hold the consortium's blocks.
@@ -98,13 +96,13 @@ func (r *Replica) applyEntry(index uint64, data []byte, prepared *PreparedEntry)
 		if err := r.applyRecord(&entry.parsed[position]); err != nil {
 			return err
 		}
-		if entry.parsed[position].request.isRetry {
-			r.output.RetryIndexes = append(r.output.RetryIndexes, position)
-		}
 	}
 	r.finishLinkedRequests()
 	r.attachBatches()
 	r.finishFormingBatch()
+	if err := r.advanceJournal(maxJournalStartRowCount); err != nil {
+		return err
+	}
 	r.output.RanCustomContract = len(r.writer.Executor.TakeCustomContracts()) > 0
 	r.advanceDigest()
 	return nil
@@ -163,7 +161,7 @@ func (r *Replica) applyRecord(next *record) error {
 	case recordActivation:
 		return r.applyActivationRecord(next.data)
 	case recordDeferred:
-		return r.applyDeferredRecord(next)
+		return r.applyDeferredRecord(next.data)
 	case recordSkip:
 		return r.applySkipRecord(next.data)
 	case recordRefusal:
@@ -183,8 +181,7 @@ func (r *Replica) admitRequest(request *Request) bool {
 	if state.Phase != 0 && r.options.IsAwaited(request.Key) {
 		r.output.Requests = append(r.output.Requests, RequestEvent{Key: request.Key, RequestState: state})
 	}
-	request.isRetry = request.isRetry || !isAdmitted
-	return !request.isRetry
+	return isAdmitted
 }
 
 // storeRequest remembers the state of a request id, and reports it if isAwaited.

@@ -80,13 +80,12 @@ func (d *deferredRequests) listRequests(afterNumber uint64) []*DeferredRequest {
 	return requests
 }
 
-func (r *Replica) applyDeferredRecord(next *record) error {
-	request, err := decodeDeferredRequest(next.data)
+func (r *Replica) applyDeferredRecord(data []byte) error {
+	request, err := decodeDeferredRequest(data)
 	if err != nil || r.deferred.byKey[request.Key] != nil || r.findFinalRefusal(request.Key, request.Digest).Phase != 0 {
 		return err
 	}
-	_, isAdmitted := r.requests.admit(&request.Request)
-	if next.request.isRetry = next.request.isRetry || !isAdmitted; !next.request.isRetry {
+	if _, isAdmitted := r.requests.admit(&request.Request); isAdmitted {
 		r.deferred.lastNumber++
 		request.Number = r.deferred.lastNumber
 		r.deferred.addRequest(request)

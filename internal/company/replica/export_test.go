@@ -1,6 +1,9 @@
 package replica
 
-import "runtime"
+import (
+	"errors"
+	"runtime"
+)
 
 // WaitUntilApplyWaits returns once the driver has asked for the write lock that a query blocks.
 func (r *Replica) WaitUntilApplyWaits() {
@@ -17,4 +20,9 @@ func (t *SharedTask) SetFlushDemand(demand float64) { t.flushDemand = demand }
 func (r *Replica) RetireKeys() {
 	key := r.keyring.Config.GetMember(r.options.Company).SigningKey
 	r.writer.State.Put(append([]byte{tableRetiredKeys}, key...), nil)
+}
+
+// StartPartialJournal activates the latest rules with maxRowCount in place of maxJournalStartRowCount.
+func (r *Replica) StartPartialJournal(maxRowCount int) error {
+	return errors.Join(r.ActivateLatestRules(), r.advanceJournal(maxRowCount))
 }

@@ -1,31 +1,65 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
+
+// restoreWithoutIDs restores a ledger that has no journal and has lost its ids, at the time of the last log entry.
+func (h *harness) restoreWithoutIDs() {
+	h.flush()
+	require.ErrorIs(h, h.rebuildAlone("dn"), replica.ErrRowsLost)
+	require.NoError(h, h.restoreDiscarded(failFetch))
+	require.NoError(h, h.replica.ExpireRepeatedWrites(h.Context(), time.Since(h.stamp.Time)+requestWindow,
+		h.replica.GetFirstIDTimeAfter(h.stamp.Time), h.replica.GetLastIDTime()))
+}
+
+func TestLostIDIsRefusedAlthoughALaterLeaderHadASlowClock(t *testing.T) {
+	h := newHarnessWithApplyRules5(t)
+	h.apply(h.makePut("lost", "1"))
+	h.stamp.Time = h.stamp.Time.Add(-2 * requestWindow)
+	for index := range 20 {
+		h.apply(h.makePut(fmt.Sprint("slow", index), "2"))
+	}
+	h.stamp.Time = h.stamp.Time.Add(2 * requestWindow)
+	h.restoreWithoutIDs()
+	for id, value := range map[string]string{"lost": "1", "slow0": "2"} {
+		require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(id, value)).Requests[0].Phase, id)
+	}
+}
 
 func TestLostIDThatIsDatedFarAheadIsRefusedAfterAWindow(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	restoreTime := h.stamp.Time
-	lostID := makeUUIDv7(restoreTime.Add(6 * requestWindow))
+	lostID := makeUUIDv7(h.stamp.Time.Add(6 * requestWindow))
 	require.Equal(t, replica.PhaseApplied, h.applyPut(lostID).Phase)
-	h.flush()
-	h.removeStateFiles(h.listStateFiles("dn")...)
-	require.NoError(t, h.replica.Reload(func() error { return storage.Discard(h.fs, "ledger") }))
-	require.NoError(t, h.restoreDiscarded(failFetch))
-	require.NoError(t, h.replica.ExpireRepeatedWrites(t.Context(), time.Since(restoreTime)+requestWindow,
-		h.replica.GetFirstIDTimeAfter(restoreTime), h.replica.GetLastIDTime()))
+	h.restoreWithoutIDs()
 	require.Equal(t, replica.PhaseExpired, h.applyPut(lostID).Phase)
 
 	h.advanceTime(2 * requestWindow)
 	phase := h.applyPut(lostID).Phase
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, replica.PhaseExpired, phase) })
+}
+
+func TestLostIDsThatNoJournalHasRefuseNoNewWrite(t *testing.T) {
+	h := newHarnessWithApplyRules5(t)
+	h.applyPut(makeUUIDv7(h.stamp.Time.Add(requestWindow / 24)))
+	h.applyPut(makeUUIDv7(h.stamp.Time.Add(30 * requestWindow)))
+	h.restoreWithoutIDs()
+	phase := h.applyPut(makeUUIDv7(h.stamp.Time.Add(time.Second))).Phase
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, replica.PhaseApplied, phase) })
+}
+
+func TestLostSharedIDThatNoJournalHasRunsOnce(t *testing.T) {
+	h := newHarnessWithApplyRules5(t)
+	h.weave(1, h.createBatch(h.makeSharedRequest("undated")))
+	h.restoreWithoutIDs()
+	phase := h.apply(h.makeSharedRequest("undated")).Requests[0].Phase
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, replica.PhaseQueued, phase) })
 }

@@ -1,26 +1,6 @@
 package replica
 
-import (
-	"fmt"
-	"time"
-)
-
-// ApplyWithRetries is Apply for a replica that has lost request ids. retryIndexes is the Output.RetryIndexes of this
-// entry on a replica that had them.
-func (r *Replica) ApplyWithRetries(index uint64, data []byte, retryIndexes []int) (Output, error) {
-	if len(retryIndexes) == 0 {
-		return r.Apply(index, data)
-	}
-	prepared := r.PrepareEntry(data)
-	for _, retryIndex := range retryIndexes {
-		if retryIndex >= len(prepared.parsed) {
-			return Output{}, fmt.Errorf("log entry %d has %d records, but record %d is listed as a retry",
-				index, len(prepared.parsed), retryIndex)
-		}
-		prepared.parsed[retryIndex].request.isRetry = true
-	}
-	return r.ApplyPrepared(index, prepared)
-}
+import "time"
 
 // GetLastIDTime returns a time that no remembered UUIDv7 id is dated after.
 func (r *Replica) GetLastIDTime() time.Time {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"sort"
+	"io"
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+// An id is lost only if the requestJournal lacks it too.
 // A lost id without a date cannot be recognized, but the transactions of its request are in the chain. A restore
 // therefore stores a row for each recent private transaction that no id covers. For one request window, an unknown
 // undated id is refused as expired if its request starts with such a transaction. The rows are those of undated ids
@@ -85,6 +86,7 @@ func (r *Replica) ExpireRepeatedWrites(
 	ctx context.Context, window time.Duration, firstLateTime, lastIDTime time.Time,
 ) error {
 	requests, size := &r.requests, r.storage.Private.GetSize()
+	requests.journal = requestJournal{}
 	hasLateIDs := !lastIDTime.Before(firstLateTime)
 	if !requests.usesBuckets || !hasLateIDs && requests.clock.undatedEnd <= requests.clock.firstUndatedBucket {
 		return nil // It had no undated private id.
@@ -122,17 +124,22 @@ func (r *Replica) ExpireRepeatedWrites(
 	return cmp.Or(flushErr, ctx.Err(), r.writer.Err())
 }
 
-// findFirstEntrySince searches the private chain, in which an unreadable or undated entry counts as a recent one.
-func (r *Replica) findFirstEntrySince(ctx context.Context, startTime time.Time) uint64 {
-	private := r.storage.Private
-	return uint64(sort.Search(int(private.GetSize()), func(index int) bool {
-		data, err := private.Get(ctx, uint64(index))
-		if err != nil {
-			return true
-		}
+// findFirstEntrySince returns a private index that no entry since startTime precedes. An entry that is dated before an
+// earlier one stems from a slow clock, so its time proves nothing.
+func (r *Replica) findFirstEntrySince(ctx context.Context, startTime time.Time) (start uint64) {
+	var lastTime int64
+	// An unreadable entry counts as a recent one.
+	_ = r.storage.Private.Read(ctx, 0, r.storage.Private.GetSize(), func(index uint64, data []byte) error {
 		entry, err := ledger.DecodeEntry(data)
-		return err != nil || entry.Time == 0 || entry.Time >= startTime.UnixMilli()
-	}))
+		if entry.Time >= startTime.UnixMilli() {
+			return io.EOF
+		}
+		if err == nil && entry.Time >= lastTime {
+			start, lastTime = index+1, entry.Time
+		}
+		return err
+	})
+	return start
 }
 
 // listCoveredEntries returns the private indexes in [start, end) that belong to a stored id, and the number of undated

@@ -33,7 +33,7 @@ func (o Options) RebuildStateForRestore(ctx context.Context, target *storage.Reb
 }
 
 // rebuilder restores the lost keyspaces of one flush. It executes the chains again for the contracts' rows, and
-// takes the other rows from the intact blocks of all nodes' tables.
+// takes the other rows from the intact blocks of all nodes' tables, and from the requestJournal.
 type rebuilder struct {
 	*storage.Rebuild
 	acceptsLoss bool

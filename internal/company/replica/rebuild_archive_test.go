@@ -62,7 +62,7 @@ func (c *damagedCompany) requireRebuildFromArchive() {
 }
 
 func TestCompanyRecoversAfterEveryNodeHasLostItsRequestIDs(t *testing.T) {
-	c := newUpgradedCompany(t, 1, 10, 0, 0)
+	c := newDamagedCompany(t, 1, 10, 0) // It has no journal.
 	for _, node := range c.nodes {
 		node.removeStateFiles(node.listStateFiles("dn")...)
 	}

@@ -38,7 +38,7 @@ func (b *rebuilder) storeQueuedRequests() {
 }
 
 // salvageRequests merges the request ids of all sources. The row of an id does not change between its outcome and
-// its expiry, so a source at any log index has the right one.
+// its expiry, so a source at any log index has the right one. It reads the requestJournal only if those do not suffice.
 func (b *rebuilder) salvageRequests(ctx context.Context) error {
 	var missing []rowGap
 	for _, keyspace := range []byte{tableDatedRequests, tableUndatedRequests} {
@@ -54,10 +54,12 @@ func (b *rebuilder) salvageRequests(ctx context.Context) error {
 				common = intersectGaps(common, gaps)
 			}
 		}
-		if err := errors.Join(b.CommitRows(storage.PrivateChain), b.MergeRuns(keyspace)); err != nil {
-			return err
+		gaps, err := b.commitRequests(keyspace, common)
+		if err == nil && len(gaps) > 0 {
+			if common, err = b.copyJournalRows(ctx, keyspace); err == nil {
+				gaps, err = b.commitRequests(keyspace, intersectGaps(gaps, common))
+			}
 		}
-		gaps, err := b.excludeCountedRequests(keyspace, common)
 		if err != nil {
 			return err
 		}
@@ -68,6 +70,14 @@ func (b *rebuilder) salvageRequests(ctx context.Context) error {
 		return err
 	}
 	return b.checkEntriesHaveRequests(ctx, missing)
+}
+
+// commitRequests commits the copied ids of keyspace, and returns the parts of gaps that may still hold a missing one.
+func (b *rebuilder) commitRequests(keyspace byte, gaps []rowGap) ([]rowGap, error) {
+	if err := errors.Join(b.CommitRows(storage.PrivateChain), b.MergeRuns(keyspace)); err != nil {
+		return nil, err
+	}
+	return b.excludeCountedRequests(keyspace, gaps)
 }
 
 // copyRequests copies the ids in source that the flush had, and returns the gaps of source.

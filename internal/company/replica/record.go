@@ -138,8 +138,6 @@ type Request struct {
 	Credential string
 	// Body is a transaction list.
 	Body []byte
-	// isRetry is set in a record of a log entry that was not admitted, or must not be; see ApplyWithRetries.
-	isRetry bool
 }
 
 // EncodeRequest is Request.Encode for a request without a credential.

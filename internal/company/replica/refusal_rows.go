@@ -13,7 +13,7 @@ import (
 
 // From ruleVersion6 on, a final refusal is a row that never changes or expires. The first one of a request id is stored
 // under that id, and each further one under the id and its digest. A row holds its number, which counts from 0, and the
-// Refusal. A refusal has no entry in a chain, so a rebuild proves by those numbers that it has all rows.
+// Refusal. A rebuild proves by those numbers that it has all rows, or else takes them from the requestJournal.
 
 func makeRefusalRowKey(key RequestKey) []byte {
 	return codec.AppendString([]byte{tableRefusals}, string(key))
@@ -46,7 +46,9 @@ func (r *Replica) storeRefusalRow(refusal *Refusal) {
 		r.refusals.dropRefusals(func(listed *Refusal) bool { return listed.Key == refusal.Key })
 	}
 	if stored, rowKey := findRefusalRow(r.writer.State, refusal.Key, refusal.Digest); stored == nil {
-		r.writer.State.Put(rowKey, appendRefusal(codec.AppendUint(nil, r.refusalRowCount), refusal))
+		row := appendRefusal(codec.AppendUint(nil, r.refusalRowCount), refusal)
+		r.writer.State.Put(rowKey, row)
+		r.requests.journal.addRow(rowKey, row)
 		r.refusalRowCount++
 	}
 }
@@ -88,6 +90,9 @@ func (b *rebuilder) salvageRefusals(ctx context.Context) error {
 		hasCompleteSource = hasCompleteSource || isComplete && err == nil
 	}
 	if err := cmp.Or(ctx.Err(), b.Err()); err != nil || copiedCount == expectedCount || hasCompleteSource {
+		return err
+	}
+	if gaps, err := b.copyJournalRows(ctx, tableRefusals); err != nil || len(gaps) == 0 {
 		return err
 	}
 	return fmt.Errorf("%w of %d final refusals", ErrRowsLost, expectedCount-copiedCount)

@@ -31,7 +31,8 @@ func (h *harness) requireRefused(id string) {
 	require.True(h, h.findRefusal(id).IsFinal)
 }
 
-// requireRebuildOfKeyspaces rebuilds the keyspaces, whose files the node has lost, from a copy that has flushed later.
+// requireRebuildOfKeyspaces rebuilds the keyspaces, whose files the node has lost, from a copy that has flushed later,
+// and then from its own journal.
 func (h *harness) requireRebuildOfKeyspaces(keyspaces string, laterRecords ...[]byte) {
 	h.flush()
 	expected := h.readRows()
@@ -44,10 +45,10 @@ func (h *harness) requireRebuildOfKeyspaces(keyspaces string, laterRecords ...[]
 	company := &damagedCompany{model: &model{harness: h}, nodes: []*harness{h, source}}
 	h.removeStateFiles(h.listStateFiles(keyspaces)...)
 	company.discardLedgers()
-	require.ErrorIs(h, company.fetchState(0), replica.ErrRowsLost)
 	require.NoError(h, company.fetchState(0, "1"))
 	require.NoError(h, h.replica.Reload(func() error { return storage.Install(h.fs, "ledger") }))
 	require.Equal(h, expected, h.readRows())
+	h.requireExactRebuild(keyspaces)
 }
 
 func TestFinalRefusalsHaveNoLimitAndNeverExpire(t *testing.T) {

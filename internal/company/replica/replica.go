@@ -18,6 +18,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -214,7 +215,7 @@ func (r *Replica) StartGeneration(appliedIndex uint64, seed LineageSeed) error {
 	} else {
 		r.openGeneration()
 	}
-	err := r.finishRewind()
+	err := errors.Join(r.finishRewind(), r.advanceJournal(math.MaxInt))
 	r.publishProgress()
 	r.stateMutex.Unlock()
 	if err != nil {

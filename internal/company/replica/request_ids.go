@@ -89,6 +89,7 @@ type requestTable struct {
 	keepsSharedIDs bool
 	clock          expiryClock
 	counts         requestCounts
+	journal        requestJournal
 	version1       expiryQueue
 	// stamp is that of the log entry that is being applied.
 	stamp    stampMilliseconds
@@ -243,4 +244,7 @@ func (t *requestTable) store(key RequestKey, request RequestState) {
 	t.key = appendRowKey(t.key[:0], key)
 	t.row = appendRequestState(codec.AppendUint(t.row[:0], bucket), request)
 	t.rows.Put(t.key, t.row)
+	if request.Phase != PhaseQueued {
+		t.journal.addRow(t.key, t.row)
+	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -22,6 +23,8 @@ type RetryDetector struct {
 	candidates []retryCandidate
 	// isInChain has a key for each fingerprint of candidates.
 	isInChain map[uint64]bool
+	// journalStartIndex, unless 0, is that of the added entry that activates ruleVersion6.
+	journalStartIndex uint64
 }
 
 type retryCandidate struct {
@@ -49,6 +52,10 @@ func (d *RetryDetector) AddEntry(index uint64, data []byte) error {
 	var chainEntryCount uint64
 	for position := range entry.parsed {
 		parsed := &entry.parsed[position]
+		if parsed.kind == recordActivation && !d.replica.requests.journal.isStarted() &&
+			readRules(codec.NewReader(parsed.data)).Version >= ruleVersion6 {
+			d.journalStartIndex = cmp.Or(d.journalStartIndex, index)
+		}
 		if parsed.kind == recordDeferred {
 			deferred, err := decodeDeferredRequest(parsed.data)
 			if err != nil {
@@ -66,6 +73,10 @@ func (d *RetryDetector) AddEntry(index uint64, data []byte) error {
 	}
 	return d.replica.writer.Err()
 }
+
+// StartsJournal reports whether the added entry at index copies the stored ids to the private chain. Without some of
+// them, the later private entries would get other indexes.
+func (d *RetryDetector) StartsJournal(index uint64) bool { return index == d.journalStartIndex }
 
 func (d *RetryDetector) mayBeLostID(key RequestKey) bool {
 	requests := &d.replica.requests

@@ -205,6 +205,7 @@ func (r *Replica) dropSharedRequests() (err error) {
 	size, lastNumber := r.marked.Checkpoint.Size, r.marked.LastBatchNumbers[r.options.Company]
 	r.outbox, r.withheldSenders, r.restoredWrites = outbox{lastNumber: lastNumber}, withheldSenders{}, restoredWrites{}
 	clear(r.deferred.byKey)
+	r.requests.journal = requestJournal{}
 	r.unknownBatches = slices.DeleteFunc(r.unknownBatches,
 		func(batch UnknownBatch) bool { return batch.Number > lastNumber })
 	for _, keyspace := range requestKeyspaces {

@@ -25,8 +25,8 @@ const (
 	// ruleVersion5 adds lineages, restore IDs, rewinds and logged refusals, and lets a later write supersede a
 	// backup's pending linked write. Like ruleVersion2, it is activated by the first log entry of its format.
 	ruleVersion5 = 5
-	// ruleVersion6 keeps final refusals for good, and gives that of a deferred request a shared entry. It has the log
-	// entry format of ruleVersion5, so an activation record activates it.
+	// ruleVersion6 keeps final refusals for good, gives that of a deferred request a shared entry, and adds the
+	// requestJournal. It has the log entry format of ruleVersion5, so an activation record activates it.
 	ruleVersion6 = 6
 	// LatestRuleVersion is the newest version that this executable supports.
 	LatestRuleVersion = ruleVersion6

@@ -138,6 +138,8 @@ func describeStoredEntry(
 		described.AnchorSenders = describeSenders(entry.Senders)
 	case ledger.KindAbandonedState:
 		described.Kind = nerovav1.EntryKind_ABANDONED_STATE
+	case ledger.KindRequestRows:
+		described.Kind = nerovav1.EntryKind_REQUEST_IDS
 	case ledger.KindActivation:
 		described.Kind = nerovav1.EntryKind_ACTIVATION
 		described.Activation = &nerovav1.Activation{

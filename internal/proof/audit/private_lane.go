@@ -118,6 +118,7 @@ func (l *privateLane) checkPrivateEntry(ctx context.Context) error {
 		if err := flushStateIfDue(l.state); err != nil {
 			return err
 		}
+	case entry.Kind == ledger.KindRequestRows: // No transaction reads them.
 	case entry.Kind == ledger.KindAnchor:
 		batchNumber, anchor := entry.BatchNumber, l.cursor.anchor
 		l.sharedTasks.addTask(func() error { return l.shared.addOpenedAnchor(batchNumber, anchor) })

@@ -57,8 +57,6 @@ type Options struct {
 	// IsEndMarkerAwaited promises that the caller relies on no frame until an end marker covers it. The next Open then
 	// takes the frames after an intact marker for torn, and not for uncertain.
 	IsEndMarkerAwaited bool
-	// VisitHardState, unless nil, is called by Open and Salvage with the hard state of each frame that is still in use.
-	VisitHardState func(hardState []byte)
 	// testPreallocationBytes, unless 0, replaces preallocationBytes, and applies without direct I/O too.
 	testPreallocationBytes int64
 }

@@ -287,9 +287,6 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 		case record.recordType == hardStateRecord:
 			r.hardState = slices.Clone(record.Data)
 			r.isHardStateLost = false
-			if r.options.VisitHardState != nil {
-				r.options.VisitHardState(r.hardState)
-			}
 		case record.recordType == entryRecord && record.Index < frame.firstIndex:
 			record.Data = slices.Clone(record.Data)
 			r.replacements[record.Index] = record.Entry

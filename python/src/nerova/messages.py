@@ -811,6 +811,7 @@ class Entry:
         "ANCHOR",
         "ACTIVATION",
         "ABANDONED_STATE",
+        "REQUEST_IDS",
         "CHANGE",
     ] = "ENTRY_KIND_UNSPECIFIED"
     # The company that sent the transaction or owns the private chain.
