@@ -23,11 +23,26 @@ type RemovalProof struct {
 	Hashes []tlog.Hash
 }
 
+// AppendRemovalProof appends the fields of proof in order.
+func AppendRemovalProof(buffer []byte, proof *RemovalProof) []byte {
+	buffer = codec.AppendUint(ledger.AppendCertificate(buffer, proof.Certificate), proof.Size)
+	return codec.AppendList(buffer, proof.Hashes,
+		func(buffer []byte, hash tlog.Hash) []byte { return append(buffer, hash[:]...) })
+}
+
+// ReadRemovalProof reads what AppendRemovalProof wrote.
+func ReadRemovalProof(reader *codec.Reader) *RemovalProof {
+	proof := &RemovalProof{Certificate: ledger.ReadCertificate(reader), Size: reader.ReadUint()}
+	proof.Hashes = codec.ReadList(reader, maxRemovalProofHashCount, func(reader *codec.Reader) (hash tlog.Hash) {
+		reader.ReadInto(hash[:])
+		return hash
+	})
+	return proof
+}
+
 // NewRemovalProofWrite returns the write that stores proof. It is a window write of slot 0, which moves no window.
 func NewRemovalProofWrite(proof RemovalProof) global.Write {
-	data := codec.AppendList(codec.AppendUint(ledger.AppendCertificate(nil, proof.Certificate), proof.Size), proof.Hashes,
-		func(buffer []byte, hash tlog.Hash) []byte { return append(buffer, hash[:]...) })
-	write := NewWindowWrite(global.Certificate{Proof: data})
+	write := NewWindowWrite(global.Certificate{Proof: AppendRemovalProof(nil, &proof)})
 	write.Key = removalProofKey
 	return write
 }
@@ -36,13 +51,7 @@ func NewRemovalProofWrite(proof RemovalProof) global.Write {
 func GetRemovalProof(writes []global.Write) *RemovalProof {
 	for _, write := range writes {
 		if window, isWindow := ParseWindowWrite(write); isWindow && write.Key == removalProofKey {
-			reader := codec.NewReader(window.Proof)
-			proof := &RemovalProof{Certificate: ledger.ReadCertificate(reader), Size: reader.ReadUint()}
-			proof.Hashes = codec.ReadList(reader, maxRemovalProofHashCount, func(reader *codec.Reader) (hash tlog.Hash) {
-				reader.ReadInto(hash[:])
-				return hash
-			})
-			return proof
+			return ReadRemovalProof(codec.NewReader(window.Proof))
 		}
 	}
 	return nil

@@ -174,5 +174,7 @@ func (a *auditor) checkEnd(private *privateLane, shared *sharedLane) error {
 	case hasher.computeDigest() != a.summary.StateDigest:
 		return &Violation{"the node's state differs from the state that its ledger produces"}
 	}
+	// Unlike a certificate, a removal proof can precede the marker of its slot.
+	a.report.CertifiedSize = max(a.report.CertifiedSize, shared.provedSize)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -49,6 +50,8 @@ type sharedLane struct {
 	// hasUncertifiedEpochEnd is set once an epoch has ended with no certificate,
 	// after which no slot may follow.
 	hasUncertifiedEpochEnd bool
+	// provedSize is the size of the summary's removal proof, once that is verified.
+	provedSize uint64
 }
 
 func (a *auditor) newSharedLane(ctx context.Context, store *state.Store) *sharedLane {
@@ -181,6 +184,9 @@ func (l *sharedLane) checkRecovery(ctx context.Context) error {
 
 // finishSlot checks the slot's certificates, and starts the epoch of next unless that is nil.
 func (l *sharedLane) finishSlot(next *consortium.Config) error {
+	if err := l.checkRemovalProof(); err != nil {
+		return err
+	}
 	isCertified, err := l.checkCertificates()
 	if err != nil || next == nil {
 		return err
@@ -202,6 +208,25 @@ func (l *sharedLane) checkCertificates() (isCertified bool, err error) {
 		l.report.CertifiedSize, isCertified = certificate.Size, true
 	}
 	return isCertified, nil
+}
+
+// checkRemovalProof verifies the summary's, if it is for the slot that has just ended.
+func (l *sharedLane) checkRemovalProof() error {
+	proof := l.summary.RemovalProof
+	if proof == nil || proof.Size != l.cursor.readCount {
+		return nil
+	}
+	certificate := &proof.Certificate
+	if err := cmp.Or(certificate.Verify(l.keyring), chain.VerifyRange(
+		l.cursor.index, [][]byte{l.cursor.data}, proof.Hashes, certificate.Size, certificate.Root)); err != nil {
+		return l.cursor.fail("the removal proof under the certificate of slot %d: %v", certificate.Slot, err)
+	}
+	tree := chain.NewTreeBeforeRange(l.cursor.index, proof.Hashes)
+	if tree.Append(l.cursor.data); tree.GetRoot() != l.cursor.getRoot() {
+		return l.cursor.fail("the chain up to here differs from the certificate of slot %d", certificate.Slot)
+	}
+	l.provedSize = proof.Size
+	return nil
 }
 
 func (l *sharedLane) checkBatch(ctx context.Context, batch ledger.Batch) error {

@@ -3,9 +3,10 @@
 // certificates, follows the DAG's links, executes every transaction again and
 // compares the resulting state with the node's.
 //
-// The verified certificates are the newest one and the last of each epoch. Slots and each company's batch numbers
-// must be consecutive, and time must not decrease unless governance corrected it. Each weave marker must match the
-// shared chain's size and root, and each of the company's anchors its private chain.
+// The verified certificates are the newest one, the last of each epoch, and that of a participant's removal proof.
+// Slots and each company's batch numbers must be consecutive, and time must not decrease unless governance corrected
+// it. Each weave marker must match the shared chain's size and root, and each of the company's anchors its private
+// chain.
 //
 // Each chain is replayed on its own goroutine. The reported fault is the first in the order of the company ledger.
 package audit
@@ -20,6 +21,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
@@ -51,18 +53,24 @@ type Summary struct {
 	Certificates []ledger.Certificate
 	// StateDigest is that of stateHasher.
 	StateDigest ledger.Hash
-	// Rewinds is encoded only if there are any.
+	// Rewinds is encoded only if there are any, or if RemovalProof follows.
 	Rewinds ledger.Rewinds
+	// RemovalProof is nil, and not encoded, unless it covers more entries than Certificates.
+	RemovalProof *agentlog.RemovalProof
 }
 
 func (s *Summary) encode() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(codec.AppendString([]byte{formatVersion}, s.Company), s.PrivateSize),
 		s.SharedSize)
 	buffer = codec.AppendList(append(buffer, s.PrivateRoot[:]...), s.Certificates, ledger.AppendCertificate)
-	if buffer = append(buffer, s.StateDigest[:]...); len(s.Rewinds) == 0 {
-		return buffer
+	buffer = append(buffer, s.StateDigest[:]...)
+	switch {
+	case s.RemovalProof != nil:
+		return agentlog.AppendRemovalProof(ledger.AppendRewinds(buffer, s.Rewinds), s.RemovalProof)
+	case len(s.Rewinds) > 0:
+		return ledger.AppendRewinds(buffer, s.Rewinds)
 	}
-	return ledger.AppendRewinds(buffer, s.Rewinds)
+	return buffer
 }
 
 func decodeSummary(data []byte) (*Summary, error) {
@@ -74,6 +82,9 @@ func decodeSummary(data []byte) (*Summary, error) {
 	reader.ReadInto(summary.StateDigest[:])
 	if reader.Len() > 0 {
 		summary.Rewinds = ledger.ReadRewinds(reader)
+	}
+	if reader.Len() > 0 {
+		summary.RemovalProof = agentlog.ReadRemovalProof(reader)
 	}
 	return summary, reader.Finish()
 }
@@ -126,6 +137,10 @@ func encodeSummary(ctx context.Context, query *replica.Query) ([]byte, error) {
 	}
 	if progress.Certificate.Slot > 0 {
 		summary.Certificates = append(slices.Clone(progress.EpochCertificates), progress.Certificate)
+	}
+	if proof := progress.RemovalProof; proof != nil && proof.Size > progress.Certificate.Size &&
+		proof.Size <= summary.SharedSize {
+		summary.RemovalProof = proof
 	}
 	private, size, err := query.GetChain(contract.Private, progress.PrivateSize)
 	if err == nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // countSlots returns the number of slots in the shared chain of company.
@@ -75,7 +74,7 @@ func TestParticipantThatWasBehindAtItsRemovalGetsReceipts(t *testing.T) {
 	}
 	report := runJSON[audit.Report](t, o.Cluster, "audit", "--profile", participant.ProfileFile, "--genesis",
 		o.GetGenesisFile())
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, report.SharedSize, report.CertifiedSize) })
+	require.Equal(t, report.SharedSize, report.CertifiedSize)
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
 	require.NoError(t, o.StartAndWait(ctx, participant.Nodes...))
 	verifyReceipt(t, o.Cluster, participant, position)
