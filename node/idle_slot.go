@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"net"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	idleSlotService      = "idle-slot"
 	idleSlotPollInterval = 20 * time.Millisecond
 	idleSlotRetryDelay   = 200 * time.Millisecond
-	// idleQueryRetryDelay repeats a participant's query, which a new connection or epoch may have lost.
+	// idleQueryRetryDelay repeats a request, which expires, and which a new connection or epoch may have lost.
 	idleQueryRetryDelay = time.Second
 	// idleQueryTimeout exceeds the wait for an idle slot under the slowest clock that a proposer may have.
 	idleQueryTimeout = agent.ClockTolerance + 2*time.Second
@@ -26,32 +27,41 @@ const (
 
 // waitForProposedBlocks is the argument of server.Server.HandleFeed. It writes nothing, except on a participant whose
 // voters may run a release that ignores its query.
-func (n *node) waitForProposedBlocks(ctx context.Context) error {
+func (n *node) waitForProposedBlocks(ctx context.Context, unixMilli int64) error {
 	if n.getConsortiumConfig().IsVoter(n.Config.Company) {
-		return n.applyIdleSlot(ctx)
+		return n.applyIdleSlot(ctx, unixMilli)
 	}
 	queryContext, cancel := context.WithTimeout(ctx, idleQueryTimeout)
 	defer cancel()
-	if n.applyIdleSlot(queryContext) == nil {
-		return nil
+	if err := n.applyIdleSlot(queryContext, unixMilli); err == nil || queryContext.Err() == nil || ctx.Err() != nil {
+		return err
 	}
-	if ctx.Err() != nil {
-		return ctx.Err()
+	if err := n.service.SendEmptyBatch(ctx); err != nil {
+		return err
 	}
-	return n.service.SendEmptyBatch(ctx)
+	if sharedTime := n.service.GetProgress().GetPresentSharedTime(); sharedTime < unixMilli {
+		return newFastClockError(unixMilli - sharedTime)
+	}
+	return nil
 }
 
-// applyIdleSlot returns once the node has applied a result of fetchIdleSlot that covers the call, on this node's clock.
-// The leader's may be behind that, but no block is dated over agent.ClockTolerance back.
-func (n *node) applyIdleSlot(ctx context.Context) error {
-	for startTime := time.Now(); ; {
-		isAnyTimeEnough := time.Since(startTime) > agent.ClockTolerance
-		if idle, isKnown := n.fetchIdleSlot(ctx); isKnown && (isAnyTimeEnough || idle.Time >= startTime.UnixMilli()) {
+func newFastClockError(leadMilliseconds int64) error {
+	return fmt.Errorf("the clock of this node is about %s ahead of the voters' clocks, expected at most %s",
+		(time.Duration(leadMilliseconds) * time.Millisecond).Round(time.Second), agent.ClockTolerance)
+}
+
+// applyIdleSlot returns once the node has applied a result of fetchIdleSlot whose time has reached unixMilli. So the
+// node's clock can lengthen the wait, but not shorten it.
+func (n *node) applyIdleSlot(ctx context.Context, unixMilli int64) error {
+	for {
+		switch idle, isKnown := n.fetchIdleSlot(ctx); {
+		case isKnown && idle.Time >= unixMilli:
 			_, err := n.service.WaitForProgress(ctx,
 				func(progress *replica.Progress) bool { return progress.Applied.Slot >= idle.Slot })
 			return err
-		}
-		if !timing.Sleep(ctx, idleSlotRetryDelay) {
+		case isKnown && unixMilli-idle.Time > agent.ClockTolerance.Milliseconds():
+			return newFastClockError(unixMilli - idle.Time)
+		case !timing.Sleep(ctx, idleSlotRetryDelay):
 			return ctx.Err()
 		}
 	}
@@ -87,7 +97,7 @@ func (n *node) fetchIdleSlotForParticipants() (idle wire.IdleSlot, isKnown bool)
 	return n.fetchIdleSlot(ctx)
 }
 
-// waitForIdleSlot returns a slot after which no block can be dated before the call.
+// waitForIdleSlot returns the first result of agent.Runner.FindIdleSlot for the time of the call.
 func (n *node) waitForIdleSlot(ctx context.Context) (idle wire.IdleSlot, isKnown bool) {
 	startTime, runner := time.Now(), n.agent.Load()
 	for queryTime := startTime; runner != nil && runner == n.agent.Load() && timing.Sleep(ctx, idleSlotPollInterval); {
@@ -95,11 +105,12 @@ func (n *node) waitForIdleSlot(ctx context.Context) (idle wire.IdleSlot, isKnown
 			queryTime = now.Add(idleQueryRetryDelay)
 			runner.RequestIdleTime()
 		}
-		if slot, idleTime := runner.GetIdleSlot(); idleTime.After(startTime) {
-			return wire.IdleSlot{Slot: slot, Time: startTime.UnixMilli()}, true
+		progress := n.service.GetProgress()
+		if idle, isKnown = runner.FindIdleSlot(startTime, progress.Applied.Slot, progress.GetPresentSharedTime()); isKnown {
+			break
 		}
 	}
-	return idle, false
+	return idle, isKnown
 }
 
 func (n *node) serveIdleSlot(_ string, stream net.Conn) {

@@ -40,6 +40,7 @@ type epoch struct {
 	weaver    *weaver
 	certifier *certifier
 	fetcher   chainFetcher
+	floors    floorStore
 
 	attachments *attachmentQueue
 	// participant is nil unless the company is one.
@@ -72,6 +73,7 @@ func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
 		e.signer = core.findSigner(config, &config.Members[e.group.self])
 	}
 	e.createParts(snapshot)
+	e.restoreTimeFloor(snapshot.Writes)
 	if err := e.startEngine(snapshot); err != nil {
 		return nil, err
 	}
@@ -179,6 +181,7 @@ func (e *epoch) step() {
 	e.updateProgressTime()
 	e.proposeBlock()
 	e.exchangeHeartbeats()
+	e.storeTimeFloor()
 	e.resendUnsettled()
 	if e.drainEngine() {
 		e.scheduleStep(e.now + 1) // A decision or a new view has follow-up work.

@@ -48,9 +48,9 @@ type peerReport struct {
 	missedRecovery consortium.Recovery
 	// ordinaryEpoch, unless 0, is an epoch that the peer has started without an offline recovery.
 	ordinaryEpoch uint64
-	// clock is the peer's last report of its clock, which arrived at clockReceivedAt.
-	clock           wire.ClockReport
-	clockReceivedAt time.Duration
+	// clock is the peer's last report of its clock, which arrived at clockReceivedAt. clockSentAfter is its sentAfter.
+	clock                           wire.ClockReport
+	clockReceivedAt, clockSentAfter time.Duration
 }
 
 // resendState decides when a peer gets all unsettled messages again.
@@ -106,7 +106,7 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	*report = peerReport{
 		Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now,
 		sentAfter: sender.roundTrip.answeredAt, ordinaryEpoch: report.ordinaryEpoch,
-		clock: report.clock, clockReceivedAt: report.clockReceivedAt,
+		clock: report.clock, clockReceivedAt: report.clockReceivedAt, clockSentAfter: report.clockSentAfter,
 	}
 	e.group.send(sender, wire.KindEcho, heartbeat.Nonce[:])
 	return nil

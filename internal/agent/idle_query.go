@@ -21,21 +21,33 @@ type idleAnswer struct {
 type idleQuery struct {
 	isRequested bool
 	nextAt      time.Duration
-	// answers holds the last one of each member.
-	answers []idleAnswer
+	// These hold each member's first answer whose slot is not applied, and its last one whose slot is. In a busy
+	// consortium, a later answer need not be applied before the next arrives.
+	awaited, applied []idleAnswer
 }
 
-// RequestIdleTime makes a participant ask the voters for a Status.IdleAt that follows the call. The query may be lost.
-func (c *Core) RequestIdleTime() {
-	if c.epoch != nil && c.epoch.participant != nil {
-		c.epoch.participant.idleQuery.isRequested = true
+// RequestIdleTime asks the voters for a Status.IdleAt, or a Status.ClockCheckedAt, that follows now. The request may be
+// lost.
+func (c *Core) RequestIdleTime(now time.Duration) {
+	switch e := c.epoch; {
+	case e == nil:
+	case e.participant != nil:
+		e.participant.idleQuery.isRequested = true
+	default:
+		e.floors.readUntil, e.floors.polledUntil = now+pollDuration, now+pollDuration
 	}
 }
 
 // RequestIdleTime calls Core.RequestIdleTime.
-func (r *Runner) RequestIdleTime() { r.enqueueCall(func(time.Duration) { r.core.RequestIdleTime() }) }
+func (r *Runner) RequestIdleTime() { r.enqueueCall(r.core.RequestIdleTime) }
 
-func (p *participant) sendIdleQuery() {
+// advanceIdleQuery takes the answers whose slots are applied, and sends a requested query.
+func (p *participant) advanceIdleQuery() {
+	for index, answer := range p.idleQuery.awaited {
+		if answer.askedAt != 0 && answer.Slot <= p.weaver.applied.Slot {
+			p.idleQuery.applied[index], p.idleQuery.awaited[index] = answer, idleAnswer{}
+		}
+	}
 	if query := &p.idleQuery; query.isRequested && p.pollDeadline(query.nextAt) {
 		query.isRequested, query.nextAt = false, p.now+idleQueryInterval
 		p.group.broadcast(wire.KindIdleQuery, wire.IdleSlot{QueryID: p.incarnation + uint64(p.now)}.Encode())
@@ -44,8 +56,9 @@ func (p *participant) sendIdleQuery() {
 
 func (p *participant) receiveIdleSlot(sender *peer, body []byte) error {
 	idle, err := wire.DecodeIdleSlot(body)
-	if askedAt := idle.QueryID - p.incarnation; err == nil && askedAt <= uint64(p.now) {
-		p.idleQuery.answers[sender.index] = idleAnswer{idle, time.Duration(askedAt)}
+	askedAt, awaited := idle.QueryID-p.incarnation, &p.idleQuery.awaited[sender.index]
+	if err == nil && askedAt <= uint64(p.now) && (awaited.askedAt == 0 || idle.Slot <= awaited.Slot) {
+		*awaited = idleAnswer{idle, time.Duration(askedAt)}
 	}
 	return err
 }
@@ -53,10 +66,8 @@ func (p *participant) receiveIdleSlot(sender *peer, body []byte) error {
 // getConfirmedIdleTime returns the latest time for which more than f voters have named a slot that is applied, or 0.
 func (p *participant) getConfirmedIdleTime() time.Duration {
 	wallTime, times := p.options.GetWallTime(), make([]time.Duration, p.config.FaultCount+1)
-	for _, answer := range p.idleQuery.answers {
-		if answer.Slot <= p.weaver.applied.Slot {
-			times = append(times, p.getEarliestBlockTime(wallTime, answer.askedAt, answer.Time))
-		}
+	for _, answer := range p.idleQuery.applied {
+		times = append(times, min(answer.askedAt, p.convertWallTime(wallTime, answer.Time)))
 	}
 	slices.Sort(times)
 	return times[len(times)-1-p.config.FaultCount]

@@ -3,41 +3,84 @@ package agent
 import (
 	"slices"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/agent/wire"
 )
 
-// getIdleTime returns the latest time before which no block after the applied slot can be dated, or 0.
-func (e *epoch) getIdleTime() time.Duration {
+// getClockOffset returns Status.ClockOffset. A connected voter that reports no clock runs an earlier release.
+func (e *epoch) getClockOffset() time.Duration {
+	wallTime, offsets := e.options.GetWallTime(), []time.Duration{0}
+	for _, other := range e.group.others {
+		if report := &other.report; report.clock.Time != 0 {
+			age := e.now - report.clockReceivedAt + other.roundTrip.peak.value/2
+			offsets = append(offsets, time.UnixMilli(report.clock.Time).Add(age).Sub(wallTime))
+		} else if report.isKnown {
+			offsets = append(offsets, 0)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
+}
+
+// getClockCheckTime returns Status.ClockCheckedAt.
+func (e *epoch) getClockCheckTime() time.Duration {
+	times := []time.Duration{e.now}
+	for _, other := range e.group.others {
+		times = append(times, other.report.clockSentAfter)
+	}
+	return e.selectQuorumTime(times)
+}
+
+// selectQuorumTime returns the latest time that n - f of times have reached, or 0.
+func (e *epoch) selectQuorumTime(times []time.Duration) time.Duration {
+	quorum := e.config.GetQuorum()
+	if len(times) < quorum {
+		return 0
+	}
+	slices.Sort(times)
+	return max(times[len(times)-quorum], 0)
+}
+
+// getIdleTime returns Status.IdleAt of a voter.
+func (e *epoch) getIdleTime(clockOffset time.Duration) time.Duration {
 	if !e.isIdle() {
 		return 0
 	}
-	wallTime := e.options.GetWallTime()
-	idleTimes := []time.Duration{e.getEarliestBlockTime(wallTime, e.now, e.timeFloor)}
+	medianTime := e.options.GetWallTime().Add(clockOffset)
+	own := wire.ClockReport{Floor: e.timeFloor, StoredFloor: e.floors.stored}
+	idleTimes := []time.Duration{e.getEarliestBlockTime(medianTime, e.now, own)}
 	for _, other := range e.group.others {
 		if e.isPeerIdle(other) {
-			idleTimes = append(idleTimes, e.getEarliestBlockTime(wallTime, other.report.sentAfter, other.report.clock.Floor))
+			idleTimes = append(idleTimes, e.getEarliestBlockTime(medianTime, other.report.sentAfter, other.report.clock))
 		}
 	}
-	quorum := e.config.GetQuorum()
-	if len(idleTimes) < quorum {
-		return 0
-	}
-	slices.Sort(idleTimes)
-	return max(idleTimes[len(idleTimes)-quorum], 0)
+	return e.selectQuorumTime(idleTimes)
 }
 
 // getEarliestBlockTime returns, on the Core's clock, the earliest time of a block that gets the vote of a company which
-// was idle at idleAt. That refuses one below floor, and one that is too old.
-func (e *epoch) getEarliestBlockTime(wallTime time.Time, idleAt time.Duration, floor int64) time.Duration {
-	floorAge := max(wallTime.Sub(time.UnixMilli(floor)), 0)
-	return max(min(idleAt, e.now-floorAge), idleAt-ClockTolerance-e.monitor.getExcessDelay())
+// was idle at idleAt. One whose floor stays far behind has a wrong clock, or it or all its peers run an earlier
+// release. It only refuses a block that is too old.
+func (e *epoch) getEarliestBlockTime(medianTime time.Time, idleAt time.Duration, report wire.ClockReport) time.Duration {
+	if maxAge := e.getMaxBlockAge(); medianTime.Sub(time.UnixMilli(report.Floor)) > maxAge+ClockTolerance/2 {
+		return idleAt - maxAge
+	}
+	return min(idleAt, e.convertWallTime(medianTime, report.StoredFloor))
 }
 
-// GetIdleSlot returns a slot, and the latest known time before which no later slot can be dated.
-// idleTime is zero if there is no such time.
-func (r *Runner) GetIdleSlot() (slot uint64, idleTime time.Time) {
-	status := r.GetStatus()
-	if status.IdleAt == 0 {
-		return 0, time.Time{}
+// convertWallTime returns unixMilli on the Core's clock, but no time in the future. wallTime is the present.
+func (c *clock) convertWallTime(wallTime time.Time, unixMilli int64) time.Duration {
+	return c.now - max(wallTime.Sub(time.UnixMilli(unixMilli)), 0)
+}
+
+// FindIdleSlot returns a slot after which none can be dated before the voters' median clock at startTime, or before a
+// participant's own. The node has applied appliedSlot, which has sharedTime. The caller repeats RequestIdleTime from
+// startTime on, each second, until isKnown is true.
+func (r *Runner) FindIdleSlot(startTime time.Time, appliedSlot uint64, sharedTime int64) (_ wire.IdleSlot, isKnown bool) {
+	status, startAt := r.GetStatus(), startTime.Sub(r.start)
+	getMedianTime := func(at time.Duration) int64 { return startTime.Add(at - startAt + status.ClockOffset).UnixMilli() }
+	if status.IdleAt > startAt {
+		return wire.IdleSlot{Slot: status.AppliedSlot, Time: getMedianTime(status.IdleAt)}, true
 	}
-	return status.AppliedSlot, r.start.Add(status.IdleAt)
+	return wire.IdleSlot{Slot: appliedSlot, Time: sharedTime},
+		status.ClockCheckedAt > startAt && sharedTime > getMedianTime(startAt)
 }

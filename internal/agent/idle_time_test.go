@@ -6,14 +6,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
+// startPolling repeats RequestIdleTime on the company at index, as a node does while a read waits.
+func (n *network) startPolling(index int) *company {
+	reader := n.companies[index]
+	reader.callCore(func(core *agent.Core) { core.RequestIdleTime(n.now) })
+	n.schedule(500*time.Millisecond, func() { n.startPolling(index) })
+	return reader
+}
+
 func TestIdleTimeAdvancesOnlyWhileNoBlockIsMissing(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		reader := n.companies[3]
+		reader := n.startPolling(3)
 		requireIdleTimeAdvances := func() {
 			initial := reader.core.GetStatus()
 			n.runFor(time.Second)
@@ -36,7 +46,7 @@ func TestIdleTimeAdvancesOnlyWhileNoBlockIsMissing(t *testing.T) {
 
 func TestProposerCannotDateABlockBeforeAnAnsweredPoll(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		reader := n.companies[3]
+		reader := n.startPolling(3)
 		commitBlock := func(proposerOffset time.Duration) (sharedTime int64) {
 			for _, company := range n.companies {
 				if company.clockOffset = 0; company.name == reader.core.GetStatus().Proposer {
@@ -64,7 +74,7 @@ func (c *company) getPollTime() int64 { return wallEpoch.Add(c.core.GetStatus().
 // backdateBlock reports whether the proposer, which has withheld its floor from company 1, gets a block applied that is
 // dated before a poll. afterPoll runs in between.
 func (n *network) backdateBlock(afterPoll func()) (isApplied bool) {
-	liar, reader, isPolled := n.companies[0], n.companies[3], false
+	liar, reader, isPolled := n.companies[0], n.startPolling(3), false
 	n.filter = func(from, to int, message wire.Message) bool {
 		return from != 0 || message.Kind != wire.KindClockReport || to != 1 && !isPolled
 	}
@@ -90,13 +100,132 @@ func TestTimeFloorsOutlastARestart(t *testing.T) {
 			n.companies[3].startAgent()
 			n.runFor(100 * time.Millisecond)
 		})
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isApplied) })
+		require.False(t, isApplied)
+	})
+}
+
+func TestOnlyAPollMakesTheVotersStoreTheirTimeFloors(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		recordCount := 0
+		n.companies[1].dropRecord = func([]byte) bool {
+			recordCount++
+			return false
+		}
+		n.runFor(5 * time.Second)
+		require.Zero(t, recordCount)
+		n.companies[3].callCore(func(core *agent.Core) { core.RequestIdleTime(n.now) })
+		n.runFor(5 * time.Second)
+		require.Positive(t, recordCount)
+		recordCount = 0
+		n.runFor(5 * time.Second)
+		require.Zero(t, recordCount)
+	})
+}
+
+// Company 1 votes in time, and is then cut off. Its vote would overrule the others' clocks.
+func TestProposerThatWithholdsItsFloorCannotCompleteAnOldBlockAfterAPoll(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		liar, reader := n.companies[0], n.startPolling(3)
+		isHidden := true
+		n.filter = func(from, to int, message wire.Message) bool {
+			if from == 0 {
+				return message.Kind != wire.KindClockReport && (!isHidden || to == 1 || isLinkMessage(message))
+			}
+			return !isHidden || from != 1 || to == 0 && isLinkMessage(message)
+		}
+		n.runFor(time.Second)
+		block := ledger.Block{Time: wallEpoch.Add(n.now).UnixMilli(), Batches: []ledger.Batch{liar.signBatch(1, 1, 1)}}
+		liar.injectProposal(1, block)
+		n.runFor(agent.ClockTolerance + 2*time.Second)
+		require.Greater(t, reader.getPollTime(), block.Time)
+		isHidden = false
+		liar.injectProposal(1, block)
+		n.runFor(5 * time.Second)
+		knownbug.ExpectFailureIf(t, n.Config.GlobalEngine == consortium.EngineFastBFT, func(t require.TestingT) {
+			require.NotEqual(t, block.Time, reader.progress.SharedTime)
+		})
+	})
+}
+
+func isLinkMessage(message wire.Message) bool {
+	return message.Kind == wire.KindHeartbeat || message.Kind == wire.KindEcho
+}
+
+// Two voters are cut off during the poll. The proposer's claim and theirs then select its block in the view change.
+func TestViewChangeSelectsNoBlockThatIsDatedBeforeAnAnsweredPoll(t *testing.T) {
+	runOnEngines(t, 9, func(t *testing.T, n *network) {
+		liar, reader := n.companies[0], n.startPolling(8)
+		n.filter = func(from, to int, _ wire.Message) bool { return from != 1 && from != 2 && to != 1 && to != 2 }
+		n.runFor(3 * time.Second)
+		pollTime := reader.getPollTime()
+		require.Greater(t, pollTime, wallEpoch.Add(n.now-time.Second).UnixMilli())
+		n.filter = func(from, _ int, message wire.Message) bool {
+			isDelayed := (from == 3 || from == 4) && message.Kind == wire.KindEngine
+			return message.Kind != wire.KindClockReport && !isDelayed
+		}
+		liar.clockOffset, liar.isFaulty = -5*time.Second, true
+		liar.forgetTimeFloors()
+		reader.submit(1)
+		require.True(t, n.runUntil(time.Minute, func() bool { return reader.progress.Applied.Slot > 0 }))
+		knownbug.ExpectFailureIf(t, n.Config.GlobalEngine == consortium.EngineFastBFT, func(t require.TestingT) {
+			require.GreaterOrEqual(t, reader.readSharedEntries()[1].Time, pollTime)
+		})
+	})
+}
+
+// forgetTimeFloors makes the company's agent discard its own floor, and those that the others have reported.
+func (c *company) forgetTimeFloors() {
+	offset := c.clockOffset
+	c.clockOffset = -time.Hour
+	c.runFor(time.Second)
+	c.clockOffset = offset
+	c.updateConnections()
+}
+
+func TestIdleTimeFollowsTheMedianClock(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runOnEngines(t, 4, func(t *testing.T, n *network) {
+				reader := n.startPolling(3)
+				reader.clockOffset = offset
+				n.runFor(2 * time.Second)
+				status := reader.core.GetStatus()
+				require.InDelta(t, -offset, status.ClockOffset, float64(10*time.Millisecond))
+				require.Greater(t, status.IdleAt, n.now-time.Second)
+				reader.submit(1)
+				n.requireSettled(time.Second)
+				require.GreaterOrEqual(t, reader.progress.SharedTime, wallEpoch.Add(status.IdleAt).UnixMilli())
+			})
+		})
+	}
+}
+
+func TestBusyVotersReportTheirClocksOnlyForAPoll(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		for _, company := range n.companies {
+			company.logDelay = 10 * time.Millisecond
+		}
+		reader := n.companies[3]
+		n.runLoad(2*time.Second, 2*time.Millisecond, 1)
+		pollAt := n.now
+		n.runLoad(time.Second, 2*time.Millisecond, 1)
+		require.Less(t, reader.core.GetStatus().ClockCheckedAt, pollAt)
+		pollAt = n.now
+		n.startPolling(3)
+		n.runLoad(time.Second, 2*time.Millisecond, 1)
+		require.Greater(t, reader.core.GetStatus().ClockCheckedAt, pollAt)
+
+		n.stopAgents(0, 2)
+		pollAt = n.now
+		n.runFor(3 * time.Second)
+		require.Less(t, reader.core.GetStatus().ClockCheckedAt, pollAt)
 	})
 }
 
 func TestProposerWithASlowClockDelaysPollsAndIsNotReplaced(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		reader := n.companies[3]
+		reader := n.startPolling(3)
 		n.companies[0].clockOffset = -5 * time.Second
 		n.runFor(8 * time.Second)
 		pollTime := reader.getPollTime()
@@ -110,7 +239,7 @@ func TestProposerWithASlowClockDelaysPollsAndIsNotReplaced(t *testing.T) {
 
 func TestNextProposerWithASlowClockObeysTheTimeFloor(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		reader := n.companies[3]
+		reader := n.startPolling(3)
 		n.companies[1].clockOffset = -5 * time.Second
 		n.runFor(8 * time.Second)
 		pollTime := reader.getPollTime()
@@ -124,6 +253,7 @@ func TestNextProposerWithASlowClockObeysTheTimeFloor(t *testing.T) {
 
 func TestIdleTimeAdvancesWhileTheProposerIsPaused(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.startPolling(3)
 		n.runFor(time.Second)
 		n.filter = func(from, to int, _ wire.Message) bool { return from != 0 && to != 0 }
 		n.runFor(4 * time.Second)

@@ -45,7 +45,9 @@ func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 	}
 	p := &participant{
 		epoch: e, row: config.Participants.Find(e.options.Company), relays: newRelaySelector(e.group, e.random),
-		restartAt: never, idleQuery: idleQuery{answers: make([]idleAnswer, len(config.Members))},
+		restartAt: never, idleQuery: idleQuery{
+			awaited: make([]idleAnswer, len(config.Members)), applied: make([]idleAnswer, len(config.Members)),
+		},
 	}
 	p.removal.stored = agentlog.GetRemovalProof(snapshot.Writes)
 	p.sender = newParticipantSender(p, config, snapshot.Outbox)
@@ -73,7 +75,7 @@ func (p *participant) step() {
 	p.output.CertifiedSize = p.certifier.takeCertifiedSize(p.weaver.isEnding)
 	p.drainEngine()
 	p.subscription.pollVoters()
-	p.sendIdleQuery()
+	p.advanceIdleQuery()
 	p.requestRemovalProof()
 	p.relays.replaceUnusablePrimary()
 	if p.rollbackCheck == nil {

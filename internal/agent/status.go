@@ -27,6 +27,9 @@ type Status struct {
 	ReportedEpoch uint64
 	// IdleAt, unless 0, is a time on the Core's clock before which no block after AppliedSlot can be dated.
 	IdleAt time.Duration
+	// ClockOffset is how far the voters' median clock, by which IdleAt compares dates, is ahead of the wall clock.
+	// n - f voters have read their clocks for it after ClockCheckedAt. A participant has 0 for both.
+	ClockOffset, ClockCheckedAt time.Duration
 	// HasRefusedFutureBlock reports that a block for a slot after AppliedSlot was too far ahead of the clock.
 	HasRefusedFutureBlock bool
 	// CertifiedSlot is that of the highest known certificate, applied or not.
@@ -84,7 +87,7 @@ func (c *Core) GetStatus() Status {
 		IsReady: true, IsVoting: e.signer != nil, IsFrozen: e.isFreezeCommitted, Epoch: e.config.Epoch,
 		ExcludedVoters: e.committedExcludedVoters, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
-		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot, IdleAt: e.getIdleTime(),
+		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot,
 		ReportedEpoch:         e.findReportedEpoch(),
 		HasRefusedFutureBlock: e.host.futureBlockSlot > applied.Slot,
 		MissingEntryCount:     e.countMissingEntries(),
@@ -98,7 +101,8 @@ func (c *Core) GetStatus() Status {
 		status.StallCause, status.LostBatchNumber = lostBatchCause, c.rollbackCheck.lostNumber
 	}
 	if e.group.self >= 0 {
-		status.QuotaDebt = e.getOwnQuotaDebt()
+		status.ClockOffset, status.ClockCheckedAt = e.getClockOffset(), e.getClockCheckTime()
+		status.IdleAt, status.QuotaDebt = e.getIdleTime(status.ClockOffset), e.getOwnQuotaDebt()
 		status.IsMissingVoters = e.now > e.progressAt+stallThreshold+e.monitor.getBaseTimeout() &&
 			!e.group.isCongested()
 		status.IsByteQuotaBinding = e.isByteQuotaBinding()

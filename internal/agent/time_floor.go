@@ -5,17 +5,55 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 )
 
 // A company's time floor is the earliest time, in Unix milliseconds, of a new block that it proposes or votes for. An
 // idle proposer raises its floor to its clock, and the voters adopt that floor. So the floors of n - f companies bound
 // the time of the next block, and yet no block of a correct proposer is refused, even if its clock is slow.
-// A floor never passes the clocks of f + 1 others, so a company whose clock is ahead still votes for correct blocks.
+// A floor never passes the median clock, so a company whose clock is ahead still votes for correct blocks.
+// A read relies only on floors that the companies' logs hold. They are stored only while a read waits, so an idle
+// consortium commits nothing.
 
 // floorTakeoverDelay is how long the proposer must be down, beyond the usual timeout, before a voter raises its floor
 // alone. A block of that proposer which arrives later costs a view change.
 const floorTakeoverDelay = 2 * time.Second
+
+// pollDuration is how long one request of a read lasts. A read that still waits repeats it sooner.
+const pollDuration = 1500 * time.Millisecond
+
+// floorStore holds the time floors in the company log of one epoch.
+type floorStore struct {
+	// stored is the last accepted one. proposed is in the record with the number sequence.
+	stored, proposed int64
+	sequence         uint64
+	budget           rateBudget
+	// readUntil is when the last request of the company's own reads ends, and polledUntil that of any member's.
+	readUntil, polledUntil time.Duration
+}
+
+// restoreTimeFloor starts an epoch from the writes in the company log.
+func (e *epoch) restoreTimeFloor(writes []global.Write) {
+	floor := agentlog.GetTimeFloor(writes)
+	e.floors, e.timeFloor = floorStore{stored: floor, proposed: floor}, max(e.timeFloor, floor)
+}
+
+// storeTimeFloor writes a floor that a read needs, or that was discarded. No message waits for that write. Its rate is
+// limited, because a proposer can raise the floor with each message.
+func (e *epoch) storeTimeFloor() {
+	s := &e.floors
+	if e.log.acceptedSequence < s.sequence {
+		return
+	}
+	s.stored = min(s.proposed, e.timeFloor)
+	if (e.timeFloor < s.proposed || e.timeFloor > s.proposed && e.now < s.polledUntil) &&
+		s.budget.take(e.now, heartbeatInterval/2, heartbeatInterval) {
+		e.log.next.Writes = append(e.log.next.Writes, agentlog.NewTimeFloorWrite(e.timeFloor))
+		s.proposed, s.sequence = e.timeFloor, e.log.proposedSequence+1
+	}
+}
 
 // getTimeFloor discards a floor from before the correction of a clock that was far ahead.
 func (c *Core) getTimeFloor(wallTime time.Time) int64 {
@@ -36,15 +74,17 @@ func (e *epoch) listPeerTimes() (times []int64) {
 	return times
 }
 
-// raiseTimeFloor raises the floor to limit, but neither above the company's clock nor above those of f + 1 others.
-func (e *epoch) raiseTimeFloor(limit int64) {
+// raiseTimeFloor raises the floor to limit, but no nearer than margin to the company's clock, or to the lower median of
+// the known clocks.
+func (e *epoch) raiseTimeFloor(limit int64, margin time.Duration) {
 	times, wallTime := e.listPeerTimes(), e.options.GetWallTime()
-	if index := len(times) - 1 - e.config.FaultCount; index >= 0 {
-		limit = min(limit, times[index])
-	} else if len(e.group.others) > 0 {
+	if len(times) == 0 && len(e.group.others) > 0 {
 		return
 	}
-	e.timeFloor = max(e.getTimeFloor(wallTime), min(limit, wallTime.UnixMilli()))
+	times = append(times, wallTime.UnixMilli())
+	slices.Sort(times)
+	present := min(times[(len(times)-1)/2], wallTime.UnixMilli())
+	e.timeFloor = max(e.getTimeFloor(wallTime), min(limit, present-margin.Milliseconds()))
 }
 
 // isIdle reports whether the company is in an active view, and has voted on no unapplied slot.
@@ -71,16 +111,25 @@ func (e *epoch) advanceTimeFloor() {
 	}
 	proposer := e.group.members[e.view.Proposer]
 	if proposer == nil || e.monitor.isDown(proposer, e.monitor.getDownTimeout()+floorTakeoverDelay) {
-		e.raiseTimeFloor(math.MaxInt64)
+		e.raiseTimeFloor(math.MaxInt64, 0)
+	} else if e.now < e.floors.polledUntil { // The proposer may withhold its floor.
+		e.raiseTimeFloor(math.MaxInt64, e.getMaxBlockAge())
 	}
 }
 
-// sendClockReport follows a heartbeat. It adds nothing to the links of a busy consortium.
+// getMaxBlockAge returns the age from which the company refuses a block that no honest member has voted for.
+func (e *epoch) getMaxBlockAge() time.Duration { return ClockTolerance + e.monitor.getExcessDelay() }
+
+// sendClockReport follows a heartbeat. It adds nothing to the links of a busy consortium unless a read waits.
 func (e *epoch) sendClockReport(recipient *peer) {
 	isBusy := (!e.isIdle() || e.builder.hasWaitingBatch()) && e.now < e.progressAt+floorTakeoverDelay
-	if e.group.self >= 0 && !recipient.isObserver && (!isBusy || e.timeFloor != recipient.resend.timeFloor) {
-		recipient.resend.timeFloor = e.timeFloor
-		report := wire.ClockReport{Time: e.options.GetWallTime().UnixMilli(), Floor: e.timeFloor}
+	isPolled := e.now < e.floors.readUntil
+	if e.group.self >= 0 && !recipient.isObserver &&
+		(!isBusy || e.timeFloor != recipient.resend.timeFloor || isPolled || recipient.report.clock.IsPolled) {
+		recipient.resend.timeFloor, recipient.report.clock.IsPolled = e.timeFloor, false
+		report := wire.ClockReport{
+			Time: e.options.GetWallTime().UnixMilli(), Floor: e.timeFloor, StoredFloor: e.floors.stored, IsPolled: isPolled,
+		}
 		e.group.send(recipient, wire.KindClockReport, report.Encode())
 	}
 }
@@ -91,8 +140,12 @@ func (e *epoch) receiveClockReport(sender *peer, body []byte) error {
 		return err
 	}
 	sender.report.clock, sender.report.clockReceivedAt = report, e.now
+	sender.report.clockSentAfter = sender.report.sentAfter
+	if report.IsPolled {
+		e.floors.polledUntil = e.now + pollDuration
+	}
 	if sender.index == e.view.Proposer && e.isIdle() && e.isPeerIdle(sender) {
-		e.raiseTimeFloor(report.Floor)
+		e.raiseTimeFloor(report.Floor, 0)
 	}
 	return nil
 }

@@ -73,8 +73,8 @@ func DecodeAttachment(data []byte) (Attachment, error) {
 	return attachment, reader.Finish()
 }
 
-// IdleSlot answers the query with QueryID: no slot after Slot can be dated before Time, which is the voter's clock
-// after the arrival of that query, in Unix milliseconds.
+// IdleSlot answers the query with QueryID: no slot after Slot can be dated before Time, in Unix milliseconds. The
+// voters' median clock had not passed Time when that query arrived.
 type IdleSlot struct {
 	QueryID, Slot uint64
 	Time          int64

@@ -173,17 +173,28 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	return heartbeat, reader.Finish()
 }
 
-// ClockReport holds the sender's clock, and the earliest time of a new block that it proposes or votes for, in Unix
-// milliseconds.
-type ClockReport struct{ Time, Floor int64 }
+// ClockReport holds times of its sender, in Unix milliseconds.
+type ClockReport struct {
+	// Time is its clock, and Floor the earliest time of a new block that it proposes or votes for.
+	Time, Floor int64
+	// StoredFloor is the floor that would outlast its restart.
+	StoredFloor int64
+	// IsPolled reports that a read waits for the recipient's next report, and for its StoredFloor.
+	IsPolled bool
+}
 
 // Encode returns the fields in order.
-func (r ClockReport) Encode() []byte { return codec.AppendInt(codec.AppendInt(nil, r.Time), r.Floor) }
+func (r ClockReport) Encode() []byte {
+	buffer := codec.AppendInt(codec.AppendInt(nil, r.Time), r.Floor)
+	return codec.AppendBool(codec.AppendInt(buffer, r.StoredFloor), r.IsPolled)
+}
 
 // DecodeClockReport reads what ClockReport.Encode wrote.
 func DecodeClockReport(body []byte) (ClockReport, error) {
 	reader := codec.NewReader(body)
-	report := ClockReport{Time: reader.ReadInt(), Floor: reader.ReadInt()}
+	report := ClockReport{
+		Time: reader.ReadInt(), Floor: reader.ReadInt(), StoredFloor: reader.ReadInt(), IsPolled: reader.ReadBool(),
+	}
 	return report, reader.Finish()
 }
 

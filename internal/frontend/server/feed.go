@@ -22,15 +22,12 @@ const (
 	feedWaitTimeout = 20 * time.Second
 	// idleWaitTime is how long a poll waits for an idle consortium while no custody entry commits.
 	idleWaitTime = 5 * time.Second
-	// emptyBatchTimeout is how long a poll waits for its empty batch before it relies on the node's clock.
-	emptyBatchTimeout = 10 * time.Second
-	// maxClockLag is the voters' clock tolerance. A shared time further ahead shows a slow clock.
-	maxClockLag = 10 * time.Second
 )
 
 // HandleFeed adds the routes of the DCSA feed. waitForProposedBlocks returns once the node has applied every block that
-// is dated before its call. Unless the consortium becomes idle, it may block until its context ends.
-func (s *Server) HandleFeed(waitForProposedBlocks func(context.Context) error) {
+// is dated before unixMilli, or before the voters' clocks at its call. While they run a release that reports no clock,
+// and do not become idle, it may block until its context ends.
+func (s *Server) HandleFeed(waitForProposedBlocks func(ctx context.Context, unixMilli int64) error) {
 	handler := dcsa.NewHandler(s.api.queryCustody, func(ctx context.Context, unixMilli int64) error {
 		return s.api.waitForSharedTime(ctx, unixMilli, waitForProposedBlocks)
 	})
@@ -39,7 +36,7 @@ func (s *Server) HandleFeed(waitForProposedBlocks func(context.Context) error) {
 
 // waitForSharedTime implements dcsa.WaitFunc. A company that cannot write does not wait.
 func (a *ledgerAPI) waitForSharedTime(
-	ctx context.Context, unixMilli int64, waitForProposedBlocks func(context.Context) error,
+	ctx context.Context, unixMilli int64, waitForProposedBlocks func(context.Context, int64) error,
 ) error {
 	if err := a.checkRead(ctx, &nerovav1.GetHistoryRequest{}); err != nil {
 		return err
@@ -53,18 +50,17 @@ func (a *ledgerAPI) waitForSharedTime(
 	}
 	ctx, cancel := context.WithTimeout(ctx, feedWaitTimeout)
 	defer cancel()
-	// The first wait ends in an idle consortium, and the second in a busy one.
-	startTime, startSize, results := time.Now(), start.Applied.Size, make(chan error, 2)
-	go func() { results <- waitForProposedBlocks(ctx) }()
-	go func() {
-		err := a.waitUntilBusy(ctx, startSize)
-		if err == nil {
-			err = a.waitForBlocksBefore(ctx, startTime)
+	startTime, results := time.Now(), make(chan error, 2)
+	unixMilli = min(unixMilli, startTime.UnixMilli())
+	hasReachedTime := func(progress *replica.Progress) bool { return progress.GetPresentSharedTime() >= unixMilli }
+	go func() { results <- waitForProposedBlocks(ctx, unixMilli) }()
+	go func() { // In a busy consortium an empty batch is faster, and works with voters of any release.
+		if a.waitUntilBusy(ctx, start.Applied.Size) != nil || a.waitForBlocksBefore(ctx, startTime) != nil {
+			return
 		}
-		if err == nil {
-			err = a.waitForBackdatedBlocks(ctx, min(unixMilli, startTime.UnixMilli()), startTime.Add(maxClockLag))
+		if _, err := a.service.WaitForProgress(ctx, hasReachedTime); err == nil {
+			results <- nil
 		}
-		results <- err
 	}()
 	if err := <-results; err != nil {
 		return status.Errorf(codes.Unavailable, "the consortium has not confirmed that this node has every event: %v", err)
@@ -72,32 +68,10 @@ func (a *ledgerAPI) waitForSharedTime(
 	return nil
 }
 
-// waitForBlocksBefore returns once the node has applied the blocks that a busy consortium proposed before startTime. An
-// empty batch shows that without a clock. If the company cannot write, the shared time must pass startTime instead.
+// waitForBlocksBefore returns once the node has applied the blocks that were proposed before startTime. An empty batch
+// shows that without a clock.
 func (a *ledgerAPI) waitForBlocksBefore(ctx context.Context, startTime time.Time) error {
-	batchContext, cancel := context.WithTimeout(ctx, emptyBatchTimeout)
-	defer cancel()
-	if a.preparer.ConfirmState(batchContext, startTime) == nil {
-		return nil
-	}
-	_, err := a.service.WaitForProgress(ctx, func(progress *replica.Progress) bool {
-		sharedTime := time.UnixMilli(progress.GetPresentSharedTime())
-		return sharedTime.After(startTime) && time.Until(sharedTime) < maxClockLag
-	})
-	return err
-}
-
-// waitForBackdatedBlocks returns once the shared time has reached unixMilli, which a proposer with a slow clock delays.
-// If the node's clock is ahead instead, it waits only for the blocks before deadline, since voters refuse older ones.
-func (a *ledgerAPI) waitForBackdatedBlocks(ctx context.Context, unixMilli int64, deadline time.Time) error {
-	timeContext, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	_, err := a.service.WaitForProgress(timeContext,
-		func(progress *replica.Progress) bool { return progress.GetPresentSharedTime() >= unixMilli })
-	if err == nil || timeContext.Err() == nil || ctx.Err() != nil {
-		return err
-	}
-	return a.waitForBlocksBefore(ctx, deadline)
+	return a.preparer.ConfirmState(ctx, startTime)
 }
 
 // waitUntilBusy returns once the shared chain has a custody entry from startIndex on, or still grows after

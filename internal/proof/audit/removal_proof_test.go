@@ -14,11 +14,11 @@ import (
 func TestRemovalProofCertifiesOnlyThePrefixOfASignedChain(t *testing.T) {
 	entries, tree := [][]byte{[]byte("first"), []byte("last"), []byte("later")}, chain.NewTree(nil)
 	hashes := chain.HashLeaves(entries, nil)
-	tree.AppendLeafHashes(hashes)
+	tree.AppendLeafHashes(chain.HashLeaves(entries, nil))
 	genesis := consortiumtest.New("pbft", 1, 0)
 	signed := ledger.Certificate{Checkpoint: ledger.Checkpoint{Slot: 2, Size: 3, Root: tree.GetRoot()}}
 	unsigned := signed
-	signed.Shares = []ledger.Share{{Signature: genesis.Signers[0].Sign(signed.GetStatement())}}
+	signed.Shares = []ledger.Share{{Signature: genesis.Signers[0].SignText(signed.FormatText(genesis.ID))}}
 	checkProof := func(certificate ledger.Certificate, first, last string) (provedSize uint64, err error) {
 		summary, err := decodeSummary((&Summary{RemovalProof: &agentlog.RemovalProof{
 			Certificate: certificate, Size: 2, Hashes: []chain.Hash{hashes[0], hashes[2]},

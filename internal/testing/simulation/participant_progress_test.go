@@ -59,7 +59,7 @@ func TestIdleTimeOfAParticipantFollowsTheClocksOfTheVoters(t *testing.T) {
 			}
 		})
 		askedAt := w.now - runner.startedAt
-		runner.addInput(func(time.Duration) { runner.core.RequestIdleTime() })
+		runner.addInput(runner.core.RequestIdleTime)
 		w.runFor(time.Second)
 		require.InDelta(t, askedAt-clockOffset, runner.core.GetStatus().IdleAt, float64(time.Second))
 	})

@@ -18,7 +18,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/preparation"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestPollOfALaggingNodeThatCannotWriteDoesNotTrustItsClock(t *testing.T) {
@@ -47,5 +46,5 @@ func TestPollOfALaggingNodeThatCannotWriteDoesNotTrustItsClock(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	err = api.waitForBlocksBefore(ctx, clockTime)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	require.Error(t, err)
 }
