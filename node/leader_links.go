@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
 
 // leaderLinkTimeout exceeds the time in which another company elects a leader, and the two leaders connect.
@@ -28,21 +29,10 @@ type leaderLinkDetector struct {
 	ledTime  time.Time
 	// expiryCount is the number of times that linkDefectDuration has ended the defect.
 	expiryCount int
-	// ledSlot is the certified slot at ledTime. hasUsedProgress reports that a later one has ended a defect.
-	ledSlot         uint64
-	hasUsedProgress bool
-}
-
-// observeProgress takes the certified slot of a follower with links to a quorum. A later slot may show that the stall
-// had another cause, or only that the next leader has the missing link. So it ends one defect until all links return.
-func (d *leaderLinkDetector) observeProgress(certifiedSlot uint64) {
-	if d.isDetected && !d.hasUsedProgress && certifiedSlot > d.ledSlot {
-		d.isDetected, d.hasUsedProgress = false, true
-	}
 }
 
 // endOutdatedDefect takes the links of a follower that has enough for a quorum. The missing ones may be to companies
-// that have no leader, and then the defect would keep the node from replacing a leader that is cut off.
+// that are down or have no leader, and then the defect would keep a preferred node from leading.
 func (d *leaderLinkDetector) endOutdatedDefect(now time.Time, linked []string) {
 	if slices.ContainsFunc(linked, func(name string) bool { return !slices.Contains(d.ledLinks, name) }) {
 		d.isDetected = false
@@ -109,8 +99,18 @@ func getExtraTimeout(config *consortium.Config, company string, linked, reachabl
 	return 0
 }
 
-// checkLeaderLinks gives detector the node's current connections. Only a voter needs the leaders of other companies.
-func (n *node) checkLeaderLinks(detector *leaderLinkDetector) bool {
+// updateCondition adds the detector's result to condition. With links to a quorum, the node can still replace a leader
+// that is cut off.
+func (d *leaderLinkDetector) updateCondition(condition *placement.Condition, hasQuorumOfLinks bool) {
+	condition.HasMissingLink = d.isDetected
+	if d.isDetected && !hasQuorumOfLinks {
+		condition.Defect = max(condition.Defect, placement.DefectCutOff)
+	}
+}
+
+// checkLeaderLinks gives detector the node's current connections, and updates condition. Only a voter needs the leaders
+// of other companies.
+func (n *node) checkLeaderLinks(detector *leaderLinkDetector, condition *placement.Condition) {
 	config, runner := n.getConsortiumConfig(), n.agent.Load()
 	isLeader := runner != nil
 	var linked []string
@@ -125,19 +125,17 @@ func (n *node) checkLeaderLinks(detector *leaderLinkDetector) bool {
 		status = new(runner.GetStatus())
 	}
 	now, reachable := time.Now(), n.link.ListReachableCompanies()
-	certifiedSlot := n.service.GetProgress().Certificate.Slot
 	detector.extraTimeout = getExtraTimeout(config, n.Config.Company, linked, reachable)
 	if len(linked) == len(config.Members) {
-		detector.expiryCount, detector.hasUsedProgress = 0, false
+		detector.expiryCount = 0
 	}
 	if !isLeader && len(linked) >= config.GetQuorum() {
 		detector.endOutdatedDefect(now, linked)
-		detector.observeProgress(certifiedSlot)
 	}
-	isDetected := detector.recordSample(now, isLeader && n.reachesQuorumOfCompanies(),
+	detector.recordSample(now, isLeader && n.reachesQuorumOfCompanies(),
 		!config.IsVoter(n.Config.Company) || hasNeededLeaderLinks(config, linked, reachable, status))
 	if isLeader {
-		detector.ledLinks, detector.ledTime, detector.ledSlot = linked, now, certifiedSlot
+		detector.ledLinks, detector.ledTime = linked, now
 	}
-	return isDetected
+	detector.updateCondition(condition, len(linked) >= config.GetQuorum())
 }

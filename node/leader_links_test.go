@@ -8,7 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/test/knownbug"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
 
 func TestMissingLeaderLinksAreADefectFromTheTimeoutUntilTheyReturn(t *testing.T) {
@@ -72,32 +72,26 @@ func TestOneEndOfABrokenLinkHandsOverFirst(t *testing.T) {
 	require.Zero(t, getExtraTimeout(config, "c", []string{"c"}, []string{"a", "b"}), "it is the end of both links")
 }
 
-func TestNewCertificateEndsTheLinkDefectOfAFollowerOnce(t *testing.T) {
-	detector := leaderLinkDetector{isDetected: true, ledSlot: 5}
-	detector.observeProgress(5)
-	require.True(t, detector.isDetected)
-	detector.observeProgress(6)
-	require.False(t, detector.isDetected)
-	detector.isDetected = true
-	detector.observeProgress(7)
-	require.True(t, detector.isDetected, "a preferred node must not take the leadership back after each stall")
-}
-
 // A follower with the defect does not replace a leader that is cut off. One of four companies is down throughout.
 func TestFollowerHasNoLinkDefectAfterASecondStall(t *testing.T) {
 	now, linked := time.Unix(1, 0), []string{"a", "b", "c"}
 	var detector leaderLinkDetector
-	keepsDefectAfterStall := func(stalledSlot uint64) bool {
+	keepsDefectAfterStall := func() bool {
 		detector.recordSample(now, true, false)
 		now = now.Add(leaderLinkTimeout + time.Second)
 		require.True(t, detector.recordSample(now, true, false))
-		detector.ledLinks, detector.ledTime, detector.ledSlot = linked, now, stalledSlot
+		detector.ledLinks, detector.ledTime = linked, now
 		now = now.Add(linkDefectDuration / 2)
 		detector.endOutdatedDefect(now, linked)
-		detector.observeProgress(stalledSlot + 1)
-		return detector.recordSample(now, false, false)
+		detector.recordSample(now, false, false)
+		var condition placement.Condition
+		detector.updateCondition(&condition, true)
+		require.True(t, condition.HasMissingLink, "a preferred node must not take the leadership back after each stall")
+		return condition.Defect != placement.DefectNone
 	}
-	require.False(t, keepsDefectAfterStall(5))
-	hasDefect := keepsDefectAfterStall(100)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasDefect) })
+	require.False(t, keepsDefectAfterStall())
+	require.False(t, keepsDefectAfterStall())
+	var cutOff placement.Condition
+	detector.updateCondition(&cutOff, false)
+	require.Equal(t, placement.DefectCutOff, cutOff.Defect)
 }

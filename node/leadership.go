@@ -47,7 +47,8 @@ func (n *node) reportCondition() error {
 			condition.WriteRate = uint64(writeRate)
 		}
 		condition.Defect = n.findDefect()
-		if isUnlisted := n.checkUnlistedLeader(&unlisted); n.checkLeaderLinks(&leaderLinks) || isUnlisted {
+		n.checkLeaderLinks(&leaderLinks, &condition)
+		if n.checkUnlistedLeader(&unlisted) {
 			condition.Defect = max(condition.Defect, placement.DefectCutOff)
 		}
 		n.log.SetCondition(condition)

@@ -1,6 +1,9 @@
 package e2e_test
 
 import (
+	"bytes"
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,13 +44,17 @@ func TestLeaderWithoutALinkIsReplacedWhileAnotherVoterSendsNoVotes(t *testing.T)
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 3}, useDefaultConfig)
 	require.NoError(t,
 		c.SetByzantine(c.newContext(), c.Companies[3].Name, fault.Byzantine{Modes: []string{"hide-batches"}}))
-	var err error
-	// A handover for another cause also ends the halt, so one commit does not show that the bug is gone.
-	for index := 1; index <= 3 && err == nil; index++ {
+	// A handover for another cause also ends the halt, so the test repeats until a leader has named the missing link.
+	hasNamedLink := func(node *cluster.Node) bool {
+		log, err := os.ReadFile(node.LogFile)
+		require.NoError(t, err)
+		return bytes.Contains(log, []byte("transferring leadership: this node lacks a link"))
+	}
+	for index, isNamed := 1, false; !isNamed; index++ {
+		require.LessOrEqual(t, index, 5, "each handover had another cause")
 		first, second := c.findRole(c.Companies[0], "leader"), c.findRole(c.Companies[1], "leader")
 		require.NoError(t, c.Partition(c.newContext(), []*cluster.Node{first}, []*cluster.Node{second}))
-		_, err = c.RunCommand(c.newContext(), "container", "register", clustertest.FormatContainerNumber(index),
-			"--timeout", "1m", "--profile", c.Companies[0].ProfileFile)
+		c.runAs(c.Companies[0], "container", "register", clustertest.FormatContainerNumber(index), "--timeout", "1m")
+		isNamed = index >= 3 && slices.ContainsFunc(c.ListNodes(), hasNamedLink)
 	}
-	require.NoError(t, err)
 }

@@ -67,6 +67,7 @@ var impairments = map[string]func(*cluster, []*testNode){
 	"processors":      setConditions(placement.Condition{ProcessorDelay: 60 * time.Millisecond}),
 	"other companies": setConditions(placement.Condition{Defect: placement.DefectCutOff}),
 	"full disk":       setConditions(placement.Condition{Defect: placement.DefectDiskFull}),
+	"lacks a link":    setConditions(placement.Condition{HasMissingLink: true}),
 	"congested": func(c *cluster, nodes []*testNode) {
 		c.delayPackets(nodes, func() time.Duration { return 60 * time.Millisecond })
 	},
@@ -100,6 +101,18 @@ func TestLeadershipLeavesAnImpairedNodeUnlessAllAreImpaired(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestNodeWithAMissingLinkReplacesOnlyALeaderThatIsCutOff(t *testing.T) {
+	c := startCluster(t, engines[0], 3)
+	leader := c.findLeader()
+	for _, node := range c.nodes {
+		node.core.SetCondition(placement.Condition{HasMissingLink: node != leader, IsPreferred: node != leader})
+	}
+	c.runUnderLoad(10 * time.Second)
+	require.Same(t, leader, c.findLeader())
+	leader.core.SetCondition(placement.Condition{HasMissingLink: true, Defect: placement.DefectCutOff})
+	require.Less(t, c.waitForOtherLeader(leader), 3*time.Second)
 }
 
 func TestDelayThatFollowsTheLeaderCausesFewTransfers(t *testing.T) {

@@ -28,9 +28,9 @@ const (
 
 // Assessment estimates the latency that a node would add to a write as the leader.
 type Assessment struct {
-	Node        string
-	Defect      Defect
-	IsPreferred bool
+	Node                        string
+	Defect                      Defect
+	IsPreferred, HasMissingLink bool
 	// Distance is the part due to the round trips to a majority and to the clients.
 	Distance time.Duration
 	// LoadDelay is the part of a measurement that the node's own load can explain.
@@ -60,7 +60,9 @@ func (m *Monitor) AssessNode(now time.Time, name string, voters []string) (Asses
 	}
 	slices.Sort(roundTrips)
 	assessment := report.assessDelays(name)
-	if name != m.name {
+	if report.LeaderProcessorDelay == missingLinkDelay {
+		assessment.HasMissingLink = true
+	} else if name != m.name {
 		assessment.ProcessorDelay = max(report.ProcessorDelay, report.LeaderProcessorDelay)
 	}
 	assessment.Distance = commitsPerWrite*roundTrips[len(voters)/2] + time.Duration(weightedSum/max(totalRate, 1))
@@ -89,7 +91,15 @@ func (r *Report) getRoundTrip(node string) time.Duration {
 
 func (a Assessment) getDelay() time.Duration { return a.DiskDelay + a.NetworkDelay + a.ProcessorDelay }
 
-// getCost ranks the candidates that have the same defect.
+// getSeverity ranks a missing link between DefectNone and the defects.
+func (a Assessment) getSeverity() int {
+	if a.Defect == DefectNone && !a.HasMissingLink {
+		return -1
+	}
+	return int(a.Defect)
+}
+
+// getCost ranks the candidates that have the same severity.
 func (a Assessment) getCost() time.Duration {
 	if a.IsPreferred {
 		return a.Distance + a.getDelay() - preferenceBonus
@@ -115,8 +125,8 @@ func computeGains(leader, candidate Assessment) (distanceGain, delayGain time.Du
 
 // isClearlyBetter is the rule that moves leadership.
 func isClearlyBetter(candidate, leader Assessment) bool {
-	if candidate.Defect != leader.Defect {
-		return candidate.Defect < leader.Defect
+	if candidate.getSeverity() != leader.getSeverity() {
+		return candidate.getSeverity() < leader.getSeverity()
 	}
 	distanceGain, delayGain := computeGains(leader, candidate)
 	return distanceGain+delayGain > 0
@@ -132,6 +142,8 @@ func describeDisadvantage(leader, candidate Assessment) string {
 	switch {
 	case candidate.Defect != leader.Defect:
 		return leader.Defect.String()
+	case candidate.getSeverity() != leader.getSeverity():
+		return "lacks a link to another company while shared writes stall"
 	case distanceGain >= delayGain && candidate.IsPreferred && !leader.IsPreferred:
 		return "is not a preferred leader"
 	case distanceGain >= delayGain:

@@ -27,6 +27,9 @@ const (
 	maxTimerDelay                    = 2 * time.Second
 	// wakeUpsPerSample is the number of timer delays that a round trip or a sync is assumed to include.
 	wakeUpsPerSample = 4
+	// missingLinkDelay is the Report.LeaderProcessorDelay of a node with a missing link. No measurement reaches it, and
+	// it keeps a leader of 0.4.0 from preferring that node too.
+	missingLinkDelay = time.Hour
 )
 
 // Defect is a reason not to lead. A higher value is more severe.
@@ -59,6 +62,9 @@ func (d Defect) String() string {
 type Condition struct {
 	Defect      Defect
 	IsPreferred bool
+	// HasMissingLink marks a node that has links to a quorum of companies, but has lacked another while shared writes
+	// stalled under it. That is less severe than any Defect. A Report has missingLinkDelay instead.
+	HasMissingLink bool
 	// ProcessorDelay is the delay that other users of the node's processors cause. The node's own load is excluded.
 	ProcessorDelay time.Duration
 	// WriteRate is the number of writes per second that the node takes from its own clients.
@@ -192,7 +198,9 @@ func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect) []Address
 		Timestamp: now.Sub(m.origin), WallTime: time.Duration(wallTime.UnixNano()), Condition: m.condition,
 		SyncDelay: m.syncs.finishInterval(now), TimerDelay: m.timerDelay,
 	}
-	if now.Before(m.penalty.endTime) {
+	if m.condition.HasMissingLink {
+		m.own.HasMissingLink, m.own.LeaderProcessorDelay = false, missingLinkDelay
+	} else if now.Before(m.penalty.endTime) {
 		m.own.LeaderProcessorDelay = m.penalty.delay
 	}
 	var jitters []time.Duration

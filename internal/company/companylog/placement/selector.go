@@ -61,7 +61,7 @@ func (s *Selector) SelectLeader(now time.Time, leader Assessment, candidates []A
 		}
 		return Decision{}
 	}
-	if best.Defect == leader.Defect {
+	if best.getSeverity() == leader.getSeverity() {
 		distanceGain, delayGain := computeGains(leader, best)
 		step = max(step*min(distanceGain+delayGain, promptGain)/promptGain, step/maxSlowdown)
 	}
@@ -111,7 +111,7 @@ func raiseDelaysToMedian(nodes []Assessment) []Assessment {
 
 // CompareCandidates orders the better leader first.
 func CompareCandidates(a, b Assessment) int {
-	return cmp.Or(cmp.Compare(a.Defect, b.Defect), cmp.Compare(a.getCost(), b.getCost()))
+	return cmp.Or(cmp.Compare(a.getSeverity(), b.getSeverity()), cmp.Compare(a.getCost(), b.getCost()))
 }
 
 // penalty is the delay that a node had when it last gave up leadership for being slow.
