@@ -62,7 +62,7 @@ func (r *Replica) queueSharedRequest(request *Request) {
 	mayGetList := r.rules.Version >= ruleVersion4 || r.usesRequestLists()
 	if forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
 		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes || r.exceedsAttachmentLimit(len(request.Body)+listBytes) ||
-		mayGetList && forming.listBytes+listBytes > ledger.MaxRequestListPlaintextBytes {
+		mayGetList && forming.listBytes+listBytes > ledger.MaxRequestListPlaintextBytes || r.exceedsRelayCost(request) {
 		r.finishFormingBatch()
 	}
 	forming.listBytes += listBytes

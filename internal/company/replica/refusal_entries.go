@@ -18,6 +18,12 @@ import (
 // lostRefusalReason replaces Refusal.Reason, which a request list omits.
 const lostRefusalReason = "the company refused this request before its restore from a backup, which lost the cause"
 
+var (
+	// refusalEntry is the transaction list of each refusal.
+	refusalEntry     = ledger.AppendTransaction(nil, ledger.Transaction{Contract: custody.Name})
+	refusalEntryCost = contract.NewCostModel(custody.Contract{}).ComputeCost(refusalEntry).Ordinary
+)
+
 // needsRefusalEntry reports whether a backup can hold a deferred request with the key and the digest of refusal, and a
 // batch can make the refusal known after its restore. wasDeferred means that refusal has just replaced that request.
 func (r *Replica) needsRefusalEntry(refusal *Refusal, wasDeferred bool) bool {
@@ -31,8 +37,20 @@ func (r *Replica) queueRefusalEntry(refusal *Refusal, credential string) {
 	r.outbox.addRefusal(refusal)
 	r.queueSharedRequest(&Request{
 		Scope: contract.Shared, Key: refusal.Key, Digest: refusal.Digest, Count: 1, Credential: credential,
-		Body: ledger.AppendTransaction(nil, ledger.Transaction{Contract: custody.Name}),
+		Body: refusalEntry,
 	})
+}
+
+// exceedsRelayCost reports whether request must start a new batch, which a relay would otherwise refuse. The leader
+// limits the cost of each log entry's requests, but cannot know which of its refusals get an entry.
+func (r *Replica) exceedsRelayCost(request *Request) bool {
+	forming, config := r.outbox.forming.requests, r.marked.Config
+	if len(forming) == 0 || len(r.outbox.refusals) == 0 || !NeedsRelay(config, r.options.Company) {
+		return false
+	}
+	isRefusal := r.outbox.refusals[string(request.Key)] != nil
+	return isRefusal != (r.outbox.refusals[string(forming[0].key)] != nil) ||
+		isRefusal && int64(len(forming)+1)*refusalEntryCost > config.GetParticipantCostLimit()
 }
 
 func (o *outbox) addRefusal(refusal *Refusal) {
