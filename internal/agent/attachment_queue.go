@@ -313,7 +313,8 @@ func (e *epoch) getOwnQuotaDebt() time.Duration {
 	cursor := &e.sequence.getCursors()[e.group.self]
 	paidAt := cursor.ordinaryAt
 	for _, batch := range e.batches.sender.own {
-		if batch.Number > cursor.number { // It accrues from its creation, so an outage adds no debt.
+		// It accrues from its creation, so an outage adds no debt. An earlier agent's batch may be of any age.
+		if batch.Number > cursor.number && (batch.Number > e.inheritedNumber || batch.hasReached(heldByQuorum)) {
 			paidAt = max(paidAt, batch.arrivedAt) + batch.cost.ordinaryTime
 		}
 	}

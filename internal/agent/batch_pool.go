@@ -93,6 +93,8 @@ type originPool struct {
 	pushedNumber uint64
 	// urgentNumber is that of the last pooled batch for which isUrgent holds.
 	urgentNumber uint64
+	// waiverBudget is charged the byte quota that waiveByteQuotas has waived.
+	waiverBudget rateBudget
 }
 
 // batchPool holds the batches that wait to be applied, and which members have acknowledged them. The company

@@ -46,6 +46,9 @@ type epoch struct {
 	// participant is nil unless the company is one.
 	participant *participant
 
+	// inheritedNumber is the last batch of the snapshot's outbox, or 0.
+	inheritedNumber uint64
+
 	heartbeatAt time.Duration
 	// progressAt is when progressSlot was certified, or when no work last waited for other voters.
 	progressAt   time.Duration
@@ -97,6 +100,9 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 		peers: e.group, keyring: e.keyring, signer: e.signer, costModel: e.options.CostModel, evidence: e.evidence,
 		outbox: slices.Clone(snapshot.Outbox), pool: pool, blocks: blocks,
 		fetcher: newBatchFetcher(e.group, pool, blocks), sender: newBatchSender(e.group, blocks),
+	}
+	if count := len(snapshot.Outbox); count > 0 {
+		e.inheritedNumber = snapshot.Outbox[count-1].Number
 	}
 	e.sequence = newBlockSequence(snapshot.Applied.Slot, pool)
 	e.debts = debtExchange{peers: e.group, sequence: e.sequence}

@@ -237,6 +237,31 @@ func TestApprovalOvertakesABatchThatWaitsForTheByteQuota(t *testing.T) {
 	})
 }
 
+func TestControlBatchesDoNotLiftTheByteQuotaForGood(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const payloadCount, payloadBytes, duration = 32, 64_000, 20 * time.Second
+	configure := func(config *consortium.Config) { config.Limits.Quota = consortium.DefaultQuota }
+	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+		n.companies[3].stopAgent()
+		origin, byteQuota := n.companies[2], n.Config.GetByteQuota(&n.Config.Members[2])
+		maxBytes := 28<<20 + 2*byteQuota*int64(duration.Seconds()) // the burst, one batch, and both quotas
+		var orderedBytes int64
+		for endAt := n.now + duration; n.now < endAt; orderedBytes += payloadCount * payloadBytes {
+			require.Less(t, orderedBytes, maxBytes)
+			origin.contractName = "test"
+			var payloads [][]byte
+			for index := range int64(payloadCount) {
+				payloads = append(payloads, fmt.Appendf(nil, "%0*d", payloadBytes, orderedBytes+index))
+			}
+			origin.submitPayloads(payloads...)
+			origin.contractName = "governance"
+			origin.submit(1)
+			n.requireSettled(time.Minute)
+		}
+		n.requireView(0)
+	})
+}
+
 func TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge(t *testing.T) {
 	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
 		n.companies[3].isFaulty = true
@@ -290,6 +315,6 @@ func TestQuotaDebtStaysLowAfterARestartInAnOutage(t *testing.T) {
 		n.runFor(time.Second)
 		status := origin.core.GetStatus()
 		require.Equal(t, 20, status.PendingBatchCount)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, status.QuotaDebt) })
+		require.Zero(t, status.QuotaDebt)
 	})
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // The byte quota lets a member that an origin has left out fetch its batches in time. One that is down fetches nothing,
-// so it does not delay an urgent batch, nor the earlier ones that the origin's sequence puts before it.
+// so it does not delay an urgent batch, nor the earlier ones that the origin's sequence puts before it. An origin
+// can make every batch urgent, so the waived bytes have a quota too, whose burst is all that a pool holds.
 
 // absenceDelay is how long a member must be silent, beyond the usual timeout, before it counts as down for that.
 const absenceDelay = time.Second
@@ -39,9 +40,11 @@ func (e *epoch) waiveByteQuotas() {
 	}
 	pool := e.batches.pool
 	for index := range pool.origins {
-		origin := &pool.origins[index]
+		origin, burst := &pool.origins[index], getAccrualTime(poolBytes, getByteQuota(e.config, index))
 		for number := origin.appliedNumber + 1; number <= min(origin.urgentNumber, origin.heldNumber); number++ {
-			if batch := pool.findFirstHeld(index, number); !batch.isByteQuotaWaived() && batch.holders.containsAll(running) {
+			batch := pool.findFirstHeld(index, number)
+			if !batch.isByteQuotaWaived() && batch.holders.containsAll(running) &&
+				origin.waiverBudget.take(e.now, batch.cost.byteTime, burst) {
 				batch.isHeldByRunning = true
 				pool.unconfirmed = append(pool.unconfirmed, batch.reference)
 			}

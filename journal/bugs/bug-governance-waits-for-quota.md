@@ -17,10 +17,11 @@ for now, because it changes the rules and every reader of batch numbers.
 **Second fix:** An approval still waited for the batches that were in the log when a company went down. The byte quota lets a company that was left out fetch a batch, and one that is down
 fetches nothing. So a voter now treats a control batch, and its origin's earlier ones, as held by all once every company holds them that it has heard in the last 1.5 s or so.
 The proposer needs n - f such confirmations, as for any batch without a quota, so it works beside 0.4.0 and under every rule version.
-Cost: while a company is down, a dishonest one that adds control batches is limited only by its cost quota, which lengthens the absent one's catch-up.
+A dishonest company could then make every batch urgent, and ordered 39 MB in under 20 s in the simulator. The waived bytes now have a quota of their own, at the same rate, whose burst is one full pool
+(`TestControlBatchesDoNotLiftTheByteQuotaForGood`). An approval waits again once its company has used that up.
 
 **Still open:** A company that is connected and does not acknowledge may be one on a slow link. Letting the approval's predecessors pass on credit would stall every quorum that needs
-that company for the whole transfer, so only a second sequence can help.
+that company for the whole transfer, so only a second sequence can help. Counting a batch as held once the transport has delivered it would pass the test, but a liar need only read slowly.
 
 **Test:** `TestControlRequestPassesOrdinaryOnesThatWouldWaitForTheQuota` and `TestGovernanceDoesNotWaitForTheByteQuota`.
 `TestApprovalOvertakesABatchThatWaitsForTheByteQuota` shows the second fix.

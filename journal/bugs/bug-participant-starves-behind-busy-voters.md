@@ -15,5 +15,5 @@ A batch's cost now accrues from its creation (`agent.TestQuotaDebtFallsDuringAnO
 **Tests.** `agent.TestQuotaDebtIncludesTheBatchesThatWaitForIt` and `admission.TestOrderedBatchWithoutOrdinaryCostForgivesNoDebt`. We could not
 starve a participant in the simulator, whose clients retry only every 300 ms.
 
-**Still open.** An independent model that tested this fix found that a new leader counts the waiting batches from its own start, because their creation times are not stored
-(`agent.TestQuotaDebtStaysLowAfterARestartInAnOutage`). The refusal can be retried, and the starvation was worse, so the fix stays.
+**Second regression.** An independent model found that a new leader counted the waiting batches from its own start, because their creation times are not stored. It now counts an inherited batch
+only once a quorum holds it, which is when the proposer starts to charge it (`agent.TestQuotaDebtStaysLowAfterARestartInAnOutage`).
