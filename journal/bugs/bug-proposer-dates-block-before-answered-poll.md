@@ -18,10 +18,14 @@ every correct block, so shared writes halted. Companies now report their clocks 
 **Cost.** About 16 bytes for each idle heartbeat. A poll waits for as long as the proposer's clock is behind the node's, up to 10 s. It also takes 10 s while the proposer,
 or more than f voters, run 0.4.0.
 
-**Limit.** A floor is not stored, because that would take five commits a second in an idle consortium. A dishonest proposer can thus still backdate one block
-if it withholds its floor from some voters and another one has just restarted, or, under `fastbft`, if those voters' claims select the block in a view change.
-`Nerova-Complete-Until` holds in those cases too. Starting with a floor at the clock would refuse the blocks in flight at each change of leader.
-`TestTimeFloorsOutlastARestart` is expected to fail.
+**Floors were lost in a restart.** A proposer that had withheld its floor from one voter could backdate a block once another had restarted. A poll now counts only floors that the voters' logs hold.
+Storing each would take five commits a second in an idle consortium, so a voter stores its floor only while some company reports a waiting poll. Restarting with a floor at the clock, or with a stored upper bound, would
+refuse the blocks in flight at each change of leader. Cost: up to ten small records a second in each voter's log during polls, and 10 more bytes in a report.
 
-**Tests.** `agent.TestProposerCannotDateABlockBeforeAnAnsweredPoll`, `TestVotersRefuseABlockBelowTheirTimeFloor`, `TestIdleTimeAdvancesWhileTheProposerIsPaused`,
+**The 10 s were no bound.** Without the proposer's floor, a poll relied on the voters refusing an old block. But one honest vote overrules their clocks, and a dishonest proposer
+can collect it in time from a voter that is then cut off. We found that by reading. During a poll, a voter now raises its own floor to that age, up to the median of the clocks that it knows.
+
+**Limit.** Under `fastbft`, the claims of such voters select the block in a view change. [No fix exists](../limits-without-a-fix.md), and `Nerova-Complete-Until` holds.
+
+**Tests.** `agent.TestProposerCannotDateABlockBeforeAnAnsweredPoll`, `TestVotersRefuseABlockBelowTheirTimeFloor`, `TestTimeFloorsOutlastARestart`, `TestIdleTimeAdvancesWhileTheProposerIsPaused`,
 and the others in `idle_time_test.go`.

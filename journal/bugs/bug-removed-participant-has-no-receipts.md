@@ -14,6 +14,7 @@ which an independent model that tested this fix had found.
 
 **Rejected.** The voters could sign the removal's slot again, but only while n - f of them still have that epoch's keys.
 
-**Limit.** `nerova audit` still counts those entries as uncertified, because it reads only the certificates of applied slots.
+**The audit** still counted those entries as uncertified, because it read only the certificates of applied slots. Its summary now ends with the proof, which it checks against the chain that it has replayed
+(`audit.TestRemovalProofCertifiesOnlyThePrefixOfASignedChain`). The command line of 0.4.0 refuses such a summary.
 
 **Tests.** `operations.TestParticipantThatWasBehindAtItsRemovalGetsReceipts`, `simulation.TestRoleChangeSeeds` and `chain.TestExtendedProofEqualsThatOfTheWholeChain`.

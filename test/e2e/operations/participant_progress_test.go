@@ -34,9 +34,6 @@ func TestDCSAPollsOfAParticipantAddNoSlot(t *testing.T) {
 	for range pollCount {
 		link := "/v2/events?eventCreatedDateTime:gte=" + time.Now().UTC().Format(time.RFC3339)
 		response := o.getHTTP(participant, link)
-		for ctx := newTestContext(t); response.StatusCode == http.StatusServiceUnavailable && ctx.Err() == nil; {
-			response = o.getHTTP(participant, link)
-		}
 		require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
 	}
 	addedCount := o.countSlots(participant) - slotCount

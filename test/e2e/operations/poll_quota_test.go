@@ -18,8 +18,20 @@ import (
 func TestDCSAPollOfACompanyOverItsQuotaIsAnswered(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1})
-	debtor, writer := testCluster.Companies[0], clustertest.NewClient(t, testCluster.Companies[1])
-	enactChange(t, testCluster, testCluster.Companies, "set", debtor.Name, "--quota", "1")
+	pollOverQuotaUnderLoad(t, testCluster, testCluster.Companies[0], testCluster.Companies)
+}
+
+func TestDCSAPollOfAParticipantOverItsQuotaIsAnsweredUnderLoad(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, participantSpec)
+	pollOverQuotaUnderLoad(t, testCluster, testCluster.Companies[4], testCluster.Companies[:3])
+}
+
+func pollOverQuotaUnderLoad(
+	t *testing.T, testCluster *cluster.Cluster, debtor *cluster.Company, approvers []*cluster.Company,
+) {
+	writer := clustertest.NewClient(t, testCluster.Companies[1])
+	enactChange(t, testCluster, approvers, "set", debtor.Name, "--quota", "1")
 	registerFleet(t, debtor, 2000)
 	container := &client.Custody{Container: generateContainerNumber("TSTU")}
 	clustertest.Commit(t, writer, client.Register(container))
