@@ -60,7 +60,9 @@ func (e *epoch) getIdleTime(clockOffset time.Duration) time.Duration {
 // getEarliestBlockTime returns, on the Core's clock, the earliest time of a block that gets the vote of a company which
 // was idle at idleAt. One whose floor stays far behind has a wrong clock, or it or all its peers run an earlier
 // release. It only refuses a block that is too old.
-func (e *epoch) getEarliestBlockTime(medianTime time.Time, idleAt time.Duration, report wire.ClockReport) time.Duration {
+func (e *epoch) getEarliestBlockTime(
+	medianTime time.Time, idleAt time.Duration, report wire.ClockReport,
+) time.Duration {
 	if maxAge := e.getMaxBlockAge(); medianTime.Sub(time.UnixMilli(report.Floor)) > maxAge+ClockTolerance/2 {
 		return idleAt - maxAge
 	}
@@ -74,8 +76,8 @@ func (c *clock) convertWallTime(wallTime time.Time, unixMilli int64) time.Durati
 
 // FindIdleSlot returns a slot after which none can be dated before the voters' median clock at startTime, or before a
 // participant's own. The node has applied appliedSlot, which has sharedTime. The caller repeats RequestIdleTime from
-// startTime on, each second, until isKnown is true.
-func (r *Runner) FindIdleSlot(startTime time.Time, appliedSlot uint64, sharedTime int64) (_ wire.IdleSlot, isKnown bool) {
+// startTime on, each second, until the second result is true.
+func (r *Runner) FindIdleSlot(startTime time.Time, appliedSlot uint64, sharedTime int64) (wire.IdleSlot, bool) {
 	status, startAt := r.GetStatus(), startTime.Sub(r.start)
 	getMedianTime := func(at time.Duration) int64 { return startTime.Add(at - startAt + status.ClockOffset).UnixMilli() }
 	if status.IdleAt > startAt {
