@@ -10,6 +10,11 @@ The [README](../README.md#known-issues) lists every open bug; the files in [bugs
 company has the key. Giving it to anyone before the commit is the leak that the disclosure prevents, and a removal cannot wait for a company that is down.
 [Other readers send the key](bugs/bug-removed-sender-never-discloses.md) wherever there are any.
 
+**With `fastbft`, a view change can select a block that is dated before an answered poll** (`TestViewChangeSelectsNoBlockThatIsDatedBeforeAnAnsweredPoll`,
+`TestProposerThatWithholdsItsFloorCannotCompleteAnOldBlockAfterAPoll`). A poll must be answered while f voters are down. If they are only cut off, they lack the [time floor](bugs/bug-proposer-dates-block-before-answered-poll.md)
+and vote for a dishonest proposer's old block. Those claims are then the same as in a run in which the block was decided, and a voter that refused the selection for its floor would let one liar stop the view change for good.
+`pbft` selects only a block with n - f votes. The poll would have to wait for every voter, or [write an entry](reads-that-write.md).
+
 **A rebooted bare majority waits** (`TestRebootedBareMajorityElectsALeader`). This breaks the promise that a company with a
 majority keeps committing. Take five nodes, of which 1 and 2 are down. In one run, 3, 4 and 5 have merely rebooted. In another, 1, 2 and 3
 acknowledged a write, and 3 was then restored from an earlier copy. The three disks hold the same bytes in both runs, so any rule that commits
@@ -203,6 +208,7 @@ inbound rate, and a way back to voting.
 | The timeline of an abandoned restore with a higher generation never expires (`TestAbandonedRestoreWithAHigherGenerationExpires`). | An unapproved restore acknowledges private writes, and its timeline may be their only copy. The older site cannot tell whether it or the restore was abandoned, so nothing proves that timeline unneeded (`TestSiteFromBeforeARestoreNeverExpiresIt`). A fix needs a command by which an operator records the abandonment, which was not built. The timeline does not grow, and the next restore expires it. |
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
 | An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
+| Each flush writes the participant table eight times (`TestFlushWritesTheParticipantTableAtMostTwice`). | Both lanes' metadata hold it, and the manifest has four copies. A file beside the manifest would be written once for each change, but a restore from damaged state files reads only the manifest, and would have to derive both lanes' tables from the chain. That was not built: the cost is about 7 MB a flush with 1,000 participants, and no answer is wrong. |
 | Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. Blocks no longer fill the entries in flight, but they share the log with private writes (`TestLargeBlocksOfTwoCompaniesRaiseThePrivateLatencyByAtMostAFifth`). Storing batches elsewhere changes a stored format. |
 
 ## Open only under rule versions 1 to 3
