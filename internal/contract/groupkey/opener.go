@@ -2,6 +2,7 @@ package groupkey
 
 import (
 	"crypto/ecdh"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,7 +58,8 @@ func (o *Opener) Open(chain Chain, entry *custody.HistoryEntry) (*custody.EntryK
 			return &entryKey, nil
 		}
 	}
-	isParty := entry.Origin == o.Company || entry.GetOtherParty() == o.Company
+	isParty := (entry.Origin == o.Company || entry.GetOtherParty() == o.Company) &&
+		!slices.Contains(entry.Operation.Recipients, o.Company)
 	if group.isUnavailable {
 		entry.Access = custody.AccessUnavailable
 	} else if isParty || group.namesCompany {

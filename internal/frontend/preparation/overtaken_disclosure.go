@@ -3,6 +3,7 @@ package preparation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -258,14 +259,17 @@ func (p *pass) listDisclosableEntries(
 		return nil, err
 	}
 	for _, source := range sources.Entries {
-		if source.Access != custody.AccessDecrypted {
+		if source.Access != custody.AccessDecrypted && source.Access != custody.AccessUnavailable {
 			continue
 		}
 		readers, err := p.listEntryReaders(container, &source)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		if slices.Contains(readers, disclosure.Origin) {
+		case !slices.Contains(readers, disclosure.Origin):
+		case source.Access == custody.AccessUnavailable:
+			return nil, fmt.Errorf("%w: the key of entry %d is not disclosed yet", service.ErrUnavailable, source.Index)
+		default:
 			entries = append(entries, source)
 		}
 	}
