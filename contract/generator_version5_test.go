@@ -1,8 +1,6 @@
 package contract_test
 
 import (
-	"slices"
-
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -17,15 +15,6 @@ func (g *generator) setVersion5Fields(operation *custody.Operation) {
 	require.NoError(g.t, err)
 	operation.IsRejectionExpected = operation.IsRejectionExpected || g.IntN(40) == 0
 	operation.DisclosesToInvolved = operation.DisclosesToInvolved || (operation.Kind.TakesEvent() && g.IntN(2) == 0)
-	switch operation.Kind {
-	case custody.KindMovement, custody.KindReceive, custody.KindAccept, custody.KindDecline, custody.KindCancel,
-		custody.KindDeclineCorrection:
-		operation.Recipients = []string{g.drawCompany()}[:g.IntN(2)]
-	case custody.KindCorrect, custody.KindRetract:
-		recipients := []string{g.drawCompany(), g.drawCompany(), g.drawCompany()}[:g.IntN(4)]
-		operation.Recipients = slices.Compact(slices.Sorted(slices.Values(recipients)))
-	default:
-	}
 	switch operation.Kind {
 	case custody.KindMovement:
 		operation.GiverID = g.config.GetMemberID(drawFrom(g, "", container.PreviousHolder, g.drawCompany()))

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 )
 
@@ -49,14 +48,13 @@ func readDisclosedKeys(reader *codec.Reader) []DisclosedKey {
 	return keys
 }
 
-func (o *Operation) validateDisclosure(ruleVersion int) error {
+func (o *Operation) validateDisclosure() error {
 	isOtherEntry := func(key DisclosedKey) bool { return key.Index != o.Reference }
 	switch {
 	case len(o.DisclosedKeys) > MaxDisclosedKeyCount:
 		return fmt.Errorf("disclose needs the keys of %d entries, limit is %d; disclose them in a receipt",
 			len(o.DisclosedKeys), MaxDisclosedKeyCount)
-	case o.ReaderRole >= RoleFirstRecipient+MaxRecipientCount ||
-		(o.ReaderRole >= RoleFirstRecipient && ruleVersion < consortium.RuleVersion5):
+	case o.ReaderRole > RolePrefixOwner:
 		return fmt.Errorf("reader role %d is unknown", o.ReaderRole)
 	case o.RemovedSenderID != 0 && (o.ReaderRole == 0 || len(o.DisclosedKeys) == 0):
 		return errors.New("disclose with a removed sender requires a reader role and a key")
@@ -208,12 +206,9 @@ func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey
 	return loadReceivedKeys(r.State, encodeReceivedKeysKey(r.Recipient, number, index))
 }
 
-// AppendRecipients appends the members to which one of readers, or of those members, has disclosed entry, in the
-// entries up to container.LastIndex. It skips the disclosures by the entry's sender to one of ignored.
-func (f *Forecast) AppendRecipients(
-	readers []string, container *Container, entry *HistoryEntry, ignored []string,
-) ([]string, error) {
-	index := entry.Index
+// AppendRecipients appends the members to which one of readers, or of those members, has disclosed the entry at index
+// of container, in the entries up to container.LastIndex.
+func (f *Forecast) AppendRecipients(readers []string, container *Container, index uint64) ([]string, error) {
 	if offset, mask := locateBit(index); loadBitmap(f.state, encodeBitmapKey(anyRecipient, index))[offset]&mask == 0 {
 		return readers, nil
 	}
@@ -224,8 +219,7 @@ func (f *Forecast) AppendRecipients(
 			return nil, err
 		}
 		for _, key := range keys {
-			isIgnored := key.Discloser == entry.Origin && slices.Contains(ignored, member.Name)
-			if key.DisclosureIndex <= container.LastIndex && !isIgnored {
+			if key.DisclosureIndex <= container.LastIndex {
 				recipients[key.Discloser] = append(recipients[key.Discloser], member.Name)
 			}
 		}

@@ -112,9 +112,8 @@ const (
 	hasHolderIndex
 	hasEditLimits
 	hasRemovedSender
-	hasRecipients
 
-	version5Bits = hasGiver | hasHolderIndex | hasEditLimits | hasRemovedSender | hasRecipients
+	version5Bits = hasGiver | hasHolderIndex | hasEditLimits | hasRemovedSender
 	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
 		hasPrefixOwner | hasAtomicPosition
 	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer |
@@ -128,7 +127,6 @@ var fieldNames = []string{
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
 	"departure checked", "prefix owner", "atomic position", "giver", "holder index", "edit limits", "removed sender",
-	"recipients",
 }
 
 const (
@@ -278,11 +276,8 @@ type Operation struct {
 
 	// The remaining fields need rule version 5.
 
-	// Recipients are the readers of the details that the sender has not named, in ascending order. Each member
-	// among them gets a PendingDisclosure.
-	Recipients []string
-	// GiverID is the company that the node has chosen as a movement's reader because it is the holder's giver, or the
-	// sender if there is none. The contract rejects the movement in a custody with another giver.
+	// GiverID is the company for which the node encrypted a movement as the holder's giver, or the sender if there is
+	// none. The contract rejects the movement in a custody with another giver.
 	GiverID consortium.MemberID
 	// HolderIndex, unless 0, is the Container.HolderIndex up to which the node has read the history for this move. It is
 	// a forecast index if that holder change is in the same request.
@@ -398,7 +393,7 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked) |
 		selectBit(o.PrefixOwnerID != 0, hasPrefixOwner) | selectBit(o.GiverID != 0, hasGiver) |
 		selectBit(o.HolderIndex != 0, hasHolderIndex) | selectBit(len(o.EditLimits) > 0, hasEditLimits) |
-		selectBit(o.RemovedSenderID != 0, hasRemovedSender) | selectBit(len(o.Recipients) > 0, hasRecipients) |
+		selectBit(o.RemovedSenderID != 0, hasRemovedSender) |
 		selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
@@ -457,9 +452,6 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 	if allowed&hasEvent != 0 {
 		allowed |= hasDisclosesToInvolved
 	}
-	if k.getMaxRecipientCount() > 0 {
-		allowed |= hasRecipients
-	}
 	switch k {
 	case KindMovement:
 		allowed |= hasGiver | hasHolderIndex
@@ -500,8 +492,6 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 			o.Atomic.Count)
 	case len(o.EditLimits) > MaxEditLimitCount:
 		return fmt.Errorf("edit limits has %d elements, limit is %d", len(o.EditLimits), MaxEditLimitCount)
-	case len(o.Recipients) > o.Kind.getMaxRecipientCount():
-		return fmt.Errorf("recipients has %d names, limit is %d", len(o.Recipients), o.Kind.getMaxRecipientCount())
 	case o.HoldScope > HoldAll || o.Visibility > VisibilityPublic:
 		return fmt.Errorf("hold scope %d or visibility %d is unknown", o.HoldScope, o.Visibility)
 	case len(o.Readers) > consortium.MaxMemberCount:
@@ -511,7 +501,7 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 	case o.Kind == KindRemark && o.Event.Remark == "" && !o.Envelope.IsPresent():
 		return errors.New("remark requires the field \"remark\"")
 	case o.Kind == KindDisclose:
-		if err := o.validateDisclosure(ruleVersion); err != nil {
+		if err := o.validateDisclosure(); err != nil {
 			return err
 		}
 	case o.Kind == KindRegister && !o.AsMarked:
@@ -521,14 +511,6 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 	}
 	for _, reader := range o.Readers {
 		if err := checkText("reader", reader, maxCompanyBytes, ""); err != nil {
-			return err
-		}
-	}
-	for position, recipient := range o.Recipients {
-		if position > 0 && recipient <= o.Recipients[position-1] {
-			return errors.New("recipients is not in strictly ascending order")
-		}
-		if err := checkText("recipient", recipient, maxCompanyBytes, ""); err != nil {
 			return err
 		}
 	}

@@ -140,9 +140,6 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasRemovedSender != 0 {
 		buffer = codec.AppendUint(buffer, uint64(o.RemovedSenderID))
 	}
-	if bits&hasRecipients != 0 {
-		buffer = codec.AppendList(buffer, o.Recipients, codec.AppendString)
-	}
 	return buffer
 }
 
@@ -262,11 +259,6 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	}
 	if bits&hasRemovedSender != 0 {
 		o.RemovedSenderID = readMemberID(reader)
-	}
-	if bits&hasRecipients != 0 {
-		for range reader.ReadCount(MaxRecipientCount) {
-			o.Recipients = append(o.Recipients, readText(reader))
-		}
 	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0

@@ -12,11 +12,8 @@ import (
 
 // A batch is broadcast before it is ordered, so whoever a payload names as a reader can decrypt it, whatever its
 // outcome. From rule version 4 on, an operation that commits under any holder therefore has no reader from the state.
-// From version 5 on, no operation has. At the commit, the contract stores a PendingDisclosure for each reader that the
-// sender has not named, and the sender's leader sends the entry's key.
-
-// MaxRecipientCount limits Operation.Recipients.
-const MaxRecipientCount = 100
+// From version 5 on, no operation has the prefix's owner as such a reader, since governance can replace that owner.
+// The contract stores a PendingDisclosure for each of those, and the sender's leader sends the entry's key.
 
 // ReaderRole says why a company is the recipient of a PendingDisclosure.
 type ReaderRole uint8
@@ -26,8 +23,6 @@ const (
 	RoleParty ReaderRole = iota + 1
 	// RolePrefixOwner is the member for which the container's prefix is reserved.
 	RolePrefixOwner
-	// RoleFirstRecipient is the first of Operation.Recipients. The others have the following values.
-	RoleFirstRecipient
 )
 
 // PendingDisclosure is a disclosure that the sender of the entry at Index has yet to send.
@@ -49,26 +44,6 @@ func (k Kind) IsDisclosedAfterCommit() bool {
 	return k == KindHold || k == KindRelease || k == KindRemark || k == KindAnnul
 }
 
-// getMaxRecipientCount returns the limit of Operation.Recipients: an event's readers, or one giver or other party.
-func (k Kind) getMaxRecipientCount() int {
-	switch k {
-	case KindCorrect, KindRetract:
-		return MaxRecipientCount
-	case KindMovement, KindReceive, KindAccept, KindDecline, KindCancel, KindDeclineCorrection:
-		return 1
-	default:
-		return 0
-	}
-}
-
-// ListReaderRoles returns the roles for which the committed operation can have a PendingDisclosure.
-func (o *Operation) ListReaderRoles() (roles []ReaderRole) {
-	for role := RoleParty; role < RoleFirstRecipient+ReaderRole(len(o.Recipients)); role++ {
-		roles = append(roles, role)
-	}
-	return roles
-}
-
 // queueDisclosures stores the pending disclosures of the committed operation. holder had the container before it.
 func (e *execution) queueDisclosures(holder string) {
 	operation, container := &e.operation, &e.container
@@ -76,11 +51,6 @@ func (e *execution) queueDisclosures(holder string) {
 		return
 	}
 	if !operation.Kind.IsDisclosedAfterCommit() {
-		for position, recipient := range operation.Recipients {
-			if e.Config.GetAnyMember(recipient) != nil {
-				e.storePendingDisclosure(RoleFirstRecipient+ReaderRole(position), recipient)
-			}
-		}
 		e.queueOwnerDisclosure()
 		return
 	}
@@ -143,7 +113,7 @@ func decodePendingDisclosure(index uint64, role ReaderRole, value []byte) (Pendi
 
 // LoadPendingDisclosures returns the disclosures of entry that its sender has yet to send.
 func LoadPendingDisclosures(state contract.Reader, entry *HistoryEntry) (queued []PendingDisclosure, _ error) {
-	for _, role := range entry.Operation.ListReaderRoles() {
+	for _, role := range []ReaderRole{RoleParty, RolePrefixOwner} {
 		if value, isPending := state.Get(EncodePendingDisclosureKey(entry.Origin, entry.Index, role)); isPending {
 			pending, err := decodePendingDisclosure(entry.Index, role, value)
 			if err != nil {

@@ -17,15 +17,11 @@ import (
 // IsDisclosurePending reports whether the custody entry at position has a pending disclosure.
 func IsDisclosurePending(t testing.TB, reader *client.Client, position string) bool {
 	t.Helper()
-	request := &nerovav1.GetEntryRequest{Position: position, MinimumPosition: position, IncludeRaw: true}
-	entry, err := reader.GetEntry(t.Context(), request)
+	entry, err := reader.GetEntry(t.Context(), &nerovav1.GetEntryRequest{Position: position, MinimumPosition: position})
 	require.NoError(t, err)
 	parsed, err := ledger.ParsePosition(position)
 	require.NoError(t, err)
-	stored, err := ledger.DecodeEntry(entry.Raw)
-	require.NoError(t, err)
-	decoded, _ := custody.DecodeEntry(parsed.Index, &stored) // Any other entry has no recipients.
-	for _, role := range decoded.Operation.ListReaderRoles() {
+	for _, role := range []custody.ReaderRole{custody.RoleParty, custody.RolePrefixOwner} {
 		key := custody.EncodePendingDisclosureKey(entry.Origin, parsed.Index, role)
 		_, err := reader.GetState(t.Context(), &nerovav1.GetStateRequest{Contract: custody.Name, Key: key})
 		if status.Code(err) != codes.NotFound {

@@ -137,10 +137,10 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 }
 
 // hasSelectedAction reports whether filter.Actions has the action of entry, or that of the entry which it discloses to
-// the company as the prefix's owner or a recipient. ListChanges itself selects the other disclosures.
+// the company as the prefix's owner. ListChanges itself selects the other disclosures.
 func (s *Source) hasSelectedAction(entry *custody.HistoryEntry, filter *ChangeFilter) (bool, error) {
 	operation, hasAction := &entry.Operation, filter.matchesAction(entry.Output.Action.String())
-	if hasAction || operation.ReaderRole < custody.RolePrefixOwner || operation.Company != s.opener.Company {
+	if hasAction || operation.ReaderRole != custody.RolePrefixOwner || operation.Company != s.opener.Company {
 		return hasAction, nil
 	}
 	stored, err := s.ReadEntry(operation.Reference)

@@ -13,7 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// maxDisclosureWait is the age of an entry up to which a client's call waits for its pending disclosure.
+// maxDisclosureWait is the age of an entry up to which a client's read waits for its disclosure to the prefix's owner.
 const maxDisclosureWait = 3 * time.Second
 
 func (s *Source) resetReceivedKeys() {
@@ -54,7 +54,7 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 		return key, err
 	}
 	if !entry.Operation.Kind.IsDisclosedAfterCommit() {
-		return s.openAsRecipient(entry)
+		return s.openAsPrefixOwner(entry)
 	}
 	isHolder := cmp.Or(entry.Output.Holder, entry.Output.Counterparty) == s.opener.Company
 	if !isHolder && !entry.Operation.DisclosesToInvolved {
@@ -76,37 +76,23 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 	return s.openWithReceivedKeys(entry)
 }
 
-// openAsRecipient is OpenDetails for an entry whose key the company can only get by a pending disclosure, as one of its
-// Recipients or as the prefix's owner. A client's read waits for a recent one, so that it sees the entry's details.
-func (s *Source) openAsRecipient(entry *custody.HistoryEntry) (*custody.EntryKey, error) {
-	isListed := slices.Contains(entry.Operation.Recipients, s.opener.Company)
-	if !isListed && (!entry.Operation.DisclosesToInvolved ||
-		custody.FindPrefixOwner(s.Clock.Config, entry.Operation.Container) != s.opener.Company) {
+// openAsPrefixOwner is OpenDetails for an entry whose key the company can only get by a pending disclosure, as the
+// prefix's owner. A client's read waits for a recent one, so that it sees the entry once, with its details.
+func (s *Source) openAsPrefixOwner(entry *custody.HistoryEntry) (*custody.EntryKey, error) {
+	if !entry.Operation.DisclosesToInvolved ||
+		custody.FindPrefixOwner(s.Clock.Config, entry.Operation.Container) != s.opener.Company {
 		return nil, nil
 	}
-	if isComplete, err := s.WaitForDisclosure(entry, s.viewStartTime); !isComplete {
-		entry.Access = s.getPendingAccess(entry)
-		return nil, err
-	}
-	s.resetReceivedKeys()
-	if isListed { // The disclosure has no key if its recipient was no member then.
-		entry.Access = custody.AccessUndecryptable
-	}
-	return s.openWithReceivedKeys(entry)
-}
-
-// WaitForDisclosure reports whether entry has no pending disclosure to the company. It waits for one until entry is
-// maxDisclosureWait old, for a call that began at startTime, and not at all if startTime is zero.
-func (s *Source) WaitForDisclosure(entry *custody.HistoryEntry, startTime time.Time) (isComplete bool, _ error) {
-	// Clock.Time can be the shared time, which stands still while the consortium is idle.
-	age := time.Duration(max(s.Clock.Time, startTime.UnixMilli(), entry.Time)-entry.Time) * time.Millisecond
-	for deadline := startTime.Add(maxDisclosureWait - age); ; {
+	for deadline := s.getDisclosureDeadline(entry); ; {
 		size := s.Query.GetProgress().Applied.Size
-		if isPending, err := s.isDisclosurePending(entry); err != nil || !isPending {
-			return err == nil, err
+		isPending, err := s.isDisclosurePending(entry)
+		if err == nil && !isPending {
+			s.resetReceivedKeys()
+			return s.openWithReceivedKeys(entry)
 		}
-		if !time.Now().Before(deadline) || !s.Query.WaitForSharedSize(size+1, deadline) {
-			return false, nil
+		if err != nil || !time.Now().Before(deadline) || !s.Query.WaitForSharedSize(size+1, deadline) {
+			entry.Access = s.getPendingAccess(entry)
+			return nil, err
 		}
 	}
 }
@@ -119,6 +105,13 @@ func (s *Source) getPendingAccess(entry *custody.HistoryEntry) custody.Access {
 		return custody.AccessUnavailable
 	}
 	return custody.AccessUndecryptable
+}
+
+// getDisclosureDeadline returns when a client's read stops waiting for the disclosure of entry.
+func (s *Source) getDisclosureDeadline(entry *custody.HistoryEntry) time.Time {
+	// Clock.Time can be the shared time, which stands still while the consortium is idle.
+	age := time.Duration(max(s.Clock.Time, s.viewStartTime.UnixMilli(), entry.Time)-entry.Time) * time.Millisecond
+	return s.viewStartTime.Add(maxDisclosureWait - age)
 }
 
 // isDisclosurePending reports whether the sender of entry has yet to disclose it to the company.

@@ -2,7 +2,6 @@ package groupkey
 
 import (
 	"crypto/ecdh"
-	"slices"
 	"sync"
 	"time"
 
@@ -58,8 +57,7 @@ func (o *Opener) Open(chain Chain, entry *custody.HistoryEntry) (*custody.EntryK
 			return &entryKey, nil
 		}
 	}
-	isParty := (entry.Origin == o.Company || entry.GetOtherParty() == o.Company) &&
-		!slices.Contains(entry.Operation.Recipients, o.Company)
+	isParty := entry.Origin == o.Company || entry.GetOtherParty() == o.Company
 	if group.isUnavailable {
 		entry.Access = custody.AccessUnavailable
 	} else if isParty || group.namesCompany {

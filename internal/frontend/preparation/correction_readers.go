@@ -101,14 +101,17 @@ func (p *pass) listEventReaders(
 		readers = slices.DeleteFunc(readers, func(name string) bool { return !slices.Contains(sourceReaders, name) })
 	}
 	for _, source := range disclosable {
-		// The disclosures that complete the visibility are no choice of a reader.
+		// The disclosures that complete the default visibility are no choice of a reader.
 		involved, err := p.listInvolvedRecipients(container, source)
 		if err != nil {
 			return nil, true, err
 		}
-		if readers, err = p.appendRecipients(readers, container, source, involved); err != nil {
+		recipients, err := p.appendRecipients(slices.Clone(readers), container, source)
+		if err != nil {
 			return nil, true, err
 		}
+		recipients = slices.DeleteFunc(recipients, func(name string) bool { return slices.Contains(involved, name) })
+		readers = normalizeReaders(append(readers, recipients...), p.forecast.Clock.Config)
 	}
 	return readers, isSealed, nil
 }
@@ -124,13 +127,13 @@ func (p *pass) listEntryReaders(container *custody.Container, entry *custody.His
 	if err != nil {
 		return nil, err
 	}
-	return p.appendRecipients(slices.Concat(listParties(entry), entry.Operation.Readers, involved), container, entry, nil)
+	return p.appendRecipients(slices.Concat(listParties(entry), entry.Operation.Readers, involved), container, entry)
 }
 
-// listInvolvedRecipients returns the companies to which the visibility of entry discloses it after its commit.
+// listInvolvedRecipients returns the companies to which the default visibility discloses entry after its commit.
 func (p *pass) listInvolvedRecipients(container *custody.Container, entry *custody.HistoryEntry) ([]string, error) {
 	if !entry.Operation.DisclosesToInvolved {
-		return entry.Operation.Recipients, nil
+		return nil, nil
 	}
 	config, err := p.forecast.GetConfig(entry.Index)
 	if err != nil {
@@ -144,7 +147,7 @@ func (p *pass) listInvolvedRecipients(container *custody.Container, entry *custo
 		owner = ""
 	}
 	if entry.Origin != entry.Output.Holder || !entry.Operation.Kind.IsDisclosedAfterCommit() {
-		return append([]string{owner}, entry.Operation.Recipients...), nil
+		return []string{owner}, nil
 	}
 	giver, err := p.findGiver(container, entry.Index)
 	return []string{owner, giver}, err
@@ -152,11 +155,11 @@ func (p *pass) listInvolvedRecipients(container *custody.Container, entry *custo
 
 // appendRecipients is custody.Forecast.AppendRecipients under any rule version, with a normalized result.
 func (p *pass) appendRecipients(
-	readers []string, container *custody.Container, entry *custody.HistoryEntry, ignored []string,
+	readers []string, container *custody.Container, entry *custody.HistoryEntry,
 ) (_ []string, err error) {
 	config := p.forecast.Clock.Config
 	if config.HasRuleVersion(consortium.RuleVersion4) {
-		readers, err = p.forecast.AppendRecipients(readers, container, entry, ignored)
+		readers, err = p.forecast.AppendRecipients(readers, container, entry.Index)
 	}
 	return normalizeReaders(readers, config), err
 }

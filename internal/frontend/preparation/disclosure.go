@@ -3,7 +3,6 @@ package preparation
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -55,7 +54,7 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 }
 
 // wrapEntryKeys returns the company's keys of sources, for the recipient of next. It returns none if the company
-// cannot read the first, or still awaits the key of one. If that key arrives in time, the pass must start again.
+// cannot read the first, or still awaits the key of one.
 func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys []custody.DisclosedKey, _ error) {
 	keyring := p.query.GetProgress().Keyring
 	for position, source := range sources {
@@ -71,11 +70,7 @@ func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys [
 		case err != nil:
 			return nil, err
 		case source.Access == custody.AccessUnavailable && len(source.Operation.Readers) > 0:
-			// Its sender has yet to disclose it, and may be down for long.
-			if isComplete, err := p.source.WaitForDisclosure(&source, time.Now()); !isComplete {
-				return nil, err
-			}
-			return nil, custody.ErrInconsistentRead
+			return nil, nil // Its sender has yet to disclose it, and may be down for long.
 		case source.Access == custody.AccessUnavailable:
 			return nil, fmt.Errorf("%w: transaction %d: the key of an entry that forms the event cannot be read at present",
 				service.ErrUnavailable, next.offset)

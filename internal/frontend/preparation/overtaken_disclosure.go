@@ -3,7 +3,6 @@ package preparation
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -259,17 +258,14 @@ func (p *pass) listDisclosableEntries(
 		return nil, err
 	}
 	for _, source := range sources.Entries {
-		if source.Access != custody.AccessDecrypted && source.Access != custody.AccessUnavailable {
+		if source.Access != custody.AccessDecrypted {
 			continue
 		}
 		readers, err := p.listEntryReaders(container, &source)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case !slices.Contains(readers, disclosure.Origin):
-		case source.Access == custody.AccessUnavailable:
-			return nil, fmt.Errorf("%w: the key of entry %d is not disclosed yet", service.ErrUnavailable, source.Index)
-		default:
+		}
+		if slices.Contains(readers, disclosure.Origin) {
 			entries = append(entries, source)
 		}
 	}

@@ -209,7 +209,6 @@ func (p *Preparer) sealAndSubmit(
 			readers = listReaders(readers[:0], progress.Company, progress.Keyring.Config, next)
 			p.addContractChecks(&next.operation, progress.Keyring.Config, readers)
 			if err = checkReaderCount(next, progress.Keyring.Config, readers); err == nil {
-				readers = moveUnnamedReaders(readers, progress.Company, progress.Keyring.Config, next)
 				buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
 			}
 		} else {

@@ -252,9 +252,9 @@ func (r *readerRun) overtakeMovement() {
 	sender, receiver := r.holder, r.drawReceiver(r.holder)
 	r.setAgreement(receiver, client.Revoke(&client.Custody{Company: sender}))
 	r.commit(sender, newHandoff(receiver, 0))
-	blocked, preparedReaders := r.prepareBlocked(sender, newMovement("INSP", 0))[0], []string{sender}
+	blocked, preparedReaders := r.prepareBlocked(sender, newMovement("INSP", 0))[0], []string{sender, r.giver}
 	if r.ruleVersion < consortium.RuleVersion5 {
-		preparedReaders = append(preparedReaders, r.giver, rival)
+		preparedReaders = append(preparedReaders, rival)
 	}
 	r.expectReaders(blocked, preparedReaders)
 	choice := r.random.IntN(3)

@@ -69,7 +69,7 @@ func readersDependOnOutcome(operation *custody.Operation, sender string, config 
 }
 
 // addContractChecks lets the contract of rule version 3 check what no confirmation has shown about operation, which is
-// about to be encrypted, and has readers.
+// about to be encrypted for readers.
 func (p *Preparer) addContractChecks(operation *custody.Operation, config *consortium.Config, readers []string) {
 	if !config.HasRuleVersion(consortium.RuleVersion3) {
 		return
@@ -111,29 +111,11 @@ func listReaders(readers []string, sender string, config *consortium.Config, nex
 	return normalizeReaders(readers, config)
 }
 
-// moveUnnamedReaders returns those of readers for which sender encrypts the payload of next. From rule version 5 on,
-// the ones that next does not name become its Recipients instead.
-func moveUnnamedReaders(readers []string, sender string, config *consortium.Config, next *item) []string {
-	operation := &next.operation
-	if operation.Recipients = nil; !config.HasRuleVersion(consortium.RuleVersion5) {
-		return readers
-	}
-	namedReaders := readers[:0]
-	for _, reader := range readers {
-		if reader == sender || reader == next.namedCompany || slices.Contains(operation.Readers, reader) {
-			namedReaders = append(namedReaders, reader)
-		} else {
-			operation.Recipients = append(operation.Recipients, reader)
-		}
-	}
-	return namedReaders
-}
-
 // checkReaderCount applies the limit of a grant to readers and to the prefix's owner, if that gets the key after
-// the commit. A default correction has all of them as readers.
+// the commit. A default correction is encrypted for all of them.
 func checkReaderCount(next *item, config *consortium.Config, readers []string) error {
 	if len(readers) != groupkey.MaxReaderCount || !next.operation.DisclosesToInvolved || next.isRejectionExpected {
-		return groupkey.CheckReaderCount(len(readers))
+		return nil // The grant checks a longer list.
 	}
 	withOwner := append(slices.Clone(readers), custody.FindPrefixOwner(config, next.operation.Container))
 	return groupkey.CheckReaderCount(len(normalizeReaders(withOwner, config)))

@@ -127,15 +127,13 @@ def _read_format_2(reader: Reader, bits: int, payload: CustodyPayload) -> None:
 
 def _skip_version_5_fields(reader: Reader, bits: int) -> None:
     if has_bit(bits, 28):
-        reader.read_uint()  # The id of the giver that reads a movement.
+        reader.read_uint()  # The id of the giver for which a movement was encrypted.
     if has_bit(bits, 29):
         reader.read_uint()  # The last holder change that the sender's node had read.
     if has_bit(bits, 30):
         reader.read_list(lambda limits: [limits.read_uint() for _ in range(3)])
     if has_bit(bits, 31):
         reader.read_uint()  # The id of the removed company that owed this disclosure.
-    if has_bit(bits, 32):
-        reader.read_list(Reader.read_string)  # The readers that get the key after the commit.
 
 
 def _skip_grant(reader: Reader, event_bits: int) -> bool:
