@@ -195,18 +195,27 @@ var preparationCases = map[string]func(s *scenario){
 		s.requireReaders(s.reject(custody.CodeNoOffer, port, client.Accept(&client.Custody{Remark: "x"})), port)
 		s.requireReaders(s.reject(custody.CodeNotAuthorized, port, newSealCorrection(handoff.Position)), port)
 	},
-	"holder reads a report whose rejection can end without a new version": func(s *scenario) {
+	"blocked report cannot commit without the holder as a reader": func(s *scenario) {
 		newReport := func() *nerovav1.Transaction { return client.Receive(&client.Custody{Seals: []string{"S1"}}) }
+		requireBlocked := func(code, sender, holder string, report *nerovav1.Transaction) {
+			result := s.reject(code, sender, report)
+			if s.ruleVersion == consortium.RuleVersion2 {
+				s.requireReaders(result, sender, holder)
+				return
+			}
+			s.requireReaders(result, sender)
+			require.True(s.t, s.readOperation(result).IsRejectionExpected)
+		}
 		s.commit(rival, client.Register(&client.Custody{}))
 		s.commit(customs, client.Hold(&client.Custody{}))
-		s.requireReaders(s.reject(custody.CodeOnHold, port, newReport()), port, rival)
+		requireBlocked(custody.CodeOnHold, port, rival, newReport())
 		s.commit(customs, client.Release(&client.Custody{}))
 		immediate := client.Receive(&client.Custody{Seals: []string{"S1"}, Immediate: true})
-		s.requireReaders(s.reject(custody.CodeNoAgreement, port, immediate), port, rival)
+		requireBlocked(custody.CodeNoAgreement, port, rival, immediate)
 		s.commit(port, newReport())
 		s.commit(rival, client.Accept(&client.Custody{Company: port}))
 		s.commit(port, newHandoff(rival, 0))
-		s.requireReaders(s.reject(custody.CodeOfferOpen, carrier, newReport()), carrier, port)
+		requireBlocked(custody.CodeOfferOpen, carrier, port, newReport())
 	},
 	"report of an unknown container cannot commit after a registration": func(s *scenario) {
 		result := s.reject(custody.CodeUnknownContainer, port, client.Receive(&client.Custody{Seals: []string{"S1"}}))

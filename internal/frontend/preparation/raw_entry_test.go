@@ -3,6 +3,7 @@ package preparation_test
 import (
 	"crypto/ecdh"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // listRawReaders tries each company's private key on each raw custody entry, with all keys that any committed or
@@ -87,8 +89,8 @@ type readerRun struct {
 	random        *rand.Rand
 	holder, giver string
 	events        []*modelledEvent
-	// expected holds the readers by position.
-	expected map[string][]string
+	// expected holds the readers by position. preparedReaders holds those that an overtaken entry has nevertheless.
+	expected, preparedReaders map[string][]string
 	// retries repeat the requests of the corrections and the disclosures, which must add no reader.
 	retries []func()
 }
@@ -106,6 +108,12 @@ func (r *readerRun) expectReaders(result *nerovav1.Result, named []string, deriv
 		derived = nil
 	}
 	r.expected[result.Position] = append(append(r.expected[result.Position], named...), derived...)
+}
+
+// expectOvertaken records that the rejected entry of result is for sender, although it was prepared for readers.
+func (r *readerRun) expectOvertaken(result *nerovav1.Result, sender string, readers []string) {
+	r.expectReaders(result, []string{sender})
+	r.preparedReaders[result.Position] = readers
 }
 
 func (r *readerRun) drawSender() string {
@@ -237,14 +245,15 @@ func (r *readerRun) editEvent(event *modelledEvent) {
 	}
 }
 
-// prepareBlocked returns the results of transactions that a hold has blocked. Their payloads are as prepared for the
-// present state, and have not run.
-func (s *scenario) prepareBlocked(sender string, transactions ...*nerovav1.Transaction) []*nerovav1.Result {
-	s.commit(customs, client.Hold(&client.Custody{HoldScope: "all"}))
-	results := s.submit(sender, transactions...)
-	s.commit(customs, client.Release(&client.Custody{}))
-	require.Equal(s.t, custody.CodeOnHold, results[0].Code)
-	return results
+// sendBlocked sends a movement, a handoff and a receive while the container is under a hold.
+func (r *readerRun) sendBlocked() {
+	r.commit(customs, client.Hold(&client.Custody{HoldScope: "all"}))
+	r.expectReaders(r.reject(custody.CodeOnHold, r.holder, newMovement("INSP", 0)), []string{r.holder})
+	receiver := r.drawReceiver(r.holder)
+	r.expectReaders(r.reject(custody.CodeOnHold, r.holder, newSealedHandoff(receiver)), []string{r.holder, receiver})
+	r.expectReaders(r.reject(custody.CodeOnHold, receiver, client.Receive(&client.Custody{Remark: "dent"})),
+		[]string{receiver})
+	r.commit(customs, client.Release(&client.Custody{}))
 }
 
 // overtakeMovement lets the receiver of an open offer act between the preparation and the execution of a movement.
@@ -252,11 +261,11 @@ func (r *readerRun) overtakeMovement() {
 	sender, receiver := r.holder, r.drawReceiver(r.holder)
 	r.setAgreement(receiver, client.Revoke(&client.Custody{Company: sender}))
 	r.commit(sender, newHandoff(receiver, 0))
-	blocked, preparedReaders := r.prepareBlocked(sender, newMovement("INSP", 0))[0], []string{sender, r.giver}
+	blocked, preparedReaders := r.prepareOvertaken(sender, newMovement("INSP", 0)), []string{sender, r.giver}
 	if r.ruleVersion < consortium.RuleVersion5 {
 		preparedReaders = append(preparedReaders, rival)
 	}
-	r.expectReaders(blocked, preparedReaders)
+	r.expectOvertaken(blocked, sender, preparedReaders)
 	choice := r.random.IntN(3)
 	if choice > 0 {
 		r.commit(receiver, client.Accept(&client.Custody{}))
@@ -274,7 +283,7 @@ func (r *readerRun) overtakeMovement() {
 		r.expectReaders(result, []string{sender, r.giver, rival})
 	} else {
 		require.Positive(r.t, choice, "nothing has overtaken the movement")
-		r.expectReaders(result, preparedReaders)
+		r.expectOvertaken(result, sender, preparedReaders)
 	}
 	if choice == 0 {
 		r.commit(sender, client.Cancel(&client.Custody{}))
@@ -290,6 +299,7 @@ func (s *scenario) setAgreement(sender string, transaction *nerovav1.Transaction
 func (r *readerRun) runStep() {
 	switch choice := r.random.IntN(10); {
 	case choice == 0:
+		r.sendBlocked()
 		r.overtakeMovement()
 	case choice == 1:
 		sender, party := r.drawSender(), r.holder
@@ -311,11 +321,15 @@ func TestOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T) {
 }
 
 func testOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T, ruleVersion int) {
-	newScenario, expected := startConsortium(t, ruleVersion), map[string][]string{}
+	newScenario, expected, preparedReaders := startConsortium(t, ruleVersion), map[string][]string{}, map[string][]string{}
 	s := newScenario(t)
+	s.allowHolds(carrier, rival, port)
 	s.setPrefix(rival, true)
 	for seed := range uint64(4) {
-		run := &readerRun{scenario: newScenario(t), random: rand.New(rand.NewPCG(seed, 0)), holder: rival, expected: expected}
+		run := &readerRun{
+			scenario: newScenario(t), random: rand.New(rand.NewPCG(seed, 0)), holder: rival, expected: expected,
+			preparedReaders: preparedReaders,
+		}
 		run.commit(rival, client.Register(&client.Custody{}))
 		for range modelStepCount {
 			run.runStep()
@@ -325,9 +339,14 @@ func testOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T, ruleVersion int)
 		}
 		run.commit(carrier, client.Remark(&client.Custody{Remark: "follows all entries", Visibility: "public"}))
 	}
-	for position, readers := range expected {
-		isOmitted := func(company string) bool { return !slices.Contains(readers, company) }
-		expected[position] = slices.DeleteFunc(slices.Clone(companies), isOmitted)
+	for _, readersByPosition := range []map[string][]string{expected, preparedReaders} {
+		for position, readers := range readersByPosition {
+			isOmitted := func(company string) bool { return !slices.Contains(readers, company) }
+			readersByPosition[position] = slices.DeleteFunc(slices.Clone(companies), isOmitted)
+		}
 	}
-	require.Equal(t, expected, s.listRawReaders())
+	actual := s.listRawReaders()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	maps.Copy(expected, preparedReaders)
+	require.Equal(t, expected, actual)
 }

@@ -127,8 +127,8 @@ func normalizeReaders(readers []string, config *consortium.Config) []string {
 	return slices.DeleteFunc(slices.Compact(readers), func(name string) bool { return config.GetAnyMember(name) == nil })
 }
 
-// chooseReaders adds the other party of an operation that names none, and that is expected to commit or is only
-// blocked. container is the state before the operation.
+// chooseReaders adds the other party of an operation that names none, and that can commit. container is the state
+// before the operation.
 func (p *pass) chooseReaders(next *item, container *custody.Container, prediction *custody.Prediction) error {
 	operation := &next.operation
 	isHolder := container.Holder == p.Opener.Company

@@ -13,7 +13,7 @@ import (
 // readers, or has only those that it names together with a condition under which it cannot commit.
 
 // transientCodes reject an operation that does concern the holder, for a cause that can end while the container keeps
-// its version. Such an operation keeps its readers, so that it can still commit.
+// its version. Rule version 2 has no condition that keeps such an operation rejected, so there it keeps its readers.
 var transientCodes = []string{
 	custody.CodeOnHold, custody.CodeOfferOpen, custody.CodeNoAgreement, custody.CodeTooManyEntries,
 	custody.CodeTooManyHolds, custody.CodeAlreadyApproved,
@@ -33,8 +33,9 @@ func (p *pass) followPrediction(next *item, container *custody.Container, predic
 	}
 	// A correction has no readers yet if it concerns no entry of which the sender is a party.
 	isForeign := concernsEntry(operation) && next.readers == nil
+	mayCommit := prediction.IsCommitted() || (!p.hasRuleVersion3() && slices.Contains(transientCodes, prediction.Code))
 	switch {
-	case isForeign || (!prediction.IsCommitted() && !slices.Contains(transientCodes, prediction.Code)):
+	case isForeign || !mayCommit:
 		p.pinRejection(next, container, prediction.Code)
 	case hasUnnamedReaders(operation, p.forecast.Clock.Config) && !concernsEntry(operation):
 		return p.chooseReaders(next, container, &prediction)
