@@ -206,9 +206,12 @@ func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey
 	return loadReceivedKeys(r.State, encodeReceivedKeysKey(r.Recipient, number, index))
 }
 
-// AppendRecipients appends the members to which one of readers, or of those members, has disclosed the entry at index
-// of container, in the entries up to container.LastIndex.
-func (f *Forecast) AppendRecipients(readers []string, container *Container, index uint64) ([]string, error) {
+// AppendRecipients appends the members to which one of readers, or of those members, has disclosed entry, in the
+// entries up to container.LastIndex. It skips the disclosures by the entry's sender to one of ignored.
+func (f *Forecast) AppendRecipients(
+	readers []string, container *Container, entry *HistoryEntry, ignored []string,
+) ([]string, error) {
+	index := entry.Index
 	if offset, mask := locateBit(index); loadBitmap(f.state, encodeBitmapKey(anyRecipient, index))[offset]&mask == 0 {
 		return readers, nil
 	}
@@ -219,7 +222,8 @@ func (f *Forecast) AppendRecipients(readers []string, container *Container, inde
 			return nil, err
 		}
 		for _, key := range keys {
-			if key.DisclosureIndex <= container.LastIndex {
+			isIgnored := key.Discloser == entry.Origin && slices.Contains(ignored, member.Name)
+			if key.DisclosureIndex <= container.LastIndex && !isIgnored {
 				recipients[key.Discloser] = append(recipients[key.Discloser], member.Name)
 			}
 		}

@@ -106,12 +106,9 @@ func (p *pass) listEventReaders(
 		if err != nil {
 			return nil, true, err
 		}
-		recipients, err := p.appendRecipients(slices.Clone(readers), container, source)
-		if err != nil {
+		if readers, err = p.appendRecipients(readers, container, source, involved); err != nil {
 			return nil, true, err
 		}
-		recipients = slices.DeleteFunc(recipients, func(name string) bool { return slices.Contains(involved, name) })
-		readers = normalizeReaders(append(readers, recipients...), p.forecast.Clock.Config)
 	}
 	return readers, isSealed, nil
 }
@@ -127,7 +124,7 @@ func (p *pass) listEntryReaders(container *custody.Container, entry *custody.His
 	if err != nil {
 		return nil, err
 	}
-	return p.appendRecipients(slices.Concat(listParties(entry), entry.Operation.Readers, involved), container, entry)
+	return p.appendRecipients(slices.Concat(listParties(entry), entry.Operation.Readers, involved), container, entry, nil)
 }
 
 // listInvolvedRecipients returns the companies to which the default visibility discloses entry after its commit.
@@ -155,11 +152,11 @@ func (p *pass) listInvolvedRecipients(container *custody.Container, entry *custo
 
 // appendRecipients is custody.Forecast.AppendRecipients under any rule version, with a normalized result.
 func (p *pass) appendRecipients(
-	readers []string, container *custody.Container, entry *custody.HistoryEntry,
+	readers []string, container *custody.Container, entry *custody.HistoryEntry, ignored []string,
 ) (_ []string, err error) {
 	config := p.forecast.Clock.Config
 	if config.HasRuleVersion(consortium.RuleVersion4) {
-		readers, err = p.forecast.AppendRecipients(readers, container, entry.Index)
+		readers, err = p.forecast.AppendRecipients(readers, container, entry, ignored)
 	}
 	return normalizeReaders(readers, config), err
 }

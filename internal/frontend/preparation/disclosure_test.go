@@ -192,7 +192,37 @@ var disclosureCases = map[string]func(s *scenario){
 			s.reject(custody.CodeNotDisclosable, carrier, newDisclosure(result, customs))
 		}
 		s.reject(custody.CodeUnknownCompany, port, newDisclosure(movement, "nobody"))
-		s.requireRefusal("split the request", port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
+	},
+	"disclosure includes a correction of its own request": func(s *scenario) {
+		s.startAtPort()
+		movement := s.commit(port, newMovement("GTIN", 2))
+		results := s.submit(port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
+		require.Empty(s.t, results[0].Code+results[1].Code)
+		s.requireReaders(results[0], port, carrier, rival)
+		require.Equal(s.t, []string{"S2"}, s.getEvent(rival, movement).Seals)
+		s.requireReaders(s.commit(port, newSealCorrection(movement.Position)), port, carrier, rival)
+	},
+	"disclosure includes an acceptance of its own request": func(s *scenario) {
+		s.startAtPort()
+		offer := s.commit(port, newSealedHandoff(rival))
+		results := s.submit(rival, client.Accept(&client.Custody{Remark: "dent"}), newDisclosure(offer, customs))
+		require.Empty(s.t, results[0].Code+results[1].Code)
+		require.Equal(s.t, "dent", s.getEvent(customs, results[0]).Remark)
+	},
+	"rejected disclosure omits a correction of its own request": func(s *scenario) {
+		s.startAtPort()
+		movement := s.commit(port, client.Movement(&client.Custody{Remark: "dent", Visibility: "public"}))
+		correction := client.Correct(&client.Custody{Reference: movement.Position, Remark: "hole", Visibility: "parties"})
+		results := s.submit(port, correction, newDisclosure(movement, rival))
+		require.Equal(s.t, []string{"", custody.CodeNotDisclosable}, []string{results[0].Code, results[1].Code})
+		s.requireReaders(results[0], port)
+	},
+	"default correction omits the recipient of a former reader": func(s *scenario) {
+		s.startAtPort()
+		remark := s.commit(port, client.Remark(&client.Custody{Remark: "dent"}))
+		s.commit(carrier, newDisclosure(remark, rival))
+		s.commit(port, client.Correct(&client.Custody{Reference: remark.Position, Remark: "hole", Visibility: "parties"}))
+		s.requireReaders(s.commit(port, newSealCorrection(remark.Position)), port)
 	},
 	"holder's remark after a reversal reaches the giver": func(s *scenario) {
 		s.startAtPort()

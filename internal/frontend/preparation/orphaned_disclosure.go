@@ -3,6 +3,7 @@ package preparation
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -19,9 +20,10 @@ import (
 
 // runOrphanedDisclosures sends those disclosures while this node leads, until Lifetime ends.
 func (p *Preparer) runOrphanedDisclosures(logger *slog.Logger) {
-	// checkedConfig is the last configuration whose removed companies are all in isChecked.
+	// checkedConfig is the last configuration whose removed companies are all checked.
 	var checkedConfig *consortium.Config
-	isChecked := map[string]bool{}
+	// checkedVersions holds the rule version under which each was checked, since a later one can accept more.
+	checkedVersions := map[string]int{}
 	for timing.Sleep(p.Lifetime, retryInterval) {
 		config := p.Service.GetProgress().Keyring.Config
 		if config == checkedConfig {
@@ -29,21 +31,20 @@ func (p *Preparer) runOrphanedDisclosures(logger *slog.Logger) {
 		}
 		// A company can return, and be removed again.
 		removedNames := config.ListRemovedNames()
-		for name := range isChecked {
-			isChecked[name] = isChecked[name] && slices.Contains(removedNames, name)
-		}
+		maps.DeleteFunc(checkedVersions, func(name string, _ int) bool { return !slices.Contains(removedNames, name) })
 		if !p.maySendDisclosures() || config.GetAnyMember(p.Opener.Company) == nil {
 			continue
 		}
 		checkedConfig = config
 		for _, sender := range removedNames {
-			if isChecked[sender] {
+			if checkedVersions[sender] == config.Version {
 				continue
 			}
-			err := p.sendOrphanedDisclosures(sender, logger)
-			if isChecked[sender] = err == nil; err != nil {
+			if err := p.sendOrphanedDisclosures(sender, logger); err != nil {
 				logger.Debug("the disclosures of a removed company are delayed", "sender", sender, "error", err)
 				checkedConfig = nil
+			} else {
+				checkedVersions[sender] = config.Version
 			}
 		}
 		if checkedConfig == nil {
@@ -82,8 +83,8 @@ func (p *Preparer) sendOrphanedDisclosures(sender string, logger *slog.Logger) (
 	}
 }
 
-// encodeOrphanedDisclosure returns nil unless the company is in the grant of the entry of pending, and none of those
-// readers has sent its key to the recipient.
+// encodeOrphanedDisclosure returns nil unless the company is in the grant of the entry of pending, and has not sent
+// its key to the recipient. Another reader's key does not count, because only the recipient can check it.
 func (p *Preparer) encodeOrphanedDisclosure(
 	source *custodyquery.Source, pending custody.PendingDisclosure,
 ) ([]byte, error) {
@@ -106,8 +107,8 @@ func (p *Preparer) encodeOrphanedDisclosure(
 	}
 	receivedKeys := custody.ReceivedKeyReader{State: source.Query.GetState(custody.Name), Recipient: recipient}
 	received, err := receivedKeys.ListKeys(pending.Container, pending.Index)
-	isFromReader := func(sent custody.ReceivedKey) bool { return slices.Contains(readers, sent.Discloser) }
-	if err != nil || slices.ContainsFunc(received, isFromReader) {
+	isOwn := func(sent custody.ReceivedKey) bool { return sent.Discloser == p.Opener.Company }
+	if err != nil || slices.ContainsFunc(received, isOwn) {
 		return nil, err
 	}
 	wrapped, err := groupkey.WrapEntryKey(keyring, p.Opener.Company, recipient, pending.Index, key)

@@ -22,6 +22,13 @@ import (
 // transactions. It returns their results once that participant is removed. rival owns the container's prefix.
 func commitAndRemoveParticipant(t *testing.T, transactions ...*nerovav1.Transaction) (*scenario, []*nerovav1.Result) {
 	s, participant := startWithParticipant(t, consortium.RuleVersion5)
+	results := s.commitWithoutDisclosures(participant, transactions...)
+	s.removeCompany(participant)
+	return s, results
+}
+
+func (s *scenario) commitWithoutDisclosures(participant string, transactions ...*nerovav1.Transaction) []*nerovav1.Result {
+	t := s.t
 	s.commit(carrier, client.Register(&client.Custody{}), newHandoff(participant, 0))
 	s.setPrefix(rival, true)
 	sender := s.Companies[4]
@@ -34,11 +41,14 @@ func commitAndRemoveParticipant(t *testing.T, transactions ...*nerovav1.Transact
 		arguments.Container = s.number
 		results = append(results, clustertest.Commit(t, s.clients[participant], transaction))
 	}
+	return results
+}
+
+func (s *scenario) removeCompany(name string) {
 	for _, voter := range s.Companies[:3] {
-		clustertest.RunCommand(t, s.Cluster,
-			"governance", "remove-company", participant, "--wait", "1m", "--profile", voter.ProfileFile)
+		clustertest.RunCommand(s.t, s.Cluster,
+			"governance", "remove-company", name, "--wait", "1m", "--profile", voter.ProfileFile)
 	}
-	return s, results
 }
 
 // waitForFinalAccess returns the first access of company to the entry of result that is not UNAVAILABLE.
@@ -61,6 +71,28 @@ func TestOtherReadersSendThePendingDisclosuresOfARemovedCompany(t *testing.T) {
 	}
 	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(carrier, results[1]))
 	require.Equal(t, []string{"S1", "S1"}, s.listChangedSeals(rival, results[2].Position))
+}
+
+func TestWrongKeyOfOneReaderBlocksNoDisclosureOfARemovedCompany(t *testing.T) {
+	s, participant := startWithParticipant(t, consortium.RuleVersion5)
+	handoff := s.commitWithoutDisclosures(participant,
+		client.Handoff(&client.Custody{To: port, Seals: []string{"S1"}, Readers: []string{customs}}))[0]
+	s.discloseWrongKey(port, handoff, rival)
+	s.removeCompany(participant)
+	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, handoff))
+}
+
+func TestUpgradeSendsTheDisclosuresOfARemovedCompanyThatRuleVersion4Rejects(t *testing.T) {
+	s, participant := startWithParticipant(t, consortium.RuleVersion4)
+	remarks := make([]*nerovav1.Transaction, custody.DisclosureAllowance/2+1)
+	for index := range remarks {
+		remarks[index] = client.Remark(&client.Custody{Remark: "dent", Readers: []string{port}})
+	}
+	results := s.commitWithoutDisclosures(participant, remarks...)
+	s.removeCompany(participant)
+	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, results[0]))
+	s.upgradeRules(consortium.RuleVersion5)
+	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, results[len(results)-1]))
 }
 
 func TestEntryThatOnlyARemovedCompanyReadsReachesItsOtherReaders(t *testing.T) {

@@ -76,11 +76,28 @@ func (p *Preparer) waitForOutcome(id string, response service.Response) (_ servi
 			return response, false
 		}
 	}
-	err := p.ConfirmState(p.Lifetime, time.Now())
-	if err == nil {
-		response, err = p.Service.GetRequest(p.Lifetime, id, service.Consistency{})
-	}
-	return response, err == nil && !response.IsPending
+	leaveTime := time.Now()
+	return pollUntilFinal(p.Lifetime, func() (service.Response, error) {
+		if err := p.ConfirmState(p.Lifetime, leaveTime); err != nil {
+			return service.Response{}, err
+		}
+		return p.Service.GetRequest(p.Lifetime, id, service.Consistency{})
+	})
+}
+
+// pollUntilFinal calls getResponse while the request is pending, as it is until its certificate, or the node is
+// unavailable. It gives up after any other error, and when ctx ends.
+func pollUntilFinal(
+	ctx context.Context, getResponse func() (service.Response, error),
+) (response service.Response, isFinal bool) {
+	_ = retryTransientFailures(ctx, func() (err error) {
+		response, err = getResponse()
+		if isFinal = err == nil && !response.IsPending; !isFinal && (err == nil || errors.Is(err, service.ErrUnavailable)) {
+			return errNoOutcome
+		}
+		return nil
+	})
+	return response, isFinal
 }
 
 // sendMissedDisclosures sends the disclosures that the transactions at offsets of the final response have missed. Other

@@ -23,3 +23,21 @@ func TestMissedDisclosureIsRetriedThroughALongOutage(t *testing.T) {
 		require.ErrorIs(t, err, service.ErrInvalid)
 	})
 }
+
+func TestMissedDisclosureWaitsForALateCertificate(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		startTime := time.Now()
+		_, isFinal := pollUntilFinal(t.Context(), func() (service.Response, error) {
+			if time.Since(startTime) < time.Minute {
+				return service.Response{}, service.ErrUnavailable
+			}
+			return service.Response{IsPending: time.Since(startTime) < time.Hour}, nil
+		})
+		require.True(t, isFinal)
+		require.GreaterOrEqual(t, time.Since(startTime), time.Hour)
+		_, isFinal = pollUntilFinal(t.Context(), func() (service.Response, error) {
+			return service.Response{}, service.ErrRequestExpired
+		})
+		require.False(t, isFinal)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -122,6 +123,12 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) 
 	}
 	p.forecast.Apply(&prediction)
 	return err
+}
+
+// findItem returns the item of the forecast's entry at forecastIndex. next is the item that is being completed.
+func (p *pass) findItem(next *item, forecastIndex uint64) *item {
+	offset := next.offset - int(p.forecast.GetDistance(forecastIndex))
+	return &p.items[sort.Search(len(p.items), func(index int) bool { return p.items[index].offset >= offset })]
 }
 
 // ignoreLongHistory returns nil for custody.ErrHistoryTooLong, which must not stop a container from moving.

@@ -631,7 +631,7 @@ func (s *scenario) upgradeRules(ruleVersion int) {
 		clustertest.RunCommand(s.t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile,
 			"--rule-version", strconv.Itoa(ruleVersion))
 	}
-	for _, company := range s.Companies {
+	for _, company := range s.Companies[:len(companies)] {
 		require.Eventually(s.t, func() bool {
 			shown := clustertest.RunCommand(s.t, s.Cluster, "governance", "show", "--profile", company.ProfileFile)
 			return strings.Contains(shown, fmt.Sprint("Rule version ", s.ruleVersion))

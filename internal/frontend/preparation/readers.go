@@ -3,7 +3,6 @@ package preparation
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -164,9 +163,7 @@ func (p *pass) pinCustody(next *item, container *custody.Container, giver string
 		return
 	}
 	if custody.IsForecastIndex(container.HolderIndex) {
-		offset := next.offset - int(p.forecast.GetDistance(container.HolderIndex))
-		index := sort.Search(len(p.items), func(index int) bool { return p.items[index].offset >= offset })
-		if transfer := &p.items[index].operation; transfer.Company == "" &&
+		if transfer := &p.findItem(next, container.HolderIndex).operation; transfer.Company == "" &&
 			(transfer.Kind == custody.KindReceive || transfer.Kind == custody.KindAccept) {
 			p.pinGiver(transfer, container.GetGiver())
 		}
