@@ -132,13 +132,17 @@ func (g *generator) executeVersion4Slot() {
 	case choice < 120:
 		g.sendPendingDisclosures(g.drawCompany())
 	case choice == 120:
-		id := g.config.ComputeRecoveryID(time.UnixMilli(g.time), g.Uint64())
-		size := uint64(len(g.entries))
-		g.startRecoveredEpoch(consortium.Recovery{Epoch: g.config.Epoch + 1, Slot: size, Index: size, ID: id})
+		g.executeRecovery()
 	default:
 		return
 	}
 	g.startSlot(g.time, 0)
+}
+
+func (g *generator) executeRecovery() {
+	id := g.config.ComputeRecoveryID(time.UnixMilli(g.time), g.Uint64())
+	size := uint64(len(g.entries))
+	g.startRecoveredEpoch(consortium.Recovery{Epoch: g.config.Epoch + 1, Slot: size, Index: size, ID: id})
 }
 
 // executeAtomicRequest executes a batch with an atomic request, which may lack its last transaction.

@@ -265,6 +265,7 @@ func TestWriteFixture(t *testing.T) {
 		}
 		if transactionIndex >= 12_000 && !g.isVersion5() {
 			g.enactChange(governance.Change{RuleVersion: consortium.RuleVersion5})
+			g.executeVersion5Cases()
 		}
 		if g.IntN(20) == 0 {
 			g.time += (16 * 24 * time.Hour).Milliseconds()

@@ -1,6 +1,7 @@
 package receipt_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,27 @@ func TestHistoryOfVersion3AppliesATimeCorrectionToExpiries(t *testing.T) {
 	require.GreaterOrEqual(t, verified.Completeness.Time, records[6].Time)
 	require.Equal(t, []string{"0047"}, records[1].Event.Seals)
 	require.Equal(t, custody.OutsideParty{IsPresent: true, Access: custody.AccessConfidential}, records[2].OutsideParty)
+}
+
+// testdata/version5 is a prefix owner's receipt with every payload field of rule version 5. A participant hands the
+// container on and is removed, so the receiver discloses that. It then sends a movement, discloses and corrects it, and
+// sends one that only it reads. Every later version must verify it.
+func TestHistoryOfVersion5HasTheDetailsThatWereDisclosedToThePrefixOwner(t *testing.T) {
+	verified, err := receipt.Verify(readTestFile(t, "version5/genesis"), readTestFile(t, "version5/history"))
+	require.NoError(t, err)
+	require.Equal(t, 5, verified.Config.Version)
+	records := verified.ProjectHistory().Records
+	var descriptions []string
+	for _, record := range records {
+		descriptions = append(descriptions, fmt.Sprint(record.Output.Action, record.Output.Reference, record.Event.Seals))
+	}
+	require.Equal(t, []string{
+		"registered 0 []", "transferred 0 []", "transferred 0 [S1]", "disclosed 32 []", "moved 0 [0048]",
+		"disclosed 53 []", "disclosed 53 []", "corrected 53 [0048]", "moved 0 []",
+	}, descriptions)
+	require.Equal(t, custody.AccessConfidential, records[8].EventAccess)
+	require.EqualValues(t, 5, records[3].Operation.RemovedSenderID)
+	require.EqualValues(t, 5, records[4].Operation.GiverID)
+	require.Equal(t, records[2].Index, records[4].Operation.HolderIndex)
+	require.Equal(t, []custody.EditLimit{{Index: 53, MaxDisclosureCount: 98}}, records[6].Operation.EditLimits)
 }

@@ -82,8 +82,8 @@ func (e *execution) useProposalAllowance() contract.Outcome {
 	return e.rejectExcessProposal()
 }
 
-// countClosingEntry counts, from rule version 5 on, an entry that closes the sender's own request, hold or proposal. It
-// reports whether the allowance had room. A cancellation and a release commit even if not.
+// countClosingEntry counts, from rule version 5 on, an entry that closes the sender's own request or proposal. It
+// reports whether the allowance had room. A cancellation commits even if not.
 func (e *execution) countClosingEntry() bool { return !e.isVersion5 || e.useAllowance(takeProposal) }
 
 func (e *execution) rejectExcessProposal() contract.Outcome {

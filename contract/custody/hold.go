@@ -176,7 +176,6 @@ func (e *execution) releaseHold() contract.Outcome {
 		return contract.Reject(CodeNotAuthorized, "only %s can lift the hold %s on %s",
 			hold.Issuer, e.getPosition(hold.Index), container.Number)
 	}
-	e.countClosingEntry()
 	e.output.Reference = hold.Index
 	container.Holds = slices.Delete(container.Holds, index, index+1)
 	e.storeHolds()

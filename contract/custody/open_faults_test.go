@@ -32,15 +32,23 @@ func TestClosingEntriesCountAgainstTheAllowanceOfANonHolder(t *testing.T) {
 	s := newScenarioFromVersion4(t)
 	s.commit(carrier, newHandoff(port, Event{}))
 	for range ProposalAllowance {
-		s.execute(customs, Operation{Kind: KindHold})
-		s.execute(customs, Operation{Kind: KindRelease})
 		index, _ := s.execute(carrier, Operation{Kind: KindCorrect, Event: Event{Remark: "dent"}})
 		s.execute(carrier, Operation{Kind: KindDeclineCorrection, Reference: index})
 	}
 	addedCount := len(s.readProjection().Records) - 2
 	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
-		require.Equal(t, 2*ProposalAllowance, addedCount)
+		require.Equal(t, ProposalAllowance, addedCount)
 	})
+}
+
+func TestCustomsPlacesAndReleasesAsManyHoldsAsItsAllowance(t *testing.T) {
+	s := newScenarioFromVersion4(t)
+	for range ProposalAllowance {
+		s.commit(customs, Operation{Kind: KindHold})
+		s.commit(customs, Operation{Kind: KindRelease})
+	}
+	_, outcome := s.execute(customs, Operation{Kind: KindHold})
+	require.Equal(t, CodeTooManyEntries, outcome.Code)
 }
 
 func TestRequestAndHoldCanBeClosedBeyondTheAllowance(t *testing.T) {

@@ -22,6 +22,7 @@ FIXTURE_NAMES = [
     "private.json",
     "version2/history.json",
     "version3/history.json",
+    "version5/history.json",
 ]
 
 
@@ -79,6 +80,17 @@ def test_rule_version_3_applies_a_time_correction_to_expiries() -> None:
     assert [status.state for status in statuses] == ["", "", "", "expired", "expired", "open", "open"]
     assert statuses[3].changed_by == history.entries[4].index
     assert [status.details for status in statuses[1:3]] == [Details(location="NLRTM", seals=("0047",)), None]
+
+
+def test_rule_version_5_has_the_details_that_were_disclosed_to_the_prefix_owner() -> None:
+    history = verify_fixture("version5/history.json")
+    outputs = [entry.transaction.custody_output for entry in history.entries if entry.transaction]
+    seals = [status.details and status.details.seals for status in history.statuses.values()]
+    assert [output.action for output in outputs if output] == [
+        "registered", "transferred", "transferred", "disclosed",
+        "moved", "disclosed", "disclosed", "corrected", "moved",
+    ]  # fmt: skip
+    assert seals == [(), (), ("S1",), (), ("0048",), (), (), ("0048",), None]
 
 
 def test_receipts_of_earlier_releases() -> None:
