@@ -121,8 +121,8 @@ func (g *generator) executeEditLimits() {
 	index := g.requireCustodyCode("", participantName, custody.Operation{Kind: custody.KindMovement, Container: number})
 	disclosure := custody.Operation{
 		Kind: custody.KindDisclose, Container: number, Company: "company1", Reference: index,
-		RecoveryID: g.config.GetRecoveryID(index), DisclosedKeys: []custody.DisclosedKey{{Index: index}, {Index: transferIndex}},
-		IsRejectionExpected: true,
+		RecoveryID: g.config.GetRecoveryID(index), IsRejectionExpected: true,
+		DisclosedKeys: []custody.DisclosedKey{{Index: index}, {Index: transferIndex}},
 	}
 	g.requireCustodyCode(custody.CodeReadersChanged, participantName, disclosure)
 	disclosure.IsRejectionExpected = false
@@ -151,7 +151,8 @@ func (g *generator) executeRemovedSenderCase() {
 	sender.AcceptsFrom = []string{consortium.AllMembers}
 	changeParticipants(governance.Change{AddParticipants: []consortium.Member{sender}})
 	g.requireCustodyCode("", "company2", custody.Operation{Kind: custody.KindRegister, Container: number, AsMarked: true})
-	g.requireCustodyCode("", "company2", custody.Operation{Kind: custody.KindHandoff, Container: number, Company: senderName})
+	g.requireCustodyCode("", "company2",
+		custody.Operation{Kind: custody.KindHandoff, Container: number, Company: senderName})
 	var index uint64
 	for _, kind := range []custody.Kind{custody.KindMovement, custody.KindCorrect} {
 		payload, err := custody.Operation{

@@ -15,6 +15,16 @@ company has the key. Giving it to anyone before the commit is the leak that the 
 and vote for a dishonest proposer's old block. Those claims are then the same as in a run in which the block was decided, and a voter that refused the selection for its floor would let one liar stop the view change for good.
 `pbft` selects only a block with n - f votes. The poll would have to wait for every voter, or [write an entry](reads-that-write.md).
 
+**An overtaken operation reaches the readers for which it was prepared** (`TestOvertakenOperationReachesNoUnnamedCompany`). Those are a movement's giver,
+the other party of a transfer, and the readers of a corrected event. A company broadcasts a movement, and fails for good. In one run it commits, and the giver must read it. In
+another a hold is ordered first, and the giver must not. The sender has sent the same bytes in both, so either the giver can decrypt them in both, or it needs a third company's secret.
+That would be threshold decryption by the voters, under which f + 1 of them could read every competitor's details; only the readers may have a key.
+We built the remaining option, in the commit "Try disclosing every unnamed reader's key after the commit": the payload lists those readers, and the contract queues a disclosure for each.
+It ended the leak, except for the default correction of a public event. Then 32 clients sent movements for 3 s, and their company was killed and removed. In each of three runs, 32 of about
+900 acknowledged movements stayed `UNDECRYPTABLE` for the giver, against none without the change. The chain grew twice as fast, and the prefix owner lost those movements too,
+because the giver could no longer send their keys (`TestOtherReadersSendThePendingDisclosuresOfARemovedCompany`). Losing committed details is worse, so we undid it.
+A [blocked operation](bugs/bug-blocked-operation-reaches-unnamed-readers.md) no longer reaches them.
+
 **A rebooted bare majority waits** (`TestRebootedBareMajorityElectsALeader`). This breaks the promise that a company with a
 majority keeps committing. Take five nodes, of which 1 and 2 are down. In one run, 3, 4 and 5 have merely rebooted. In another, 1, 2 and 3
 acknowledged a write, and 3 was then restored from an earlier copy. The three disks hold the same bytes in both runs, so any rule that commits
@@ -259,9 +269,8 @@ results for it. Batches that this release renumbers are recognized.
 **A request can be answered `PENDING` and then be unknown.** A node that has forwarded a request cannot know whether the leader has
 logged it, so any other answer could be false. `PENDING` says only that the request may commit, and a repetition under its id is safe.
 
-**An overtaken or blocked operation reaches the parties that it concerns.** A movement's giver, the other party of a `receive`, and the readers of a
-corrected event can decrypt it although it is rejected, also as part of an atomic request. They are its readers in the state for which it was sent.
-Ending that takes [a second entry for nearly every movement](bugs/bug-former-prefix-owner-reads-overtaken-operation.md), which was not built.
+**An operation is `malformed` if a recovery abandons the rule version for which it was prepared.** Its payload has fields that the earlier version
+lacks, and is signed into a batch. The rejection is final and true, and its readers are among those that the earlier version gives it.
 
 | Limit | Argument |
 |---|---|

@@ -15,8 +15,7 @@ owner's programs still see an entry with its details, a client's read waits for 
 disclosure of a correction has the corrected entry as its output's reference, because feeds project the history from there.
 
 **Not chosen.** A disclosure after the commit for every reader that the sender does not name would also keep an overtaken movement from its
-giver. It would double the entries of nearly all movements. That giver is the reader of the same movement when it is sent again as a late
-one, so a condition suffices there.
+giver. We built it later, and it [lost committed details](../limits-without-a-fix.md).
 
 **Cost.** Each such operation takes a second entry, which costs its sender the quota of 4 handoffs, and stays in the history and, with its
 key, in the state. The owner gets the details one round of consensus later, and not while the sender's company is down. Four companies of

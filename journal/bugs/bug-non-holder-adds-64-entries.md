@@ -7,10 +7,11 @@ sender declined.
 
 **Cause.** Only the opening entry counted against the allowance.
 
-**Fix.** Under rule version 5 the closing entry counts too. A cancellation and a release commit even beyond the allowance, because a company
-must be able to withdraw its consent and to lift its hold. That adds at most the one request and the holds that are open then.
+**Fix.** Under rule version 5 a cancellation and a withdrawn proposal count too. A cancellation commits even beyond the allowance, because a
+company must be able to withdraw its consent. That adds at most the one request that is open then.
 
-**Cost.** Customs can place and release 16 holds in one custody, instead of 32.
+**Undone.** Releases counted at first, which left customs 16 holds in one custody instead of 32. A refused hold lets a container leave, which is worse
+than 32 further entries from a company that governance has chosen. A release therefore counts as part of its hold.
 
 **Tests.** `TestCancellationsCountAgainstTheAllowanceOfANonHolder`, `TestClosingEntriesCountAgainstTheAllowanceOfANonHolder`,
-`TestRequestAndHoldCanBeClosedBeyondTheAllowance`.
+`TestRequestAndHoldCanBeClosedBeyondTheAllowance`, `TestCustomsPlacesAndReleasesAsManyHoldsAsItsAllowance`.

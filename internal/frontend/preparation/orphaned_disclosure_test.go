@@ -27,7 +27,9 @@ func commitAndRemoveParticipant(t *testing.T, transactions ...*nerovav1.Transact
 	return s, results
 }
 
-func (s *scenario) commitWithoutDisclosures(participant string, transactions ...*nerovav1.Transaction) []*nerovav1.Result {
+func (s *scenario) commitWithoutDisclosures(
+	participant string, transactions ...*nerovav1.Transaction,
+) []*nerovav1.Result {
 	t := s.t
 	s.commit(carrier, client.Register(&client.Custody{}), newHandoff(participant, 0))
 	s.setPrefix(rival, true)
