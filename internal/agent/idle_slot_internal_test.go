@@ -16,8 +16,9 @@ func TestIdleSlotDependsOnTheVotersClocksAndNotOnTheNodes(t *testing.T) {
 		startTime := trueTime.Add(clockError)
 		findIdleSlot := func(idleAt, checkedAt time.Duration, sharedTime time.Time) (wire.IdleSlot, bool) {
 			runner := &Runner{start: startTime.Add(-startAt)}
-			runner.status.Store(
-				&Status{AppliedSlot: appliedSlot, IdleAt: idleAt, ClockOffset: -clockError, ClockCheckedAt: checkedAt})
+			runner.status.Store(&Status{
+				AppliedSlot: appliedSlot, IdleAt: idleAt, ClockOrigin: trueTime.Add(-startAt), ClockCheckedAt: checkedAt,
+			})
 			return runner.FindIdleSlot(startTime, appliedSlot, sharedTime.UnixMilli())
 		}
 		earlierTime, laterTime := trueTime.Add(-time.Second), trueTime.Add(time.Second)

@@ -7,8 +7,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 )
 
-// getClockOffset returns Status.ClockOffset. A connected voter that reports no clock runs an earlier release.
-func (e *epoch) getClockOffset() time.Duration {
+// getMedianTime returns the voters' median clock. A connected voter that reports none runs an earlier release.
+func (e *epoch) getMedianTime() time.Time {
 	wallTime, offsets := e.options.GetWallTime(), []time.Duration{0}
 	for _, other := range e.group.others {
 		if report := &other.report; report.clock.Time != 0 {
@@ -19,7 +19,7 @@ func (e *epoch) getClockOffset() time.Duration {
 		}
 	}
 	slices.Sort(offsets)
-	return offsets[len(offsets)/2]
+	return wallTime.Add(offsets[len(offsets)/2])
 }
 
 // getClockCheckTime returns Status.ClockCheckedAt.
@@ -42,11 +42,10 @@ func (e *epoch) selectQuorumTime(times []time.Duration) time.Duration {
 }
 
 // getIdleTime returns Status.IdleAt of a voter.
-func (e *epoch) getIdleTime(clockOffset time.Duration) time.Duration {
+func (e *epoch) getIdleTime(medianTime time.Time) time.Duration {
 	if !e.isIdle() {
 		return 0
 	}
-	medianTime := e.options.GetWallTime().Add(clockOffset)
 	own := wire.ClockReport{Floor: e.timeFloor, StoredFloor: e.floors.stored}
 	idleTimes := []time.Duration{e.getEarliestBlockTime(medianTime, e.now, own)}
 	for _, other := range e.group.others {
@@ -79,10 +78,9 @@ func (c *clock) convertWallTime(wallTime time.Time, unixMilli int64) time.Durati
 // startTime on, each second, until the second result is true.
 func (r *Runner) FindIdleSlot(startTime time.Time, appliedSlot uint64, sharedTime int64) (wire.IdleSlot, bool) {
 	status, startAt := r.GetStatus(), startTime.Sub(r.start)
-	getMedianTime := func(at time.Duration) int64 { return startTime.Add(at - startAt + status.ClockOffset).UnixMilli() }
 	if status.IdleAt > startAt {
-		return wire.IdleSlot{Slot: status.AppliedSlot, Time: getMedianTime(status.IdleAt)}, true
+		return wire.IdleSlot{Slot: status.AppliedSlot, Time: status.ClockOrigin.Add(status.IdleAt).UnixMilli()}, true
 	}
 	return wire.IdleSlot{Slot: appliedSlot, Time: sharedTime},
-		status.ClockCheckedAt > startAt && sharedTime > getMedianTime(startAt)
+		status.ClockCheckedAt > startAt && sharedTime > status.ClockOrigin.Add(startAt).UnixMilli()
 }

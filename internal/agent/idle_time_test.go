@@ -191,7 +191,7 @@ func TestIdleTimeFollowsTheMedianClock(t *testing.T) {
 				reader.clockOffset = offset
 				n.runFor(2 * time.Second)
 				status := reader.core.GetStatus()
-				require.InDelta(t, -offset, status.ClockOffset, float64(10*time.Millisecond))
+				require.WithinDuration(t, wallEpoch, status.ClockOrigin, 10*time.Millisecond)
 				require.Greater(t, status.IdleAt, n.now-time.Second)
 				reader.submit(1)
 				n.requireSettled(time.Second)

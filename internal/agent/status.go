@@ -27,9 +27,10 @@ type Status struct {
 	ReportedEpoch uint64
 	// IdleAt, unless 0, is a time on the Core's clock before which no block after AppliedSlot can be dated.
 	IdleAt time.Duration
-	// ClockOffset is how far the voters' median clock, by which IdleAt compares dates, is ahead of the wall clock.
-	// n - f voters have read their clocks for it after ClockCheckedAt. A participant has 0 for both.
-	ClockOffset, ClockCheckedAt time.Duration
+	// ClockOrigin is the date of the Core's time 0 by the voters' median clock, or by a participant's own. n - f voters
+	// have read their clocks for it after ClockCheckedAt, which is 0 for a participant.
+	ClockOrigin    time.Time
+	ClockCheckedAt time.Duration
 	// HasRefusedFutureBlock reports that a block for a slot after AppliedSlot was too far ahead of the clock.
 	HasRefusedFutureBlock bool
 	// CertifiedSlot is that of the highest known certificate, applied or not.
@@ -101,12 +102,14 @@ func (c *Core) GetStatus() Status {
 		status.StallCause, status.LostBatchNumber = lostBatchCause, c.rollbackCheck.lostNumber
 	}
 	if e.group.self >= 0 {
-		status.ClockOffset, status.ClockCheckedAt = e.getClockOffset(), e.getClockCheckTime()
-		status.IdleAt, status.QuotaDebt = e.getIdleTime(status.ClockOffset), e.getOwnQuotaDebt()
+		medianTime := e.getMedianTime()
+		status.ClockOrigin, status.ClockCheckedAt = medianTime.Add(-e.now), e.getClockCheckTime()
+		status.IdleAt, status.QuotaDebt = e.getIdleTime(medianTime), e.getOwnQuotaDebt()
 		status.IsMissingVoters = e.now > e.progressAt+stallThreshold+e.monitor.getBaseTimeout() &&
 			!e.group.isCongested()
 		status.IsByteQuotaBinding = e.isByteQuotaBinding()
 	} else if e.participant != nil {
+		status.ClockOrigin = e.options.GetWallTime().Add(-e.now)
 		e.participant.completeStatus(&status)
 	}
 	return status

@@ -46,6 +46,18 @@ func FuzzHeartbeat(f *testing.F) {
 	fuzzRoundTrip(f, sample, wire.Heartbeat.Encode, wire.DecodeHeartbeat)
 }
 
+func FuzzClockReport(f *testing.F) {
+	sample := wire.ClockReport{Time: 1, Floor: 2, StoredFloor: 3, IsPolled: true}
+	require.Equal(f, []byte{2, 4, 6, 1}, sample.Encode(), "the encoding is released")
+	fuzzRoundTrip(f, sample, wire.ClockReport.Encode, wire.DecodeClockReport)
+}
+
+func FuzzIdleSlot(f *testing.F) {
+	sample := wire.IdleSlot{QueryID: 1, Slot: 2, Time: 3}
+	require.Equal(f, []byte{1, 2, 6}, sample.Encode(), "the encoding is released")
+	fuzzRoundTrip(f, sample, wire.IdleSlot.Encode, wire.DecodeIdleSlot)
+}
+
 func FuzzOutline(f *testing.F) {
 	sample := wire.Outline{
 		Block: global.BlockID{Slot: 1, Digest: ledger.Hash{2}}, Time: 3,

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -44,6 +45,8 @@ type Options struct {
 	// Faults is nil unless fault injection is enabled.
 	Faults Faults
 	Logger *slog.Logger
+	// baseLogger is Logger without an endpoint's protocol, for another endpoint that takes over its options.
+	baseLogger *slog.Logger
 }
 
 // endpoint performs the handshakes of a Mesh or a Link.
@@ -81,7 +84,8 @@ func newEndpoint(options Options, own identity.Identity, role endpointRole) *end
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	options.Logger = options.Logger.With("transport", role.protocol)
+	options.baseLogger = cmp.Or(options.baseLogger, options.Logger)
+	options.Logger = options.baseLogger.With("transport", role.protocol)
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
