@@ -11,6 +11,8 @@ And a node whose clock was an hour ahead answered after 10 s.
 consortium, and the time floors in an idle one. A leader with a waiting poll asks for the clocks with its heartbeats, and counts only answers that follow the echo of such a heartbeat.
 A node that is over 10 s ahead answers 503 and names its clock. A participant keeps each voter's first answer until it has applied that slot, because under load it never has the newest.
 
+Our first version gave the median as an offset from the agent's clock. That clock ignores a sudden step for 15 minutes, so a node that had just stepped ahead still answered. The status now has the median as a date.
+
 **Rejected.** Extrapolating earlier clock reports needs no request, but both of a node's clocks stop while its machine is suspended. The highest proposed slot needs no clock, but a liar can name any.
 
 **Cost.** A node that is over 10 s ahead serves no poll without an end time in the past, also to a client that uses a cursor. While more than f voters run 0.4.0, a company that cannot write gets 503 under load, and a node's clock is not checked.
