@@ -139,7 +139,7 @@ func (t Timeline) supersedes(other Timeline, target Target) bool {
 		return true
 	case other.privateSize > 0 && len(other.listRestoresMissingIn(t.ancestry)) == 0:
 		return t.startsAfter(other)
-	case t.lastStoreTime.Before(other.firstStoreTime):
+	case t.lastStoreTime.Before(other.firstStoreTime) && !t.succeeds(other):
 		return false
 	case t.end.getGeneration() < other.end.getGeneration():
 		// The restore did not know of other. Pruning advances t.Start, so the time of the restore itself must be later.
@@ -181,10 +181,21 @@ func (t Timeline) isPrefixOf(other Timeline) bool {
 func (t Timeline) getDivergenceTime(other Timeline) time.Time {
 	for _, lineage := range slices.Concat(t.listRestoresMissingIn(other.ancestry), t.lineages) {
 		if other.lineages.FindByIndex(lineage.Start) != lineage {
-			return getEarlierTime(replica.GetOpeningTime(lineage), t.firstStoreTime)
+			return t.getOpeningTime(lineage, other)
 		}
 	}
 	return time.Time{}
+}
+
+// getOpeningTime returns when t has opened lineage, which other lacks. It returns the zero time if a fast clock has
+// dated that lineage, or an earlier one whose time it has inherited.
+func (t Timeline) getOpeningTime(lineage ledger.Lineage, other Timeline) time.Time {
+	openingTime, previous := replica.GetOpeningTime(lineage), t.lineages.FindByIndex(max(lineage.Start, 1)-1)
+	if openingTime.Sub(getEarlierTime(t.Start, t.firstStoreTime)) > maxClockSkew ||
+		openingTime.Sub(other.End) > maxClockSkew && replica.MayHaveInheritedTime(lineage, previous) {
+		return time.Time{}
+	}
+	return getEarlierTime(openingTime, t.firstStoreTime)
 }
 
 // isRestoreOf reports whether a restore may have made t replace other, whose nodes may still run. If both have restores

@@ -26,7 +26,9 @@ type catalog struct {
 	outgoing, incoming map[point][]edge
 	// corruptSuccessors has the unreadable objects that span a point, and may therefore continue it.
 	corruptSuccessors map[point][]logObject
-	timelines         []Timeline
+	// enclosingEnds has, for the end marker of a lost base backup within a log object, the end of that object.
+	enclosingEnds map[point]point
+	timelines     []Timeline
 }
 
 // edge is the entries of object after start, which is the object's start or a point within it.
@@ -64,6 +66,7 @@ func (r *Repository) loadCatalog(ctx context.Context) (*catalog, error) {
 		corrections: corrections.objects,
 		storeTime:   getLaterTime(bases.lastModificationTime, log.lastModificationTime),
 		outgoing:    map[point][]edge{}, incoming: map[point][]edge{}, corruptSuccessors: map[point][]logObject{},
+		enclosingEnds: map[point]point{},
 	}
 	slices.SortFunc(c.bases, func(a, b baseBackup) int {
 		return cmp.Or(cmp.Compare(a.point.index, b.point.index), a.storeTime.Compare(b.storeTime), a.time.Compare(b.time))
@@ -80,9 +83,10 @@ func (r *Repository) loadCatalog(ctx context.Context) (*catalog, error) {
 
 // linkPoints follows the log from each base backup. The names link most objects.
 func (r *Repository) linkPoints(ctx context.Context, c *catalog) (err error) {
-	namedEdges := map[point][]edge{}
+	namedEdges, isLogEnd := map[point][]edge{}, map[point]bool{}
 	for _, object := range c.logObjects {
 		namedEdges[object.start] = append(namedEdges[object.start], edge{object.start, object})
+		isLogEnd[object.end] = true
 	}
 	visitPoints(listPoints(c.bases), func(current point) (next []point) {
 		edges := namedEdges[current]
@@ -96,6 +100,14 @@ func (r *Repository) linkPoints(ctx context.Context, c *catalog) (err error) {
 		}
 		return next
 	})
+	for _, marker := range c.markers {
+		if _, isRestorable := c.outgoing[marker.end]; !isRestorable && !isLogEnd[marker.end] && err == nil {
+			var edges []edge
+			if edges, err = r.findEnclosingObjects(ctx, c, marker.end); len(edges) > 0 {
+				c.enclosingEnds[marker.end] = edges[0].object.end
+			}
+		}
+	}
 	return err
 }
 
@@ -149,6 +161,7 @@ func (c *catalog) listUnreachableObjects(bases []baseBackup) []logObject {
 		return next
 	})
 	return slices.DeleteFunc(slices.Concat(c.logObjects, c.markers), func(object logObject) bool {
-		return isReachable[object] || object.isEndMarker() && isRestorable[object.end]
+		return isReachable[object] ||
+			object.isEndMarker() && isRestorable[cmp.Or(c.enclosingEnds[object.end], object.end)]
 	})
 }

@@ -133,9 +133,12 @@ func (c *catalog) selectExpiredObjects(current Timeline, horizonIndex int) (base
 	expired, retained := slices.Clone(current.bases[:horizonIndex]), slices.Clone(current.bases[horizonIndex:])
 	var retainedTimelines []Timeline
 	for _, other := range c.timelines {
+		// Without a readable base backup, only its generation shows a restore.
+		mayBeRestore := other.isRestoreOf(current) ||
+			other.privateSize == 0 && other.end.getGeneration() > current.end.getGeneration()
 		switch {
 		case other.hasPoint[current.end]:
-		case precedesHorizon(other.End, other.lastStoreTime) && current.canSupersede(other) && !other.isRestoreOf(current):
+		case precedesHorizon(other.End, other.lastStoreTime) && current.canSupersede(other) && !mayBeRestore:
 			expired = append(expired, other.bases...)
 		default:
 			retained, retainedTimelines = append(retained, other.bases...), append(retainedTimelines, other)

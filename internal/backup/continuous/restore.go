@@ -49,6 +49,9 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 		return Result{}, err
 	}
 	end, err := r.findRestoreEnd(ctx, contents, timeline, target)
+	if err == nil {
+		err = contents.checkNoRestorePrecedes(timeline, target)
+	}
 	if err != nil {
 		return Result{}, err
 	}

@@ -113,6 +113,24 @@ func (c Contents) checkNoWriteFollows(selected Timeline, target Target) error {
 	return nil
 }
 
+// checkNoRestorePrecedes returns an error if selected has gone on after a restore that target includes. selectTimeline
+// overlooks that restore until its first base backup.
+func (c Contents) checkNoRestorePrecedes(selected Timeline, target Target) error {
+	for _, later := range c.Timelines {
+		restores := later.listRestoresMissingIn(selected.ancestry)
+		if target.TimelineID != "" || len(restores) == 0 || target.includesTime(later.Start) ||
+			selected.supersedes(later, target) {
+			continue
+		}
+		restoreTime := later.getOpeningTime(restores[0], selected)
+		if !restoreTime.IsZero() && target.includesTime(restoreTime) {
+			return fmt.Errorf("timeline %s may have begun by --until, but its first base backup is of %s; "+
+				"to restore the earlier one, which has gone on, pass --timeline %s", later.ID, FormatTime(later.Start), selected.ID)
+		}
+	}
+	return nil
+}
+
 // checkNoRestoreHasMore returns an error if a timeline was restored from a later state of the ledger than restored,
 // which is that at the end of selected.
 func (c Contents) checkNoRestoreHasMore(selected Timeline, restored ancestry) error {

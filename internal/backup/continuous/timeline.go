@@ -112,10 +112,12 @@ func listDatedPoints(objects []logObject, bases []baseBackup) (points []datedPoi
 	return points
 }
 
-// setTimes takes a time for that of a fast clock only if two others contradict it: the store's, and that of a later
-// point of the timeline, or of a later upload to c with a higher index.
+// setTimes takes a time for that of a fast clock only if two others contradict it: the store's for that object, and
+// that of a later point of the timeline, or of a later upload to c with a higher index. The store's times of later
+// objects do not count, because a directory can share the slow clock of their leader.
 func (t *Timeline) setTimes(c *catalog) {
 	points := listDatedPoints(t.objects, t.bases)
+	uploads := slices.Clone(points)
 	// An object that was stored again, or late, is not newer than those after it.
 	for index := len(points) - 2; index >= 0; index-- {
 		points[index].storeTime = getEarlierTime(points[index].storeTime, points[index+1].storeTime)
@@ -128,10 +130,10 @@ func (t *Timeline) setTimes(c *catalog) {
 			minLaterTime = getEarlierTime(minLaterTime, dated.time)
 		}
 	}
-	for _, dated := range slices.Backward(points) {
+	for index, dated := range slices.Backward(points) {
 		if corrected, isStored := c.correctedTimes[dated.point]; isStored {
 			t.correctedTimes[dated.point] = corrected
-		} else if dated.time.Sub(getLaterTime(minLaterTime, dated.storeTime)) > maxClockSkew {
+		} else if dated.time.Sub(getLaterTime(minLaterTime, uploads[index].storeTime)) > maxClockSkew {
 			t.correctedTimes[dated.point] = dated.storeTime
 		}
 		minLaterTime = getEarlierTime(minLaterTime, dated.time)

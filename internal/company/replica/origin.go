@@ -34,6 +34,11 @@ func GetOpeningTime(lineage ledger.Lineage) time.Time {
 	return time.UnixMilli(lineageEpoch + clockValue/generationsPerMillisecond).UTC()
 }
 
+// MayHaveInheritedTime reports whether the generation of lineage can stem from that of previous instead of a clock.
+func MayHaveInheritedTime(lineage, previous ledger.Lineage) bool {
+	return lineage.Generation <= previous.Generation+ledger.MaxNumberedGeneration+1<<generationRange.predecessorBits
+}
+
 // IsUndatedLineage reports whether lineage can be the first one after the numbered generation 1, opened without a time.
 // LoadJoinSnapshot opens such a lineage, and so does a leader whose clock is before lineageEpoch.
 func IsUndatedLineage(lineage ledger.Lineage) bool {

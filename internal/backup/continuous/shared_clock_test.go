@@ -1,0 +1,45 @@
+package continuous
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// commitUnderSharedClock commits a write while the clock that the leader shares with the store is off by offset. It
+// returns the writes before that one, and those after it.
+func (c *testCompany) commitUnderSharedClock(offset time.Duration) (before, after []write) {
+	const wrongPeriod = 3 * time.Second
+	node, stepTime := c.newNode(leader, nil), time.Now().Add(30*time.Second)
+	store := rewrittenStore{c.store, func(storeTime time.Time) time.Time {
+		if storeTime.After(stepTime) && storeTime.Before(stepTime.Add(wrongPeriod)) {
+			return storeTime.Add(offset)
+		}
+		return storeTime
+	}}
+	node.store.Store, c.repository = store, c.newRepository(store)
+	c.startUploader(node)
+	before = c.commitWrites(6, 5*time.Second, node)
+	c.commitMisdatedWrite(node, offset)
+	time.Sleep(wrongPeriod)
+	return before, c.commitWrites(4, 5*time.Second, node)
+}
+
+func TestWrongClockThatTheStoreSharesRestoresNoOtherTime(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		runWithCompany(t, func(c *testCompany) {
+			before, after := c.commitUnderSharedClock(offset)
+			for _, expected := range []write{before[1], before[4], after[1]} {
+				stateDigest, _, err := c.restoreLedger(Target{Until: expected.time.Add(time.Second)})
+				if err != nil && offset > 0 && expected.time.After(getLast(before).time) {
+					require.ErrorContains(c, err, "ambiguous")
+				} else {
+					require.NoError(c, err)
+					require.Equal(c, expected.stateDigest, stateDigest, "offset %s", offset)
+				}
+			}
+			c.requireRestoreEndsWith(getLast(after), Target{})
+		})
+	}
+}
