@@ -18,6 +18,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
+// maxStatusDetailBytes keeps the trailers of a unary call below the 8 KiB that some gRPC clients accept.
+const maxStatusDetailBytes = 2 << 10
+
 var (
 	errShuttingDown = status.Error(codes.Unavailable, "node is unavailable: it is shutting down")
 	errStreamEnding = status.Error(codes.Unavailable, "node is unavailable: it is ending the stream")
@@ -56,8 +59,7 @@ func convertError(err error) error {
 		details := &nerovav1.Error{
 			Code: uint32(codes.FailedPrecondition), Message: err.Error(), MinRequestIdTimeMs: uint64(expired.MinIDTime),
 		}
-		converted, _ := status.New(codes.FailedPrecondition, err.Error()).WithDetails(details) // It fails only for OK.
-		return converted.Err()
+		return newDetailedStatus(details).Err()
 	}
 	for _, known := range errorCodes {
 		if errors.Is(err, known.target) {
@@ -65,6 +67,27 @@ func convertError(err error) error {
 		}
 	}
 	return status.Error(codes.Internal, err.Error())
+}
+
+func newDetailedStatus(details *nerovav1.Error) *status.Status {
+	detailed, _ := status.New(codes.Code(details.Code), details.Message).WithDetails(details) // It fails only for OK.
+	return detailed
+}
+
+// newTransactionStatus returns the status of err. Its details are an Error with the first invalid transactions, if err
+// has any.
+func newTransactionStatus(code codes.Code, err error) *status.Status {
+	invalid, _ := errors.AsType[invalidTransactionsError](err)
+	if len(invalid) == 0 {
+		return status.New(code, err.Error())
+	}
+	count := 1
+	for byteCount := invalid[0].SizeVT(); count < len(invalid); count++ {
+		if byteCount += invalid[count].SizeVT(); byteCount > maxStatusDetailBytes {
+			break
+		}
+	}
+	return newDetailedStatus(&nerovav1.Error{Code: uint32(code), Message: err.Error(), InvalidTransactions: invalid[:count]})
 }
 
 // describeError returns err as it appears in a Reply or an HTTP body.
@@ -114,7 +137,7 @@ func (e invalidTransactionsError) Error() string {
 
 // GRPCStatus makes the error a gRPC status error.
 func (e invalidTransactionsError) GRPCStatus() *status.Status {
-	return status.New(codes.InvalidArgument, e.Error())
+	return newTransactionStatus(codes.InvalidArgument, e)
 }
 
 // recodedError is an error under another gRPC code.
@@ -126,4 +149,4 @@ type recodedError struct {
 func (e recodedError) Unwrap() error { return e.error }
 
 // GRPCStatus makes the error a gRPC status error.
-func (e recodedError) GRPCStatus() *status.Status { return status.New(e.code, e.Error()) }
+func (e recodedError) GRPCStatus() *status.Status { return newTransactionStatus(e.code, e.error) }
