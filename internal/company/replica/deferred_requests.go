@@ -145,7 +145,7 @@ func readDeferredRequests(reader *codec.Reader) deferredRequests {
 	return deferred
 }
 
-// FindRequestOrDeferral is FindRequest, but also finds a request in PhaseDeferred.
+// FindRequestOrDeferral is FindRequest, but also finds a request in PhaseDeferred, and the refusal that has ended one.
 func (q *Query) FindRequestOrDeferral(key RequestKey) (request RequestState, found bool) {
 	var deferred *DeferredRequest
 	if q.lockLane(contract.Private) {
@@ -155,7 +155,10 @@ func (q *Query) FindRequestOrDeferral(key RequestKey) (request RequestState, fou
 	if deferred != nil {
 		return deferred.getState(), true
 	}
-	return q.FindRequest(key)
+	if request, found = q.FindRequest(key); found {
+		return request, true
+	}
+	return findUsedUpID(rowReader{q, contract.Private}, key)
 }
 
 // ListDeferredRequests returns the deferred requests with a Number above afterNumber, in the order of the log.

@@ -24,12 +24,16 @@ var (
 	refusalEntryCost = contract.NewCostModel(custody.Contract{}).ComputeCost(refusalEntry).Ordinary
 )
 
-// needsRefusalEntry reports whether a backup can hold a deferred request with the key and the digest of refusal, and a
-// batch can make the refusal known after its restore. wasDeferred means that refusal has just replaced that request.
-func (r *Replica) needsRefusalEntry(refusal *Refusal, wasDeferred bool) bool {
-	isDroppedCopy := func(listed *Refusal) bool { return listed.Digest == refusal.Digest }
-	return (wasDeferred || slices.ContainsFunc(r.refusals.byKey[refusal.Key], isDroppedCopy)) &&
-		r.usesRequestLists() && r.keyring.Config.IsActiveMember(r.options.Company)
+// hasDroppedCopy reports whether the log has dropped a deferred request with the key and the digest of refusal, which a
+// backup can still hold.
+func (r *Replica) hasDroppedCopy(refusal *Refusal) bool {
+	return slices.ContainsFunc(r.refusals.byKey[refusal.Key],
+		func(listed *Refusal) bool { return listed.Digest == refusal.Digest })
+}
+
+// canQueueRefusalEntry reports whether a batch can make a refusal known after a restore.
+func (r *Replica) canQueueRefusalEntry() bool {
+	return r.usesRequestLists() && r.keyring.Config.IsActiveMember(r.options.Company)
 }
 
 // queueRefusalEntry adds the entry of refusal to the forming batch, in the name of credential.

@@ -19,6 +19,18 @@ func makeRefusalRowKey(key RequestKey) []byte {
 	return codec.AppendString([]byte{tableRefusals}, string(key))
 }
 
+// makeUsedUpIDRowKey returns the key of a second row of a deferred request's refusal that can have no shared entry. Like
+// such an entry, that row refuses other contents under the id.
+func makeUsedUpIDRowKey(key RequestKey) []byte { return append(makeRefusalRowKey(key), 0) }
+
+func findUsedUpID(rows contract.Reader, key RequestKey) (state RequestState, isUsedUp bool) {
+	refusal := readRefusalRow(rows, makeUsedUpIDRowKey(key))
+	if refusal == nil {
+		return RequestState{}, false
+	}
+	return RequestState{Phase: PhaseRefused, Digest: refusal.Digest, Count: 1, Refusal: refusal}, true
+}
+
 // readRefusalRow returns nil if rows lacks rowKey.
 func readRefusalRow(rows contract.Reader, rowKey []byte) *Refusal {
 	row, found := rows.Get(rowKey)
@@ -46,11 +58,15 @@ func (r *Replica) storeRefusalRow(refusal *Refusal) {
 		r.refusals.dropRefusals(func(listed *Refusal) bool { return listed.Key == refusal.Key })
 	}
 	if stored, rowKey := findRefusalRow(r.writer.State, refusal.Key, refusal.Digest); stored == nil {
-		row := appendRefusal(codec.AppendUint(nil, r.refusalRowCount), refusal)
-		r.writer.State.Put(rowKey, row)
-		r.requests.journal.addRow(rowKey, row)
-		r.refusalRowCount++
+		r.putRefusalRow(rowKey, refusal)
 	}
+}
+
+func (r *Replica) putRefusalRow(rowKey []byte, refusal *Refusal) {
+	row := appendRefusal(codec.AppendUint(nil, r.refusalRowCount), refusal)
+	r.writer.State.Put(rowKey, row)
+	r.requests.journal.addRow(rowKey, row)
+	r.refusalRowCount++
 }
 
 // moveFinalRefusalsToRows activates ruleVersion6.

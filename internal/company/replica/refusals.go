@@ -81,9 +81,12 @@ func (t *refusalTable) dropRefusals(isDropped func(*Refusal) bool) {
 
 // findFinalRefusal returns the state of a request that must not run, or the zero state.
 func (r *Replica) findFinalRefusal(key RequestKey, digest RequestDigest) RequestState {
-	if r.refusalRowCount > 0 {
+	if r.refusalRowCount > 0 && readRefusalRow(r.writer.State, makeRefusalRowKey(key)) != nil {
 		if refusal, _ := findRefusalRow(r.writer.State, key, digest); refusal != nil {
 			return RequestState{Phase: PhaseRefused, Digest: digest, Refusal: refusal}
+		}
+		if state, isUsedUp := findUsedUpID(r.writer.State, key); isUsedUp {
+			return state
 		}
 	}
 	for _, refusal := range r.refusals.byKey[key] {
@@ -109,11 +112,14 @@ func (r *Replica) applyRefusalRecord(data []byte) error {
 	switch {
 	case !refusal.IsFinal || r.rules.Version < ruleVersion6:
 		r.addExpiringRefusal(refusal)
-	case r.needsRefusalEntry(refusal, deferred != nil):
+	case deferred == nil && !r.hasDroppedCopy(refusal):
+		r.storeRefusalRow(refusal)
+	case r.canQueueRefusalEntry():
 		r.queueRefusalEntry(refusal, cmp.Or(deferred, &DeferredRequest{}).Credential)
 		return nil
 	default:
 		r.storeRefusalRow(refusal)
+		r.putRefusalRow(makeUsedUpIDRowKey(refusal.Key), refusal)
 	}
 	r.admitRequest(request) // This reports a final refusal to the waiting clients.
 	return nil
