@@ -91,6 +91,10 @@ earlier, and a restore after a site failure at that moment must succeed. Further
 object, it has received the same bytes as from an intact archive. We made it [read all objects in turn](bugs/bug-status-healthy-with-corrupt-object.md). A higher rate
 shortens the wait, at the price of the downloads, and cannot end it.
 
+**An abandoned restore with a higher generation never expires** (`TestAbandonedRestoreWithAHigherGenerationExpires`). In one run the operators abandoned the restore. In
+another it is the company, has acknowledged private writes and is down, and the old site runs by mistake. `TestSiteFromBeforeARestoreNeverExpiresIt` makes the same calls as this
+test, and needs the opposite result. The shared chain does not tell either, because an unapproved restore leaves no entry. We keep what may be the only copy. It does not grow, and the next restore expires it.
+
 **An archive of 0.4.0 has one copy of a shared state file** (`TestArchiveWithoutDuplicatesSurvivesAMissingSharedFile`). We made the restore
 [use the file's parity](bugs/bug-corrupt-state-file-without-duplicate.md). If the object is missing, its request ids and final refusals are nowhere else: the chains
 hold neither, and the log starts after the first base backup, which has that file too.
@@ -114,8 +118,7 @@ apart, so each such read would have to write to every company's ledger, for any 
 **`GetRequest` cannot report a pending request's refusal under apply rules 5** (`TestGetRequestReturnsTheRefusalOfAPendingRequestUnderApplyRules5`). The call has no digest, so
 its `INVALID_ARGUMENT` is true only if no other contents can commit under the id; otherwise [a request runs twice](bugs/bug-get-request-reports-refusal-of-other-contents.md).
 Nodes of 0.4.0 admit other contents unless the id has an outcome or is deferred, and upgraded ones must apply the log as they do. A placeholder with either
-state would make those nodes report a result, or `PENDING` for good, for a refused request. Before rule version 3, a company whose nodes are all upgraded could
-use up the id in the refusal's row. That was not built: the answer is safe, and the upgrade of the rule version ends it.
+state would make those nodes report a result, or `PENDING` for good, for a refused request.
 
 **The signer of a cancelled plan waits for the other participants** (`TestSignerOfACancelledPlanCatchesUpWhileAnotherRecoveringVoterIsDown`).
 Among four companies, S has signed a plan with the participants A and C. C is down, and A and B show S a certified ordinary end of the epoch.
@@ -182,7 +185,8 @@ log alike, so the [journal](request-journal.md) cannot start earlier. We built a
 are ahead, a node cannot tell that from the true time, so it must forget ids at the usual rate or grow without a bound. After the correction,
 a fresh id has the date of forgotten ones. It may be the retry of one, and the node has the same bytes in both cases, so it must refuse both
 or run a request twice. Keeping ids for longer only raises the 16 windows. Undated ids work meanwhile, and the refusals end when the clocks
-pass the last forgotten date.
+pass the last forgotten date. The [journal](request-journal.md) keeps the forgotten ids, but without an index, and in segments that may be archived. Each
+such write would have to wait for a scan of those windows on every node, and any client could cause one with an old id.
 
 **Companies that missed a recovery exchange its abandoned entries** (`TestCompaniesThatMissedARecoveryExchangeNoAbandonedEntries`).
 Those entries have valid certificates, so only a participant can tell. We built a rule that fetches nothing before 2f other members have
@@ -215,7 +219,6 @@ inbound rate, and a way back to voting.
 
 | Limit | The fix, and its cost |
 |---|---|
-| The timeline of an abandoned restore with a higher generation never expires (`TestAbandonedRestoreWithAHigherGenerationExpires`). | An unapproved restore acknowledges private writes, and its timeline may be their only copy. The older site cannot tell whether it or the restore was abandoned, so nothing proves that timeline unneeded (`TestSiteFromBeforeARestoreNeverExpiresIt`). A fix needs a command by which an operator records the abandonment, which was not built. The timeline does not grow, and the next restore expires it. |
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
 | An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
 | Each flush writes the participant table eight times (`TestFlushWritesTheParticipantTableAtMostTwice`). | Both lanes' metadata hold it, and the manifest has four copies. A file beside the manifest would be written once for each change, but a restore from damaged state files reads only the manifest, and would have to derive both lanes' tables from the chain. That was not built: the cost is about 7 MB a flush with 1,000 participants, and no answer is wrong. |

@@ -12,7 +12,7 @@ caller's id final, so plain use met this case.
 Otherwise it returns `NOT_FOUND` with the refusal's reason. Letting every refusal use up its id would have broken the programs that
 correct a request under its stored id.
 
-**Cost:** A client learns any other final refusal by repeating its request. Before apply rules 6 or rule version 3, that includes the
+**Cost:** A client learns any other final refusal by repeating its request. Before apply rules 6, that includes the
 refusal of a pending request.
 
 **Test:** `TestGetRequestDoesNotApplyAFinalRefusalToOtherContents`.

@@ -19,8 +19,8 @@ func makeRefusalRowKey(key RequestKey) []byte {
 	return codec.AppendString([]byte{tableRefusals}, string(key))
 }
 
-// makeUsedUpIDRowKey returns the key of a second row of a deferred request's refusal that can have no shared entry. Like
-// such an entry, that row refuses other contents under the id.
+// makeUsedUpIDRowKey returns the key of a second row of a deferred request's refusal that can have no shared entry.
+// Like such an entry, that row refuses other contents under the id.
 func makeUsedUpIDRowKey(key RequestKey) []byte { return append(makeRefusalRowKey(key), 0) }
 
 func findUsedUpID(rows contract.Reader, key RequestKey) (state RequestState, isUsedUp bool) {

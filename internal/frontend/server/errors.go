@@ -87,7 +87,8 @@ func newTransactionStatus(code codes.Code, err error) *status.Status {
 			break
 		}
 	}
-	return newDetailedStatus(&nerovav1.Error{Code: uint32(code), Message: err.Error(), InvalidTransactions: invalid[:count]})
+	details := &nerovav1.Error{Code: uint32(code), Message: err.Error(), InvalidTransactions: invalid[:count]}
+	return newDetailedStatus(details)
 }
 
 // describeError returns err as it appears in a Reply or an HTTP body.
