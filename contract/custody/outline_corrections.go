@@ -1,9 +1,14 @@
 package custody
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+)
 
-// This file leaves out the corrections of a movement or a remark that later ones have replaced. It keeps those of a
-// holder change, because each of them can move the start of a neighbouring custody.
+// This file leaves out the corrections that later ones have replaced, for the events that one company corrects alone: a
+// movement, a remark and a registration.
 
 // maxUnfilteredCorrectionCount corrections of one event are read without a filter.
 const maxUnfilteredCorrectionCount = 4
@@ -78,8 +83,45 @@ func (r *HistoryReader) readCorrectionEffect(number string, index uint64) (corre
 	return effect, nil
 }
 
+// selectRegistrationCorrections is selectCorrections for a registration, whose time can limit the start of later
+// custodies. boundaries has the ascending indexes of the other entries that move such a start. Between two of them,
+// those custodies only follow the registration to its earliest time.
+func (r *HistoryReader) selectRegistrationCorrections(
+	number string, corrections []*outlineRow, boundaries []uint64, isSelected map[uint64]bool,
+) error {
+	for len(corrections) > 0 {
+		run := corrections
+		if position, _ := slices.BinarySearch(boundaries, run[0].index); position < len(boundaries) {
+			run = run[:sort.Search(len(run), func(other int) bool { return run[other].index > boundaries[position] })]
+		}
+		corrections = corrections[len(run):]
+		earliest := slices.MinFunc(run, func(a, b *outlineRow) int {
+			return cmp.Compare(a.getCorrectedTime(), b.getCorrectedTime())
+		})
+		isSelected[run[0].index], isSelected[earliest.index] = true, true
+		if err := r.selectCorrections(number, run, isSelected); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getCorrectedTime returns the effective time that the correction gives its event, or math.MaxInt64 if it has none.
+func (r *outlineRow) getCorrectedTime() int64 {
+	if r.eventTime == 0 {
+		return math.MaxInt64
+	}
+	return getEffectiveTime(r.eventTime, r.commitTime)
+}
+
 // selectCorrections adds to isSelected those of corrections that decide their event. They are oldest first.
 func (r *HistoryReader) selectCorrections(number string, corrections []*outlineRow, isSelected map[uint64]bool) error {
+	if len(corrections) <= maxUnfilteredCorrectionCount {
+		for _, row := range corrections {
+			isSelected[row.index] = true
+		}
+		return nil
+	}
 	isSelected[corrections[len(corrections)-1].index] = true
 	var later correctionEffect
 	// timeChange is the oldest of the last corrections with equal times.

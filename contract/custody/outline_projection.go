@@ -10,15 +10,23 @@ import (
 // This file selects the entries that decide a query from an Outline. Project alone interprets them.
 
 // projectSelection projects the entries in isSelected and the holder changes in rows, with the entries in rows that
-// amend one of those. It also returns all corrections of each movement and remark, of which it can leave some out.
+// amend one of those. It also returns all corrections of each registration, movement and remark, of which it can leave
+// some out.
 func (r *HistoryReader) projectSelection(
 	number string, rows []outlineRow, isSelected map[uint64]bool,
 ) (_ *Projection, corrections map[uint64][]*outlineRow, _ error) {
 	corrections = map[uint64][]*outlineRow{}
+	var boundaries []uint64
+	isRegistration := map[uint64]bool{}
 	for position := range rows {
 		row := &rows[position]
+		if row.action.IsHolderChange() || row.kind == KindConfirmCorrection {
+			boundaries = append(boundaries, row.index)
+		}
 		earlier, isFiltered := corrections[row.reference]
 		switch {
+		case row.action == ActionRegistered:
+			isSelected[row.index], isRegistration[row.index], corrections[row.index] = true, true, nil
 		case row.action == ActionMoved || row.action == ActionRemarked:
 			if isSelected[row.index] {
 				corrections[row.index] = nil
@@ -30,12 +38,14 @@ func (r *HistoryReader) projectSelection(
 			isSelected[row.index] = true
 		}
 	}
-	for _, eventCorrections := range corrections {
-		if len(eventCorrections) <= maxUnfilteredCorrectionCount {
-			for _, row := range eventCorrections {
-				isSelected[row.index] = true
-			}
-		} else if err := r.selectCorrections(number, eventCorrections, isSelected); err != nil {
+	for index, eventCorrections := range corrections {
+		var err error
+		if isRegistration[index] {
+			err = r.selectRegistrationCorrections(number, eventCorrections, boundaries, isSelected)
+		} else {
+			err = r.selectCorrections(number, eventCorrections, isSelected)
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 	}

@@ -46,6 +46,26 @@ func describeChanges(t *testing.T, reader *HistoryReader, entry *HistoryEntry, h
 	return changes
 }
 
+// requireOutlinedReads compares the outlined summary and changes of each entry, in random order, with the whole history.
+func (s scenario) requireOutlinedReads(t *testing.T, random *rand.Rand, seed uint64) {
+	var entries []HistoryEntry
+	for _, record := range s.readProjection().Records {
+		entries = append(entries, record.HistoryEntry)
+	}
+	outlined, holderIndex := s.newHistoryReader(), s.getContainer().HolderIndex
+	outlined.SetOutline(&Outline{}, s.getContainer().LastIndex)
+	for _, position := range random.Perm(len(entries)) {
+		entry := &entries[position]
+		summary, err := outlined.ReadSummary(number, entry.Index)
+		require.NoError(t, err)
+		require.Equal(t, Project(entries[:position+1], s.getClock()).GetSummary(), summary, "seed %d", seed)
+		if entry.MayChangeEvents(carrier) {
+			require.Equal(t, describeChanges(t, s.newHistoryReader(), entry, holderIndex),
+				describeChanges(t, outlined, entry, holderIndex), "seed %d, entry %d", seed, entry.Index)
+		}
+	}
+}
+
 func TestOutlinedReadsAgreeWithTheWholeHistory(t *testing.T) {
 	forEachRuleVersion(t, func(t *testing.T, first scenario) {
 		for seed := range uint64(25) {
@@ -57,22 +77,7 @@ func TestOutlinedReadsAgreeWithTheWholeHistory(t *testing.T) {
 					s.executeMovementStep(random)
 				}
 			}
-			var entries []HistoryEntry
-			for _, record := range s.readProjection().Records {
-				entries = append(entries, record.HistoryEntry)
-			}
-			outlined, holderIndex := s.newHistoryReader(), s.getContainer().HolderIndex
-			outlined.SetOutline(&Outline{}, s.getContainer().LastIndex)
-			for _, position := range random.Perm(len(entries)) {
-				entry := &entries[position]
-				summary, err := outlined.ReadSummary(number, entry.Index)
-				require.NoError(t, err)
-				require.Equal(t, Project(entries[:position+1], s.getClock()).GetSummary(), summary, "seed %d", seed)
-				if entry.MayChangeEvents(carrier) {
-					require.Equal(t, describeChanges(t, s.newHistoryReader(), entry, holderIndex),
-						describeChanges(t, outlined, entry, holderIndex), "seed %d, entry %d", seed, entry.Index)
-				}
-			}
+			s.requireOutlinedReads(t, random, seed)
 		}
 	})
 }
@@ -139,8 +144,59 @@ func TestFeedReadsFewEntriesForEachCorrectionOfARegistration(t *testing.T) {
 		s.Time += time.Minute.Milliseconds()
 		indexes[position], _ = s.commit(carrier, s.newCorrection(registrationIndex, Event{Remark: "dent"}))
 	}
+	require.Less(t, s.countFeedReads(t, indexes), 15*len(indexes))
+}
+
+func TestFeedReadsFewEntriesForEachNewTimeOfARegistration(t *testing.T) {
+	s, indexes := newScenario(t), make([]uint64, 200)
+	registrationIndex := s.getContainer().HolderIndex
+	s.commit(carrier, newHandoff(port, s.newDatedEvent(2)))
+	s.commit(port, newHandoff(carrier, s.newDatedEvent(1)))
+	for position := range indexes {
+		s.Time += time.Minute.Milliseconds()
+		event := Event{Time: s.getTimeBefore(time.Duration(position%2*position) * time.Hour)}
+		indexes[position], _ = s.commit(carrier, s.newCorrection(registrationIndex, event))
+	}
+	require.Less(t, s.countFeedReads(t, indexes), 30*len(indexes))
+}
+
+func TestFeedReadsFewEntriesForEachConfirmedCorrectionOfATransfer(t *testing.T) {
+	s, indexes := newScenario(t), make([]uint64, 200)
+	s.commit(carrier, newHandoff(port, Event{}))
+	for position := range indexes {
+		proposalIndex, _ := s.commit(port, Operation{Kind: KindCorrect, Event: Event{Remark: "dent"}})
+		indexes[position], _ = s.commit(carrier, Operation{Kind: KindConfirmCorrection, Reference: proposalIndex})
+	}
 	readCount := s.countFeedReads(t, indexes)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, readCount, 15*len(indexes)) })
+}
+
+// The transfers are dated before the registration and each other, so that their custodies limit one another.
+func TestOutlinedReadsAgreeForAnOftenCorrectedRegistration(t *testing.T) {
+	for seed := range uint64(60) {
+		s, random := newScenario(t), rand.New(rand.NewPCG(seed, 3))
+		registrationIndex := s.getContainer().HolderIndex
+		drawEvent := func() Event {
+			if random.IntN(5) == 0 {
+				return Event{Voyage: fmt.Sprint("V", random.IntN(100))}
+			}
+			return Event{Time: s.getTimeBefore(time.Duration(random.IntN(12)-2) * 30 * time.Second)}
+		}
+		for range 4 {
+			for range random.IntN(14) {
+				s.Time += int64(random.IntN(4)/3) * 30_000
+				s.execute(carrier, s.newCorrection(registrationIndex, drawEvent()))
+			}
+			if container := s.getContainer(); container.TransferIndex != 0 && random.IntN(3) == 0 {
+				index, _ := s.execute(container.Holder, Operation{Kind: KindCorrect, Event: drawEvent()})
+				s.execute(container.PreviousHolder, Operation{Kind: KindConfirmCorrection, Reference: index})
+			} else {
+				s.execute(container.Holder, newHandoff(companies[random.IntN(len(companies))], drawEvent()))
+				s.execute(s.getContainer().Holder, newMovement(drawEvent()))
+			}
+		}
+		s.requireOutlinedReads(t, random, seed)
+	}
 }
 
 // executeRandomCorrection sets or clears some fields of the event at index. Half of the corrections are encrypted.
