@@ -67,6 +67,10 @@ func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys [
 	keyring := p.query.GetProgress().Keyring
 	for position, source := range sources {
 		if !source.Operation.Envelope.IsPresent() {
+			// The contract requires a key. The recipient ignores that of the first source, which is not encrypted.
+			if len(keys) == 0 && hasSealedDetails(&source) {
+				keys = append(keys, custody.DisclosedKey{Index: sources[0].Index})
+			}
 			continue
 		}
 		key, err := p.source.OpenDetails(&source)

@@ -209,13 +209,26 @@ var disclosureCases = map[string]func(s *scenario){
 		require.Empty(s.t, results[0].Code+results[1].Code)
 		require.Equal(s.t, "dent", s.getEvent(customs, results[0]).Remark)
 	},
+	"disclosure includes the only encrypted entry of its own request": func(s *scenario) {
+		s.startAtPort()
+		movement := s.commit(port, client.Movement(&client.Custody{EventType: "GTIN"}))
+		s.commit(port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
+		require.Equal(s.t, []string{"S2"}, s.getEvent(rival, movement).Seals)
+		require.Equal(s.t, []string{"S2"}, s.listChangedSeals(rival, movement.Position))
+		s.requireReaders(s.commit(port, newSealCorrection(movement.Position)), port, carrier, rival)
+	},
 	"rejected disclosure omits a correction of its own request": func(s *scenario) {
 		s.startAtPort()
-		movement := s.commit(port, client.Movement(&client.Custody{Remark: "dent", Visibility: "public"}))
-		correction := client.Correct(&client.Custody{Reference: movement.Position, Remark: "hole", Visibility: "parties"})
-		results := s.submit(port, correction, newDisclosure(movement, rival))
-		require.Equal(s.t, []string{"", custody.CodeNotDisclosable}, []string{results[0].Code, results[1].Code})
-		s.requireReaders(results[0], port)
+		movement := s.commit(port, newMovement("GTIN", 2))
+		s.commit(port, newHandoff(customs, 3))
+		transactions := slices.Repeat([]*nerovav1.Transaction{newMovement("INSP", 0)}, custody.DisclosureAllowance)
+		for index, inspection := range s.submit(customs, transactions...) {
+			transactions[index] = newDisclosure(inspection, carrier)
+		}
+		s.commit(port, transactions...)
+		results := s.submit(port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
+		require.Equal(s.t, []string{"", custody.CodeTooManyEntries}, []string{results[0].Code, results[1].Code})
+		s.requireReaders(results[0], port, carrier)
 	},
 	"default correction omits the recipient of a former reader": func(s *scenario) {
 		s.startAtPort()
