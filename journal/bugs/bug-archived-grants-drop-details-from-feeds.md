@@ -12,4 +12,4 @@ ends after 32 archive reads. Other queries keep the old limit, since they can be
 4 million entries earlier causes one archive read for each entry, as it already could by changing as many old containers.
 Rejecting distant references under rule version 5 would also reject an honest request after a long outage.
 
-**Tests.** `TestFeedReadsAThousandArchivedGrantsOfOneSender`, `TestFeedLimitsOnlyTheReferencesToMissingGrants`.
+**Tests.** `TestFeedDecryptsThousandsOfEntriesWithArchivedGrants`, `TestFeedLimitsOnlyTheReferencesToMissingGrants`.

@@ -74,11 +74,32 @@ func TestDisclosuresDoNotUseTheLimitOnDistantGrants(t *testing.T) {
 	require.True(t, isAvailable)
 }
 
-func TestFeedReadsAThousandArchivedGrantsOfOneSender(t *testing.T) {
-	entry, err := openDistantEntries(&groupkey.Opener{Company: receiver},
-		groupkey.Chain{ReadEntry: readEmptyEntry, IsRetried: func(error) bool { return true }})
+// The entries exceed every limit on distant reads, and each has its grant at another index.
+func TestFeedDecryptsThousandsOfEntriesWithArchivedGrants(t *testing.T) {
+	const entryCount = 2500
+	f := newFixture(t)
+	request, payloads := f.sealRequest(1, sender, receiver)
+	payload, err := request.AppendSealed(nil, distantIndex/2, &handoff, []string{sender, receiver})
 	require.NoError(t, err)
-	require.NotEqual(t, custody.AccessUnavailable, entry.Access)
+	indexes, readEntry := f.executePayloads(sender, payloads[0], payload), f.GetEntryFunc(contract.Shared)
+	stored, err := readEntry(indexes[1])
+	require.NoError(t, err)
+	keys, readCount := []*ecdh.PrivateKey{consortiumtest.NewEncryptionKey(receiver)}, 0
+	opener := groupkey.Opener{
+		Consortium: f.Consortium.ID, Company: receiver, LoadKeys: func() []*ecdh.PrivateKey { return keys },
+	}
+	chain := groupkey.Chain{
+		ReadEntry: func(uint64) (ledger.Entry, error) { return readEntry(indexes[0]) },
+		IsRetried: func(error) bool { return true }, CountArchiveRead: func() { readCount++ },
+	}
+	for offset := range uint64(entryCount) {
+		entry, err := custody.DecodeEntry(distantIndex+offset, &stored)
+		require.NoError(t, err)
+		_, err = opener.Open(chain, &entry)
+		require.NoError(t, err)
+		require.Equal(t, custody.AccessDecrypted, entry.Access, offset)
+	}
+	require.Equal(t, entryCount, readCount)
 }
 
 func TestFeedLimitsOnlyTheReferencesToMissingGrants(t *testing.T) {
