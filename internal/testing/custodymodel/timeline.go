@@ -98,8 +98,8 @@ func (t *Timeline) hasLimitedTime() bool {
 	return slices.ContainsFunc(t.custodies, func(current *custody) bool { return current.start != current.arrival.Time })
 }
 
-// JudgeMove returns the verdict on move, and completes its readers, which a rejected entry has too. unwritten are the
-// moves of the same request before it.
+// JudgeMove returns the verdict on move, and completes its readers. A movement that a hold blocks has the giver among
+// them only under rule version 2. unwritten are the moves of the same request before it.
 func (t *Timeline) JudgeMove(move *Move, unwritten []*Move) Verdict {
 	last := t.getLastCustody()
 	var isValid bool
@@ -118,7 +118,7 @@ func (t *Timeline) JudgeMove(move *Move, unwritten []*Move) Verdict {
 			// A transfer of the same request has no proof yet, which only rule version 3 can do without.
 			isCautious = isCautious || (slices.Contains(unwritten, t.custodies[index+1].arrival) && !t.HasRuleVersion3)
 		}
-		if found != nil {
+		if isValid || (found != nil && !t.HasRuleVersion3) {
 			move.Readers = append(move.Readers, found.arrival.GetGiver())
 		}
 	}
