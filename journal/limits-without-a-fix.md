@@ -25,6 +25,10 @@ It ended the leak, except for the default correction of a public event. Then 32 
 because the giver could no longer send their keys (`TestOtherReadersSendThePendingDisclosuresOfARemovedCompany`). Losing committed details is worse, so we undid it.
 A [blocked operation](bugs/bug-blocked-operation-reaches-unnamed-readers.md) no longer reaches them.
 
+**A copy keeps a summary of 0.4.0 until rule version 5** (`TestFeedReplacesASummaryThatAnEarlierReleaseGave`). In one run a reader has the cursor `shared:N` from a
+node of 0.4.0, and a wrong summary. In another it has that position from an upgraded node's list, as the manual tells it to start, and a right one. The call and the ledger are equal, and the
+second reader must get no change that no entry has made. Only an entry can therefore repeat the summaries, and the start of rule version 5 is the first that no node of 0.4.0 serves.
+
 **A rebooted bare majority waits** (`TestRebootedBareMajorityElectsALeader`). This breaks the promise that a company with a
 majority keeps committing. Take five nodes, of which 1 and 2 are down. In one run, 3, 4 and 5 have merely rebooted. In another, 1, 2 and 3
 acknowledged a write, and 3 was then restored from an earlier copy. The three disks hold the same bytes in both runs, so any rule that commits

@@ -46,7 +46,7 @@ func describeChanges(t *testing.T, reader *HistoryReader, entry *HistoryEntry, h
 	return changes
 }
 
-// requireOutlinedReads compares the outlined summary and changes of each entry, in random order, with the whole history.
+// requireOutlinedReads compares the outlined reads of each entry, in random order, with the whole history.
 func (s scenario) requireOutlinedReads(t *testing.T, random *rand.Rand, seed uint64) {
 	var entries []HistoryEntry
 	for _, record := range s.readProjection().Records {

@@ -7,7 +7,7 @@ transactions, and cannot split a batch that is refused after it has timed out as
 
 **Cause.** An entry of the same request has no index or key yet, so the disclosure could not include it.
 
-**Fix.** The node encrypts that entry for the disclosure's recipient instead, unless it predicts that the disclosure fails. The disclosure is
-`not_disclosable` if the event has no encrypted entry yet.
+**Fix.** The node encrypts that entry for the disclosure's recipient instead, unless it predicts that the disclosure fails. If the event has no
+encrypted entry yet, the disclosure has a zero key of its unencrypted one, because the contract requires a key.
 
-**Tests.** Three cases of `TestDisclosuresAddOneReaderOfOneEvent`, which end in "of its own request".
+**Tests.** Four cases of `TestDisclosuresAddOneReaderOfOneEvent`, which end in "of its own request".

@@ -10,8 +10,12 @@
 those that decide the access and the time's limit. An unreadable correction is examined again once its container has changed.
 Cost: an outline takes 80 more bytes for each such correction, and is dropped when a key is installed.
 
-**Still open** for a registration or a transfer: each correction of it moves the starts of its neighbours, so the result depends on all of them.
+The time of a registration also limits the starts of later custodies. Those only follow it to its earliest time until another custody changes, so
+for each such run of corrections a query also reads the first and the earliest.
+
+**Still open** for a transfer, whose corrections and repetitions need the other party. Each can move the starts of both neighbours, and a query reads every holder change since its subject.
 A limit on corrections under rule version 5 would bound that, but would refuse valid imports, and leave the cost of long custodies.
 
-**Tests.** `TestFeedReadsFewEntriesForEachCorrectionOfOneEvent`, `TestOutlinedReadsAgreeForOftenCorrectedEvents`; open:
-`TestFeedReadsFewEntriesForEachCorrectionOfARegistration`.
+**Tests.** `TestFeedReadsFewEntriesForEachCorrectionOfOneEvent`, `TestOutlinedReadsAgreeForOftenCorrectedEvents`,
+`TestFeedReadsFewEntriesForEachCorrectionOfARegistration`, `TestFeedReadsFewEntriesForEachNewTimeOfARegistration`, `TestOutlinedReadsAgreeForAnOftenCorrectedRegistration`; open:
+`TestFeedReadsFewEntriesForEachConfirmedCorrectionOfATransfer`.
