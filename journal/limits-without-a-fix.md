@@ -164,15 +164,10 @@ node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.m
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
 at that entry, but the other node has only a later state, and its chain holds no request ids. Neither node deletes anything while it waits.
 
-**A private block that no node has stops the archive and the history index** (`TestSegmentsAfterALostBlockAreArchived`,
-`TestIndexIsBuiltPastALostBlock`, `TestDiscardedStorageWithALostBlockInItsActivePrivateSegmentCanBeRestored`). We made backups and restores
-accept such a sealed segment. We then built an archiver and an index that skip the damage. Each passed its test, and we undid both.
-A catch-up takes an archived segment as proof that all earlier ones are archived. After the skip, a new node's copy left out the damaged segment,
-which the archive lacked too, so replacing the nodes would delete its intact blocks. Nodes of 0.2.0 copy in the same way.
-The index listed 2,948 of a record's 3,000 versions without an error, and still did after the block was repaired. It would need to store its gaps, which is a
-new format, and the oldest page of every record's history would still fail.
-An active segment has no index of its blocks, so a copy of it cannot be verified past the loss. A restore could store it unverified, but the other nodes could
-not copy that ledger, and the company needs a majority of copies before it commits the entries that would seal the segment. That was not built.
+**A lost block of the active segment stops copies** (`TestLedgerWithALostBlockInItsActiveSegmentCanBeCopied`). We made the archive, the index and a restore
+[go on past a lost block](bugs/bug-lost-block-stops-archive-index-and-restore.md). A restore seals the segment, which it can because all other nodes then copy its ledger.
+A running node cannot: with other segment boundaries, it could no longer exchange blocks with the others. A copy that accepted the damage would make a lagging node
+trim a log that may be the last holder of those entries. What is left to try is a log record at which all nodes seal.
 
 **A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
 [third file in another directory](bugs/bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the

@@ -21,7 +21,7 @@ func IsDiscarded(fs vfs.FS, path string) bool {
 }
 
 // CloneDiscarded is Clone for the discarded storage in source. It replaces lost state files through rebuild. It keeps
-// a sealed segment that has lost a block, and reports it to options.OnSegmentDamage.
+// a segment that has lost a block, and reports it to options.OnSegmentDamage.
 func CloneDiscarded(
 	ctx context.Context, fs vfs.FS, source, directory string, options Options, rebuild RebuildFunc,
 ) error {
@@ -54,6 +54,9 @@ func (l layout) completeDiscardedCopy(ctx context.Context, options Options, rebu
 			return fmt.Errorf("%s chain: %w", id, err)
 		}
 	}
+	if err := l.sealDamagedActiveSegment(original.Inventory, options); err != nil {
+		return fmt.Errorf("%s chain: %w", PrivateChain, err)
+	}
 	options.IsLostAtSource = func(ChainID, uint64) bool { return options.OnLostSegment != nil }
 	incoming, err := BeginIncoming(ctx, l.fs, l.directory, original.Inventory, options)
 	if err == nil {
@@ -71,6 +74,29 @@ func (l layout) completeDiscardedCopy(ctx context.Context, options Options, rebu
 		return err
 	}
 	return errors.Join(Install(l.fs, l.directory), l.fs.RemoveAll(l.getPath(copyName)))
+}
+
+// sealDamagedActiveSegment changes the private chain in copyName, and its inventory, so that the segment counts as a
+// sealed one with a lost block. As for those, the loss of every block needs Options.OnLostSegment.
+func (l layout) sealDamagedActiveSegment(inventory *Inventory, options Options) error {
+	files, manifest := chain.Files{FS: l.fs, Directory: l.getChainPath(copyName, PrivateChain)}, inventory.Manifest
+	kind, err := files.CheckActiveSegment(manifest.Marks[PrivateChain])
+	if err != nil || kind == chain.ActiveIntact {
+		return err
+	}
+	if kind == chain.ActiveLost && options.OnLostSegment == nil {
+		return fmt.Errorf("%w: the active segment has no intact block; --accept-lost-segments restores the other entries",
+			ErrDamaged)
+	}
+	segment, mark, err := files.SealActiveSegment(manifest.Marks[PrivateChain])
+	if err != nil {
+		return err
+	}
+	inventory.Segments[PrivateChain] = append(inventory.Segments[PrivateChain],
+		SegmentSize{Segment: segment, Size: files.GetFileBytes(segment.Number)})
+	inventory.Manifest, err = NewManifest(
+		manifest.State.WithMetadata(int(PrivateChain), encodeLaneMetadata(mark, manifest.Metadata[PrivateChain])))
+	return err
 }
 
 func (i *Incoming) copyLocalSegments(ctx context.Context) (err error) {

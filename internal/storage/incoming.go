@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sort"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +27,8 @@ type Incoming struct {
 	layout    layout
 	options   Options
 	inventory *Inventory
-	// firstLocal is the number of leading segments that stay in the archive.
-	firstLocal [chainCount]uint64
+	// required and skipped divide the sealed segments into those that the copy holds, and those that stay in the archive.
+	required, skipped [chainCount][]SegmentSize
 	// localMarks holds the marks of each local storage whose manifest is readable, by its name.
 	localMarks map[string][chainCount]*chain.Mark
 	// isArchiveDown reports that CanSkipSegment has met an outage, after which it sends no request.
@@ -53,9 +52,16 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 		}
 		incoming.chains[id], err = chain.BeginCopy(fs, incoming.layout.getChainPath(incomingName, id),
 			inventory.Manifest.Marks[id], inventory.listSegments(id), options.GetSalt(id))
-		incoming.firstLocal[id] = countSkippedSegments(ctx, id, inventory.Segments[id], options)
 		if err != nil {
 			return nil, fmt.Errorf("%s chain: %w", id, err)
+		}
+		isSkipped := findSkippedSegments(ctx, id, inventory.Segments[id], options)
+		for number, segment := range inventory.Segments[id] {
+			if isSkipped[number] {
+				incoming.skipped[id] = append(incoming.skipped[id], segment)
+			} else {
+				incoming.required[id] = append(incoming.required[id], segment)
+			}
 		}
 	}
 	stateDirectory := incoming.layout.getStateDirectory(incomingName)
@@ -73,45 +79,68 @@ func (i *Inventory) listSegments(id ChainID) []chain.Segment {
 	return segments
 }
 
-// archiveQueryTimeout keeps a slow archive from delaying a copy.
-const archiveQueryTimeout = 3 * time.Second
+const (
+	// archiveQueryTimeout keeps a slow archive from delaying a copy. A listing gets listedSegmentTimeout for each segment.
+	archiveQueryTimeout  = 3 * time.Second
+	listedSegmentTimeout = time.Millisecond
+)
 
-// countSkippedSegments returns how many leading segments the copy leaves to archive. Segments are archived in order,
-// so the last of them stands for all.
-func countSkippedSegments(ctx context.Context, id ChainID, segments []SegmentSize, options Options) uint64 {
-	archive, recentBytes := options.Archives[id], options.RecentBytes
+// findSkippedSegments reports for each of segments whether the copy leaves it to the archive. The archive can lack any
+// of them, because a damaged one is not uploaded.
+func findSkippedSegments(ctx context.Context, id ChainID, segments []SegmentSize, options Options) (isSkipped []bool) {
+	archive, isSkipped := options.Archives[id], make([]bool, len(segments))
 	if archive == nil {
-		return 0
+		return isSkipped
 	}
-	ctx, cancel := context.WithTimeout(ctx, archiveQueryTimeout)
-	defer cancel()
-	movedCount := 0
+	startTime, movedCount := time.Now(), 0
 	for movedCount < len(segments) && segments[movedCount].Size == 0 {
+		isSkipped[movedCount] = true
 		movedCount++
 	}
+	lookupContext, cancelLookup := context.WithTimeout(ctx, archiveQueryTimeout)
+	defer cancelLookup()
 	// While the archive is down, the source could not supply the segments that it has moved there either.
-	if movedCount > 0 && errors.Is(archive.FindSegment(ctx, segments[movedCount-1].Segment), chain.ErrNotArchived) &&
+	if movedCount > 0 &&
+		errors.Is(archive.FindSegment(lookupContext, segments[movedCount-1].Segment), chain.ErrNotArchived) &&
 		(options.IsLostAtSource == nil || !options.IsLostAtSource(id, segments[movedCount-1].Number)) {
-		return 0
+		return make([]bool, len(segments))
 	}
-	older := segments[movedCount:]
-	for keptBytes := int64(0); len(older) > 0 && (recentBytes == 0 || keptBytes < recentBytes); {
-		keptBytes += older[len(older)-1].Size
-		older = older[:len(older)-1]
+	candidates := listOlderSegments(segments[movedCount:], options.RecentBytes)
+	if len(candidates) == 0 || lookupContext.Err() != nil {
+		return isSkipped
 	}
-	isUnavailable := func(index int) bool { return archive.FindSegment(ctx, older[index].Segment) != nil }
-	return uint64(movedCount + sort.Search(len(older), isUnavailable))
+	ctx, cancel := context.WithDeadline(ctx,
+		startTime.Add(archiveQueryTimeout+time.Duration(len(candidates))*listedSegmentTimeout))
+	defer cancel()
+	missing, err := archive.ListMissingSegments(ctx, candidates)
+	for _, segment := range candidates {
+		isSkipped[segment.Number] = err == nil
+	}
+	for _, segment := range missing {
+		isSkipped[segment.Number] = false
+	}
+	return isSkipped
+}
+
+// listOlderSegments omits the newest files of segments, up to recentBytes. A value of 0 omits all files.
+func listOlderSegments(segments []SegmentSize, recentBytes int64) (older []chain.Segment) {
+	var keptBytes int64
+	for _, segment := range slices.Backward(segments) {
+		if segment.Size > 0 && (recentBytes == 0 || keptBytes < recentBytes) {
+			keptBytes += segment.Size
+		} else {
+			older = append(older, segment.Segment)
+		}
+	}
+	slices.Reverse(older)
+	return older
 }
 
 // ListRequiredSegments returns the sealed segments that the copy must hold locally.
-func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize {
-	return i.inventory.Segments[id][i.firstLocal[id]:]
-}
+func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize { return i.required[id] }
 
 // ListSkippedSegments returns the sealed segments that the copy leaves to the archive.
-func (i *Incoming) ListSkippedSegments(id ChainID) []SegmentSize {
-	return i.inventory.Segments[id][:i.firstLocal[id]]
-}
+func (i *Incoming) ListSkippedSegments(id ChainID) []SegmentSize { return i.skipped[id] }
 
 // CanSkipSegment looks up one of ListSkippedSegments, and reads it if the copy would replace a local file of it. If the
 // archive has lost it, the result is false, and the caller must store it. In an outage, it keeps the local file.
@@ -270,7 +299,16 @@ func (i *Incoming) WriteStateFile(descriptor blob.Descriptor, source io.Reader) 
 
 func (i *Incoming) finishChains(ctx context.Context) error {
 	for _, id := range ChainIDs {
-		if err := i.chains[id].Finish(ctx, i.firstLocal[id]); err != nil {
+		var firstLocal uint64
+		if skipped := i.skipped[id]; len(skipped) > 0 {
+			firstLocal = skipped[len(skipped)-1].Number + 1
+		}
+		for _, segment := range i.required[id] {
+			if segment.Number < firstLocal {
+				i.chains[id].KeepArchivedSegment(segment.Number)
+			}
+		}
+		if err := i.chains[id].Finish(ctx, firstLocal); err != nil {
 			return fmt.Errorf("%s chain: %w", id, err)
 		}
 	}

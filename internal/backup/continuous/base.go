@@ -159,8 +159,9 @@ func (r *Repository) uploadChain(
 		if segment.Size == 0 {
 			continue
 		}
-		// A corrupt segment is not skipped: a catch-up takes an archived segment as proof that all earlier ones are.
-		if err := r.segments[id].CopySegment(ctx, source, segment.Segment); err != nil {
+		// The check reports a damaged segment as missing, and pruning keeps an earlier base that can rebuild it.
+		err := r.segments[id].CopySegment(ctx, source, segment.Segment)
+		if err != nil && !errors.Is(err, archive.ErrSourceDamaged) {
 			return storedFile{}, fmt.Errorf("segment %d: %w", segment.Number, err)
 		}
 	}

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/backup/continuous/continuoustest"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -191,6 +193,30 @@ func TestLostSegmentNeedsTheOperatorsConsent(t *testing.T) {
 		require.NoError(c, c.store.FS.Remove(getLast(c.listPaths("private"))))
 		_, _, err := c.restoreLedger(Target{})
 		require.ErrorContains(c, err, "--accept-lost-segments")
+		c.onLostSegment = func(storage.ChainID, uint64, error) {}
+		c.requireRestoreEndsWith(last, Target{})
+	})
+}
+
+func TestBaseBackupIsMadeDespiteALostBlock(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		destination := c.newDestination()
+		node := &testNode{replica: c.openReplica(destination), store: &faultyStore{Store: c.store}, fs: vfs.NewMem()}
+		node.Node = continuoustest.NewNode(node.replica)
+		require.NoError(c, node.replica.ActivateLatestRules())
+		node.SetRole(follower, "leader")
+		c.startUploader(node)
+		c.commitWrites(20, 0, node)
+		path := destination.Directory + "/current/private/0000000000.segment"
+		contents := c.readFileFrom(destination.FS, path)
+		contents[len(contents)/2] ^= 1
+		require.NoError(c, durable.WriteBytes(destination.FS, path, contents))
+
+		node.SetRole(leader, "self")
+		last := getLast(c.commitWrites(3, time.Second, node))
+		_, _, err := c.restoreLedger(Target{})
+		require.ErrorContains(c, err, "--accept-lost-segments")
+		require.ErrorContains(c, node.uploader.GetStatus().Err, "lacks 1 of the private chain's segments")
 		c.onLostSegment = func(storage.ChainID, uint64, error) {}
 		c.requireRestoreEndsWith(last, Target{})
 	})

@@ -190,6 +190,13 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 
 // isLostAtSource reports whether the snapshot's source responds that its archive lacks the segment id.
 func (j *fetchJob) isLostAtSource(ctx context.Context, id segmentID) bool {
+	ignoreCopy := func(io.Reader) error { return nil }
+	return j.failsAtSource(ctx, request{kind: requestSegment, segment: id}, chain.ErrNotArchived, ignoreCopy)
+}
+
+// failsAtSource reports whether the snapshot's source refuses sent with cause, or sends a file for which checkCopy
+// returns cause.
+func (j *fetchJob) failsAtSource(ctx context.Context, sent request, cause error, checkCopy func(io.Reader) error) bool {
 	if j.snapshot.stream == nil {
 		return false
 	}
@@ -198,9 +205,11 @@ func (j *fetchJob) isLostAtSource(ctx context.Context, id segmentID) bool {
 		return false
 	}
 	defer peer.close()
-	_, err = peer.requestFile(request{kind: requestSegment, segment: id}, func(int) {})
-	// The protocol carries an error only as text.
-	return err != nil && strings.Contains(err.Error(), chain.ErrNotArchived.Error())
+	file, err := peer.requestFile(sent, func(int) {})
+	if err != nil {
+		return strings.Contains(err.Error(), cause.Error()) // The protocol carries an error only as text.
+	}
+	return errors.Is(checkCopy(&remoteCopy{client: j.Client, source: j.snapshot.source, stream: peer, file: file}), cause)
 }
 
 func (j *fetchJob) runWorkers(ctx context.Context) error {
@@ -303,22 +312,9 @@ func (j *fetchJob) keepRemainder(ctx context.Context, segment listedSegment) boo
 
 // isDamagedAtSource reports whether the snapshot's source answers sent with a damaged file, or has lost the file.
 func (j *fetchJob) isDamagedAtSource(ctx context.Context, sent request, segment chain.Segment) bool {
-	if j.snapshot.stream == nil {
-		return false
-	}
-	peer, err := j.dial(ctx, j.snapshot.source)
-	if err != nil {
-		return false
-	}
-	defer peer.close()
-	file, err := peer.requestFile(sent, func(int) {})
-	if err != nil {
-		// The protocol carries an error only as text.
-		return strings.Contains(err.Error(), storage.ErrDamaged.Error())
-	}
-	copied := &remoteCopy{client: j.Client, source: j.snapshot.source, stream: peer, file: file}
-	salt := j.options.Storage.GetSalt(sent.segment.chainID)
-	return errors.Is(chain.VerifySegment(copied, segment, salt), storage.ErrDamaged)
+	return j.failsAtSource(ctx, sent, storage.ErrDamaged, func(copied io.Reader) error {
+		return chain.VerifySegment(copied, segment, j.options.Storage.GetSalt(sent.segment.chainID))
+	})
 }
 
 // keepLeastDamagedSegment compares all copies, since no Repairer will fetch the blocks that a worse one lacks.

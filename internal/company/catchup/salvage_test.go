@@ -12,7 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (n *testNode) discardStorage(t *testing.T) {
@@ -265,7 +264,7 @@ func TestDiscardedStorageWithALostBlockInItsActivePrivateSegmentCanBeRestored(t 
 	node.FlipBit("current/private/0000000000.segment")
 	node.discardStorage(t)
 	err := storage.CloneDiscarded(t.Context(), node.FS, "ledger/discarded-1", "restored", storagetest.GetOptions(), nil)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 // directoryArchive serves the segment files in the directory "archive/private" of fs.

@@ -74,28 +74,26 @@ func scrubChain(ctx context.Context, target *chain.Chain, round uint64, output p
 	if err != nil {
 		return err
 	}
-	firstLocal := slices.Min(append(slices.Collect(maps.Keys(sizes)), sealedCount))
-	err = target.CheckSegment(ctx, firstLocal+round%(sealedCount+1-firstLocal), output)
-	if firstLocal > 0 {
-		err = errors.Join(err, target.CheckSegmentExists(ctx, round%firstLocal))
+	numbers := append(slices.Sorted(maps.Keys(sizes)), sealedCount)
+	err = target.CheckSegment(ctx, numbers[round%uint64(len(numbers))], output)
+	if sealedCount > 0 {
+		err = errors.Join(err, target.CheckSegmentExists(ctx, round%sealedCount))
 	}
-	checkMissingSegments(ctx, target, sizes)
+	checkMissingSegments(ctx, target, sealedCount, sizes)
 	return err
 }
 
-// checkMissingSegments takes the local segments. Archiving removes only a prefix, so the segments that may have been
-// deleted are those after the first local one, and those just before it.
-func checkMissingSegments(ctx context.Context, target *chain.Chain, sizes map[uint64]int64) {
-	sealedCount := target.GetDurableSegmentCount()
-	firstLocal := slices.Min(append(slices.Collect(maps.Keys(sizes)), sealedCount))
-	for number := sealedCount; number > 0 && ctx.Err() == nil; number-- {
-		if _, isLocal := sizes[number-1]; isLocal {
+// checkMissingSegments takes the local segments. Archiving removes the oldest, so it looks for deleted files from the
+// newest segment on, until it finds an archived one that follows no local one.
+func checkMissingSegments(ctx context.Context, target *chain.Chain, sealedCount uint64, sizes map[uint64]int64) {
+	damagedCount := 0
+	for end := sealedCount; end > 0 && damagedCount < maxDamagedCount && ctx.Err() == nil; end-- {
+		if _, isLocal := sizes[end-1]; isLocal {
 			continue
 		}
-		if !errors.Is(target.CheckSegmentExists(ctx, number-1), storage.ErrDamaged) && number <= firstLocal {
-			break
-		}
-		if firstLocal >= number+maxDamagedCount {
+		if errors.Is(target.CheckSegmentExists(ctx, end-1), storage.ErrDamaged) {
+			damagedCount++
+		} else if _, followsLocal := sizes[end-2]; !followsLocal {
 			break
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -100,6 +101,9 @@ func (p *changePage) addVersions(query *replica.Query, key string, end uint64) (
 				return p.formatPosition(index), nil
 			}
 			entry, err := query.GetEntry(contract.Private, index)
+			if errors.Is(err, storage.ErrDamaged) && len(p.records) > 0 { // The next page reports the damage.
+				return p.formatPosition(index), nil
+			}
 			changes, listErr := records.ListChanges(p.progress.Lineages, &entry, index, key)
 			if err := cmp.Or(err, listErr); err != nil {
 				return "", err

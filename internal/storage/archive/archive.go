@@ -15,6 +15,9 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+// ErrSourceDamaged is wrapped by an upload of a segment whose local file is damaged.
+var ErrSourceDamaged = errors.New("the local file awaits repair")
+
 // Archive holds the segments of one chain. It implements chain.Archive.
 type Archive struct {
 	// Cache can be set before the first use.
@@ -48,9 +51,12 @@ func (a *Archive) FindSegment(ctx context.Context, segment chain.Segment) error 
 	return err
 }
 
-// ListMissingSegments returns those of segments that the store does not list.
+// ListMissingSegments implements chain.Archive.
 func (a *Archive) ListMissingSegments(ctx context.Context, segments []chain.Segment) ([]chain.Segment, error) {
-	objects, err := a.store.List(ctx, KeyRange{Directory: a.prefix})
+	if len(segments) == 0 {
+		return nil, nil
+	}
+	objects, err := a.store.List(ctx, KeyRange{Directory: a.prefix, After: fmt.Sprintf("%010d", segments[0].Number)})
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +106,7 @@ func (a *Archive) ReplaceCorruptCopy(ctx context.Context, source *chain.Chain, s
 	err := a.VerifyCopy(ctx, source, segment)
 	switch {
 	case errors.Is(err, chain.ErrNotArchived), errors.Is(err, errOfflineObject):
-		return nil // Only CopySegment adds a segment, so that they are archived in order.
+		return nil // Only CopySegment adds a segment.
 	case errors.Is(err, chain.ErrDamaged):
 		return a.uploadSegment(ctx, source, segment)
 	}
@@ -150,7 +156,9 @@ func (a *Archive) verifyCopyOnce(ctx context.Context, source *chain.Chain, segme
 // uploadSegment uploads and verifies a segment.
 func (a *Archive) uploadSegment(ctx context.Context, source *chain.Chain, segment chain.Segment) (err error) {
 	// A damaged file must not replace the copy that another node has just stored.
-	if err := source.CheckSegment(ctx, segment.Number, io.Discard); err != nil {
+	if err := source.CheckSegment(ctx, segment.Number, io.Discard); errors.Is(err, chain.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrSourceDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	file, err := source.OpenLocalSegment(segment.Number)

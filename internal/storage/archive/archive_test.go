@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -20,7 +22,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const testLocalBytes = 12 << 10
@@ -92,6 +93,13 @@ func (s *faultyStore) GetSize(ctx context.Context, key string) (int64, error) {
 	}
 	s.readCount.Add(1)
 	return s.Store.GetSize(ctx, key)
+}
+
+func (s *faultyStore) List(ctx context.Context, keys KeyRange) ([]ObjectInfo, error) {
+	if s.isDown {
+		return nil, errStoreDown
+	}
+	return s.Store.List(ctx, keys)
 }
 
 func (s *faultyStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
@@ -267,11 +275,17 @@ func TestUnflushedOrDamagedSegmentsStayLocal(t *testing.T) {
 	fixture, archiver := newNode(t, store)
 	fixture.Write(900)
 	require.NoError(t, archiver.MoveSegments(t.Context()))
+	require.Zero(t, store.putCount.Load())
 	fixture.WriteAndFlush(900)
 	fixture.FlipBit("current/private/0000000000.segment")
 	fixture.FlipBit("current/shared/0000000000.segment")
 	require.ErrorIs(t, archiver.MoveSegments(t.Context()), chain.ErrDamaged)
-	require.Zero(t, store.putCount.Load())
+	for _, id := range storage.ChainIDs {
+		segment, err := fixture.Storage.GetChain(id).GetSegment(0)
+		require.NoError(t, err)
+		require.ErrorIs(t, archiver.Archives[id].FindSegment(t.Context(), segment), chain.ErrNotArchived)
+		require.NoError(t, fixture.Storage.GetChain(id).CheckSegmentExists(t.Context(), 0))
+	}
 }
 
 func TestSegmentsAfterALostBlockAreArchived(t *testing.T) {
@@ -281,7 +295,43 @@ func TestSegmentsAfterALostBlockAreArchived(t *testing.T) {
 	_ = archiver.MoveSegments(t.Context()) // It may report the damaged segment.
 	sizes, err := fixture.Storage.Private.ListLocalSegments()
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, sizes, uint64(1)) })
+	require.NotContains(t, sizes, uint64(1))
+	require.Contains(t, sizes, uint64(0))
+}
+
+func TestCopyTakesADamagedSegmentButNotTheArchivedOnesAfterIt(t *testing.T) {
+	for _, localBytes := range []int64{1, 1 << 30} {
+		for number := range uint64(4) {
+			store := newDirectoryStore(t)
+			source, archiver := newNode(t, store)
+			source.WriteAndFlush(900)
+			path := fmt.Sprintf("current/private/%010d.segment", number)
+			source.FlipBit(path)
+			archiver.LocalBytes = localBytes
+			require.ErrorIs(t, archiver.MoveSegments(t.Context()), ErrSourceDamaged)
+			listRequiredNumbers := func() (numbers []uint64) {
+				snapshot, err := source.Storage.CreateSnapshot()
+				require.NoError(t, err)
+				defer snapshot.Close()
+				target, _ := newNode(t, store)
+				target.Options.RecentBytes = 1
+				incoming, err := storage.BeginIncoming(t.Context(), target.FS, storagetest.Directory, &snapshot.Inventory,
+					target.Options)
+				require.NoError(t, err)
+				for _, segment := range incoming.ListRequiredSegments(storage.PrivateChain) {
+					numbers = append(numbers, segment.Number)
+				}
+				return slices.DeleteFunc(numbers, func(listed uint64) bool {
+					return listed == source.Storage.Private.GetDurableSegmentCount()-1
+				})
+			}
+			require.Equal(t, []uint64{number}, listRequiredNumbers())
+
+			source.FlipBit(path) // A repair is followed by the upload.
+			require.NoError(t, archiver.MoveSegments(t.Context()))
+			require.Empty(t, listRequiredNumbers())
+		}
+	}
 }
 
 func TestSegmentsAreNeverRemovedWithoutAnArchive(t *testing.T) {

@@ -38,6 +38,8 @@ type Archiver struct {
 
 	// uploadedCounts holds, for each chain, the number of leading segments that need no upload.
 	uploadedCounts [len(storage.ChainIDs)]uint64
+	// damagedNumbers holds, for each chain, the exceptions from uploadedCounts.
+	damagedNumbers [len(storage.ChainIDs)][]uint64
 	// indexed holds, for each chain, a range of segments whose edges have been requested.
 	indexed [len(storage.ChainIDs)]struct{ start, end uint64 }
 	failure atomic.Pointer[error]
@@ -120,42 +122,53 @@ func compareTotalBytes(a, b *localSegments) int { return cmp.Compare(a.totalByte
 
 // MoveSegments archives segments until the rest fit in LocalBytes. It takes the
 // oldest one of the chain that uses more space. It then uploads the rest, so that
-// a new node need not copy them.
+// a new node need not copy them. A damaged segment stays local, beyond that limit.
+// It causes an error, but does not stop the later ones.
 func (a *Archiver) MoveSegments(ctx context.Context) error {
-	return a.useLocalSegments(ctx, func(ctx context.Context, chains []*localSegments) error {
+	return a.useLocalSegments(ctx, func(ctx context.Context, chains []*localSegments) (damageErr error) {
 		for chains[0].totalBytes+chains[1].totalBytes > a.LocalBytes {
-			if err := a.moveOldestSegment(ctx, slices.MaxFunc(chains, compareTotalBytes)); err != nil {
+			err := a.moveOldestSegment(ctx, slices.MaxFunc(chains, compareTotalBytes))
+			if err != nil && !errors.Is(err, ErrSourceDamaged) {
 				return err
 			}
+			damageErr = cmp.Or(damageErr, err)
 		}
-		return errors.Join(a.uploadSegments(ctx, chains[0]), a.uploadSegments(ctx, chains[1]))
+		return errors.Join(damageErr, a.uploadSegments(ctx, chains[0]), a.uploadSegments(ctx, chains[1]))
 	})
 }
 
+// moveOldestSegment removes that segment from local even if it fails.
 func (a *Archiver) moveOldestSegment(ctx context.Context, local *localSegments) error {
 	number := local.numbers[0]
+	local.numbers, local.totalBytes = local.numbers[1:], local.totalBytes-local.sizes[number]
 	if err := local.archiveSegment(ctx, number, a.Archives[local.id].moveSegment); err != nil {
 		return err
 	}
 	a.Logger.Info("archived a segment", "chain", local.id.String(), "segment", number, "bytes", local.sizes[number])
-	local.numbers, local.totalBytes = local.numbers[1:], local.totalBytes-local.sizes[number]
 	return nil
 }
 
-func (a *Archiver) uploadSegments(ctx context.Context, local *localSegments) error {
-	start, _ := slices.BinarySearch(local.numbers, a.uploadedCounts[local.id])
-	for _, number := range local.numbers[start:] {
-		if err := local.archiveSegment(ctx, number, a.Archives[local.id].CopySegment); err != nil {
+func (a *Archiver) uploadSegments(ctx context.Context, local *localSegments) (damageErr error) {
+	uploadedCount, damagedNumbers := &a.uploadedCounts[local.id], &a.damagedNumbers[local.id]
+	for _, number := range local.numbers {
+		if number < *uploadedCount && !slices.Contains(*damagedNumbers, number) {
+			continue
+		}
+		err := local.archiveSegment(ctx, number, a.Archives[local.id].CopySegment)
+		if err != nil && !errors.Is(err, ErrSourceDamaged) {
 			return err
 		}
-		a.uploadedCounts[local.id] = number + 1
+		*damagedNumbers = slices.DeleteFunc(*damagedNumbers, func(other uint64) bool { return other == number })
+		if err != nil {
+			*damagedNumbers, damageErr = append(*damagedNumbers, number), cmp.Or(damageErr, err)
+		}
+		*uploadedCount = max(*uploadedCount, number+1)
 	}
-	return nil
+	return damageErr
 }
 
-// archiveSegment calls archive for a segment. A catching-up node relies on an archive with a segment having all
-// earlier ones, so a missing predecessor is reported as damage, repaired, and archived by a later pass. It does not
-// stop this one, because the disk would fill up if no node has the predecessor.
+// archiveSegment calls archive for a segment. A missing predecessor is reported as damage, repaired, and archived by a
+// later pass. It does not stop this one, because the disk would fill up if no node has the predecessor.
 func (l *localSegments) archiveSegment(
 	ctx context.Context, number uint64, archive func(context.Context, *chain.Chain, chain.Segment) error,
 ) error {

@@ -63,6 +63,8 @@ type Archive interface {
 	OpenSegment(ctx context.Context, segment Segment) (SegmentFile, error)
 	// FindSegment returns nil if the segment is present, without reading it, or ErrNotArchived.
 	FindSegment(ctx context.Context, segment Segment) error
+	// ListMissingSegments returns those of segments, which are in ascending order, that the archive does not hold.
+	ListMissingSegments(ctx context.Context, segments []Segment) ([]Segment, error)
 	// OpenCopy is an OpenCopyFunc: it reads what is intact of a damaged segment too.
 	OpenCopy(ctx context.Context, segment Segment) (io.ReadCloser, error)
 	// VerifyCopy reads a segment of source from the store, with no cache, and verifies it against its root.

@@ -3,7 +3,7 @@
 // The chain's writer passes each new entry to the index. Those that it has missed, as after a restart, are read from
 // the chain. Its rows are stored with the state, and so are copied, backed up and repaired with it:
 //
-//	Keyspace                                      -> the number of indexed entries
+//	Keyspace                                      -> the number of indexed entries, and the start and end of each gap
 //	Keyspace, the key's hash, the inverted index  -> the distances to later entries with that hash
 //
 // Only flushed entries are stored, because a restore from a backup replaces the others. Those are indexed in memory.
@@ -12,6 +12,7 @@ package keyindex
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"runtime"
@@ -50,6 +51,8 @@ type write struct{ hash, index uint64 }
 type Index struct {
 	// BatchSize can be changed before the first use.
 	BatchSize int
+	// MayStoreGaps can be set before the first use. While it returns false, a damaged block stops the index.
+	MayStoreGaps func() bool
 
 	tree  *lsm.Tree
 	chain *chain.Chain
@@ -62,6 +65,9 @@ type Index struct {
 	// lock guards the rest. It can be held during a read from the archive.
 	lock     *semaphore.Weighted
 	isLoaded bool
+	// storedSize and gaps are the contents of the first row.
+	storedSize uint64
+	gaps       []gap
 	// recent holds the writes of the indexed entries that are not stored, oldest first.
 	recent []write
 }
@@ -122,24 +128,33 @@ func (x *Index) runStep(ctx context.Context, size uint64) error {
 		x.takeAppendedWrites()
 	}
 	start := x.GetSize()
-	var entry ledger.Entry
-	err := x.chain.Read(ctx, start, max(start, min(size, start+stepEntryCount)),
-		func(index uint64, data []byte) (err error) {
-			if entry, err = ledger.DecodeEntry(data); err == nil {
-				err = records.VisitWrittenKeys(&entry, func(key []byte) {
-					x.recent = append(x.recent, write{hashKey(key), index})
-				})
-			}
-			if err != nil {
-				return fmt.Errorf("private entry %d: %w", index, err)
-			}
-			x.size.Store(index + 1)
-			return nil
-		})
+	end, err := x.readWrites(ctx, start, max(start, min(size, start+stepEntryCount)), &x.recent)
+	if x.size.Store(end); errors.Is(err, chain.ErrDamaged) {
+		return x.addGap(ctx, err)
+	}
 	if err != nil || len(x.recent) < x.BatchSize {
 		return err
 	}
-	return x.storeFlushedWrites()
+	return x.storeFlushedWrites(x.BatchSize)
+}
+
+// readWrites appends the writes of the entries [start, end) to writes. It returns end, or the index that has failed.
+func (x *Index) readWrites(ctx context.Context, start, end uint64, writes *[]write) (next uint64, _ error) {
+	next = start
+	var entry ledger.Entry
+	err := x.chain.Read(ctx, start, end, func(index uint64, data []byte) (err error) {
+		if entry, err = ledger.DecodeEntry(data); err == nil {
+			err = records.VisitWrittenKeys(&entry, func(key []byte) {
+				*writes = append(*writes, write{hashKey(key), index})
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("private entry %d: %w", index, err)
+		}
+		next = index + 1
+		return nil
+	})
+	return next, err
 }
 
 func (x *Index) loadSize() error {
@@ -149,30 +164,40 @@ func (x *Index) loadSize() error {
 	version := x.tree.AcquireVersion()
 	defer version.Release()
 	row, err := version.ReadRow([]byte{Keyspace})
-	size, _ := binary.Uvarint(row.Value)
-	x.size.Store(size)
+	x.storedSize, x.gaps = decodeSizeRow(row.Value)
+	x.size.Store(x.storedSize)
 	x.isLoaded = err == nil
 	return err
 }
 
-func (x *Index) storeFlushedWrites() error {
+// storeFlushedWrites does nothing for fewer than minCount writes.
+func (x *Index) storeFlushedWrites(minCount int) error {
 	size := min(x.GetSize(), x.chain.GetDurableSize())
 	count := countWritesBefore(x.recent, size)
-	if count < x.BatchSize {
+	if count < minCount {
 		return nil
 	}
-	writes := sortByHash(x.recent[:count])
-	err := x.tree.Commit(&lsm.Batch{LaneIndex: lsm.NoLane, Rows: iterateRows(size, slices.Compact(writes))})
+	err := x.commitRows(size, x.gaps, x.recent[:count])
 	if err == nil {
 		x.recent = slices.Clone(x.recent[count:])
 	}
 	return err
 }
 
-// iterateRows yields the row of size, and those of sorted writes.
-func iterateRows(size uint64, writes []write) iter.Seq2[table.Row, error] {
+// commitRows adds writes, and replaces storedSize and gaps.
+func (x *Index) commitRows(size uint64, gaps []gap, writes []write) error {
+	rows := iterateRows(encodeSizeRow(size, gaps), slices.Compact(sortByHash(writes)))
+	err := x.tree.Commit(&lsm.Batch{LaneIndex: lsm.NoLane, Rows: rows})
+	if err == nil {
+		x.storedSize, x.gaps = size, gaps
+	}
+	return err
+}
+
+// iterateRows yields the first row, and those of sorted writes.
+func iterateRows(sizeRow []byte, writes []write) iter.Seq2[table.Row, error] {
 	return func(yield func(table.Row, error) bool) {
-		row := table.Row{Key: []byte{Keyspace}, Value: binary.AppendUvarint(nil, size)}
+		row := table.Row{Key: []byte{Keyspace}, Value: sizeRow}
 		for yield(row, nil) && len(writes) > 0 {
 			count := 1
 			for count < min(len(writes), maxRowIndexCount) && writes[count].hash == writes[0].hash {
@@ -188,9 +213,15 @@ func iterateRows(size uint64, writes []write) iter.Seq2[table.Row, error] {
 }
 
 // ListIndexes returns the last maxCount indexes below end of the entries that may have written key, in descending
-// order. ExtendTo must have reached end, which is positive.
+// order. ExtendTo must have reached end, which is positive. The result ends early at a gap, with its last index below
+// end, because any of its entries may have written key.
 func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCount int) ([]uint64, error) {
 	if err := x.lock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	lastGap, err := x.findUnfilledGap(ctx, end)
+	if err != nil {
+		x.lock.Release(1)
 		return nil, err
 	}
 	recent, version := x.recent[:countWritesBefore(x.recent, end)], x.tree.AcquireVersion()
@@ -199,7 +230,7 @@ func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCoun
 
 	var indexes []uint64
 	addIndex := func(index uint64) {
-		if index < end && len(indexes) < maxCount {
+		if lastGap.end <= index && index < end && len(indexes) < maxCount {
 			indexes, end = append(indexes, index), index
 		}
 	}
@@ -209,11 +240,15 @@ func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCoun
 			addIndex(candidate.index)
 		}
 	}
-	rows := version.NewIterator(appendRowKey(nil, write{hash, end - 1}), append(appendRowKey(nil, write{hash, 0}), 0))
+	rows := version.NewIterator(appendRowKey(nil, write{hash, end - 1}),
+		append(appendRowKey(nil, write{hash, min(lastGap.end, end-1)}), 0))
 	for len(indexes) < maxCount && rows.Next() {
 		for _, index := range slices.Backward(decodeRow(rows.GetRow())) {
 			addIndex(index)
 		}
+	}
+	if lastGap.end > 0 && len(indexes) < maxCount {
+		indexes = append(indexes, min(lastGap.end, end)-1)
 	}
 	return indexes, rows.Close()
 }

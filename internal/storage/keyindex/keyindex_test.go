@@ -2,7 +2,6 @@ package keyindex_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // After each crash the lost indexes get other entries, as after a restore from a backup.
@@ -81,8 +79,59 @@ func TestIndexIsBuiltPastALostBlock(t *testing.T) {
 	fixture.FlipBit("current/private/0000000000.segment")
 	fixture.Reopen()
 	err := fixture.Storage.RecordIndex.ExtendTo(t.Context(), 3000)
-	require.True(t, err == nil || errors.Is(err, storage.ErrDamaged), err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
+}
+
+func TestListStopsAtAGapUntilItIsRepaired(t *testing.T) {
+	const entryCount, path = 3000, "current/private/0000000002.segment"
+	for _, losesFile := range []bool{false, true} {
+		fixture := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+		private := fixture.Storage.GetLane(storage.PrivateChain)
+		var expected []uint64
+		for index := range uint64(entryCount) {
+			private.Chain.Append(ledger.AppendEntry(nil, encodePut(t, fmt.Sprint("key", index%2), nil)))
+			if index%2 == 0 {
+				expected = slices.Insert(expected, 0, index)
+			}
+		}
+		require.NoError(t, private.BeginFlush([]byte{1}).Commit())
+		fullPath := storagetest.Directory + "/" + path
+		toggleDamage := func(oldPath, newPath string) {
+			if losesFile {
+				require.NoError(t, fixture.FS.Rename(oldPath, newPath))
+			} else {
+				fixture.FlipBit(path)
+			}
+			fixture.Reopen()
+		}
+		toggleDamage(fullPath, "moved")
+		listIndexes := func(end uint64) []uint64 {
+			require.NoError(t, fixture.Storage.RecordIndex.ExtendTo(t.Context(), entryCount))
+			indexes, err := fixture.Storage.RecordIndex.ListIndexes(t.Context(), "key0", end, entryCount)
+			require.NoError(t, err)
+			return indexes
+		}
+		fixture.Storage.RecordIndex.MayStoreGaps = func() bool { return false }
+		require.ErrorIs(t, fixture.Storage.RecordIndex.ExtendTo(t.Context(), entryCount), storage.ErrDamaged)
+
+		for range 2 { // The gap outlasts a restart.
+			fixture.Reopen()
+			fixture.Storage.RecordIndex.BatchSize = 100
+			indexes := listIndexes(entryCount)
+			last := len(indexes) - 1
+			require.Equal(t, expected[:last], indexes[:last])
+			require.LessOrEqual(t, expected[last], indexes[last], "a readable write is missing")
+			_, err := fixture.Storage.Private.Get(t.Context(), indexes[last])
+			require.ErrorIs(t, err, storage.ErrDamaged)
+			require.Equal(t, []uint64{indexes[last] - 1}, listIndexes(indexes[last]))
+			require.Equal(t, []uint64{4, 2, 0}, listIndexes(5))
+		}
+		toggleDamage("moved", fullPath)
+		for range 2 {
+			require.Equal(t, expected, listIndexes(entryCount))
+			fixture.Reopen()
+		}
+	}
 }
 
 func TestBacklogShrinksAtAnyWriteRate(t *testing.T) {

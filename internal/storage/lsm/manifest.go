@@ -58,6 +58,13 @@ type attachmentFile struct {
 // GetMetadata returns the metadata of a lane's last commit. The caller must not modify it.
 func (m *Manifest) GetMetadata(laneIndex int) []byte { return m.lanes[laneIndex].metadata }
 
+// WithMetadata returns a manifest with other metadata for a lane.
+func (m *Manifest) WithMetadata(laneIndex int, metadata []byte) *Manifest {
+	changed := new(*m)
+	changed.lanes[laneIndex].metadata = metadata
+	return changed
+}
+
 // GetExpiry returns the committed expiry of a keyspace.
 func (m *Manifest) GetExpiry(keyspace byte) Expiry { return m.keyspaces[keyspace].expiry }
 

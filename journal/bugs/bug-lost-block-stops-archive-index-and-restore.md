@@ -1,0 +1,17 @@
+# One lost block stopped the archive, base backups, the history index and a restore
+
+**Found by** independent models that tested the storage. A first attempt was undone: after the archiver had skipped a segment, a new node's copy left it out too,
+and an index that skipped a block listed 2,948 of 3,000 versions without an error.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| No later segment was archived, so the disks filled up. | A catch-up took one archived segment as proof of all earlier ones. | It lists the archive, and copies each segment that is missing there. The archiver keeps a damaged segment local, and goes on. | `TestSegmentsAfterALostBlockAreArchived`, `TestCopyTakesADamagedSegmentButNotTheArchivedOnesAfterIt` |
+| No base backup was made. | The same. | The base counts the segment as missing. The status says so, and pruning keeps an earlier base that can rebuild it. | `TestBaseBackupIsMadeDespiteALostBlock` |
+| Every record's history failed, also a new record's. | The index could not describe a gap. | It stores its gaps. A list ends at one with a page token, whose page fails. The first list after a repair fills it. | `TestIndexIsBuiltPastALostBlock`, `TestListStopsAtAGapUntilItIsRepaired` |
+| A ledger with a lost block in its active segment could not be restored. | That segment has no index of its blocks, so nothing after the damage could be read or copied. | The restore seals it, with zeros for the lost range. It is then an ordinary damaged segment. | `TestRestoreKeepsEachIntactBlockOfADamagedActiveSegment`, `e2e.TestCompanyIsRestoredAndListsHistoriesPastALostBlockOfItsActiveSegment` |
+
+**Rejected.** Uploading the damaged file could overwrite the intact object of another node, since not every store has conditional writes.
+
+**Cost.** No history can be known to be complete while a block is lost, so its last page fails. A node of 0.4.0 would ignore a gap, so none is stored before
+apply rules 6. Such a node can also leave out the damaged segment when it copies a ledger; the others keep it. Once segments after a damaged one have left the disk,
+a catch-up needs the archive.
