@@ -1,6 +1,7 @@
 package companylog
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -93,12 +94,26 @@ func FuzzDecodeBundle(f *testing.F) {
 	})
 }
 
+func TestHardStateKeepsVersion3(t *testing.T) {
+	const expectedHex = "0303020104150472616674020301016106686f73743a310102030101016204141600000000000000" +
+		"000000000000000000000000000000000000000000000000000000000000000000000000000000000000000205060708"
+	state := savedState{
+		HardState: local.HardState{Term: 1, Vote: 2}, replicaID: 3, historyID: 4, engineName: "raft", commit: samplePoint,
+		configuration: sampleConfiguration, earlierHistories: []historyEnd{{5, 6}, {7, 8}},
+	}
+	encoded := encodeSavedState(&state)
+	require.Equal(t, expectedHex, hex.EncodeToString(encoded))
+	decoded, err := decodeSavedState(encoded)
+	require.NoError(t, err)
+	require.Equal(t, state, decoded)
+}
+
 func FuzzDecodeSavedState(f *testing.F) {
 	f.Add(encodeSavedState(&savedState{replicaID: 3, commit: samplePoint, configuration: sampleConfiguration}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeSavedState(data); err == nil {
 			current := encodeSavedState(&decoded)
-			if data[0] == formatVersion { // data may be of version 1
+			if data[0] == savedStateVersion { // data may be of an earlier version
 				require.Equal(t, data, current)
 			}
 			repeated, err := decodeSavedState(current)

@@ -26,3 +26,13 @@ func (r *Replica) RetireKeys() {
 func (r *Replica) StartPartialJournal(maxRowCount int) error {
 	return errors.Join(r.ActivateLatestRules(), r.advanceJournal(maxRowCount))
 }
+
+// ReencodeMetadata decodes and encodes data. It also returns the count of refusal rows, and of refusals in the outbox.
+func (r *Replica) ReencodeMetadata(data []byte) (encoded []byte, rowCount uint64, queuedCount int, _ error) {
+	stored, err := r.decodeMetadata(data)
+	if err != nil {
+		return nil, 0, 0, err
+	}
+	decoded := &Replica{id: r.id, options: r.options, metadata: stored.metadata}
+	return decoded.encodeMetadata(), stored.refusalRowCount, len(stored.outbox.refusals), nil
+}
