@@ -19,9 +19,11 @@ const (
 )
 
 // The wait for an entry ends after minEntryWait if another node is ahead, and doubles with each copy that this costs.
+// It starts at that minimum again entryWaitResetTime after the last of those.
 const (
-	minEntryWait      = 3 * time.Second
-	maxEntryWaitShift = 8
+	entryWaitResetTime = time.Hour
+	minEntryWait       = 3 * time.Second
+	maxEntryWaitShift  = 8
 )
 
 // errEntryUnavailable starts the node again, because apply cannot be abandoned within a log entry.
@@ -32,6 +34,15 @@ type entryWait struct {
 	// copyIndex is companylog.Options.CopyIndex.
 	copyIndex    uint64
 	restartCount int
+	restartTime  time.Time
+}
+
+// countRecentRestarts returns the restarts by which the wait at now is doubled.
+func (w entryWait) countRecentRestarts(now time.Time) int {
+	if now.Sub(w.restartTime) >= entryWaitResetTime {
+		return 0
+	}
+	return w.restartCount
 }
 
 // openDrivenReplica opens the replica that n.stateMachine drives.
@@ -61,7 +72,8 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 // that is archived, so it neither stops the node nor condemns its ledger. If that takes long, and another node has
 // applied the increment, the node copies the ledger instead.
 func (n *node) retryEntryRead(read func(context.Context) error) error {
-	deadline := time.Now().Add(minEntryWait << min(n.entryWait.restartCount, maxEntryWaitShift))
+	restartCount := n.entryWait.countRecentRestarts(time.Now())
+	deadline := time.Now().Add(minEntryWait << min(restartCount, maxEntryWaitShift))
 	for {
 		ctx, cancel := context.WithTimeout(n.ctx, entryReadTimeout)
 		err := read(ctx)
@@ -73,7 +85,7 @@ func (n *node) retryEntryRead(read func(context.Context) error) error {
 		if n.log != nil && time.Now().After(deadline) && n.ctx.Err() == nil {
 			if status := n.log.Status(); status.IsLagging {
 				n.Logger.Warn("starting again to copy the ledger of a node that has applied the increment")
-				n.entryWait = entryWait{status.CommitIndex, n.entryWait.restartCount + 1}
+				n.entryWait = entryWait{status.CommitIndex, restartCount + 1, time.Now()}
 				n.group.Go(func() error { return errEntryUnavailable })
 				<-n.ctx.Done()
 			}

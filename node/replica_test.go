@@ -36,3 +36,9 @@ func TestFailedEntryReadIsRepeatedAndNeverCondemnsTheLedger(t *testing.T) {
 		require.False(t, needsNewLedger(err))
 	})
 }
+
+func TestWaitForAnEntryForgetsOldRestarts(t *testing.T) {
+	wait := entryWait{restartCount: 8, restartTime: time.Now()}
+	require.Equal(t, 8, wait.countRecentRestarts(wait.restartTime.Add(minEntryWait<<maxEntryWaitShift)))
+	require.Zero(t, wait.countRecentRestarts(wait.restartTime.Add(entryWaitResetTime)))
+}

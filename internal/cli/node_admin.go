@@ -24,6 +24,7 @@ const (
 	adminCallTimeout = 35 * time.Second
 	// leaderTimeout bounds the wait for an election.
 	leaderTimeout      = 30 * time.Second
+	silentNodeTimeout  = 2 * time.Minute
 	statusPollInterval = 200 * time.Millisecond
 )
 
@@ -217,20 +218,28 @@ func (f *globalFlags) transferLeadership(ctx context.Context, company *companySt
 	}
 }
 
-// waitUntilServing returns the first status in which the named node serves, and votes unless isReadOnly.
-func (f *globalFlags) waitUntilServing(ctx context.Context, name string, isReadOnly bool) (*companyStatus, error) {
-	for {
-		company, err := f.fetchCompanyStatus(ctx)
-		if err == nil {
+// waitUntilServing returns the first status in which the named node serves, and votes unless isReadOnly. A catch-up can
+// take hours, so it fails only once no leader has heard that node for silentNodeTimeout.
+func waitUntilServing(
+	ctx context.Context, fetchStatus func(context.Context) (*companyStatus, error), name string, isReadOnly bool,
+) (*companyStatus, error) {
+	for heardTime := time.Now(); ; {
+		company, err := fetchStatus(ctx)
+		switch {
+		case err != nil:
+		case !company.hasLeader():
+			err = fmt.Errorf("the company has no leader: %s", company.best.status.GetStallReason())
+		case company.findMember(name) == nil || company.findMember(name).GetRole() == "down":
+			err = errors.New("it does not answer the leader; check that it runs at that address, and read its log")
+		default:
 			if member := company.findMember(name); isReadOnly && member.GetRole() == "replica" ||
 				member.GetVoter() && (member.GetRole() == "follower" || member.GetRole() == "leader") {
 				return company, nil
 			}
+			heardTime = time.Now()
 		}
-		select {
-		case <-ctx.Done():
-			return nil, errors.Join(fmt.Errorf("node %s was added but has not caught up yet: %w", name, ctx.Err()), err)
-		case <-time.After(statusPollInterval):
+		if time.Since(heardTime) > silentNodeTimeout || !timing.Sleep(ctx, statusPollInterval) {
+			return nil, fmt.Errorf("node %s was added but has not caught up yet: %w", name, errors.Join(ctx.Err(), err))
 		}
 	}
 }
@@ -248,7 +257,7 @@ func newNodeAddCommand(flags *globalFlags) *cobra.Command {
 			if err := company.addNode(ctx, name, arguments[1], isReadOnly); err != nil || !shouldWait {
 				return fmt.Sprintf("Added %s. It %s once it has caught up.", name, activity), err
 			}
-			_, err := flags.waitUntilServing(ctx, name, isReplica)
+			_, err := waitUntilServing(ctx, flags.fetchCompanyStatus, name, isReplica)
 			return fmt.Sprintf("Added %s. It has caught up and %s.", name, activity), err
 		})
 	command.Flags().BoolVar(&shouldWait, "wait", false, "wait until the node has caught up, and votes unless read-only")
@@ -268,7 +277,7 @@ func newNodePromoteCommand(flags *globalFlags) *cobra.Command {
 				return callAdmin(ctx, company.profile, target, nerovav1.AdminClient.PromoteNode, request)
 			})
 			if err == nil {
-				_, err = flags.waitUntilServing(ctx, request.Name, false)
+				_, err = waitUntilServing(ctx, flags.fetchCompanyStatus, request.Name, false)
 			}
 			return fmt.Sprintf("Promoted %s. It votes.", request.Name), err
 		})
@@ -314,7 +323,7 @@ func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
 			if err := company.addNode(ctx, newName, arguments[2], isReadOnly); err != nil {
 				return "", err
 			}
-			company, err := flags.waitUntilServing(ctx, newName, isReadOnly)
+			company, err := waitUntilServing(ctx, flags.fetchCompanyStatus, newName, isReadOnly)
 			if err != nil {
 				return "", err
 			}

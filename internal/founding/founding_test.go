@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -195,6 +196,19 @@ func TestAddedNodeGetsTheStorageAndArchiveSettings(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2<<20, added.Storage.SegmentSize)
 	require.Equal(t, "/archive", added.Archive.URL)
+}
+
+func TestAddedNodeGetsTheLocalEngineOfTheOtherNodes(t *testing.T) {
+	company := createTestCompany(t, "carrier1")
+	text, err := os.ReadFile(company.GetConfigFile("node1"))
+	require.NoError(t, err)
+	require.Contains(t, string(text), "raft")
+	edited := strings.Replace(string(text), "raft", "paxos", 1)
+	require.NoError(t, os.WriteFile(company.GetConfigFile("node1"), []byte(edited), 0o600))
+	require.NoError(t, company.AddNode(Node{"node3", "127.0.0.3", DefaultPort}))
+	added, err := config.Load(company.GetConfigFile("node3"))
+	require.NoError(t, err)
+	require.Equal(t, "paxos", added.LocalEngine)
 }
 
 func TestRemovedNodeGetsANewCertificateAndCanBeAddedAgain(t *testing.T) {

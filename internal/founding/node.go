@@ -186,7 +186,7 @@ func (c *Company) copyCommonSettings(nodeConfig *config.Node) error {
 		source := config.NewNode()
 		err := strict.DecodeTOMLFile(path, source)
 		nodeConfig.Storage, nodeConfig.Archive = source.Storage, source.Archive
-		nodeConfig.RequestIDWindow = source.RequestIDWindow
+		nodeConfig.RequestIDWindow, nodeConfig.LocalEngine = source.RequestIDWindow, source.LocalEngine
 		return err
 	}
 	return nil
