@@ -271,6 +271,9 @@ results for it. Batches that this release renumbers are recognized.
 **A request can be answered `PENDING` and then be unknown.** A node that has forwarded a request cannot know whether the leader has
 logged it, so any other answer could be false. `PENDING` says only that the request may commit, and a repetition under its id is safe.
 
+**Automatic disclosures lag while their sender's clients use up its quota.** They compete with those clients, and are not starved. With 48 clients on a quota of
+1,000, 7,800 of 12,300 movements were disclosed after 30 s. With 12 clients on a quota of 500, the backlog was empty in 6 of 15 samples. Precedence would turn that lag into refused handoffs.
+
 **An operation is `malformed` if a recovery abandons the rule version for which it was prepared.** Its payload has fields that the earlier version
 lacks, and is signed into a batch. The rejection is final and true, and its readers are among those that the earlier version gives it.
 

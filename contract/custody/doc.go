@@ -24,7 +24,8 @@
 // two parties. A time in whole seconds does so only if both reports have the same type and no details. An offer or a
 // request counts as a report once it is accepted. A correction replaces the compared time of the one event that it
 // concerns, or removes it if the new time is in whole seconds. Under rule version 4, a report repeats one with the
-// same parties, type and whole second whatever its details, if that is within the last 16 million entries.
+// same parties, type and whole second whatever its details, if that is within the last 16 million entries. From rule
+// version 5 on, it is also rejected if it can repeat an older one that the sender's node has not read.
 //
 // # Order of events
 //
