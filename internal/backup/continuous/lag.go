@@ -33,7 +33,9 @@ func (u *Uploader) loadProgress() {
 	defer file.Close()
 	if stored := (progress{}); json.NewDecoder(file).Decode(&stored) == nil {
 		u.updateState(func(s *uploaderState) {
-			s.stored, s.pendingTime = stored, cmp.Or(stored.PendingTime, s.pendingTime)
+			if s.stored = stored; !stored.PendingTime.IsZero() {
+				s.pendingIndex, s.pendingTime = stored.ArchivedIndex+1, convertToMonotonic(stored.PendingTime)
+			}
 		})
 	}
 }
@@ -58,8 +60,10 @@ func (u *Uploader) datePendingEntries(trimIndex, lastIndex uint64) {
 	entries, _ := u.Log.ReadCommitted(max(archivedIndex, trimIndex)+1, lastIndex+1, maxStampSearchBytes)
 	for _, entry := range entries {
 		if stampTime := replica.GetLogEntryTime(entry.Data); !stampTime.IsZero() && stampTime.Before(time.Now()) {
+			stampTime = convertToMonotonic(stampTime)
 			u.updateState(func(s *uploaderState) {
-				if archivedIndex >= trimIndex || stampTime.Before(s.pendingTime) {
+				// While the entry at pendingIndex is not archived, a later stamp can only be that of a fast clock.
+				if archivedIndex >= max(trimIndex, s.pendingIndex) || stampTime.Before(s.pendingTime) {
 					s.pendingIndex, s.pendingTime = entry.Index, stampTime
 				}
 			})
@@ -72,12 +76,18 @@ func (u *Uploader) datePendingEntries(trimIndex, lastIndex uint64) {
 func (c *catalog) getGapTime() time.Time {
 	gapTime := time.Now()
 	if len(c.timelines) > 0 {
-		return getEarlierTime(gapTime, c.timelines[len(c.timelines)-1].End)
+		return convertToMonotonic(c.timelines[len(c.timelines)-1].End)
 	}
 	for _, object := range c.logObjects {
 		if object.hasStamp() && object.time.Before(gapTime) {
 			gapTime = object.time
 		}
 	}
-	return gapTime
+	return convertToMonotonic(gapTime)
+}
+
+// convertToMonotonic returns wallTime, or the present if that is earlier, as a time whose age no clock step changes.
+func convertToMonotonic(wallTime time.Time) time.Time {
+	now := time.Now()
+	return now.Add(min(0, wallTime.Sub(now)))
 }
