@@ -9,6 +9,7 @@ A restore to a time within that outage succeeded, and gave the ledger from befor
 the base backup stood in for it. A restore under a fast clock had the same effect.
 
 **Fix.** The time counts as unknown if it follows the timeline's own first base backup, or if the generation may stem from the previous one and is dated over 10 s after
-the other timeline's end. Every time between the two timelines is then refused.
+the other timeline's end. Every time between the two timelines is then refused. If one fast clock has dated both the restore and that base backup, their
+interval counts back from the upload. The first fix lacked that, and refused the repetition of such a restore (`TestRestoreWhoseClockStaysFastIsDatedByItsFirstBaseBackup`).
 
 **Tests.** `TestTimeAfterARestoreThatFollowsAFastLeaderIsRefused`, `TestTimeAfterARestoreUnderAFastClockIsRefused`, and `TestTimeJustBeforeARestoreIsRestored`, which also passed before.

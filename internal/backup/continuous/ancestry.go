@@ -188,14 +188,19 @@ func (t Timeline) getDivergenceTime(other Timeline) time.Time {
 }
 
 // getOpeningTime returns when t has opened lineage, which other lacks. It returns the zero time if a fast clock has
-// dated that lineage, or an earlier one whose time it has inherited.
+// dated that lineage but not the first base backup, or an earlier lineage whose time it has inherited.
 func (t Timeline) getOpeningTime(lineage ledger.Lineage, other Timeline) time.Time {
 	openingTime, previous := replica.GetOpeningTime(lineage), t.lineages.FindByIndex(max(lineage.Start, 1)-1)
-	if openingTime.Sub(getEarlierTime(t.Start, t.firstStoreTime)) > maxClockSkew ||
-		openingTime.Sub(other.End) > maxClockSkew && replica.MayHaveInheritedTime(lineage, previous) {
+	baseTime := getEarlierTime(t.Start, t.firstStoreTime)
+	switch {
+	case openingTime.Sub(other.End) > maxClockSkew && replica.MayHaveInheritedTime(lineage, previous):
+		return time.Time{}
+	case openingTime.Sub(baseTime) <= maxClockSkew:
+		return getEarlierTime(openingTime, t.firstStoreTime)
+	case openingTime.After(t.bases[0].time):
 		return time.Time{}
 	}
-	return getEarlierTime(openingTime, t.firstStoreTime)
+	return baseTime.Add(openingTime.Sub(t.bases[0].time)) // The fast clock has measured that interval.
 }
 
 // isRestoreOf reports whether a restore may have made t replace other, whose nodes may still run. If both have restores

@@ -47,6 +47,23 @@ func TestTimeAfterARestoreUnderAFastClockIsRefused(t *testing.T) {
 	})
 }
 
+func TestRestoreWhoseClockStaysFastIsDatedByItsFirstBaseBackup(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		writes := c.commitWrites(3, 10*time.Second, node)
+		node.stop()
+		restoreTime := time.Now()
+		node = c.startMisdatedRestore(2, 8*time.Hour, writes[0])
+		node.SetRole(follower, "other")
+		c.commitMisdatedWrite(node, 8*time.Hour)
+		time.Sleep(time.Minute)
+		c.takeMisdatedBase(node, 8*time.Hour)
+		c.requireRestoreEndsWith(getLast(writes), Target{Until: restoreTime.Add(-time.Second)})
+		_, _, err := c.restoreLedger(Target{Until: restoreTime.Add(time.Second)})
+		require.ErrorContains(c, err, "may have begun by --until")
+	})
+}
+
 func TestTimeJustBeforeARestoreIsRestored(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {
 		node := c.startNode(leader)
