@@ -37,12 +37,14 @@ func startWithoutRequestJournal(t *testing.T) *testCluster {
 func (c *testCluster) loseRequestIDs(write func()) string {
 	member := c.Companies[0].Nodes[0]
 	writeAndCommit := func() {
+		require.NoError(c.t, c.Stop(c.newContext(), member.Company.Nodes[3])) // Each commit then needs the sync of member.
 		write()
 		for range 3 { // Each frame of a log records the commit of earlier entries.
 			c.putUnderNewID(c.connectToNode(member))
 		}
 	}
 	for isKilled := false; !isKilled; isKilled = c.killWithoutFlush(member, writeAndCommit) {
+		c.putUnderNewID(c.connectToNode(member)) // It has then applied the earlier writes, so its stop flushes their ids.
 		require.NoError(c.t, c.Stop(c.newContext(), member.Company.Nodes...))
 	}
 	return c.discardWithoutRequestIDs(member)
