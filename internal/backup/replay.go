@@ -62,7 +62,7 @@ func (s *settings) replaySourceLog(
 	}
 	replay := companylog.Replay{
 		FS: s.FS, Directory: logDirectory, WorkDirectory: filepath.Join(directory, "log-copy"),
-		Identity: s.GetStorageOptions().Identity, AppliedIndex: flushed.AppliedIndex,
+		Identity: s.GetStorageOptions().Identity, AppliedIndex: flushed.AppliedIndex, MayHoldWrite: replica.MayHoldWrite,
 		Apply: func(index uint64, data []byte) error {
 			_, err := copied.Apply(index, data)
 			return cmp.Or(err, ctx.Err())

@@ -29,6 +29,8 @@ type Replay struct {
 	// BeginUncommitted, unless nil, makes Run go on with the entries of the current log that are not known to be
 	// committed. It is called before the first of them.
 	BeginUncommitted func() error
+	// MayHoldWrite, unless nil, returns false for the data of an entry whose omission loses no client's write.
+	MayHoldWrite func(data []byte) bool
 }
 
 // Run applies the entries of the retired log, and then those of the current one.
@@ -96,11 +98,22 @@ func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap, isCurrent bool) error {
 		tail.index > r.AppliedIndex && !needsMarkerForEachFrame(saved.configuration.buildMembership()) {
 		return fmt.Errorf("%w: its tail up to index %d is torn or damaged", ErrIncompleteReplay, tail.index)
 	}
-	if lastIndex := log.GetLastIndex(); lastIndex > r.AppliedIndex {
+	if lastIndex := log.GetLastIndex(); r.hasLaterWrite(log, gaps) {
 		return fmt.Errorf("%w: entries %d to %d are not known to be committed",
 			ErrIncompleteReplay, r.AppliedIndex+1, lastIndex)
 	}
 	return nil
+}
+
+// hasLaterWrite reports whether an entry after AppliedIndex may hold a write. Those of an election hold none.
+func (r *Replay) hasLaterWrite(log *wal.Log, gaps []wal.Gap) bool {
+	scan := Replay{AppliedIndex: r.AppliedIndex, Apply: func(_ uint64, data []byte) error {
+		if len(data) > 0 && (r.MayHoldWrite == nil || r.MayHoldWrite(data)) {
+			return ErrIncompleteReplay
+		}
+		return nil
+	}}
+	return scan.applyEntries(log, gaps, log.GetLastIndex()) != nil
 }
 
 func (r *Replay) applyEntries(log *wal.Log, gaps []wal.Gap, lastIndex uint64) error {

@@ -64,6 +64,24 @@ func TestReplayCanGoOnWithAnEntryWhoseCommitIsNotStored(t *testing.T) {
 	require.Equal(t, []string{"uncommitted", record}, steps)
 }
 
+func TestReplayIsCompleteWithoutAnUncommittedEntryThatHoldsNoWrite(t *testing.T) {
+	c := startCluster(t, engines[0], 3)
+	leader := c.findLeader()
+	c.runFor(time.Second)
+	appliedIndex := leader.core.commitIndex
+	record := c.commitWithout()
+	leader.kill()
+	for write, expected := range map[string]error{record: ErrIncompleteReplay, "another record": nil} {
+		replay := Replay{
+			FS: leader.disk.fs, Directory: logDirectory, WorkDirectory: "replay", AppliedIndex: appliedIndex,
+			Identity: identity.Identity{Company: "carrier1"}, Apply: func(uint64, []byte) error { return nil },
+			MayHoldWrite: func(data []byte) bool { return string(data) == write },
+		}
+		require.ErrorIs(t, replay.Run(), expected)
+		require.Equal(t, appliedIndex, replay.AppliedIndex)
+	}
+}
+
 func TestReplayEndsBeforeADamagedEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)

@@ -239,6 +239,13 @@ func ExtractRecords(data []byte) ([]byte, error) {
 	return entry.records, err
 }
 
+// MayHoldWrite reports whether a log entry has a record other than the agent's, whose results other companies have.
+func MayHoldWrite(data []byte) bool {
+	var entry logEntry
+	return entry.decodeAndParse(data) != nil ||
+		slices.ContainsFunc(entry.parsed, func(parsed record) bool { return parsed.kind != recordAgent })
+}
+
 // decode replaces the contents of e. It reuses the buffer of transactions, and
 // never that of records, which the caller may keep.
 func (e *logEntry) decode(data []byte) (err error) {
