@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -95,8 +96,65 @@ func listRowCases() []restoreCase {
 	}
 }
 
+// newStepCase runs lost, which imports files among other steps. The repetition of files must write no shared entry.
+func newStepCase(name string, files []string, lost func(r *trip, files []string)) restoreCase {
+	return restoreCase{
+		name: name, lost: func(r *trip) { lost(r, files) }, repeat: func(r *trip) { r.requireNoNewEntry(files...) },
+	}
+}
+
+// listAnswerCases has rows that were rejected, have waited, or were amended before the carrier's answer.
+func listAnswerCases() []restoreCase {
+	formatLoads := func(functions ...string) (files []string) {
+		for index, function := range functions {
+			files = append(files, formatLoad(index+1, "L1+"+function, "1", "CARRIER1"))
+		}
+		return files
+	}
+	const undatedRow = "container,event_type,seal\n#,GTOT,"
+	importKeyedRows := func(r *trip) {
+		for _, seal := range []string{"1", "2"} {
+			importText(r.t, r.port, "container,to,seal,id\n"+r.number+",carrier1,"+seal+",7",
+				&options{Source: "keyed", Identity: "column:id"})
+		}
+	}
+	return []restoreCase{
+		newStepCase("a reversal was declined", formatLoads("9", "1"), func(r *trip, files []string) {
+			r.importAll(files...)
+			r.answerCorrection(r.carrier, client.DeclineCorrection)
+		}),
+		newStepCase("a load was cancelled twice", formatLoads("9", "1", "9", "1"), func(r *trip, files []string) {
+			r.importAll(files...)
+			r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		}),
+		newStepCase("a load was cancelled before a handoff", formatLoads("9", "1"), func(r *trip, files []string) {
+			r.runWithoutCustody(func() { r.importAll(files...) })
+		}),
+		newStepCase("a load was cancelled before a discharge",
+			append(formatLoads("9", "1"), formatInterchange(3, "44+D1+9", "020800")), func(r *trip, files []string) {
+				r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventTime: "2026-07-01T16:00Z"})
+				r.importAll(files...)
+				r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
+			}),
+		newStepCase("an undated row was rejected", []string{undatedRow + "1", undatedRow + "2"},
+			func(r *trip, files []string) {
+				r.runWithoutCustody(func() { r.importAll(files[0]) })
+				r.importAll(files[1])
+			}),
+		{name: "the correction of an undated row with an id is open", lost: func(r *trip) {
+			importKeyedRows(r)
+			r.waitForMembers(r.port)
+			r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1"})
+		}, repeat: func(r *trip) {
+			importKeyedRows(r)
+			require.Equal(r.t, "port1", r.getContainer().Holder)
+		}},
+	}
+}
+
 func TestRepeatedFilesChangeNoEntryOfTheLostPeriod(t *testing.T) {
-	cases := append(listRowCases(),
+	cases := append(slices.Concat(listRowCases(), listAnswerCases()),
+		newHistoryCase("", "O1@8:A:3 | C2@9:A:3 | C3@9:A:1 | C4@8:A:1"),
 		newHistoryCase("", "O1@8:A | C2@8:A | X3@8:A | O4@8:B"),
 		newHistoryCase("O1@8:A", "C2@8:A | X3@8:A | O4@8:B"),
 		newHistoryCase("", "O1@8:A X2@8:A | O3@8:B"),

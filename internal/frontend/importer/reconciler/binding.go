@@ -147,11 +147,20 @@ func (t *task) adoptRecord() {
 	t.record, t.owners[record.Index] = record, t
 }
 
-// adoptProposal adds the company's open proposal about record to binding, if the move calls for it.
+// adoptProposal adds the company's last proposal about record to binding, if it is open and the move calls for it, or is
+// a declined one of the lost period. A proposal of that period replaces any that the backup's binding has.
 func (t *task) adoptProposal(binding *Binding, record *custody.Record) {
-	if proposal := t.findProposal(record); isOpenEntry(proposal) && !binding.IsProposed &&
-		proposal.Operation.Reverse == t.IsCancelled && t.includesCorrection(proposal) {
-		binding.Amendment, binding.IsProposed = t.formatPosition(proposal.Index), true
+	proposal := t.findProposal(record)
+	if proposal == nil {
+		return
+	}
+	position, isLost := t.formatPosition(proposal.Index), t.mayLackFact(proposal)
+	if isLost && binding.Amendment != position {
+		binding.IsProposed = false
+	}
+	isCalledFor := isOpenEntry(proposal) && proposal.Operation.Reverse == t.IsCancelled && t.includesCorrection(proposal)
+	if !binding.IsProposed && (isCalledFor || (isLost && proposal.State == custody.StateDeclined)) {
+		binding.Amendment, binding.IsProposed = position, true
 	}
 }
 
@@ -159,6 +168,29 @@ func (t *task) adoptProposal(binding *Binding, record *custody.Record) {
 func listMinutes(eventTime custody.EventTime) [2]int64 {
 	minute := eventTime.UnixMilli / 60_000
 	return [2]int64{minute, minute + int64(eventTime.OffsetMinutes)}
+}
+
+// listTimes returns the times that record has, has had, or would have by a proposal.
+func (p *planner) listTimes(record *custody.Record) []custody.EventTime {
+	projection := p.DryRun.Projection
+	if p.formerTimes == nil {
+		p.formerTimes = map[uint64][]custody.EventTime{}
+		for index := range projection.Records {
+			next := &projection.Records[index]
+			subject := p.FollowAcceptance(next)
+			if next.Operation.Kind == custody.KindCorrect {
+				subject = projection.FindRecord(next.Output.Reference)
+			}
+			if subject != nil && !next.Operation.Event.Time.IsZero() {
+				p.formerTimes[subject.Index] = append(p.formerTimes[subject.Index], next.Operation.Event.Time)
+			}
+		}
+	}
+	times := append([]custody.EventTime{record.Event.Time}, p.formerTimes[record.Index]...)
+	if record.State == custody.StateAccepted { // An offer with an event of its own is corrected through its acceptance.
+		times = append(times, p.formerTimes[record.ChangedBy]...)
+	}
+	return slices.Compact(times)
 }
 
 // listRecords returns the entries within the minute of one of the move's times that can be the move, oldest first.
@@ -170,9 +202,11 @@ func (t *task) listRecords() (records []*custody.Record) {
 			if record.Event.Time.IsZero() || t.FollowAcceptance(record) != record {
 				continue
 			}
-			present, first := listMinutes(record.Event.Time), listMinutes(record.Operation.Event.Time)
-			for _, minute := range slices.Compact([]int64{present[0], first[0], present[1], first[1]}) {
-				t.recordsByMinute[minute] = append(t.recordsByMinute[minute], record)
+			for _, eventTime := range t.listTimes(record) {
+				minutes := listMinutes(eventTime)
+				for _, minute := range slices.Compact(minutes[:]) {
+					t.recordsByMinute[minute] = append(t.recordsByMinute[minute], record)
+				}
 			}
 		}
 	}
@@ -214,10 +248,10 @@ func (t *task) canBeMove(record *custody.Record) bool {
 	}
 }
 
-// hasTime reports whether record has or had one of the move's times.
+// hasTime reports whether listTimes has one of the move's times.
 func (t *task) hasTime(record *custody.Record, isEqual func(left, right custody.EventTime) bool) bool {
-	return slices.ContainsFunc(t.Times, func(eventTime custody.EventTime) bool {
-		return isEqual(eventTime, record.Event.Time) || isEqual(eventTime, record.Operation.Event.Time)
+	return slices.ContainsFunc(t.listTimes(record), func(stated custody.EventTime) bool {
+		return slices.ContainsFunc(t.Times, func(eventTime custody.EventTime) bool { return isEqual(eventTime, stated) })
 	})
 }
 

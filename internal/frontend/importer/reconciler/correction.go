@@ -166,7 +166,7 @@ func (t *task) planCorrection() {
 			resolver.FormatCommand(t.Latest, "--discard"))
 	case changed == nil && conflicting == nil:
 		t.acceptRecord(overridden)
-	case t.Creator.Mode == importfile.ModeMovement && !t.isOwn(record) && t.DryRun.Container.Holder == t.Company &&
+	case t.Creator.Mode == importfile.ModeMovement && !t.isOwn(record) && t.beginsPresentCustody(record) &&
 		t.event.Type != "LOAD":
 		// The holder's own findings, such as damage at a discharge, become a movement, which needs no consent. The report of
 		// a load is the terminal's, and so has none.
@@ -184,6 +184,12 @@ func (t *task) planCorrection() {
 			t.correctFields(changed)
 		}
 	}
+}
+
+// beginsPresentCustody reports whether record is the transfer by which the company now holds the container.
+func (t *task) beginsPresentCustody(record *custody.Record) bool {
+	_, receiver := record.GetParties()
+	return receiver == t.Company && t.findCorrectionTarget(record).Index == t.getCustody().HolderChange.Index
 }
 
 // classifyDifferences returns the fields in which actual differs from the desired values, by who has changed them since

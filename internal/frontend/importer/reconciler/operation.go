@@ -107,6 +107,9 @@ func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, ar
 	if purpose != purposeCreate && !t.runChecks((*task).checkLoadJoinedByUpgrade) {
 		return
 	}
+	if t.checkReplay(purpose, kind); t.result != nil {
+		return
+	}
 	payload, err := t.EncodeOperation(kind, arguments)
 	if err != nil {
 		t.result = NewResult(StatusInvalid, "", "%v", err)

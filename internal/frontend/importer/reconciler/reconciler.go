@@ -162,6 +162,8 @@ type planner struct {
 	owners map[uint64]*task
 	// recordsByMinute indexes the history for findRecord.
 	recordsByMinute map[int64][]*custody.Record
+	// formerTimes caches the results of listTimes, by the index of the entry that a correction names.
+	formerTimes map[uint64][]custody.EventTime
 	// waitingTransfer, unless nil, is an earlier move for which later messages wait.
 	waitingTransfer *task
 	operation       *Operation

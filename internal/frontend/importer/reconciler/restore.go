@@ -21,8 +21,8 @@ func (input *Input) mayLackFact(record *custody.Record) bool {
 	return input.MayLackFact != nil && input.isOwn(record) && input.MayLackFact(record)
 }
 
-func isWithdrawnOrCancelled(record *custody.Record) bool {
-	return record != nil && (record.IsWithdrawn() || record.State == custody.StateCancelled)
+func isWithdrawnOrRefused(record *custody.Record) bool {
+	return record != nil && (record.IsWithdrawn() || isRefused(record))
 }
 
 // hasHadValue reports whether one of versions has the value of field in values.
@@ -55,7 +55,7 @@ func (t *task) findLostRecord() (found *custody.Record) {
 	}
 	for _, record := range t.listRecords() {
 		if t.owners[record.Index] == nil && t.isSameMove(record) && t.mayLackFact(record) &&
-			(isStanding(record) || (isWithdrawnOrCancelled(record) && !t.isForced())) &&
+			(isStanding(record) || (isWithdrawnOrRefused(record) && !t.isForced())) &&
 			(found == nil || (t.canHaveCaused(record) && !t.canHaveCaused(found))) {
 			found = record
 		}
@@ -70,7 +70,7 @@ func (t *task) mayAdoptLostRecord(record *custody.Record) bool {
 	switch {
 	case t.isForced():
 		return true
-	case isWithdrawnOrCancelled(t.record) && !t.anchor.Binding.IsWithdrawn && !t.hasOtherReceiver():
+	case isWithdrawnOrRefused(t.record) && !t.anchor.Binding.IsWithdrawn && !t.hasOtherReceiver():
 		// The cancellation of the move's entry has not been repeated yet.
 		return t.canHaveCaused(record) && !t.canHaveCaused(t.record)
 	case !isStanding(record):

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
@@ -110,6 +111,9 @@ func ResolveMoves(
 	}
 	return moves, ctx.Err()
 }
+
+// GetIssueTime returns that of Latest, or the zero time if it has none.
+func (m *Move) GetIssueTime() time.Time { return m.issueTime.Time }
 
 // omitPrivateTrucker removes an outside party that only identifies the move.
 func (m *Move) omitPrivateTrucker() {

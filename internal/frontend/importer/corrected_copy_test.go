@@ -1,0 +1,45 @@
+package importer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+func TestCopyWithAnyTimeOfAnArrivalDoesNotTakeTheContainer(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
+	for minute, expected := range map[string]string{
+		"40": "SKIPPED superseded", "37": "SKIPPED superseded", "34": "SKIPPED", "31": "WAITING ledger_changed",
+	} {
+		m.runTrip(t, "the copy has the minute "+minute, func(r *trip) {
+			r.requireImport(r.port, formatInterchange(1, "34+G1+9", "020840"), "WAITING")
+			r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
+			for index, changedMinute := range []string{"37", "34", "31"} {
+				r.requireImport(r.port, formatInterchange(2+index, "34+G1+4", "0208"+changedMinute), "WAITING")
+				if changedMinute != "31" {
+					r.answerCorrection(r.carrier, client.ConfirmCorrection)
+				}
+			}
+			r.requireImport(r.carrier, "container,event_type,event_time\n#,GTIN,2026-07-02 08:"+minute, expected)
+			require.Equal(r.t, "port1", r.getContainer().Holder)
+		})
+	}
+}
+
+func TestCopyOfAChangeToAnEarlierCustodyAddsNoMovement(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
+	m.runTrip(t, "the container is back on its vessel", func(r *trip) {
+		for _, text := range []string{formatInterchange(1, "44+D1+9", "020840"), formatLoad(2, "L1+9", "1", "CARRIER1")} {
+			r.requireImport(r.port, text, "COMMITTED")
+			r.requireImport(r.carrier, text, "SKIPPED")
+		}
+		r.requireImport(r.carrier, formatInterchange(3, "44+D1+4", "020837"), "WAITING")
+		require.Len(r.t, r.listEvents(), 2)
+	})
+}
