@@ -100,13 +100,11 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	}
 	owner, err := s.FindContainerOwner(&container)
 	isOwned := filter.Owner == "" || filter.Owner == owner
-	if err == nil && !isOwned && action == custody.ActionAnnulled {
-		// A former registrant may have a copy of that claim's events.
-		isOwned, err = s.hasHolderChange(&container, func(change *custody.HistoryEntry) bool {
-			return change.Output.Action == custody.ActionRegistered && change.Origin == filter.Owner
-		})
+	getsDeletions := isOwned
+	if err == nil && !isOwned && (action.IsWithdrawal() || action == custody.ActionReleased) {
+		getsDeletions, err = s.isFormerOwner(filter.Owner, &container, entry)
 	}
-	if err != nil || !isOwned {
+	if err != nil || !getsDeletions {
 		return nil, err
 	}
 	startBytes, inputs := s.scannedBytes, s.getSummaryInputs()
@@ -132,8 +130,26 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	return slices.DeleteFunc(changes, func(change Change) bool {
 		completesEntry := change.Record != nil && (filter.matchesDetailsOf(change.Record.Output.Action) ||
 			(len(change.Record.CorrectedBy) > 0 && filter.matchesDetailsOf(custody.ActionCorrected)))
-		return !change.hasParty || (!hasAction && !completesEntry)
+		isUpsert := change.Record != nil || change.Summary != nil
+		return !change.hasParty || (!hasAction && !completesEntry) || (isUpsert && !isOwned)
 	}), err
+}
+
+// isFormerOwner reports whether a copy of the containers of company can have a row that entry deletes: company has
+// registered the container, or had its prefix at that row's entry.
+func (s *Source) isFormerOwner(company string, container *custody.Container, entry *custody.HistoryEntry) (bool, error) {
+	config, err := s.GetConfig(cmp.Or(entry.Output.Reference, entry.Output.PreviousIndex))
+	if err != nil || custody.FindPrefixOwner(config, container.Number) == company {
+		return err == nil, err
+	}
+	// Only an annulment, and the release of a hold, can concern the rows of an earlier registration.
+	if action := entry.Output.Action; action != custody.ActionAnnulled && action != custody.ActionReleased {
+		registrant, err := s.FindRegistrant(s.state, container)
+		return registrant == company, err
+	}
+	return s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
+		return change.Output.Action == custody.ActionRegistered && change.Origin == company
+	})
 }
 
 // hasSelectedAction reports whether filter.Actions has the action of entry, or that of the entry which it discloses to

@@ -1,0 +1,66 @@
+package custodyquery_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+func TestFormerOwnerGetsTheDeletionsOfItsRows(t *testing.T) {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	newClient := func(index int) *client.Client { return clustertest.NewClient(t, started.Companies[index]) }
+	carrier, rival, port, customs := newClient(0), newClient(1), newClient(2), newClient(3)
+	setPrefixes := func(company, prefixes string) {
+		for _, voter := range started.Companies[:3] {
+			clustertest.RunCommand(t, started, "--profile", voter.ProfileFile, "governance", "set", company,
+				"--prefixes", prefixes)
+		}
+	}
+	annul := func(number string) {
+		for _, voter := range []*client.Client{rival, port, customs} {
+			clustertest.Commit(t, voter, client.Annul(&client.Custody{Container: number}))
+		}
+	}
+	// check changes the owner between a hold and a remark, and their deletions. It returns what each owner gets of those.
+	check := func(number string, changeOwner func(), isRetracted bool) map[string][]string {
+		clustertest.Commit(t, customs, client.Hold(&client.Custody{Container: number}))
+		remark := clustertest.Commit(t, customs, client.Remark(&client.Custody{Container: number, Remark: "X-ray"}))
+		changeOwner()
+		last := clustertest.Commit(t, customs, client.Release(&client.Custody{Container: number}))
+		if isRetracted {
+			last = clustertest.Commit(t, customs, client.Retract(&client.Custody{Container: number, Reference: remark.Position}))
+		}
+		changes := map[string][]string{}
+		for _, owner := range []string{"carrier1", "carrier2", "customs1"} {
+			page, err := customs.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{
+				View: nerovav1.View_EVENTS, Owner: owner, Container: number, Action: []string{"released", "retracted"},
+				MinimumPosition: last.Position,
+			})
+			require.NoError(t, err)
+			for _, entry := range page.Entries {
+				changes[owner] = append(changes[owner], fmt.Sprint(entry.Change.Table, " ", entry.Change.Deleted))
+			}
+		}
+		return changes
+	}
+	first, second := clustertest.FormatContainerNumber(1), clustertest.FormatContainerNumber(2)
+	clustertest.Commit(t, carrier, client.Register(&client.Custody{Container: first}),
+		client.Register(&client.Custody{Container: second}))
+	require.Equal(t, map[string][]string{"carrier1": {"holds true"}}, check(first, func() {
+		annul(first)
+		clustertest.Commit(t, port, client.Register(&client.Custody{Container: first}))
+	}, false))
+
+	setPrefixes("carrier2", "TSTU")
+	deletions := []string{"holds true", "events true"}
+	require.Equal(t, map[string][]string{"carrier1": deletions, "carrier2": deletions}, check(second, func() {
+		setPrefixes("carrier2", "OTHU")
+		setPrefixes("port1", "TSTU")
+	}, true))
+}
