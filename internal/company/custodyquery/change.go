@@ -137,7 +137,9 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 
 // isFormerOwner reports whether a copy of the containers of company can have a row that entry deletes: company has
 // registered the container, or had its prefix at that row's entry.
-func (s *Source) isFormerOwner(company string, container *custody.Container, entry *custody.HistoryEntry) (bool, error) {
+func (s *Source) isFormerOwner(
+	company string, container *custody.Container, entry *custody.HistoryEntry,
+) (bool, error) {
 	config, err := s.GetConfig(cmp.Or(entry.Output.Reference, entry.Output.PreviousIndex))
 	if err != nil || custody.FindPrefixOwner(config, container.Number) == company {
 		return err == nil, err

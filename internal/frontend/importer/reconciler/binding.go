@@ -147,8 +147,8 @@ func (t *task) adoptRecord() {
 	t.record, t.owners[record.Index] = record, t
 }
 
-// adoptProposal adds the company's last proposal about record to binding, if it is open and the move calls for it, or is
-// a declined one of the lost period. A proposal of that period replaces any that the backup's binding has.
+// adoptProposal adds the company's last proposal about record to binding, if it is open and the move calls for it, or
+// is a declined one of the lost period. A proposal of that period replaces any that the backup's binding has.
 func (t *task) adoptProposal(binding *Binding, record *custody.Record) {
 	proposal := t.findProposal(record)
 	if proposal == nil {

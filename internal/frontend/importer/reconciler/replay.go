@@ -48,7 +48,8 @@ func (t *task) checkLostWait() {
 }
 
 func isWithdrawal(sent *custody.Record) bool {
-	return sent.Operation.Reverse || sent.Operation.Kind == custody.KindRetract || sent.Operation.Kind == custody.KindCancel
+	kind := sent.Operation.Kind
+	return sent.Operation.Reverse || kind == custody.KindRetract || kind == custody.KindCancel
 }
 
 // listSentEntries returns the company's entries that have created, corrected or withdrawn the move, oldest first. They
