@@ -159,6 +159,11 @@ a row with seal 1, which is then repeated, and a row with seal 2 follows. In one
 arrival, which left no shared entry. The restored ledger and the files are equal in both. We let the row commit. That passed this test, and the old row
 then replaced the new one's seal in `TestRepeatedFilesChangeNoEntryOfTheLostPeriod`, so we undid it. The row is held with its cause, and a revision column orders it.
 
+**A repeated row that was never sent runs until its successor is repeated** (`TestRepeatedChangeThatWasNeverSentWritesNoEntry`). A gate-out waits, and meanwhile
+its seal is changed from 1 to 2 and back, so its only entry has seal 1. After a restore, the original and the first change are repeated. In another run the lost period had only
+the original, and that change is new. The ledger and the files are equal, and the second run must commit. A cancellation and its reissue can hide each other likewise.
+We [hold every row that an entry shows to be possibly old](bugs/bug-import-repeated-files-send-old-operations.md). Holding all rows after a restore would only move the fault to new ones.
+
 **A damaged log and a damaged ledger can need a third node** (`TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode`). We made the
 node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.md), which ends this case if the block had reached its file. Up to
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
