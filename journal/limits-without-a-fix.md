@@ -169,11 +169,6 @@ node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.m
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
 at that entry, but the other node has only a later state, and its chain holds no request ids. Neither node deletes anything while it waits.
 
-**A lost block of the active segment stops copies** (`TestLedgerWithALostBlockInItsActiveSegmentCanBeCopied`). We made the archive, the index and a restore
-[go on past a lost block](bugs/bug-lost-block-stops-archive-index-and-restore.md). A restore seals the segment, which it can because all other nodes then copy its ledger.
-A running node cannot: with other segment boundaries, it could no longer exchange blocks with the others. A copy that accepted the damage would make a lagging node
-trim a log that may be the last holder of those entries. What is left to try is a log record at which all nodes seal.
-
 **A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
 [third file in another directory](bugs/bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the
 manifest holds the agent's votes and the unordered batches from before the log's trim point. Two runs that differ in a vote leave the same

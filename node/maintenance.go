@@ -59,6 +59,7 @@ func (n *node) openMaintenance() storage.Options {
 
 func (n *node) startMaintenance() {
 	n.maintenance.repairer.OtherCompanies = n.NewJoinSources(n.dialCompanyStream, n.getConsortiumConfig)
+	n.maintenance.repairer.SealSegment = n.proposeSeal
 	n.group.Go(func() error {
 		return n.maintenance.repairer.Run(n.ctx, n.stateMachine, n.maintenance.client, n.listRepairSources)
 	})

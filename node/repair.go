@@ -38,6 +38,13 @@ func (n *node) listStorageProblems() (problems []string) {
 	return problems
 }
 
+// proposeSeal implements catchup.Repairer.SealSegment. If no node has a block, the leader lacks it too.
+func (n *node) proposeSeal(number uint64) {
+	if record := n.service.GetProgress().Rules.EncodeSealRecord(number); record != nil {
+		n.pipeline.ProposeRecord(record)
+	}
+}
+
 func (n *node) countDamagedSegments() int {
 	return n.maintenance.repairer.GetDamagedCount() + n.history.GetDamagedCount()
 }

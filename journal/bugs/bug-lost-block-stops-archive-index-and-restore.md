@@ -9,9 +9,11 @@ and an index that skipped a block listed 2,948 of 3,000 versions without an erro
 | No base backup was made. | The same. | The base counts the segment as missing. The status says so, and pruning keeps an earlier base that can rebuild it. | `TestBaseBackupIsMadeDespiteALostBlock` |
 | Every record's history failed, also a new record's. | The index could not describe a gap. | It stores its gaps. A list ends at one with a page token, whose page fails. The first list after a repair fills it. | `TestIndexIsBuiltPastALostBlock`, `TestListStopsAtAGapUntilItIsRepaired` |
 | A ledger with a lost block in its active segment could not be restored. | That segment has no index of its blocks, so nothing after the damage could be read or copied. | The restore seals it, with zeros for the lost range. It is then an ordinary damaged segment. | `TestRestoreKeepsEachIntactBlockOfADamagedActiveSegment`, `e2e.TestCompanyIsRestoredAndListsHistoriesPastALostBlockOfItsActiveSegment` |
+| Such a running company could make no backup, and no node could catch up. | The same. | When the leader's repair fails, it proposes a record at which all nodes seal the segment. A needless seal only shortens it. | `TestLedgerWithALostBlockInItsActiveSegmentCanBeCopied`, `e2e.TestLostBlockOfTheActiveSegmentStopsNeitherABackupNorACatchUp` |
+| After a restart, one flipped bit made the rest of the active segment unreadable. | The start indexed the blocks only up to the first damage. | It also indexes the run of intact blocks that reaches the last flush. | `TestRestartKeepsTheBlocksAfterTheDamageReadable` |
 
-**Rejected.** Uploading the damaged file could overwrite the intact object of another node, since not every store has conditional writes.
+**Rejected.** A node that sealed alone could no longer exchange blocks with the others. Uploading the damaged file could overwrite the intact object of another node, since not every store has conditional writes.
 
-**Cost.** No history can be known to be complete while a block is lost, so its last page fails. A node of 0.4.0 would ignore a gap, so none is stored before
+**Cost.** No history can be known to be complete while a block is lost, so its last page fails. A node of 0.4.0 would ignore a gap, and not know the seal record, so both wait for
 apply rules 6. Such a node can also leave out the damaged segment when it copies a ledger; the others keep it. Once segments after a damaged one have left the disk,
 a catch-up needs the archive.

@@ -47,3 +47,23 @@ func TestCompanyIsRestoredAndListsHistoriesPastALostBlockOfItsActiveSegment(t *t
 		}, recoveryTimeout, pollInterval)
 	}
 }
+
+func TestLostBlockOfTheActiveSegmentStopsNeitherABackupNorACatchUp(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useDefaultConfig)
+	company := c.Companies[0]
+	c.putBookings(company, 0, 3000)
+	c.trimLogsAndStop(company)
+	damaged, emptied := company.Nodes[:2], company.Nodes[2]
+	for _, member := range damaged {
+		flipBit(t, listPrivateSegments(t, member)[0])
+	}
+	require.NoError(t, c.Wipe(c.newContext(), emptied))
+	c.startAndWaitUntilVoting(company.Nodes...)
+
+	c.clients[company] = c.connectToNode(emptied)
+	lastKey, _ := makeBooking(2999)
+	require.True(t, c.hasRecord(company, lastKey))
+	c.putBookings(company, 3000, 3100)
+	require.Len(t, c.createBackup(company, filepath.Join(t.TempDir(), "backup")).DamagedSegmentDigests, 1)
+}

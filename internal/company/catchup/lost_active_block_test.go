@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"errors"
 	"io"
 	"testing"
 
@@ -10,8 +11,10 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
+
+// blockEntryCount is the most entries that one block of a fixture has.
+const blockEntryCount = 13
 
 // countUnreadableEntries requires that each other private entry is right.
 func countUnreadableEntries(t *testing.T, opened *storage.Storage) (count int) {
@@ -27,7 +30,7 @@ func countUnreadableEntries(t *testing.T, opened *storage.Storage) (count int) {
 }
 
 func TestRestoreKeepsEachIntactBlockOfADamagedActiveSegment(t *testing.T) {
-	const writeCount, blockEntryCount, activePath = 150, 13, "ledger/discarded-1/private/0000000001.segment"
+	const writeCount, activePath = 150, "ledger/discarded-1/private/0000000001.segment"
 	for offset := 0; ; offset += 150 {
 		company := newCompany(t, map[string]int{"restored": writeCount, "intact": writeCount + 100})
 		node := company["restored"]
@@ -76,10 +79,66 @@ func TestRestoreNeedsConsentForAnActiveSegmentWithoutABlock(t *testing.T) {
 }
 
 func TestLedgerWithALostBlockInItsActiveSegmentCanBeCopied(t *testing.T) {
-	company := newCompany(t, map[string]int{"source": 50})
-	company["source"].FlipBit("current/private/0000000000.segment")
-	copied := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
-	_, err := company.newClient(t, copied).Fetch(t.Context(),
-		Target{Sources: []string{"source"}, AcceptsDamagedSegments: true})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	for _, isRestarted := range []bool{false, true} {
+		company := newCompany(t, map[string]int{"source": 50})
+		source := company["source"]
+		source.FlipBit("current/private/0000000000.segment")
+		if isRestarted {
+			source.Reopen()
+		}
+		copied := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+		client, target := company.newClient(t, copied), Target{Sources: []string{"source"}, AcceptsDamagedSegments: true}
+		_, err := client.Fetch(t.Context(), target)
+		require.ErrorIs(t, err, storage.ErrDamaged)
+
+		source.repairer.SealSegment = source.Storage.Private.SealSegment
+		for range 2 { // The second repair finds the segment sealed.
+			source.repairer.repairSegments(t.Context(), source, company.newClient(t, source.Fixture),
+				func() []string { return nil })
+			source.WriteAndFlush(int(source.Storage.Private.GetSize()) + 1)
+			require.EqualValues(t, 1, source.Storage.Private.GetDurableSegmentCount())
+		}
+		_, err = client.Fetch(t.Context(), target)
+		require.NoError(t, err)
+		require.NoError(t, storage.InstallAtNextOpen(copied.FS, storagetest.Directory))
+		copied.Reopen()
+		require.Equal(t, source.Storage.Private.GetRoot(), copied.Storage.Private.GetRoot())
+		require.LessOrEqual(t, countUnreadableEntries(t, copied.Storage), blockEntryCount)
+	}
+}
+
+func TestRestartKeepsTheBlocksAfterTheDamageReadable(t *testing.T) {
+	for offset := int64(0); offset < 1500; offset += 250 {
+		fixture := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+		fixture.WriteAndFlush(50)
+		file, err := fixture.FS.OpenReadWrite(currentPath+"private/0000000000.segment", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{0xa5}, offset)
+		require.NoError(t, errors.Join(err, file.Close()))
+		for _, writeCount := range []int{66, 70, 200} { // The last fills the segment.
+			fixture.Write(writeCount)
+			fixture.Reopen()
+			fixture.WriteAndFlush(writeCount)
+			require.LessOrEqual(t, countUnreadableEntries(t, fixture.Storage), blockEntryCount, "offset %d", offset)
+		}
+	}
+}
+
+func TestSealIsRepeatedAfterACrashAndIgnoredForAnotherSegment(t *testing.T) {
+	for writeCount := range 2*blockEntryCount + 1 {
+		fixture := storagetest.New(t, vfs.NewCrashableMem(), storagetest.GetOptions())
+		fixture.WriteAndFlush(writeCount / 2)
+		for range 2 {
+			fixture.Crash()
+			fixture.Write(writeCount)
+			fixture.Storage.Private.SealSegment(0)
+			fixture.Storage.Private.SealSegment(0)
+			fixture.Storage.Private.SealSegment(5)
+		}
+		fixture.WriteAndFlush(writeCount + 1)
+		fixture.Crash()
+		fixture.RequireWrites(writeCount + 1)
+		require.EqualValues(t, min(writeCount, 1), fixture.Storage.Private.GetDurableSegmentCount())
+		require.NoError(t, runFullCheck(t.Context(), fixture.Storage))
+	}
 }

@@ -25,6 +25,9 @@ const (
 type Repairer struct {
 	// OtherCompanies, unless nil, supplies a sealed shared segment that no node and no archive has. Set it before Run.
 	OtherCompanies chain.EntrySource
+	// SealSegment, unless nil, is called for an active private segment with a block that no source has supplied. No node
+	// can copy the ledger until that segment is sealed. Set it before Run.
+	SealSegment func(number uint64)
 
 	wakeup  chan struct{}
 	mutex   sync.Mutex
@@ -86,6 +89,11 @@ func (r *Repairer) repairSegments(ctx context.Context, node Source, client *Clie
 	for id, cause := range damaged {
 		err := node.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
 			err := client.repairSegment(ctx, opened, id, listSources())
+			if errors.Is(err, storage.ErrDamaged) && id.chainID == storage.PrivateChain && r.SealSegment != nil {
+				if _, err := opened.Private.GetSegment(id.number); errors.Is(err, chain.ErrOutOfRange) {
+					r.SealSegment(id.number)
+				}
+			}
 			if errors.Is(err, storage.ErrDamaged) && id.chainID == storage.SharedChain && r.OtherCompanies != nil &&
 				id.number < opened.Shared.GetDurableSegmentCount() {
 				if fetchErr := opened.Shared.FetchSegment(ctx, id.number, r.OtherCompanies); fetchErr != nil {

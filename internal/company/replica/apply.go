@@ -164,6 +164,8 @@ func (r *Replica) applyRecord(next *record) error {
 		return r.applyDeferredRecord(next.data)
 	case recordSkip:
 		return r.applySkipRecord(next.data)
+	case recordSeal:
+		return r.applySealRecord(next.data)
 	case recordRefusal:
 		return r.applyRefusalRecord(next.data)
 	case recordDiscard:

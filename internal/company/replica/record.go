@@ -26,6 +26,7 @@ import (
 //	recordApproval:              the length and the encoding of Restore.ApprovalEpoch
 //	recordRefusal:               the length and the encoding of a Refusal
 //	recordSkip:                  the length and the encoding of a Skip and of a list of epoch certificates
+//	recordSeal:                  the length and the encoding of the number of a private segment; from ruleVersion6 on
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -43,6 +44,7 @@ const (
 	recordApproval
 	recordRefusal
 	recordSkip
+	recordSeal
 )
 
 // credentialFlag is added to the transaction count of a request that has a credential.
@@ -77,7 +79,7 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 	case recordLinked:
 		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
 	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard, recordApproval, recordRefusal,
-		recordSkip:
+		recordSkip, recordSeal:
 		parsed.data = reader.ReadBytes()
 	default:
 		reader.Fail("record has unknown kind %d", parsed.kind)

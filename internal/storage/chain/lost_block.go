@@ -33,6 +33,28 @@ func (c *Chain) FindDamageEnd(ctx context.Context, index uint64) (uint64, error)
 	return segment.End, err
 }
 
+// SealSegment ends the segment with the given number early, if it is the active one and has an entry. Only a sealed
+// segment can be copied with a lost block. Like Append, it must be called at the same point on every copy of the chain.
+func (c *Chain) SealSegment(number uint64) {
+	c.writeQueue()
+	c.mutex.Lock()
+	isDue := c.active.number == number && c.active.getStart() < c.tail.getEnd()
+	if isDue {
+		if c.cursor = (sourceCursor{}); len(c.tail.ends) > 0 {
+			c.queueTailLocked(storedSource{})
+		}
+		c.activeWeight = 0
+	}
+	tree := c.tree
+	c.mutex.Unlock()
+	c.writeQueue()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if isDue && c.active.number == number && c.Err() == nil { // The last block may have filled it.
+		c.recordError(c.sealSegment(&tree))
+	}
+}
+
 // ActiveDamage says what the active segment of a closed chain has lost.
 type ActiveDamage uint8
 
@@ -86,8 +108,8 @@ func (f Files) visitActiveFrames(
 }
 
 // SealActiveSegment seals the damaged active segment of a closed chain at mark, with zeros for each lost range. Only
-// its index lets the later blocks be read and copied. Other nodes seal elsewhere, so this is only for a restore. It
-// returns the new segment and mark, but leaves the catalog unchanged.
+// its index lets the later blocks be read and copied. It is for a restore, which has no other node.
+// It returns the new segment and mark, but leaves the catalog unchanged.
 func (f Files) SealActiveSegment(mark *Mark) (Segment, *Mark, error) {
 	segment := Segment{Number: mark.sealedCount, Start: mark.activeStart, End: mark.GetSize(), Root: mark.GetRoot()}
 	err := durable.WriteFile(f.FS, getSegmentPath(f.FS, f.Directory, segment.Number), func(output io.Writer) error {

@@ -139,14 +139,45 @@ func (c *Chain) recoverActiveSegment(mark *Mark) error {
 	return nil
 }
 
-// markRestDamaged adds a block for the entries up to end. It keeps the rest of file for a repair.
+// markRestDamaged adds a block for the damaged entries, and the intact blocks from there up to end. Without those, it
+// keeps the rest of file for a repair.
 func (v *segmentView) markRestDamaged(file vfs.File, end uint64) error {
 	info, err := file.Stat()
-	if last := v.getLast(); err == nil && last.index < end {
-		v.damagedStart, v.damagedEnd = last.index, end
-		v.boundaries = append(v.boundaries, boundary{index: end, offset: max(last.offset, info.Size())})
+	last := v.getLast()
+	if err != nil || last.index >= end {
+		return err
 	}
-	return err
+	later := findFinalBlocks(localFile{File: file, size: info.Size()}, last, end)
+	if len(later) > 0 && later[0].index == last.index { // The damage is in the header, or between two blocks.
+		later = later[1:]
+	}
+	if len(later) == 0 {
+		later = []boundary{{index: end, offset: max(last.offset, info.Size())}}
+	}
+	v.damagedStart, v.damagedEnd = last.index, later[0].index
+	v.boundaries = append(v.boundaries, later...)
+	return nil
+}
+
+// findFinalBlocks returns the boundaries of the last adjacent, intact blocks after from that reach end. A block that is
+// not part of such a run could be stale data of another file.
+func findFinalBlocks(file localFile, from boundary, end uint64) (final []boundary) {
+	open := func() (io.ReadCloser, error) { return io.NopCloser(file.newSalvagingReader()), nil }
+	salvager := &blockSalvager{open: open, start: from.index, end: end, maxRejectedBytes: 4 * maxFrameBytes}
+	var run []boundary
+	for frame := salvager.peekFrame(); frame != nil; frame = salvager.peekFrame() {
+		header, _ := decodeBlockHeader(frame) // The salvager has checked it.
+		start := boundary{index: header.start, offset: salvager.bufferStart + int64(salvager.offset)}
+		if len(run) == 0 || run[len(run)-1] != start {
+			run = []boundary{start}
+		}
+		next := boundary{index: start.index + uint64(header.entryCount), offset: start.offset + int64(len(frame))}
+		if run = append(run, next); next.index == end && run[0].offset >= from.offset {
+			final = run
+		}
+		salvager.offset += len(frame)
+	}
+	return final
 }
 
 // truncateFile returns a handle of the file cut to length, or closes file and

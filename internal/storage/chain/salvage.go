@@ -48,6 +48,8 @@ type blockSalvager struct {
 	// buffer holds the unconsumed bytes from offset on.
 	buffer []byte
 	offset int
+	// bufferStart is the offset of buffer in the copy.
+	bufferStart int64
 	// lastStart is the start of the last intact block that has been consumed.
 	lastStart uint64
 	// err ended the reading.
@@ -61,7 +63,7 @@ func (s *blockSalvager) peekBytes(byteCount int) []byte {
 	}
 	if missingBytes := s.offset + byteCount - len(s.buffer); missingBytes > 0 && s.err == nil {
 		s.buffer = slices.Grow(append(s.buffer[:0], s.buffer[s.offset:]...), max(missingBytes, scanBufferBytes))
-		s.offset = 0
+		s.bufferStart, s.offset = s.bufferStart+int64(s.offset), 0
 		count, err := io.ReadAtLeast(s.source, s.buffer[len(s.buffer):cap(s.buffer)], missingBytes)
 		s.buffer, s.err = s.buffer[:len(s.buffer)+count], err
 	}
