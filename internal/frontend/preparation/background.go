@@ -98,11 +98,24 @@ func (p *Preparer) runInBackground(entered *turn) {
 		}
 		isFinal = p.answerIfFinal(r)
 	}
+	if !isFinal && r.needsRuleVersion { // The predecessors can have longer timeouts.
+		if err := convertTimeout(p.confirmRuleVersion(r)); err != nil {
+			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
+			isFinal = true
+		}
+	}
 	changeTime := p.deferred.waitForPredecessors(entered)
 	for !isFinal {
 		err := convertTimeout(p.prepareAndSubmit(r, changeTime))
 		isFinal = err == nil || errors.Is(err, errNotDeferred) || !p.handleFailure(r, err)
 	}
+}
+
+// confirmRuleVersion returns once the node knows the rule version at the arrival of r, or at the timeout of r.
+func (p *Preparer) confirmRuleVersion(r *backgroundRequest) error {
+	ctx, cancel := context.WithDeadline(p.Lifetime, r.arrivalTime.Add(r.getReadTimeout()))
+	defer cancel()
+	return p.ConfirmState(ctx, r.arrivalTime)
 }
 
 // handleFailure ends r, whose submission has failed with err, or reports that it is time for another attempt.
@@ -171,13 +184,6 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 	r.hasReadFailed = false
 	if r.isAdopted {
 		if err := p.waitForLeadership(r); err != nil {
-			return err
-		}
-	}
-	if r.needsRuleVersion {
-		ctx, cancel := context.WithDeadline(p.Lifetime, r.arrivalTime.Add(r.getReadTimeout()))
-		defer cancel()
-		if err := p.ConfirmState(ctx, r.arrivalTime); err != nil {
 			return err
 		}
 	}
