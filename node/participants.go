@@ -55,6 +55,7 @@ func (n *node) openParticipation(options transport.Options) {
 		return cmp.Or(view.CheckAvailable(), view.CheckLeader(time.Now(), relayLeaderTimeout))
 	}
 	n.mesh.Handle(channelAttachment, func(_ string, attachment []byte) { n.passAttachmentToAgent(attachment) })
+	n.mesh.HandleStream(heldBatchesService, n.serveHeldBatches)
 }
 
 // startParticipation precedes the start of the link.
@@ -62,6 +63,7 @@ func (n *node) startParticipation() {
 	n.participation.server = relay.NewServer(relay.Options{
 		Context: n.ctx, Chain: replica.SharedChain{Replica: n.replica}, Forward: n.forwardAttachment,
 		Scheduler: timing.SystemScheduler, Logger: n.Logger, FetchIdleSlot: n.fetchIdleSlotForParticipants,
+		FetchHeldBatches: n.fetchHeldBatches,
 		GetView: func() relay.View {
 			progress := n.service.GetProgress()
 			return relay.View{

@@ -117,6 +117,8 @@ type attachmentQueue struct {
 	// and of those in records that are not applied yet.
 	carriers       []ledger.Batch
 	unappliedBytes int
+	// heldBatches is the result of Core.ListHeldBatches.
+	heldBatches map[string]wire.HeldBatch
 
 	costBudget, byteBudget rateBudget
 	attachedAt             time.Duration
@@ -126,12 +128,14 @@ func newAttachmentQueue(e *epoch, snapshot agentlog.Snapshot) *attachmentQueue {
 	q := &attachmentQueue{
 		clock: &e.clock, config: e.config.WithParticipants(snapshot.Participants), costModel: e.options.CostModel,
 		self: e.group.self, appliedNumbers: map[string]uint64{}, origins: map[string]*attachmentOrigin{},
+		heldBatches: map[string]wire.HeldBatch{},
 	}
 	maps.Copy(q.appliedNumbers, snapshot.LastBatchNumbers)
 	for _, batch := range snapshot.Outbox {
 		q.addCarrier(batch)
 		for index := range batch.Attachments {
 			q.unappliedBytes += batch.Attachments[index].GetAttachedBytes()
+			q.recordHeldBatch(&batch.Attachments[index])
 		}
 	}
 	return q
@@ -187,6 +191,7 @@ func (q *attachmentQueue) addAttachment(attachment wire.Attachment) {
 	cost := computeAttachmentCost(q.config, q.costModel, q.self, &batch)
 	origin.queue = slices.Insert(origin.queue, position, queuedAttachment{batch, cost})
 	origin.queuedBytes += batch.GetAttachedBytes()
+	q.recordHeldBatch(&batch)
 }
 
 func (q *attachmentQueue) addCarrier(batch ledger.Batch) {

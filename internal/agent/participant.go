@@ -106,6 +106,8 @@ func (p *participant) dispatch(sender *peer, message wire.Message) error {
 		return p.subscription.receiveDelivery(sender, message.Body)
 	case wire.KindIdleSlot:
 		return p.receiveIdleSlot(sender, message.Body)
+	case wire.KindHeldBatch:
+		return p.receiveHeldBatch(sender, message.Body)
 	case wire.KindFetchResponse:
 		return cmp.Or(p.receiveRemovalProof(message.Body), p.epoch.dispatch(sender, message))
 	case wire.KindEcho, wire.KindRecoveries:

@@ -35,8 +35,10 @@ type rollbackCheck struct {
 	// hasLostBatch reports that more than f members hold an unapplied batch after createdNumber, or that
 	// lostNumber is set.
 	hasLostBatch bool
-	// lostNumber is batchExchange.lostNumber of any epoch.
+	// lostNumber is batchExchange.lostNumber of any epoch, or the result of participant.findLostNumber.
 	lostNumber uint64
+	// heldBatches holds each relay's answer to a participant, until that has examined it.
+	heldBatches map[string]wire.HeldBatch
 	// requestAt is when the members that claim an unknown batch are next asked for it.
 	requestAt time.Duration
 }
@@ -55,7 +57,10 @@ func newRollbackCheck(getCheckedSlot func() uint64) *rollbackCheck {
 	if getCheckedSlot == nil {
 		return nil
 	}
-	return &rollbackCheck{getCheckedSlot: getCheckedSlot, claimedSlots: map[string]uint64{}, timeoutAt: never}
+	return &rollbackCheck{
+		getCheckedSlot: getCheckedSlot, claimedSlots: map[string]uint64{}, timeoutAt: never,
+		heldBatches: map[string]wire.HeldBatch{},
+	}
 }
 
 func (c *rollbackCheck) observeBarrier(snapshot agentlog.Snapshot) {
@@ -84,6 +89,9 @@ func (c *rollbackCheck) readReports(e *epoch) (slots []uint64) {
 // searchLostBatch reports whether a member claims to hold a batch that the company's log may lack, and asks it for
 // that batch. The member may be honest, and would take the company's batch of that number for an equivocation.
 func (c *rollbackCheck) searchLostBatch(now time.Duration, e *epoch) (hasClaim bool) {
+	if e.participant != nil {
+		c.lostNumber = max(c.lostNumber, e.participant.findLostNumber(c.heldBatches))
+	}
 	if e.signer == nil {
 		c.hasLostBatch = c.lostNumber != 0
 		return false
@@ -129,7 +137,8 @@ func (c *rollbackCheck) isPassed(now time.Duration, e *epoch) bool {
 	if e.participant != nil {
 		requiredCount++
 	}
-	if len(slots) < requiredCount || c.hasLostBatch {
+	// A participant that will restart cannot examine heldBatches yet.
+	if len(slots) < requiredCount || c.hasLostBatch || e.participant != nil && e.participant.restartAt != never {
 		return false
 	}
 	c.timeoutAt = min(c.timeoutAt, now+allMembersTimeout)

@@ -98,9 +98,6 @@ func (c *Core) GetStatus() Status {
 		status.Companies = append(status.Companies, e.describeCompany(index))
 	}
 	status.StallCause = e.describeStall(&status)
-	if c.rollbackCheck != nil && c.rollbackCheck.hasLostBatch {
-		status.StallCause, status.LostBatchNumber = lostBatchCause, c.rollbackCheck.lostNumber
-	}
 	if e.group.self >= 0 {
 		medianTime := e.getMedianTime()
 		status.ClockOrigin, status.ClockCheckedAt = medianTime.Add(-e.now), e.getClockCheckTime()
@@ -111,6 +108,9 @@ func (c *Core) GetStatus() Status {
 	} else if e.participant != nil {
 		status.ClockOrigin = e.options.GetWallTime().Add(-e.now)
 		e.participant.completeStatus(&status)
+	}
+	if c.rollbackCheck != nil && c.rollbackCheck.hasLostBatch {
+		status.StallCause, status.LostBatchNumber = lostBatchCause, c.rollbackCheck.lostNumber
 	}
 	return status
 }

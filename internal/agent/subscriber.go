@@ -124,6 +124,9 @@ func (s *subscriber) pollVoters() {
 			heartbeat := wire.Heartbeat{CertifiedSlot: s.certifier.getHighest().Slot}
 			binary.LittleEndian.PutUint64(heartbeat.Nonce[:], s.random.Uint64())
 			voter.roundTrip.addProbe(s.now, heartbeat.Nonce)
+			if s.rollbackCheck != nil {
+				s.group.send(voter, wire.KindHeldBatchQuery, nil)
+			}
 			s.group.send(voter, wire.KindHeartbeat, heartbeat.Encode())
 		}
 		s.checkClaim(voter)

@@ -2,8 +2,10 @@ package e2e_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +64,38 @@ func TestRolledBackCompanyWithoutALaterBatchReusesNoRecordVersion(t *testing.T) 
 	c.commit(sender, client.Register(&client.Custody{Container: provedContainer})) // The others are reachable.
 	written := c.commit(sender, client.Put("written", nil))[0]
 	require.Greater(t, written.Version, lost.Version)
+}
+
+func TestRolledBackParticipantSignsNothingWhileARelayHoldsALostBatch(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1}, useDefaultConfig)
+	participant := c.Companies[4]
+	target := participant.Nodes[0]
+	c.commit(c.clients[participant], client.Register(&client.Custody{Container: provedContainer}))
+	require.NoError(t, c.CopyDisk(target))
+	voters := c.ListOtherNodes(participant.Nodes)
+	require.NoError(t, c.Partition(c.newContext(), voters[:2], voters[2:]))
+	movement := fmt.Sprintf(`{"timeout_ms": 1, "transactions": [{"movement": {"container": %q, "event_type": "INSP"}}]}`,
+		provedContainer)
+	response := clustertest.RequestHTTP(t, target, participant.Profile.Token, "/v1/submit", movement)
+	require.Equal(t, http.StatusAccepted, response.StatusCode, response.Body)
+	waitUntilSentToRelays := func() {
+		require.Eventually(t, func() bool {
+			status := clustertest.RequestHTTP(t, target, participant.Profile.Token, "/v1/status", "")
+			return strings.Contains(status.Body, "through any relay")
+		}, recoveryTimeout, 20*time.Millisecond)
+	}
+	waitUntilSentToRelays()
+
+	// A reboot without a rollback finds the batch in the outbox.
+	require.NoError(t, c.CutPower(c.newContext(), target))
+	c.startAndWaitUntilVoting(target)
+	waitUntilSentToRelays()
+
+	require.NoError(t, c.CutPower(c.newContext(), target))
+	require.NoError(t, c.RestoreDisk(c.newContext(), target))
+	require.NoError(t, c.StartAllowingExit(c.newContext(), target))
+	c.requireStopAfterRollback(target)
 }
 
 func (c *testCluster) requireStopAfterRollback(target *cluster.Node) {

@@ -45,7 +45,7 @@ type View struct {
 	IsAbandoned bool
 }
 
-// Options configures a Server. Only FetchIdleSlot and the methods of Chain may block.
+// Options configures a Server. Only the Fetch functions and the methods of Chain may block.
 type Options struct {
 	// Context ends the reads of Chain.
 	Context context.Context
@@ -55,8 +55,10 @@ type Options struct {
 	Forward func(attachment []byte)
 	// FetchIdleSlot, unless nil, returns the Slot and the Time of the answer to the queries so far.
 	FetchIdleSlot func() (idle wire.IdleSlot, isKnown bool)
-	Scheduler     timing.Scheduler
-	Logger        *slog.Logger
+	// FetchHeldBatches, unless nil, returns agent.Core.ListHeldBatches of the company's agent.
+	FetchHeldBatches func() map[string]wire.HeldBatch
+	Scheduler        timing.Scheduler
+	Logger           *slog.Logger
 }
 
 // Connection is the server's end of one authenticated connection.
@@ -86,6 +88,8 @@ type Session struct {
 	epoch        uint64
 	isSubscribed bool
 	window       deliveryWindow
+	// hasHeldBatchQuery applies to the next heartbeat.
+	hasHeldBatchQuery bool
 }
 
 // Server serves the participants that are connected to one node. It is safe for concurrent use.
@@ -99,6 +103,7 @@ type Server struct {
 	deliverer
 	fetchQueue
 	idleQueries
+	heldBatchQueries
 }
 
 // NewServer returns a Server without sessions.
@@ -110,6 +115,8 @@ func NewServer(options Options) *Server {
 	s.deliveryTimer = options.Scheduler.NewTimer(s.deliverEntries)
 	s.fetchTimer = options.Scheduler.NewTimer(s.serveFetch)
 	s.idleTimer, s.queries = options.Scheduler.NewTimer(s.answerIdleQueries), map[*Session]idleQuery{}
+	s.heldBatchTimer = options.Scheduler.NewTimer(s.answerHeldBatchQueries)
+	s.deferredHeartbeats = map[*Session]receivedHeartbeat{}
 	return s
 }
 
@@ -132,6 +139,7 @@ func (s *Session) Close() {
 	defer server.mutex.Unlock()
 	server.subscribers = slices.DeleteFunc(server.subscribers, func(other *Session) bool { return other == s })
 	delete(server.queries, s)
+	delete(server.deferredHeartbeats, s)
 }
 
 // GetMaxFrameBytes returns the size above which the driver must refuse a frame without reading it.
@@ -191,7 +199,9 @@ func reserveUnits(limiter *rate.Limiter, now time.Time, unitCount int) (delay ti
 func (s *Session) dispatch(view View, message wire.Message) error {
 	switch message.Kind {
 	case wire.KindHeartbeat:
-		return s.answerHeartbeat(view, message)
+		return s.receiveHeartbeat(view, message)
+	case wire.KindHeldBatchQuery:
+		s.hasHeldBatchQuery = s.server.options.FetchHeldBatches != nil
 	case wire.KindBatch:
 		return s.receiveBatch(view, message.Body)
 	case wire.KindSubscription:
@@ -214,28 +224,41 @@ func (s *Server) findCertificate(view View, epoch uint64) (certificate ledger.Ce
 	return s.options.Chain.GetEpochCertificate(epoch)
 }
 
-func (s *Session) answerHeartbeat(view View, message wire.Message) error {
-	received, err := wire.DecodeHeartbeat(message.Body)
-	if err != nil {
-		return err
+type receivedHeartbeat struct {
+	wire.Heartbeat
+	epoch uint64
+}
+
+func (s *Session) receiveHeartbeat(view View, message wire.Message) error {
+	heartbeat, err := wire.DecodeHeartbeat(message.Body)
+	switch received := (receivedHeartbeat{heartbeat, message.Epoch}); {
+	case err != nil:
+	case s.hasHeldBatchQuery:
+		s.deferHeartbeat(received)
+	default:
+		s.answerHeartbeat(view, received)
 	}
+	s.hasHeldBatchQuery = false
+	return err
+}
+
+// answerHeartbeat starts its frame with messages.
+func (s *Session) answerHeartbeat(view View, received receivedHeartbeat, messages ...wire.Message) {
 	config, slot := view.Keyring.Config, view.Certificate.Slot
 	heartbeat := wire.Heartbeat{AppliedSlot: slot, CertifiedSlot: slot}
-	messages := []wire.Message{
-		{Kind: wire.KindEcho, Epoch: config.Epoch, Body: received.Nonce[:]},
-		{Kind: wire.KindHeartbeat, Epoch: config.Epoch, Body: heartbeat.Encode()},
-	}
+	messages = append(messages,
+		wire.Message{Kind: wire.KindEcho, Epoch: config.Epoch, Body: received.Nonce[:]},
+		wire.Message{Kind: wire.KindHeartbeat, Epoch: config.Epoch, Body: heartbeat.Encode()})
 	if len(config.Recoveries) > 0 {
 		messages = append(messages,
 			wire.Message{Kind: wire.KindRecoveries, Epoch: config.Epoch, Body: wire.EncodeRecoveries(config.Recoveries)})
 	}
-	if certificate, found := s.server.findCertificate(view, message.Epoch); found &&
+	if certificate, found := s.server.findCertificate(view, received.epoch); found &&
 		(certificate.IsRecovery || certificate.Slot > received.CertifiedSlot) {
 		messages = append(messages,
-			wire.Message{Kind: wire.KindCertificate, Epoch: message.Epoch, Body: ledger.AppendCertificate(nil, certificate)})
+			wire.Message{Kind: wire.KindCertificate, Epoch: received.epoch, Body: ledger.AppendCertificate(nil, certificate)})
 	}
 	s.send(messages...)
-	return nil
 }
 
 // receiveBatch takes an invalid signature for no violation, because the node may not have the sender's new key yet.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -90,4 +91,24 @@ func DecodeIdleSlot(body []byte) (IdleSlot, error) {
 	reader := codec.NewReader(body)
 	idle := IdleSlot{QueryID: reader.ReadUint(), Slot: reader.ReadUint(), Time: reader.ReadInt()}
 	return idle, reader.Finish()
+}
+
+// HeldBatch proves that a participant has signed the batch with Number and Digest, which a voter may still order.
+type HeldBatch struct {
+	Number    uint64
+	Digest    ledger.Hash
+	Signature consortium.Signature
+}
+
+// AppendHeldBatch appends the fields of held in order.
+func AppendHeldBatch(buffer []byte, held HeldBatch) []byte {
+	return append(append(codec.AppendUint(buffer, held.Number), held.Digest[:]...), held.Signature[:]...)
+}
+
+// ReadHeldBatch reads what AppendHeldBatch wrote. It checks no signature.
+func ReadHeldBatch(reader *codec.Reader) HeldBatch {
+	held := HeldBatch{Number: reader.ReadUint()}
+	reader.ReadInto(held.Digest[:])
+	reader.ReadInto(held.Signature[:])
+	return held
 }

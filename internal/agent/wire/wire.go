@@ -58,6 +58,8 @@ const (
 	KindClockReport     Kind = 19 // ClockReport; it follows a Heartbeat
 	KindIdleQuery       Kind = 20 // IdleSlot with only its QueryID, from a participant
 	KindIdleSlot        Kind = 21 // IdleSlot, to a participant
+	KindHeldBatchQuery  Kind = 22 // empty, from a participant; it precedes a Heartbeat
+	KindHeldBatch       Kind = 23 // HeldBatch, to a participant; it precedes the answer to that Heartbeat
 )
 
 // Message is one element of a frame.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
@@ -56,6 +57,13 @@ func FuzzIdleSlot(f *testing.F) {
 	sample := wire.IdleSlot{QueryID: 1, Slot: 2, Time: 3}
 	require.Equal(f, []byte{1, 2, 6}, sample.Encode(), "the encoding is released")
 	fuzzRoundTrip(f, sample, wire.IdleSlot.Encode, wire.DecodeIdleSlot)
+}
+
+func TestHeldBatchKeepsItsEncoding(t *testing.T) {
+	sample, encoded := wire.HeldBatch{Number: 1, Digest: ledger.Hash{2}, Signature: consortium.Signature{3}}, [97]byte{}
+	encoded[0], encoded[1], encoded[33] = 1, 2, 3
+	require.Equal(t, encoded[:], wire.AppendHeldBatch(nil, sample))
+	require.Equal(t, sample, wire.ReadHeldBatch(codec.NewReader(encoded[:])))
 }
 
 func FuzzOutline(f *testing.F) {

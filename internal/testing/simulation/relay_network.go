@@ -37,7 +37,7 @@ func (p *process) getRelayServer() *relay.Server {
 		p.relayServer = relay.NewServer(relay.Options{
 			Context: context.Background(), Chain: replica.SharedChain{Replica: p.replica}, Forward: p.forwardAttachment,
 			GetView: func() relay.View { return p.relayView }, Scheduler: scheduler{p},
-			Logger: p.world.logger.With("node", p.name),
+			Logger: p.world.logger.With("node", p.name), FetchHeldBatches: p.fetchHeldBatches,
 		})
 	}
 	return p.relayServer
@@ -53,6 +53,15 @@ func (p *process) updateRelayView() {
 			p.relayServer.HandleCertificate()
 		}
 	}
+}
+
+// fetchHeldBatches reads the leader's agent without a message, because the call cannot block.
+func (p *process) fetchHeldBatches() map[string]wire.HeldBatch {
+	leader := p.company.findNode(p.service.GetView().Leader)
+	if leader == nil || leader.process == nil || leader.process.agent == nil {
+		return nil
+	}
+	return leader.process.agent.core.ListHeldBatches()
 }
 
 func (p *process) forwardAttachment(encoded []byte) {

@@ -1,0 +1,75 @@
+package agent
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// A participant's unordered batches are in no pool. So each relay tells its rollbackCheck of the last one that it holds.
+
+// recordHeldBatch takes a batch that the relay may attach, or has attached.
+func (q *attachmentQueue) recordHeldBatch(batch *ledger.Batch) {
+	if batch.Number > q.heldBatches[batch.Origin].Number {
+		q.heldBatches[batch.Origin] = wire.HeldBatch{
+			Number: batch.Number, Digest: batch.ComputeDigest(), Signature: batch.Signature,
+		}
+	}
+}
+
+// ListHeldBatches returns the last batch of each participant that the company has taken as a relay, or nil until the
+// barrier is applied. It omits those that were applied before this agent started.
+func (c *Core) ListHeldBatches() map[string]wire.HeldBatch {
+	if c.epoch == nil {
+		return nil
+	}
+	return maps.Clone(c.epoch.attachments.heldBatches)
+}
+
+// ListHeldBatches returns the result of Core.ListHeldBatches, or nil once ctx has ended.
+func (r *Runner) ListHeldBatches(ctx context.Context) map[string]wire.HeldBatch {
+	result := make(chan map[string]wire.HeldBatch, 1)
+	r.enqueueCall(func(time.Duration) { result <- r.core.ListHeldBatches() })
+	select {
+	case held := <-result:
+		return held
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (p *participant) receiveHeldBatch(sender *peer, body []byte) error {
+	reader := codec.NewReader(body)
+	held := wire.ReadHeldBatch(reader)
+	err := reader.Finish()
+	if err == nil && p.rollbackCheck != nil {
+		p.rollbackCheck.heldBatches[sender.name] = held
+	}
+	return err
+}
+
+// findLostNumber returns the number of a batch in heldBatches that has the company's signature, and is neither applied
+// nor one that its log has created, or 0. It removes those that it has examined.
+func (p *participant) findLostNumber(heldBatches map[string]wire.HeldBatch) (lostNumber uint64) {
+	if p.sender.signer == nil { // A restored company has retired the key of its lost batches.
+		return 0
+	}
+	config, name := p.attachments.config, p.row.Name
+	for _, held := range heldBatches {
+		isOwn := func(own outgoingBatch) bool { return own.Number == held.Number && own.ComputeDigest() == held.Digest }
+		statement := (&ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: name, Number: held.Number}}).
+			ComputeStatement(p.config)
+		statement.Digest = held.Digest
+		if held.Number > p.attachments.appliedNumbers[name] && !slices.ContainsFunc(p.sender.outbox, isOwn) &&
+			config.Participants.Verify(p.options.ID, name, statement, held.Signature) {
+			lostNumber = max(lostNumber, held.Number)
+		}
+	}
+	clear(heldBatches)
+	return lostNumber
+}
