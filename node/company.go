@@ -17,6 +17,8 @@ const (
 	channelDiskFull
 	channelMinimumEpoch
 	channelAttachment
+	// channelRollbackRuledOut has empty messages from the leader.
+	channelRollbackRuledOut
 )
 
 // leadership holds what the node runs while it leads.
@@ -48,6 +50,7 @@ func (n *node) openCompanyLog() (err error) {
 	n.mesh.Handle(channelPipeline, n.pipeline.Receive)
 	n.mesh.Handle(channelDiskFull, n.disks.handleReport)
 	n.mesh.Handle(channelMinimumEpoch, n.receiveMinimumEpoch)
+	n.mesh.Handle(channelRollbackRuledOut, func(string, []byte) { n.generation.CompleteSearch() })
 	n.mesh.HandleProgress(n.log.NotifyPartialMessage)
 	n.mesh.HandleConnectionChange(func(peer string, isConnected bool) {
 		if !isConnected {

@@ -17,6 +17,25 @@ import (
 // leadershipCheckTimeout limits one attempt of getLostBatchNumber to reach a majority.
 const leadershipCheckTimeout = 5 * time.Second
 
+// rollbackReportInterval is how often a leader that has ruled out a rollback says so, for the nodes that start later.
+const rollbackReportInterval = 500 * time.Millisecond
+
+// reportRollbackCheck spares the company's next leader the check, until the node stops.
+func (n *node) reportRollbackCheck() error {
+	for timing.WaitForTick(n.ctx, rollbackReportInterval) {
+		if runner := n.agent.Load(); runner == nil || !runner.GetStatus().IsRollbackRuledOut {
+			continue
+		}
+		n.generation.CompleteSearch()
+		for _, member := range n.log.Status().Members {
+			if member.Name != n.Config.Name {
+				n.mesh.Send(member.Name, channelRollbackRuledOut, nil)
+			}
+		}
+	}
+	return nil
+}
+
 // runGeneration drives the generation.Core. It stops the node after a rollback.
 func (m *stateMachine) runGeneration() error {
 	loadKeys := func() []config.SigningKeyFile { return m.waitForKeyFiles(m.ctx) }

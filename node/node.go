@@ -150,6 +150,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.group.Go(n.stateMachine.runSharedLane)
 	n.group.Go(n.stateMachine.superviseReplica)
 	n.group.Go(n.stateMachine.runGeneration)
+	n.group.Go(n.reportRollbackCheck)
 	n.group.Go(n.stateMachine.waitForDeferredRepair)
 	n.startMaintenance()
 	n.startCommitter()
@@ -196,7 +197,7 @@ func (n *node) open() error {
 	if err := n.openLedger(); err != nil {
 		return err
 	}
-	n.generation = generation.NewCore(time.Now(), n.service.GetProgress())
+	n.generation = generation.NewCore(n.service.GetProgress())
 	n.loadMinimumEpoch()
 	n.getBlockTime() // Steps are measured from the first reading.
 	n.loadQuotaDebt()

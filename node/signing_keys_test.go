@@ -59,7 +59,7 @@ func TestApprovedRestoreOfAnEarlierReleaseIsRecognizedWithoutItsKey(t *testing.T
 		input := generation.Input{
 			Time: time.Now(), Progress: n.service.GetProgress(), LoadKeys: func() []config.SigningKeyFile { return keys },
 		}
-		core := generation.NewCore(input.Time, input.Progress)
+		core := generation.NewCore(input.Progress)
 		approvalRecord, err := core.Step(input)
 		require.NoError(t, err)
 		return approvalRecord != nil || core.CanServe(input.Progress)

@@ -50,6 +50,8 @@ type Status struct {
 	IsMissingVoters bool
 	// StallCause is empty, or says why shared writes do not complete.
 	StallCause string
+	// IsRollbackRuledOut reports that the check of Options.GetCheckedSlot has passed, or was not needed.
+	IsRollbackRuledOut bool
 	// LostBatchNumber, unless 0, is a batch that the company has signed and its log lacks.
 	LostBatchNumber uint64
 	// Companies holds all members, this company too, in configuration order.
@@ -89,6 +91,7 @@ func (c *Core) GetStatus() Status {
 		ExcludedVoters: e.committedExcludedVoters, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
 		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot,
+		IsRollbackRuledOut:    c.rollbackCheck == nil,
 		ReportedEpoch:         e.findReportedEpoch(),
 		HasRefusedFutureBlock: e.host.futureBlockSlot > applied.Slot,
 		MissingEntryCount:     e.countMissingEntries(),

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
@@ -96,6 +98,44 @@ func TestRolledBackParticipantSignsNothingWhileARelayHoldsALostBatch(t *testing.
 	require.NoError(t, c.RestoreDisk(c.newContext(), target))
 	require.NoError(t, c.StartAllowingExit(c.newContext(), target))
 	c.requireStopAfterRollback(target)
+}
+
+func TestRetryAfterARollbackRunsOnceIfOnlyAnUnreachableCompanyHoldsItsBatch(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1}, useDefaultConfig)
+	relay, participant := c.Companies[0], c.Companies[4]
+	target, otherVoters := participant.Nodes[0], c.ListOtherNodes(slices.Concat(relay.Nodes, participant.Nodes))
+	countEntries := func(view, text string) int {
+		link := "/v1/entries?page_size=10000&view=" + view
+		return strings.Count(clustertest.RequestHTTP(t, relay.Nodes[0], relay.Profile.Token, link, "").Body, text)
+	}
+	submitRegistration := func(container string) int {
+		return clustertest.RequestHTTP(t, target, participant.Profile.Token, "/v1/submit", fmt.Sprintf(
+			`{"request_id": %q, "timeout_ms": 1, "transactions": [{"register": {"container": %[1]q, "as_marked": true}}]}`,
+			container)).StatusCode
+	}
+	c.commit(c.clients[participant], client.Register(&client.Custody{Container: provedContainer}))
+	require.NoError(t, c.CopyDisk(target))
+	require.NoError(t, c.Partition(c.newContext(), slices.Concat(relay.Nodes, participant.Nodes), otherVoters))
+	for _, container := range []string{"FIRST", "RETRIED"} {
+		batchCount := countEntries("private", `"ANCHOR"`)
+		require.Equal(t, http.StatusAccepted, submitRegistration(container))
+		require.Eventually(t, func() bool { return countEntries("private", `"ANCHOR"`) > batchCount },
+			recoveryTimeout, 20*time.Millisecond, "the relay attaches the batch")
+	}
+	require.NoError(t, c.CutPower(c.newContext(), target))
+	require.NoError(t, c.RestoreDisk(c.newContext(), target))
+	require.NoError(t, c.Stop(c.newContext(), relay.Nodes...))
+	require.NoError(t, c.ClearFaults(c.newContext(), c.ListNodes()...))
+	c.startAndWaitUntilVoting(target)
+	require.Eventually(t, func() bool { return submitRegistration("RETRIED") == http.StatusOK },
+		recoveryTimeout, 20*time.Millisecond)
+	c.startAndWaitUntilVoting(relay.Nodes...)
+	c.commit(c.connect(relay.Profile), client.Register(&client.Custody{Container: "LAST", AsMarked: true}))
+	entryCount := countEntries("shared", `"container":"RETRIED"`)
+	require.Positive(t, entryCount)
+	require.Equal(t, 1, countEntries("shared", `"container":"LAST"`))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 1, entryCount) })
 }
 
 func (c *testCluster) requireStopAfterRollback(target *cluster.Node) {

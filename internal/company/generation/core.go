@@ -85,10 +85,8 @@ type statusKey struct {
 // Core is the state of one run of a node. One goroutine calls CheckLinks and Step; the other methods are safe for
 // concurrent use.
 type Core struct {
-	// startTime is when the node started, in Unix milliseconds, or the shared time then if that was later.
-	startTime   int64
 	checkedSlot atomic.Uint64
-	// isSearchComplete reports that checkedSlot was decided after startTime.
+	// isSearchComplete is set by CompleteSearch.
 	isSearchComplete atomic.Bool
 
 	status         atomic.Pointer[Status]
@@ -99,9 +97,9 @@ type Core struct {
 	reportTime   time.Time
 }
 
-// NewCore returns the Core of a node that starts at now, with progress.
-func NewCore(now time.Time, progress *replica.Progress) *Core {
-	c := &Core{startTime: max(now.UnixMilli(), progress.SharedTime)}
+// NewCore returns the Core of a node that starts with progress.
+func NewCore(progress *replica.Progress) *Core {
+	c := &Core{}
 	c.status.Store(new(computeStatus(progress, nil)))
 	return c
 }
@@ -130,9 +128,6 @@ func (c *Core) Step(input Input) (record []byte, err error) {
 		c.evaluated, c.evaluationTime = current, now
 	}
 	c.checkedSlot.Store(progress.Applied.Slot)
-	if progress.SharedTime > c.startTime {
-		c.isSearchComplete.Store(true)
-	}
 	return record, nil
 }
 
@@ -184,6 +179,10 @@ func (c *Core) DescribeStaleness(progress *replica.Progress) string {
 	}
 	return ""
 }
+
+// CompleteSearch reports that the agent of a running node of the company, this one or another, has ruled out a
+// rollback. Nothing that a disk holds can show that, and no clock.
+func (c *Core) CompleteSearch() { c.isSearchComplete.Store(true) }
 
 // GetSlotReader returns the GetCheckedSlot of an agent that starts now. It is nil once a rollback is ruled out.
 func (c *Core) GetSlotReader() func() uint64 {

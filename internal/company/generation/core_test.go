@@ -59,7 +59,7 @@ func TestCompanySignsAndServesOnlyFromAnEpochThatNamesItsRestore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			input := newInput(test.restore, test.memberID, test.keyID)
-			core := NewCore(startTime, input.Progress)
+			core := NewCore(input.Progress)
 			record, err := core.Step(input)
 			require.NoError(t, err)
 			require.Equal(t, test.state, core.GetStatus().State)
@@ -77,7 +77,7 @@ func TestCompanySignsAndServesOnlyFromAnEpochThatNamesItsRestore(t *testing.T) {
 
 func TestKeyThatArrivesDuringItsEpochLeadsToARepeatedApprovalRecord(t *testing.T) {
 	input := newInput(replica.Restore{ID: ownID}, 0, ownID)
-	core := NewCore(startTime, input.Progress)
+	core := NewCore(input.Progress)
 	step := func(elapsed time.Duration, loadKeys func() []config.SigningKeyFile) []byte {
 		record, err := core.Step(Input{Time: startTime.Add(elapsed), Progress: input.Progress, LoadKeys: loadKeys})
 		require.NoError(t, err)
@@ -96,7 +96,7 @@ func TestKeyThatArrivesDuringItsEpochLeadsToARepeatedApprovalRecord(t *testing.T
 func TestBatchWithAnUnknownKeySupersedesAnApprovedRestore(t *testing.T) {
 	input := newInput(replica.Restore{ID: ownID, ApprovalEpoch: 3}, 0, 0)
 	input.LoadKeys = loadNoKeys
-	core := NewCore(startTime, input.Progress)
+	core := NewCore(input.Progress)
 	addUnknownBatch(input)
 	_, err := core.Step(input)
 	require.NoError(t, err)
@@ -104,9 +104,9 @@ func TestBatchWithAnUnknownKeySupersedesAnApprovedRestore(t *testing.T) {
 	require.False(t, core.CanServe(input.Progress))
 }
 
-func TestRollbackSearchEndsAtTheFirstSlotAfterTheStart(t *testing.T) {
+func TestRollbackSearchEndsByAnAgentsCheckAndNotByTheSharedTime(t *testing.T) {
 	input := newInput(replica.Restore{ID: founding}, 0, 0)
-	core := NewCore(startTime, input.Progress)
+	core := NewCore(input.Progress)
 	getCheckedSlot := core.GetSlotReader()
 	for slot, sharedTime := range []int64{999, 1000, 1001} {
 		require.NotNil(t, core.GetSlotReader())
@@ -115,12 +115,14 @@ func TestRollbackSearchEndsAtTheFirstSlotAfterTheStart(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, slot, getCheckedSlot())
 	}
+	require.NotNil(t, core.GetSlotReader(), "the node's clock may be slow")
+	core.CompleteSearch()
 	require.Nil(t, core.GetSlotReader())
 }
 
 func TestSlotWithALostBatchIsNeverChecked(t *testing.T) {
 	input := newInput(replica.Restore{ID: founding}, 0, 0)
-	core := NewCore(startTime, input.Progress)
+	core := NewCore(input.Progress)
 	input.Progress.Applied.Slot, input.LostBatchNumber = 4, 8
 	_, err := core.Step(input)
 	require.Equal(t, RollbackError{"another company", "carrier1", 8}, err)
@@ -135,7 +137,7 @@ func TestRestoreIsSupersededFromMoreThanFRefusalsUntilAQuorumIsConnected(t *test
 	input := newInput(replica.Restore{ID: ownID, ApprovalEpoch: 5}, 0, ownID)
 	current := input.Progress.Keyring.Config
 	current.FaultCount, current.Members = 1, append(current.Members, make([]consortium.Member, 3)...)
-	leader, follower := NewCore(startTime, input.Progress), NewCore(startTime, input.Progress)
+	leader, follower := NewCore(input.Progress), NewCore(input.Progress)
 	requireState := func(links LinkCounts, expected State) {
 		t.Helper()
 		if leader.CheckLinks(input.Time, input.Progress, links) {

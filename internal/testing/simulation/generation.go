@@ -33,11 +33,23 @@ func (p *process) stepGeneration() {
 	if record != nil && p.agent != nil {
 		p.pipeline.ProposeRecord(record)
 	}
+	p.reportRollbackCheck()
 	if p.isAvailable() && p.generation.CanServe(progress) && progress.Applied.Size < company.lostSharedSize {
 		w.fail("P6: restored %s serves linearizable reads at shared size %d, but the lost generation has acknowledged %d",
 			p.name, progress.Applied.Size, company.lostSharedSize)
 	}
 	p.schedule(generation.StepInterval, p.stepGeneration)
+}
+
+// reportRollbackCheck passes the result of the agent's check to each node that it reaches, without a delay.
+func (p *process) reportRollbackCheck() {
+	for _, peer := range p.company.nodes {
+		isReachable := peer.process != nil && (peer == p.node || !p.isIsolated && !peer.isIsolated)
+		if p.agent != nil && isReachable && peer.process.generation.GetSlotReader() != nil &&
+			p.agent.core.GetStatus().IsRollbackRuledOut {
+			peer.process.generation.CompleteSearch()
+		}
+	}
 }
 
 // findKeyRestore returns the restore that the company's signing key of config names, or 0.

@@ -78,7 +78,7 @@ func (n *node) startProcess() {
 	n.process = p
 	w.requireSuccess(p.pipeline.Attach(p.replica), "attach the replica of "+n.name)
 	p.loadProgress()
-	p.generation = generation.NewCore(n.getWallTime(), p.service.GetProgress())
+	p.generation = generation.NewCore(p.service.GetProgress())
 	var err error
 	p.log, err = companylog.OpenCore(companylog.Options{
 		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine,
