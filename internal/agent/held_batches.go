@@ -11,7 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// A participant's unordered batches are in no pool. So each relay tells its rollbackCheck of the last one that it holds.
+// A participant's unordered batches are in no pool. So each relay tells its rollbackCheck of the last that it holds.
 
 // recordHeldBatch takes a batch that the relay may attach, or has attached.
 func (q *attachmentQueue) recordHeldBatch(batch *ledger.Batch) {
