@@ -2,6 +2,7 @@ package continuous
 
 import (
 	"context"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -50,9 +51,9 @@ func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timel
 		return err
 	}
 	var expiredBases []baseBackup
-	var expiredNames, unreferenced []string
+	var expiredNames, unreferenced, misdatedNames []string
 	if horizon >= 0 {
-		expiredBases, unreferenced = c.selectExpiredObjects(current, horizon)
+		expiredBases, unreferenced, misdatedNames = c.selectExpiredObjects(current, horizon)
 	}
 	for _, base := range expiredBases {
 		expiredNames = append(expiredNames, base.getName())
@@ -73,6 +74,12 @@ func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timel
 	}
 	if err := r.deleteObjects(ctx, expiredNames); err != nil {
 		return err
+	}
+	// One at a time and first, so that after an interruption the names still link the remaining ones to current.
+	for _, name := range misdatedNames {
+		if err := r.deleteObjects(ctx, []string{name}); err != nil {
+			return err
+		}
 	}
 	return r.deleteObjects(ctx, slices.Compact(slices.Sorted(slices.Values(unreferenced))))
 }
@@ -125,7 +132,11 @@ func (r *Repository) findHorizon(ctx context.Context, current Timeline, parts pa
 // selectExpiredObjects keeps current from its base backup at horizonIndex on. Another timeline may hold the only copy
 // of some writes. It stays whole until it ends before that base backup, and thus for at least the retention after a
 // restore or a rollback. One that current cannot supersede never expires, and neither does one that has replaced it.
-func (c *catalog) selectExpiredObjects(current Timeline, horizonIndex int) (bases []baseBackup, logNames []string) {
+// misdatedNames, in the order of the log, lead to that base backup although a fast clock has dated them after it. A
+// restore would take them for later writes.
+func (c *catalog) selectExpiredObjects(
+	current Timeline, horizonIndex int,
+) (bases []baseBackup, logNames, misdatedNames []string) {
 	horizon := current.bases[horizonIndex]
 	precedesHorizon := func(nodeTime, storeTime time.Time) bool {
 		return nodeTime.Before(horizon.time) && !storeTime.After(horizon.storeTime)
@@ -151,15 +162,25 @@ func (c *catalog) selectExpiredObjects(current Timeline, horizonIndex int) (base
 			retained = append(retained, base)
 		}
 	}
-	for _, object := range c.listUnreachableObjects(retained) {
+	objects, leadsToCurrent := c.listUnreachableObjects(retained), maps.Clone(current.hasPoint)
+	for _, object := range current.objects {
+		leadsToCurrent[object.start] = true
+	}
+	slices.SortFunc(objects, compareLogObjects)
+	for _, object := range slices.Backward(objects) {
+		leadsToCurrent[object.start] = leadsToCurrent[object.start] || leadsToCurrent[object.end]
+	}
+	for _, object := range objects {
 		// An object after a missing one shows that its timeline is incomplete.
 		isEvidence := object.end.getGeneration() != current.end.getGeneration() &&
 			slices.ContainsFunc(retainedTimelines, func(other Timeline) bool { return other.lacksObject(object) })
 		if !isEvidence && precedesHorizon(object.time, object.storeTime) {
 			logNames = append(logNames, object.getName())
+		} else if !isEvidence && leadsToCurrent[object.end] && object.end.index <= horizon.point.index {
+			misdatedNames = append(misdatedNames, object.getName())
 		}
 	}
-	return bases, logNames
+	return bases, logNames, misdatedNames
 }
 
 // excludeReferencedParts removes from parts those of every base backup but expiredNames. It lists the base backups

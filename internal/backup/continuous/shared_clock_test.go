@@ -8,8 +8,8 @@ import (
 )
 
 // commitUnderSharedClock commits a write while the clock that the leader shares with the store is off by offset. It
-// returns the writes before that one, and those after it.
-func (c *testCompany) commitUnderSharedClock(offset time.Duration) (before, after []write) {
+// returns that leader, the writes before that one, and those after it.
+func (c *testCompany) commitUnderSharedClock(offset time.Duration) (_ *testNode, before, after []write) {
 	const wrongPeriod = 3 * time.Second
 	node, stepTime := c.newNode(leader, nil), time.Now().Add(30*time.Second)
 	store := rewrittenStore{c.store, func(storeTime time.Time) time.Time {
@@ -23,13 +23,13 @@ func (c *testCompany) commitUnderSharedClock(offset time.Duration) (before, afte
 	before = c.commitWrites(6, 5*time.Second, node)
 	c.commitMisdatedWrite(node, offset)
 	time.Sleep(wrongPeriod)
-	return before, c.commitWrites(4, 5*time.Second, node)
+	return node, before, c.commitWrites(4, 5*time.Second, node)
 }
 
 func TestWrongClockThatTheStoreSharesRestoresNoOtherTime(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		runWithCompany(t, func(c *testCompany) {
-			before, after := c.commitUnderSharedClock(offset)
+			_, before, after := c.commitUnderSharedClock(offset)
 			for _, expected := range []write{before[1], before[4], after[1]} {
 				stateDigest, _, err := c.restoreLedger(Target{Until: expected.time.Add(time.Second)})
 				if err != nil && offset > 0 && expected.time.After(getLast(before).time) {
@@ -42,4 +42,12 @@ func TestWrongClockThatTheStoreSharesRestoresNoOtherTime(t *testing.T) {
 			c.requireRestoreEndsWith(getLast(after), Target{})
 		})
 	}
+}
+
+func TestObjectOfASharedFastClockExpiresWithItsNeighbors(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node, _, _ := c.commitUnderSharedClock(10 * day)
+		last := getLast(c.commitWrites(25, testRetention/10, node))
+		c.requireRestoreEndsWith(last, Target{})
+	})
 }
