@@ -122,7 +122,7 @@ func (s *settings) stopBeforeRetries(
 	})
 	applyEntry := replay.Apply
 	replay.Apply = func(index uint64, data []byte) error {
-		if detector.StartsJournal(index) {
+		if detector.CopiesIDs(index) {
 			return fmt.Errorf("%w: entry %d copies the lost request ids to the private chain",
 				companylog.ErrIncompleteReplay, index)
 		}

@@ -1,8 +1,10 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +50,31 @@ func (c *testCluster) loseRequestIDs(write func()) string {
 		require.NoError(c.t, c.Stop(c.newContext(), member.Company.Nodes...))
 	}
 	return c.discardWithoutRequestIDs(member)
+}
+
+func TestNodeThatHasLostIDsAndTheirJournalEntryWaitsForARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company := c.Companies[0]
+	member := company.Nodes[0]
+	for index := range 200 { // They fill one entry of the journal.
+		c.putWithID(c.clients[company], fmt.Sprintf("%0100d", index), "key")
+	}
+	c.putBookings(company, 0, 3000) // They seal its segment.
+	c.trimLogsAndStop(company)
+	clustertest.RemoveStateFiles(t, member, "dn")
+	path := filepath.Join(member.DataDirectory, "ledger", "current", "private", "0000000000.segment")
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	clear(data[100 : len(data)/2])
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+
+	require.NoError(t, c.Start(c.newContext(), member))
+	require.Eventually(t, func() bool { return strings.Contains(member.ReadLogTail(), "copy of the request id") },
+		recoveryTimeout, 20*time.Millisecond)
+	require.NoError(t, c.Stop(c.newContext(), member))
+	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--accept-lost-segments", "--config", member.ConfigFile,
+		filepath.Join(member.DataDirectory, "ledger", "discarded-1"))
 }
 
 func TestRestoreStopsBeforeARetryThatNoSegmentShows(t *testing.T) {
@@ -110,6 +137,7 @@ func TestRestoreRefusesTheLostIDsThatNoJournalHas(t *testing.T) {
 		require.ErrorContains(t, err, "expired", id)
 	}
 	c.putWithID(sender, "another undated", "another key")
+	c.putWithID(sender, requestid.New(now.Add(100*time.Hour)), "another key")
 	c.putWithID(sender, client.NewRequestID(), "key")
 	c.putWithID(sender, requestid.New(now.Add(721*time.Hour)), "key")
 }

@@ -100,7 +100,7 @@ func (r *Replica) applyEntry(index uint64, data []byte, prepared *PreparedEntry)
 	r.finishLinkedRequests()
 	r.attachBatches()
 	r.finishFormingBatch()
-	if err := r.advanceJournal(maxJournalStartRowCount); err != nil {
+	if err := r.advanceJournal(entry.stamp); err != nil {
 		return err
 	}
 	r.output.RanCustomContract = len(r.writer.Executor.TakeCustomContracts()) > 0

@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"errors"
-	"runtime"
-)
+import "runtime"
 
 // WaitUntilApplyWaits returns once the driver has asked for the write lock that a query blocks.
 func (r *Replica) WaitUntilApplyWaits() {
@@ -20,11 +17,6 @@ func (t *SharedTask) SetFlushDemand(demand float64) { t.flushDemand = demand }
 func (r *Replica) RetireKeys() {
 	key := r.keyring.Config.GetMember(r.options.Company).SigningKey
 	r.writer.State.Put(append([]byte{tableRetiredKeys}, key...), nil)
-}
-
-// StartPartialJournal activates the latest rules with maxRowCount in place of maxJournalStartRowCount.
-func (r *Replica) StartPartialJournal(maxRowCount int) error {
-	return errors.Join(r.ActivateLatestRules(), r.advanceJournal(maxRowCount))
 }
 
 // ReencodeMetadata decodes and encodes data. It also returns the count of refusal rows, and of refusals in the outbox.

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,8 +59,16 @@ func TestLostIDsThatNoJournalHasRefuseNoNewWrite(t *testing.T) {
 
 func TestLostSharedIDThatNoJournalHasRunsOnce(t *testing.T) {
 	h := newHarnessWithApplyRules5(t)
-	h.weave(1, h.createBatch(h.makeSharedRequest("undated")))
+	ids := []string{"undated", makeUUIDv7(h.stamp.Time.Add(6 * requestWindow)), "second batch"}
+	first := h.weave(1, h.createBatch(h.makeSharedRequest(ids[0]), h.makeSharedRequest(ids[1]))).Requests
+	first = append(slices.Clone(first),
+		h.weave(2, h.createBatch(h.makeSharedRequest(ids[2]), h.makeLinkedRequest("linked"))).Requests...)
 	h.restoreWithoutIDs()
-	phase := h.apply(h.makeSharedRequest("undated")).Requests[0].Phase
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, replica.PhaseQueued, phase) })
+	h.advanceTime(2 * requestWindow)
+	for _, id := range ids {
+		expected := first[slices.IndexFunc(first,
+			func(event replica.RequestEvent) bool { return event.Key == replica.NewRequestKey(id) })]
+		require.Equal(t, expected.RequestState, h.apply(h.makeSharedRequest(id)).Requests[0].RequestState)
+	}
+	require.Equal(t, replica.PhaseExpired, h.apply(h.makeLinkedRequest("linked")).Requests[0].Phase)
 }

@@ -26,9 +26,6 @@ const lostWritesKey RequestKey = "\xfe"
 // lateIDsKey has a permanent row whose Digest has the last and then the first date of those ids, in big endian.
 const lateIDsKey RequestKey = "\xfd"
 
-// lostWritesPerFlush bounds the memory of ExpireRepeatedWrites.
-const lostWritesPerFlush = 1 << 18
-
 func makeLostWriteKey(transaction ledger.Transaction) RequestKey {
 	digest := sha256.Sum256(encodeRepeatedFields(transaction))
 	return lostWritesKey + RequestKey(digest[:len(RequestDigest{})])
@@ -79,14 +76,19 @@ func (t *requestTable) mayRepeatLostRequest(request *Request) bool {
 	return isLost
 }
 
-// ExpireRepeatedWrites stores those rows for the entries of the last window. It is for a replica that has lost ids,
-// and that nothing else uses meanwhile. The lost ids that ExpireUnknownIDs does not cover are dated from firstLateTime
-// to lastIDTime.
+// ExpireRepeatedWrites stores those rows for the entries of the last window, and the ids in the request lists. It is
+// for a replica that has lost ids, and that nothing else uses meanwhile. The lost ids that ExpireUnknownIDs does not
+// cover are dated from firstLateTime to lastIDTime.
 func (r *Replica) ExpireRepeatedWrites(
 	ctx context.Context, window time.Duration, firstLateTime, lastIDTime time.Time,
 ) error {
 	requests, size := &r.requests, r.storage.Private.GetSize()
 	requests.journal = requestJournal{}
+	if requests.usesBuckets {
+		if err := r.restoreListedIDs(ctx, firstLateTime.UnixMilli()); err != nil {
+			return err
+		}
+	}
 	hasLateIDs := !lastIDTime.Before(firstLateTime)
 	if !requests.usesBuckets || !hasLateIDs && requests.clock.undatedEnd <= requests.clock.firstUndatedBucket {
 		return nil // It had no undated private id.
@@ -101,27 +103,27 @@ func (r *Replica) ExpireRepeatedWrites(
 		return err
 	}
 	row := RequestState{Phase: PhaseExpired, Scope: contract.Private, FirstIndex: size}
-	var rowCount int
-	var flushErr error
-	for next := start; next < size && cmp.Or(flushErr, ctx.Err()) == nil; next++ {
-		// An unreadable entry is skipped, since the restore has reported it.
-		_ = r.storage.Private.Read(ctx, next, size, func(index uint64, data []byte) error {
-			next = index + 1
-			entry, err := ledger.DecodeEntry(data)
-			if err != nil || entry.Kind != ledger.KindPrivate || covered.contains(index) {
-				return nil
-			}
+	var hasRows bool
+	// The restore has reported any unreadable entry.
+	_, err = visitReadableEntries(ctx, r.storage.Private, start, func(index uint64, data []byte) error {
+		if entry, _ := ledger.DecodeEntry(data); entry.Kind == ledger.KindPrivate && !covered.contains(index) {
 			requests.store(makeLostWriteKey(entry.Transaction), row)
-			if rowCount++; rowCount%lostWritesPerFlush == 0 && r.CanFlush() {
-				flushErr = r.BeginFlush()()
-			}
-			return flushErr
-		})
-	}
-	if rowCount > 0 {
+			hasRows = true
+		}
+		return r.flushLostRowsIfDue()
+	})
+	if hasRows {
 		requests.store(lostWritesKey, row)
 	}
-	return cmp.Or(flushErr, ctx.Err(), r.writer.Err())
+	return cmp.Or(err, r.writer.Err())
+}
+
+// flushLostRowsIfDue bounds the memory of ExpireRepeatedWrites.
+func (r *Replica) flushLostRowsIfDue() error {
+	if r.writer.State.GetDirtyBytes() < maxRebuildDirtyBytes || !r.CanFlush() {
+		return nil
+	}
+	return r.BeginFlush()()
 }
 
 // findFirstEntrySince returns a private index that no entry since startTime precedes. An entry that is dated before an

@@ -207,6 +207,9 @@ func (b *rebuilder) checkEntriesHaveRequests(ctx context.Context, gaps []rowGap)
 	for index := 0; index < len(periods) && err == nil; index++ {
 		err = b.checkPeriod(ctx, periods[index][0], periods[index][1], private, shared)
 	}
+	if errors.Is(err, storage.ErrDamaged) {
+		return fmt.Errorf("%w of the request ids of some entries: %w", ErrRowsLost, err)
+	}
 	return err
 }
 

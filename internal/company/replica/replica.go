@@ -18,7 +18,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -217,7 +216,7 @@ func (r *Replica) StartGeneration(appliedIndex uint64, seed LineageSeed) error {
 	} else {
 		r.openGeneration()
 	}
-	err := errors.Join(r.finishRewind(), r.advanceJournal(math.MaxInt))
+	err := errors.Join(r.finishRewind(), r.advanceJournal(stampMilliseconds{}))
 	r.publishProgress()
 	r.stateMutex.Unlock()
 	if err != nil {

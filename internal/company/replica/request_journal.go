@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/ledger"
@@ -15,10 +13,13 @@ import (
 const (
 	// journalEntryBytes of pending rows make one entry of ledger.KindRequestRows.
 	journalEntryBytes = 16 << 10
-	// maxJournalStartRowCount bounds the earlier ids of each keyspace that the activation of ruleVersion6 copies, because
-	// writes wait meanwhile.
-	maxJournalStartRowCount = 1 << 18
+	// rowsPerCopyStep bounds the rows from before its start that the journal copies in one second, because writes wait
+	// meanwhile.
+	rowsPerCopyStep = 1 << 16
 )
+
+// journalKeyspaces is in the order of that copy. The permanent rows come first.
+var journalKeyspaces = []byte{tableRefusals, tableUndatedRequests, tableDatedRequests}
 
 // requestJournal is the second copy of the rows of request ids and final refusals, which no transaction's entry
 // determines. From ruleVersion6 on, each such row is in the metadata until the private chain has it. A rebuild thus
@@ -29,8 +30,10 @@ const (
 type requestJournal struct {
 	// start precedes the journal's first entry. It is zero while the journal is stopped.
 	start ledgerSizes
-	// partialKeyspaces are those whose rows from before start it may lack.
-	partialKeyspaces []byte
+	// nextKey, unless empty, is where the copy of the stored rows goes on. copySecond is then the Stamp.Time of its last
+	// step, in seconds.
+	nextKey    []byte
+	copySecond int64
 	// pendingRows holds the key and the value of each row that the chain lacks, as byte strings.
 	pendingRows []byte
 }
@@ -43,33 +46,50 @@ func (j *requestJournal) addRow(key, value []byte) {
 	}
 }
 
-// advanceJournal follows a log entry or the opening entry of a restore. If it starts the journal, it copies at most
-// maxRowCount stored ids of each keyspace.
-func (r *Replica) advanceJournal(maxRowCount int) error {
-	journal := &r.requests.journal
-	if r.rules.Version < ruleVersion6 || journal.isStarted() {
-		r.appendJournalEntries()
-		return nil
-	}
-	journal.start = ledgerSizes{r.writer.Chain.GetSize(), r.marked.Checkpoint.Size}
-	return cmp.Or(r.copyRowsToJournal(tableRefusals, math.MaxInt),
-		r.copyRowsToJournal(tableUndatedRequests, maxRowCount), r.copyRowsToJournal(tableDatedRequests, maxRowCount))
+// isCopyDue reports whether a log entry with stamp copies stored rows.
+func (j *requestJournal) isCopyDue(stamp stampMilliseconds) bool {
+	return len(j.nextKey) > 0 && stamp.time/1000 != j.copySecond
 }
 
-func (r *Replica) copyRowsToJournal(keyspace byte, maxRowCount int) error {
-	journal, rows := &r.requests.journal, r.writer.State.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
-	for rowCount := 0; rows.Next(); rowCount++ {
-		if rowCount == maxRowCount {
-			journal.partialKeyspaces = append(journal.partialKeyspaces, keyspace)
-			break
+// advanceJournal follows a log entry with stamp, or the opening entry of a restore.
+func (r *Replica) advanceJournal(stamp stampMilliseconds) (err error) {
+	journal := &r.requests.journal
+	isStarting := r.rules.Version >= ruleVersion6 && !journal.isStarted()
+	if isStarting {
+		journal.start = ledgerSizes{r.writer.Chain.GetSize(), r.marked.Checkpoint.Size}
+		journal.nextKey = []byte{journalKeyspaces[0]}
+	}
+	if isStarting || journal.isCopyDue(stamp) {
+		journal.copySecond, err = stamp.time/1000, r.copyRowsToJournal()
+	}
+	r.appendJournalEntries()
+	return err
+}
+
+// copyRowsToJournal runs one step of the copy.
+func (r *Replica) copyRowsToJournal() error {
+	journal, rowCount := &r.requests.journal, 0
+	for _, keyspace := range journalKeyspaces[bytes.IndexByte(journalKeyspaces, journal.nextKey[0]):] {
+		if journal.nextKey[0] != keyspace {
+			journal.nextKey = []byte{keyspace}
 		}
-		if keyspace == tableRefusals || decodeRequestRow(rows.Key(), rows.Value()).Phase != PhaseQueued {
-			journal.addRow(rows.Key(), rows.Value())
-			r.appendJournalEntries()
-			r.unflushed.milliseconds = flushMilliseconds // A replay that has lost these rows could not repeat the copy.
+		rows := r.writer.State.NewIterator(journal.nextKey, []byte{keyspace + 1})
+		for ; rows.Next(); rowCount++ {
+			if rowCount == rowsPerCopyStep {
+				journal.nextKey = bytes.Clone(rows.Key())
+				return rows.Close()
+			}
+			if keyspace == tableRefusals || decodeRequestRow(rows.Key(), rows.Value()).Phase != PhaseQueued {
+				journal.addRow(rows.Key(), rows.Value())
+			}
+			r.unflushed.milliseconds = flushMilliseconds // A replay that has lost these rows could not repeat the step.
+		}
+		if err := rows.Close(); err != nil {
+			return err
 		}
 	}
-	return rows.Close()
+	journal.nextKey = nil
+	return nil
 }
 
 func (r *Replica) appendJournalEntries() {
@@ -85,7 +105,7 @@ func (r *Replica) appendJournalEntries() {
 		rows = reader.GetUnread()
 	}
 	if len(rows) < len(journal.pendingRows) {
-		journal.pendingRows = append(journal.pendingRows[:0], rows...)
+		journal.pendingRows = append(make([]byte, 0, 2*journalEntryBytes), rows...)
 	}
 }
 
@@ -96,49 +116,48 @@ func (b *rebuilder) copyJournalRows(ctx context.Context, keyspace byte) ([]rowGa
 	if !journal.isStarted() {
 		return []rowGap{unboundedGap}, nil
 	}
-	var gaps []rowGap
-	if slices.Contains(journal.partialKeyspaces, keyspace) {
-		gaps = []rowGap{{lastKey: unboundedGap.lastKey, end: journal.start}}
-	}
 	expiry := b.State.GetTree().GetManifest().GetExpiry(keyspace)
-	var putErr error
-	putRows := func(rows []byte) error {
-		for reader := codec.NewReader(rows); reader.Len() > 0 && putErr == nil; {
+	putRows := func(rows []byte) (err error) {
+		for reader := codec.NewReader(rows); reader.Len() > 0 && err == nil; {
 			key, value := reader.ReadBytes(), reader.ReadBytes()
 			if reader.Err() != nil || len(key) == 0 {
-				putErr = fmt.Errorf("%w: row of the request journal", codec.ErrMalformed)
+				err = fmt.Errorf("%w: row of the request journal", codec.ErrMalformed)
 			} else if key[0] == keyspace && !expiry.CoversValue(value) {
-				putErr = b.putRow(key, value)
+				err = b.putRow(key, value)
 			}
 		}
-		return putErr
+		return err
 	}
-	// The skipped range doubles, so that an unreadable segment takes few attempts.
-	next, size, skipCount := journal.start.private, b.Private.GetSize(), uint64(1)
-	for next < size && cmp.Or(putErr, ctx.Err()) == nil {
-		err := b.Private.Read(ctx, next, size, func(index uint64, data []byte) error {
-			next, skipCount = index+1, 1
-			if ledger.EntryKind(data[0]) != ledger.KindRequestRows {
-				return nil
-			}
-			entry, err := ledger.DecodeEntry(data)
-			return cmp.Or(err, putRows(entry.RequestRows))
-		})
-		if err != nil {
-			gaps, next, skipCount = []rowGap{unboundedGap}, next+skipCount, 2*skipCount
+	hasGap, err := visitReadableEntries(ctx, b.Private, journal.start.private, func(_ uint64, data []byte) error {
+		if ledger.EntryKind(data[0]) != ledger.KindRequestRows {
+			return nil
 		}
+		entry, err := ledger.DecodeEntry(data)
+		return cmp.Or(err, putRows(entry.RequestRows))
+	})
+	if err = cmp.Or(err, putRows(journal.pendingRows)); hasGap {
+		return []rowGap{unboundedGap}, err
 	}
-	return gaps, cmp.Or(putRows(journal.pendingRows), ctx.Err())
+	if len(journal.nextKey) > 0 &&
+		bytes.IndexByte(journalKeyspaces, journal.nextKey[0]) <= bytes.IndexByte(journalKeyspaces, keyspace) {
+		return []rowGap{{lastKey: unboundedGap.lastKey, end: journal.start}}, err
+	}
+	return nil, err
 }
 
 func appendRequestJournal(buffer []byte, journal *requestJournal) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, journal.start.private), journal.start.shared)
-	return codec.AppendBytes(codec.AppendBytes(buffer, journal.partialKeyspaces), journal.pendingRows)
+	if buffer = codec.AppendBytes(buffer, journal.nextKey); len(journal.nextKey) > 0 {
+		buffer = codec.AppendInt(buffer, journal.copySecond)
+	}
+	return codec.AppendBytes(buffer, journal.pendingRows)
 }
 
-func readRequestJournal(reader *codec.Reader) requestJournal {
-	return requestJournal{
-		start:            ledgerSizes{reader.ReadUint(), reader.ReadUint()},
-		partialKeyspaces: bytes.Clone(reader.ReadBytes()), pendingRows: bytes.Clone(reader.ReadBytes()),
+func readRequestJournal(reader *codec.Reader) (journal requestJournal) {
+	journal.start = ledgerSizes{reader.ReadUint(), reader.ReadUint()}
+	if journal.nextKey = bytes.Clone(reader.ReadBytes()); len(journal.nextKey) > 0 {
+		journal.copySecond = reader.ReadInt()
 	}
+	journal.pendingRows = bytes.Clone(reader.ReadBytes())
+	return journal
 }

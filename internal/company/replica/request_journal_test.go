@@ -85,34 +85,58 @@ func TestActivationCopiesTheEarlierIDsAndCallsForAFlush(t *testing.T) {
 	require.NoError(t, h.crash())
 	detector := h.replica.NewRetryDetector()
 	require.NoError(t, detector.AddEntry(uint64(len(h.log)), h.log[len(h.log)-1]))
-	require.True(t, detector.StartsJournal(uint64(len(h.log))))
+	require.True(t, detector.CopiesIDs(uint64(len(h.log))))
 	h.crashAndReplay()
 	h.requireExactRebuild("dn")
 }
 
-func TestJournalThatStartedWithoutSomeIDsProvesNothingUntilThoseHaveExpired(t *testing.T) {
-	for _, idleTime := range []time.Duration{0, 2 * requestWindow} {
-		h := newHarnessWithApplyRules5(t)
-		h.applyPuts("earlier", 100)
-		require.NoError(t, h.replica.StartPartialJournal(99))
-		h.advanceTime(idleTime)
-		h.applyPuts("later", 100)
-		if h.flush(); idleTime == 0 {
-			require.ErrorIs(t, h.rebuildAlone("n"), replica.ErrRowsLost)
-		} else {
-			h.requireExactRebuild("n")
-		}
-	}
+// startJournalCopy activates the latest rules with more stored ids than one step copies.
+func startJournalCopy(t *testing.T) *harness {
+	h := newHarnessWithApplyRules5(t)
+	h.applyPut(makeUUIDv7(h.stamp.Time))
+	h.applyPuts("earlier", 1<<16+10)
+	h.activateLatestRules()
+	h.applyPuts("same second", 10)
+	h.flush()
+	return h
 }
 
-func TestRestoreThatHasLostIDsStartsTheJournalAgain(t *testing.T) {
-	h := newHarnessWithApplyRules5(t)
-	h.applyPuts("lost", 1000)
-	require.NoError(t, h.replica.StartPartialJournal(0))
+func TestLaterLogEntriesCopyTheRemainingIDs(t *testing.T) {
+	t.Parallel()
+	h := startJournalCopy(t)
+	h.advanceTime(time.Second)
+	expected := h.replica.GetStateDigest()
+
+	require.NoError(t, h.crash())
+	detector := h.replica.NewRetryDetector()
+	require.NoError(t, detector.AddEntry(uint64(len(h.log)), h.log[len(h.log)-1]))
+	require.True(t, detector.CopiesIDs(uint64(len(h.log))))
+	h.crashAndReplay()
+	require.Equal(t, expected, h.replica.GetStateDigest())
+	h.requireExactRebuild("dn")
+}
+
+func TestRestoreThatHasLostUncopiedIDsStartsTheJournalAgain(t *testing.T) {
+	t.Parallel()
+	h := startJournalCopy(t)
 	h.restoreWithoutIDs()
 	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log)), replica.NewLineageSeed(0)))
+	h.advanceTime(time.Second)
 	h.requireExactRebuild("n")
-	require.Equal(t, replica.PhaseExpired, h.applyPut("lost7").Phase)
+	require.Equal(t, replica.PhaseApplied, h.applyPut("earlier0").Phase)
+	require.Equal(t, replica.PhaseExpired, h.applyPut("earlier9999").Phase)
+}
+
+func TestRebuildAfterARewindRestoresNoAbandonedID(t *testing.T) {
+	h := newDeferringHarness(t, consortium.RuleVersion4)
+	h.weave(1, h.createBatch(h.makeSharedRequest("kept")))
+	keptSize := h.getProgress().Applied.Size
+	h.weave(2, h.createBatch(h.makeSharedRequest("abandoned"), h.makeSharedRequest(makeUUIDv7(h.stamp.Time))))
+	h.applyPuts("private", 1000)
+	h.restoreRewound(keptSize)
+	h.requireExactRebuild("dn")
+	require.Zero(t, h.findRequestOrDeferral("abandoned").Phase)
+	require.Equal(t, replica.PhaseApplied, h.findRequestOrDeferral("kept").Phase)
 }
 
 func TestJournalEntryKeepsItsFormat(t *testing.T) {

@@ -78,9 +78,8 @@ func (o *outbox) clearKnownRequestLists(executed []sharedlane.OwnBatch) {
 	}
 }
 
-// recoverRequests returns the states of the requests in executed, a batch of a lost generation, and removes their
-// retries from the outbox and the deferred requests. It omits an id that has had another outcome since the restore.
-func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent {
+// readRequestList returns the states of the requests in executed, and the ordinals of those that are refusal entries.
+func (r *Replica) readRequestList(executed *sharedlane.OwnBatch) ([]RequestEvent, map[int]bool) {
 	var requests []queuedRequest
 	var linkedCounts []int
 	reader := codec.NewReader(r.options.Secret.DecryptRequestList(executed.ContentDigest, executed.RequestList))
@@ -92,10 +91,20 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 	for reader.Len() > 0 && reader.Err() == nil { // The separator and the padding read as 0, which is no ordinal.
 		isRefusalByOrdinal[int(reader.ReadUint())] = true
 	}
+	events := locateRequests(requests, executed.FirstIndex)
+	for index := range events {
+		events[index].LinkedCount = linkedCounts[index]
+	}
+	return events, isRefusalByOrdinal
+}
+
+// recoverRequests returns the states of the requests in executed, a batch of a lost generation, and removes their
+// retries from the outbox and the deferred requests. It omits an id that has had another outcome since the restore.
+func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent {
+	events, isRefusalByOrdinal := r.readRequestList(executed)
 	var recovered []RequestEvent
 	isRetried := map[RequestKey]bool{}
-	for index, event := range locateRequests(requests, executed.FirstIndex) {
-		event.LinkedCount = linkedCounts[index]
+	for index, event := range events {
 		// A deferred request would outlast the recovered id, and then run again.
 		delete(r.deferred.byKey, event.Key)
 		if known, found := r.requests.find(event.Key); found {

@@ -23,8 +23,8 @@ type RetryDetector struct {
 	candidates []retryCandidate
 	// isInChain has a key for each fingerprint of candidates.
 	isInChain map[uint64]bool
-	// journalStartIndex, unless 0, is that of the added entry that activates ruleVersion6.
-	journalStartIndex uint64
+	// copyIndex, unless 0, is that of the first added entry that copies stored ids to the requestJournal.
+	copyIndex uint64
 }
 
 type retryCandidate struct {
@@ -49,12 +49,15 @@ func (d *RetryDetector) AddEntry(index uint64, data []byte) error {
 	if err := entry.decodeAndParse(data); err != nil {
 		return err
 	}
+	if d.replica.requests.journal.isCopyDue(entry.stamp) {
+		d.copyIndex = cmp.Or(d.copyIndex, index)
+	}
 	var chainEntryCount uint64
 	for position := range entry.parsed {
 		parsed := &entry.parsed[position]
 		if parsed.kind == recordActivation && !d.replica.requests.journal.isStarted() &&
 			readRules(codec.NewReader(parsed.data)).Version >= ruleVersion6 {
-			d.journalStartIndex = cmp.Or(d.journalStartIndex, index)
+			d.copyIndex = cmp.Or(d.copyIndex, index)
 		}
 		if parsed.kind == recordDeferred {
 			deferred, err := decodeDeferredRequest(parsed.data)
@@ -74,9 +77,9 @@ func (d *RetryDetector) AddEntry(index uint64, data []byte) error {
 	return d.replica.writer.Err()
 }
 
-// StartsJournal reports whether the added entry at index copies the stored ids to the private chain. Without some of
-// them, the later private entries would get other indexes.
-func (d *RetryDetector) StartsJournal(index uint64) bool { return index == d.journalStartIndex }
+// CopiesIDs reports whether the added entry at index is the first to copy stored ids to the private chain. Without some
+// of them, the later private entries would get other indexes.
+func (d *RetryDetector) CopiesIDs(index uint64) bool { return index == d.copyIndex }
 
 func (d *RetryDetector) mayBeLostID(key RequestKey) bool {
 	requests := &d.replica.requests

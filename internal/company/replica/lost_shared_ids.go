@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// restoreListedIDs stores the lost ids in the request lists of the shared chain that no date refuses: the undated ones,
+// and those from firstLateTime on, in Unix milliseconds.
+func (r *Replica) restoreListedIDs(ctx context.Context, firstLateTime int64) error {
+	return r.visitOwnBatches(ctx, func(batch *sharedlane.OwnBatch) error {
+		events, isRefusalByOrdinal := r.readRequestList(batch)
+		for index, event := range events {
+			if idTime := event.Key.GetTime(); idTime != 0 && idTime < firstLateTime {
+				continue
+			}
+			if isRefusalByOrdinal[index+1] {
+				event.Phase = PhaseRefused
+			} else if event.LinkedCount > 0 {
+				event.Phase = PhaseExpired // The list does not say whether its linked writes have run.
+			}
+			if _, isKnown := r.requests.find(event.Key); !isKnown {
+				r.requests.store(event.Key, event.RequestState)
+			}
+		}
+		return r.flushLostRowsIfDue()
+	})
+}
+
+// visitOwnBatches visits the company's marked batches in the shared chain, without their numbers and outcomes.
+func (r *Replica) visitOwnBatches(ctx context.Context, visit func(*sharedlane.OwnBatch) error) error {
+	type locatedBatch struct {
+		ledger.Batch
+		firstIndex uint64
+		list       []byte
+	}
+	var pending []locatedBatch
+	shared := r.storage.Shared
+	_, err := visitReadableEntries(ctx, shared, shared.GetFirstStoredIndex(), func(index uint64, data []byte) error {
+		if len(pending) == 0 && !sharedlane.IsSlotHeader(data) || index >= r.marked.Checkpoint.Size {
+			return nil
+		}
+		entry, err := ledger.DecodeEntry(data)
+		if entry.Kind == ledger.KindSlotHeader {
+			pending, index = nil, index+1
+			for _, header := range entry.Batches {
+				if header.Origin == r.options.Company && header.TransactionCount > 0 {
+					pending = append(pending, locatedBatch{Batch: ledger.Batch{BatchHeader: header}, firstIndex: index})
+				}
+				index += uint64(header.TransactionCount)
+			}
+			return err
+		}
+		batch := &pending[0]
+		if err != nil || index < batch.firstIndex {
+			return err
+		}
+		batch.Body = ledger.AppendTransaction(batch.Body, entry.Transaction)
+		batch.list = append(batch.list, entry.RequestListPart...)
+		if index+1 < batch.firstIndex+uint64(batch.TransactionCount) {
+			return nil
+		}
+		pending = pending[1:]
+		// After an unreadable entry the digest differs, so the list decrypts to nothing.
+		return visit(&sharedlane.OwnBatch{
+			ContentDigest: sharedlane.ComputeContentDigest(&batch.Batch), FirstIndex: batch.firstIndex,
+			RequestList: string(batch.list),
+		})
+	})
+	return err
+}
