@@ -213,9 +213,6 @@ for a member that is over a window behind while its link has a backlog. With sev
 requests follow the rate of its outbound link, and each goes to one source. With four voters the senders saw no backlog, and nothing changed. We undid it. A fix needs the receiver to report its
 inbound rate, and a way back to voting.
 
-**A lost shared id from before apply rules 6 runs again** (`TestLostSharedIDThatNoJournalHasRunsOnce`). The [journal](request-journal.md) has every later id, and up to
-262,144 earlier undated ones. The others could be read from the request lists of all the company's batches since rule version 3, which was not built.
-
 | Limit | The fix, and its cost |
 |---|---|
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |

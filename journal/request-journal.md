@@ -25,9 +25,12 @@ if the tables of all nodes do not prove complete. It then gets the exact rows, w
 
 The journal has no deletions. A restore that drops rows, after an offline recovery or a loss, starts it again from the remaining rows.
 
-Apply rules 6 start it with the stored ids, up to 262,144 of each of the two keyspaces, because writes wait for that copy. A company with more has its
-earlier dated and private ids only in the tables for one more window, and its earlier undated shared ones for good. For those, and for a ledger of 0.4.0,
-a restore keeps the refusals by date and by transaction. The list of retries in the log's hard state is removed, since no log of 0.4.0 has it.
+Apply rules 6 start it with the stored rows. Writes wait for that copy, so it takes 65,536 rows in the first log entry of each second, and the metadata has its cursor.
+A flush follows each step, because a replay without those rows could not repeat it. The first version copied 262,144 ids at once and left out the others, which
+a reviewer showed to be a day without protection for any busy company.
+
+For a ledger without a journal, as of 0.4.0, a restore keeps the refusals by date and by transaction, and takes the shared ids from the request lists.
+The list of retries in the log's hard state is removed, since no log of 0.4.0 has it. During a rolling upgrade, such a restore thus stops at a possible retry again.
 
 ## Cost
 

@@ -9,6 +9,7 @@ A client's later retry of an increment ran again.
 request whose payload was in the chain already. It then forgot the lost ids instead of refusing them.
 
 **Fix.** From apply rules 6 on, [the private chain has the rows too](../request-journal.md), and those of final refusals. The nodes rebuild them exactly, and need no restore.
+Without a journal, a restore takes the shared ids from the request lists of the shared chain (`TestLostSharedIDThatNoJournalHasRunsOnce`).
 
 **Failed attempts.** Each guessed at the lost ids, and each remains only for ids that no journal has, apart from the first.
 
@@ -21,7 +22,7 @@ request whose payload was in the chain already. It then forgot the lost ids inst
 
 **Cost.** About 46 bytes of the private chain for each request, before compression, and a new kind of entry.
 
-**Still open.** [Ids from before apply rules 6 that the journal lacks](../limits-without-a-fix.md).
+**Still open.** [Private ids that are lost before apply rules 6](../limits-without-a-fix.md).
 
 **Tests.** `e2e.TestCompanyRebuildsTheRequestIDsThatEveryNodeHasLost`, `TestRestoreWithoutRequestIDsKeepsEveryWriteAndRepeatsNone`,
 `TestLostSharedRequestIDThatIsNoUUIDv7RunsOnceAcrossARestore`, `TestLostIDsOfAnHourAndAMonthAheadRefuseNoNewWrite`, and `replica/request_journal_test.go`.
