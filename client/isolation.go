@@ -8,13 +8,21 @@ import (
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
-// deepValueKey is the isolation key of a transaction with a value that is nested too deeply.
-const deepValueKey = "depth"
+const (
+	// deepValueKey is the isolation key of a transaction with a value that is nested too deeply.
+	deepValueKey = "depth"
+	// disclosureKey is that of a disclosure. A node refuses one that follows a correction of its event in one request,
+	// and may do so after it has answered that request as pending.
+	disclosureKey = "disclosure"
+)
 
 // getIsolationKeyLocked returns a key that all transactions of a batch share. A refusal of a reader, a contract or
 // a deep value does not prove that an unanswered attempt was refused too, so after a failover the batch could not be
 // divided. The key lists the readers or the contract of the transaction that no node has accepted yet.
 func (c *Client) getIsolationKeyLocked(transaction *nerovav1.Transaction) (key string, newNames []string) {
+	if transaction.GetDisclose() != nil {
+		return disclosureKey, nil
+	}
 	_, custody := transaction.GetCustody()
 	for _, reader := range custody.GetReaders() {
 		if name := "reader " + reader; !c.acceptedNames[name] {

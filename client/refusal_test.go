@@ -151,6 +151,14 @@ func TestUnverifiedReaderOrDeepValueSharesNoBatchWithOtherTransactions(t *testin
 	require.Equal(t, []int{4}, listBatchLengths(t, ledgerClient, nodes[0], plain, plain, proposal, plain))
 }
 
+func TestDisclosureSharesNoBatchWithACorrection(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	correction, disclosure := client.Correct(&client.Custody{}), client.Disclose(&client.Custody{})
+	require.Equal(t, []int{2, 2, 1},
+		listBatchLengths(t, ledgerClient, nodes[0], correction, correction, disclosure, disclosure, correction))
+}
+
 func TestRemovedReaderFailsAloneAfterAnUnansweredAttempt(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})

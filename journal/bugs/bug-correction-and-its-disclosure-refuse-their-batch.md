@@ -1,13 +1,15 @@
 # A correction and its disclosure made a node refuse their whole batch
 
-**Found by** an independent model that read the clients.
+**Found by** an independent model that tested the clients.
 
-**Symptom.** A request with a correction and then a disclosure of that event was refused with "split the request". An SDK merges its callers'
-transactions, and cannot split a batch that is refused after it has timed out as `PENDING`, so the other transactions never ran.
+**Symptom.** An SDK merged one caller's correction, another's disclosure of that event, and further transactions. In an outage the batch timed out
+as `PENDING`, so it could not be halved, and the node then refused it with "split the request". None of its transactions ran.
 
-**Cause.** An entry of the same request has no index or key yet, so the disclosure could not include it.
+**Cause.** An entry of the same request has no index or key yet, so a disclosure cannot include it.
 
-**Fix.** The node encrypts that entry for the disclosure's recipient instead, unless it predicts that the disclosure fails. If the event has no
-encrypted entry yet, the disclosure has a zero key of its unencrypted one, because the contract requires a key.
+**Fix.** Both SDKs put disclosures into batches of their own.
 
-**Tests.** Four cases of `TestDisclosuresAddOneReaderOfOneEvent`, which end in "of its own request".
+**What failed.** The node first encrypted the correction for the disclosure's recipient instead. No entry then recorded that disclosure of the
+correction, and a tester found four cases in which later corrections had other readers than after separate requests. We undid it.
+
+**Tests.** `TestDisclosureSharesNoBatchWithACorrection`, `test_disclosure_shares_no_pending_batch_with_a_correction`.

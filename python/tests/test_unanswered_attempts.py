@@ -163,6 +163,13 @@ def test_batch_that_a_node_has_admitted_is_not_divided(tmp_path: Path) -> None:
     assert all(isinstance(future.exception(), PendingError) for future in futures)
 
 
+def test_disclosure_shares_no_pending_batch_with_a_correction(tmp_path: Path) -> None:
+    correction = Transaction(correct=CustodyOperation())
+    disclosure = Transaction(disclose=CustodyOperation(to="refused"))
+    code = StatusCode.INVALID_ARGUMENT
+    assert_fails_alone(submit_batch(tmp_path, correction, disclosure, code, is_named=False, first_answer="PENDING"))
+
+
 def test_transaction_that_needs_an_unreachable_archive_fails_alone(tmp_path: Path) -> None:
     assert_fails_alone(
         submit_batch(tmp_path, PUT, REFUSED_PUT, StatusCode.UNAVAILABLE, is_named=True, timeout_seconds=5)

@@ -49,14 +49,6 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 	prediction, err := p.forecast.Predict(p.Opener.Company, operation)
 	if !prediction.IsCommitted() && prediction.Code != custody.CodeAlreadyDisclosed {
 		p.withholdKeys(operation)
-		return err
-	}
-	// An entry of the same request has no key yet, so it is encrypted for the recipient instead.
-	for _, source := range sources.Entries {
-		if custody.IsForecastIndex(source.Index) {
-			earlier := &p.findItem(next, source.Index).operation
-			earlier.Readers = append(slices.Clip(earlier.Readers), operation.Company)
-		}
 	}
 	return err
 }
@@ -66,11 +58,11 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 func (p *pass) wrapEntryKeys(next *item, sources []custody.HistoryEntry) (keys []custody.DisclosedKey, _ error) {
 	keyring := p.query.GetProgress().Keyring
 	for position, source := range sources {
+		if custody.IsForecastIndex(source.Index) && needsSealing(&source.Operation) {
+			return nil, fmt.Errorf("%w: transaction %d discloses an entry that its request corrects; split the request",
+				service.ErrInvalid, next.offset)
+		}
 		if !source.Operation.Envelope.IsPresent() {
-			// The contract requires a key. The recipient ignores that of the first source, which is not encrypted.
-			if len(keys) == 0 && hasSealedDetails(&source) {
-				keys = append(keys, custody.DisclosedKey{Index: sources[0].Index})
-			}
 			continue
 		}
 		key, err := p.source.OpenDetails(&source)

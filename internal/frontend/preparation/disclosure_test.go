@@ -192,43 +192,7 @@ var disclosureCases = map[string]func(s *scenario){
 			s.reject(custody.CodeNotDisclosable, carrier, newDisclosure(result, customs))
 		}
 		s.reject(custody.CodeUnknownCompany, port, newDisclosure(movement, "nobody"))
-	},
-	"disclosure includes a correction of its own request": func(s *scenario) {
-		s.startAtPort()
-		movement := s.commit(port, newMovement("GTIN", 2))
-		results := s.submit(port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
-		require.Empty(s.t, results[0].Code+results[1].Code)
-		s.requireReaders(results[0], port, carrier, rival)
-		require.Equal(s.t, []string{"S2"}, s.getEvent(rival, movement).Seals)
-		s.requireReaders(s.commit(port, newSealCorrection(movement.Position)), port, carrier, rival)
-	},
-	"disclosure includes an acceptance of its own request": func(s *scenario) {
-		s.startAtPort()
-		offer := s.commit(port, newSealedHandoff(rival))
-		results := s.submit(rival, client.Accept(&client.Custody{Remark: "dent"}), newDisclosure(offer, customs))
-		require.Empty(s.t, results[0].Code+results[1].Code)
-		require.Equal(s.t, "dent", s.getEvent(customs, results[0]).Remark)
-	},
-	"disclosure includes the only encrypted entry of its own request": func(s *scenario) {
-		s.startAtPort()
-		movement := s.commit(port, client.Movement(&client.Custody{EventType: "GTIN"}))
-		s.commit(port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
-		require.Equal(s.t, []string{"S2"}, s.getEvent(rival, movement).Seals)
-		require.Equal(s.t, []string{"S2"}, s.listChangedSeals(rival, movement.Position))
-		s.requireReaders(s.commit(port, newSealCorrection(movement.Position)), port, carrier, rival)
-	},
-	"rejected disclosure omits a correction of its own request": func(s *scenario) {
-		s.startAtPort()
-		movement := s.commit(port, newMovement("GTIN", 2))
-		s.commit(port, newHandoff(customs, 3))
-		transactions := slices.Repeat([]*nerovav1.Transaction{newMovement("INSP", 0)}, custody.DisclosureAllowance)
-		for index, inspection := range s.submit(customs, transactions...) {
-			transactions[index] = newDisclosure(inspection, carrier)
-		}
-		s.commit(port, transactions...)
-		results := s.submit(port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
-		require.Equal(s.t, []string{"", custody.CodeTooManyEntries}, []string{results[0].Code, results[1].Code})
-		s.requireReaders(results[0], port, carrier)
+		s.requireRefusal("split the request", port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
 	},
 	"default correction omits the recipient of a former reader": func(s *scenario) {
 		s.startAtPort()

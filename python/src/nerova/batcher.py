@@ -30,6 +30,7 @@ class _QueuedTransaction:
     # The readers or the contract that a node may not know.
     names: frozenset[str]
     may_be_too_deep: bool
+    is_disclosure: bool
     future: Future[Result] = dataclasses.field(default_factory=Future)
 
 
@@ -64,7 +65,7 @@ class Batcher:
             names = frozenset(f"reader {name}" for values in fields.values() for name in values.get("readers") or ())
         if transaction.call is not None:
             names = frozenset([f"contract {transaction.call.contract}"])
-        queued = _QueuedTransaction(text, names, may_be_too_deep)
+        queued = _QueuedTransaction(text, names, may_be_too_deep, transaction.disclose is not None)
         queue.append(queued)
         return queued.future
 
@@ -145,8 +146,10 @@ class _SubmitQueue:
         """Keep a transaction with an unknown reader, an unknown contract or too deep a value apart from the others.
 
         Its refusal does not prove that an unanswered attempt was refused too, so after a failover the batch could not
-        be divided.
+        be divided. A node also refuses a disclosure that follows a correction of its event, even in a pending request.
         """
+        if first.is_disclosure != second.is_disclosure:
+            return False
         has_same_new_names = first.names is second.names or first.names ^ second.names <= self._accepted_names
         return has_same_new_names and not first.may_be_too_deep and not second.may_be_too_deep
 
