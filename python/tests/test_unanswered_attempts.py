@@ -167,7 +167,7 @@ def test_disclosure_shares_no_pending_batch_with_a_correction(tmp_path: Path) ->
     correction = Transaction(correct=CustodyOperation())
     disclosure = Transaction(disclose=CustodyOperation(to="refused"))
     code = StatusCode.INVALID_ARGUMENT
-    assert_fails_alone(submit_batch(tmp_path, correction, disclosure, code, is_named=False, first_answer="PENDING"))
+    assert_fails_alone(submit_batch(tmp_path, correction, disclosure, code, is_named=True, first_answer="PENDING"))
 
 
 def test_transaction_that_needs_an_unreachable_archive_fails_alone(tmp_path: Path) -> None:
