@@ -43,3 +43,28 @@ func TestCopyOfAChangeToAnEarlierCustodyAddsNoMovement(t *testing.T) {
 		require.Len(r.t, r.listEvents(), 2)
 	})
 }
+
+func TestCopyOfARefusedLoadDoesNotTakeTheContainer(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
+	waitForEntry(t, m.port, clustertest.Commit(t, m.carrier, client.Revoke(&client.Custody{Company: "port1"})).Position)
+	load, cancellation := formatLoad(1, "L1+9", "1", "CARRIER1"), formatLoad(2, "L1+1", "1", "CARRIER1")
+	m.runTripAtPort(t, "the terminal has cancelled its offer", func(r *trip) {
+		r.importAll(load, cancellation)
+		r.requireImport(r.carrier, load, "REJECTED cancelled")
+		r.requireImport(r.carrier, cancellation, "SKIPPED")
+		require.Equal(r.t, "port1", r.getContainer().Holder)
+	})
+	m.runTripAtPort(t, "the carrier has declined the reissue", func(r *trip) {
+		reissue := formatLoad(3, "L1+9", "2", "CARRIER1")
+		r.importAll(load)
+		r.requireImport(r.carrier, load, "COMMITTED")
+		r.importAll(cancellation)
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.requireImport(r.carrier, cancellation, "SKIPPED")
+		r.importAll(reissue)
+		r.commit(r.carrier, client.Decline, &client.Custody{})
+		r.requireImport(r.carrier, reissue, "REJECTED declined")
+		r.requireDecision(r.carrier, reissue, &options{Apply: true}, "COMMITTED")
+	})
+}

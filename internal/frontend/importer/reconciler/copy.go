@@ -61,10 +61,10 @@ func (t *task) checkSimilarEntries() {
 			return false
 		case record.Event.Type != t.event.Type:
 			return t.mayBeUntypedVersionOf(record)
+		case !isStanding(record) && !isMovement && t.isReportOfOtherCompany(record):
+			return (record.State == custody.StateReversed || isRefused(record)) && t.isCarrierOf(record)
 		case t.isOwn(record) || (isStanding(record) && giver == t.Company):
 			return isStanding(record)
-		case !isStanding(record) && !isMovement:
-			return record.State == custody.StateReversed && t.isCarrierOf(record)
 		case !isMovement && resolver.HasTimeOfDay(t.Time):
 			return takesContainer
 		}
@@ -80,6 +80,11 @@ func (t *task) checkSimilarEntries() {
 			"other event type; if the row is another move, run %s, or else use --discard", t.formatPosition(similar.Index),
 			similar.Origin, resolver.FormatCommand(t.Creator, "--new-move"))
 	}
+}
+
+// isReportOfOtherCompany reports whether another company has sent record, or the offer or request that it accepts.
+func (t *task) isReportOfOtherCompany(record *custody.Record) bool {
+	return !t.isOwn(record) || (record.Output.Action == custody.ActionAccepted && record.Origin == t.Company)
 }
 
 // mayBeUntypedVersionOf reports whether record, which has the move's clock time, is the company's own report, and only
