@@ -30,6 +30,7 @@ func (u *Uploader) maintainBases(ctx context.Context) {
 	var checkedGapCount int
 	var checkedTerm uint64
 	var nextTime, probeTime time.Time
+	var pruneRetryInterval time.Duration
 	for retryInterval, hadOutage := uploadInterval, false; timing.Sleep(ctx, tickInterval); {
 		status, state := u.Log.Status(), u.getState()
 		if hadOutage && state.logErr == nil { // The end of an outage also ends the back-off.
@@ -57,7 +58,13 @@ func (u *Uploader) maintainBases(ctx context.Context) {
 		err := u.maintainRepository(ctx, state)
 		u.updateState(func(s *uploaderState) { s.baseErr = err })
 		if probeTime = time.Now(); err == nil {
-			nextTime, retryInterval = time.Now().Add(min(u.BaseInterval, maxCheckInterval)), uploadInterval
+			checkInterval := min(u.BaseInterval, maxCheckInterval)
+			if u.getState().pruneErr == nil {
+				pruneRetryInterval = 0
+			} else {
+				pruneRetryInterval = min(max(2*pruneRetryInterval, probeInterval), checkInterval)
+			}
+			nextTime, retryInterval = time.Now().Add(cmp.Or(pruneRetryInterval, checkInterval)), uploadInterval
 		} else if ctx.Err() == nil {
 			u.Logger.Warn("a base backup has failed", "error", err, "retry_seconds", retryInterval.Seconds())
 			nextTime, retryInterval = time.Now().Add(retryInterval), min(2*retryInterval, maxRetryInterval)

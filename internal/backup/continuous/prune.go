@@ -3,6 +3,7 @@ package continuous
 import (
 	"context"
 	"maps"
+	"math"
 	"path"
 	"regexp"
 	"slices"
@@ -105,8 +106,9 @@ func (c *catalog) listObsoleteNames(cutoff time.Time) (names []string) {
 func (r *Repository) findHorizon(ctx context.Context, current Timeline, parts partSet, cutoff time.Time) (int, error) {
 	horizon := -1
 	var oldest requirements
+	retainedIndex := current.findFirstIndexSince(cutoff)
 	for index, base := range current.bases[:max(1, len(current.bases)+1-minBaseCount)] {
-		isExpired := base.time.Before(cutoff) && base.storeTime.Before(cutoff)
+		isExpired := base.time.Before(cutoff) && base.storeTime.Before(cutoff) && base.point.index < retainedIndex
 		if !isExpired && !oldest.base.time.IsZero() {
 			continue
 		}
@@ -127,6 +129,17 @@ func (r *Repository) findHorizon(ctx context.Context, current Timeline, parts pa
 		}
 	}
 	return horizon, nil
+}
+
+// findFirstIndexSince returns the index of the first point of t that both its clocks date from cutoff to the present.
+// A later base backup has not expired, even if its leader and the store share a slow clock.
+func (t Timeline) findFirstIndexSince(cutoff time.Time) uint64 {
+	for _, dated := range listDatedPoints(t.objects, t.bases) {
+		if earlier := getEarlierTime(dated.time, dated.storeTime); !earlier.Before(cutoff) && !earlier.After(time.Now()) {
+			return dated.point.index
+		}
+	}
+	return math.MaxUint64
 }
 
 // selectExpiredObjects keeps current from its base backup at horizonIndex on. Another timeline may hold the only copy

@@ -51,3 +51,21 @@ func TestObjectOfASharedFastClockExpiresWithItsNeighbors(t *testing.T) {
 		c.requireRestoreEndsWith(last, Target{})
 	})
 }
+
+func TestBaseBackupOfASharedSlowClockExpiresNoRetainedTime(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node, stepTime := c.newNode(leader, nil), time.Now().Add(30*time.Second)
+		node.store.Store = rewrittenStore{c.store, func(storeTime time.Time) time.Time {
+			if storeTime.After(stepTime) && storeTime.Before(stepTime.Add(2*time.Second)) {
+				return storeTime.Add(-8 * day)
+			}
+			return storeTime
+		}}
+		c.startUploader(node)
+		writes := c.commitWrites(6, 5*time.Second, node)
+		c.takeMisdatedBase(node, -8*day)
+		time.Sleep(2 * time.Second)
+		c.commitWrites(8, testRetention/10, node)
+		c.requireRestoreEndsWith(writes[4], Target{Until: writes[4].time})
+	})
+}
