@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
@@ -17,7 +18,7 @@ func (h *harness) restoreWithoutIDs() {
 	h.flush()
 	require.ErrorIs(h, h.rebuildAlone("dn"), replica.ErrRowsLost)
 	require.NoError(h, h.restoreDiscarded(failFetch))
-	require.NoError(h, h.replica.ExpireRepeatedWrites(h.Context(), time.Since(h.stamp.Time)+requestWindow,
+	require.NoError(h, h.replica.ExpireRepeatedWrites(h.Context(), requestWindow,
 		h.replica.GetFirstIDTimeAfter(h.stamp.Time), h.replica.GetLastIDTime()))
 }
 
@@ -33,6 +34,23 @@ func TestLostIDIsRefusedAlthoughALaterLeaderHadASlowClock(t *testing.T) {
 	for id, value := range map[string]string{"lost": "1", "slow0": "2"} {
 		require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(id, value)).Requests[0].Phase, id)
 	}
+}
+
+func TestLostIDIsRefusedAlthoughTheRestoreHasAFastClock(t *testing.T) {
+	h := newHarnessWithVersion(t, consortium.RuleVersion3)
+	h.stamp.Time = time.Now().Add(-3 * requestWindow)
+	h.applyBarrier()
+	h.applyPut("lost")
+	h.restoreWithoutIDs()
+	require.Equal(t, replica.PhaseExpired, h.applyPut("lost").Phase)
+}
+
+func TestLostIDGetsNoFinalRefusal(t *testing.T) {
+	h := newHarnessWithApplyRules5(t)
+	h.applyPut("lost")
+	h.restoreWithoutIDs()
+	require.Equal(t, replica.PhaseExpired, h.apply(encodeRefusal("lost", true)).Requests[0].Phase)
+	require.Equal(t, replica.PhaseRefused, h.apply(encodeRefusal(makeUUIDv7(h.stamp.Time), true)).Requests[0].Phase)
 }
 
 func TestLostIDThatIsDatedFarAheadIsRefusedAfterAWindow(t *testing.T) {

@@ -63,13 +63,15 @@ func (t *requestTable) mayBeLostLateID(request *Request, idTime int64) bool {
 		(idTime < t.clock.trustedTime-t.stamp.window/4 || t.mayRepeatLostRequest(request))
 }
 
-// mayRepeatLostRequest takes a request whose id is unknown.
+// mayRepeatLostRequest takes a request whose id is unknown. That of a refusal has no scope and no transactions, so it
+// may be any lost one.
 func (t *requestTable) mayRepeatLostRequest(request *Request) bool {
-	if request.Scope != contract.Private || request.Count == 0 || !t.usesBuckets {
+	isRefusal := request.Scope == 0
+	if !isRefusal && (request.Scope != contract.Private || request.Count == 0) || !t.usesBuckets {
 		return false
 	}
-	if _, hasLostWrites := t.find(lostWritesKey); !hasLostWrites {
-		return false
+	if _, hasLostWrites := t.find(lostWritesKey); !hasLostWrites || isRefusal {
+		return hasLostWrites
 	}
 	name, payload := ledger.ReadTransaction(codec.NewReader(request.Body))
 	_, isLost := t.find(makeLostWriteKey(ledger.Transaction{Contract: string(name), Payload: payload}))
@@ -96,7 +98,8 @@ func (r *Replica) ExpireRepeatedWrites(
 	if hasLateIDs {
 		requests.addLateIDTimes(idTimeRange{first: firstLateTime.UnixMilli(), last: lastIDTime.UnixMilli()})
 	}
-	start := r.findFirstEntrySince(ctx, time.Now().Add(-window))
+	endTime := min(time.Now().UnixMilli(), requests.clock.trustedTime) // Either clock may be fast.
+	start := r.findFirstEntrySince(ctx, time.UnixMilli(endTime).Add(-window))
 	covered, undatedCount, err := r.listCoveredEntries(start, size)
 	hasUndatedIDs := start >= requests.counts.start.private && undatedCount >= requests.counts.undated.sumCounts()
 	if err != nil || hasUndatedIDs && !hasLateIDs {
