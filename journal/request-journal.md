@@ -34,6 +34,6 @@ The list of retries in the log's hard state is removed, since no log of 0.4.0 ha
 
 ## Cost
 
-A row has about 46 bytes for a UUIDv7 before compression, of which about 26 are random, and stays in the chain for good. That is for each request, so the
-SDKs' batches share it. One entry in about 350 requests is of the new kind, which the `audit` of 0.4.0 refuses. A rebuild that needs the journal reads the
+A row has about 46 bytes for a UUIDv7, 30 after compression, and stays in the chain for good. In one run of 20,000 requests with one tiny put each, the private chain
+grew from 142 to 748 kB, which is the worst case: the SDKs' batches share one row. The effect on latency was not measured. One entry in about 350 requests is of the new kind, which the `audit` of 0.4.0 refuses. A rebuild that needs the journal reads the
 private chain from its start, as one of the records does.

@@ -20,7 +20,7 @@ Without a journal, a restore takes the shared ids from the request lists of the 
 | For one window, it refuses an undated private request that starts with a lost transaction. | Shared ids, which never expire, and whose payloads repeat. A slow clock also misled its search for the window's start, which now scans (`TestLostIDIsRefusedAlthoughALaterLeaderHadASlowClock`). |
 | A row has the first and the last future date of the lost ids. | One id an hour ahead and one a month ahead refused the new writes between them, and the latter ran again after a day. |
 
-**Cost.** About 46 bytes of the private chain for each request, before compression, and a new kind of entry.
+**Cost.** About 30 bytes of the private chain for each request, and a new kind of entry.
 
 **Still open.** [Private ids that are lost before apply rules 6](../limits-without-a-fix.md).
 
