@@ -96,6 +96,8 @@ func openDefaultSyncCounter(options Options) SyncCounter {
 	if err == nil {
 		return counter
 	}
+	// A counter that misses this run's syncs would let an earlier copy of the log pass as current.
+	err = errors.Join(err, RemoveSyncCounter(options.Directory))
 	options.Logger.Warn(
 		"no sync counter: this node needs its peers to verify its disk after every restart",
 		"error",

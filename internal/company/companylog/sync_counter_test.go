@@ -1,9 +1,12 @@
 package companylog
 
 import (
+	"log/slog"
+	"os"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
@@ -65,4 +68,16 @@ func TestVerificationOfAnIdleLogOutlastsARestart(t *testing.T) {
 			require.Equal(t, diskVerified, node.core.diskState)
 		}
 	})
+}
+
+func TestSyncCounterThatCannotBeOpenedIsRemoved(t *testing.T) {
+	options := Options{FS: vfs.Default, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	path := GetSyncCounterPath(options.Directory)
+	if err := os.Symlink(path, path); err != nil {
+		t.Skip("the system has no directory for sync counters:", err)
+	}
+	t.Cleanup(func() { require.NoError(t, RemoveSyncCounter(options.Directory)) })
+	require.IsType(t, new(MemorySyncCounter), openDefaultSyncCounter(options))
+	_, err := os.Lstat(path)
+	require.ErrorIs(t, err, os.ErrNotExist)
 }
