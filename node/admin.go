@@ -57,12 +57,14 @@ func (a *adminAPI) RemoveNode(
 		return nil, status.Errorf(codes.InvalidArgument, "name %.200v", err)
 	}
 	return a.runChange(ctx, "remove node", request.GetName(), func(ctx context.Context) error {
+		var keptName string
 		if !request.GetAcceptLostSegments() {
-			if err := a.removalChecks.waitForProof(ctx, a.node, request.GetName()); err != nil {
+			var err error
+			if keptName, err = a.removalChecks.waitForProof(ctx, a.node, request.GetName()); err != nil {
 				return err
 			}
 		}
-		return a.node.log.RemoveNode(ctx, request.GetName())
+		return a.node.log.RemoveNode(ctx, request.GetName(), keptName)
 	})
 }
 

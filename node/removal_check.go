@@ -43,40 +43,39 @@ type removalCheck struct {
 	reports map[string]checkReport
 }
 
-// waitForProof returns nil if the member removedName has no only copy, and errCheckIsRunning until that is known.
-func (r *removalChecks) waitForProof(ctx context.Context, n *node, removedName string) error {
+// waitForProof returns a node that has all that the member removedName has, or errCheckIsRunning until that is known.
+func (r *removalChecks) waitForProof(ctx context.Context, n *node, removedName string) (string, error) {
 	if _, err := n.log.ReadIndex(ctx); err != nil { // The membership must be current.
-		return err
+		return "", err
 	}
 	if status := n.log.Status(); !isMember(status, removedName) || len(status.Members) == 1 {
-		return nil // The log does nothing, or refuses.
+		return "", nil // The log does nothing, or refuses.
 	}
 	check := r.continueCheck(n, removedName)
 	select {
 	case <-check.ctx.Done():
 	case <-time.After(progressInterval):
 	case <-ctx.Done():
-		return ctx.Err()
+		return "", ctx.Err()
 	}
 	if n.ctx.Err() != nil {
-		return companylog.ErrStopped
+		return "", companylog.ErrStopped
 	}
 	r.mutex.Lock()
 	reports, isRunning := maps.Clone(check.reports), check.ctx.Err() == nil
 	r.mutex.Unlock()
 	advice := fmt.Sprintf(`"nerova node remove %s --accept-lost-segments" skips this check`, removedName)
 	if isRunning {
-		return fmt.Errorf("%w (%s); %s", errCheckIsRunning, describeReports(reports), advice)
+		return "", fmt.Errorf("%w (%s); %s", errCheckIsRunning, describeReports(reports), advice)
 	}
 	r.dropCheck(removedName, check)
 	for name, report := range reports {
-		// Another removal may have taken that node meanwhile.
-		if report.IsDone && report.Failure == "" && isMember(n.log.Status(), name) {
-			return nil
+		if report.IsDone && report.Failure == "" {
+			return name, nil
 		}
 	}
-	return fmt.Errorf("node %s may have the only intact copy of some entries, because no remaining node has a complete "+
-		"ledger (%s); let it run until their repairs have ended, and try again; %s",
+	return "", fmt.Errorf("node %s may have the only intact copy of some entries, because no remaining node has a "+
+		"complete ledger (%s); let it run until their repairs have ended, and try again; %s",
 		removedName, describeReports(reports), advice)
 }
 

@@ -14,6 +14,9 @@ the progress after 5 s. A dead or stolen node must stay removable, so `--accept-
 damaged node. The second left out the active segment. The third stopped reading after 3 s, which a hung archive or 200 MB exceed, looked up only the newest
 archived segment, took a partly copied history for a whole one, and went ahead if no node responded.
 
+An independent model that tested the proof ran two removals at once, each of which took the other's node as its proof. A removal now takes effect only in a
+configuration in which the proving node stays (`companylog.TestOnlyOneOfTwoRemovalsThatKeepEachOthersNodeTakesEffect`).
+
 **Cost.** A removal takes as long as reading a ledger at 64 MiB/s, and that of a dead node downloads the archive. A client of the Admin API must repeat the call.
 
 **Tests.** `catchup.TestCheckBeforeARemovalFindsAllDamage`, and those of `test/e2e/removal_with_damage_test.go`.

@@ -1,6 +1,7 @@
 package companylog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -223,6 +224,32 @@ func TestLeadershipIsTransferredWhileAllDisksAreSlow(t *testing.T) {
 				}
 				require.NoError(t, c.applyChange(leader, Change{ChangeTransferLeadership, Member{Name: successor.name}}))
 			}
+		}
+	})
+}
+
+func TestOnlyOneOfTwoRemovalsThatKeepEachOthersNodeTakesEffect(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, callerNames := range []string{"aa", "ad", "de"} {
+			c := startCluster(t, engine, 5)
+			names, errs, isDone := []string{"b", "c"}, make([]error, 2), make([]bool, 2)
+			var readSequences []uint64
+			for _, name := range callerNames {
+				readSequences = append(readSequences, c.getNode(string(name)).core.RequestReadIndex())
+			}
+			c.waitUntil("both removals have ended", func() bool {
+				for index, name := range callerNames {
+					if !isDone[index] && errs[index] == nil {
+						isDone[index], errs[index] = c.getNode(string(name)).core.RequestRemoval(
+							names[index], names[1-index], readSequences[index])
+					}
+				}
+				return (isDone[0] || errs[0] != nil) && (isDone[1] || errs[1] != nil)
+			})
+			c.runFor(5 * time.Second)
+			require.NotEqual(t, isDone[0], isDone[1])
+			require.ErrorContains(t, errors.Join(errs...), "is being removed too")
+			require.Len(t, c.findLeader().core.GetStatus().Members, 4)
 		}
 	})
 }

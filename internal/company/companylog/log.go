@@ -278,9 +278,11 @@ func (l *Log) PromoteNode(ctx context.Context, name string) error {
 }
 
 // RemoveNode removes a member and returns once that is committed. Removing a
-// node that is not a member succeeds.
-func (l *Log) RemoveNode(ctx context.Context, name string) error {
-	return l.waitForChange(ctx, Change{ChangeRemoveNode, Member{Name: name}})
+// node that is not a member succeeds. For keptName, see Core.RequestRemoval.
+func (l *Log) RemoveNode(ctx context.Context, name, keptName string) error {
+	return l.repeatRequest(ctx, func(readSequence uint64) (bool, error) {
+		return l.core.RequestRemoval(name, keptName, readSequence)
+	})
 }
 
 // TransferLeadership returns once the named node leads. With an empty name it
@@ -290,6 +292,13 @@ func (l *Log) TransferLeadership(ctx context.Context, name string) error {
 }
 
 func (l *Log) waitForChange(ctx context.Context, change Change) error {
+	return l.repeatRequest(ctx, func(readSequence uint64) (bool, error) {
+		return l.core.RequestConfirmedChange(change, readSequence)
+	})
+}
+
+// repeatRequest calls request under mutex until it is done or fails.
+func (l *Log) repeatRequest(ctx context.Context, request func(readSequence uint64) (isDone bool, err error)) error {
 	ticker := time.NewTicker(changePollInterval)
 	defer ticker.Stop()
 	l.mutex.Lock()
@@ -298,7 +307,7 @@ func (l *Log) waitForChange(ctx context.Context, change Change) error {
 	l.unlockAfterStep()
 	for {
 		l.mutex.Lock()
-		isDone, err := l.core.RequestConfirmedChange(change, readSequence)
+		isDone, err := request(readSequence)
 		l.unlockAfterStep()
 		if isDone || err != nil {
 			return err

@@ -172,7 +172,7 @@ func TestLogOnRealFiles(t *testing.T) {
 		nodes["b"].start(t, engine)
 		requireLinearizableRead(nodes["b"])
 		waitForRole(t, nodes["b"], RoleFollower)
-		require.NoError(t, nodes["b"].log.RemoveNode(ctx, "a"))
+		require.NoError(t, nodes["b"].log.RemoveNode(ctx, "a", "b"))
 		require.Len(t, nodes["b"].log.Status().Members, 2)
 	})
 }
