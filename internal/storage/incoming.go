@@ -106,20 +106,38 @@ func findSkippedSegments(ctx context.Context, id ChainID, segments []SegmentSize
 		return make([]bool, len(segments))
 	}
 	candidates := listOlderSegments(segments[movedCount:], options.RecentBytes)
-	if len(candidates) == 0 || lookupContext.Err() != nil {
+	if len(candidates) == 0 {
 		return isSkipped
 	}
 	ctx, cancel := context.WithDeadline(ctx,
 		startTime.Add(archiveQueryTimeout+time.Duration(len(candidates))*listedSegmentTimeout))
 	defer cancel()
 	missing, err := archive.ListMissingSegments(ctx, candidates)
+	if err != nil {
+		skipMovedSegments(id, segments[movedCount:], options, isSkipped)
+		return isSkipped
+	}
 	for _, segment := range candidates {
-		isSkipped[segment.Number] = err == nil
+		isSkipped[segment.Number] = true
 	}
 	for _, segment := range missing {
 		isSkipped[segment.Number] = false
 	}
 	return isSkipped
+}
+
+// skipMovedSegments sets isSkipped for those of segments that the source has moved to the archive past damaged ones. It
+// moves the oldest first, so a segment without a file after an intact one may have been lost before its upload.
+func skipMovedSegments(id ChainID, segments []SegmentSize, options Options, isSkipped []bool) {
+	hasNoFile := func(segment SegmentSize) bool { return segment.Size == 0 }
+	for index, segment := range segments {
+		if hasNoFile(segment) {
+			isSkipped[segment.Number] = true
+		} else if !slices.ContainsFunc(segments[index:], hasNoFile) || options.IsDamagedAtSource == nil ||
+			!options.IsDamagedAtSource(id, segment.Segment) {
+			return
+		}
+	}
 }
 
 // listOlderSegments omits the newest files of segments, up to recentBytes. A value of 0 omits all files.

@@ -79,6 +79,8 @@ type Options struct {
 	OnLostSegment func(id ChainID, number uint64, cause error)
 	// IsLostAtSource, unless nil, reports whether the source of BeginIncoming lacks an archived segment too.
 	IsLostAtSource func(id ChainID, number uint64) bool
+	// IsDamagedAtSource, unless nil, reports whether that source's file of a segment is damaged.
+	IsDamagedAtSource func(id ChainID, segment chain.Segment) bool
 }
 
 // GetSalt returns the salt function of a chain.

@@ -15,5 +15,7 @@ and an index that skipped a block listed 2,948 of 3,000 versions without an erro
 **Rejected.** A node that sealed alone could no longer exchange blocks with the others. Uploading the damaged file could overwrite the intact object of another node, since not every store has conditional writes.
 
 **Cost.** No history can be known to be complete while a block is lost, so its last page fails. A node of 0.4.0 would ignore a gap, and not know the seal record, so both wait for
-apply rules 6. Such a node can also leave out the damaged segment when it copies a ledger; the others keep it. Once segments after a damaged one have left the disk,
-a catch-up needs the archive.
+apply rules 6. Such a node can also leave out the damaged segment when it copies a ledger; the others keep it.
+
+**A regression.** An independent model that tested the fix found that no copy then finished while the archive was down, because it required the moved segments after
+the damaged one. It now skips them if the source's earlier files are all damaged (`TestCopyInAnOutageSkipsTheSegmentsAfterADamagedOneButNotADeletedOne`).

@@ -172,6 +172,9 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	options.IsLostAtSource = func(id storage.ChainID, number uint64) bool {
 		return j.isLostAtSource(ctx, segmentID{id, number})
 	}
+	options.IsDamagedAtSource = func(id storage.ChainID, segment chain.Segment) bool {
+		return j.isDamagedAtSource(ctx, id, segment)
+	}
 	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, options)
 	if err == nil {
 		err = j.runWorkers(ctx)
@@ -292,11 +295,11 @@ func (j *fetchJob) keepDamagedSegment(ctx context.Context, segment listedSegment
 // keepRemainder takes what is left of a segment that has lost its header, its index or its whole file. It requires that
 // the snapshot's source or the archive has reported that loss, so that a failed download drops nothing.
 func (j *fetchJob) keepRemainder(ctx context.Context, segment listedSegment) bool {
-	sent := request{kind: requestSegment, segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}
-	if (!segment.isArchived || segment.Size > 0) && !j.isDamagedAtSource(ctx, sent, segment.Segment) {
+	if (!segment.isArchived || segment.Size > 0) && !j.isDamagedAtSource(ctx, segment.chainID, segment.Segment) {
 		return false
 	}
-	copies := j.listRemoteCopies(ctx, j.target.Sources, request{segment: sent.segment}, func(int) {})
+	sent := request{segment: segmentID{segment.chainID, segment.Number}}
+	copies := j.listRemoteCopies(ctx, j.target.Sources, sent, func(int) {})
 	digest, err := j.incoming.WriteRemainder(ctx, segment.chainID, segment.Segment, copies)
 	switch {
 	case err != nil:
@@ -310,10 +313,11 @@ func (j *fetchJob) keepRemainder(ctx context.Context, segment listedSegment) boo
 	return err == nil
 }
 
-// isDamagedAtSource reports whether the snapshot's source answers sent with a damaged file, or has lost the file.
-func (j *fetchJob) isDamagedAtSource(ctx context.Context, sent request, segment chain.Segment) bool {
+// isDamagedAtSource reports whether the snapshot's source has a damaged file of segment, or has lost the file.
+func (j *fetchJob) isDamagedAtSource(ctx context.Context, id storage.ChainID, segment chain.Segment) bool {
+	sent := request{kind: requestSegment, segment: segmentID{id, segment.Number}, minimumIndex: segment.End}
 	return j.failsAtSource(ctx, sent, storage.ErrDamaged, func(copied io.Reader) error {
-		return chain.VerifySegment(copied, segment, j.options.Storage.GetSalt(sent.segment.chainID))
+		return chain.VerifySegment(copied, segment, j.options.Storage.GetSalt(id))
 	})
 }
 
