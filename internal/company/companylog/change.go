@@ -45,14 +45,14 @@ func (c *Core) RequestConfirmedChange(change Change, readSequence uint64) (isDon
 	return c.RequestChange(change)
 }
 
-// RequestRemoval is RequestConfirmedChange for a removal that takes effect only while keptName, unless it is empty, stays
-// a member. The leader ignores a request from another configuration than its own, so the check here suffices.
+// RequestRemoval is RequestConfirmedChange for a removal that takes effect only while keptName, unless it is empty,
+// stays a member. The leader ignores a request from another configuration than its own, so the check here suffices.
 func (c *Core) RequestRemoval(name, keptName string, readSequence uint64) (isDone bool, err error) {
 	change, current := Change{ChangeRemoveNode, Member{Name: name}}, &c.saved.configuration
 	index := current.findMember(keptName)
 	if keptName != "" && (index < 0 || current.members[index].isLeaving) && !c.isChangeDone(change) {
-		return false, fmt.Errorf("cannot remove node %s: node %s, which has the other copy of its ledger, is being removed too",
-			name, keptName)
+		return false, fmt.Errorf(
+			"cannot remove node %s: node %s, which has the other copy of its ledger, is being removed too", name, keptName)
 	}
 	return c.RequestConfirmedChange(change, readSequence)
 }
