@@ -50,19 +50,29 @@ func newFastClockError(leadMilliseconds int64) error {
 		(time.Duration(leadMilliseconds) * time.Millisecond).Round(time.Second), agent.ClockTolerance)
 }
 
-// applyIdleSlot returns once the node has applied a result of fetchIdleSlot whose time has reached unixMilli. So the
-// node's clock can lengthen the wait, but not shorten it.
+// applyIdleSlot returns once the node has applied the result of selectIdleSlot.
 func (n *node) applyIdleSlot(ctx context.Context, unixMilli int64) error {
+	slot, err := selectIdleSlot(ctx, unixMilli, n.fetchIdleSlot)
+	if err == nil {
+		_, err = n.service.WaitForProgress(ctx,
+			func(progress *replica.Progress) bool { return progress.Applied.Slot >= slot })
+	}
+	return err
+}
+
+// selectIdleSlot returns the first result of fetch whose time has reached unixMilli. So the node's clock can lengthen
+// the wait, but not shorten it.
+func selectIdleSlot(
+	ctx context.Context, unixMilli int64, fetch func(context.Context) (wire.IdleSlot, bool),
+) (uint64, error) {
 	for {
-		switch idle, isKnown := n.fetchIdleSlot(ctx); {
+		switch idle, isKnown := fetch(ctx); {
 		case isKnown && idle.Time >= unixMilli:
-			_, err := n.service.WaitForProgress(ctx,
-				func(progress *replica.Progress) bool { return progress.Applied.Slot >= idle.Slot })
-			return err
+			return idle.Slot, nil
 		case isKnown && unixMilli-idle.Time > agent.ClockTolerance.Milliseconds():
-			return newFastClockError(unixMilli - idle.Time)
+			return 0, newFastClockError(unixMilli - idle.Time)
 		case !timing.Sleep(ctx, idleSlotRetryDelay):
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 	}
 }
