@@ -78,6 +78,9 @@ func (a *callAccess) describeRequest(request any) bool {
 	if filtered, hasFilters := request.(changeRequest); hasFilters {
 		a.Resource += formatChangeFilters(filtered)
 	}
+	if state, isState := request.(*nerovav1.GetStateRequest); isState {
+		a.Resource += "?" + formatFilters(map[string]string{"key": string(state.Key)})
+	}
 	return true
 }
 
@@ -209,7 +212,7 @@ func visitResources(transaction *nerovav1.Transaction, visit func(operation, res
 	if put := transaction.GetPut(); put != nil {
 		visit("put", put.Key)
 	} else if operation, arguments := transaction.GetCustody(); arguments != nil {
-		visit(operation, arguments.Container)
+		visit(operation, cmp.Or(arguments.Container, arguments.Company)) // An agreement has no container.
 	} else if len(update.GetPuts())+len(update.GetDeletes())+len(update.GetIncrements()) == 0 {
 		visit(cmp.Or(transaction.GetOperationName(), "Submit"), cmp.Or(transaction.GetDelete().GetKey(),
 			transaction.GetIncrement().GetKey(), transaction.GetCall().GetContract()))

@@ -147,6 +147,18 @@ func TestAccessLogNamesTheFiltersOfEvents(t *testing.T) {
 	}
 }
 
+func TestAccessLogNamesTheKeyOfAStateRowAndTheCompanyOfAnAgreement(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "access.jsonl"))
+	require.NoError(t, err)
+	defer file.Close()
+	access := callAccess{log: accesslog.New(file, nil)}
+	access.describeRequest(&nerovav1.GetStateRequest{Contract: "records", Key: []byte("gate/\xff")})
+	resources := []string{access.Resource}
+	visitResources(nerovav1.NewCustodyTransaction("agree", &nerovav1.CustodyOperation{Company: "port1"}),
+		func(_, resource string) { resources = append(resources, resource) })
+	require.Equal(t, []string{"records?key=gate%2F%FF", "port1"}, resources)
+}
+
 func TestAccessEntriesOfAWriteAreCounted(t *testing.T) {
 	const transactionCount, keyCount, key = 600, 1000, "booking/123456"
 	update := &nerovav1.Update{Deletes: slices.Repeat([]*nerovav1.Delete{{Key: key}}, keyCount)}
