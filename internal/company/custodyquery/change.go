@@ -144,10 +144,16 @@ func (s *Source) isFormerOwner(
 	if err != nil || custody.FindPrefixOwner(config, container.Number) == company {
 		return err == nil, err
 	}
-	// Only an annulment, and the release of a hold, can concern the rows of an earlier registration.
+	// Only holds and remarks outlast an annulment, so the withdrawal of a move needs no search for earlier registrations.
 	if action := entry.Output.Action; action != custody.ActionAnnulled && action != custody.ActionReleased {
-		registrant, err := s.FindRegistrant(s.state, container)
-		return registrant == company, err
+		subject, err := s.GetEntry(container.Number, entry.Output.Reference)
+		if err != nil {
+			return false, err
+		}
+		if subject.Output.Action != custody.ActionRemarked {
+			registrant, err := s.FindRegistrant(s.state, container)
+			return registrant == company, err
+		}
 	}
 	return s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
 		return change.Output.Action == custody.ActionRegistered && change.Origin == company

@@ -28,14 +28,12 @@ func TestFormerOwnerGetsTheDeletionsOfItsRows(t *testing.T) {
 		}
 	}
 	// check changes the owner between a hold and a remark, and their deletions. It returns what each owner gets of those.
-	check := func(number string, changeOwner func(), isRetracted bool) map[string][]string {
+	check := func(number string, changeOwner func()) map[string][]string {
 		clustertest.Commit(t, customs, client.Hold(&client.Custody{Container: number}))
 		remark := clustertest.Commit(t, customs, client.Remark(&client.Custody{Container: number, Remark: "X-ray"}))
 		changeOwner()
-		last := clustertest.Commit(t, customs, client.Release(&client.Custody{Container: number}))
-		if isRetracted {
-			last = clustertest.Commit(t, customs, client.Retract(&client.Custody{Container: number, Reference: remark.Position}))
-		}
+		clustertest.Commit(t, customs, client.Release(&client.Custody{Container: number}))
+		last := clustertest.Commit(t, customs, client.Retract(&client.Custody{Container: number, Reference: remark.Position}))
 		changes := map[string][]string{}
 		for _, owner := range []string{"carrier1", "carrier2", "customs1"} {
 			page, err := customs.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{
@@ -52,15 +50,15 @@ func TestFormerOwnerGetsTheDeletionsOfItsRows(t *testing.T) {
 	first, second := clustertest.FormatContainerNumber(1), clustertest.FormatContainerNumber(2)
 	clustertest.Commit(t, carrier, client.Register(&client.Custody{Container: first}),
 		client.Register(&client.Custody{Container: second}))
-	require.Equal(t, map[string][]string{"carrier1": {"holds true"}}, check(first, func() {
+	deletions := []string{"holds true", "events true"}
+	require.Equal(t, map[string][]string{"carrier1": deletions}, check(first, func() {
 		annul(first)
 		clustertest.Commit(t, port, client.Register(&client.Custody{Container: first}))
-	}, false))
+	}))
 
 	setPrefixes("carrier2", "TSTU")
-	deletions := []string{"holds true", "events true"}
 	require.Equal(t, map[string][]string{"carrier1": deletions, "carrier2": deletions}, check(second, func() {
 		setPrefixes("carrier2", "OTHU")
 		setPrefixes("port1", "TSTU")
-	}, true))
+	}))
 }
