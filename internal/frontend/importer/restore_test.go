@@ -118,7 +118,24 @@ func listAnswerCases() []restoreCase {
 				&options{Source: "keyed", Identity: "column:id"})
 		}
 	}
+	importVersions := func(r *trip, versions ...string) {
+		for _, cells := range versions {
+			importText(r.t, r.port, "container,to,id,event_time,seal\n"+r.number+",carrier1,7,2026-07-02T08:"+cells,
+				&options{Source: "versions", Identity: "column:id"})
+		}
+		r.waitForMembers(r.port)
+	}
+	versions := []string{"00Z,1", "00Z,2", "10Z,2", "20Z,2", "10Z,1"}
 	return []restoreCase{
+		{name: "rows that were never sent precede an open proposal", lost: func(r *trip) {
+			importVersions(r, versions[:2]...)
+			r.answerCorrection(r.carrier, client.DeclineCorrection)
+			importVersions(r, versions[2:]...)
+		}, repeat: func(r *trip) {
+			position := r.getContainer().Position
+			importVersions(r, versions...)
+			require.Equal(r.t, position, r.getContainer().Position)
+		}},
 		newStepCase("a reversal was declined", formatLoads("9", "1"), func(r *trip, files []string) {
 			r.importAll(files...)
 			r.answerCorrection(r.carrier, client.DeclineCorrection)

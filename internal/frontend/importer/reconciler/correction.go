@@ -154,7 +154,12 @@ func (t *task) planCorrection() {
 	}):
 	case isOpenEntry(proposal) && (proposal.Operation.Reverse || !t.includesCorrection(proposal) ||
 		countStatedFields(proposal, changed...) < max(len(changed), 1)):
-		t.closeProposal(t.anchor, proposal)
+		if t.mayLackFact(proposal) { // A row that is held afterwards must not withdraw the proposal of a later one.
+			t.checkEditedRow(&actual, changed)
+		}
+		if t.result == nil {
+			t.closeProposal(t.anchor, proposal)
+		}
 	case isOpenEntry(proposal):
 		t.awaitAnswer(proposal)
 	case foreignProposal != nil:
