@@ -183,6 +183,24 @@ func (c *company) forgetTimeFloors() {
 	c.updateConnections()
 }
 
+func TestIdleTimeAdvancesWhileABatchWaitsForItsQuota(t *testing.T) {
+	runWithConfig(t, 4, func(config *consortium.Config) { config.Limits.Quota = 100 }, func(t *testing.T, n *network) {
+		origin := n.companies[2]
+		origin.submitPayloads(origin.makeHandoffs(1000)...)
+		n.requireSettled(time.Second)
+		origin.submit(1)
+		n.runFor(3 * time.Second)
+		pollAt, reader := n.now, n.startPolling(3)
+		n.runFor(time.Second)
+		require.NotEmpty(t, origin.pending)
+		require.Greater(t, reader.core.GetStatus().IdleAt, pollAt)
+		pollTime := reader.getPollTime()
+		n.requireSettled(time.Minute)
+		require.GreaterOrEqual(t, reader.progress.SharedTime, pollTime)
+		n.requireView(0)
+	})
+}
+
 func TestIdleTimeFollowsTheMedianClock(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {

@@ -106,13 +106,15 @@ func (e *epoch) advanceTimeFloor() {
 		e.timeFloor-ClockTolerance.Milliseconds() > times[index] {
 		e.timeFloor = 0 // The others' clocks have been corrected, and this one's has not.
 	}
-	if !e.isIdle() || e.builder.hasWaitingBatch() {
+	// A waiting batch usually brings a later shared time, but it may wait for its origin's quota.
+	isPolled := e.now < e.floors.polledUntil
+	if !e.isIdle() || e.builder.hasWaitingBatch() && !isPolled {
 		return
 	}
 	proposer := e.group.members[e.view.Proposer]
 	if proposer == nil || e.monitor.isDown(proposer, e.monitor.getDownTimeout()+floorTakeoverDelay) {
 		e.raiseTimeFloor(math.MaxInt64, 0)
-	} else if e.now < e.floors.polledUntil { // The proposer may withhold its floor.
+	} else if isPolled { // The proposer may withhold its floor.
 		e.raiseTimeFloor(math.MaxInt64, e.getMaxBlockAge())
 	}
 }

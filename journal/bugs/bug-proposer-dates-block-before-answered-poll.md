@@ -25,6 +25,9 @@ refuse the blocks in flight at each change of leader. Cost: up to ten small reco
 **The 10 s were no bound.** Without the proposer's floor, a poll relied on the voters refusing an old block. But one honest vote overrules their clocks, and a dishonest proposer
 can collect it in time from a voter that is then cut off. We found that by reading. During a poll, a voter now raises its own floor to that age, up to the median of the clocks that it knows.
 
+**A throttled batch delayed every poll.** An independent model that tested these fixes measured polls of over 10 s while another company's batch waited for its byte quota. No floor rose while any batch waited.
+During a poll they now rise regardless (`TestIdleTimeAdvancesWhileABatchWaitsForItsQuota`).
+
 **Limit.** Under `fastbft`, the claims of such voters select the block in a view change. [No fix exists](../limits-without-a-fix.md), and `Nerova-Complete-Until` holds.
 
 **Tests.** `agent.TestProposerCannotDateABlockBeforeAnAnsweredPoll`, `TestVotersRefuseABlockBelowTheirTimeFloor`, `TestTimeFloorsOutlastARestart`, `TestIdleTimeAdvancesWhileTheProposerIsPaused`,
