@@ -188,8 +188,13 @@ func (s *settings) cloneWithRepairs(ctx context.Context, source, directory strin
 // cloneLedger reports whether the copy may lack request ids.
 func (s *settings) cloneLedger(
 	ctx context.Context, source, directory string, listed Description,
-) (hasLostRows bool, _ error) {
+) (hasLostRows bool, err error) {
 	options := s.getCopyOptions()
+	if private := s.Archives[storage.PrivateChain]; private != nil && s.repairsChains {
+		rebuilding := &rebuildingArchive{Archive: private, settings: s, directory: filepath.Join(directory, "rebuilt")}
+		options.Archives[storage.PrivateChain] = rebuilding
+		defer func() { err = errors.Join(err, rebuilding.removeRebuiltLedger()) }()
+	}
 	options.DamagedSegmentDigests = listed.DamagedSegmentDigests
 	options.FetchSharedProof = func(ctx context.Context, start, size uint64, root chain.Hash) ([]chain.Hash, error) {
 		sources, err := s.newContactSources()

@@ -54,7 +54,11 @@ func (r *Repository) pruneObjects(ctx context.Context, c *catalog, current Timel
 	var expiredBases []baseBackup
 	var expiredNames, unreferenced, misdatedNames []string
 	if horizon >= 0 {
-		expiredBases, unreferenced, misdatedNames = c.selectExpiredObjects(current, horizon)
+		sourceEnds, err := r.listSegmentSources(ctx, c, current, current.bases[horizon])
+		if err != nil {
+			return err
+		}
+		expiredBases, unreferenced, misdatedNames = c.selectExpiredObjects(current, horizon, sourceEnds)
 	}
 	for _, base := range expiredBases {
 		expiredNames = append(expiredNames, base.getName())
@@ -131,6 +135,38 @@ func (r *Repository) findHorizon(ctx context.Context, current Timeline, parts pa
 	return horizon, nil
 }
 
+// listSegmentSources returns the ends of the other timelines that may rebuild a segment which the archive lacks for
+// horizon, as after a restore from a damaged ledger.
+func (r *Repository) listSegmentSources(
+	ctx context.Context, c *catalog, current Timeline, horizon baseBackup,
+) (ends []point, _ error) {
+	others := slices.DeleteFunc(slices.Clone(c.timelines),
+		func(other Timeline) bool {
+			return other.hasPoint[current.end] || other.getOrigin() != current.getOrigin()
+		})
+	if len(others) == 0 {
+		return nil, nil
+	}
+	required, err := r.readRequirements(ctx, horizon)
+	if err != nil {
+		return nil, err
+	}
+	missing, err := r.listMissingSegments(ctx, required)
+	if err != nil || missing.getMissingError() == nil {
+		return nil, err
+	}
+	for _, other := range others {
+		oldest, err := r.readRequirements(ctx, other.bases[0])
+		if ignoreCorruption(err) != nil {
+			return nil, err
+		}
+		if oldest.omitsAnyOf(missing) { // After corruption it is zero, and omits all.
+			ends = append(ends, other.end)
+		}
+	}
+	return ends, nil
+}
+
 // findFirstIndexSince returns the index of the first point of t that both its clocks date from cutoff to the present.
 // A later base backup has not expired, even if its leader and the store share a slow clock.
 func (t Timeline) findFirstIndexSince(cutoff time.Time) uint64 {
@@ -144,11 +180,11 @@ func (t Timeline) findFirstIndexSince(cutoff time.Time) uint64 {
 
 // selectExpiredObjects keeps current from its base backup at horizonIndex on. Another timeline may hold the only copy
 // of some writes. It stays whole until it ends before that base backup, and thus for at least the retention after a
-// restore or a rollback. One that current cannot supersede never expires, and neither does one that has replaced it.
-// misdatedNames, in the order of the log, lead to that base backup although a fast clock has dated them after it. A
-// restore would take them for later writes.
+// restore or a rollback. One that current cannot supersede never expires, and neither does one that has replaced it,
+// or that ends at one of sourceEnds. misdatedNames, in the order of the log, lead to that base backup although a fast
+// clock has dated them after it. A restore would take them for later writes.
 func (c *catalog) selectExpiredObjects(
-	current Timeline, horizonIndex int,
+	current Timeline, horizonIndex int, sourceEnds []point,
 ) (bases []baseBackup, logNames, misdatedNames []string) {
 	horizon := current.bases[horizonIndex]
 	precedesHorizon := func(nodeTime, storeTime time.Time) bool {
@@ -162,7 +198,8 @@ func (c *catalog) selectExpiredObjects(
 			other.privateSize == 0 && other.end.getGeneration() > current.end.getGeneration()
 		switch {
 		case other.hasPoint[current.end]:
-		case precedesHorizon(other.End, other.lastStoreTime) && current.canSupersede(other) && !mayBeRestore:
+		case precedesHorizon(other.End, other.lastStoreTime) && current.canSupersede(other) && !mayBeRestore &&
+			!slices.Contains(sourceEnds, other.end):
 			expired = append(expired, other.bases...)
 		default:
 			retained, retainedTimelines = append(retained, other.bases...), append(retainedTimelines, other)
