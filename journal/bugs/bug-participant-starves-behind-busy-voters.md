@@ -17,3 +17,5 @@ starve a participant in the simulator, whose clients retry only every 300 ms.
 
 **Second regression.** An independent model found that a new leader counted the waiting batches from its own start, because their creation times are not stored. It now counts an inherited batch
 only once a quorum holds it, which is when the proposer starts to charge it (`agent.TestQuotaDebtStaysLowAfterARestartInAnOutage`).
+Another model then showed that each node's own estimate still charged all batches of a log replay at once. The time between the log's entries now bounds it
+(`admission.TestReplayOfUnorderedBatchesLeavesTheDebtOfTheirLoggedTimes`).

@@ -30,6 +30,9 @@ type Quota struct {
 	mutex sync.Mutex
 	// paidTime is when the quota has covered the batches in the company log.
 	paidTime time.Time
+	// loggedDebt is the debt at the last log entry, by the leaders' clocks. It bounds paidTime, because a node that
+	// replays its log would otherwise charge all batches at once.
+	loggedDebt time.Duration
 	// unordered holds the batches in the outbox, and unorderedDebt the sum of their debts.
 	unordered     []batchDebt
 	unorderedDebt time.Duration
@@ -94,12 +97,18 @@ func (q *Quota) setCostQuota(now time.Time, costQuota int64) {
 		q.unordered[index].debt = convertDebt(q.unordered[index].debt)
 		q.unorderedDebt += q.unordered[index].debt
 	}
-	q.costQuota = costQuota
+	q.loggedDebt, q.costQuota = convertDebt(q.loggedDebt), costQuota
 }
 
 // HandleApplied takes the output of each log entry, in order.
 func (q *Quota) HandleApplied(now time.Time, output *replica.Output) {
 	q.setCostQuota(now, GetQuotaTerms(&output.Progress).CostQuota)
+	q.mutex.Lock()
+	q.loggedDebt = max(q.loggedDebt-output.Elapsed, 0)
+	if q.paidTime.Sub(now) > q.loggedDebt {
+		q.paidTime = now.Add(q.loggedDebt)
+	}
+	q.mutex.Unlock()
 	for _, event := range output.Agent {
 		var debt time.Duration
 		if created, isCreated := event.(agentlog.BatchCreated); isCreated {
@@ -110,9 +119,9 @@ func (q *Quota) HandleApplied(now time.Time, output *replica.Output) {
 		case agentlog.BatchCreated:
 			q.paidTime = now.Add(max(q.paidTime.Sub(now), 0) + debt)
 			q.unordered = append(q.unordered, batchDebt{event.Batch.Number, debt})
-			q.unorderedDebt += debt
+			q.unorderedDebt, q.loggedDebt = q.unorderedDebt+debt, q.loggedDebt+debt
 		case agentlog.SlotApplied:
-			// Ordering bounds the debt. A node that replays its log would otherwise charge all batches at once.
+			// Ordering bounds the debt too.
 			for _, header := range event.Batches {
 				for header.Origin == output.Progress.Company && len(q.unordered) > 0 && q.unordered[0].number <= header.Number {
 					if q.unordered[0].debt > 0 { // A control batch is ordered at any debt.
@@ -122,7 +131,7 @@ func (q *Quota) HandleApplied(now time.Time, output *replica.Output) {
 				}
 			}
 		case agentlog.EpochStarted:
-			q.paidTime = now
+			q.paidTime, q.loggedDebt = now, 0
 		}
 		q.mutex.Unlock()
 	}

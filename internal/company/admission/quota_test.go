@@ -32,6 +32,20 @@ func TestReplayOfOrderedBatchesLeavesNoQuotaDebt(t *testing.T) {
 	require.Less(t, quota.GetDebt(now, &progress), QuotaDebt.GetDuration())
 }
 
+func TestReplayOfUnorderedBatchesLeavesTheDebtOfTheirLoggedTimes(t *testing.T) {
+	progress := replica.Progress{Company: "company0", Keyring: consortiumtest.New("pbft", 4, 1).Keyring}
+	payloadBytes := GetQuotaTerms(&progress).CostQuota // It takes one second of the quota.
+	batch := ledger.Batch{Body: ledger.AppendTransaction(nil, ledger.Transaction{Payload: make([]byte, payloadBytes)})}
+	for interval, expectedSeconds := range map[time.Duration]float64{2 * time.Second: 1, time.Second / 2: 10.5} {
+		quota, now := NewQuota(nil, nil), time.Now()
+		for range 20 {
+			events := []agentlog.Event{agentlog.BatchCreated{Batch: batch}}
+			quota.HandleApplied(now, &replica.Output{Progress: progress, Elapsed: interval, Agent: events})
+		}
+		require.InDelta(t, expectedSeconds, quota.GetDebt(now, &progress).Seconds(), 0.1)
+	}
+}
+
 func TestRaisedQuotaOfAParticipantCoversItsDebtSooner(t *testing.T) {
 	members := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
 	rows := consortiumtest.NewParticipants(members.Config, 1)

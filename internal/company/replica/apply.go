@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
@@ -21,6 +22,8 @@ type Output struct {
 	RanCustomContract bool
 	// AgentBytes is the size of the entry's agent records, which hold the consortium's blocks.
 	AgentBytes int
+	// Elapsed is that of the entry's Stamp.
+	Elapsed time.Duration
 	// Progress is the replica's progress after the call.
 	Progress Progress
 }
@@ -80,6 +83,7 @@ func (r *Replica) applyEntry(index uint64, data []byte, prepared *PreparedEntry)
 	r.appliedIndex = index
 	r.unflushed.byteCount += len(data)
 	r.unflushed.milliseconds += entry.stamp.elapsed
+	r.output.Elapsed += time.Duration(entry.stamp.elapsed) * time.Millisecond
 	if err := r.raiseRuleVersion(int(entry.version)); err != nil {
 		return err
 	}
