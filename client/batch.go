@@ -107,7 +107,7 @@ func (c *Client) enqueue(
 	}
 	queue := &c.lanes[kind]
 	isolationKey, newNames := c.getIsolationKeyLocked(transaction)
-	if open := queue.openBatch; open != nil && (open.isolationKey != isolationKey ||
+	if open := queue.openBatch; open != nil && (open.isolationKey != isolationKey || isolationKey == singleKey ||
 		len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > maxBatchBytes) {
 		c.sealBatchLocked(queue)
 	}

@@ -14,6 +14,9 @@ const (
 	// disclosureKey is that of a disclosure. A node refuses one that follows a correction of its event in one request,
 	// and may do so after it has answered that request as pending.
 	disclosureKey = "disclosure"
+	// singleKey is that of a transaction that shares no batch: a correction that may add a reader. Its own refusal can
+	// follow such an answer too.
+	singleKey = "single"
 )
 
 // getIsolationKeyLocked returns a key that all transactions of a batch share. A refusal of a reader, a contract or
@@ -22,6 +25,10 @@ const (
 func (c *Client) getIsolationKeyLocked(transaction *nerovav1.Transaction) (key string, newNames []string) {
 	if transaction.GetDisclose() != nil {
 		return disclosureKey, nil
+	}
+	if correction := transaction.GetCorrect(); len(correction.GetReaders()) > 0 ||
+		strings.EqualFold(correction.GetVisibility(), "public") {
+		return singleKey, nil
 	}
 	_, custody := transaction.GetCustody()
 	for _, reader := range custody.GetReaders() {

@@ -159,6 +159,15 @@ func TestDisclosureSharesNoBatchWithACorrection(t *testing.T) {
 		listBatchLengths(t, ledgerClient, nodes[0], correction, correction, disclosure, disclosure, correction))
 }
 
+func TestCorrectionThatMayAddAReaderSharesNoBatch(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	plain, public := client.Correct(&client.Custody{}), client.Correct(&client.Custody{Visibility: "public"})
+	named := client.Correct(&client.Custody{Readers: []string{"port1"}})
+	require.Equal(t, []int{2, 1, 1, 1, 1, 1},
+		listBatchLengths(t, ledgerClient, nodes[0], plain, plain, public, public, named, named, plain))
+}
+
 func TestRemovedReaderFailsAloneAfterAnUnansweredAttempt(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})

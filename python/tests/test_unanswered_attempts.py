@@ -163,6 +163,13 @@ def test_batch_that_a_node_has_admitted_is_not_divided(tmp_path: Path) -> None:
     assert all(isinstance(future.exception(), PendingError) for future in futures)
 
 
+def test_correction_that_may_add_a_reader_shares_no_pending_batch(tmp_path: Path) -> None:
+    plain = Transaction(correct=CustodyOperation())
+    public = Transaction(correct=CustodyOperation(to="refused", visibility="public"))
+    code = StatusCode.ALREADY_EXISTS  # Like a timeout as pending, it fails a whole batch.
+    assert_fails_alone(submit_batch(tmp_path, plain, public, code, is_named=False, first_answer="PENDING"))
+
+
 def test_disclosure_shares_no_pending_batch_with_a_correction(tmp_path: Path) -> None:
     correction = Transaction(correct=CustodyOperation())
     disclosure = Transaction(disclose=CustodyOperation(to="refused"))

@@ -31,6 +31,7 @@ class _QueuedTransaction:
     names: frozenset[str]
     may_be_too_deep: bool
     is_disclosure: bool
+    may_add_reader: bool
     future: Future[Result] = dataclasses.field(default_factory=Future)
 
 
@@ -65,7 +66,8 @@ class Batcher:
             names = frozenset(f"reader {name}" for values in fields.values() for name in values.get("readers") or ())
         if transaction.call is not None:
             names = frozenset([f"contract {transaction.call.contract}"])
-        queued = _QueuedTransaction(text, names, may_be_too_deep, transaction.disclose is not None)
+        is_disclosure = transaction.disclose is not None
+        queued = _QueuedTransaction(text, names, may_be_too_deep, is_disclosure, _may_add_reader(fields))
         queue.append(queued)
         return queued.future
 
@@ -83,6 +85,12 @@ class Batcher:
                 for queue in created:
                     queue.close()
         return self._queues[process_id]
+
+
+def _may_add_reader(fields: dict[str, Document]) -> bool:
+    """Report whether fields are those of a correction that names readers or is public."""
+    correction = fields.get("correct", {})
+    return bool(correction.get("readers")) or str(correction.get("visibility")).lower() == "public"
 
 
 def _is_shared(transaction: Transaction, fields: dict[str, Document]) -> bool:
@@ -146,9 +154,10 @@ class _SubmitQueue:
         """Keep a transaction with an unknown reader, an unknown contract or too deep a value apart from the others.
 
         Its refusal does not prove that an unanswered attempt was refused too, so after a failover the batch could not
-        be divided. A node also refuses a disclosure that follows a correction of its event, even in a pending request.
+        be divided. Even in a pending request, a node also refuses a disclosure that follows a correction of its event,
+        and a correction that adds a reader.
         """
-        if first.is_disclosure != second.is_disclosure:
+        if first.is_disclosure != second.is_disclosure or first.may_add_reader or second.may_add_reader:
             return False
         has_same_new_names = first.names is second.names or first.names ^ second.names <= self._accepted_names
         return has_same_new_names and not first.may_be_too_deep and not second.may_be_too_deep
