@@ -63,6 +63,7 @@ func (c Contents) selectTimeline(target Target) (Timeline, error) {
 	if len(candidates) == 0 {
 		return Timeline{}, fmt.Errorf("the archive has no timeline %.40q; it holds %s", id, describeTimelines(c.Timelines))
 	}
+	named := slices.Clone(candidates)
 	candidates = slices.DeleteFunc(candidates, func(t Timeline) bool { return !target.includesTime(t.Start) })
 	if len(candidates) == 0 {
 		return Timeline{}, fmt.Errorf("--until is %s, which precedes the first base backup; the archive holds %s",
@@ -70,17 +71,18 @@ func (c Contents) selectTimeline(target Target) (Timeline, error) {
 	}
 	for _, selected := range candidates {
 		isCompeting := func(other Timeline) bool {
-			// A slow clock can date the start of selected within the other timeline.
-			isMisdated := !target.includesTime(other.End) && !target.includesTime(selected.firstStoreTime)
-			return other.end != selected.end &&
-				(!selected.supersedes(other, target) || isMisdated && !selected.spansEndOf(other))
+			if other.end == selected.end || !selected.supersedes(other, target) {
+				return other.end != selected.end && target.includesTime(other.Start)
+			}
+			// A slow clock, which the store may share, can date the start of selected before the end of other.
+			return !target.includesTime(other.End) && !selected.spansEndOf(other)
 		}
-		if !slices.ContainsFunc(candidates, isCompeting) {
+		if !slices.ContainsFunc(named, isCompeting) {
 			return selected, nil
 		}
 	}
 	return Timeline{}, fmt.Errorf("the company's history has branched, as after a rollback, a start from an empty ledger "+
-		"or a wrong clock; choose with --timeline among %s", describeTimelines(candidates))
+		"or a wrong clock; choose with --timeline among %s", describeTimelines(named))
 }
 
 // checkNoWriteFollows returns an error if the archive shows that the company may have had, within target, another

@@ -69,3 +69,31 @@ func TestBaseBackupOfASharedSlowClockExpiresNoRetainedTime(t *testing.T) {
 		c.requireRestoreEndsWith(writes[4], Target{Until: writes[4].time})
 	})
 }
+
+func TestRestoreThatStartsUnderASharedSlowClockGivesNoEarlierTime(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		const offset = -2 * time.Hour
+		node := c.startNode(leader)
+		writes := c.commitWrites(4, 5*time.Second, node)
+		node.stop()
+		timelines, stepTime := c.listTimelines(), time.Now()
+		node = c.startMisdatedRestore(2, 0, writes...)
+		node.SetRole(follower, "other")
+		c.commitMisdatedWrite(node, offset)
+		required, err := node.uploader.createBase(c.Context(), timelines)
+		require.NoError(c, err)
+		c.misdateBase(required.base, offset)
+		node.stop()
+		c.repository = c.newRepository(rewrittenStore{c.store, func(storeTime time.Time) time.Time {
+			if storeTime.Before(stepTime) {
+				return storeTime
+			}
+			return storeTime.Add(offset)
+		}})
+		for _, until := range []time.Time{writes[1].time, writes[0].time.Add(-time.Hour)} {
+			_, _, err := c.restoreLedger(Target{Until: until})
+			require.ErrorContains(c, err, "--timeline")
+		}
+		c.requireRestoreEndsWith(writes[1], Target{Until: writes[1].time, TimelineID: timelines[0].ID})
+	})
+}
