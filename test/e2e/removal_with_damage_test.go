@@ -99,6 +99,9 @@ func TestRemovalIsRefusedWhileOnlyTheRemovedNodeHasAnOldSegmentIntact(t *testing
 	company := c.Companies[0]
 	remaining, removed := company.Nodes[:2], company.Nodes[2]
 	c.putBookings(company, 0, 5000)
+	for _, member := range company.Nodes { // Each must have applied them before its flush.
+		c.requireBookings(c.connectToNode(member), 5000)
+	}
 	require.NoError(t, c.RestartInTurn(c.newContext(), company.Nodes...)) // flushes
 	for _, member := range remaining {
 		require.Eventually(t, func() bool { return filepath.Base(listPrivateSegments(t, member)[0]) > "0000000002" },

@@ -80,7 +80,10 @@ func TestWriteThatIsErasedWithBothCopiesOfItsEndMarkerIsDetected(t *testing.T) {
 			node.damageEndMarker(markerNumber)
 			node.damageEndMarker(markerNumber)
 		})
-		c.runElectionWithoutRecord(record, c.nodes...)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex) })
+		electedNames := c.runElectionWithoutRecord(record, c.nodes...)
+		knownbug.ExpectFailure(t, func(t require.TestingT) {
+			require.Empty(t, electedNames)
+			require.NotZero(t, c.nodes[0].core.GetStatus().LostIndex)
+		})
 	})
 }
