@@ -275,13 +275,16 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 	return ctx.Err()
 }
 
-// keepDamagedSegment takes a segment with a lost block from the local disk or from the snapshot's source.
+// keepDamagedSegment takes a segment with a lost block from all copies, or else from the local disk or the source.
 func (j *fetchJob) keepDamagedSegment(ctx context.Context, segment listedSegment) bool {
 	if end := j.target.IntactPrivateEnd; end != 0 && segment.chainID == storage.PrivateChain && segment.End >= end {
 		return false
 	}
+	if j.keepLeastDamagedSegment(ctx, segment) {
+		return true
+	}
 	if j.target.MustKeepAllIntactBlocks {
-		return j.keepLeastDamagedSegment(ctx, segment) || j.keepRemainder(ctx, segment)
+		return j.keepRemainder(ctx, segment)
 	}
 	var copies []chain.OpenCopyFunc
 	if j.snapshot.stream != nil {
@@ -321,7 +324,7 @@ func (j *fetchJob) isDamagedAtSource(ctx context.Context, id storage.ChainID, se
 	})
 }
 
-// keepLeastDamagedSegment compares all copies, since no Repairer will fetch the blocks that a worse one lacks.
+// keepLeastDamagedSegment compares all copies, so that the damage of one does not spread.
 func (j *fetchJob) keepLeastDamagedSegment(ctx context.Context, segment listedSegment) bool {
 	sent := request{segment: segmentID{segment.chainID, segment.Number}}
 	copies := j.listRemoteCopies(ctx, j.target.Sources, sent, func(int) {})

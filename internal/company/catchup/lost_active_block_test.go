@@ -142,3 +142,43 @@ func TestSealIsRepeatedAfterACrashAndIgnoredForAnotherSegment(t *testing.T) {
 		require.NoError(t, runFullCheck(t.Context(), fixture.Storage))
 	}
 }
+
+// damageFirstSegment overwrites a byte of the first private segment at each of offsets.
+func (n *testNode) damageFirstSegment(t *testing.T, offsets ...int64) {
+	file, err := n.FS.OpenReadWrite(currentPath+"private/0000000000.segment", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	for _, offset := range offsets {
+		_, err = file.WriteAt([]byte("damage"), offset)
+		require.NoError(t, err)
+	}
+	require.NoError(t, file.Close())
+	n.Reopen()
+}
+
+func TestLostBlockStopsNoRepairOfTheOtherBlocksAndSpreadsNoDamage(t *testing.T) {
+	const lostOffset, otherOffset = 200, 1900
+	for _, writeCount := range []int{70, 200} { // The first leaves the segment active.
+		company := newCompany(t, map[string]int{"worse": writeCount, "better": writeCount})
+		worse, better := company["worse"], company["better"]
+		worse.damageFirstSegment(t, lostOffset, otherOffset)
+		better.damageFirstSegment(t, lostOffset)
+		for _, node := range company {
+			node.Storage.Private.SealSegment(0)
+			node.WriteAndFlush(writeCount + 1)
+		}
+		lostCount := countUnreadableEntries(t, better.Storage)
+		require.Greater(t, countUnreadableEntries(t, worse.Storage), lostCount)
+
+		for _, sources := range [][]string{{"worse", "better"}, {"worse"}} {
+			copied := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+			_, err := company.newClient(t, copied).Fetch(t.Context(), Target{Sources: sources, AcceptsDamagedSegments: true})
+			require.NoError(t, err)
+			installCopy(t, copied)
+			require.LessOrEqual(t, countUnreadableEntries(t, copied.Storage), lostCount+(2-len(sources))*blockEntryCount)
+		}
+		worse.repairer.repairSegments(t.Context(), worse, company.newClient(t, worse.Fixture),
+			func() []string { return []string{"better"} })
+		require.Equal(t, lostCount, countUnreadableEntries(t, worse.Storage))
+		require.Equal(t, 1, worse.repairer.GetDamagedCount())
+	}
+}

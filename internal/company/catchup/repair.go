@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// maxDamagedCount bounds the queue. Damage beyond it is reported again by
 	// the next read.
 	maxDamagedCount = 1024
+	// maxMergeAttemptGap limits the failed repairs of a segment between two partial ones, which read all its copies.
+	maxMergeAttemptGap = 128
 )
 
 // Repairer repairs damaged segments with other nodes' blocks while the node runs.
@@ -32,11 +35,13 @@ type Repairer struct {
 	wakeup  chan struct{}
 	mutex   sync.Mutex
 	damaged map[segmentID]error
+	// failureCounts has the failed repairs of each damaged, sealed segment. Only Run uses it.
+	failureCounts map[segmentID]int
 }
 
 // NewRepairer returns a Repairer with an empty queue.
 func NewRepairer() *Repairer {
-	return &Repairer{wakeup: make(chan struct{}, 1), damaged: map[segmentID]error{}}
+	return &Repairer{wakeup: make(chan struct{}, 1), damaged: map[segmentID]error{}, failureCounts: map[segmentID]int{}}
 }
 
 // ReportDamage queues a segment. It is a storage.Options.OnSegmentDamage.
@@ -88,20 +93,7 @@ func (r *Repairer) repairSegments(ctx context.Context, node Source, client *Clie
 	r.mutex.Unlock()
 	for id, cause := range damaged {
 		err := node.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
-			err := client.repairSegment(ctx, opened, id, listSources())
-			if errors.Is(err, storage.ErrDamaged) && id.chainID == storage.PrivateChain && r.SealSegment != nil {
-				if _, err := opened.Private.GetSegment(id.number); errors.Is(err, chain.ErrOutOfRange) {
-					r.SealSegment(id.number)
-				}
-			}
-			if errors.Is(err, storage.ErrDamaged) && id.chainID == storage.SharedChain && r.OtherCompanies != nil &&
-				id.number < opened.Shared.GetDurableSegmentCount() {
-				if fetchErr := opened.Shared.FetchSegment(ctx, id.number, r.OtherCompanies); fetchErr != nil {
-					return fmt.Errorf("%w; from other companies: %s", err, fetchErr.Error())
-				}
-				return nil
-			}
-			return err
+			return r.repairOrReduceDamage(ctx, opened, client, id, listSources())
 		})
 		if ctx.Err() != nil {
 			return
@@ -114,19 +106,57 @@ func (r *Repairer) repairSegments(ctx context.Context, node Source, client *Clie
 			logger.Error("a damaged segment could not be repaired yet", "error", err)
 			continue
 		}
+		delete(r.failureCounts, id)
 		r.mutex.Lock()
 		delete(r.damaged, id)
 		r.mutex.Unlock()
 	}
 }
 
+// repairOrReduceDamage returns nil only if the segment is intact afterwards.
+func (r *Repairer) repairOrReduceDamage(
+	ctx context.Context, opened *storage.Storage, client *Client, id segmentID, sources []string,
+) error {
+	target, err := opened.GetChain(id.chainID), client.repairSegment(ctx, opened, id, sources)
+	if !errors.Is(err, storage.ErrDamaged) {
+		return err
+	}
+	if _, lookupErr := target.GetSegment(id.number); errors.Is(lookupErr, chain.ErrOutOfRange) {
+		if id.chainID == storage.PrivateChain && r.SealSegment != nil {
+			r.SealSegment(id.number)
+		}
+		return err
+	}
+	if id.chainID == storage.SharedChain && r.OtherCompanies != nil && id.number < target.GetDurableSegmentCount() {
+		fetchErr := target.FetchSegment(ctx, id.number, r.OtherCompanies)
+		if fetchErr == nil {
+			return nil
+		}
+		err = fmt.Errorf("%w; from other companies: %s", err, fetchErr.Error())
+	}
+	r.failureCounts[id]++
+	if count := r.failureCounts[id]; bits.OnesCount(uint(count)) == 1 || count%maxMergeAttemptGap == 0 {
+		// After a failure, the file is unchanged, and err reports its damage.
+		isReplaced, mergeErr := target.RepairPartly(ctx, id.number, client.listRepairCopies(ctx, opened, id, sources)...)
+		if isReplaced && mergeErr == nil {
+			client.options.Logger.Warn("repaired some blocks of a segment", "chain", id.chainID.String(), "segment", id.number)
+		}
+	}
+	return err
+}
+
+func (c *Client) listRepairCopies(
+	ctx context.Context, opened *storage.Storage, id segmentID, sources []string,
+) []chain.OpenCopyFunc {
+	return append(opened.ListDiscardedCopies(id.chainID, id.number),
+		c.listRemoteCopies(ctx, sources, request{segment: id}, func(int) {})...)
+}
+
 func (c *Client) repairSegment(ctx context.Context, opened *storage.Storage, id segmentID, sources []string) error {
 	target := opened.GetChain(id.chainID)
 	_, err := target.GetSegment(id.number)
 	if !errors.Is(err, storage.ErrDamaged) {
-		copies := opened.ListDiscardedCopies(id.chainID, id.number)
-		copies = append(copies, c.listRemoteCopies(ctx, sources, request{segment: id}, func(int) {})...)
-		return target.RepairSegment(ctx, id.number, copies...)
+		return target.RepairSegment(ctx, id.number, c.listRepairCopies(ctx, opened, id, sources)...)
 	}
 	return target.RebuildCatalog(ctx, func(number uint64) (chain.Segment, error) {
 		if segment, found := opened.FindDiscardedRecord(id.chainID, number); found {

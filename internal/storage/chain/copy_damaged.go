@@ -10,6 +10,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // WriteLeastDamagedSegment is WriteDamagedSegment for a copy that has every block which any of the copies has intact.
@@ -36,8 +38,7 @@ func (c *Copy) WriteLeastDamagedSegment(
 			continue
 		}
 		// The second read of the copy may have failed in other sectors.
-		starts, err := findIntactBlocks(GetLocalCopy(c.fs, c.directory, segment.Number), segment)
-		if err != nil || !maps.Equal(starts, intactStarts) {
+		if !maps.Equal(findReadableBlocks(ctx, c.fs, c.directory, segment), intactStarts) {
 			continue
 		}
 		file, err := OpenFile(c.fs, getSegmentPath(c.fs, c.directory, segment.Number))
@@ -51,12 +52,11 @@ func (c *Copy) WriteLeastDamagedSegment(
 		ErrDamaged, len(intactStarts))
 }
 
-// mergeDamagedCopies returns a segment with the intact blocks of copies, and zeros for each lost block. The root cannot
+// mergeDamagedCopies returns a segment with the intact blocks of copies, and zeros for each lost range. The root cannot
 // verify the result, so it uses only the copies whose index names segment.Root. It overwrites the segment's file.
 func (c *Copy) mergeDamagedCopies(ctx context.Context, segment Segment, copies []OpenCopyFunc) (io.ReadCloser, error) {
 	var salvagers []*blockSalvager
-	var boundaries []boundary
-	merged := make([]byte, getSegmentHeaderBytes(segment.Start))
+	header := make([]byte, getSegmentHeaderBytes(segment.Start))
 	for _, open := range copies {
 		if !c.WriteDamagedSegment(ctx, segment, open) {
 			continue
@@ -65,30 +65,72 @@ func (c *Copy) mergeDamagedCopies(ctx context.Context, segment Segment, copies [
 		if err != nil {
 			return nil, err
 		}
-		boundaries, err = readFooter(ctx, file, segment)
-		if err := errors.Join(err, file.ReadAt(ctx, merged, 0), file.Close()); err != nil {
+		if err := errors.Join(file.ReadAt(ctx, header, 0), file.Close()); err != nil {
 			return nil, err
 		}
-		salvagers = append(salvagers, &blockSalvager{open: open, start: segment.Start, end: segment.End})
+		salvagers = append(salvagers, &blockSalvager{open: open, end: segment.End})
 	}
 	if len(salvagers) == 0 {
 		return nil, fmt.Errorf("%w: no copy of segment %d has an intact header and index", ErrDamaged, segment.Number)
 	}
-	for number, current := range boundaries[:len(boundaries)-1] {
-		frame := make([]byte, blockHeaderBytes)
-		for _, salvager := range salvagers {
-			if intact := salvager.findFrame(current.index); intact != nil {
-				frame = intact
-				break
-			}
-		}
-		merged = append(merged, frame...)
-		boundaries[number+1].offset = int64(len(merged))
-	}
+	var merged bytes.Buffer
+	err := writeIntactBlocks(&merged, header, segment, salvagers)
 	for _, salvager := range salvagers {
 		_ = salvager.close() // The caller detects a block that a read error has omitted.
 	}
-	return io.NopCloser(bytes.NewReader(append(merged, encodeFooter(boundaries, segment.Root)...))), nil
+	return io.NopCloser(&merged), err
+}
+
+// writeIntactBlocks writes the file of a sealed segment with each block that one of salvagers has, and with zeros for
+// each range that none has.
+func writeIntactBlocks(output io.Writer, header []byte, segment Segment, salvagers []*blockSalvager) error {
+	next := boundary{index: segment.Start, offset: int64(len(header))}
+	boundaries := []boundary{next}
+	_, err := output.Write(header)
+	for next.index < segment.End && err == nil {
+		frame, end := make([]byte, blockHeaderBytes), segment.End
+		for _, salvager := range salvagers {
+			salvager.start = next.index
+			intact := salvager.peekFrame()
+			if intact == nil {
+				continue
+			}
+			decoded, _ := decodeBlockHeader(intact) // The salvager has checked it.
+			if decoded.start == next.index {
+				frame, end = intact, decoded.start+uint64(decoded.entryCount)
+				break
+			}
+			end = min(end, decoded.start)
+		}
+		next = boundary{index: end, offset: next.offset + int64(len(frame))}
+		boundaries = append(boundaries, next)
+		_, err = output.Write(frame)
+	}
+	if err == nil {
+		_, err = output.Write(encodeFooter(boundaries, segment.Root))
+	}
+	return err
+}
+
+// findReadableBlocks returns the start indexes of the blocks that a read of the segment's file in directory returns.
+// Unlike findIntactBlocks, it omits those that the file's index does not locate.
+func findReadableBlocks(ctx context.Context, fs vfs.FS, directory string, segment Segment) map[uint64]bool {
+	starts := map[uint64]bool{}
+	file, err := OpenFile(fs, getSegmentPath(fs, directory, segment.Number))
+	if err != nil {
+		return starts
+	}
+	view := segmentView{handle: newSegmentHandle(file)}
+	defer view.handle.release()
+	if view.boundaries, err = readFooter(ctx, file, segment); err != nil {
+		return starts
+	}
+	for _, block := range view.boundaries[:len(view.boundaries)-1] {
+		if _, _, err := view.readFrames(ctx, nil, block.index, block.index+1, 0); err == nil {
+			starts[block.index] = true
+		}
+	}
+	return starts
 }
 
 // findIntactBlocks returns the set of the start indexes of a copy's intact blocks, even with an error.

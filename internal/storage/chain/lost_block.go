@@ -1,10 +1,12 @@
 package chain
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,6 +57,39 @@ func (c *Chain) SealSegment(number uint64) {
 	}
 }
 
+// RepairPartly follows a RepairSegment that has found no copy of some block of a sealed segment. It replaces the local
+// file if that makes more blocks readable, and reports whether it has.
+func (c *Chain) RepairPartly(ctx context.Context, number uint64, otherCopies ...OpenCopyFunc) (bool, error) {
+	c.repairMutex.Lock()
+	defer c.repairMutex.Unlock()
+	segment, err := c.GetSegment(number)
+	if err != nil {
+		return false, err
+	}
+	copies := slices.Concat([]OpenCopyFunc{GetLocalCopy(c.fs, c.directory, number)}, otherCopies)
+	if c.options.Archive != nil {
+		copies = append(copies, GetArchivedCopy(ctx, c.options.Archive, segment))
+	}
+	merged := &Copy{fs: vfs.NewMem(), directory: "/"}
+	if _, err := merged.WriteLeastDamagedSegment(ctx, segment, nil, copies); err != nil {
+		return false, err
+	}
+	// The merged file must keep each block, although the merge may have failed to read the local file.
+	own := findReadableBlocks(ctx, c.fs, c.directory, segment)
+	best := findReadableBlocks(ctx, merged.fs, merged.directory, segment)
+	if len(best) <= len(own) || ctx.Err() != nil {
+		return false, ctx.Err()
+	}
+	for start := range own {
+		if !best[start] {
+			return false, nil
+		}
+	}
+	defer c.cache.invalidateSegment(number)
+	local := &Copy{fs: c.fs, directory: c.directory}
+	return true, local.writeUnverifiedFile(segment, GetLocalCopy(merged.fs, merged.directory, number))
+}
+
 // ActiveDamage says what the active segment of a closed chain has lost.
 type ActiveDamage uint8
 
@@ -69,12 +104,14 @@ const (
 
 // CheckActiveSegment reads the active segment up to mark.
 func (f Files) CheckActiveSegment(mark *Mark) (ActiveDamage, error) {
+	salvager := f.newActiveSalvager(mark)
+	_, hasHeader := salvager.findHeader()
 	var intactCount uint64
-	hasHeader, err := f.visitActiveFrames(mark, func([]byte) error { return nil },
-		func(_ []byte, start, end uint64) error {
-			intactCount += end - start
-			return nil
-		})
+	for frame := salvager.peekFrame(); frame != nil; frame = salvager.peekFrame() {
+		decoded, _ := decodeBlockHeader(frame) // The salvager has checked it.
+		intactCount, salvager.start = intactCount+uint64(decoded.entryCount), decoded.start+uint64(decoded.entryCount)
+	}
+	err := closeUnlessMissing(salvager)
 	switch storedCount := mark.tail.start - mark.activeStart; {
 	case intactCount == storedCount && (hasHeader || mark.activeStart == 0 || mark.activeStart == mark.GetSize()):
 		return ActiveIntact, err
@@ -84,27 +121,16 @@ func (f Files) CheckActiveSegment(mark *Mark) (ActiveDamage, error) {
 	return ActivePartlyLost, err
 }
 
-// visitActiveFrames passes zeros to visitHeader if the header is lost, and then each intact block to visitFrame.
-func (f Files) visitActiveFrames(
-	mark *Mark, visitHeader func([]byte) error, visitFrame func(frame []byte, start, end uint64) error,
-) (hasHeader bool, err error) {
+func (f Files) newActiveSalvager(mark *Mark) *blockSalvager {
 	open := GetLocalCopy(f.FS, f.Directory, mark.sealedCount)
-	salvager := &blockSalvager{open: open, start: mark.activeStart, end: mark.tail.start}
-	tree, hasHeader := salvager.findHeader()
-	header := make([]byte, getSegmentHeaderBytes(mark.activeStart))
-	if hasHeader {
-		header = encodeSegmentHeader(&tree)
+	return &blockSalvager{open: open, start: mark.activeStart, end: mark.tail.start}
+}
+
+func closeUnlessMissing(salvager *blockSalvager) error {
+	if err := salvager.close(); !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
-	err = visitHeader(header)
-	for frame := salvager.peekFrame(); frame != nil && err == nil; frame = salvager.peekFrame() {
-		decoded, _ := decodeBlockHeader(frame) // The salvager has checked it.
-		salvager.offset, salvager.start = salvager.offset+len(frame), decoded.start+uint64(decoded.entryCount)
-		err = visitFrame(frame, decoded.start, salvager.start)
-	}
-	if closeErr := salvager.close(); !errors.Is(closeErr, os.ErrNotExist) {
-		err = errors.Join(err, closeErr)
-	}
-	return hasHeader, err
+	return nil
 }
 
 // SealActiveSegment seals the damaged active segment of a closed chain at mark, with zeros for each lost range. Only
@@ -113,32 +139,15 @@ func (f Files) visitActiveFrames(
 func (f Files) SealActiveSegment(mark *Mark) (Segment, *Mark, error) {
 	segment := Segment{Number: mark.sealedCount, Start: mark.activeStart, End: mark.GetSize(), Root: mark.GetRoot()}
 	err := durable.WriteFile(f.FS, getSegmentPath(f.FS, f.Directory, segment.Number), func(output io.Writer) error {
-		var boundaries []boundary
-		var last boundary
-		writeUpTo := func(data []byte, end uint64) error {
-			last = boundary{index: end, offset: last.offset + int64(len(data))}
-			boundaries = append(boundaries, last)
-			_, err := output.Write(data)
-			return err
+		stored, header := f.newActiveSalvager(mark), make([]byte, getSegmentHeaderBytes(segment.Start))
+		if tree, hasHeader := stored.findHeader(); hasHeader {
+			header = encodeSegmentHeader(&tree)
 		}
-		writeFrame := func(frame []byte, start, end uint64) (err error) {
-			if last.index < start {
-				err = writeUpTo(make([]byte, blockHeaderBytes), start)
-			}
-			if err != nil || start == end {
-				return err
-			}
-			return writeUpTo(frame, end)
-		}
-		_, err := f.visitActiveFrames(mark, func(header []byte) error { return writeUpTo(header, segment.Start) }, writeFrame)
-		if err == nil {
-			tail := new(blockEncoder).appendBlock(nil, &mark.tail, storedSource{}, codecNone)
-			err = writeFrame(tail, mark.tail.start, segment.End)
-		}
-		if err == nil {
-			_, err = output.Write(encodeFooter(boundaries, segment.Root))
-		}
-		return err
+		tail := &blockSalvager{end: segment.End, open: func() (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader(new(blockEncoder).appendBlock(nil, &mark.tail, storedSource{}, codecNone))), nil
+		}}
+		err := writeIntactBlocks(output, header, segment, []*blockSalvager{stored, tail})
+		return errors.Join(err, closeUnlessMissing(stored))
 	})
 	header := encodeSegmentHeader(&mark.tree)
 	if err == nil {
