@@ -18,6 +18,8 @@ type progress struct {
 	ArchivedIndex uint64 `json:"archived_index"`
 	// PendingTime is the start of the lag during an outage or a gap, and otherwise zero.
 	PendingTime time.Time `json:"pending_time,omitzero"`
+	// Lag is the age of PendingTime when the file was written. It stays a lower bound if the clock is then set back.
+	Lag time.Duration `json:"lag_ns,omitzero"`
 }
 
 // getLastKnownIndex returns the archived index, or the stored one until the archive has been listed.
@@ -34,7 +36,8 @@ func (u *Uploader) loadProgress() {
 	if stored := (progress{}); json.NewDecoder(file).Decode(&stored) == nil {
 		u.updateState(func(s *uploaderState) {
 			if s.stored = stored; !stored.PendingTime.IsZero() {
-				s.pendingIndex, s.pendingTime = stored.ArchivedIndex+1, convertToMonotonic(stored.PendingTime)
+				s.pendingIndex = stored.ArchivedIndex + 1
+				s.pendingTime = getEarlierTime(convertToMonotonic(stored.PendingTime), time.Now().Add(-stored.Lag))
 			}
 		})
 	}
@@ -47,6 +50,7 @@ func (u *Uploader) storeProgress() {
 	if state.logErr != nil || state.archived.index == 0 {
 		current.PendingTime = cmp.Or(state.gapTime, state.pendingTime)
 	}
+	current.Lag = getAge(current.PendingTime)
 	data, _ := json.Marshal(current) // No field can fail.
 	if current != state.stored && durable.WriteBytes(u.FS, u.ProgressFile, data) == nil {
 		u.updateState(func(s *uploaderState) { s.stored = current })

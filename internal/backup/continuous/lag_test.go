@@ -19,7 +19,9 @@ func TestLagOfAnOutageOutlastsTheTimeOfAFastClock(t *testing.T) {
 			node.store.setInterceptor(failRequest)
 			c.commitMisdatedWrite(node, 30*time.Second)
 			if isProgressAhead {
-				data, err := json.Marshal(progress{node.uploader.GetArchivedIndex(), time.Now().Add(30 * time.Second)})
+				data, err := json.Marshal(progress{
+					ArchivedIndex: node.uploader.GetArchivedIndex(), PendingTime: time.Now().Add(30 * time.Second),
+				})
 				require.NoError(c, err)
 				require.NoError(c, durable.WriteBytes(node.fs, "progress", data))
 			}
@@ -30,4 +32,25 @@ func TestLagOfAnOutageOutlastsTheTimeOfAFastClock(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLagOutlastsARestartWithACorrectedClock(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		c.commitWrites(2, time.Minute, node)
+		node.store.setInterceptor(failRequest)
+		c.commitMisdatedWrite(node, 2*time.Hour)
+		time.Sleep(25 * time.Second)
+		node.stop()
+		var stored progress
+		require.NoError(c, json.Unmarshal(c.readFileFrom(node.fs, "progress"), &stored))
+		stored.PendingTime = stored.PendingTime.Add(2 * time.Hour)
+		data, err := json.Marshal(stored)
+		require.NoError(c, err)
+		require.NoError(c, durable.WriteBytes(node.fs, "progress", data))
+
+		c.startUploader(node)
+		time.Sleep(5 * time.Second)
+		require.InDelta(c, 30, node.uploader.GetStatus().Lag.Seconds(), 1)
+	})
 }
