@@ -318,9 +318,14 @@ func (e *epoch) getOwnQuotaDebt() time.Duration {
 	cursor := &e.sequence.getCursors()[e.group.self]
 	paidAt := cursor.ordinaryAt
 	for _, batch := range e.batches.sender.own {
-		// It accrues from its creation, so an outage adds no debt. An earlier agent's batch may be of any age.
-		if batch.Number > cursor.number && (batch.Number > e.inheritedNumber || batch.hasReached(heldByQuorum)) {
+		switch {
+		case batch.Number <= cursor.number:
+		case batch.Number > e.inheritedNumber || batch.hasReached(heldByQuorum):
+			// It accrues from its creation, so an outage adds no debt.
 			paidAt = max(paidAt, batch.arrivedAt) + batch.cost.ordinaryTime
+		default:
+			// Its age is unknown, but the earlier leader admitted it only once the batches before it were nearly paid.
+			paidAt = max(paidAt, batch.arrivedAt+batch.cost.ordinaryTime)
 		}
 	}
 	return max(0, paidAt-e.now)

@@ -318,3 +318,21 @@ func TestQuotaDebtStaysLowAfterARestartInAnOutage(t *testing.T) {
 		require.Zero(t, status.QuotaDebt)
 	})
 }
+
+// The leader would otherwise log another ordinary batch, behind which its governance waits.
+func TestQuotaDebtOfACostlyBatchOutlastsARestartInAnOutage(t *testing.T) {
+	runWithConfig(t, 4, func(config *consortium.Config) { config.Limits.Quota = 100 }, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		n.stopAgents(2, 3)
+		origin := n.companies[1]
+		origin.submitPayloads(origin.makeHandoffs(3000)...)
+		origin.contractName = "governance"
+		origin.submit(1)
+		n.runFor(time.Second)
+		expected := origin.core.GetStatus().QuotaDebt
+		require.Greater(t, expected, 20*time.Second)
+		origin.startAgent()
+		n.runFor(time.Second)
+		require.InDelta(t, expected, origin.core.GetStatus().QuotaDebt, float64(time.Second))
+	})
+}

@@ -15,7 +15,8 @@ A batch's cost now accrues from its creation (`agent.TestQuotaDebtFallsDuringAnO
 **Tests.** `agent.TestQuotaDebtIncludesTheBatchesThatWaitForIt` and `admission.TestOrderedBatchWithoutOrdinaryCostForgivesNoDebt`. We could not
 starve a participant in the simulator, whose clients retry only every 300 ms.
 
-**Second regression.** An independent model found that a new leader counted the waiting batches from its own start, because their creation times are not stored. It now counts an inherited batch
-only once a quorum holds it, which is when the proposer starts to charge it (`agent.TestQuotaDebtStaysLowAfterARestartInAnOutage`).
+**Second regression.** An independent model found that a new leader counted the waiting batches from its own start, because their creation times are not stored. Until a quorum holds them, it now counts
+only the costliest, since each was admitted at a debt under 3 s (`agent.TestQuotaDebtStaysLowAfterARestartInAnOutage`). We first counted none, and governance then waited behind a further request
+(`TestQuotaDebtOfACostlyBatchOutlastsARestartInAnOutage`).
 Another model then showed that each node's own estimate still charged all batches of a log replay at once. The time between the log's entries now bounds it
 (`admission.TestReplayOfUnorderedBatchesLeavesTheDebtOfTheirLoggedTimes`).
