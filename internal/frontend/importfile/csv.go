@@ -23,7 +23,9 @@ var (
 	truckerHeaderPattern = regexp.MustCompile(`(?i)truck|haul|driver|plate|transport`)
 	// yearOrClockPattern matches a day and a month before four digits that can be a time of day. Its group is the hour.
 	yearOrClockPattern = regexp.MustCompile(
-		`(?i)^(?:[a-z]+,? +)?(?:\d\d?[ ./-]*[a-z]{3,9}|[a-z]{3,9}[ ./-]*\d\d?)[ ,./-]+([01]\d|2[0-3])[0-5]\d$`)
+		`(?i)^(?:[a-z]+,? +)?(?:\d\d?[ ./-]*[a-z]{3,9}|[a-z]{3,9}[ ./-]*\d\d?),? +([01]\d|2[0-3])[0-5]\d$`)
+	// newYearPattern matches 1 January, the day of the placeholders for a missing date, such as "Jan 1 1900".
+	newYearPattern = regexp.MustCompile(`(?i)\b(0?1[ ./-]*jan|jan[a-z]*[ ./-]*0?1\b)`)
 )
 
 // csvParser converts the records of one table.
@@ -253,7 +255,9 @@ func (p *csvParser) getTimeText(cells []string) string {
 // findYearlessLine returns the first line with a time such as "5 Jan 1405", or 0. Only an hour of 20 can begin a year.
 func (p *csvParser) findYearlessLine() int {
 	for _, row := range p.rows {
-		if match := yearOrClockPattern.FindStringSubmatch(p.getTimeText(row.cells)); match != nil && match[1] != "20" {
+		text := p.getTimeText(row.cells)
+		match := yearOrClockPattern.FindStringSubmatch(text)
+		if match != nil && match[1] != "20" && !newYearPattern.MatchString(text) {
 			return row.line
 		}
 	}

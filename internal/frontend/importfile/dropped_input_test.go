@@ -169,14 +169,16 @@ func TestTimeOfDayInPlaceOfTheYearIsNoYear(t *testing.T) {
 		return parseText(t, text, &options{Timezone: "UTC"}).Rows
 	}
 	for first, second := range map[string]string{
-		"5 Jan 2015": "5 Jan 1405", "Jan 5 2015": "Jan 6 0030", "05-JAN 2015": "05-JAN 1930",
+		"5 Jan 2015": "11 Jan 1405", "Jan 5 2015": "Jan 16 0030", "05-JAN 2015": "05-JAN 1930",
 		"Tue 5 January 2015": "Tue 5 January 2130",
 	} {
 		for _, row := range parseTimes(first, second) {
 			require.Contains(t, row.Error, "no year, as in line 3", first)
 		}
 	}
-	for _, second := range []string{"6 Jan 2015", "6 Jan 2015 1405", "6 Jan 1999", "16 Jan 15 1405"} {
+	for _, second := range []string{
+		"6 Jan 2015", "6 Jan 2015 1405", "6 Jan 1999", "16 Jan 15 1405", "06-Jan-1900", "Jan  1 1900", "01 Jan 0001",
+	} {
 		require.Equal(t, "2015-01-05T00:00:00Z", parseTimes("5 Jan 2015", second)[0].Shared.EventTime, second)
 	}
 }

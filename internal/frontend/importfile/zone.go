@@ -98,7 +98,16 @@ type IssueTime struct {
 	// Uncertainty is the distance to the second instant of a clock time that occurs twice, or 0.
 	Uncertainty time.Duration
 	HasSeconds  bool
-	hasOffset   bool
+	// IsZoneGuessed means that neither the text nor the source has a zone, so only the clock time is known.
+	IsZoneGuessed bool
+	hasOffset     bool
+}
+
+// GuessIssueTime is ParseIssueTime for a source without a zone. location is the likeliest one.
+func GuessIssueTime(text string, location *time.Location) IssueTime {
+	parsed := ParseIssueTime(text, location)
+	parsed.IsZoneGuessed = !parsed.hasOffset && !parsed.Time.IsZero()
+	return parsed
 }
 
 // ParseIssueTime reads text, which is in location unless it has an offset.
@@ -124,7 +133,7 @@ func ParseIssueTime(text string, location *time.Location) IssueTime {
 // Compare returns -1 if t is before other, 1 if it is after, and 0 if their precision cannot tell.
 func (t IssueTime) Compare(other IssueTime) int {
 	// Earlier releases stored a time without its offset, and most senders write all their times in one zone.
-	if t.hasOffset != other.hasOffset && !t.Time.IsZero() {
+	if (t.hasOffset != other.hasOffset || t.IsZoneGuessed || other.IsZoneGuessed) && !t.Time.IsZero() {
 		_, leftOffset := t.Time.Zone()
 		_, rightOffset := other.Time.Zone()
 		t.Time = t.Time.Add(time.Duration(leftOffset-rightOffset) * time.Second)

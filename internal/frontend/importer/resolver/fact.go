@@ -275,6 +275,10 @@ func newNode(fact *Fact, source *importfile.Source) *node {
 			fact.Values.EventTime, err)
 	}
 	n.location = location
-	n.issueTime = importfile.ParseIssueTime(fact.IssueTime, cmp.Or(location, n.time.ToTime().Location()))
+	if location != nil {
+		n.issueTime = importfile.ParseIssueTime(fact.IssueTime, location)
+	} else {
+		n.issueTime = importfile.GuessIssueTime(fact.IssueTime, n.time.ToTime().Location())
+	}
 	return n
 }

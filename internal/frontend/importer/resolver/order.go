@@ -158,14 +158,24 @@ func rankIntervals(intervals map[*node]interval) map[*node]int64 {
 	return ranks
 }
 
-// inheritIssueZone reads the issue time of a message with neither a zone nor an event time in the zone of another
-// message of group, which can have its zone from the offset of its event time.
-func inheritIssueZone(group []*node) {
-	hasZone := func(next *node) bool { return next.location != nil || !next.time.IsZero() }
-	index := slices.IndexFunc(group, func(next *node) bool { return hasZone(next) && !next.issueTime.Time.IsZero() })
+// unifyIssueZones reads the issue times of group that have no zone in one: that of another message, or else the offset
+// of the event times. If those differ, each such issue time can be in any of them.
+func unifyIssueZones(group []*node) {
+	var location *time.Location
+	minOffset, maxOffset := math.MaxInt, math.MinInt
 	for _, next := range group {
-		if index >= 0 && !hasZone(next) {
-			next.issueTime = importfile.ParseIssueTime(next.IssueTime, group[index].issueTime.Time.Location())
+		if location = cmp.Or(location, next.location); !next.time.IsZero() {
+			minOffset, maxOffset = min(minOffset, int(next.time.OffsetMinutes)), max(maxOffset, int(next.time.OffsetMinutes))
+		}
+	}
+	for _, next := range group {
+		switch {
+		case !next.issueTime.IsZoneGuessed:
+		case location != nil:
+			next.issueTime = importfile.GuessIssueTime(next.IssueTime, location)
+		case minOffset <= maxOffset:
+			next.issueTime = importfile.GuessIssueTime(next.IssueTime, time.FixedZone("", 60*maxOffset))
+			next.issueTime.Uncertainty = time.Duration(maxOffset-minOffset) * time.Minute
 		}
 	}
 }

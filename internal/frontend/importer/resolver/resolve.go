@@ -135,7 +135,7 @@ func compareIDs(left, right *Fact) int { return strings.Compare(left.ID, right.I
 
 func resolveGroup(ctx context.Context, group []*node) *Move {
 	move := &Move{State: group[0].state, Creator: group[0].Fact, Latest: group[0].Fact, IsCancelled: true}
-	inheritIssueZone(group)
+	unifyIssueZones(group)
 	var effective []*node
 	hasTime := map[custody.EventTime]bool{}
 	for _, member := range group {

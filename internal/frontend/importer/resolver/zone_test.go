@@ -1,0 +1,56 @@
+package resolver_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// Each case has an original, a change without an event time, and a later change. Their source has no zone.
+func TestLocalIssueTimesOfAMoveAreReadInOneZone(t *testing.T) {
+	for name, test := range map[string]struct {
+		offsets, issueTimes [3]string
+		isLegacy            bool
+		expected            string
+	}{
+		"the original is issued in UTC": {
+			offsets: [3]string{"+09:00", "", "+09:00"}, issueTimes: [3]string{"1000+0000", "2000", "2100"}, expected: "3",
+		},
+		"the offset changes within an hour": {
+			offsets: [3]string{"+01:00", "", "+02:00"}, issueTimes: [3]string{"0100", "1000", "1030"}, expected: "unordered",
+		},
+		"the offset changes later": {
+			offsets: [3]string{"+01:00", "", "+02:00"}, issueTimes: [3]string{"0100", "1000", "1130"}, expected: "3",
+		},
+		"release 0.3.0 has imported the original, and the change without a time is the last": {
+			offsets: [3]string{"-05:00", "", "-05:00"}, issueTimes: [3]string{"1000", "1100", "1030"}, isLegacy: true,
+			expected: "2",
+		},
+	} {
+		for rotation := range 3 {
+			facts := parseFacts("O doc=A seal=1; C doc=A seal=2; C doc=A seal=3")
+			for index, fact := range facts {
+				fact.ID, fact.IssueTime = fmt.Sprint((index+rotation)%3), "20260701"+test.issueTimes[index]
+				if offset := test.offsets[index]; offset != "" {
+					fact.Values.EventTime = "2026-07-01T00:30:00" + offset
+				}
+			}
+			if test.isLegacy {
+				facts[0].Legacy = resolver.LegacyState
+			}
+			moves, err := resolver.ResolveMoves(t.Context(), facts,
+				map[string]*importfile.Source{"terminal": {Identity: "document"}})
+			require.NoError(t, err)
+			require.Len(t, moves, 1, name)
+			actual := moves[0].Values.Seals
+			if moves[0].Hold != nil {
+				actual = moves[0].Hold.Code
+			}
+			require.Equal(t, test.expected, actual, name)
+		}
+	}
+}
