@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
@@ -136,13 +137,12 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 }
 
 // isFormerOwner reports whether a copy of the containers of company can have a row that entry deletes: company has
-// registered the container, or had its prefix at that row's entry.
+// registered the container, or had its prefix since the oldest such row.
 func (s *Source) isFormerOwner(
 	company string, container *custody.Container, entry *custody.HistoryEntry,
 ) (bool, error) {
-	config, err := s.GetConfig(cmp.Or(entry.Output.Reference, entry.Output.PreviousIndex))
-	if err != nil || custody.FindPrefixOwner(config, container.Number) == company {
-		return err == nil, err
+	if hadPrefix, err := s.hadPrefixSinceSubject(company, container, entry); err != nil || hadPrefix {
+		return hadPrefix, err
 	}
 	// Only holds and remarks outlast an annulment, so the withdrawal of a move needs no search for earlier registrations.
 	if action := entry.Output.Action; action != custody.ActionAnnulled && action != custody.ActionReleased {
@@ -158,6 +158,29 @@ func (s *Source) isFormerOwner(
 	return s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
 		return change.Output.Action == custody.ActionRegistered && change.Origin == company
 	})
+}
+
+// hadPrefixSinceSubject reports whether company has had the container's prefix in an epoch from the entry that entry
+// refers to, or from the registration that it annuls, up to entry.
+func (s *Source) hadPrefixSinceSubject(
+	company string, container *custody.Container, entry *custody.HistoryEntry,
+) (hadPrefix bool, err error) {
+	startIndex := entry.Output.Reference
+	if entry.Output.Action == custody.ActionAnnulled {
+		_, err = s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
+			startIndex = min(change.Index, entry.Index)
+			return change.Index < entry.Index && change.Output.Action == custody.ActionRegistered
+		})
+	}
+	progress := s.Query.GetProgress()
+	for epoch := progress.GetEpoch(startIndex); epoch <= progress.GetEpoch(entry.Index) && err == nil; epoch++ {
+		var config *consortium.Config
+		config, err = s.Query.GetEpochConfig(epoch)
+		if err == nil && custody.FindPrefixOwner(config, container.Number) == company {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // hasSelectedAction reports whether filter.Actions has the action of entry, or that of the entry which it discloses to

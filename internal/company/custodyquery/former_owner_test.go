@@ -2,6 +2,7 @@ package custodyquery_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,5 +61,20 @@ func TestFormerOwnerGetsTheDeletionsOfItsRows(t *testing.T) {
 	require.Equal(t, map[string][]string{"carrier1": deletions, "carrier2": deletions}, check(second, func() {
 		setPrefixes("carrier2", "OTHU")
 		setPrefixes("port1", "TSTU")
+	}))
+
+	// One annulment deletes the rows of several owners' times.
+	setPrefixes("port1", "")
+	setPrefixes("customs1", "TSTU")
+	movement := clustertest.Commit(t, carrier, client.Movement(&client.Custody{Container: second}))
+	setPrefixes("customs1", "")
+	clustertest.Commit(t, carrier, client.Movement(&client.Custody{Container: second}))
+	annul(second)
+	page, err := customs.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{
+		View: nerovav1.View_EVENTS, Owner: "customs1", Action: []string{"annulled"}, Linearizable: true,
+	})
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(page.Entries, func(entry *nerovav1.Entry) bool {
+		return entry.Change.Key == movement.Position && entry.Change.Deleted
 	}))
 }
