@@ -7,6 +7,9 @@ before its original or after its reissue.
 
 **Cause.** Only a cancellation could omit its time. An issue time without a zone takes that of its own event time, and so was read as UTC in such a message.
 
-**Fix.** A change may omit its time. A message with neither a zone nor a time takes the zone of another message of its move.
+**Fix.** A change may omit its time. Issue times without a zone are compared by their clocks, and are ranked in one zone for the whole move.
+If its event times have different offsets, two messages within that difference are `unordered`.
 
-**Tests.** `TestChangeWithoutATimeCorrectsTheFieldsThatItHas`, `TestAmendmentWithoutATimeIsOrderedInTheZoneOfItsMove`.
+**What failed.** We first gave only the message without a time the zone of any other. A tester showed that the others still had zones of their own, and that converted moves were compared before that step.
+
+**Tests.** `TestChangeWithoutATimeCorrectsTheFieldsThatItHas`, `TestAmendmentWithoutATimeIsOrderedInTheZoneOfItsMove`, `TestLocalIssueTimesOfAMoveAreReadInOneZone`.

@@ -8,5 +8,7 @@
 
 **Fix.** A transaction has whole ledger entries. It defers what can be deferred, upserts the referenced table first, and deletes from it last. A refusal is logged and retried,
 while the other stream goes on. No sink can delete a row that a constraint keeps, so that stream waits until the user's row is gone.
+Nor can it satisfy a key that the ledger contradicts. A second tester showed that for `events` to `containers`, since a remark outlasts an annulment. Dropping the remark or keeping
+the container would make the tables differ from the API, so the sink names the constraint and waits.
 
 **Tests.** `TestForeignKeysBetweenTheTablesStopNoChange`, `TestSinkWaitsUntilNoRowRefersToADeletedRecord`.
