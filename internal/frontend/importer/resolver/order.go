@@ -165,7 +165,7 @@ func unifyIssueZones(group []*node) {
 	minOffset, maxOffset := math.MaxInt, math.MinInt
 	for _, next := range group {
 		if location = cmp.Or(location, next.location); !next.time.IsZero() {
-			minOffset, maxOffset = min(minOffset, int(next.time.OffsetMinutes)), max(maxOffset, int(next.time.OffsetMinutes))
+			minOffset, maxOffset = min(minOffset, next.time.OffsetMinutes), max(maxOffset, next.time.OffsetMinutes)
 		}
 	}
 	for _, next := range group {
