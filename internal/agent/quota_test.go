@@ -336,3 +336,23 @@ func TestQuotaDebtOfACostlyBatchOutlastsARestartInAnOutage(t *testing.T) {
 		require.InDelta(t, expected, origin.core.GetStatus().QuotaDebt, float64(time.Second))
 	})
 }
+
+func TestApprovalOvertakesTheBacklogOfAnOutage(t *testing.T) {
+	runWithConfig(t, 4, func(config *consortium.Config) { config.Limits.Quota = 100 }, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		n.stopAgents(0, 3)
+		origin := n.companies[2]
+		for range 25 {
+			origin.submitPayloads(origin.makeHandoffs(80)...)
+			n.runFor(time.Second)
+		}
+		require.Zero(t, origin.core.GetStatus().QuotaDebt)
+		n.companies[0].startAgent()
+		n.companies[3].startAgent()
+		origin.contractName = "governance"
+		origin.submit(1)
+		n.requireSettled(time.Minute)
+		latency := origin.latencies[len(origin.latencies)-1]
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, latency, 5*time.Second) })
+	})
+}

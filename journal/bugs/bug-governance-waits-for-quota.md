@@ -23,6 +23,10 @@ A dishonest company could then make every batch urgent, and ordered 39 MB in und
 **Still open:** A company that is connected and does not acknowledge may be one on a slow link. Letting the approval's predecessors pass on credit would stall every quorum that needs
 that company for the whole transfer, so only a second sequence can help. Counting a batch as held once the transport has delivered it would pass the test, but a liar need only read slowly.
 
+An independent model also showed that an approval waits for the backlog of an outage, 15 s after one of 25 s at 80% of the quota. The origin admits that backlog by its own clock, but the voters
+charge it only from its arrival (`TestApprovalOvertakesTheBacklogOfAnOutage`). Refusing it instead [broke the promise that shared writes wait](bug-participant-starves-behind-busy-voters.md). Voters cannot credit the outage, because
+one that was down cannot tell it from idle time, and a liar could claim any age. This too needs the second sequence.
+
 **Test:** `TestControlRequestPassesOrdinaryOnesThatWouldWaitForTheQuota` and `TestGovernanceDoesNotWaitForTheByteQuota`.
 `TestApprovalOvertakesABatchThatWaitsForTheByteQuota` shows the second fix.
 `TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge` is expected to fail.
