@@ -31,6 +31,8 @@ const (
 	Call = "call"
 )
 
+const maxListedPrefixBytes = 200
+
 // Scope narrows what a level allows. An empty list is no limit.
 type Scope struct {
 	// Prefixes limits the keys of the records that a credential reads, writes or names in a condition.
@@ -114,7 +116,12 @@ func (g *Grant) CheckOperation(operation string) error {
 func (g *Grant) CheckKey(key string) error {
 	isMatch := func(prefix string) bool { return strings.HasPrefix(key, prefix) }
 	if len(g.Prefixes) > 0 && !slices.ContainsFunc(g.Prefixes, isMatch) {
-		return fmt.Errorf("%w: %.80q is outside the prefixes %q of credential %q", ErrDenied, key, g.Prefixes, g.Name)
+		// The trailers of a unary call have this text four times, and some clients accept only 8 KiB.
+		prefixes := fmt.Sprintf("%q", g.Prefixes)
+		if len(prefixes) > maxListedPrefixBytes {
+			prefixes = strings.ToValidUTF8(prefixes[:maxListedPrefixBytes], "") + "...]"
+		}
+		return fmt.Errorf("%w: %.80q is outside the prefixes %s of credential %q", ErrDenied, key, prefixes, g.Name)
 	}
 	return nil
 }

@@ -50,3 +50,14 @@ func TestDamagedFileNeverWidensAScope(t *testing.T) {
 		}
 	}
 }
+
+func TestDenialOfAKeyHasABoundedSize(t *testing.T) {
+	grant := Grant{Name: "gate", Scope: Scope{Prefixes: []string{"north/", "south/"}}}
+	require.ErrorContains(t, grant.CheckKey("office/1"), `["north/" "south/"]`)
+	for range 1000 {
+		grant.Prefixes = append(grant.Prefixes, "terminal/")
+	}
+	err := grant.CheckKey("office/1")
+	require.ErrorIs(t, err, ErrDenied)
+	require.Less(t, len(err.Error()), 400)
+}
