@@ -35,6 +35,9 @@ const (
 	// The bookings after the flush are enough for a log entry with compressed frames.
 	bookingCount = flushedBookingCount + 200
 
+	// Their ids fill an entry of the request journal.
+	journaledRequestCount = 400
+
 	deletedKey = "deleted"
 	// The fixture's container gets its version 1 before the flush and its version 2 after it.
 	fixtureOutsideParty = "Road Haulage"
@@ -112,6 +115,9 @@ func (c *testCluster) writeFixtureLedger() {
 	c.commit(sender,
 		client.Register(&client.Custody{Container: provedContainer, Location: "NLRTM", Seals: []string{"0047"}}))
 	responses.Flushed = c.commitAndRecord(client.Put(deletedKey, []byte(`"flushed, then deleted"`)))
+	for range journaledRequestCount {
+		c.commitAndRecord(client.Put("journaled", nil))
+	}
 	require.NoError(c.t, c.RestartInTurn(c.newContext(), node))
 
 	c.commit(sender, client.Delete(deletedKey))
@@ -159,6 +165,15 @@ func TestFixturesOfEveryVersionOpen(t *testing.T) {
 			require.EqualValues(t, 1, c.auditNode(company.Nodes[0]).Epoch)
 		})
 	}
+}
+
+func TestRequestIDsAreRebuiltFromTheJournalOfAFixture(t *testing.T) {
+	t.Parallel()
+	fixture, responses := extractFixture(t, filepath.Join(fixtureDirectory, "0.5.0-raft.zip"))
+	clustertest.RemoveStateFiles(t, fixture.ListNodes()[0], "dn")
+	c := createOnFixture(t, fixture)
+	c.startAndConnect()
+	c.requireFixtureContents(responses)
 }
 
 // extractFixture parses the fixture's company, node and profile files too.
