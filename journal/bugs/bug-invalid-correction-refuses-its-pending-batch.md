@@ -6,6 +6,7 @@
 
 **Cause.** Whether a correction would add a reader depends on the corrected entry, which the node reads only after the outage. The batch can no longer be halved then.
 
-**Fix.** Both SDKs send a correction that names readers or is public in a request of its own.
+**Fix.** Both SDKs send a correction that names readers or is public in a request of its own. The same tester found it again for the disclosure of over 64 entries.
+In a request with other operations, the node now removes its keys, so that it alone is `not_disclosable` (a case of `TestDisclosuresAddOneReaderOfOneEvent`).
 
 **Tests.** `TestCorrectionThatMayAddAReaderSharesNoBatch`, `test_correction_that_may_add_a_reader_shares_no_pending_batch`.

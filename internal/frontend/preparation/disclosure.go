@@ -41,6 +41,9 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 		return err
 	}
 	if _, err := operation.Encode(); err != nil {
+		if operation.DisclosedKeys = nil; len(p.items) > 1 {
+			return nil // The contract rejects next alone.
+		}
 		return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
 	}
 	if err := p.limitRecipients(next, container, sources); err != nil || len(operation.DisclosedKeys) == 0 {

@@ -194,6 +194,14 @@ var disclosureCases = map[string]func(s *scenario){
 		s.reject(custody.CodeUnknownCompany, port, newDisclosure(movement, "nobody"))
 		s.requireRefusal("split the request", port, newSealCorrection(movement.Position), newDisclosure(movement, rival))
 	},
+	"disclosure of too many entries fails alone": func(s *scenario) {
+		s.startAtPort()
+		corrected, other := s.commit(port, newMovement("GTIN", 2)), s.commit(port, newMovement("INSP", 0))
+		s.commit(port, slices.Repeat([]*nerovav1.Transaction{newSealCorrection(corrected.Position)}, 64)...)
+		s.requireRefusal("limit is 64", port, newDisclosure(corrected, rival))
+		results := s.submit(port, newDisclosure(corrected, rival), newDisclosure(other, rival))
+		require.Equal(s.t, []string{custody.CodeNotDisclosable, ""}, []string{results[0].Code, results[1].Code})
+	},
 	"default correction omits the recipient of a former reader": func(s *scenario) {
 		s.startAtPort()
 		remark := s.commit(port, client.Remark(&client.Custody{Remark: "dent"}))
