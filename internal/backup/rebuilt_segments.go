@@ -47,20 +47,24 @@ func (a *rebuildingArchive) getRebuiltChain(ctx context.Context) *chain.Chain {
 	return a.rebuilt.Private
 }
 
-// OpenCopy implements chain.Archive.
+// OpenCopy implements chain.Archive. A segment that was active in the backup has another root once it is sealed.
 func (a *rebuildingArchive) OpenCopy(ctx context.Context, segment chain.Segment) (io.ReadCloser, error) {
 	copied, err := a.Archive.OpenCopy(ctx, segment)
-	if !errors.Is(err, chain.ErrNotArchived) || a.getRebuiltChain(ctx) == nil {
+	if !errors.Is(err, chain.ErrNotArchived) {
 		return copied, err
 	}
-	file, openErr := a.getRebuiltChain(ctx).OpenLocalSegment(segment.Number)
-	if openErr != nil {
-		return nil, err
+	if rebuilt := a.getRebuiltChain(ctx); rebuilt != nil {
+		if file, err := rebuilt.OpenLocalSegment(segment.Number); err == nil {
+			return struct {
+				io.Reader
+				io.Closer
+			}{chain.NewSegmentReader(ctx, file), file}, nil
+		}
+		if sealed, err := rebuilt.GetSegment(segment.Number); err == nil {
+			return a.Archive.OpenCopy(ctx, sealed)
+		}
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{chain.NewSegmentReader(ctx, file), file}, nil
+	return a.OpenCopyByNumber(ctx, segment.Number)
 }
 
 // FindSegment implements chain.Archive.

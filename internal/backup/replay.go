@@ -36,6 +36,7 @@ func (s *settings) replaySourceLog(
 	ctx context.Context, source, directory string, copied *replica.Replica, hasLostIDs bool,
 ) (err error) {
 	if hasLostIDs {
+		s.Logger.Warn("some request ids or final refusals are lost; another node's ledger may have them")
 		// An id that was dated ahead must not make the company refuse new ones.
 		lastIDTime := copied.GetLastIDTime()
 		expiredTime := slices.MinFunc([]time.Time{lastIDTime, time.Now()}, time.Time.Compare)

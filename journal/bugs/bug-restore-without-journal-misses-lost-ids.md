@@ -6,3 +6,5 @@
 |---|---|---|---|
 | A lost undated id ran again if the restoring machine's clock was ahead. | That clock alone selected the last window. | The ledger's own time counts if it is earlier. | `TestLostIDIsRefusedAlthoughTheRestoreHasAFastClock` |
 | A request that had run could get a final refusal. | A refusal has no transactions to compare with the lost ones. | For that window, the refusal of any id that may be lost is answered as expired. | `TestLostIDGetsNoFinalRefusal` |
+
+The same reader found that lost retired keys alone made a restore stop at possible retries (`TestRestoreWithoutItsRetiredKeysHasLostNoRequest`), and that no warning named lost ids. Both are fixed.

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -49,5 +50,33 @@ func TestRestoreFromALedgerRebuildsALostSegmentFromTheContinuousBackup(t *testin
 		c.startAndWaitUntilVoting(member)
 		c.requireBookings(c.connect(company.Profile), bookingCount)
 		c.auditNode(member)
+	}
+}
+
+func TestRestoreRepairsTheActiveSegmentOfABackupFromItsSealedCopy(t *testing.T) {
+	t.Parallel()
+	for _, disablesBackup := range []bool{false, true} {
+		const bookingCount = 1000
+		archiveDirectory, backup := createArchiveDirectory(t), filepath.Join(t.TempDir(), "backup")
+		c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, func(member *cluster.Node, text string) string {
+			return strings.Replace(useArchive(archiveDirectory)(member, text), "64KiB", "512KiB", 1) +
+				fmt.Sprintf("local_size = '16KiB'\ndisable_backup = %t\n", disablesBackup)
+		})
+		company := c.Companies[0]
+		member := company.Nodes[0]
+		c.putBookings(company, 0, bookingCount)
+		c.createBackup(company, backup)
+		c.putBookings(company, bookingCount, 10*bookingCount)
+		require.NoError(t, c.RestartInTurn(c.newContext(), member)) // flushes
+		require.Eventually(t, func() bool {
+			archived, _ := filepath.Glob(filepath.Join(archiveDirectory, "*", "*", "private", "0000000000-*.segment"))
+			return len(archived) > 0
+		}, recoveryTimeout, pollInterval)
+		require.NoError(t, c.Wipe(c.newContext(), member))
+		flipBit(t, filepath.Join(backup, "current", "private", "0000000000.segment"))
+
+		clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", member.ConfigFile, "--from", backup)
+		c.startAndWaitUntilVoting(member)
+		c.requireBookings(c.connect(company.Profile), bookingCount)
 	}
 }

@@ -94,7 +94,7 @@ func (b *rebuilder) run(ctx context.Context, options Options) error {
 			continue
 		}
 		if err := step.run(ctx); b.acceptsLoss && step.isOptional && errors.Is(err, ErrRowsLost) {
-			b.HasLostRows = true
+			b.HasLostRows = b.HasLostRows || step.keyspaces[0] != tableRetiredKeys // No request depends on those.
 		} else if err != nil {
 			return err
 		}

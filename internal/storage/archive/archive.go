@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -66,6 +69,20 @@ func (a *Archive) ListMissingSegments(ctx context.Context, segments []chain.Segm
 	}
 	isStored := func(segment chain.Segment) bool { return isListed[a.getKey(segment)] }
 	return slices.DeleteFunc(slices.Clone(segments), isStored), nil
+}
+
+// OpenCopyByNumber is OpenCopy for the first segment with number, whatever its root.
+func (a *Archive) OpenCopyByNumber(ctx context.Context, number uint64) (io.ReadCloser, error) {
+	prefix := fmt.Sprintf("%010d", number)
+	objects, err := a.store.List(ctx, KeyRange{Directory: a.prefix, After: prefix, Before: fmt.Sprintf("%010d", number+1)})
+	for _, object := range objects {
+		segment := chain.Segment{Number: number}
+		root, _ := hex.DecodeString(strings.TrimSuffix(strings.TrimPrefix(object.Name, prefix+"-"), ".segment"))
+		if copy(segment.Root[:], root); a.getKey(segment) == a.prefix+"/"+object.Name {
+			return a.OpenCopy(ctx, segment)
+		}
+	}
+	return nil, cmp.Or(err, chain.ErrNotArchived)
 }
 
 // OpenSegment implements chain.Archive. It sends no request if the segment's edges are cached.
