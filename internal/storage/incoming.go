@@ -29,6 +29,8 @@ type Incoming struct {
 	inventory *Inventory
 	// required and skipped divide the sealed segments into those that the copy holds, and those that stay in the archive.
 	required, skipped [chainCount][]SegmentSize
+	// unlisted has the leading skipped segments, if the archive has responded to the lookup of the last.
+	unlisted [chainCount][]SegmentSize
 	// localMarks holds the marks of each local storage whose manifest is readable, by its name.
 	localMarks map[string][chainCount]*chain.Mark
 	// isArchiveDown reports that CanSkipSegment has met an outage, after which it sends no request.
@@ -55,7 +57,7 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 		if err != nil {
 			return nil, fmt.Errorf("%s chain: %w", id, err)
 		}
-		isSkipped := findSkippedSegments(ctx, id, inventory.Segments[id], options)
+		isSkipped := incoming.findSkippedSegments(ctx, id)
 		for number, segment := range inventory.Segments[id] {
 			if isSkipped[number] {
 				incoming.skipped[id] = append(incoming.skipped[id], segment)
@@ -85,9 +87,10 @@ const (
 	listedSegmentTimeout = time.Millisecond
 )
 
-// findSkippedSegments reports for each of segments whether the copy leaves it to the archive. The archive can lack any
-// of them, because a damaged one is not uploaded.
-func findSkippedSegments(ctx context.Context, id ChainID, segments []SegmentSize, options Options) (isSkipped []bool) {
+// findSkippedSegments reports for each sealed segment whether the copy leaves it to the archive. The archive can lack
+// any of them, because a damaged one is not uploaded.
+func (i *Incoming) findSkippedSegments(ctx context.Context, id ChainID) (isSkipped []bool) {
+	segments, options := i.inventory.Segments[id], i.options
 	archive, isSkipped := options.Archives[id], make([]bool, len(segments))
 	if archive == nil {
 		return isSkipped
@@ -99,20 +102,22 @@ func findSkippedSegments(ctx context.Context, id ChainID, segments []SegmentSize
 	}
 	lookupContext, cancelLookup := context.WithTimeout(ctx, archiveQueryTimeout)
 	defer cancelLookup()
-	// While the archive is down, the source could not supply the segments that it has moved there either.
-	if movedCount > 0 &&
-		errors.Is(archive.FindSegment(lookupContext, segments[movedCount-1].Segment), chain.ErrNotArchived) &&
-		(options.IsLostAtSource == nil || !options.IsLostAtSource(id, segments[movedCount-1].Number)) {
-		return make([]bool, len(segments))
+	if movedCount > 0 {
+		// While the archive is down, the source could not supply the segments that it has moved there either.
+		err := archive.FindSegment(lookupContext, segments[movedCount-1].Segment)
+		isMissing := errors.Is(err, chain.ErrNotArchived)
+		if isMissing && (options.IsLostAtSource == nil || !options.IsLostAtSource(id, segments[movedCount-1].Number)) {
+			return make([]bool, len(segments))
+		}
+		if err == nil || isMissing {
+			i.unlisted[id] = segments[:movedCount]
+		}
 	}
 	candidates := listOlderSegments(segments[movedCount:], options.RecentBytes)
 	if len(candidates) == 0 {
 		return isSkipped
 	}
-	ctx, cancel := context.WithDeadline(ctx,
-		startTime.Add(archiveQueryTimeout+time.Duration(len(candidates))*listedSegmentTimeout))
-	defer cancel()
-	missing, err := archive.ListMissingSegments(ctx, candidates)
+	missing, err := listMissingSegments(ctx, archive, candidates, startTime)
 	if err != nil {
 		skipMovedSegments(id, segments[movedCount:], options, isSkipped)
 		return isSkipped
@@ -124,6 +129,29 @@ func findSkippedSegments(ctx context.Context, id ChainID, segments []SegmentSize
 		isSkipped[segment.Number] = false
 	}
 	return isSkipped
+}
+
+func listMissingSegments(
+	ctx context.Context, archive chain.Archive, segments []chain.Segment, startTime time.Time,
+) ([]chain.Segment, error) {
+	ctx, cancel := context.WithDeadline(ctx,
+		startTime.Add(archiveQueryTimeout+time.Duration(len(segments))*listedSegmentTimeout))
+	defer cancel()
+	return archive.ListMissingSegments(ctx, segments)
+}
+
+// ListUnarchivedSegments returns those of ListSkippedSegments that neither the source nor the archive has. Another node
+// may have them. It returns none in an outage.
+func (i *Incoming) ListUnarchivedSegments(ctx context.Context, id ChainID) (unarchived []SegmentSize) {
+	if len(i.unlisted[id]) == 0 {
+		return nil
+	}
+	segments := i.inventory.listSegments(id)[:len(i.unlisted[id])]
+	missing, _ := listMissingSegments(ctx, i.options.Archives[id], segments, time.Now())
+	for _, segment := range missing {
+		unarchived = append(unarchived, i.unlisted[id][segment.Number])
+	}
+	return unarchived
 }
 
 // skipMovedSegments sets isSkipped for those of segments that the source has moved to the archive past damaged ones. It

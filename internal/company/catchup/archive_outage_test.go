@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,5 +44,38 @@ func TestCopyInAnOutageSkipsTheSegmentsAfterADamagedOneButNotADeletedOne(t *test
 		for number, isLocal := range []bool{false, true, false, false, true, true, true} {
 			require.Equal(t, isLocal, sizes[uint64(number)] > 0, "segment %d", number)
 		}
+	}
+}
+
+func (a listedArchive) ListMissingSegments(ctx context.Context, segments []chain.Segment) ([]chain.Segment, error) {
+	isArchived := func(segment chain.Segment) bool { return a.FindSegment(ctx, segment) == nil }
+	return slices.DeleteFunc(slices.Clone(segments), isArchived), nil
+}
+
+func TestCopyTakesASegmentThatItsSourceAndTheArchiveLackFromAnotherNode(t *testing.T) {
+	for _, fault := range []string{"none", "damaged", "lost"} {
+		company := newCompany(t, map[string]int{"source": 500, "other": 500})
+		source, other := company["source"], company["other"]
+		require.NoError(t, source.FS.MkdirAll("archive/private", 0o700))
+		for _, name := range []string{"private/0000000000.segment", "private/0000000002.segment"} {
+			require.NoError(t, source.FS.Rename(currentPath+name, "archive/"+name))
+		}
+		require.NoError(t, source.FS.Remove(secondSegmentPath))
+		switch fault {
+		case "damaged":
+			other.FlipBit("current/private/0000000001.segment")
+		case "lost":
+			require.NoError(t, other.FS.Remove(secondSegmentPath))
+		}
+		options := storagetest.GetOptions()
+		options.Archives[storage.PrivateChain] = listedArchive{directoryArchive{fs: source.FS}}
+		source.Options.Archives = options.Archives
+		source.Reopen()
+		copied := storagetest.New(t, vfs.NewMem(), options)
+		_, err := company.newClient(t, copied).Fetch(t.Context(),
+			Target{Sources: []string{"source", "other"}, AcceptsDamagedSegments: true})
+		require.NoError(t, err, fault)
+		installCopy(t, copied)
+		require.Equal(t, countUnreadableEntries(t, other.Storage), countUnreadableEntries(t, copied.Storage), fault)
 	}
 }

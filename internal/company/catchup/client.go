@@ -221,10 +221,14 @@ func (j *fetchJob) runWorkers(ctx context.Context) error {
 			j.segments = append(j.segments, listedSegment{chainID: id, SegmentSize: segment})
 			j.counter.totalBytes.Add(segment.Size)
 		}
+		var checked []storage.SegmentSize
 		if j.target.MustCheckArchive {
-			for _, segment := range j.incoming.ListSkippedSegments(id) {
-				j.segments = append(j.segments, listedSegment{id, segment, true})
-			}
+			checked = j.incoming.ListSkippedSegments(id)
+		} else if j.target.AcceptsDamagedSegments { // No node may have them.
+			checked = j.incoming.ListUnarchivedSegments(ctx, id)
+		}
+		for _, segment := range checked {
+			j.segments = append(j.segments, listedSegment{id, segment, true})
 		}
 	}
 	j.progress.Store(j.counter)
