@@ -68,3 +68,24 @@ func TestCopyOfARefusedLoadDoesNotTakeTheContainer(t *testing.T) {
 		r.requireDecision(r.carrier, reissue, &options{Apply: true}, "COMMITTED")
 	})
 }
+
+func TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake(t *testing.T) {
+	const rightTime, wrongTime = "2026-07-02T08:00:00Z", "2026-07-20T08:00:00Z"
+	m := startMembers(t, consortium.LatestRuleVersion)
+	for name, times := range map[string][]string{
+		"an undone correction": {rightTime, wrongTime, rightTime}, "its first time": {wrongTime, rightTime},
+	} {
+		m.runTripAtPort(t, name, func(r *trip) {
+			r.commit(r.port, client.Movement, &client.Custody{EventType: "GTOT", EventTime: times[0]})
+			position := r.getContainer().Position
+			for _, eventTime := range times[1:] {
+				r.commit(r.port, client.Correct, &client.Custody{Reference: position, EventTime: eventTime})
+			}
+			r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN", EventTime: "2026-07-05T08:00:00Z"})
+			row := formatMovements("GTOT,2026-07-20 08:00,1")
+			r.requireImport(r.port, row, "WAITING conflict")
+			r.requireDecision(r.port, row, &options{NewMove: true}, "COMMITTED")
+			require.Len(r.t, r.listGateOuts(), 2)
+		})
+	}
+}

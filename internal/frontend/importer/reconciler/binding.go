@@ -102,17 +102,33 @@ func (t *task) findAdoptableRecord() *custody.Record {
 	}
 	record := t.findRecord(func(record *custody.Record) bool {
 		return isStanding(record) && t.isSameMove(record) && (t.isOwn(record) || !t.IsCancelled) &&
-			!t.hasUnknownOperatorOtherThan(t.owners[record.Index])
+			!t.hasUnknownOperatorOtherThan(t.owners[record.Index]) && !t.isSeparatedFrom(record)
 	})
 	if record == nil && !t.IsCancelled {
-		record = t.findRecord(func(record *custody.Record) bool { return isStanding(record) && t.isCopyOf(record) })
+		record = t.findRecord(func(record *custody.Record) bool {
+			return isStanding(record) && t.isCopyOf(record) && !t.isSeparatedFrom(record)
+		})
 	}
 	if record == nil && t.record == nil {
 		record = cmp.Or(t.findRecordWithoutFact(), t.findRecord(func(record *custody.Record) bool {
-			return t.owners[record.Index] == nil && t.isOwn(record) && t.isSameMove(record)
+			return t.owners[record.Index] == nil && t.isOwn(record) && t.isSameMove(record) && !t.isSeparatedFrom(record)
 		}))
 	}
 	return record
+}
+
+// isSeparatedFrom reports whether record stands with none of the move's times, and another move lies between the two.
+// The move's time can then have been a mistake in record, and belong to another trip.
+func (t *task) isSeparatedFrom(record *custody.Record) bool {
+	present := record.Event.Time
+	if !isStanding(record) || t.Time.IsZero() ||
+		slices.ContainsFunc(t.Times, func(own custody.EventTime) bool { return resolver.IsSameReading(own, present) }) {
+		return false
+	}
+	start, end := min(present.UnixMilli, t.Time.UnixMilli), max(present.UnixMilli, t.Time.UnixMilli)
+	return t.FindNewest(func(next *custody.Record) bool {
+		return next.IsEffective && isMove(next) && start < next.Event.Time.UnixMilli && next.Event.Time.UnixMilli < end
+	}) != nil
 }
 
 // hasUnknownOperatorOtherThan reports whether the move is a load whose operator is no known member, and differs from
