@@ -11,7 +11,7 @@ was cancelled while it waited, recorded undated moves twice, and wrote a superse
 - A new move waits while the lost period has an imported move that no fact states.
 - A message's transfer waits for `--apply` if it can have waited for another company's transfer or release of that period, since a cancellation during that wait leaves no trace.
 
-The first two end by themselves as the files are repeated. None applies to a row whose event time or issue time follows the entry's commit. Declined entries and proposals of the lost period are adopted too,
+The first two end by themselves as the files are repeated. None applies to a row whose event time follows the entry's commit, or whose issue time does by 26 hours; a tester showed that a smaller margin fails for a sender in another zone. Declined entries and proposals of the lost period are adopted too,
 and a row that is held withdraws no open one.
 
 **What failed.** Counting the facts with a value was not enough, because each change repeats its unchanged fields. Leaving out only the latest fact missed a late cancellation that releases it.
@@ -20,4 +20,4 @@ and a row that is held withdraws no open one.
 
 **Cost.** A new row that is older than an entry of the lost period can need `--apply`: if the lost files are not repeated, if that entry was a manual correction of its move, or by the third rule.
 
-**Tests.** `TestRepeatedRandomFilesChangeNoMove`, and eight cases of `TestRepeatedFilesChangeNoEntryOfTheLostPeriod`.
+**Tests.** `TestRepeatedRandomFilesChangeNoMove`, and nine cases of `TestRepeatedFilesChangeNoEntryOfTheLostPeriod`.

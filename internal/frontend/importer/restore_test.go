@@ -1,10 +1,12 @@
 package importer_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -111,6 +113,15 @@ func listAnswerCases() []restoreCase {
 		}
 		return files
 	}
+	loadsIssuedAhead := formatLoads("9", "1", "9", "1")
+	for index, text := range loadsIssuedAhead {
+		issueTime := time.Now().UTC().Add(14*time.Hour + time.Duration(index)*time.Minute).Format("060102:1504")
+		loadsIssuedAhead[index] = strings.Replace(text, fmt.Sprintf("260801:10%02d", index+1), issueTime, 1)
+	}
+	importAndConfirm := func(r *trip, files []string) {
+		r.importAll(files...)
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+	}
 	const undatedRow = "container,event_type,seal\n#,GTOT,"
 	importKeyedRows := func(r *trip) {
 		for _, seal := range []string{"1", "2"} {
@@ -140,10 +151,8 @@ func listAnswerCases() []restoreCase {
 			r.importAll(files...)
 			r.answerCorrection(r.carrier, client.DeclineCorrection)
 		}),
-		newStepCase("a load was cancelled twice", formatLoads("9", "1", "9", "1"), func(r *trip, files []string) {
-			r.importAll(files...)
-			r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		}),
+		newStepCase("a load was cancelled twice", formatLoads("9", "1", "9", "1"), importAndConfirm),
+		newStepCase("its issue times are ahead of the ledger", loadsIssuedAhead, importAndConfirm),
 		newStepCase("a load was cancelled before a handoff", formatLoads("9", "1"), func(r *trip, files []string) {
 			r.runWithoutCustody(func() { r.importAll(files...) })
 		}),

@@ -3,6 +3,7 @@ package reconciler
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
@@ -182,7 +183,10 @@ func isMove(record *custody.Record) bool {
 
 // mayPrecede reports whether the row can have been imported before record committed, as far as its times show.
 func (t *task) mayPrecede(record *custody.Record) bool {
-	return max(t.Time.UnixMilli, t.GetIssueTime().UnixMilli()) <= record.Time+custody.MaxClockSkew.Milliseconds()
+	// The ledger refuses an event time in the future, but an issue time can be in any zone.
+	const maxOffsetDifference = 26 * time.Hour
+	earliestImportTime := max(t.Time.UnixMilli, t.GetIssueTime().Add(-maxOffsetDifference).UnixMilli())
+	return earliestImportTime <= record.Time+custody.MaxClockSkew.Milliseconds()
 }
 
 // isStatedByAFact reports whether a move has the type and a time of record, and lacks an entry if record stands. A

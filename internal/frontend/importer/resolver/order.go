@@ -159,7 +159,7 @@ func rankIntervals(intervals map[*node]interval) map[*node]int64 {
 }
 
 // unifyIssueZones reads the issue times of group that have no zone in one: that of another message, or else the offset
-// of the event times. If those differ, each such issue time can be in any of them.
+// of the event times. If those are an hour apart, an issue time at night can be in the hour that repeats.
 func unifyIssueZones(group []*node) {
 	var location *time.Location
 	minOffset, maxOffset := math.MaxInt, math.MinInt
@@ -175,7 +175,9 @@ func unifyIssueZones(group []*node) {
 			next.issueTime = importfile.GuessIssueTime(next.IssueTime, location)
 		case minOffset <= maxOffset:
 			next.issueTime = importfile.GuessIssueTime(next.IssueTime, time.FixedZone("", 60*maxOffset))
-			next.issueTime.Uncertainty = time.Duration(maxOffset-minOffset) * time.Minute
+			if hour := next.issueTime.Time.Hour(); maxOffset-minOffset == 60 && (hour == 23 || hour <= 3) {
+				next.issueTime.Uncertainty = time.Hour
+			}
 		}
 	}
 }

@@ -20,11 +20,14 @@ func TestLocalIssueTimesOfAMoveAreReadInOneZone(t *testing.T) {
 		"the original is issued in UTC": {
 			offsets: [3]string{"+09:00", "", "+09:00"}, issueTimes: [3]string{"1000+0000", "2000", "2100"}, expected: "3",
 		},
-		"the offset changes within an hour": {
-			offsets: [3]string{"+01:00", "", "+02:00"}, issueTimes: [3]string{"0100", "1000", "1030"}, expected: "unordered",
+		"the clocks can have gone back": {
+			offsets: [3]string{"+02:00", "", "+01:00"}, issueTimes: [3]string{"0030", "0250", "0210"}, expected: "unordered",
 		},
-		"the offset changes later": {
-			offsets: [3]string{"+01:00", "", "+02:00"}, issueTimes: [3]string{"0100", "1000", "1130"}, expected: "3",
+		"the clocks have gone forward": {
+			offsets: [3]string{"+01:00", "", "+02:00"}, issueTimes: [3]string{"0100", "1000", "1030"}, expected: "3",
+		},
+		"a change corrects the offset": {
+			offsets: [3]string{"+02:00", "", "+00:00"}, issueTimes: [3]string{"1000", "1030", "1100"}, expected: "3",
 		},
 		"release 0.3.0 has imported the original, and the change without a time is the last": {
 			offsets: [3]string{"-05:00", "", "-05:00"}, issueTimes: [3]string{"1000", "1100", "1030"}, isLegacy: true,
