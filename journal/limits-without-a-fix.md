@@ -169,6 +169,9 @@ node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.m
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
 at that entry, but the other node has only a later state, and its chain holds no request ids. Neither node deletes anything while it waits.
 
+**With a node of 0.4.0, a lost block still stops copies and the history index** (`TestActiveSegmentCanBeSealedUnderEachApplyRules`). That release stops at the
+[seal record, and would ignore a gap](bugs/bug-lost-block-stops-archive-index-and-restore.md) in an index that it copies. Both wait for apply rules 6.
+
 **A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
 [third file in another directory](bugs/bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the
 manifest holds the agent's votes and the unordered batches from before the log's trim point. Two runs that differ in a vote leave the same

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/mod/semver"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -61,21 +62,35 @@ type refusalError struct{ error }
 // progressError means that the node still checks whether a change is safe, and expects the call again.
 type progressError struct{ error }
 
-// changeMembership sends a change, which can be repeated safely, to one member after another until its outcome is
-// known. The node called removedName is last, because a removed node may never learn of the commit.
-func (s *companyStatus) changeMembership(removedName string, send func(client.Node) error) (err error) {
-	targets := []client.Node{s.best.node}
+// listTargets returns the members that can take a change. The node called removedName is last, because a removed node
+// may never learn of the commit.
+func (s *companyStatus) listTargets(removedName string) []nodeAnswer {
+	targets := []nodeAnswer{s.best}
 	for _, answer := range s.answers {
 		member := s.findMember(answer.status.GetNode())
 		if answer.node != s.best.node && answer.status.GetServing() && member != nil && member.GetRole() != "down" {
-			targets = append(targets, answer.node)
+			targets = append(targets, answer)
 		}
 	}
-	if index := slices.IndexFunc(targets, func(node client.Node) bool { return node.Name == removedName }); index >= 0 {
+	isRemoved := func(target nodeAnswer) bool { return target.node.Name == removedName }
+	if index := slices.IndexFunc(targets, isRemoved); index >= 0 {
 		targets = slices.Concat(targets[:index], targets[index+1:], targets[index:index+1])
 	}
+	return targets
+}
+
+// selectCheckingTargets returns those of targets whose release checks the remaining ledgers before a removal.
+func selectCheckingTargets(targets []nodeAnswer) []nodeAnswer {
+	return slices.DeleteFunc(slices.Clone(targets), func(target nodeAnswer) bool {
+		return semver.Compare(semver.MajorMinor(target.status.GetRelease()), "v0.5") < 0
+	})
+}
+
+// changeMembership sends a change, which can be repeated safely, to one of targets after another until its outcome is
+// known.
+func changeMembership(targets []nodeAnswer, send func(client.Node) error) (err error) {
 	for index, target := range targets {
-		err = send(target)
+		err = send(target.node)
 		if err != nil && index > 0 && !errors.Is(err, errUnknownOutcome) {
 			return fmt.Errorf("%w: %w", errUnknownOutcome, err)
 		}
@@ -149,7 +164,7 @@ func (f *globalFlags) newAdminCommand(usage, summary string, checkArguments cobr
 
 func (s *companyStatus) addNode(ctx context.Context, name, address string, isReadOnly bool) error {
 	request := &nerovav1.AddNodeRequest{Name: name, Address: address, ReadOnly: isReadOnly}
-	return s.changeMembership("", func(target client.Node) error {
+	return changeMembership(s.listTargets(""), func(target client.Node) error {
 		return callAdmin(ctx, s.profile, target, nerovav1.AdminClient.AddNode, request)
 	})
 }
@@ -159,7 +174,14 @@ func (s *companyStatus) removeNode(
 	ctx context.Context, name string, acceptsLostSegments bool, progressOutput io.Writer,
 ) error {
 	request := &nerovav1.RemoveNodeRequest{Name: name, AcceptLostSegments: acceptsLostSegments}
-	return s.changeMembership(name, func(target client.Node) error {
+	targets := s.listTargets(name)
+	if checking := selectCheckingTargets(targets); len(checking) > 0 {
+		targets = checking
+	} else if !acceptsLostSegments {
+		fmt.Fprintf(progressOutput, "No node runs release 0.5.0 or later, so none checks the ledgers. Keep the data "+
+			"directory of %s.\n", name)
+	}
+	return changeMembership(targets, func(target client.Node) error {
 		for {
 			err := callAdmin(ctx, s.profile, target, nerovav1.AdminClient.RemoveNode, request)
 			if _, isRunning := errors.AsType[progressError](err); !isRunning {
@@ -273,7 +295,7 @@ func newNodePromoteCommand(flags *globalFlags) *cobra.Command {
 			if err := company.checkMember(request.Name); err != nil {
 				return "", err
 			}
-			err := company.changeMembership("", func(target client.Node) error {
+			err := changeMembership(company.listTargets(""), func(target client.Node) error {
 				return callAdmin(ctx, company.profile, target, nerovav1.AdminClient.PromoteNode, request)
 			})
 			if err == nil {

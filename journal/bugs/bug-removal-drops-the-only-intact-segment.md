@@ -16,6 +16,7 @@ archived segment, took a partly copied history for a whole one, and went ahead i
 
 An independent model that tested the proof ran two removals at once, each of which took the other's node as its proof. A removal now takes effect only in a
 configuration in which the proving node stays (`companylog.TestOnlyOneOfTwoRemovalsThatKeepEachOthersNodeTakesEffect`).
+It also read that a leader of 0.4.0 would run no check, so the command prefers an upgraded node (`cli.TestRemovalIsSentOnlyToNodesThatCheckTheLedgers`).
 
 **Cost.** A removal takes as long as reading a ledger at 64 MiB/s, and that of a dead node downloads the archive. A client of the Admin API must repeat the call.
 
