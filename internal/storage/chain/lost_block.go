@@ -14,8 +14,11 @@ import (
 )
 
 // FindDamageEnd returns the end of the block with the unreadable entry at index, or that of its segment if the file or
-// its index is lost.
+// its index is lost. For a skipped entry, it returns the end of the gap.
 func (c *Chain) FindDamageEnd(ctx context.Context, index uint64) (uint64, error) {
+	if skipped := c.listGaps().findGap(index); skipped != nil {
+		return skipped.end.size, nil
+	}
 	view, err := c.acquireSegment(ctx, index)
 	if err == nil {
 		defer view.handle.release()
