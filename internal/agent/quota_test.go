@@ -259,6 +259,8 @@ func TestControlBatchesDoNotLiftTheByteQuotaForGood(t *testing.T) {
 			n.requireSettled(time.Minute)
 		}
 		n.requireView(0)
+		approvalLatency := origin.latencies[len(origin.latencies)-1]
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, approvalLatency, 3*time.Second) })
 	})
 }
 
