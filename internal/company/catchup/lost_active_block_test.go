@@ -2,7 +2,9 @@ package catchup
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -143,9 +145,10 @@ func TestSealIsRepeatedAfterACrashAndIgnoredForAnotherSegment(t *testing.T) {
 	}
 }
 
-// damageFirstSegment overwrites a byte of the first private segment at each of offsets.
-func (n *testNode) damageFirstSegment(t *testing.T, offsets ...int64) {
-	file, err := n.FS.OpenReadWrite(currentPath+"private/0000000000.segment", vfs.WriteCategoryUnspecified)
+// damageSegment overwrites some bytes of a private segment at each of offsets, and opens the storage again.
+func (n *testNode) damageSegment(t *testing.T, number int, offsets ...int64) {
+	path := fmt.Sprintf("%sprivate/%010d.segment", currentPath, number)
+	file, err := n.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	for _, offset := range offsets {
 		_, err = file.WriteAt([]byte("damage"), offset)
@@ -160,8 +163,8 @@ func TestLostBlockStopsNoRepairOfTheOtherBlocksAndSpreadsNoDamage(t *testing.T) 
 	for _, writeCount := range []int{70, 200} { // The first leaves the segment active.
 		company := newCompany(t, map[string]int{"worse": writeCount, "better": writeCount})
 		worse, better := company["worse"], company["better"]
-		worse.damageFirstSegment(t, lostOffset, otherOffset)
-		better.damageFirstSegment(t, lostOffset)
+		worse.damageSegment(t, 0, lostOffset, otherOffset)
+		better.damageSegment(t, 0, lostOffset)
 		for _, node := range company {
 			node.Storage.Private.SealSegment(0)
 			node.WriteAndFlush(writeCount + 1)
@@ -180,5 +183,41 @@ func TestLostBlockStopsNoRepairOfTheOtherBlocksAndSpreadsNoDamage(t *testing.T) 
 			func() []string { return []string{"better"} })
 		require.Equal(t, lostCount, countUnreadableEntries(t, worse.Storage))
 		require.Equal(t, 1, worse.repairer.GetDamagedCount())
+	}
+}
+
+func TestMergeUsesCopiesWithoutAHeaderOrAnIndexButNoneWithOtherEntries(t *testing.T) {
+	const headerOffset, lostOffset, otherOffset = 2, 400, 1900
+	for _, holderKind := range []string{"no header", "no index", "diverged"} {
+		company := newCompany(t, map[string]int{"worse": 200, "reference": 200, "holder": 78})
+		worse, holder := company["worse"], company["holder"]
+		worse.damageSegment(t, 1, headerOffset, lostOffset, otherOffset)
+		company["reference"].damageSegment(t, 1, lostOffset)
+		expectedCount := countUnreadableEntries(t, company["reference"].Storage)
+		switch holderKind {
+		case "no header":
+			holder.WriteAndFlush(200)
+		case "no index":
+			holder.WriteAndFlush(150)
+		case "diverged":
+			for index := 78; index < 150; index++ {
+				holder.Storage.Private.Append([]byte(strings.ToUpper(storagetest.MakeEntry(storage.PrivateChain, index))))
+			}
+			holder.WriteAndFlush(150)
+			expectedCount = countUnreadableEntries(t, worse.Storage)
+		}
+		holder.damageSegment(t, 1, headerOffset, lostOffset)
+
+		copied := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+		_, err := company.newClient(t, copied).Fetch(t.Context(),
+			Target{Sources: []string{"worse", "holder"}, MinimumIndex: 200, AcceptsDamagedSegments: true})
+		require.NoError(t, err, holderKind)
+		installCopy(t, copied)
+		require.Equal(t, expectedCount, countUnreadableEntries(t, copied.Storage), holderKind)
+
+		countUnreadableEntries(t, worse.Storage) // It reports the damage.
+		worse.repairer.repairSegments(t.Context(), worse, company.newClient(t, worse.Fixture),
+			func() []string { return []string{"holder"} })
+		require.Equal(t, expectedCount, countUnreadableEntries(t, worse.Storage), holderKind)
 	}
 }

@@ -22,8 +22,10 @@ func (c *Copy) WriteLeastDamagedSegment(
 ) (digest string, err error) {
 	copies := slices.Concat(localCopies, remoteCopies)
 	intactStarts, blockCounts, hasRemoteCopy := map[uint64]bool{}, make([]int, len(copies)), false
+	hasHeader := false
 	for index, open := range copies {
 		starts, err := findIntactBlocks(open, segment)
+		hasHeader = hasHeader || len(starts) > 0 && hasIntactHeader(open, segment)
 		maps.Copy(intactStarts, starts)
 		blockCounts[index] = len(starts)
 		hasRemoteCopy = hasRemoteCopy || index >= len(localCopies) && err == nil
@@ -34,7 +36,11 @@ func (c *Copy) WriteLeastDamagedSegment(
 	openMerged := func() (io.ReadCloser, error) { return c.mergeDamagedCopies(ctx, segment, copies) }
 	blockCounts = append(blockCounts, len(intactStarts))
 	for index, open := range slices.Concat(copies, []OpenCopyFunc{openMerged}) {
-		if blockCounts[index] < len(intactStarts) || !c.WriteDamagedSegment(ctx, segment, open) {
+		writeCopy := c.WriteDamagedSegment
+		if index == len(copies) || !hasHeader {
+			writeCopy = c.writeSegmentWithAnyHeader
+		}
+		if blockCounts[index] < len(intactStarts) || !writeCopy(ctx, segment, open) {
 			continue
 		}
 		// The second read of the copy may have failed in other sectors.
@@ -48,30 +54,103 @@ func (c *Copy) WriteLeastDamagedSegment(
 		digest, err = ComputeFileDigest(ctx, file)
 		return digest, errors.Join(err, file.Close())
 	}
-	return "", fmt.Errorf("%w: the copies with an intact header and index lack some of the %d blocks that are intact",
+	return "", fmt.Errorf("%w: the copies that belong to the segment lack some of the %d blocks that are intact",
 		ErrDamaged, len(intactStarts))
 }
 
+func hasIntactHeader(open OpenCopyFunc, segment Segment) bool {
+	salvager := &blockSalvager{open: open, start: segment.Start}
+	_, isIntact := salvager.findHeader()
+	_ = salvager.close() // An unreadable copy has no header.
+	return isIntact
+}
+
+// writeSegmentWithAnyHeader is WriteDamagedSegment, but accepts a lost header, which no read of an entry needs.
+func (c *Copy) writeSegmentWithAnyHeader(ctx context.Context, segment Segment, open OpenCopyFunc) bool {
+	if c.writeUnverifiedFile(segment, open) != nil || len(findReadableBlocks(ctx, c.fs, c.directory, segment)) == 0 ||
+		!errors.Is(c.checkFile(ctx, c.directory, segment, true), ErrDamaged) {
+		_ = c.fs.Remove(getSegmentPath(c.fs, c.directory, segment.Number)) // It may be absent.
+		return false
+	}
+	if !c.HasSegment(ctx, segment, false) {
+		c.exemptNumbers.Store(segment.Number, true)
+	}
+	return true
+}
+
+// scannedCopy describes the intact parts of one copy of a segment.
+type scannedCopy struct {
+	open OpenCopyFunc
+	// header is nil if it is lost.
+	header []byte
+	// hasIndex reports an intact index that names the segment's root.
+	hasIndex bool
+	blocks   []scannedBlock
+}
+
+type scannedBlock struct {
+	entryRange
+	digest [sha256.Size]byte
+}
+
+// scanCopy overwrites the segment's file.
+func (c *Copy) scanCopy(ctx context.Context, segment Segment, open OpenCopyFunc) (scanned scannedCopy) {
+	if scanned.open = open; c.writeUnverifiedFile(segment, open) != nil {
+		return scanned
+	}
+	_, scanned.hasIndex = c.listIntactRanges(ctx, c.directory, segment)
+	stored := GetLocalCopy(c.fs, c.directory, segment.Number)
+	salvager := &blockSalvager{open: stored, start: segment.Start, end: segment.End}
+	if tree, hasHeader := salvager.findHeader(); hasHeader {
+		scanned.header = encodeSegmentHeader(&tree)
+	}
+	var decoded block
+	for frame := salvager.peekFrame(); frame != nil; frame = salvager.peekFrame() {
+		if decoded.decode(frame) == nil {
+			scanned.blocks = append(scanned.blocks,
+				scannedBlock{entryRange{decoded.start, decoded.getEnd()}, sha256.Sum256(decoded.data)})
+		}
+		salvager.offset += len(frame)
+	}
+	_ = salvager.close() // An unread block is not used.
+	return scanned
+}
+
 // mergeDamagedCopies returns a segment with the intact blocks of copies, and zeros for each lost range. The root cannot
-// verify the result, so it uses only the copies whose index names segment.Root. It overwrites the segment's file.
+// verify the result, so it relies on the copies whose index names segment.Root. Any other may be of a diverged ledger,
+// and counts only up to its last block that equals one of theirs. It overwrites the segment's file.
 func (c *Copy) mergeDamagedCopies(ctx context.Context, segment Segment, copies []OpenCopyFunc) (io.ReadCloser, error) {
-	var salvagers []*blockSalvager
-	header := make([]byte, getSegmentHeaderBytes(segment.Start))
+	var scans []scannedCopy
+	isConfirmed := map[scannedBlock]bool{}
 	for _, open := range copies {
-		if !c.WriteDamagedSegment(ctx, segment, open) {
-			continue
+		scanned := c.scanCopy(ctx, segment, open)
+		if scans = append(scans, scanned); scanned.hasIndex {
+			for _, confirmed := range scanned.blocks {
+				isConfirmed[confirmed] = true
+			}
 		}
-		file, err := OpenFile(c.fs, getSegmentPath(c.fs, c.directory, segment.Number))
-		if err != nil {
-			return nil, err
+	}
+	header := make([]byte, getSegmentHeaderBytes(segment.Start))
+	if segment.Start == 0 {
+		header = encodeSegmentHeader(&frontier{})
+	}
+	var salvagers []*blockSalvager
+	for _, scanned := range scans {
+		var end uint64
+		for _, candidate := range scanned.blocks {
+			if isConfirmed[candidate] {
+				end = max(end, candidate.end)
+			}
 		}
-		if err := errors.Join(file.ReadAt(ctx, header, 0), file.Close()); err != nil {
-			return nil, err
+		if end > 0 {
+			salvagers = append(salvagers, &blockSalvager{open: scanned.open, end: end})
 		}
-		salvagers = append(salvagers, &blockSalvager{open: open, end: segment.End})
+		if scanned.header != nil && (end > 0 || scanned.hasIndex) {
+			header = scanned.header
+		}
 	}
 	if len(salvagers) == 0 {
-		return nil, fmt.Errorf("%w: no copy of segment %d has an intact header and index", ErrDamaged, segment.Number)
+		return nil, fmt.Errorf("%w: no copy of segment %d has an intact index and block", ErrDamaged, segment.Number)
 	}
 	var merged bytes.Buffer
 	err := writeIntactBlocks(&merged, header, segment, salvagers)
