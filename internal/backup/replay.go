@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 // findSourceLog returns the directory of the company log that continues the ledger in source. It need not exist.
@@ -44,7 +45,8 @@ func (s *settings) replaySourceLog(
 		defer copied.ExpireUnknownIDs(expiredTime)
 		defer func() {
 			if err == nil {
-				err = copied.ExpireRepeatedWrites(ctx, time.Duration(s.Config.RequestIDWindow), firstLateTime, lastIDTime)
+				window := time.Duration(s.Config.RequestIDWindow)
+				err = copied.ExpireRepeatedWrites(ctx, window, firstLateTime, lastIDTime, s.fetchRequestLists)
 			}
 		}()
 	}
@@ -96,6 +98,21 @@ func (s *settings) replaySourceLog(
 		return fmt.Errorf("apply the log in %s, or move it away to use only the ledger's last flush: %w", logDirectory, err)
 	}
 	return nil
+}
+
+// fetchRequestLists is the storage.FetchSharedFunc of replica.Replica.ExpireRepeatedWrites.
+func (s *settings) fetchRequestLists(
+	ctx context.Context, start, size uint64, root chain.Hash, visit func(uint64, []byte) error,
+) error {
+	sources, err := s.newContactSources()
+	if err == nil {
+		err = sources.FetchEntries(ctx, start, size, root, visit)
+	}
+	if err != nil && !errors.Is(err, replica.ErrRangeEnd) {
+		s.Logger.Warn("no company supplies some shared entries, so a retry of a request among them can run again",
+			"first_index", start, "error", err)
+	}
+	return err
 }
 
 // stopBeforeRetries makes replay end at the first entry that may hold a retry of a lost id, unless the segments of

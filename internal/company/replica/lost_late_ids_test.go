@@ -19,7 +19,7 @@ func (h *harness) restoreWithoutIDs() {
 	require.ErrorIs(h, h.rebuildAlone("dn"), replica.ErrRowsLost)
 	require.NoError(h, h.restoreDiscarded(failFetch))
 	require.NoError(h, h.replica.ExpireRepeatedWrites(h.Context(), requestWindow,
-		h.replica.GetFirstIDTimeAfter(h.stamp.Time), h.replica.GetLastIDTime()))
+		h.replica.GetFirstIDTimeAfter(h.stamp.Time), h.replica.GetLastIDTime(), failFetch))
 }
 
 func TestLostIDIsRefusedAlthoughALaterLeaderHadASlowClock(t *testing.T) {

@@ -1,16 +1,22 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+// ErrRangeEnd ends a fetch of ExpireRepeatedWrites that has supplied all required entries.
+var ErrRangeEnd = errors.New("the unreadable range has ended")
+
 // restoreListedIDs stores the lost ids in the request lists of the shared chain that no date refuses: the undated ones,
 // and those from firstLateTime on, in Unix milliseconds.
-func (r *Replica) restoreListedIDs(ctx context.Context, firstLateTime int64) error {
-	return r.visitOwnBatches(ctx, func(batch *sharedlane.OwnBatch) error {
+func (r *Replica) restoreListedIDs(ctx context.Context, firstLateTime int64, fetch storage.FetchSharedFunc) error {
+	return r.visitOwnBatches(ctx, fetch, func(batch *sharedlane.OwnBatch) error {
 		events, isRefusalByOrdinal := r.readRequestList(batch)
 		for index, event := range events {
 			if idTime := event.Key.GetTime(); idTime != 0 && idTime < firstLateTime {
@@ -30,15 +36,16 @@ func (r *Replica) restoreListedIDs(ctx context.Context, firstLateTime int64) err
 }
 
 // visitOwnBatches visits the company's marked batches in the shared chain, without their numbers and outcomes.
-func (r *Replica) visitOwnBatches(ctx context.Context, visit func(*sharedlane.OwnBatch) error) error {
+func (r *Replica) visitOwnBatches(
+	ctx context.Context, fetch storage.FetchSharedFunc, visit func(*sharedlane.OwnBatch) error,
+) error {
 	type locatedBatch struct {
 		ledger.Batch
 		firstIndex uint64
 		list       []byte
 	}
 	var pending []locatedBatch
-	shared := r.storage.Shared
-	_, err := visitReadableEntries(ctx, shared, shared.GetFirstStoredIndex(), func(index uint64, data []byte) error {
+	return r.visitSharedEntries(ctx, fetch, func(index uint64, data []byte) error {
 		if len(pending) == 0 && !sharedlane.IsSlotHeader(data) || index >= r.marked.Checkpoint.Size {
 			return nil
 		}
@@ -69,5 +76,36 @@ func (r *Replica) visitOwnBatches(ctx context.Context, visit func(*sharedlane.Ow
 			RequestList: string(batch.list),
 		})
 	})
-	return err
+}
+
+// visitSharedEntries visits the shared chain from its first stored entry on. It takes each unreadable range from fetch,
+// and omits what that does not supply.
+func (r *Replica) visitSharedEntries(
+	ctx context.Context, fetch storage.FetchSharedFunc, visit func(index uint64, data []byte) error,
+) error {
+	shared := r.storage.Shared
+	next, size, root := shared.GetFirstStoredIndex(), shared.GetSize(), shared.GetRoot()
+	var visitErr error
+	fetchUpTo := func(end uint64) {
+		if next < end {
+			// The caller reports a failure.
+			_ = fetch(ctx, next, size, root, func(index uint64, data []byte) error {
+				if visitErr = visit(index, data); index+1 == end {
+					return ErrRangeEnd
+				}
+				return visitErr
+			})
+		}
+	}
+	_, err := visitReadableEntries(ctx, shared, next, func(index uint64, data []byte) error {
+		if fetchUpTo(index); visitErr != nil {
+			return visitErr
+		}
+		next = index + 1
+		return visit(index, data)
+	})
+	if err == nil {
+		fetchUpTo(size)
+	}
+	return cmp.Or(err, visitErr, ctx.Err())
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -80,14 +81,14 @@ func (t *requestTable) mayRepeatLostRequest(request *Request) bool {
 
 // ExpireRepeatedWrites stores those rows for the entries of the last window, and the ids in the request lists. It is
 // for a replica that has lost ids, and that nothing else uses meanwhile. The lost ids that ExpireUnknownIDs does not
-// cover are dated from firstLateTime to lastIDTime.
+// cover are dated from firstLateTime to lastIDTime. fetch supplies unreadable shared entries.
 func (r *Replica) ExpireRepeatedWrites(
-	ctx context.Context, window time.Duration, firstLateTime, lastIDTime time.Time,
+	ctx context.Context, window time.Duration, firstLateTime, lastIDTime time.Time, fetch storage.FetchSharedFunc,
 ) error {
 	requests, size := &r.requests, r.storage.Private.GetSize()
 	requests.journal = requestJournal{}
 	if requests.usesBuckets {
-		if err := r.restoreListedIDs(ctx, firstLateTime.UnixMilli()); err != nil {
+		if err := r.restoreListedIDs(ctx, firstLateTime.UnixMilli(), fetch); err != nil {
 			return err
 		}
 	}
