@@ -75,6 +75,7 @@ On a busier host at 44,000, the same code had 40 / 159, 17 / 81 and 16 / 69 on 1
 
 ## The second sync, and rule version 5
 
-The [manual](../docs/performance.md#one-machine) has the runs of `a5e7dec2`, with rule version 5 and an end marker of three blocks. Before those two, `12a67995` had
+The [manual](../docs/performance.md#one-machine) has the runs of `e3d3e773`, with rule version 5, an end marker of three blocks and the request journal. Before the journal, `a5e7dec2` had
+15 / 78, 17 / 77, 24 / 121 and 33 / 154, and with 3 ms syncs 28 / 157, 33 / 182, 34 / 180 and 41 / 215; the host stole over a core in the worst three. Before all three, `12a67995` had
 16 / 78, 16 / 83, 18 / 100 and 27 / 127, and with 3 ms syncs 27 / 148, 29 / 161, 32 / 172 and 34 / 180. On a quiet host they thus cost nothing that these runs can show,
 and the difference to 0.4.0 remains that of the second sync. The standard mix reserves no prefix, so it omits the disclosure that version 5 sends to a prefix's owner.

@@ -37,3 +37,7 @@ levelled off. Most were chain segments, of which a chain keeps at most 256 open.
 
 A second run, on `dc184769`, took 5,000 writes a second for 70 minutes with segments of 1 MiB. Its descriptors rose from 120 to 349 by minute 48, and then stayed between 346 and 374.
 Its anonymous memory rose from 192 to about 225 MiB, so a slow growth is still not excluded.
+
+A third run, on `1e6ca6ff`, had segments of the default size, and took 70% of 2,500 writes a second among four companies for 105 minutes, to 10.8 million private entries. From minute 30 on, its anonymous
+memory stayed between 177 and 190 MiB, and its heap after a forced collection between 105 and 112 MiB, without a trend. The second run's settings were not tried again. Its growth may be that of the open
+segments, whose number is limited.

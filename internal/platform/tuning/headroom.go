@@ -13,8 +13,10 @@ import (
 // it only wastes memory (journal/scale.md).
 const (
 	minHeadroomBytes = 192 << 20
+	// maxHeadroomBytes keeps a node with full budgets within the memory that docs/operate/operations.md advises.
+	maxHeadroomBytes = 1 << 30
 	// headroomInterval is both the period of the adjustment and the shortest time
-	// between collections that a reduced headroom may cause.
+	// between collections that a headroom below maxHeadroomBytes may cause.
 	headroomInterval = 2 * time.Second
 	defaultGCPercent = 100
 	// raisedPercentInterval separates the samples while GOGC exceeds defaultGCPercent. Such a value was chosen for a
@@ -43,6 +45,7 @@ func SetSmallHeap(isSmall bool) { isHeapSmall.Store(isSmall) }
 // goroutineCount goroutines and allocated allocatedBytes in the last headroomInterval.
 func computeGCPercent(liveBytes, allocatedBytes uint64, goroutineCount int) int {
 	const minGCPercent = 10
+	allocatedBytes = min(allocatedBytes, maxHeadroomBytes)
 	headroomBytes := max(minHeadroomBytes, allocatedBytes)
 	if isHeapSmall.Load() {
 		headroomBytes = max(smallHeadroomBytes, allocatedBytes)

@@ -16,6 +16,15 @@ func TestHeadroomShrinksOnlyForALargeHeapThatAllocatesSlowly(t *testing.T) {
 	require.Equal(t, 10, computeGCPercent(1000*minHeadroomBytes, 0, 100))
 }
 
+func TestHeapWithFullBudgetsFitsTheAdvisedMemoryAtAnyAllocationRate(t *testing.T) {
+	// A node's base size, the default index_memory, and the budgets of requests and streams.
+	const liveBytes, advisedBytes = (1024 + 1024 + 1472 + 512) << 20, 6 << 30
+	for _, goroutineCount := range []int{100, 1_000_000} {
+		percent := uint64(computeGCPercent(liveBytes, 100<<30, goroutineCount))
+		require.Less(t, liveBytes+liveBytes*percent/100, uint64(advisedBytes))
+	}
+}
+
 func TestHeadroomGrowsWithTheGoroutinesUpToALimit(t *testing.T) {
 	require.Equal(t, 500, computeGCPercent(stepHeadroomBytes, 0, 5*goroutinesPerStep+1))
 	require.Equal(t, 400, computeGCPercent(maxGoroutineHeadroomBytes/4, 0, 1_000_000))
