@@ -18,6 +18,8 @@ type rebuildingArchive struct {
 	*archive.Archive
 	settings  *settings
 	directory string
+	// restoreContext bounds the rebuild and its uploads, which outlast the timeout of the lookup that causes them.
+	restoreContext context.Context
 
 	once sync.Once
 	// rebuilt is nil before the first lost segment, and if the continuous backup cannot be restored.
@@ -25,9 +27,9 @@ type rebuildingArchive struct {
 }
 
 // getRebuiltChain returns nil if there is none.
-func (a *rebuildingArchive) getRebuiltChain(ctx context.Context) *chain.Chain {
+func (a *rebuildingArchive) getRebuiltChain() *chain.Chain {
 	a.once.Do(func() {
-		s := a.settings
+		s, ctx := a.settings, a.restoreContext
 		options := s.GetStorageOptions()
 		options.OnLostSegment = func(storage.ChainID, uint64, error) {} // Only then does it try an earlier base backup.
 		_, err := continuous.NewRepository(s.Archives, s.Secret).Restore(ctx, continuous.Target{}, continuous.Destination{
@@ -53,7 +55,7 @@ func (a *rebuildingArchive) OpenCopy(ctx context.Context, segment chain.Segment)
 	if !errors.Is(err, chain.ErrNotArchived) {
 		return copied, err
 	}
-	if rebuilt := a.getRebuiltChain(ctx); rebuilt != nil {
+	if rebuilt := a.getRebuiltChain(); rebuilt != nil {
 		if file, err := rebuilt.OpenLocalSegment(segment.Number); err == nil {
 			return struct {
 				io.Reader
@@ -69,20 +71,20 @@ func (a *rebuildingArchive) OpenCopy(ctx context.Context, segment chain.Segment)
 
 // FindSegment implements chain.Archive.
 func (a *rebuildingArchive) FindSegment(ctx context.Context, segment chain.Segment) error {
-	return a.replaceIfLost(ctx, segment, a.Archive.FindSegment(ctx, segment))
+	return a.replaceIfLost(segment, a.Archive.FindSegment(ctx, segment))
 }
 
 // VerifyCopy implements chain.Archive.
 func (a *rebuildingArchive) VerifyCopy(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
-	return a.replaceIfLost(ctx, segment, a.Archive.VerifyCopy(ctx, source, segment))
+	return a.replaceIfLost(segment, a.Archive.VerifyCopy(ctx, source, segment))
 }
 
 // replaceIfLost returns cause, the result of a check of segment, unless it has uploaded an intact copy.
-func (a *rebuildingArchive) replaceIfLost(ctx context.Context, segment chain.Segment, cause error) error {
-	if !errors.Is(cause, chain.ErrDamaged) || a.getRebuiltChain(ctx) == nil {
+func (a *rebuildingArchive) replaceIfLost(segment chain.Segment, cause error) error {
+	if !errors.Is(cause, chain.ErrDamaged) || a.getRebuiltChain() == nil {
 		return cause
 	}
-	source := a.getRebuiltChain(ctx)
+	source, ctx := a.getRebuiltChain(), a.restoreContext
 	if rebuilt, err := source.GetSegment(segment.Number); err != nil || rebuilt != segment ||
 		a.CopySegment(ctx, source, segment) != nil || a.ReplaceCorruptCopy(ctx, source, segment) != nil {
 		return cause

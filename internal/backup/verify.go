@@ -191,7 +191,9 @@ func (s *settings) cloneLedger(
 ) (hasLostRows bool, err error) {
 	options := s.getCopyOptions()
 	if private := s.Archives[storage.PrivateChain]; private != nil && s.repairsChains {
-		rebuilding := &rebuildingArchive{Archive: private, settings: s, directory: filepath.Join(directory, "rebuilt")}
+		rebuilding := &rebuildingArchive{
+			Archive: private, settings: s, directory: filepath.Join(directory, "rebuilt"), restoreContext: ctx,
+		}
 		options.Archives[storage.PrivateChain] = rebuilding
 		defer func() { err = errors.Join(err, rebuilding.removeRebuiltLedger()) }()
 	}

@@ -11,7 +11,8 @@ missing segment only within the current timeline.
 **Fix.** At the first private segment that it cannot complete, such a restore replays the continuous backup in a temporary directory. It takes the blocks from there,
 or uploads the segment if the ledger has none of it. Pruning keeps each timeline of the same ledger that starts before a missing segment.
 A tester then found that a backup's active segment was not repaired from its sealed copy, which has another root. The restore now looks that up by its number
-(`TestRestoreRepairsTheActiveSegmentOfABackupFromItsSealedCopy`).
+(`TestRestoreRepairsTheActiveSegmentOfABackupFromItsSealedCopy`). Another found that the replay ended with the 3 s of the lookup that had started it
+(`TestRebuildOfALostSegmentOutlastsTheTimeoutOfItsLookup`).
 
 **Cost.** That restore needs the space of a second ledger. If a segment stays missing, those timelines stay too.
 

@@ -2,13 +2,21 @@ package e2e_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -79,4 +87,48 @@ func TestRestoreRepairsTheActiveSegmentOfABackupFromItsSealedCopy(t *testing.T) 
 		c.startAndWaitUntilVoting(member)
 		c.requireBookings(c.connect(company.Profile), bookingCount)
 	}
+}
+
+func TestRebuildOfALostSegmentOutlastsTheTimeoutOfItsLookup(t *testing.T) {
+	t.Parallel()
+	const bookingCount, delayAboveLookupTimeout = 3000, 4 * time.Second
+	endpoint, _ := s3test.StartServer(t, "ledger")
+	target, err := url.Parse(endpoint)
+	require.NoError(t, err)
+	var isRestoring atomic.Bool
+	delayOnce := sync.OnceFunc(func() { time.Sleep(delayAboveLookupTimeout) })
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch isSegment := strings.HasSuffix(request.URL.Path, ".segment"); {
+		case isRestoring.Load() && strings.HasSuffix(request.URL.Path, ".base"):
+			delayOnce()
+		case !isRestoring.Load() && isSegment && request.Method == http.MethodPut: // The archive gets no segment.
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, func(_ *cluster.Node, text string) string {
+		return text + smallSegments + fmt.Sprintf(
+			"[archive]\nurl = 's3://ledger'\nendpoint = '%s'\ncredentials_file = '%s'\n",
+			server.URL, s3test.WriteCredentials(t, "test-secret"))
+	})
+	company, oldDirectory := c.Companies[0], filepath.Join(t.TempDir(), "old")
+	member := company.Nodes[0]
+	c.waitForUpload()
+	c.putBookings(company, 0, bookingCount)
+	c.waitForUpload()
+	require.NoError(t, c.Stop(c.newContext(), member))
+	segments := listPrivateSegments(t, member)
+	flipBit(t, segments[1])
+	require.NoError(t, os.Remove(segments[0]))
+	require.NoError(t, os.Rename(member.DataDirectory, oldDirectory))
+	require.NoError(t, c.Wipe(c.newContext(), member))
+
+	isRestoring.Store(true)
+	clustertest.RunCommand(t, c.Cluster,
+		"backup", "restore", "--config", member.ConfigFile, "--from", filepath.Join(oldDirectory, "ledger"))
+	c.startAndWaitUntilVoting(member)
+	c.requireBookings(c.connect(company.Profile), bookingCount)
 }
