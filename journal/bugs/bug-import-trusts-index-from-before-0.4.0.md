@@ -15,8 +15,16 @@ fact or source themselves. Each private entry has the version of the company's r
 that record. Otherwise the move is held as `not_authorized`, until a decision writes the record. `--discard` of such a fact withdraws nothing, because our first
 version printed a command that completed the forgery. A pending operation in an older head is dropped, and an older source is refused.
 
+A tester then passed that check with the ID of another container's fact, and with the mark of a converted move record, which needs no record of its own.
+An index with such an ID is now refused, and a page from before 0.4.0 loses that mark.
+
+**Still open.** Once an import of 0.4.0 has rewritten the page, a fact with that mark has the bytes of a true conversion, and a row that the forger has foreseen
+corrects the movement to which it is bound (`TestForgedIndexThatRelease040HasRewrittenCorrectsNothing`). Comparing it with its move record was not built, since
+the same token could write that record.
+
 **Cost.** An operation for an earlier import's fact reads that fact's record once. A move whose records a user has deleted is held. A decision that 0.4.0 stored
 about a move of 0.3.0 must be repeated if its operation is still unsent. What an import of 0.4.0 has already done with such a record stays, also a source that it has extended.
 
 **Tests.** `TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing`, `TestRecordsFromBeforeRelease040CauseNoOperation`, `TestSourceFromBeforeRelease040IsRefused`,
+`TestIndexWithAFactOfAnotherContainerIsRefused`,
 `TestDecisionAboutAFactWithoutARecord`.

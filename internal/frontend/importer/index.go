@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -104,6 +105,9 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 		if err == nil && (record.Version != 0 || pageNumber > 0) {
 			err = decodeRecord(record.Key, record.Value, &page, &page.Format, indexFormat, truckerIndexFormat)
 		}
+		if err == nil && record.Version != 0 {
+			err = r.checkPageOrigin(number, record, &page)
+		}
 		pageBytes := max(indexMemoryFactor*len(record.Value), minEntryMemoryBytes*len(page.Entries))
 		if index.memoryBytes += pageBytes; err == nil {
 			err = r.recordMemory.addBytes(pageBytes)
@@ -111,12 +115,6 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 		return page, record, err
 	}
 	head, headRecord, err := readPage(0)
-	if err == nil && head.Pending != nil {
-		var isAuthentic bool
-		if isAuthentic, err = isAuthenticRecord(r.Source, headRecord); !isAuthentic {
-			head.Pending = nil
-		}
-	}
 	if err == nil && head.FullPageCount > maxFullPageCount {
 		err = containerError{fmt.Errorf("record %s lists %d pages, limit %d",
 			getPageKey(number, 0), head.FullPageCount, maxFullPageCount)}
@@ -137,6 +135,29 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 	index.markStored(headRecord.Version)
 	index.isListed, index.nextLegacyID = waitingVersion != 0, head.NextLegacyID
 	return index, nil
+}
+
+// checkPageOrigin refuses page, the value of record, if it has a fact of another container than number. If the record
+// precedes release 0.4.0, it removes what would run without a fact's authentic record.
+func (r reader) checkPageOrigin(number string, record records.Record, page *indexPage) error {
+	needsOrigin := page.Pending != nil
+	for _, entry := range page.Entries {
+		if !strings.HasPrefix(entry.Fact.ID, number+"/") {
+			return newRecordError(record.Key)
+		}
+		needsOrigin = needsOrigin || entry.Fact.Legacy != ""
+	}
+	if !needsOrigin {
+		return nil
+	}
+	isAuthentic, err := isAuthenticRecord(r.Source, record)
+	if !isAuthentic {
+		page.Pending = nil
+		for _, entry := range page.Entries {
+			entry.Fact.Legacy = ""
+		}
+	}
+	return err
 }
 
 // findEntry returns the entry of the fact with id, or nil.

@@ -48,7 +48,10 @@ func TestRecordsFromBeforeRelease040CauseNoOperation(t *testing.T) {
 		"stored by 0.4.0, with an operation": {nonce: 1, head: pending + "," + entries, expected: "VALID"},
 		"forged":                             {head: entries, expected: "WAITING not_authorized"},
 		"forged, with an operation":          {head: pending + "," + entries, expected: "WAITING not_authorized"},
-		"forged, and rewritten by 0.4.0":     {head: entries, rewrittenHead: entries, expected: "WAITING not_authorized"},
+		"forged, as a converted record": {
+			head: strings.Replace(entries, `"mode"`, `"legacy":"state","mode"`, 1), expected: "WAITING not_authorized",
+		},
+		"forged, and rewritten by 0.4.0": {head: entries, rewrittenHead: entries, expected: "WAITING not_authorized"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			opened := openReplica(t)
@@ -66,6 +69,19 @@ func TestRecordsFromBeforeRelease040CauseNoOperation(t *testing.T) {
 			require.Equal(t, test.expected, strings.TrimSpace(row.Status+" "+row.Code), row.Reason)
 		})
 	}
+}
+
+func TestIndexWithAFactOfAnotherContainerIsRefused(t *testing.T) {
+	const number, id = "CSQU3054383", "MSKU0000006/1"
+	opened, headKey := openReplica(t), importer.IndexPrefix+number+"/0"
+	applyRecords(t, opened, 1, 1, map[string]string{
+		headKey:                  `{"format":1,"entries":[{"fact":{"id":"` + id + `","sequence":1,"mode":"register"},"progress":"waiting"}]}`,
+		importer.FactPrefix + id: `{"format":1}`, importer.WaitingPrefix + number + "/index": `{"format":3}`,
+	})
+	response, err := importer.Run(t.Context(), &failingNode{replica: opened}, "company0",
+		&options{Waiting: true, DryRun: true})
+	require.NoError(t, err)
+	require.Contains(t, response.Rows[0].Reason, headKey)
 }
 
 func TestSourceFromBeforeRelease040IsRefused(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // Only the last line is invalid, so its error shows that the parser has compared all pairs of keys.
@@ -92,5 +93,21 @@ func TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing(t *testing.T) {
 		clustertest.Commit(r.t, r.port, client.Put(head.Key, forged))
 		importText(r.t, r.port, "container,event_type,event_time\n"+r.number+",INSP,2026-07-03T08:00Z", &options{})
 		require.NotEmpty(r.t, r.listGateOuts())
+	})
+}
+
+// The index has the bytes that an import of release 0.4.0 stores after it has read one that was forged under 0.3.0.
+func TestForgedIndexThatRelease040HasRewrittenCorrectsNothing(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "converted record", func(r *trip) {
+		const gateOutTime, inspectionTime = "2026-07-02T08:00:00Z", "2026-07-03T08:00:00Z"
+		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTOT", EventTime: gateOutTime})
+		head := fmt.Appendf(nil, `{"format":1,"sequence":2,"entries":[{"fact":{"id":"%s/1","sequence":1,"legacy":"state",`+
+			`"mode":"movement","values":{"event_type":"INSP","event_time":%q}},"progress":"waiting",`+
+			`"binding":{"position":%q,"applied":{"event_type":"GTOT","event_time":%q}}}]}`,
+			r.number, inspectionTime, r.getContainer().Position, gateOutTime)
+		clustertest.Commit(r.t, r.port, client.Put(importer.IndexPrefix+r.number+"/0", head))
+		importText(r.t, r.port, "container,event_type,event_time\n"+r.number+",INSP,"+inspectionTime, &options{})
+		gateOuts := r.listGateOuts()
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.NotEmpty(t, gateOuts) })
 	})
 }
