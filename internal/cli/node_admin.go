@@ -79,11 +79,16 @@ func (s *companyStatus) listTargets(removedName string) []nodeAnswer {
 	return targets
 }
 
-// selectCheckingTargets returns those of targets whose release checks the remaining ledgers before a removal.
-func selectCheckingTargets(targets []nodeAnswer) []nodeAnswer {
-	return slices.DeleteFunc(slices.Clone(targets), func(target nodeAnswer) bool {
+// selectCheckingTargets returns those of targets whose release checks the remaining ledgers before a removal. It
+// returns none if the node removedName could ask only nodes of an earlier release.
+func selectCheckingTargets(targets []nodeAnswer, removedName string) []nodeAnswer {
+	checking := slices.DeleteFunc(slices.Clone(targets), func(target nodeAnswer) bool {
 		return semver.Compare(semver.MajorMinor(target.status.GetRelease()), "v0.5") < 0
 	})
+	if len(checking) == 1 && len(targets) > 1 && checking[0].node.Name == removedName {
+		return nil
+	}
+	return checking
 }
 
 // changeMembership sends a change, which can be repeated safely, to one of targets after another until its outcome is
@@ -175,11 +180,11 @@ func (s *companyStatus) removeNode(
 ) error {
 	request := &nerovav1.RemoveNodeRequest{Name: name, AcceptLostSegments: acceptsLostSegments}
 	targets := s.listTargets(name)
-	if checking := selectCheckingTargets(targets); len(checking) > 0 {
+	if checking := selectCheckingTargets(targets, name); len(checking) > 0 {
 		targets = checking
 	} else if !acceptsLostSegments {
-		fmt.Fprintf(progressOutput, "No node runs release 0.5.0 or later, so none checks the ledgers. Keep the data "+
-			"directory of %s.\n", name)
+		fmt.Fprintf(progressOutput, "No remaining node runs release 0.5.0 or later, so none checks the ledgers. "+
+			"Keep the data directory of %s.\n", name)
 	}
 	return changeMembership(targets, func(target client.Node) error {
 		for {
