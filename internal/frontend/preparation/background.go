@@ -100,6 +100,7 @@ func (p *Preparer) runInBackground(entered *turn) {
 	}
 	if !isFinal && r.needsRuleVersion { // The predecessors can have longer timeouts.
 		if err := convertTimeout(p.confirmRuleVersion(r)); err != nil {
+			p.deferred.releaseID(entered)
 			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
 			isFinal = true
 		}

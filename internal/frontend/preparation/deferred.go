@@ -139,12 +139,23 @@ func (d *deferredRequests) leave(finished *turn) {
 			delete(d.containers, operation.Container)
 		}
 	}
-	if key := replica.NewRequestKey(finished.request.ID); d.turnsByKey[key] == finished {
-		delete(d.turnsByKey, key)
-	}
+	d.releaseIDLocked(finished)
 	d.byteCount -= finished.byteCount
 	d.payloadBytes -= ledger.CountPayloadBytes(finished.request.Transactions)
 	close(finished.submitted)
+}
+
+// releaseID makes the id of refused unknown. Its turn stays until it leaves, and orders the later ones.
+func (d *deferredRequests) releaseID(refused *turn) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.releaseIDLocked(refused)
+}
+
+func (d *deferredRequests) releaseIDLocked(finished *turn) {
+	if key := replica.NewRequestKey(finished.request.ID); d.turnsByKey[key] == finished {
+		delete(d.turnsByKey, key)
+	}
 }
 
 // waitForPredecessors returns when the last request that can affect the preparation of entered has left.

@@ -26,6 +26,7 @@ func TestRequestOfRuleVersion1IsRefusedAtItsOwnTimeoutInAnOutage(t *testing.T) {
 
 	second := clustertest.RequestHTTP(t, node, token, "/v1/submit", formatSubmission("second", remark))
 	require.Equal(t, http.StatusServiceUnavailable, second.StatusCode, second.Body)
+	require.Equal(t, http.StatusNotFound, clustertest.RequestHTTP(t, node, token, "/v1/requests/second", "").StatusCode)
 	require.Equal(t, http.StatusAccepted, clustertest.RequestHTTP(t, node, token, "/v1/requests/first", "").StatusCode,
 		"the second request has waited for the timeout of the first")
 	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
