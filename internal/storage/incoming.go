@@ -154,13 +154,13 @@ func (i *Incoming) ListUnarchivedSegments(ctx context.Context, id ChainID) (unar
 	return unarchived
 }
 
-// skipMovedSegments sets isSkipped for those of segments that the source has moved to the archive past damaged ones. It
-// moves the oldest first, so a segment without a file after an intact one may have been lost before its upload.
+// skipMovedSegments sets isSkipped for those of segments that the source may have moved to the archive past damaged
+// ones, and that no other node has. It moves the oldest first, so one without a file after an intact one was lost.
 func skipMovedSegments(id ChainID, segments []SegmentSize, options Options, isSkipped []bool) {
 	hasNoFile := func(segment SegmentSize) bool { return segment.Size == 0 }
 	for index, segment := range segments {
-		if hasNoFile(segment) {
-			isSkipped[segment.Number] = true
+		if hasNoFile(segment) { // A damaged one precedes it.
+			isSkipped[segment.Number] = !options.IsStoredElsewhere(id, segment.Segment)
 		} else if !slices.ContainsFunc(segments[index:], hasNoFile) || options.IsDamagedAtSource == nil ||
 			!options.IsDamagedAtSource(id, segment.Segment) {
 			return

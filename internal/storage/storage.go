@@ -81,6 +81,8 @@ type Options struct {
 	IsLostAtSource func(id ChainID, number uint64) bool
 	// IsDamagedAtSource, unless nil, reports whether that source's file of a segment is damaged.
 	IsDamagedAtSource func(id ChainID, segment chain.Segment) bool
+	// IsStoredElsewhere must be set with IsDamagedAtSource. It reports whether another node has a file of a segment.
+	IsStoredElsewhere func(id ChainID, segment chain.Segment) bool
 }
 
 // GetSalt returns the salt function of a chain.

@@ -19,3 +19,5 @@ apply rules 6. Such a node can also leave out the damaged segment when it copies
 
 **A regression.** An independent model that tested the fix found that no copy then finished while the archive was down, because it required the moved segments after
 the damaged one. It now skips them if the source's earlier files are all damaged (`TestCopyInAnOutageSkipsTheSegmentsAfterADamagedOneButNotADeletedOne`).
+A second one found that this also skipped an unarchived segment that only the source had lost, so it now skips none of them that another node has
+(`TestCopyInAnOutageTakesASegmentThatOnlyItsSourceHasLost`).

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (unreachableArchive) ListMissingSegments(context.Context, []chain.Segment) ([]chain.Segment, error) {
@@ -77,5 +79,25 @@ func TestCopyTakesASegmentThatItsSourceAndTheArchiveLackFromAnotherNode(t *testi
 		require.NoError(t, err, fault)
 		installCopy(t, copied)
 		require.Equal(t, countUnreadableEntries(t, other.Storage), countUnreadableEntries(t, copied.Storage), fault)
+	}
+}
+
+func TestCopyInAnOutageTakesASegmentThatOnlyItsSourceHasLost(t *testing.T) {
+	for _, lostNumber := range []uint64{0, 1} {
+		company := newCompany(t, map[string]int{"source": 500, "other": 500})
+		source, options := company["source"], storagetest.GetOptions()
+		options.Archives[storage.PrivateChain] = unreachableArchive{}
+		source.FlipBit("current/private/0000000000.segment")
+		require.NoError(t, source.FS.Remove(fmt.Sprintf("%sprivate/%010d.segment", currentPath, lostNumber)))
+		source.Options.Archives = options.Archives
+		source.Reopen()
+		copied := storagetest.New(t, vfs.NewMem(), options)
+		_, err := company.newClient(t, copied).Fetch(t.Context(),
+			Target{Sources: []string{"source", "other"}, HedgeDelay: time.Hour, AcceptsDamagedSegments: true})
+		require.NoError(t, err)
+		installCopy(t, copied)
+		sizes, err := copied.Storage.Private.ListLocalSegments()
+		require.NoError(t, err)
+		knownbug.ExpectFailureIf(t, lostNumber == 0, func(t require.TestingT) { require.Contains(t, sizes, lostNumber) })
 	}
 }

@@ -175,6 +175,14 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	options.IsDamagedAtSource = func(id storage.ChainID, segment chain.Segment) bool {
 		return j.isDamagedAtSource(ctx, id, segment)
 	}
+	listOthers := sync.OnceValue(func() []storage.SalvageSource { return j.fetchAllSalvageSources(ctx) })
+	options.IsStoredElsewhere = func(id storage.ChainID, segment chain.Segment) bool {
+		return slices.ContainsFunc(listOthers(), func(other storage.SalvageSource) bool {
+			listed := other.Segments[id]
+			return segment.Number < uint64(len(listed)) && listed[segment.Number].Segment == segment &&
+				listed[segment.Number].Size > 0
+		})
+	}
 	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, options)
 	if err == nil {
 		err = j.runWorkers(ctx)

@@ -49,11 +49,7 @@ func (j *fetchJob) rebuildState(ctx context.Context) error {
 		sent := request{segment: segmentID{storage.SharedChain, number}}
 		return j.listRemoteCopies(ctx, j.target.Sources, sent, func(int) {})
 	}
-	sources := storage.ListSalvageSources(ctx, j.options.FS, j.options.Directory)
-	for _, node := range j.target.Sources {
-		listed, _ := j.fetchSalvageSources(ctx, node) // The rebuild fails if it needs them.
-		sources = append(sources, listed...)
-	}
+	sources := append(storage.ListSalvageSources(ctx, j.options.FS, j.options.Directory), j.fetchAllSalvageSources(ctx)...)
 	err := j.incoming.FinishWithRebuild(ctx, j.lostFiles, sources, listCopies, j.repairAndRebuild)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -69,6 +65,15 @@ func (j *fetchJob) repairAndRebuild(ctx context.Context, target *storage.Rebuild
 		_ = j.repairSegment(ctx, target.Storage, id, j.target.Sources) // The rebuild fails if it needs the segment.
 	}
 	return j.target.RebuildState(ctx, target)
+}
+
+// fetchAllSalvageSources omits the storages of the nodes that do not respond.
+func (j *fetchJob) fetchAllSalvageSources(ctx context.Context) (sources []storage.SalvageSource) {
+	for _, node := range j.target.Sources {
+		listed, _ := j.fetchSalvageSources(ctx, node)
+		sources = append(sources, listed...)
+	}
+	return sources
 }
 
 func (c *Client) fetchSalvageSources(ctx context.Context, node string) ([]storage.SalvageSource, error) {
