@@ -53,14 +53,24 @@ func (p *participant) receiveHeldBatch(sender *peer, body []byte) error {
 	return err
 }
 
+// willRestart reports whether the Core is about to replace the participant, whose key or outbox may be outdated.
+func (p *participant) willRestart() bool {
+	return p.restartAt != never || p.attachments.config.Participants.Find(p.row.Name).Version != p.row.Version
+}
+
 // findLostNumber returns the number of a batch in heldBatches that has the company's signature, and is neither applied
-// nor one that its log has created, or 0. It removes those that it has examined.
+// nor one that its log has created, or 0. It examines each once for each version of the company's row,
+// because the batch can have a key that a rolled-back company has yet to learn of.
 func (p *participant) findLostNumber(heldBatches map[string]wire.HeldBatch) (lostNumber uint64) {
-	if p.sender.signer == nil { // A restored company has retired the key of its lost batches.
+	if p.sender.signer == nil || p.willRestart() { // A restored company has retired the key of its lost batches.
 		return 0
 	}
 	config, name := p.attachments.config, p.row.Name
-	for _, held := range heldBatches {
+	for relay, held := range heldBatches {
+		if p.examinedBatches[relay] == held {
+			continue
+		}
+		p.examinedBatches[relay] = held
 		isOwn := func(own outgoingBatch) bool { return own.Number == held.Number && own.ComputeDigest() == held.Digest }
 		statement := (&ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: name, Number: held.Number}}).
 			ComputeStatement(p.config)
@@ -70,6 +80,5 @@ func (p *participant) findLostNumber(heldBatches map[string]wire.HeldBatch) (los
 			lostNumber = max(lostNumber, held.Number)
 		}
 	}
-	clear(heldBatches)
 	return lostNumber
 }

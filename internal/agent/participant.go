@@ -26,6 +26,8 @@ type participant struct {
 	lag          lagMonitor
 	idleQuery    idleQuery
 	removal      removalProver
+	// examinedBatches holds, by relay, the answers that findLostNumber has examined.
+	examinedBatches map[string]wire.HeldBatch
 	// restartAt is when the Core starts again from a new barrier.
 	restartAt time.Duration
 }
@@ -45,7 +47,7 @@ func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 	}
 	p := &participant{
 		epoch: e, row: config.Participants.Find(e.options.Company), relays: newRelaySelector(e.group, e.random),
-		restartAt: never, idleQuery: idleQuery{
+		restartAt: never, examinedBatches: map[string]wire.HeldBatch{}, idleQuery: idleQuery{
 			awaited: make([]idleAnswer, len(config.Members)), applied: make([]idleAnswer, len(config.Members)),
 		},
 	}

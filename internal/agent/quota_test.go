@@ -358,3 +358,18 @@ func TestApprovalOvertakesTheBacklogOfAnOutage(t *testing.T) {
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, latency, 5*time.Second) })
 	})
 }
+
+func TestPaidBatchAddsNoQuotaDebtAfterARestartInAnOutage(t *testing.T) {
+	runWithConfig(t, 4, func(config *consortium.Config) { config.Limits.Quota = 100 }, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		n.stopAgents(0, 3)
+		origin := n.companies[1]
+		origin.submitPayloads(origin.makeHandoffs(1000)...)
+		n.runFor(20 * time.Second)
+		require.Zero(t, origin.core.GetStatus().QuotaDebt)
+		origin.startAgent()
+		n.runFor(time.Second)
+		debt := origin.core.GetStatus().QuotaDebt
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, debt) })
+	})
+}

@@ -37,7 +37,7 @@ type rollbackCheck struct {
 	hasLostBatch bool
 	// lostNumber is batchExchange.lostNumber of any epoch, or the result of participant.findLostNumber.
 	lostNumber uint64
-	// heldBatches holds each relay's answer to a participant, until that has examined it.
+	// heldBatches holds each relay's last answer to a participant.
 	heldBatches map[string]wire.HeldBatch
 	// requestAt is when the members that claim an unknown batch are next asked for it.
 	requestAt time.Duration
@@ -138,7 +138,7 @@ func (c *rollbackCheck) isPassed(now time.Duration, e *epoch) bool {
 		requiredCount++
 	}
 	// A participant that will restart cannot examine heldBatches yet.
-	if len(slots) < requiredCount || c.hasLostBatch || e.participant != nil && e.participant.restartAt != never {
+	if len(slots) < requiredCount || c.hasLostBatch || e.participant != nil && e.participant.willRestart() {
 		return false
 	}
 	c.timeoutAt = min(c.timeoutAt, now+allMembersTimeout)

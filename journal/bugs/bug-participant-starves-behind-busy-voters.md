@@ -20,3 +20,6 @@ only the costliest, since each was admitted at a debt under 3 s (`agent.TestQuot
 (`TestQuotaDebtOfACostlyBatchOutlastsARestartInAnOutage`).
 Another model then showed that each node's own estimate still charged all batches of a log replay at once. The time between the log's entries now bounds it
 (`admission.TestReplayOfUnorderedBatchesLeavesTheDebtOfTheirLoggedTimes`).
+
+**Still open.** That costliest batch is charged again although it may be paid (`agent.TestPaidBatchAddsNoQuotaDebtAfterARestartInAnOutage`). Only its creation time could tell, and the outbox stores none.
+The refusal can be retried and lasts for one batch's cost, so we prefer it to the wait of governance.

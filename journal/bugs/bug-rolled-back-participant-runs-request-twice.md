@@ -9,10 +9,12 @@
 **Fix.** During that check, a query precedes each of the participant's heartbeats. The relay's node asks its leader, and answers the heartbeat together with the number, digest and signature of the last batch that the leader has taken from that participant.
 One valid signature of a batch that the log lacks stops the node, and a liar cannot forge one. A relay of 0.4.0 ignores the query, so nothing waits for it.
 
+An independent model that tested this fix reverted the participant to before a key rotation. It discarded the answers, which its old key did not verify. It now examines them again after each change of its row.
+
 **Rejected.** One batch in flight after a restart needs no protocol. But the retry can commit in that batch, and a lost later one then follows it.
 
 **Cost.** Two kinds of message, a stream between a voter's nodes, and a hash of each attachment. A restarted participant's first heartbeat takes up to 100 ms and a handshake longer.
 
 **Still open.** As for a voter, the check misses a batch that only an unreachable or dishonest company holds, or here a relay of 0.4.0. See [the limits](../limits-without-a-fix.md).
 
-**Test.** `e2e.TestRolledBackParticipantSignsNothingWhileARelayHoldsALostBatch`.
+**Test.** `e2e.TestRolledBackParticipantSignsNothingWhileARelayHoldsALostBatch` and `agent.TestHeldBatchIsExaminedAgainOnceTheParticipantKnowsItsKey`.

@@ -15,6 +15,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
@@ -70,11 +71,23 @@ func TestRolledBackCompanyWithoutALaterBatchReusesNoRecordVersion(t *testing.T) 
 
 func TestRolledBackParticipantSignsNothingWhileARelayHoldsALostBatch(t *testing.T) {
 	t.Parallel()
+	t.Run("same key", func(t *testing.T) { rollBackParticipant(t, false) })
+	t.Run("rotated key", func(t *testing.T) { rollBackParticipant(t, true) })
+}
+
+func rollBackParticipant(t *testing.T, rotatesKey bool) {
+	t.Parallel()
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1}, useDefaultConfig)
 	participant := c.Companies[4]
 	target := participant.Nodes[0]
 	c.commit(c.clients[participant], client.Register(&client.Custody{Container: provedContainer}))
 	require.NoError(t, c.CopyDisk(target))
+	if rotatesKey {
+		clustertest.RunCommand(t, c.Cluster, "company", "rotate-key", "--dir", participant.Files.GetPath())
+		for _, approver := range c.Companies[:3] {
+			c.runAs(approver, "governance", "update-company", participant.Files.GetPath(founding.MemberFileName))
+		}
+	}
 	voters := c.ListOtherNodes(participant.Nodes)
 	require.NoError(t, c.Partition(c.newContext(), voters[:2], voters[2:]))
 	movement := fmt.Sprintf(`{"timeout_ms": 1, "transactions": [{"movement": {"container": %q, "event_type": "INSP"}}]}`,

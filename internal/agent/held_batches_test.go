@@ -1,0 +1,38 @@
+package agent
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func TestHeldBatchIsExaminedAgainOnceTheParticipantKnowsItsKey(t *testing.T) {
+	genesis := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
+	rows := consortiumtest.NewParticipants(genesis.Config, 1)
+	rotated := *rows.Find("participant1")
+	member, key := consortiumtest.NewMember("rotated")
+	rotated.SigningKey, rotated.Version = member.SigningKey, rotated.Version+1
+	signer := consortium.NewSigner(genesis.ID, key)
+	batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: rotated.Name, Number: 1}}
+	heldBatches := map[string]wire.HeldBatch{"company0": {
+		Number: 1, Digest: batch.ComputeDigest(), Signature: signer.Sign(batch.ComputeStatement(genesis.Config)),
+	}}
+	findLostNumber := func(rows *consortium.Participants) uint64 {
+		e := &epoch{
+			Core: NewCore(Options{ID: genesis.ID}), config: genesis.Config,
+			attachments: &attachmentQueue{config: genesis.Config.WithParticipants(rows)},
+		}
+		p := &participant{
+			epoch: e, row: rows.Find(rotated.Name), sender: &participantSender{signer: signer}, restartAt: never,
+			examinedBatches: map[string]wire.HeldBatch{},
+		}
+		return p.findLostNumber(heldBatches)
+	}
+	require.Zero(t, findLostNumber(rows))
+	require.EqualValues(t, 1, findLostNumber(rows.Update([]consortium.Participant{rotated})))
+}
