@@ -192,7 +192,7 @@ func (s *settings) cloneLedger(
 	options := s.getCopyOptions()
 	if private := s.Archives[storage.PrivateChain]; private != nil && s.repairsChains {
 		rebuilding := &rebuildingArchive{
-			Archive: private, settings: s, directory: filepath.Join(directory, "rebuilt"), restoreContext: ctx,
+			Archive: private, settings: s, directory: directory + "-rebuilt", restoreContext: ctx,
 		}
 		options.Archives[storage.PrivateChain] = rebuilding
 		defer func() { err = errors.Join(err, rebuilding.removeRebuiltLedger()) }()
@@ -211,6 +211,17 @@ func (s *settings) cloneLedger(
 	}
 	if len(listed.DamagedSegmentDigests) > 0 {
 		options.OnSegmentDamage = reportDamage
+	}
+	if len(listed.DamagedSegmentDigests) > 0 && s.repairsChains && s.Archives[storage.PrivateChain] != nil {
+		// A copy accepts a listed segment as it is, so the first attempt requires its repair.
+		strict := options
+		strict.DamagedSegmentDigests, strict.OnSegmentDamage, strict.OnLostSegment = nil, nil, nil
+		if s.cloneWithRepairs(ctx, source, directory, strict) == nil {
+			return false, nil
+		}
+		if err := s.FS.RemoveAll(directory); err != nil {
+			return false, err
+		}
 	}
 	if !storage.IsDiscarded(s.FS, source) {
 		return false, s.cloneWithRepairs(ctx, source, directory, options)

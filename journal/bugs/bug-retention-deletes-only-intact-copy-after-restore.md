@@ -12,7 +12,8 @@ missing segment only within the current timeline.
 or uploads the segment if the ledger has none of it. Pruning keeps each timeline of the same ledger that starts before a missing segment.
 A tester then found that a backup's active segment was not repaired from its sealed copy, which has another root. The restore now looks that up by its number
 (`TestRestoreRepairsTheActiveSegmentOfABackupFromItsSealedCopy`). Another found that the replay ended with the 3 s of the lookup that had started it
-(`TestRebuildOfALostSegmentOutlastsTheTimeoutOfItsLookup`).
+(`TestRebuildOfALostSegmentOutlastsTheTimeoutOfItsLookup`), and that a segment which `backup.json` lists as damaged was accepted without an attempt
+(`TestRestoreRebuildsASegmentThatItsBackupListsAsDamaged`). If that attempt fails for any segment, the restore keeps all listed ones as they are.
 
 **Cost.** That restore needs the space of a second ledger. If a segment stays missing, those timelines stay too.
 

@@ -132,3 +132,29 @@ func TestRebuildOfALostSegmentOutlastsTheTimeoutOfItsLookup(t *testing.T) {
 	c.startAndWaitUntilVoting(member)
 	c.requireBookings(c.connect(company.Profile), bookingCount)
 }
+
+func TestRestoreRebuildsASegmentThatItsBackupListsAsDamaged(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 3000
+	archiveDirectory := createArchiveDirectory(t)
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useArchive(archiveDirectory))
+	company, backup := c.Companies[0], filepath.Join(t.TempDir(), "backup")
+	member := company.Nodes[0]
+	c.waitForUpload()
+	c.putBookings(company, 0, bookingCount)
+	c.waitForUpload()
+	require.NoError(t, c.Stop(c.newContext(), member))
+	archived, err := filepath.Glob(filepath.Join(archiveDirectory, "*", company.Name, "private", "*"))
+	require.NoError(t, err)
+	for _, path := range archived {
+		require.NoError(t, os.Remove(path))
+	}
+	flipBit(t, listPrivateSegments(t, member)[1])
+	c.startAndWaitUntilVoting(member)
+	require.Len(t, c.createBackup(company, backup).DamagedSegmentDigests, 1)
+	require.NoError(t, c.Wipe(c.newContext(), member))
+
+	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", member.ConfigFile, "--from", backup)
+	c.startAndWaitUntilVoting(member)
+	c.requireBookings(c.connect(company.Profile), bookingCount)
+}
