@@ -4,6 +4,6 @@
 
 **Cause.** The checks for [contradicting times](bug-import-two-time-qualifiers-contradict.md), ports and carriers also applied to a cancellation, which repeats the segments of its original.
 
-**Fix.** A cancellation shares no value, so it skips them. Its time is read as its original's was.
+**Fix.** A cancellation shares no value, so it skips them. Under the identity `event` its two times must still agree, since they select the move: a tester's cancellation retracted another one.
 
-**Test.** `TestCancellationCanRepeatTheContradictionsOfItsOriginal`.
+**Test.** `TestCancellationCanRepeatTheContradictionsOfItsOriginal`, `TestCancellationThatItsTimeIdentifiesNeedsOneTime`.

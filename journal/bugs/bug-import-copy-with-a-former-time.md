@@ -11,4 +11,4 @@ accepted request. After a restore, the terminal's own repeated reissue was recor
 
 **A regression.** A second tester gave a discharge the time of the next call by mistake, and corrected it back. That call's row then adopted the old entry, and was skipped.
 A former time, also the first, now leads to an adoption only if no other move lies between it and the present one. Otherwise the row is held as `conflict`
-(`TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake`).
+(`TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake`). That hold at first missed another company's transfers (`TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder`).

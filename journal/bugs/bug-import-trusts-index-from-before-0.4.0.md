@@ -22,7 +22,7 @@ An index with such an ID is now refused, and a page from before 0.4.0 loses that
 corrects the movement to which it is bound (`TestForgedIndexThatRelease040HasRewrittenCorrectsNothing`). Comparing it with its move record was not built, since
 the same token could write that record.
 
-**Cost.** An operation for an earlier import's fact reads that fact's record once. A move whose records a user has deleted is held. A decision that 0.4.0 stored
+**Cost.** An operation for an earlier import's fact reads that fact's record once, so it needs the archive if that holds the record. A move whose records a user has deleted is held. A decision that 0.4.0 stored
 about a move of 0.3.0 must be repeated if its operation is still unsent. What an import of 0.4.0 has already done with such a record stays, also a source that it has extended.
 
 **Tests.** `TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing`, `TestRecordsFromBeforeRelease040CauseNoOperation`, `TestSourceFromBeforeRelease040IsRefused`,

@@ -7,4 +7,4 @@
 **Fix.** It passes the deletions if the company has registered the container, or had its prefix in an epoch since the oldest deleted row. Our first version checked one epoch, although an annulment or a reversal deletes rows of many. Passing all deletions would have sent every company's releases to each webhook.
 A participant that had the prefix only within an epoch learns of its loss from the container's upsert, as before.
 
-**Test.** `TestFormerOwnerGetsTheDeletionsOfItsRows`.
+**Test.** `TestFormerOwnerGetsTheDeletionsOfItsRows`, and `TestFormerRegistrantGetsARetractionThatPrecedesTheAnnulment` for a reader that lags.

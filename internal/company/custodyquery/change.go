@@ -144,13 +144,18 @@ func (s *Source) isFormerOwner(
 	if hadPrefix, err := s.hadPrefixSinceSubject(company, container, entry); err != nil || hadPrefix {
 		return hadPrefix, err
 	}
-	// Only holds and remarks outlast an annulment, so the withdrawal of a move needs no search for earlier registrations.
+	// Only holds and remarks outlast an annulment, so a move's registrant is the present one unless an annulment follows.
 	if action := entry.Output.Action; action != custody.ActionAnnulled && action != custody.ActionReleased {
 		subject, err := s.GetEntry(container.Number, entry.Output.Reference)
-		if err != nil {
+		isAnnulledSince := false
+		_, searchErr := s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
+			isAnnulledSince = change.Index > entry.Index && change.Output.Action == custody.ActionAnnulled
+			return isAnnulledSince || change.Index <= entry.Index
+		})
+		if err = cmp.Or(err, searchErr); err != nil {
 			return false, err
 		}
-		if subject.Output.Action != custody.ActionRemarked {
+		if subject.Output.Action != custody.ActionRemarked && !isAnnulledSince {
 			registrant, err := s.FindRegistrant(s.state, container)
 			return registrant == company, err
 		}

@@ -78,3 +78,23 @@ func TestFormerOwnerGetsTheDeletionsOfItsRows(t *testing.T) {
 		return entry.Change.Key == movement.Position && entry.Change.Deleted
 	}))
 }
+
+func TestFormerRegistrantGetsARetractionThatPrecedesTheAnnulment(t *testing.T) {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	newClient := func(index int) *client.Client { return clustertest.NewClient(t, started.Companies[index]) }
+	carrier, port, fields := newClient(0), newClient(2), &client.Custody{Container: clustertest.FormatContainerNumber(1)}
+	clustertest.Commit(t, carrier, client.Register(fields))
+	movement := clustertest.Commit(t, carrier, client.Movement(fields))
+	retraction := &client.Custody{Container: fields.Container, Reference: movement.Position}
+	clustertest.Commit(t, carrier, client.Retract(retraction))
+	for _, voter := range []*client.Client{newClient(1), newClient(3), port} {
+		clustertest.Commit(t, voter, client.Annul(fields))
+	}
+	clustertest.Commit(t, port, client.Register(fields))
+	page, err := port.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{
+		View: nerovav1.View_EVENTS, Owner: "carrier1", Action: []string{"retracted"}, Linearizable: true,
+	})
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+	require.Equal(t, movement.Position, page.Entries[0].Change.Key)
+}

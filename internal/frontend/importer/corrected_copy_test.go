@@ -89,3 +89,17 @@ func TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	clustertest.Commit(t, m.rival, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
+	m.runTripAtPort(t, "a discharge lies between the two times", func(r *trip) {
+		load := formatInterchange(1, "46+L1+9", "100800", "NAD+CF+CARRIER1")
+		r.importAll(load, formatInterchange(2, "46+L1+4", "020800", "NAD+CF+CARRIER1"))
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		discharge := &client.Custody{To: "carrier2", EventType: "DISC", EventTime: "2026-07-05T08:00Z"}
+		r.commit(r.carrier, client.Handoff, discharge)
+		r.requireImport(r.carrier, load, "WAITING conflict")
+		require.Equal(r.t, "carrier2", r.getContainer().Holder)
+	})
+}

@@ -21,11 +21,11 @@ var (
 		`(?i)(^|[^a-z])((in|out)?gate|truck|haul|driver|plate|discharg|vessel|voyage|move|event|date|time)`)
 	// truckerHeaderPattern matches the header of a column that names who brings a container, as well as who takes it.
 	truckerHeaderPattern = regexp.MustCompile(`(?i)truck|haul|driver|plate|transport`)
-	// yearOrClockPattern matches a day and a month before four digits that can be a time of day. Its group is the hour.
+	// yearOrClockPattern matches a day and a month before four digits that can be a time of day, which are its group.
 	yearOrClockPattern = regexp.MustCompile(
-		`(?i)^(?:[a-z]+,? +)?(?:\d\d?[ ./-]*[a-z]{3,9}|[a-z]{3,9}[ ./-]*\d\d?),? +([01]\d|2[0-3])[0-5]\d$`)
-	// newYearPattern matches 1 January, the day of the placeholders for a missing date, such as "Jan 1 1900".
-	newYearPattern = regexp.MustCompile(`(?i)\b(0?1[ ./-]*jan|jan[a-z]*[ ./-]*0?1\b)`)
+		`(?i)^(?:[a-z]+,? +)?(?:\d\d?[ ./-]*[a-z]{3,9}|[a-z]{3,9}[ ./-]*\d\d?)[ ,./-]+((?:[01]\d|2[0-3])[0-5]\d)$`)
+	// yearPattern matches this century's years, and those that spreadsheets and databases give to a missing date.
+	yearPattern = regexp.MustCompile(`^(20..|000[01]|0100|1601|1753|1800|190[014])$`)
 )
 
 // csvParser converts the records of one table.
@@ -252,12 +252,11 @@ func (p *csvParser) getTimeText(cells []string) string {
 	return strings.TrimSpace(midnightPattern.ReplaceAllString(date, "") + " " + timeOfDay)
 }
 
-// findYearlessLine returns the first line with a time such as "5 Jan 1405", or 0. Only an hour of 20 can begin a year.
+// findYearlessLine returns the first line with a time such as "5 Jan 1405", or 0.
 func (p *csvParser) findYearlessLine() int {
 	for _, row := range p.rows {
-		text := p.getTimeText(row.cells)
-		match := yearOrClockPattern.FindStringSubmatch(text)
-		if match != nil && match[1] != "20" && !newYearPattern.MatchString(text) {
+		match := yearOrClockPattern.FindStringSubmatch(p.getTimeText(row.cells))
+		if match != nil && (!yearPattern.MatchString(match[1]) || p.getCell(row.cells, fieldTimeOfDay) != "") {
 			return row.line
 		}
 	}

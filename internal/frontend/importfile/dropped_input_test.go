@@ -170,7 +170,7 @@ func TestTimeOfDayInPlaceOfTheYearIsNoYear(t *testing.T) {
 	}
 	for first, second := range map[string]string{
 		"5 Jan 2015": "11 Jan 1405", "Jan 5 2015": "Jan 16 0030", "05-JAN 2015": "05-JAN 1930",
-		"Tue 5 January 2015": "Tue 5 January 2130",
+		"Tue 5 January 2015": "Tue 5 January 2130", "1 Jan 2015": "1 Jan 1405", "05-JAN-2015": "05-JAN-1405",
 	} {
 		for _, row := range parseTimes(first, second) {
 			require.Contains(t, row.Error, "no year, as in line 3", first)
@@ -180,6 +180,20 @@ func TestTimeOfDayInPlaceOfTheYearIsNoYear(t *testing.T) {
 		"6 Jan 2015", "6 Jan 2015 1405", "6 Jan 1999", "16 Jan 15 1405", "06-Jan-1900", "Jan  1 1900", "01 Jan 0001",
 	} {
 		require.Equal(t, "2015-01-05T00:00:00Z", parseTimes("5 Jan 2015", second)[0].Shared.EventTime, second)
+	}
+}
+
+func TestColumnOfTimesOfDayGivesNoYear(t *testing.T) {
+	request := &options{Timezone: "UTC", Column: []string{"time_of_day=Time"}}
+	row := parseText(t, "container,event_type,event_time,Time\nNRVU0000002,GTIN,5 Jan,2015", request).Rows[0]
+	require.Contains(t, row.Error, "no year")
+}
+
+func TestCancellationThatItsTimeIdentifiesNeedsOneTime(t *testing.T) {
+	const text = "UNH+1+CODECO'BGM+36+G1+1'EQD+CN+CSQU3054383'DTM+7:202607011400:203'DTM+203:202607011500:203'UNT+6+1'"
+	for identity, isValid := range map[string]bool{"document": true, "event": false} {
+		row := parseText(t, text, &options{Timezone: "UTC", Identity: identity}).Rows[0]
+		require.Equal(t, isValid, row.Error == "", identity)
 	}
 }
 

@@ -367,7 +367,10 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	err = cmp.Or(normalizeContainer(shared), err, equipment.checkSingleValues(singleValueSources...))
 	// A cancellation shares no value, and can repeat the contradictions of an original that release 0.4.0 has recorded.
 	if header.function != FunctionCancellation {
-		err = cmp.Or(err, location.err, checkFallbacks(header.eventType, defaults, &values), p.checkTimesAgree(timeValues))
+		err = cmp.Or(err, location.err, checkFallbacks(header.eventType, defaults, &values))
+	}
+	if header.function != FunctionCancellation || p.source.Identity == "event" { // There the time selects the move.
+		err = cmp.Or(err, p.checkTimesAgree(timeValues))
 	}
 	setError(row, err)
 	return row, nil

@@ -61,6 +61,8 @@ func (t *task) checkSimilarEntries() {
 			return false
 		case record.Event.Type != t.event.Type:
 			return t.mayBeUntypedVersionOf(record)
+		case t.isSeparatedFrom(record) && (t.isSameMove(record) || t.isCopyOf(record)):
+			return true // Nothing else has prevented its adoption.
 		case !isStanding(record) && !isMovement && t.isReportOfOtherCompany(record):
 			return (record.State == custody.StateReversed || isRefused(record)) && t.isCarrierOf(record)
 		case t.isOwn(record) || (isStanding(record) && giver == t.Company):
