@@ -9,6 +9,7 @@ accepted request. After a restore, the terminal's own repeated reissue was recor
 
 **Test.** `TestCopyWithAnyTimeOfAnArrivalDoesNotTakeTheContainer`.
 
-**A regression.** A second tester gave a discharge the time of the next call by mistake, and corrected it back. That call's row then adopted the old entry, and was skipped.
-A former time, also the first, now leads to an adoption only if no other move lies between it and the present one. Otherwise the row is held as `conflict`
-(`TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake`). That hold at first missed another company's transfers (`TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder`).
+**Regressions.** Adopting by all those times was wrong. Testers gave a move the time of the next trip by mistake and corrected it back, and that trip's row was then skipped, or corrected the old entry.
+Excluding entries with another move in between missed moves in the row's own file, other companies' transfers, and cancellations. So an intermediate or proposed time now never adopts: it holds the row, or its
+cancellation, as `conflict`. The first time adopts, as in 0.4.0, unless a move lies between it and the present one. Any time adopts an entry that an import has sent in the lost period of a restore.
+The tests are `TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake`, `TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder` and `TestDoubtfulMatchesAreHeldUntilADecision`.

@@ -14,7 +14,7 @@ func TestCopyWithAnyTimeOfAnArrivalDoesNotTakeTheContainer(t *testing.T) {
 	m := startMembers(t, consortium.LatestRuleVersion)
 	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
 	for minute, expected := range map[string]string{
-		"40": "SKIPPED superseded", "37": "SKIPPED superseded", "34": "SKIPPED", "31": "WAITING ledger_changed",
+		"40": "SKIPPED superseded", "37": "WAITING conflict", "34": "SKIPPED", "31": "WAITING conflict",
 	} {
 		m.runTrip(t, "the copy has the minute "+minute, func(r *trip) {
 			r.requireImport(r.port, formatInterchange(1, "34+G1+9", "020840"), "WAITING")
@@ -101,5 +101,39 @@ func TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder(t *testing.
 		r.commit(r.carrier, client.Handoff, discharge)
 		r.requireImport(r.carrier, load, "WAITING conflict")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
+	})
+}
+
+// commitMisdatedGateOut records a gate-out of 2 July that was first dated 20 July, and returns its position.
+func (r *trip) commitMisdatedGateOut() (position string) {
+	r.commit(r.port, client.Movement, &client.Custody{EventType: "GTOT", EventTime: "2026-07-20T08:00:00Z"})
+	position = r.getContainer().Position
+	r.commit(r.port, client.Correct, &client.Custody{Reference: position, EventTime: "2026-07-02T08:00:00Z"})
+	return position
+}
+
+func TestDoubtfulMatchesAreHeldUntilADecision(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	const gateIn = "GTIN,2026-07-05 08:00,1"
+	formatMessage := func(issueMinute int, function string) string {
+		return formatInterchange(issueMinute, "36+G1+"+function, "200800")
+	}
+	m.runTripAtPort(t, "the move between the two times is in the same file", func(r *trip) {
+		r.commitMisdatedGateOut()
+		r.requireImport(r.port, formatMovements(gateIn, "GTOT,2026-07-20 08:00,7"), "COMMITTED, WAITING conflict")
+	})
+	m.runTripAtPort(t, "a cancellation", func(r *trip) {
+		position := r.commitMisdatedGateOut()
+		r.importAll(formatMovements(gateIn), formatMessage(1, "9"))
+		r.requireImport(r.port, formatMessage(2, "1"), "WAITING conflict")
+		r.commit(r.port, client.Retract, &client.Custody{Reference: position})
+		r.requireWaitingRun("SKIPPED")
+	})
+	m.runTripAtPort(t, "the reissue of a move that was decided to be new", func(r *trip) {
+		r.commitMisdatedGateOut()
+		r.importAll(formatMovements(gateIn), formatMessage(1, "9"))
+		r.requireDecision(r.port, formatMessage(1, "9"), &options{NewMove: true}, "COMMITTED")
+		r.requireImport(r.port, formatMessage(2, "1"), "COMMITTED")
+		r.requireImport(r.port, formatMessage(3, "9"), "COMMITTED")
 	})
 }

@@ -147,6 +147,15 @@ func listAnswerCases() []restoreCase {
 			importVersions(r, versions...)
 			require.Equal(r.t, position, r.getContainer().Position)
 		}},
+		{name: "a misdated gate-out is cancelled after the restore", lost: func(r *trip) {
+			r.importAll(formatInterchange(1, "36+G1+9", "200800"))
+			r.commit(r.port, client.Correct,
+				&client.Custody{Reference: r.getContainer().Position, EventTime: "2026-07-02T08:00:00Z"})
+			r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN", EventTime: "2026-07-05T08:00:00Z"})
+		}, repeat: func(r *trip) {
+			r.requireImport(r.port, formatInterchange(1, "36+G1+9", "200800"), "SKIPPED superseded")
+			r.requireImport(r.port, formatInterchange(2, "36+G1+1", "200800"), "WAITING unordered")
+		}},
 		newStepCase("a reversal was declined", formatLoads("9", "1"), func(r *trip, files []string) {
 			r.importAll(files...)
 			r.answerCorrection(r.carrier, client.DeclineCorrection)

@@ -102,33 +102,44 @@ func (t *task) findAdoptableRecord() *custody.Record {
 	}
 	record := t.findRecord(func(record *custody.Record) bool {
 		return isStanding(record) && t.isSameMove(record) && (t.isOwn(record) || !t.IsCancelled) &&
-			!t.hasUnknownOperatorOtherThan(t.owners[record.Index]) && !t.isSeparatedFrom(record)
+			!t.hasUnknownOperatorOtherThan(t.owners[record.Index]) && !t.hasOnlyDoubtfulTime(record)
 	})
 	if record == nil && !t.IsCancelled {
 		record = t.findRecord(func(record *custody.Record) bool {
-			return isStanding(record) && t.isCopyOf(record) && !t.isSeparatedFrom(record)
+			return isStanding(record) && t.isCopyOf(record) && !t.hasOnlyDoubtfulTime(record)
 		})
 	}
 	if record == nil && t.record == nil {
 		record = cmp.Or(t.findRecordWithoutFact(), t.findRecord(func(record *custody.Record) bool {
-			return t.owners[record.Index] == nil && t.isOwn(record) && t.isSameMove(record) && !t.isSeparatedFrom(record)
+			return t.owners[record.Index] == nil && t.isOwn(record) && t.isSameMove(record) &&
+				!t.hasOnlyDoubtfulTime(record)
 		}))
 	}
 	return record
 }
 
-// isSeparatedFrom reports whether record stands with none of the move's times, and another move lies between the two.
-// The move's time can then have been a mistake in record, and belong to another trip.
-func (t *task) isSeparatedFrom(record *custody.Record) bool {
+// hasOnlyDoubtfulTime reports whether record stands, and the move's time can have been a mistake in it and belong to
+// another trip. That is so unless it is the present time, or the first one with no other move between those two.
+func (t *task) hasOnlyDoubtfulTime(record *custody.Record) bool {
+	isOwnTime := func(stated custody.EventTime) bool {
+		return slices.ContainsFunc(t.Times, func(own custody.EventTime) bool { return resolver.IsSameReading(own, stated) })
+	}
 	present := record.Event.Time
-	if !isStanding(record) || t.Time.IsZero() ||
-		slices.ContainsFunc(t.Times, func(own custody.EventTime) bool { return resolver.IsSameReading(own, present) }) {
+	if !isStanding(record) || isOwnTime(present) {
 		return false
 	}
-	start, end := min(present.UnixMilli, t.Time.UnixMilli), max(present.UnixMilli, t.Time.UnixMilli)
-	return t.FindNewest(func(next *custody.Record) bool {
-		return next.IsEffective && isMove(next) && start < next.Event.Time.UnixMilli && next.Event.Time.UnixMilli < end
-	}) != nil
+	first := resolver.ParseTime(t.ListVersions(record)[0].EventTime)
+	isBetween := func(other custody.EventTime) bool {
+		return min(present.UnixMilli, first.UnixMilli) < other.UnixMilli &&
+			other.UnixMilli < max(present.UnixMilli, first.UnixMilli)
+	}
+	return !isOwnTime(first) ||
+		slices.ContainsFunc(t.tasks, func(other *task) bool {
+			return other != t && !other.IsCancelled && isBetween(other.Time)
+		}) ||
+		t.FindNewest(func(next *custody.Record) bool {
+			return next.IsEffective && isMove(next) && isBetween(next.Event.Time)
+		}) != nil
 }
 
 // hasUnknownOperatorOtherThan reports whether the move is a load whose operator is no known member, and differs from

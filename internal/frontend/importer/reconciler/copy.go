@@ -61,8 +61,8 @@ func (t *task) checkSimilarEntries() {
 			return false
 		case record.Event.Type != t.event.Type:
 			return t.mayBeUntypedVersionOf(record)
-		case t.isSeparatedFrom(record) && (t.isSameMove(record) || t.isCopyOf(record)):
-			return true // Nothing else has prevented its adoption.
+		case t.isDoubtfulMatch(record):
+			return true
 		case !isStanding(record) && !isMovement && t.isReportOfOtherCompany(record):
 			return (record.State == custody.StateReversed || isRefused(record)) && t.isCarrierOf(record)
 		case t.isOwn(record) || (isStanding(record) && giver == t.Company):
@@ -81,6 +81,21 @@ func (t *task) checkSimilarEntries() {
 		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s of %s has the row's clock time and no "+
 			"other event type; if the row is another move, run %s, or else use --discard", t.formatPosition(similar.Index),
 			similar.Origin, resolver.FormatCommand(t.Creator, "--new-move"))
+	}
+}
+
+// isDoubtfulMatch reports whether only hasOnlyDoubtfulTime prevents the adoption of record.
+func (t *task) isDoubtfulMatch(record *custody.Record) bool {
+	return t.owners[record.Index] == nil && (t.isSameMove(record) || t.isCopyOf(record)) && t.hasOnlyDoubtfulTime(record)
+}
+
+// checkDoubtfulCancellation holds the cancellation of a move without an entry if the company may have that entry.
+func (t *task) checkDoubtfulCancellation() {
+	record := t.findRecord(func(record *custody.Record) bool { return t.isOwn(record) && t.isDoubtfulMatch(record) })
+	if record != nil && !t.isForced() && !t.IsNewMove && !t.Latest.Decision.IsDiscarded {
+		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s has had the cancelled move's time; "+
+			"retract or reverse it, or if it is another move, run %s", t.formatPosition(record.Index),
+			resolver.FormatCommand(t.Latest, "--apply"))
 	}
 }
 

@@ -40,6 +40,7 @@ func (t *task) planWithdrawal() {
 		t.checkReceiver()
 	case t.IsCancelled && t.record == nil:
 		t.result = NewResult(StatusSkipped, "", "the ledger does not have the cancelled move")
+		t.checkDoubtfulCancellation()
 	case t.IsCancelled:
 		t.anchor.Binding.IsWithdrawn, t.anchor.Binding.ApplySequence = true, t.ApplySequence
 		position := t.formatPosition(t.record.Index)

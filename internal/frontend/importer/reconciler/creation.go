@@ -116,7 +116,7 @@ func (t *task) checkIdentity() {
 	switch {
 	case t.record != nil && t.anchor.Binding.IsWithdrawn && t.holdForDetachedAmendment((*resolver.Fact).IsCancellation):
 	case t.record != nil && (t.CreationHold == nil || t.CreationHold.Original != nil || isStanding(t.record)):
-		if !isStanding(t.record) { // The row can be the copy of a reissue that has an entry of its own.
+		if !isStanding(t.record) && !t.IsNewMove { // The row can be the copy of a reissue with an entry of its own.
 			t.checkSimilarEntries()
 		}
 	case t.CreationHold != nil && !slices.ContainsFunc(t.tasks, isOriginal):

@@ -54,7 +54,8 @@ func (t *task) findLostRecord() (found *custody.Record) {
 		return nil
 	}
 	for _, record := range t.listRecords() {
-		if t.owners[record.Index] == nil && t.isSameMove(record) && t.mayLackFact(record) && !t.isSeparatedFrom(record) &&
+		if t.owners[record.Index] == nil && t.isSameMove(record) && t.mayLackFact(record) &&
+			(t.mayBeSentByLostImport(record) || !t.hasOnlyDoubtfulTime(record)) &&
 			(isStanding(record) || (isWithdrawnOrRefused(record) && !t.isForced())) &&
 			(found == nil || (t.canHaveCaused(record) && !t.canHaveCaused(found))) {
 			found = record
