@@ -1,12 +1,16 @@
 package agent
 
 import (
+	"crypto/ed25519"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consensus/global/pbft"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -35,4 +39,21 @@ func TestHeldBatchIsExaminedAgainOnceTheParticipantKnowsItsKey(t *testing.T) {
 	}
 	require.Zero(t, findLostNumber(rows))
 	require.EqualValues(t, 1, findLostNumber(rows.Update([]consortium.Participant{rotated})))
+}
+
+func TestParticipantPassesNoRollbackCheckWithoutItsKey(t *testing.T) {
+	genesis := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
+	rows := consortiumtest.NewParticipants(genesis.Config, 1)
+	core := NewCore(Options{
+		ID: genesis.ID, Company: "participant1", Engines: []global.Factory{pbft.Factory},
+		GetKeys: func(*consortium.Config) []ed25519.PrivateKey { return nil }, GetCheckedSlot: func() uint64 { return 0 },
+	})
+	e, err := newEpoch(core, agentlog.Snapshot{Config: genesis.Config.WithParticipants(rows), Participants: rows})
+	require.NoError(t, err)
+	for _, voter := range e.group.others {
+		voter.report.isKnown = true
+	}
+	require.False(t, core.rollbackCheck.isPassed(0, e))
+	core.missingKey = nil
+	require.True(t, core.rollbackCheck.isPassed(0, e))
 }

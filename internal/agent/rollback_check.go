@@ -137,8 +137,9 @@ func (c *rollbackCheck) isPassed(now time.Duration, e *epoch) bool {
 	if e.participant != nil {
 		requiredCount++
 	}
-	// A participant that will restart cannot examine heldBatches yet.
-	if len(slots) < requiredCount || c.hasLostBatch || e.participant != nil && e.participant.willRestart() {
+	// A participant examines heldBatches only with its current row and key.
+	hasUnexaminedBatches := e.participant != nil && (e.participant.willRestart() || e.missingKey != nil)
+	if len(slots) < requiredCount || c.hasLostBatch || hasUnexaminedBatches {
 		return false
 	}
 	c.timeoutAt = min(c.timeoutAt, now+allMembersTimeout)

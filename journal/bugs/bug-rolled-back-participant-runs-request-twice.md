@@ -10,6 +10,7 @@
 One valid signature of a batch that the log lacks stops the node, and a liar cannot forge one. A relay of 0.4.0 ignores the query, so nothing waits for it.
 
 An independent model that tested this fix reverted the participant to before a key rotation. It discarded the answers, which its old key did not verify. It now examines them again after each change of its row.
+If the new key was missing too, the check passed without an examination. It now waits for that key (`agent.TestParticipantPassesNoRollbackCheckWithoutItsKey`).
 
 **Rejected.** One batch in flight after a restart needs no protocol. But the retry can commit in that batch, and a lost later one then follows it.
 
