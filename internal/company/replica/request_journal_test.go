@@ -101,6 +101,11 @@ func startJournalCopy(t *testing.T) *harness {
 	return h
 }
 
+func TestUnfinishedCopyProvesNoRebuildComplete(t *testing.T) {
+	t.Parallel()
+	require.ErrorIs(t, startJournalCopy(t).rebuildAlone("n"), replica.ErrRowsLost)
+}
+
 func TestLaterLogEntriesCopyTheRemainingIDs(t *testing.T) {
 	t.Parallel()
 	h := startJournalCopy(t)
