@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
@@ -179,13 +178,40 @@ func (s *Source) hadPrefixSinceSubject(
 	}
 	progress := s.Query.GetProgress()
 	for epoch := progress.GetEpoch(startIndex); epoch <= progress.GetEpoch(entry.Index) && err == nil; epoch++ {
-		var config *consortium.Config
-		config, err = s.Query.GetEpochConfig(epoch)
-		if err == nil && custody.FindPrefixOwner(config, container.Number) == company {
+		var prefixes []string
+		prefixes, err = s.listPrefixes(companyEpoch{company, epoch})
+		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(container.Number, prefix) }) {
 			return true, nil
 		}
 	}
 	return false, err
+}
+
+type companyEpoch struct {
+	company string
+	epoch   uint64
+}
+
+// listPrefixes caches its results, because each earlier epoch's configuration must be read and parsed.
+func (s *Source) listPrefixes(key companyEpoch) ([]string, error) {
+	prefixes, isCached := s.prefixes[key]
+	if isCached {
+		return prefixes, nil
+	}
+	config, err := s.Query.GetEpochConfig(key.epoch)
+	if err != nil {
+		return nil, err
+	}
+	for prefix, owner := range custody.ListPrefixOwners(config) {
+		if owner == key.company {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	if s.prefixes == nil {
+		s.prefixes = map[companyEpoch][]string{}
+	}
+	s.prefixes[key] = prefixes
+	return prefixes, nil
 }
 
 // hasSelectedAction reports whether filter.Actions has the action of entry, or that of the entry which it discloses to

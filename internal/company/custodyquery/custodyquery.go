@@ -32,6 +32,8 @@ type Source struct {
 	isRetried func(error) bool
 	// scannedBytes counts the reads since BeginScan.
 	scannedBytes int
+	// prefixes has the results of listPrefixes.
+	prefixes map[companyEpoch][]string
 	// viewStartTime is zero unless the source serves a client's read.
 	viewStartTime time.Time
 }
