@@ -150,6 +150,9 @@ another. Without a seal or a numbered cell, the ledger and the file hold the sam
 from a recent one only in its time. That passed this test, and rejected the true next voyages in `TestRepeatedImportsMoveNothingTwice`.
 Every shuttle would need a new `--batch` for each file, which turns the check off again.
 
+**Issue times without a zone hide the repeated hour** (`TestChangesOfTheRepeatedHourAreNotMisorderedWithoutAZone`). Two changes are issued at 02:50 and 02:10, and their event times have one offset.
+The sender's clocks go back between them in one run. In another its zone has no such hour, and the second file is merely late. The files are equal, and only `--timezone` tells the runs apart.
+
 **A second cancellation can equal the first** (`TestSecondCancellationWithTheBytesOfTheFirstRuns`). After a reissue in the same minute, its bytes are those
 of a repeated file, so no rule is right for both. 0.2.0 runs it, and therefore also a repetition. We skip it. Of 20,512 histories of up to five messages
 in order, with and without equal issue times, 0.2.0 ends right in 45 in which we do not. 44 have two equal messages, and one goes on after a rejection.

@@ -13,3 +13,5 @@ accepted request. After a restore, the terminal's own repeated reissue was recor
 Excluding entries with another move in between missed moves in the row's own file, other companies' transfers, and cancellations. So an intermediate or proposed time now never adopts: it holds the row, or its
 cancellation, as `conflict`. The first time adopts, as in 0.4.0, unless a move lies between it and the present one. Any time adopts an entry that an import has sent in the lost period of a restore.
 The tests are `TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake`, `TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder` and `TestDoubtfulMatchesAreHeldUntilADecision`.
+
+**Open.** An undated move does not count as lying between the two times (`TestRowAdoptsNoEarlierTripAcrossAnUndatedMove`). Counting one that committed after the entry was not attempted.

@@ -1,0 +1,35 @@
+package importer_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+func TestRowAdoptsNoEarlierTripAcrossAnUndatedMove(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "an undated gate-in", func(r *trip) {
+		r.commitMisdatedGateOut()
+		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN"})
+		result := r.predictRow(r.port, formatMovements("GTOT,2026-07-20 08:00,"))
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.NotEqual(t, "SKIPPED", result.Status) })
+	})
+}
+
+// The sender's clocks go back between the two changes, which are issued at 02:50 and 02:10.
+func TestChangesOfTheRepeatedHourAreNotMisorderedWithoutAZone(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "one offset", func(r *trip) {
+		for index, issueTime := range []string{"0100", "0250", "0210"} {
+			text := formatGateOut(0, []string{"9", "4", "4"}[index], "SEL+"+issueTime)
+			importText(r.t, r.port, strings.NewReplacer("#", r.number, ":203", "?+02:303", "260801:1000",
+				"261025:"+issueTime).Replace(text), &options{})
+		}
+		isHeld, gateOuts := len(r.listWaitingRows(true)) > 0, r.listGateOuts()
+		require.Len(r.t, gateOuts, 1)
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.True(t, isHeld || gateOuts[0] == "08[0210]") })
+	})
+}
