@@ -80,12 +80,12 @@ func (s *companyStatus) listTargets(removedName string) []nodeAnswer {
 }
 
 // selectCheckingTargets returns those of targets whose release checks the remaining ledgers before a removal. It
-// returns none if the node removedName could ask only nodes of an earlier release.
-func selectCheckingTargets(targets []nodeAnswer, removedName string) []nodeAnswer {
+// returns none if all memberCount members are targets, and only the node removedName has such a release.
+func selectCheckingTargets(targets []nodeAnswer, removedName string, memberCount int) []nodeAnswer {
 	checking := slices.DeleteFunc(slices.Clone(targets), func(target nodeAnswer) bool {
 		return semver.Compare(semver.MajorMinor(target.status.GetRelease()), "v0.5") < 0
 	})
-	if len(checking) == 1 && len(targets) > 1 && checking[0].node.Name == removedName {
+	if len(checking) == 1 && memberCount > 1 && len(targets) == memberCount && checking[0].node.Name == removedName {
 		return nil
 	}
 	return checking
@@ -180,10 +180,10 @@ func (s *companyStatus) removeNode(
 ) error {
 	request := &nerovav1.RemoveNodeRequest{Name: name, AcceptLostSegments: acceptsLostSegments}
 	targets := s.listTargets(name)
-	if checking := selectCheckingTargets(targets, name); len(checking) > 0 {
+	if checking := selectCheckingTargets(targets, name, len(s.best.status.GetMembers())); len(checking) > 0 {
 		targets = checking
 	} else if !acceptsLostSegments {
-		fmt.Fprintf(progressOutput, "No remaining node runs release 0.5.0 or later, so none checks the ledgers. "+
+		fmt.Fprintf(progressOutput, "No reachable remaining node runs 0.5.0 or later, so none checks the ledgers. "+
 			"Keep the data directory of %s.\n", name)
 	}
 	return changeMembership(targets, func(target client.Node) error {

@@ -43,6 +43,7 @@ func TestRemovalIsSentOnlyToNodesThatCheckTheLedgers(t *testing.T) {
 		targets = append(targets,
 			nodeAnswer{node: client.Node{Name: version}, status: &nerovav1.NodeStatus{Release: version}})
 	}
-	require.Equal(t, targets[2:], selectCheckingTargets(targets, "v0.10.0"))
-	require.Empty(t, selectCheckingTargets(targets[:3], release.GetVersion()))
+	require.Equal(t, targets[2:], selectCheckingTargets(targets, "v0.10.0", 4))
+	require.Empty(t, selectCheckingTargets(targets[:3], release.GetVersion(), 3))
+	require.Equal(t, targets[2:3], selectCheckingTargets(targets[:3], release.GetVersion(), 4), "a member is down")
 }
