@@ -213,10 +213,10 @@ func (s *settings) cloneLedger(
 		options.OnSegmentDamage = reportDamage
 	}
 	if len(listed.DamagedSegmentDigests) > 0 && s.repairsChains && s.Archives[storage.PrivateChain] != nil {
-		// A copy accepts a listed segment as it is, so the first attempt requires its repair.
-		strict := options
-		strict.DamagedSegmentDigests, strict.OnSegmentDamage, strict.OnLostSegment = nil, nil, nil
-		if s.cloneWithRepairs(ctx, source, directory, strict) == nil {
+		// A repair can change the digest of a segment that stays damaged, so a plain copy follows its failure.
+		repairing := options
+		repairing.RepairsListedSegments, repairing.OnLostSegment = true, nil
+		if s.cloneWithRepairs(ctx, source, directory, repairing) == nil {
 			return false, nil
 		}
 		if err := s.FS.RemoveAll(directory); err != nil {

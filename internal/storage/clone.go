@@ -49,7 +49,11 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if _, err := lsm.ReadManifest(fs, to.getStatePath(currentName)); err != nil && !isUnflushed {
 		return err
 	}
-	err = to.verifyClone(ctx, options, false)
+	firstOptions := options
+	if options.RepairsListedSegments {
+		firstOptions.DamagedSegmentDigests = nil
+	}
+	err = to.verifyClone(ctx, firstOptions, false)
 	if !errors.Is(err, ErrChainDamaged) || options.FetchShared == nil {
 		return err
 	}

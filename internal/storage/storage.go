@@ -73,6 +73,8 @@ type Options struct {
 	FetchSharedProof chain.FetchProofFunc
 	// DamagedSegmentDigests lists the damaged files of sealed segments that Clone passes to OnSegmentDamage, and keeps.
 	DamagedSegmentDigests []string
+	// RepairsListedSegments makes Clone accept DamagedSegmentDigests only after it has tried to repair those segments.
+	RepairsListedSegments bool
 	// OnSegmentDamage is called when a segment or its catalog record is found damaged. It must not block.
 	OnSegmentDamage func(id ChainID, number uint64, cause error)
 	// OnLostSegment, unless nil, lets CheckArchivedSegments accept an unreadable segment. Calls can be concurrent.

@@ -13,7 +13,8 @@ or uploads the segment if the ledger has none of it. Pruning keeps each timeline
 A tester then found that a backup's active segment was not repaired from its sealed copy, which has another root. The restore now looks that up by its number
 (`TestRestoreRepairsTheActiveSegmentOfABackupFromItsSealedCopy`). Another found that the replay ended with the 3 s of the lookup that had started it
 (`TestRebuildOfALostSegmentOutlastsTheTimeoutOfItsLookup`), and that a segment which `backup.json` lists as damaged was accepted without an attempt
-(`TestRestoreRebuildsASegmentThatItsBackupListsAsDamaged`). If that attempt fails for any segment, the restore keeps all listed ones as they are.
+(`TestRestoreRebuildsASegmentThatItsBackupListsAsDamaged`). That attempt first had to repair all listed segments or none
+(`TestRestoreRebuildsAListedSegmentBesideOneThatIsLostForGood`).
 
 **Cost.** That restore needs the space of a second ledger. If a segment stays missing, those timelines stay too.
 

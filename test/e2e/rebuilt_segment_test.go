@@ -158,3 +158,40 @@ func TestRestoreRebuildsASegmentThatItsBackupListsAsDamaged(t *testing.T) {
 	c.startAndWaitUntilVoting(member)
 	c.requireBookings(c.connect(company.Profile), bookingCount)
 }
+
+func TestRestoreRebuildsAListedSegmentBesideOneThatIsLostForGood(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 3000
+	archiveDirectory := createArchiveDirectory(t)
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company, backup := c.Companies[0], filepath.Join(t.TempDir(), "backup")
+	member := company.Nodes[0]
+	c.putBookings(company, bookingCount, bookingCount+1000)
+	require.NoError(t, c.Stop(c.newContext(), member))
+	earlierSegments := listPrivateSegments(t, member)
+	flipBit(t, earlierSegments[0])
+	text, err := os.ReadFile(member.ConfigFile)
+	require.NoError(t, err)
+	text = fmt.Appendf(text, "[archive]\nurl = '%s'\n", archiveDirectory)
+	require.NoError(t, os.WriteFile(member.ConfigFile, text, 0o600))
+	c.startAndWaitUntilVoting(member)
+	c.clients[company] = c.connect(company.Profile)
+	c.waitForUpload()
+	c.putBookings(company, 0, bookingCount)
+	c.waitForUpload()
+	require.NoError(t, c.Stop(c.newContext(), member))
+	number := len(earlierSegments) + 1
+	archived, err := filepath.Glob(filepath.Join(archiveDirectory, "*", "*", "private", fmt.Sprintf("%010d-*", number)))
+	require.NoError(t, err)
+	for _, path := range archived {
+		require.NoError(t, os.Remove(path))
+	}
+	flipBit(t, listPrivateSegments(t, member)[number])
+	c.startAndWaitUntilVoting(member)
+	require.Len(t, c.createBackup(company, backup).DamagedSegmentDigests, 2)
+	require.NoError(t, c.Wipe(c.newContext(), member))
+
+	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", member.ConfigFile, "--from", backup)
+	c.startAndWaitUntilVoting(member)
+	c.requireBookings(c.connect(company.Profile), bookingCount)
+}
