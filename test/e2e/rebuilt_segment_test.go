@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -19,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestRestoreFromALedgerRebuildsALostSegmentFromTheContinuousBackup(t *testing.T) {
@@ -159,17 +161,38 @@ func TestRestoreRebuildsASegmentThatItsBackupListsAsDamaged(t *testing.T) {
 	c.requireBookings(c.connect(company.Profile), bookingCount)
 }
 
+const rebuiltBookingCount = 3000
+
 func TestRestoreRebuildsAListedSegmentBesideOneThatIsLostForGood(t *testing.T) {
 	t.Parallel()
-	const bookingCount = 3000
+	c, isReplaced := restoreBesideALostSegment(t, func(path string) { flipBit(t, path) })
+	require.True(t, isReplaced)
+	c.startAndWaitUntilVoting(c.ListNodes()...)
+	c.requireBookings(c.connect(c.Companies[0].Profile), rebuiltBookingCount)
+}
+
+func TestRestoreRebuildsAListedSegmentBesideALostFile(t *testing.T) {
+	t.Parallel()
+	removeFile := func(path string) { require.NoError(t, os.Remove(path)) }
+	_, isReplaced := restoreBesideALostSegment(t, removeFile, "--accept-lost-segments")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReplaced) })
+}
+
+// restoreBesideALostSegment passes the first private segment to loseSegment before the company has an archive. It then
+// damages one that the continuous backup can rebuild, and restores a backup that lists both.
+// isReplaced reports whether the restored file of that second segment differs from the damaged one.
+func restoreBesideALostSegment(
+	t *testing.T, loseSegment func(path string), flags ...string,
+) (c *testCluster, isReplaced bool) {
+	const bookingCount = rebuiltBookingCount
 	archiveDirectory := createArchiveDirectory(t)
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	c = startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
 	company, backup := c.Companies[0], filepath.Join(t.TempDir(), "backup")
 	member := company.Nodes[0]
 	c.putBookings(company, bookingCount, bookingCount+1000)
 	require.NoError(t, c.Stop(c.newContext(), member))
 	earlierSegments := listPrivateSegments(t, member)
-	flipBit(t, earlierSegments[0])
+	loseSegment(earlierSegments[0])
 	text, err := os.ReadFile(member.ConfigFile)
 	require.NoError(t, err)
 	text = fmt.Appendf(text, "[archive]\nurl = '%s'\n", archiveDirectory)
@@ -186,12 +209,17 @@ func TestRestoreRebuildsAListedSegmentBesideOneThatIsLostForGood(t *testing.T) {
 	for _, path := range archived {
 		require.NoError(t, os.Remove(path))
 	}
-	flipBit(t, listPrivateSegments(t, member)[number])
+	path := filepath.Join(filepath.Dir(earlierSegments[0]), fmt.Sprintf("%010d.segment", number))
+	flipBit(t, path)
+	damaged, err := os.ReadFile(path)
+	require.NoError(t, err)
 	c.startAndWaitUntilVoting(member)
 	require.Len(t, c.createBackup(company, backup).DamagedSegmentDigests, 2)
 	require.NoError(t, c.Wipe(c.newContext(), member))
 
-	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", member.ConfigFile, "--from", backup)
-	c.startAndWaitUntilVoting(member)
-	c.requireBookings(c.connect(company.Profile), bookingCount)
+	arguments := append([]string{"backup", "restore", "--config", member.ConfigFile, "--from", backup}, flags...)
+	clustertest.RunCommand(t, c.Cluster, arguments...)
+	restored, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return c, !bytes.Equal(damaged, restored)
 }

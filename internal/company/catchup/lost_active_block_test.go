@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // blockEntryCount is the most entries that one block of a fixture has.
@@ -219,5 +220,29 @@ func TestMergeUsesCopiesWithoutAHeaderOrAnIndexButNoneWithOtherEntries(t *testin
 		worse.repairer.repairSegments(t.Context(), worse, company.newClient(t, worse.Fixture),
 			func() []string { return []string{"holder"} })
 		require.Equal(t, expectedCount, countUnreadableEntries(t, worse.Storage), holderKind)
+	}
+}
+
+func TestUnconfirmedBlockStopsNoRepairOfTheOthers(t *testing.T) {
+	const lostOffset, otherOffset = 400, 1000
+	for _, sources := range [][]string{{"better"}, {"better", "unindexed"}} {
+		company := newCompany(t, map[string]int{"worse": 200, "better": 200, "unindexed": 78})
+		worse, better, unindexed := company["worse"], company["better"], company["unindexed"]
+		unindexed.WriteAndFlush(150)
+		info, err := unindexed.FS.Stat(currentPath + "private/0000000001.segment")
+		require.NoError(t, err)
+		lastOffset := info.Size() - 30
+		unindexed.damageSegment(t, 1, lostOffset)
+		better.damageSegment(t, 1, lostOffset, lastOffset)
+		worse.damageSegment(t, 1, lostOffset, otherOffset, lastOffset)
+		expectedCount := countUnreadableEntries(t, better.Storage)
+		require.Greater(t, countUnreadableEntries(t, worse.Storage), expectedCount)
+
+		worse.repairer.repairSegments(t.Context(), worse, company.newClient(t, worse.Fixture),
+			func() []string { return sources })
+		unreadableCount := countUnreadableEntries(t, worse.Storage)
+		knownbug.ExpectFailureIf(t, len(sources) == 2, func(t require.TestingT) {
+			require.LessOrEqual(t, unreadableCount, expectedCount)
+		})
 	}
 }
