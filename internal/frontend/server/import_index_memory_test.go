@@ -19,8 +19,9 @@ func TestImportBoundsAStoredIndex(t *testing.T) {
 	// importIndex stores a head that lists listedCount pages and storedCount of those, and makes a dry run.
 	importIndex := func(container string, listedCount, storedCount, textBytes int) *nerovav1.ImportResponse {
 		prefix := "import-index/" + container + "/"
-		page := fmt.Appendf(nil, `{"format":1,"entries":[%s{"file":"%s"}]}`,
-			strings.Repeat("{},", 15), strings.Repeat("a", textBytes))
+		fact := fmt.Sprintf(`"fact":{"id":"%s/"}`, container) // A page with another container's fact is refused at once.
+		page := fmt.Appendf(nil, `{"format":1,"entries":[%s{%s,"file":"%s"}]}`,
+			strings.Repeat("{"+fact+"},", 15), fact, strings.Repeat("a", textBytes))
 		puts := []*nerovav1.Transaction{
 			client.Put(prefix+"0", fmt.Appendf(nil, `{"format":1,"full_page_count":%d}`, listedCount)),
 		}
