@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/ledger"
@@ -101,7 +102,9 @@ func (r *Replica) appendJournalEntries() {
 			reader.ReadBytes()
 			reader.ReadBytes()
 		}
-		r.appendPrivateEntry(&ledger.Entry{Kind: ledger.KindRequestRows, RequestRows: rows[:len(rows)-reader.Len()]})
+		entryRows := rows[:len(rows)-reader.Len()]
+		r.appendPrivateEntry(&ledger.Entry{Kind: ledger.KindRequestRows, RequestRows: entryRows})
+		r.mixNumbers(uint64(crc32.ChecksumIEEE(entryRows))) // No outcome depends on some of these rows.
 		rows = reader.GetUnread()
 	}
 	if len(rows) < len(journal.pendingRows) {

@@ -154,3 +154,15 @@ func TestJournalEntryKeepsItsFormat(t *testing.T) {
 		return err
 	}))
 }
+
+func TestStateDigestDiffersOnceJournalsDo(t *testing.T) {
+	first, second := newHarnessWithApplyRules5(t), newHarnessWithApplyRules5(t)
+	second.stamp = first.stamp
+	first.applyPuts("a", 1000)
+	second.applyPuts("b", 1000)
+	require.Equal(t, first.replica.GetStateDigest(), second.replica.GetStateDigest())
+	first.activateLatestRules()
+	second.activateLatestRules()
+	require.Equal(t, first.getProgress().PrivateSize, second.getProgress().PrivateSize)
+	require.NotEqual(t, first.replica.GetStateDigest(), second.replica.GetStateDigest())
+}
