@@ -172,10 +172,6 @@ node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.m
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
 at that entry, but the other node has only a later state, and its chain holds no request ids. Neither node deletes anything while it waits.
 
-**In an archive outage, a catch-up trusts its source's oldest gap** (`TestCopyInAnOutageTakesASegmentThatOnlyItsSourceHasLost`). Files that the source has moved and
-files that it has lost look alike. Copying each segment that any other node has would end that, as it does after a damaged segment. It was not built for the oldest
-ones, because a node with a larger `local_size` could then fill the new node's disk. A limit on those bytes is left to try.
-
 **With a node of 0.4.0, a lost block still stops copies and the history index** (`TestActiveSegmentCanBeSealedUnderEachApplyRules`). That release stops at the
 [seal record, and would ignore a gap](bugs/bug-lost-block-stops-archive-index-and-restore.md) in an index that it copies. Both wait for apply rules 6.
 

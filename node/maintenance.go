@@ -82,6 +82,10 @@ func (n *node) startMaintenance() {
 			n.maintenance.archiver.Run(n.ctx)
 			return nil
 		})
+		n.group.Go(func() error {
+			n.maintenance.repairer.RunOutageCheck(n.ctx, n.stateMachine, n.maintenance.client, n.listRepairSources)
+			return nil
+		})
 	}
 }
 

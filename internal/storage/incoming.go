@@ -29,11 +29,11 @@ type Incoming struct {
 	inventory *Inventory
 	// required and skipped divide the sealed segments into those that the copy holds, and those that stay in the archive.
 	required, skipped [chainCount][]SegmentSize
-	// unlisted has the leading skipped segments, if the archive has responded to the lookup of the last.
+	// unlisted has the leading skipped segments, of which only the last has been looked up.
 	unlisted [chainCount][]SegmentSize
 	// localMarks holds the marks of each local storage whose manifest is readable, by its name.
 	localMarks map[string][chainCount]*chain.Mark
-	// isArchiveDown reports that CanSkipSegment has met an outage, after which it sends no request.
+	// isArchiveDown reports that a lookup has met an outage, after which CanSkipSegment sends no request.
 	isArchiveDown atomic.Bool
 }
 
@@ -109,8 +109,8 @@ func (i *Incoming) findSkippedSegments(ctx context.Context, id ChainID) (isSkipp
 		if isMissing && (options.IsLostAtSource == nil || !options.IsLostAtSource(id, segments[movedCount-1].Number)) {
 			return make([]bool, len(segments))
 		}
-		if err == nil || isMissing {
-			i.unlisted[id] = segments[:movedCount]
+		if i.unlisted[id] = segments[:movedCount]; err != nil && !isMissing {
+			i.isArchiveDown.Store(true)
 		}
 	}
 	candidates := listOlderSegments(segments[movedCount:], options.RecentBytes)
@@ -119,7 +119,7 @@ func (i *Incoming) findSkippedSegments(ctx context.Context, id ChainID) (isSkipp
 	}
 	missing, err := listMissingSegments(ctx, archive, candidates, startTime)
 	if err != nil {
-		skipMovedSegments(id, segments[movedCount:], options, isSkipped)
+		i.skipMovedSegments(id, segments[movedCount:], isSkipped)
 		return isSkipped
 	}
 	for _, segment := range candidates {
@@ -141,28 +141,42 @@ func listMissingSegments(
 }
 
 // ListUnarchivedSegments returns those of ListSkippedSegments that neither the source nor the archive has. Another node
-// may have them. It returns none in an outage.
+// may have them. In an outage it returns those that another node has, since the source may have lost them.
 func (i *Incoming) ListUnarchivedSegments(ctx context.Context, id ChainID) (unarchived []SegmentSize) {
 	if len(i.unlisted[id]) == 0 {
 		return nil
 	}
 	segments := i.inventory.listSegments(id)[:len(i.unlisted[id])]
-	missing, _ := listMissingSegments(ctx, i.options.Archives[id], segments, time.Now())
+	var missing []chain.Segment
+	err := chain.ErrArchiveUnavailable
+	if !i.isArchiveDown.Load() {
+		missing, err = listMissingSegments(ctx, i.options.Archives[id], segments, time.Now())
+	}
+	if err != nil {
+		missing = slices.DeleteFunc(segments, func(segment chain.Segment) bool { return !i.isStoredElsewhere(id, segment) })
+	}
 	for _, segment := range missing {
 		unarchived = append(unarchived, i.unlisted[id][segment.Number])
 	}
 	return unarchived
 }
 
-// skipMovedSegments sets isSkipped for those of segments that the source may have moved to the archive past damaged
-// ones, and that no other node has. It moves the oldest first, so one without a file after an intact one was lost.
-func skipMovedSegments(id ChainID, segments []SegmentSize, options Options, isSkipped []bool) {
+func (i *Incoming) isStoredElsewhere(id ChainID, segment chain.Segment) bool {
+	return i.options.IsStoredElsewhere != nil && i.options.IsStoredElsewhere(id, segment)
+}
+
+// skipMovedSegments sets isSkipped, in an outage, for those of segments of which no node has a file. The source moves
+// the oldest first, so it may have lost one that follows an intact file. That one is skipped only if all nodes respond.
+func (i *Incoming) skipMovedSegments(id ChainID, segments []SegmentSize, isSkipped []bool) {
+	if i.options.IsStoredElsewhere == nil {
+		return
+	}
 	hasNoFile := func(segment SegmentSize) bool { return segment.Size == 0 }
 	for index, segment := range segments {
-		if hasNoFile(segment) { // A damaged one precedes it.
-			isSkipped[segment.Number] = !options.IsStoredElsewhere(id, segment.Segment)
-		} else if !slices.ContainsFunc(segments[index:], hasNoFile) || options.IsDamagedAtSource == nil ||
-			!options.IsDamagedAtSource(id, segment.Segment) {
+		if hasNoFile(segment) {
+			isSkipped[segment.Number] = !i.isStoredElsewhere(id, segment.Segment)
+		} else if !slices.ContainsFunc(segments[index:], hasNoFile) ||
+			!i.options.HaveAllNodesResponded() && !i.options.IsDamagedAtSource(id, segment.Segment) {
 			return
 		}
 	}
@@ -189,8 +203,9 @@ func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize { return i.req
 func (i *Incoming) ListSkippedSegments(id ChainID) []SegmentSize { return i.skipped[id] }
 
 // CanSkipSegment looks up one of ListSkippedSegments, and reads it if the copy would replace a local file of it. If the
-// archive has lost it, the result is false, and the caller must store it. In an outage, it keeps the local file.
-// If the current storage has only a part of the segment, the caller must then store all of it, or fail with outageErr.
+// archive has lost it, the result is false, and the caller must store it. In an outage, it keeps the local file, or
+// else is false if another node has one. If the current storage has only a part of the segment, the caller must then
+// store all of it, or fail with outageErr.
 func (i *Incoming) CanSkipSegment(
 	ctx context.Context, id ChainID, segment chain.Segment,
 ) (canSkip bool, outageErr error) {
@@ -212,17 +227,18 @@ func (i *Incoming) CanSkipSegment(
 		i.chains[id].KeepArchivedSegment(segment.Number)
 		return true, nil
 	}
-	mark := i.localMarks[currentName][id]
-	if mark == nil {
-		return true, nil
+	if mark := i.localMarks[currentName][id]; mark != nil {
+		index, isStored := i.chains[id].FindStoredEntry(ctx, segment, i.layout.getChainPath(currentName, id), mark)
+		if isStored {
+			outageErr = fmt.Errorf("%s may hold the last copy of %s entry %d, which no node supplies; keep it, and use "+
+				"another directory until the archive is reachable: %w", i.layout.directory, id, index, err)
+		}
 	}
-	index, isStored := i.chains[id].FindStoredEntry(ctx, segment, i.layout.getChainPath(currentName, id), mark)
-	if !isStored {
+	if outageErr == nil && !i.isStoredElsewhere(id, segment) {
 		return true, nil
 	}
 	i.chains[id].KeepArchivedSegment(segment.Number)
-	return false, fmt.Errorf("%s may hold the last copy of %s entry %d, which no node supplies; keep it, and use another "+
-		"directory until the archive is reachable: %w", i.layout.directory, id, index, err)
+	return false, outageErr
 }
 
 func (i *Incoming) checkArchivedCopy(ctx context.Context, id ChainID, segment chain.Segment, shouldRead bool) error {

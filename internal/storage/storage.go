@@ -81,10 +81,12 @@ type Options struct {
 	OnLostSegment func(id ChainID, number uint64, cause error)
 	// IsLostAtSource, unless nil, reports whether the source of BeginIncoming lacks an archived segment too.
 	IsLostAtSource func(id ChainID, number uint64) bool
-	// IsDamagedAtSource, unless nil, reports whether that source's file of a segment is damaged.
-	IsDamagedAtSource func(id ChainID, segment chain.Segment) bool
-	// IsStoredElsewhere must be set with IsDamagedAtSource. It reports whether another node has a file of a segment.
+	// IsStoredElsewhere, unless nil, reports whether another node has a file of a segment. It requires the next two.
 	IsStoredElsewhere func(id ChainID, segment chain.Segment) bool
+	// HaveAllNodesResponded reports whether IsStoredElsewhere knows the files of every node.
+	HaveAllNodesResponded func() bool
+	// IsDamagedAtSource reports whether the file of a segment is damaged at the source of BeginIncoming.
+	IsDamagedAtSource func(id ChainID, segment chain.Segment) bool
 }
 
 // GetSalt returns the salt function of a chain.

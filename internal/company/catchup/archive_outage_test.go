@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (unreachableArchive) ListMissingSegments(context.Context, []chain.Segment) ([]chain.Segment, error) {
@@ -98,6 +98,98 @@ func TestCopyInAnOutageTakesASegmentThatOnlyItsSourceHasLost(t *testing.T) {
 		installCopy(t, copied)
 		sizes, err := copied.Storage.Private.ListLocalSegments()
 		require.NoError(t, err)
-		knownbug.ExpectFailureIf(t, lostNumber == 0, func(t require.TestingT) { require.Contains(t, sizes, lostNumber) })
+		require.Contains(t, sizes, lostNumber)
 	}
+}
+
+// removeSegments deletes the files of private segments, and opens the storage again with archive.
+func (n *testNode) removeSegments(t *testing.T, archive chain.Archive, numbers ...int) {
+	for _, number := range numbers {
+		require.NoError(t, n.FS.Remove(fmt.Sprintf("%sprivate/%010d.segment", currentPath, number)))
+	}
+	n.Options.Archives[storage.PrivateChain] = archive
+	n.Reopen()
+}
+
+// copyWithArchive adds a node with an installed copy from the first of sources.
+func (c testCompany) copyWithArchive(
+	t *testing.T, name string, archive chain.Archive, isBackup bool, sources ...string,
+) error {
+	maps.Copy(c, newCompany(t, map[string]int{name: 0}))
+	c[name].removeSegments(t, archive)
+	_, err := c.newClient(t, c[name].Fixture).Fetch(t.Context(), Target{
+		Sources: sources, HedgeDelay: time.Hour, AcceptsDamagedSegments: true,
+		MustCheckArchive: isBackup, MustKeepAllIntactBlocks: isBackup,
+	})
+	if err == nil {
+		installCopy(t, c[name].Fixture)
+	}
+	return err
+}
+
+func (n *testNode) listLocalNumbers(t *testing.T) []uint64 {
+	sizes, err := n.Storage.Private.ListLocalSegments()
+	require.NoError(t, err)
+	return slices.Sorted(maps.Keys(sizes))
+}
+
+// unlistableArchive responds to a lookup, and then has an outage.
+type unlistableArchive struct{ unreachableArchive }
+
+func (unlistableArchive) FindSegment(_ context.Context, segment chain.Segment) error {
+	if segment.Number == 2 {
+		return nil
+	}
+	return chain.ErrArchiveUnavailable
+}
+
+func TestReplacingEveryNodeInAnOutageKeepsEachSegmentThatOneHad(t *testing.T) {
+	for _, archive := range []chain.Archive{unreachableArchive{}, unlistableArchive{}} {
+		for _, isBackup := range []bool{false, true} {
+			company := newCompany(t, map[string]int{"source": 500, "other": 500})
+			company["source"].removeSegments(t, archive, 0, 1, 2)
+			company["other"].removeSegments(t, archive, 0, 2)
+			require.NoError(t, company.copyWithArchive(t, "first", archive, isBackup, "source", "other"))
+			require.NoError(t, company.copyWithArchive(t, "second", archive, isBackup, "source", "first"))
+			require.NoError(t, company.copyWithArchive(t, "third", archive, isBackup, "second", "first"))
+			require.Equal(t, []uint64{1, 3, 4, 5}, company["third"].listLocalNumbers(t))
+		}
+	}
+}
+
+func TestCopyInAnOutageFailsIfAStoppedNodeMayHaveADeletedSegment(t *testing.T) {
+	company := newCompany(t, map[string]int{"source": 500})
+	company["source"].removeSegments(t, unreachableArchive{}, 2)
+	require.ErrorContains(t, company.copyWithArchive(t, "copy", unreachableArchive{}, false, "source", "stopped"),
+		"segment 2 of the private chain")
+}
+
+// cachingArchive is in an outage, but has cached the index of segment 0.
+type cachingArchive struct {
+	unreachableArchive
+	fs vfs.FS
+}
+
+func (a cachingArchive) OpenSegment(_ context.Context, segment chain.Segment) (chain.SegmentFile, error) {
+	if segment.Number > 0 {
+		return nil, chain.ErrArchiveUnavailable
+	}
+	return chain.OpenFile(a.fs, currentPath+"private/0000000000.segment")
+}
+
+func TestNodeInAnOutageFetchesASegmentWhoseHolderWasDownDuringItsCopy(t *testing.T) {
+	company := newCompany(t, map[string]int{"source": 500, "holder": 500})
+	archive := cachingArchive{fs: company["holder"].FS}
+	company["source"].removeSegments(t, archive, 0, 1, 2)
+	company["holder"].removeSegments(t, archive, 2)
+	require.NoError(t, company.copyWithArchive(t, "copy", archive, false, "source", "stopped"))
+	copied := company["copy"]
+	require.Equal(t, []uint64{3, 4, 5}, copied.listLocalNumbers(t))
+
+	client, listSources := company.newClient(t, copied.Fixture), func() []string { return []string{"source", "holder"} }
+	require.NoError(t, copied.repairer.checkOutage(t.Context(), copied.Storage, client, listSources()))
+	copied.repairer.repairSegments(t.Context(), copied, client, listSources)
+	// Segment 0 is known to be archived, and no node has segment 2.
+	require.Equal(t, []uint64{1, 3, 4, 5}, copied.listLocalNumbers(t))
+	require.Zero(t, copied.repairer.GetDamagedCount())
 }

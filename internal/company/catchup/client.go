@@ -175,14 +175,18 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	options.IsDamagedAtSource = func(id storage.ChainID, segment chain.Segment) bool {
 		return j.isDamagedAtSource(ctx, id, segment)
 	}
-	listOthers := sync.OnceValue(func() []storage.SalvageSource { return j.fetchAllSalvageSources(ctx) })
+	listOthers := sync.OnceValue(func() nodeStorages {
+		others := j.fetchNodeStorages(ctx, j.target.Sources)
+		if others.err != nil {
+			j.options.Logger.Warn("the archive is unreachable, and the copy omits any segment that only a node without a "+
+				"response has", "error", others.err)
+		}
+		return others
+	})
 	options.IsStoredElsewhere = func(id storage.ChainID, segment chain.Segment) bool {
-		return slices.ContainsFunc(listOthers(), func(other storage.SalvageSource) bool {
-			listed := other.Segments[id]
-			return segment.Number < uint64(len(listed)) && listed[segment.Number].Segment == segment &&
-				listed[segment.Number].Size > 0
-		})
+		return listOthers().hasSegmentFile(id, segment)
 	}
+	options.HaveAllNodesResponded = func() bool { return listOthers().err == nil }
 	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, options)
 	if err == nil {
 		err = j.runWorkers(ctx)
@@ -270,7 +274,7 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 		if j.incoming.ReuseSegment(ctx, segment.chainID, segment.Segment, j.target.MustVerifyLocal) {
 			j.counter.doneBytes.Add(segment.Size)
 		} else if err := j.fetchSegment(ctx, sources, segment); err != nil {
-			if outageErr != nil {
+			if outageErr != nil && j.target.MustCheckArchive { // A node keeps its old storage as a discarded one.
 				return errors.Join(outageErr, err)
 			}
 			if !j.target.AcceptsDamagedSegments || !j.keepDamagedSegment(ctx, segment) {
@@ -300,8 +304,8 @@ func (j *fetchJob) keepDamagedSegment(ctx context.Context, segment listedSegment
 	}
 	var copies []chain.OpenCopyFunc
 	if j.snapshot.stream != nil {
-		sent := request{kind: requestSegment, segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}
-		copies = j.listRequestedCopies(ctx, []string{j.snapshot.source}, sent, func(int) {})
+		sent := request{segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}
+		copies = j.listRequestedCopies(ctx, []string{j.snapshot.source}, sent, func(int) {}, requestSegment)
 	}
 	return j.incoming.ReuseDamagedSegment(ctx, segment.chainID, segment.Segment, copies) ||
 		j.keepRemainder(ctx, segment)

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // Each dial of a paused node takes dialTimeout.
@@ -30,5 +29,5 @@ func TestCopyOfALostBlockDialsAnUnresponsiveNodeOnlyAFewTimes(t *testing.T) {
 	}
 	_, err := client.Fetch(t.Context(), Target{Sources: []string{"a", "b", "c", "paused"}, AcceptsDamagedSegments: true})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, dialCount.Load(), int64(5)) })
+	require.LessOrEqual(t, dialCount.Load(), int64(5))
 }

@@ -49,7 +49,8 @@ func (j *fetchJob) rebuildState(ctx context.Context) error {
 		sent := request{segment: segmentID{storage.SharedChain, number}}
 		return j.listRemoteCopies(ctx, j.target.Sources, sent, func(int) {})
 	}
-	sources := append(storage.ListSalvageSources(ctx, j.options.FS, j.options.Directory), j.fetchAllSalvageSources(ctx)...)
+	sources := append(storage.ListSalvageSources(ctx, j.options.FS, j.options.Directory),
+		j.fetchNodeStorages(ctx, j.target.Sources).sources...)
 	err := j.incoming.FinishWithRebuild(ctx, j.lostFiles, sources, listCopies, j.repairAndRebuild)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -67,13 +68,34 @@ func (j *fetchJob) repairAndRebuild(ctx context.Context, target *storage.Rebuild
 	return j.target.RebuildState(ctx, target)
 }
 
-// fetchAllSalvageSources omits the storages of the nodes that do not respond.
-func (j *fetchJob) fetchAllSalvageSources(ctx context.Context) (sources []storage.SalvageSource) {
-	for _, node := range j.target.Sources {
-		listed, _ := j.fetchSalvageSources(ctx, node)
-		sources = append(sources, listed...)
+// nodeStorages has the current and the discarded storages of other nodes.
+type nodeStorages struct {
+	sources []storage.SalvageSource
+	// err names the nodes that have not responded.
+	err error
+}
+
+// fetchNodeStorages sends a request to all nodes concurrently.
+func (c *Client) fetchNodeStorages(ctx context.Context, nodes []string) nodeStorages {
+	sources, failures := make([][]storage.SalvageSource, len(nodes)), make([]error, len(nodes))
+	var requests sync.WaitGroup
+	for index, node := range nodes {
+		requests.Go(func() {
+			if sources[index], failures[index] = c.fetchSalvageSources(ctx, node); failures[index] != nil {
+				failures[index] = fmt.Errorf("%s: %w", node, failures[index])
+			}
+		})
 	}
-	return sources
+	requests.Wait()
+	return nodeStorages{sources: slices.Concat(sources...), err: errors.Join(failures...)}
+}
+
+func (n nodeStorages) hasSegmentFile(id storage.ChainID, segment chain.Segment) bool {
+	return slices.ContainsFunc(n.sources, func(source storage.SalvageSource) bool {
+		listed := source.Segments[id]
+		return segment.Number < uint64(len(listed)) && listed[segment.Number].Segment == segment &&
+			listed[segment.Number].Size > 0
+	})
 }
 
 func (c *Client) fetchSalvageSources(ctx context.Context, node string) ([]storage.SalvageSource, error) {

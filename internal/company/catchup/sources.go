@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -176,40 +177,58 @@ func (s *stream) requestFile(sent request, onRead func(byteCount int)) (io.Reade
 // listRemoteCopies returns the copies of sent.segment that sources have, the discarded ones last.
 func (c *Client) listRemoteCopies(
 	ctx context.Context, sources []string, sent request, onRead func(byteCount int),
-) (copies []chain.OpenCopyFunc) {
-	for _, sent.kind = range []requestKind{requestSegment, requestDiscardedSegment} {
-		copies = append(copies, c.listRequestedCopies(ctx, sources, sent, onRead)...)
-	}
-	return copies
+) []chain.OpenCopyFunc {
+	return c.listRequestedCopies(ctx, sources, sent, onRead, requestSegment, requestDiscardedSegment)
 }
 
 // ListHistoryCopies returns the copies that sources have of a segment of the entries before the company's snapshot.
-func (c *Client) ListHistoryCopies(ctx context.Context, sources []string, number uint64) (copies []chain.OpenCopyFunc) {
-	for _, kind := range []requestKind{requestHistorySegment, requestDiscardedHistorySegment} {
-		sent := request{kind: kind, segment: segmentID{storage.SharedChain, number}}
-		copies = append(copies, c.listRequestedCopies(ctx, sources, sent, func(int) {})...)
+func (c *Client) ListHistoryCopies(ctx context.Context, sources []string, number uint64) []chain.OpenCopyFunc {
+	return c.listRequestedCopies(ctx, sources, request{segment: segmentID{storage.SharedChain, number}}, func(int) {},
+		requestHistorySegment, requestDiscardedHistorySegment)
+}
+
+// listRequestedCopies returns a copy for each of kinds and sources. A repair opens each copy many times, so a source
+// that has not responded once fails at once for the rest of this list.
+func (c *Client) listRequestedCopies(
+	ctx context.Context, sources []string, sent request, onRead func(byteCount int), kinds ...requestKind,
+) (copies []chain.OpenCopyFunc) {
+	var failures sync.Map // It has the error of each unresponsive source.
+	for _, kind := range kinds {
+		sent := sent
+		sent.kind = kind
+		for _, source := range c.orderSources(sources) {
+			copies = append(copies, func() (io.ReadCloser, error) {
+				if failure, hasFailed := failures.Load(source); hasFailed {
+					return nil, failure.(error)
+				}
+				opened, err := c.openRemoteCopy(ctx, source, sent, onRead)
+				if err == nil {
+					return opened, nil
+				}
+				failure := c.recordFailure(source, err)
+				if _, isRefusal := errors.AsType[refusal](err); !isRefusal {
+					failures.Store(source, failure)
+				}
+				return nil, failure
+			})
+		}
 	}
 	return copies
 }
 
-func (c *Client) listRequestedCopies(
-	ctx context.Context, sources []string, sent request, onRead func(byteCount int),
-) (copies []chain.OpenCopyFunc) {
-	for _, source := range c.orderSources(sources) {
-		copies = append(copies, func() (io.ReadCloser, error) {
-			peer, err := c.dial(ctx, source)
-			if err != nil {
-				return nil, c.recordFailure(source, err)
-			}
-			file, err := peer.requestFile(sent, onRead)
-			if err != nil {
-				peer.close()
-				return nil, c.recordFailure(source, err)
-			}
-			return &remoteCopy{client: c, source: source, stream: peer, file: file}, nil
-		})
+func (c *Client) openRemoteCopy(
+	ctx context.Context, source string, sent request, onRead func(byteCount int),
+) (*remoteCopy, error) {
+	peer, err := c.dial(ctx, source)
+	if err != nil {
+		return nil, err
 	}
-	return copies
+	file, err := peer.requestFile(sent, onRead)
+	if err != nil {
+		peer.close()
+		return nil, err
+	}
+	return &remoteCopy{client: c, source: source, stream: peer, file: file}, nil
 }
 
 // remoteCopy is a segment that is being downloaded.
