@@ -63,3 +63,26 @@ func TestAbandonedRestoreWithAHigherGenerationExpires(t *testing.T) {
 		knownbug.ExpectFailure(c, func(t require.TestingT) { require.Equal(t, 1, timelineCount) })
 	})
 }
+
+func TestTimeAfterASharedFastClockIsRestored(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		_, _, after := c.commitUnderSharedClock(time.Hour)
+		_, _, err := c.restoreLedger(Target{Until: after[1].time})
+		knownbug.ExpectFailure(c, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestRestartsUnderASharedFastClockExpireNothingWithinTheRetention(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		writes := c.commitWrites(4, 5*time.Second, node)
+		for range 4 {
+			c.stepSharedClock(node, time.Hour)
+			node.stop()
+			c.startUploader(node)
+			c.commitWrites(2, 5*time.Second, node)
+		}
+		_, _, err := c.restoreLedger(Target{Until: writes[1].time})
+		knownbug.ExpectFailure(c, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}

@@ -32,6 +32,7 @@ func (u *Uploader) maintainBases(ctx context.Context) {
 	var nextTime, probeTime time.Time
 	var pruneRetryInterval time.Duration
 	for retryInterval, hadOutage := uploadInterval, false; timing.Sleep(ctx, tickInterval); {
+		u.readSteadyTime()
 		status, state := u.Log.Status(), u.getState()
 		if hadOutage && state.logErr == nil { // The end of an outage also ends the back-off.
 			probeTime = time.Time{}
@@ -142,7 +143,8 @@ func (u *Uploader) recordBase(ctx context.Context, c *catalog, required requirem
 func (u *Uploader) pruneRepository(ctx context.Context, c *catalog, current Timeline) {
 	own, err := u.findOwnTimeline(ctx, c, current)
 	if err == nil && len(own.bases) > 0 {
-		err = u.Repository.pruneObjects(ctx, c, own, u.retentionClock.getTime(c, own, u.BaseInterval).Add(-u.Retention))
+		now := getEarlierTime(u.retentionClock.getTime(c, own, u.BaseInterval), u.readSteadyTime())
+		err = u.Repository.pruneObjects(ctx, c, own, now.Add(-u.Retention))
 	}
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("delete expired backups: %w", err)

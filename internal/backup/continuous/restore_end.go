@@ -12,8 +12,12 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// checkedEntryCount is how many of a base backup's last private entries checkBaseTime reads.
-const checkedEntryCount = 1000
+const (
+	// checkedEntryCount is how many of a base backup's last dated private entries checkBaseTime reads.
+	checkedEntryCount = 1000
+	// maxScannedEntryCount bounds its search among the undated ones, of which a company can have nothing else.
+	maxScannedEntryCount = 1 << 20
+)
 
 // restoreEnd is the last log entry that a restore applies, with the latest time up to it.
 type restoreEnd struct {
@@ -55,11 +59,19 @@ func (r *Repository) findRestoreEnd(ctx context.Context, c Contents, t Timeline,
 	// An omitted entry that is dated well before the last restored one is from a slow clock. Any other may be right.
 	for _, value := range appendEntryTimes(laterTimes, entries) {
 		if target.includesTime(value) && end.time.Sub(value) < maxClockSkew {
-			return end, fmt.Errorf("--until is %s, which is ambiguous: a clock was wrong, so a write of %s follows one of %s; "+
-				"pass a time outside that period", FormatTime(target.Until), FormatTime(value), FormatTime(object.time))
+			return end, newAmbiguityError(target, object.time, value)
 		}
 	}
+	if before, after, found := t.findSharedStepBack(end.index, target); found {
+		return end, newAmbiguityError(target, before, after)
+	}
 	return end, nil
+}
+
+// newAmbiguityError takes the times of two writes, in the order of the log.
+func newAmbiguityError(target Target, first, second time.Time) error {
+	return fmt.Errorf("--until is %s, which is ambiguous: a clock was wrong, so a write of %s follows one of %s; "+
+		"pass a time outside that period", FormatTime(target.Until), FormatTime(second), FormatTime(first))
 }
 
 // endsWithUnchangedBase reports whether a base backup at the end shows that no write followed it within target.
@@ -123,18 +135,23 @@ func appendEntryTimes(times []time.Time, entries []companylog.Entry) []time.Time
 // It reads the last entries, and the last one of the previous leader.
 func checkBaseTime(ctx context.Context, restored *replica.Replica, flushed ancestry, target Target) error {
 	var lastTime time.Time
+	var datedCount int
 	visitEntry := func(_ uint64, data []byte) error {
 		entry, err := ledger.DecodeEntry(data)
 		if entry.Kind == ledger.KindPrivate || entry.Kind == ledger.KindLineage {
-			lastTime = getLaterTime(lastTime, time.UnixMilli(entry.Time))
+			lastTime, datedCount = getLaterTime(lastTime, time.UnixMilli(entry.Time)), datedCount+1
 		}
 		return err
 	}
 	err := restored.UseStorage(func(opened *storage.Storage) error {
 		for _, end := range []uint64{flushed.lineages.GetLast().Start, flushed.privateSize} {
-			err := opened.Private.Read(ctx, end-min(end, checkedEntryCount), end, visitEntry)
-			if ignoreCorruption(err) != nil {
-				return err
+			minIndex := end - min(end, maxScannedEntryCount)
+			for datedCount = 0; end > minIndex && datedCount < checkedEntryCount; {
+				start := end - min(end, checkedEntryCount)
+				if err := opened.Private.Read(ctx, start, end, visitEntry); ignoreCorruption(err) != nil {
+					return err
+				}
+				end = start
 			}
 		}
 		return nil

@@ -11,15 +11,8 @@ import (
 // returns that leader, the writes before that one, and those after it.
 func (c *testCompany) commitUnderSharedClock(offset time.Duration) (_ *testNode, before, after []write) {
 	const wrongPeriod = 3 * time.Second
-	node, stepTime := c.newNode(leader, nil), time.Now().Add(30*time.Second)
-	store := rewrittenStore{c.store, func(storeTime time.Time) time.Time {
-		if storeTime.After(stepTime) && storeTime.Before(stepTime.Add(wrongPeriod)) {
-			return storeTime.Add(offset)
-		}
-		return storeTime
-	}}
-	node.store.Store, c.repository = store, c.newRepository(store)
-	c.startUploader(node)
+	stepTime := time.Now().Add(30 * time.Second)
+	node := c.startWithSharedClock(offset, stepTime, stepTime.Add(wrongPeriod))
 	before = c.commitWrites(6, 5*time.Second, node)
 	c.commitMisdatedWrite(node, offset)
 	time.Sleep(wrongPeriod)
@@ -95,5 +88,77 @@ func TestRestoreThatStartsUnderASharedSlowClockGivesNoEarlierTime(t *testing.T) 
 			require.ErrorContains(c, err, "--timeline")
 		}
 		c.requireRestoreEndsWith(writes[1], Target{Until: writes[1].time, TimelineID: timelines[0].ID})
+	})
+}
+
+// startWithSharedClock returns a leader whose store's clock is off by offset from startTime to endTime.
+func (c *testCompany) startWithSharedClock(offset time.Duration, startTime, endTime time.Time) *testNode {
+	node := c.newNode(leader, nil)
+	store := rewrittenStore{c.store, func(storeTime time.Time) time.Time {
+		if storeTime.After(startTime) && storeTime.Before(endTime) {
+			return storeTime.Add(offset)
+		}
+		return storeTime
+	}}
+	node.store.Store, c.repository = store, c.newRepository(store)
+	c.startUploader(node)
+	return node
+}
+
+func TestWriteThatIsUploadedAfterASharedClockWasSetBackKeepsItsTime(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		stepTime := time.Now().Add(10*time.Second + 50*time.Millisecond)
+		node := c.startWithSharedClock(-time.Hour, stepTime, stepTime.Add(4*time.Second))
+		before := c.commitWrites(2, 5*time.Second, node)
+		c.commitWrites(1, 2*time.Second, node)
+		c.commitMisdatedWrite(node, -time.Hour)
+		time.Sleep(3 * time.Second)
+		c.commitWrites(2, 5*time.Second, node)
+		c.requireRestoreEndsWith(before[1], Target{Until: before[1].time.Add(time.Second)})
+	})
+}
+
+func TestTimeThatASharedFastClockHasShownOmitsNoEarlierWrite(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		stepTime := time.Now().Add(10 * time.Second)
+		node := c.startWithSharedClock(time.Hour, stepTime, stepTime.Add(6*time.Second))
+		c.commitWrites(2, 5*time.Second, node)
+		var misdated []write
+		for range 3 {
+			misdated = append(misdated, c.commitMisdatedWrite(node, time.Hour))
+			time.Sleep(2 * time.Second)
+		}
+		last := getLast(c.commitWrites(2, 5*time.Second, node))
+		node.stop()
+		time.Sleep(2 * time.Hour)
+		_, _, err := c.restoreLedger(Target{Until: misdated[1].time})
+		require.ErrorContains(c, err, "ambiguous")
+		c.requireRestoreEndsWith(last, Target{Until: misdated[2].time.Add(time.Minute)})
+	})
+}
+
+// stepSharedClock sets the clocks of node and the store ahead by offset. The node's process goes on.
+func (c *testCompany) stepSharedClock(node *testNode, offset time.Duration) {
+	node.stop()
+	clock := node.uploader.getState().steadyClock
+	time.Sleep(offset)
+	clock.monotonicTime = clock.monotonicTime.Add(offset)
+	c.startUploader(node)
+	node.uploader.updateState(func(s *uploaderState) { s.steadyClock = clock })
+}
+
+func TestStepsOfASharedClockExpireNothingWithinTheRetention(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(leader)
+		writes := c.commitWrites(4, 5*time.Second, node)
+		for range 4 {
+			c.stepSharedClock(node, time.Hour)
+			c.commitWrites(2, 5*time.Second, node)
+		}
+		c.requireRestoreEndsWith(writes[1], Target{Until: writes[1].time})
+
+		c.commitWrites(12, testRetention/10, node)
+		_, _, err := c.restoreLedger(Target{Until: writes[1].time})
+		require.ErrorContains(c, err, "precedes the first base backup")
 	})
 }

@@ -138,7 +138,13 @@ func (t *Timeline) setTimes(c *catalog) {
 		}
 		minLaterTime = getEarlierTime(minLaterTime, dated.time)
 	}
-	for _, dated := range points {
+	var agreedTime time.Time // Both clocks had reached it at an earlier point.
+	for index, dated := range points {
+		// The store's clock is no witness if it has stepped back too.
+		if c.correctedTimes[dated.point].IsZero() && agreedTime.Sub(dated.storeTime) > maxClockSkew {
+			delete(t.correctedTimes, dated.point)
+		}
+		agreedTime = getLaterTime(agreedTime, getEarlierTime(dated.time, uploads[index].storeTime))
 		t.End = getLaterTime(t.End, t.correctTime(dated.point, dated.time))
 	}
 	for _, base := range t.bases {
@@ -150,6 +156,9 @@ func (t *Timeline) setTimes(c *catalog) {
 // correctTime takes the time in the name of an object at dated.
 func (t Timeline) correctTime(dated point, nameTime time.Time) time.Time {
 	if corrected, isAhead := t.correctedTimes[dated]; isAhead && nameTime.Sub(corrected) > maxClockSkew {
+		if corrected.Nanosecond() == 0 { // An S3 store lists whole seconds, and the upload may have ended in any part.
+			corrected = corrected.Add(time.Second - time.Millisecond)
+		}
 		return corrected.UTC().Truncate(time.Millisecond)
 	}
 	return nameTime
@@ -164,6 +173,23 @@ func (t Timeline) getTimeAt(index uint64, target Target) time.Time {
 		}
 	}
 	return lastTime
+}
+
+// findSharedStepBack returns the times before and after a step back of a clock that the store shares, if that step can
+// have undone an earlier one ahead. The point after it follows index, and target includes both its times.
+func (t Timeline) findSharedStepBack(index uint64, target Target) (before, after time.Time, found bool) {
+	var maxStepAhead time.Duration
+	points := listDatedPoints(t.objects, t.bases[:1])
+	for i := 1; i < len(points); i++ {
+		previous, dated := points[i-1], points[i]
+		before, after = t.correctTime(previous.point, previous.time), t.correctTime(dated.point, dated.time)
+		if step := before.Sub(after); step > maxClockSkew && step <= maxStepAhead+maxClockSkew &&
+			dated.point.index > index && target.includesTime(after) && target.includesTime(dated.storeTime) {
+			return before, after, true
+		}
+		maxStepAhead = max(maxStepAhead, after.Sub(before))
+	}
+	return before, after, false
 }
 
 // precedesObject reports whether at least two of the log position, the nodes' clocks and the store's clock put object

@@ -91,7 +91,8 @@ type uploaderState struct {
 	scrubTime                            time.Time
 	logErr, markerErr, baseErr, pruneErr error
 	// stored is what ProgressFile holds.
-	stored progress
+	stored      progress
+	steadyClock steadyClock
 }
 
 func (u *Uploader) updateState(update func(*uploaderState)) uploaderState {

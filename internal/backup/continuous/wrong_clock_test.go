@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const day = 24 * time.Hour
@@ -255,5 +257,37 @@ func TestFastEntryHidesNoGapAfterIt(t *testing.T) {
 		c.removeFiles(c.listPaths("backup/log")[2])
 		_, _, err := c.restoreLedger(Target{Until: writes[0].time})
 		require.ErrorContains(c, err, "missing or corrupt")
+	})
+}
+
+func TestWriteOfAFastClockCountsFromTheEndOfTheSecondOfItsUpload(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		store := rewrittenStore{c.store, func(storeTime time.Time) time.Time { return storeTime.Truncate(time.Second) }}
+		node := c.newNode(leader, nil)
+		node.store.Store, c.repository = store, c.newRepository(store)
+		c.startUploader(node)
+		before := getLast(c.commitWrites(2, 2*time.Second+300*time.Millisecond, node))
+		until := time.Now().Add(-4 * time.Millisecond)
+		c.commitMisdatedWrite(node, time.Hour)
+		time.Sleep(2 * time.Second)
+		c.commitWrites(2, 2*time.Second, node)
+		c.requireRestoreEndsWith(before, Target{Until: until})
+	})
+}
+
+func TestMisdatedFirstBaseBackupIsNoticedBehindManyUndatedEntries(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(follower)
+		writes := c.commitWrites(3, time.Minute, node)
+		require.NoError(c, node.replica.UseStorage(func(opened *storage.Storage) error {
+			for range 2 * checkedEntryCount {
+				opened.Private.Append(ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindRequestRows}))
+			}
+			return nil
+		}))
+		c.commitMisdatedWrite(node, -2*day)
+		c.takeMisdatedBase(node, -2*day)
+		_, _, err := c.restoreLedger(Target{Until: writes[1].time})
+		require.ErrorContains(c, err, "misdated")
 	})
 }
