@@ -91,6 +91,14 @@ sent, and then it must run. We [tried a shared entry for each refusal](bugs/bug-
 [end marker](bugs/bug-restore-misses-lost-newest-object.md) shows the loss of the newest object. Without both, the archive has the bytes that it had a second
 earlier, and a restore after a site failure at that moment must succeed. Further markers only raise the number of objects that must be lost. 0.4.0 stored none.
 
+**A fast clock that the archive shares leaves times ambiguous** (`TestTimeAfterASharedFastClockIsRestored`). In one run, the clock was ten days ahead for a moment. In another, the company
+was idle for ten days, wrote, and has had a clock that is ten days slow since. The nodes, the store and the restoring machine read the same times in both. A time after the step
+includes the later writes in the first run, and precedes them in the second. We [let the later times decide](bugs/bug-shared-slow-clock-misdates-earlier-writes.md), which restored wrong ledgers.
+
+**A leader that starts under such a clock expires backups early** (`TestRestartsUnderASharedFastClockExpireNothingWithinTheRetention`). A [running node sees the step](bugs/bug-steps-of-a-shared-clock.md).
+One that starts afterwards has the same disk, archive and clock as after a long shutdown, when those backups have expired. Counting only its own uptime would never expire
+anything in a company whose nodes restart more often than the retention. It counts the time since the second newest base backup as two intervals at most.
+
 **The status shows damage only after a read** (`TestStatusShowsACorruptObjectBeforeItIsRead`). A store announces no corruption, so until the leader reads the
 object, it has received the same bytes as from an intact archive. We made it [read all objects in turn](bugs/bug-status-healthy-with-corrupt-object.md). A higher rate
 shortens the wait, at the price of the downloads, and cannot end it.
@@ -184,7 +192,10 @@ chains. That was not built; `backup writes` lists their entries.
 **A private id that was lost before any journal had it cannot be recognized** (`TestRestoreWithoutAJournalKeepsAWriteThatEqualsALostOne`,
 `TestLostIDThatIsDatedFarAheadIsRefusedAfterAWindow`, `TestLostIDsThatNoJournalHasRefuseNoNewWrite`). Under apply rules 5, the lost file was its only copy, and the metadata has only
 the first and the last future date. Two runs that differ in that id leave the same bytes, so the same request is a retry in one and new in the other. Nodes of 0.4.0 must apply the
-log alike, so the [journal](request-journal.md) cannot start earlier. We built a list of the skipped retries in the log, and removed it with the journal, since no log of 0.4.0 has one.
+log alike, so the [journal](request-journal.md) cannot start earlier. That proves the limit for the disks of 0.4.0. An upgraded node could store more on its own disk meanwhile.
+We built that as a list of the skipped retries in its log. It cannot cover an entry that was acknowledged before that node had applied it, so the restore still dropped the last writes, and we removed it.
+A second copy of each id table outside `tables/` would cover those. It was not built: it doubles those writes, and only until the last node is upgraded.
+The restore [rules out more retries](bugs/bug-restore-stops-at-a-write-of-a-known-id.md) instead.
 
 **A fresh id can be refused after clocks were ahead for long** (`TestFreshIDIsAcceptedAfterClocksWereAheadForManyWindows`). While all clocks
 are ahead, a node cannot tell that from the true time, so it must forget ids at the usual rate or grow without a bound. After the correction,

@@ -10,7 +10,7 @@ import (
 func (s *Settings) GetReplicaOptions(directory string, storageOptions storage.Options) replica.Options {
 	return replica.Options{
 		Company: s.Config.Company, Genesis: s.Genesis, Secret: s.Secret, Contracts: s.Contracts,
-		CheckEngine: s.Extensions.CheckGlobalEngine,
+		CheckEngine: s.Extensions.CheckGlobalEngine, AcceptsLostSegments: storageOptions.OnLostSegment != nil,
 		OpenStorage: func() (*storage.Storage, error) { return storage.Open(s.FS, directory, storageOptions) },
 	}
 }

@@ -141,7 +141,7 @@ func (s *settings) openBackupCopy(
 	if err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
-	storageOptions := s.GetStorageOptions()
+	storageOptions := s.getCopyOptions()
 	storageOptions.SharedPrefix = sharedPrefix
 	copied, backup, err := s.openBackup(directory, storageOptions, listed)
 	if err != nil {

@@ -90,3 +90,28 @@ func TestLostSharedIDThatNoJournalHasRunsOnce(t *testing.T) {
 	}
 	require.Equal(t, replica.PhaseExpired, h.apply(h.makeLinkedRequest("linked")).Requests[0].Phase)
 }
+
+func TestRequestThatEqualsOnlyWritesOfKnownIDsIsNoPossibleRetry(t *testing.T) {
+	h := newHarnessWithApplyRules5(t)
+	lostID := makeUUIDv7(h.stamp.Time)
+	h.apply(h.makePut(lostID, "lost"), h.makePut("known", "known"))
+	h.weave(1, h.createBatch(h.makeSharedRequest("known shared")))
+	h.flush()
+	firstIndex := len(h.log) + 1
+	for _, record := range [][]byte{
+		h.makePut("new", "known"), h.makeSharedRequest("new shared"), h.makePut(lostID, "lost"),
+	} {
+		h.apply(record)
+	}
+	require.NoError(t, h.crash())
+	require.ErrorIs(t, h.rebuildAlone("d"), replica.ErrRowsLost)
+	require.NoError(t, h.restoreDiscarded(failFetch))
+
+	detector := h.replica.NewRetryDetector()
+	for index := firstIndex; index <= len(h.log); index++ {
+		require.NoError(t, detector.AddEntry(uint64(index), h.log[index-1]))
+	}
+	possibleRetries, err := detector.FindPossibleRetries(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, map[uint64]uint64{uint64(len(h.log)): 1}, possibleRetries)
+}

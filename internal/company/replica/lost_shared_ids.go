@@ -79,25 +79,27 @@ func (r *Replica) visitOwnBatches(
 }
 
 // visitSharedEntries visits the shared chain from its first stored entry on. It takes each unreadable range from fetch,
-// and omits what that does not supply.
+// and omits a damaged one that fetch does not supply.
 func (r *Replica) visitSharedEntries(
 	ctx context.Context, fetch storage.FetchSharedFunc, visit func(index uint64, data []byte) error,
 ) error {
 	shared := r.storage.Shared
 	next, size, root := shared.GetFirstStoredIndex(), shared.GetSize(), shared.GetRoot()
 	var visitErr error
+	var hasOmission bool
 	fetchUpTo := func(end uint64) {
 		if next < end {
 			// The caller reports a failure.
 			_ = fetch(ctx, next, size, root, func(index uint64, data []byte) error {
-				if visitErr = visit(index, data); index+1 == end {
+				if next, visitErr = index+1, visit(index, data); next == end {
 					return ErrRangeEnd
 				}
 				return visitErr
 			})
+			hasOmission = hasOmission || next < end
 		}
 	}
-	_, err := visitReadableEntries(ctx, shared, next, func(index uint64, data []byte) error {
+	gapErr, err := visitReadableEntries(ctx, shared, next, func(index uint64, data []byte) error {
 		if fetchUpTo(index); visitErr != nil {
 			return visitErr
 		}
@@ -107,5 +109,8 @@ func (r *Replica) visitSharedEntries(
 	if err == nil {
 		fetchUpTo(size)
 	}
-	return cmp.Or(err, visitErr, ctx.Err())
+	if err = cmp.Or(err, visitErr, ctx.Err()); err == nil && hasOmission {
+		return r.options.checkGapIsPermanent(gapErr)
+	}
+	return err
 }

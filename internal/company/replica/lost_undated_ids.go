@@ -108,8 +108,8 @@ func (r *Replica) ExpireRepeatedWrites(
 	}
 	row := RequestState{Phase: PhaseExpired, Scope: contract.Private, FirstIndex: size}
 	var hasRows bool
-	// The restore has reported any unreadable entry.
-	_, err = visitReadableEntries(ctx, r.storage.Private, start, func(index uint64, data []byte) error {
+	// The restore has reported any damaged entry.
+	gapErr, err := visitReadableEntries(ctx, r.storage.Private, start, func(index uint64, data []byte) error {
 		if entry, _ := ledger.DecodeEntry(data); entry.Kind == ledger.KindPrivate && !covered.contains(index) {
 			requests.store(makeLostWriteKey(entry.Transaction), row)
 			hasRows = true
@@ -119,7 +119,7 @@ func (r *Replica) ExpireRepeatedWrites(
 	if hasRows {
 		requests.store(lostWritesKey, row)
 	}
-	return cmp.Or(err, r.writer.Err())
+	return cmp.Or(err, r.options.checkGapIsPermanent(gapErr), r.writer.Err())
 }
 
 // flushLostRowsIfDue bounds the memory of ExpireRepeatedWrites.

@@ -38,11 +38,11 @@ func TestEveryReadableEntryIsVisitedAroundDamage(t *testing.T) {
 			expected = append(expected, index)
 		}
 	}
-	hasGap, err := visitReadableEntries(t.Context(), damaged, 0, func(index uint64, _ []byte) error {
+	gapErr, err := visitReadableEntries(t.Context(), damaged, 0, func(index uint64, _ []byte) error {
 		actual = append(actual, index)
 		return nil
 	})
 	require.NoError(t, err)
-	require.True(t, hasGap)
+	require.ErrorIs(t, gapErr, chain.ErrDamaged)
 	require.Equal(t, expected, actual)
 }

@@ -42,6 +42,8 @@ type rebuilder struct {
 	flushed *storedMetadata
 	// sources are those with the same history, in the order of their log indexes.
 	sources []rowSource
+	// journalGapErr is why the running step could not read all of the requestJournal.
+	journalGapErr error
 }
 
 type rowSource struct {
@@ -93,9 +95,13 @@ func (b *rebuilder) run(ctx context.Context, options Options) error {
 		if !slices.ContainsFunc(step.keyspaces, b.isLost) {
 			continue
 		}
-		if err := step.run(ctx); b.acceptsLoss && step.isOptional && errors.Is(err, ErrRowsLost) {
+		b.journalGapErr = nil
+		err := step.run(ctx)
+		if b.acceptsLoss && step.isOptional && errors.Is(err, ErrRowsLost) {
 			b.HasLostRows = b.HasLostRows || step.keyspaces[0] != tableRetiredKeys // No request depends on those.
-		} else if err != nil {
+			err = options.checkGapIsPermanent(b.journalGapErr)
+		}
+		if err != nil {
 			return err
 		}
 	}

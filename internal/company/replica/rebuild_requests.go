@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
+	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -151,45 +152,69 @@ func (s indexSet) addRange(first uint64, count int, start, end uint64) {
 
 func (s indexSet) contains(index uint64) bool { return s[index/64]>>(index%64)&1 == 1 }
 
+// requestIndexes holds the chain indexes between start and end that belong to some request ids.
+type requestIndexes struct {
+	start, end      ledgerSizes
+	private, shared indexSet
+}
+
+func newRequestIndexes(start, end ledgerSizes) requestIndexes {
+	return requestIndexes{start, end, indexSet{}, indexSet{}}
+}
+
+func (x requestIndexes) getSet(scope contract.Scope) indexSet {
+	if scope == contract.Private {
+		return x.private
+	}
+	return x.shared
+}
+
+// addRequest takes the row of an id.
+func (x requestIndexes) addRequest(key, value []byte) {
+	request := decodeRequestRow(key, value)
+	switch {
+	case request.Phase != PhaseApplied && request.Phase != PhaseRefused:
+	case request.Scope == contract.Private:
+		x.private.addRange(request.FirstIndex, request.Count, x.start.private, x.end.private)
+	default:
+		x.shared.addRange(request.FirstIndex, request.Count, x.start.shared, x.end.shared)
+	}
+	if request.FirstLinkedIndex != 0 {
+		x.private.addRange(request.FirstLinkedIndex, request.LinkedCount, x.start.private, x.end.private)
+	}
+}
+
+func (x requestIndexes) addStoredRequests(store *state.Store) (err error) {
+	for _, keyspace := range []byte{tableDatedRequests, tableUndatedRequests, tableNamedRequests, tableUUIDRequests} {
+		rows := store.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
+		for rows.Next() {
+			x.addRequest(rows.Key(), rows.Value())
+		}
+		err = cmp.Or(err, rows.Close())
+	}
+	return err
+}
+
 // listRequestIndexes returns the indexes between start and end that belong to a stored request id, or to one that has
 // expired in the flush and that a source has not purged.
 func (b *rebuilder) listRequestIndexes(
 	ctx context.Context, start, end ledgerSizes,
 ) (private, shared indexSet, err error) {
-	private, shared = indexSet{}, indexSet{}
-	addRequest := func(key, value []byte) {
-		request := decodeRequestRow(key, value)
-		switch {
-		case request.Phase != PhaseApplied && request.Phase != PhaseRefused:
-		case request.Scope == contract.Private:
-			private.addRange(request.FirstIndex, request.Count, start.private, end.private)
-		default:
-			shared.addRange(request.FirstIndex, request.Count, start.shared, end.shared)
-		}
-		if request.FirstLinkedIndex != 0 {
-			private.addRange(request.FirstLinkedIndex, request.LinkedCount, start.private, end.private)
-		}
-	}
-	for _, keyspace := range []byte{tableDatedRequests, tableUndatedRequests, tableNamedRequests, tableUUIDRequests} {
-		rows := b.State.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
-		for rows.Next() {
-			addRequest(rows.Key(), rows.Value())
-		}
-		err = cmp.Or(err, rows.Close())
-	}
+	known := newRequestIndexes(start, end)
+	err = known.addStoredRequests(b.State)
 	for _, keyspace := range []byte{tableDatedRequests, tableUndatedRequests} {
 		expiry := b.State.GetTree().GetManifest().GetExpiry(keyspace)
 		for _, source := range b.sources {
 			// An unreadable source only accounts for fewer entries.
 			_ = source.VisitKeyspace(ctx, keyspace, func(fragment lsm.Fragment) error {
 				if fragment.Kind == lsm.FragmentRow && expiry.CoversValue(fragment.Value) {
-					addRequest(fragment.Key, fragment.Value)
+					known.addRequest(fragment.Key, fragment.Value)
 				}
 				return ctx.Err()
 			})
 		}
 	}
-	return private, shared, cmp.Or(err, ctx.Err())
+	return known.private, known.shared, cmp.Or(err, ctx.Err())
 }
 
 // checkEntriesHaveRequests proves that gaps are empty: each of the company's transactions from their time belongs to

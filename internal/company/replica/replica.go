@@ -67,6 +67,8 @@ type Options struct {
 	// RetryEntryRead calls read, by which Apply reads an earlier private entry, until it succeeds. Its error fails the
 	// replica. Nil calls read once.
 	RetryEntryRead func(read func(context.Context) error) error
+	// AcceptsLostSegments lets a restore that has lost request ids take an outage of the archive for a loss.
+	AcceptsLostSegments bool
 }
 
 // Replica is one node's copy of its company's ledger. Its driver serializes the calls of all methods that

@@ -131,14 +131,15 @@ func (b *rebuilder) copyJournalRows(ctx context.Context, keyspace byte) ([]rowGa
 		}
 		return err
 	}
-	hasGap, err := visitReadableEntries(ctx, b.Private, journal.start.private, func(_ uint64, data []byte) error {
+	gapErr, err := visitReadableEntries(ctx, b.Private, journal.start.private, func(_ uint64, data []byte) error {
 		if ledger.EntryKind(data[0]) != ledger.KindRequestRows {
 			return nil
 		}
 		entry, err := ledger.DecodeEntry(data)
 		return cmp.Or(err, putRows(entry.RequestRows))
 	})
-	if err = cmp.Or(err, putRows(journal.pendingRows)); hasGap {
+	if err = cmp.Or(err, putRows(journal.pendingRows)); gapErr != nil {
+		b.journalGapErr = cmp.Or(ignoreMissingEntries(b.journalGapErr), gapErr)
 		return []rowGap{unboundedGap}, err
 	}
 	if len(journal.nextKey) > 0 &&

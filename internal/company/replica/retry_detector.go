@@ -15,8 +15,8 @@ import (
 )
 
 // RetryDetector finds the unapplied log entries that may hold a retry of a request whose id the replica has lost. A
-// request is no such retry if its id is known or is dated after every stored one, or if the chains lack one of its
-// transactions. The replica must not be used during its calls.
+// request is no such retry if its id is known or is dated after every stored one, or if the chains have one of its
+// transactions only under known ids, or not at all. The replica must not be used during its calls.
 type RetryDetector struct {
 	replica    *Replica
 	seed       maphash.Seed
@@ -131,13 +131,19 @@ func encodeRepeatedFields(transaction ledger.Transaction) []byte {
 func (d *RetryDetector) FindPossibleRetries(ctx context.Context) (map[uint64]uint64, error) {
 	r := d.replica
 	possibleRetries := map[uint64]uint64{}
+	known := newRequestIndexes(ledgerSizes{}, maxLedgerSizes)
+	if len(d.candidates) > 0 {
+		if err := known.addStoredRequests(r.writer.State); err != nil {
+			return nil, err
+		}
+	}
 	for scope, source := range map[contract.Scope]*chain.Chain{
 		contract.Private: r.storage.Private, contract.Shared: r.storage.Shared,
 	} {
 		if !slices.ContainsFunc(d.candidates, func(candidate retryCandidate) bool { return candidate.scope == scope }) {
 			continue
 		}
-		isComplete := d.scanChain(ctx, source) == nil &&
+		isComplete := d.scanChain(ctx, source, known.getSet(scope)) == nil &&
 			(scope == contract.Private || source.GetSize() >= r.marked.Checkpoint.Size)
 		for _, candidate := range d.candidates {
 			isNew := isComplete &&
@@ -150,9 +156,12 @@ func (d *RetryDetector) FindPossibleRetries(ctx context.Context) (map[uint64]uin
 	return possibleRetries, ctx.Err()
 }
 
-func (d *RetryDetector) scanChain(ctx context.Context, source *chain.Chain) error {
+func (d *RetryDetector) scanChain(ctx context.Context, source *chain.Chain, skipped indexSet) error {
 	start := source.GetFirstStoredIndex()
-	return source.Read(ctx, start, source.GetSize(), func(_ uint64, data []byte) error {
+	return source.Read(ctx, start, source.GetSize(), func(index uint64, data []byte) error {
+		if skipped.contains(index) {
+			return nil
+		}
 		entry, err := ledger.DecodeEntry(data)
 		if err != nil || entry.Kind == ledger.KindShared && entry.Origin != d.replica.options.Company {
 			return err
