@@ -2,11 +2,13 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
@@ -47,10 +49,18 @@ func (s *settings) openArchiveCopy(
 	}
 	options := s.getCopyOptions()
 	options.SharedPrefix = sharedPrefix
-	source.Result, err = repository.Restore(ctx, source.Target, continuous.Destination{
+	destination := continuous.Destination{
 		FS: s.FS, Directory: directory, Storage: options, Replica: s.GetReplicaOptions(directory, options), Logger: s.Logger,
-	})
-	if err != nil {
+	}
+	rebuilding := &rebuildingArchive{
+		Archive: s.Archives[storage.PrivateChain], settings: s, directory: directory + "-rebuilt", restoreContext: ctx,
+		needsSeveralTimelines: true,
+	}
+	if s.repairsChains {
+		destination.Storage.Archives[storage.PrivateChain] = rebuilding
+	}
+	source.Result, err = repository.Restore(ctx, source.Target, destination)
+	if err := errors.Join(err, rebuilding.removeRebuiltLedger()); err != nil {
 		return nil, Description{}, err
 	}
 	return s.openBackup(directory, options, Description{Time: source.Result.LastTime})

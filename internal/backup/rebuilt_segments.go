@@ -3,7 +3,10 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"iter"
+	"path/filepath"
 	"sync"
 
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
@@ -12,41 +15,79 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
-// rebuildingArchive is the private chain's archive during a restore from a directory. It takes a segment that the
-// archive lacks from a ledger that the continuous backup rebuilds. Each reader verifies it against its own root.
+// rebuildingArchive is the private chain's archive during a restore. It takes a segment that the archive lacks from a
+// ledger that the continuous backup rebuilds. Each reader verifies it against its own root.
 type rebuildingArchive struct {
 	*archive.Archive
 	settings  *settings
 	directory string
-	// restoreContext bounds the rebuild and its uploads, which outlast the timeout of the lookup that causes them.
+	// restoreContext bounds the rebuilds and their uploads, which outlast the timeout of the lookup that causes them.
 	restoreContext context.Context
+	// needsSeveralTimelines is for a restore that replays the only timeline itself.
+	needsSeveralTimelines bool
 
-	once sync.Once
-	// rebuilt is nil before the first lost segment, and if the continuous backup cannot be restored.
-	rebuilt *storage.Storage
+	// mutex guards the following fields.
+	mutex sync.Mutex
+	// remainingTimelines are not replayed yet. The first lost segment lists them.
+	remainingTimelines []continuous.Timeline
+	isListed           bool
+	rebuilt            []*storage.Storage
 }
 
-// getRebuiltChain returns nil if there is none.
-func (a *rebuildingArchive) getRebuiltChain() *chain.Chain {
-	a.once.Do(func() {
-		s, ctx := a.settings, a.restoreContext
-		options := s.GetStorageOptions()
-		options.OnLostSegment = func(storage.ChainID, uint64, error) {} // Only then does it try an earlier base backup.
-		_, err := continuous.NewRepository(s.Archives, s.Secret).Restore(ctx, continuous.Target{}, continuous.Destination{
-			FS: s.FS, Directory: a.directory, Storage: options, Replica: s.GetReplicaOptions(a.directory, options),
-			Logger: s.Logger,
-		})
-		if err == nil {
-			a.rebuilt, err = storage.Open(s.FS, a.directory, options)
+// getRebuiltChain returns the private chain of the timeline at index among the usable ones, or nil if there are fewer.
+func (a *rebuildingArchive) getRebuiltChain(index int) *chain.Chain {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for !a.isListed || len(a.rebuilt) <= index && len(a.remainingTimelines) > 0 {
+		advance := a.replayNextTimeline
+		if !a.isListed {
+			advance = a.listTimelines
 		}
-		if err != nil {
-			s.Logger.Warn("the continuous backup cannot rebuild a lost segment", "error", err)
+		if err := advance(continuous.NewRepository(a.settings.Archives, a.settings.Secret)); err != nil {
+			a.settings.Logger.Warn("the continuous backup cannot rebuild a lost segment", "error", err)
 		}
-	})
-	if a.rebuilt == nil {
+	}
+	if len(a.rebuilt) <= index {
 		return nil
 	}
-	return a.rebuilt.Private
+	return a.rebuilt[index].Private
+}
+
+func (a *rebuildingArchive) listTimelines(repository *continuous.Repository) error {
+	contents, err := repository.ListContents(a.restoreContext)
+	if a.isListed = true; len(contents.Timelines) > 1 || !a.needsSeveralTimelines {
+		a.remainingTimelines = contents.ListTimelinesByPrecedence()
+	}
+	return err
+}
+
+func (a *rebuildingArchive) replayNextTimeline(repository *continuous.Repository) error {
+	s, timeline := a.settings, a.remainingTimelines[0]
+	a.remainingTimelines = a.remainingTimelines[1:]
+	directory, options := filepath.Join(a.directory, timeline.ID), s.GetStorageOptions()
+	options.OnLostSegment = func(storage.ChainID, uint64, error) {} // Only then does it try an earlier base backup.
+	err := repository.RestoreTimeline(a.restoreContext, timeline, continuous.Destination{
+		FS: s.FS, Directory: directory, Storage: options, Replica: s.GetReplicaOptions(directory, options), Logger: s.Logger,
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("timeline %s: %w", timeline.ID, err), s.FS.RemoveAll(directory))
+	}
+	opened, err := storage.Open(s.FS, directory, options)
+	if err == nil {
+		a.rebuilt = append(a.rebuilt, opened)
+	}
+	return err
+}
+
+// listRebuiltChains replays a timeline only when the caller goes on to it.
+func (a *rebuildingArchive) listRebuiltChains() iter.Seq[*chain.Chain] {
+	return func(yield func(*chain.Chain) bool) {
+		for index := 0; ; index++ {
+			if rebuilt := a.getRebuiltChain(index); rebuilt == nil || !yield(rebuilt) {
+				return
+			}
+		}
+	}
 }
 
 // OpenCopy implements chain.Archive. A segment that was active in the backup has another root once it is sealed.
@@ -55,7 +96,7 @@ func (a *rebuildingArchive) OpenCopy(ctx context.Context, segment chain.Segment)
 	if !errors.Is(err, chain.ErrNotArchived) {
 		return copied, err
 	}
-	if rebuilt := a.getRebuiltChain(); rebuilt != nil {
+	for rebuilt := range a.listRebuiltChains() {
 		if file, err := rebuilt.OpenLocalSegment(segment.Number); err == nil {
 			return struct {
 				io.Reader
@@ -63,7 +104,9 @@ func (a *rebuildingArchive) OpenCopy(ctx context.Context, segment chain.Segment)
 			}{chain.NewSegmentReader(ctx, file), file}, nil
 		}
 		if sealed, err := rebuilt.GetSegment(segment.Number); err == nil {
-			return a.Archive.OpenCopy(ctx, sealed)
+			if copied, err := a.Archive.OpenCopy(ctx, sealed); !errors.Is(err, chain.ErrNotArchived) {
+				return copied, err
+			}
 		}
 	}
 	return a.OpenCopyByNumber(ctx, segment.Number)
@@ -81,21 +124,23 @@ func (a *rebuildingArchive) VerifyCopy(ctx context.Context, source *chain.Chain,
 
 // replaceIfLost returns cause, the result of a check of segment, unless it has uploaded an intact copy.
 func (a *rebuildingArchive) replaceIfLost(segment chain.Segment, cause error) error {
-	if !errors.Is(cause, chain.ErrDamaged) || a.getRebuiltChain() == nil {
+	if !errors.Is(cause, chain.ErrDamaged) {
 		return cause
 	}
-	source, ctx := a.getRebuiltChain(), a.restoreContext
-	if rebuilt, err := source.GetSegment(segment.Number); err != nil || rebuilt != segment ||
-		a.CopySegment(ctx, source, segment) != nil || a.ReplaceCorruptCopy(ctx, source, segment) != nil {
-		return cause
+	ctx := a.restoreContext
+	for source := range a.listRebuiltChains() {
+		if rebuilt, err := source.GetSegment(segment.Number); err == nil && rebuilt == segment &&
+			a.CopySegment(ctx, source, segment) == nil && a.ReplaceCorruptCopy(ctx, source, segment) == nil {
+			return a.Archive.VerifyCopy(ctx, source, segment)
+		}
 	}
-	return a.Archive.VerifyCopy(ctx, source, segment)
+	return cause
 }
 
 // removeRebuiltLedger follows the last use of a.
 func (a *rebuildingArchive) removeRebuiltLedger() (err error) {
-	if a.rebuilt != nil {
-		err = a.rebuilt.Close()
+	for _, opened := range a.rebuilt {
+		err = errors.Join(err, opened.Close())
 	}
 	return errors.Join(err, a.settings.FS.RemoveAll(a.directory))
 }

@@ -223,3 +223,25 @@ func restoreBesideALostSegment(
 	require.NoError(t, err)
 	return c, !bytes.Equal(damaged, restored)
 }
+
+func TestRestoreFromTheArchiveRebuildsALostSegmentFromAnEarlierTimeline(t *testing.T) {
+	t.Parallel()
+	archiveDirectory := createArchiveDirectory(t)
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useArchive(archiveDirectory))
+	company := c.Companies[0]
+	c.waitForUpload()
+	c.putBookings(company, 0, rebuiltBookingCount)
+	c.waitForUpload()
+	c.restoreFromArchive(2)
+	c.putBookings(company, rebuiltBookingCount, rebuiltBookingCount+10)
+	c.waitForUpload()
+	require.NoError(t, c.Stop(c.newContext(), company.Nodes...))
+	require.Len(t, c.listTimelines(), 2)
+	archived, err := filepath.Glob(filepath.Join(archiveDirectory, "*", "*", "private", "0000000001-*.segment"))
+	require.NoError(t, err)
+	require.Len(t, archived, 1)
+	require.NoError(t, os.Remove(archived[0]))
+
+	c.restoreFromArchive(3)
+	c.requireBookings(c.clients[company], rebuiltBookingCount+10)
+}

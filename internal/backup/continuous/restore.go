@@ -69,6 +69,13 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 	return Result{timeline.ID, end.time, summary}, err
 }
 
+// RestoreTimeline creates a closed ledger as of the end of timeline, whatever has followed that. It is a source of
+// repairs, and has no list of revocations.
+func (r *Repository) RestoreTimeline(ctx context.Context, timeline Timeline, destination Destination) error {
+	job := restoreJob{Repository: r, Destination: destination, maxIndex: timeline.end.index}
+	return job.restoreTimeline(ctx, timeline)
+}
+
 type restoreJob struct {
 	*Repository
 	Destination

@@ -40,6 +40,17 @@ func (r *Repository) ListContents(ctx context.Context) (Contents, error) {
 	return contents, nil
 }
 
+// ListTimelinesByPrecedence returns the default timeline, if there is one, and then the others from the last one back.
+func (c Contents) ListTimelinesByPrecedence() []Timeline {
+	timelines := slices.Clone(c.Timelines)
+	slices.Reverse(timelines)
+	if selected, err := c.selectTimeline(Target{}); err == nil {
+		others := slices.DeleteFunc(timelines, func(t Timeline) bool { return t.end == selected.end })
+		return append([]Timeline{selected}, others...)
+	}
+	return timelines
+}
+
 // Target selects what to restore.
 type Target struct {
 	// Until, unless zero, ends the restore before the first log entry with a later time.
