@@ -41,15 +41,6 @@ func TestStatusShowsACorruptObjectBeforeItIsRead(t *testing.T) {
 	})
 }
 
-func TestArchiveWithoutDuplicatesSurvivesAMissingSharedFile(t *testing.T) {
-	runWithCompany(t, func(c *testCompany) {
-		_, sharedPath := c.createArchiveWithoutDuplicates()
-		c.removeFiles(sharedPath)
-		_, _, err := c.restoreLedger(Target{})
-		knownbug.ExpectFailure(c, func(t require.TestingT) { require.NoError(t, err) })
-	})
-}
-
 // The archive is that of TestSiteFromBeforeARestoreNeverExpiresIt, so a fix needs a record of the abandonment.
 func TestAbandonedRestoreWithAHigherGenerationExpires(t *testing.T) {
 	runWithCompany(t, func(c *testCompany) {

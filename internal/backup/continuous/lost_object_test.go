@@ -280,8 +280,15 @@ func TestArchiveWithoutDuplicatesSurvivesACorruptSharedFile(t *testing.T) {
 		}
 		beyondRepair := slices.Concat(intact[:headerBytes], make([]byte, len(intact)-headerBytes))
 		require.NoError(c, durable.WriteBytes(c.store.FS, sharedPath, beyondRepair))
-		_, _, err := c.restoreLedger(Target{})
-		require.ErrorContains(c, err, strings.TrimPrefix(sharedPath, c.store.Root+"/"))
+		c.requireRestoreEndsWith(last, Target{})
+	})
+}
+
+func TestArchiveWithoutDuplicatesSurvivesAMissingSharedFile(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		last, sharedPath := c.createArchiveWithoutDuplicates()
+		c.removeFiles(sharedPath)
+		c.requireRestoreEndsWith(last, Target{})
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
@@ -60,7 +61,7 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 		return Result{}, fmt.Errorf("read the archived revocations: %w", err)
 	}
 	job := restoreJob{Repository: r, Destination: destination, target: target, maxIndex: end.index}
-	if err = job.restoreTimeline(ctx, timeline); err == nil && end.isInferred {
+	if err = job.restoreOrRebuild(ctx, timeline); err == nil && end.isInferred {
 		err = contents.checkNoRestoreHasMore(timeline, job.restored)
 	}
 	if err == nil {
@@ -84,6 +85,8 @@ type restoreJob struct {
 	maxIndex uint64
 	// ignoresLostSegments keeps a base backup although an earlier one would rebuild a segment that it lacks.
 	ignoresLostSegments bool
+	// hasLostStateFile reports that a base backup has failed for one. With rebuildsStateFiles, none does.
+	hasLostStateFile, rebuildsStateFiles bool
 	// restored describes the ledger after the replay.
 	restored ancestry
 }
@@ -97,10 +100,12 @@ type restoreAttempt struct {
 	reportLosses []func()
 }
 
+var errNoUsableBase = errors.New("no base backup is usable")
+
 // restoreTimeline starts from the newest intact base backup up to maxIndex. It accepts the loss of a segment only if
 // no earlier base backup rebuilds that from the log.
 func (j *restoreJob) restoreTimeline(ctx context.Context, timeline Timeline) error {
-	failures := []error{errors.New("no base backup is usable")}
+	failures := []error{errNoUsableBase}
 	var best, last *restoreAttempt
 	for _, base := range slices.Backward(timeline.bases) {
 		if base.point.index > j.maxIndex {
@@ -179,9 +184,14 @@ func (j *restoreJob) downloadBase(ctx context.Context, attempt *restoreAttempt) 
 	if err != nil {
 		return err
 	}
+	var lostFiles []blob.Descriptor
 	for _, descriptor := range inventory.Manifest.State.ListFiles() {
 		writeFile := func(source io.Reader) error { return incoming.WriteStateFile(descriptor, source) }
-		if err := j.readStateFile(ctx, j.getStateFile(descriptor), writeFile); err != nil {
+		err := j.readStateFile(ctx, j.getStateFile(descriptor), writeFile)
+		if errors.Is(err, storage.ErrDamaged) {
+			j.hasLostStateFile, lostFiles = true, append(lostFiles, descriptor)
+		}
+		if err != nil && !j.rebuildsStateFiles || ignoreCorruption(err) != nil {
 			return err
 		}
 	}
@@ -194,7 +204,12 @@ func (j *restoreJob) downloadBase(ctx context.Context, attempt *restoreAttempt) 
 			return err
 		}
 	}
-	if err := incoming.Finish(ctx); err != nil {
+	if len(lostFiles) > 0 {
+		err = j.finishWithRebuild(ctx, incoming, inventory, lostFiles)
+	} else {
+		err = incoming.Finish(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if err := storage.Install(j.FS, j.Directory); err != nil {
