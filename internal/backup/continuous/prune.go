@@ -110,9 +110,11 @@ func (c *catalog) listObsoleteNames(cutoff time.Time) (names []string) {
 func (r *Repository) findHorizon(ctx context.Context, current Timeline, parts partSet, cutoff time.Time) (int, error) {
 	horizon := -1
 	var oldest requirements
-	retainedIndex := current.findFirstIndexSince(cutoff)
+	points := listDatedPoints(current.objects, current.bases)
 	for index, base := range current.bases[:max(1, len(current.bases)+1-minBaseCount)] {
-		isExpired := base.time.Before(cutoff) && base.storeTime.Before(cutoff) && base.point.index < retainedIndex
+		// As the first base backup, one of a slow clock would answer for the times before its last writes.
+		isExpired := base.time.Before(cutoff) && base.storeTime.Before(cutoff) &&
+			base.point.index < findFirstIndexSince(points, getEarlierTime(cutoff, base.time.Add(maxClockSkew)))
 		if !isExpired && !oldest.base.time.IsZero() {
 			continue
 		}
@@ -167,11 +169,11 @@ func (r *Repository) listSegmentSources(
 	return ends, nil
 }
 
-// findFirstIndexSince returns the index of the first point of t that both its clocks date from cutoff to the present.
-// A later base backup has not expired, even if its leader and the store share a slow clock.
-func (t Timeline) findFirstIndexSince(cutoff time.Time) uint64 {
-	for _, dated := range listDatedPoints(t.objects, t.bases) {
-		if earlier := getEarlierTime(dated.time, dated.storeTime); !earlier.Before(cutoff) && !earlier.After(time.Now()) {
+// findFirstIndexSince returns the index of the first of points that both its clocks date from start to the present.
+// A later base backup does not precede start, even if its leader and the store share a slow clock.
+func findFirstIndexSince(points []datedPoint, start time.Time) uint64 {
+	for _, dated := range points {
+		if earlier := getEarlierTime(dated.time, dated.storeTime); !earlier.Before(start) && !earlier.After(time.Now()) {
 			return dated.point.index
 		}
 	}

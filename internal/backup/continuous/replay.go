@@ -24,8 +24,8 @@ func (j *restoreJob) replayLog(ctx context.Context, timeline Timeline, attempt *
 		return err
 	}
 	// The log shows the times of what a later base backup holds.
-	if base.point == timeline.bases[0].point && !j.target.includesTime(base.storeTime) {
-		err = checkBaseTime(ctx, restored, newAncestry(attempt.manifest.inventory.Manifest), j.target)
+	if maxTime := timeline.getMaxPlausibleTime(j.target); base.point == timeline.bases[0].point && !maxTime.IsZero() {
+		err = checkBaseTime(ctx, restored, newAncestry(attempt.manifest.inventory.Manifest), j.target, maxTime)
 	}
 	if err == nil {
 		err = j.applyEntries(ctx, restored, timeline, base.point.index)

@@ -3,6 +3,7 @@ package continuous
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -131,15 +132,39 @@ func appendEntryTimes(times []time.Time, entries []companylog.Entry) []time.Time
 	return times
 }
 
+// getMaxPlausibleTime returns the latest time after target that a write in the first base backup can truly have, or
+// zero if there is none. If the store dates that backup within target, it must share the slow clock, whose correction
+// has then skipped the times up to the next one in the log.
+func (t Timeline) getMaxPlausibleTime(target Target) time.Time {
+	if !target.includesTime(t.bases[0].storeTime) {
+		return time.UnixMilli(math.MaxInt64)
+	}
+	lastTime := t.Start
+	for _, dated := range listDatedPoints(t.objects, t.bases) {
+		nextTime := t.correctTime(dated.point, dated.time)
+		if !target.includesTime(nextTime) && nextTime.Sub(lastTime) > maxClockSkew {
+			return nextTime
+		} else if !target.includesTime(nextTime) {
+			break
+		}
+		lastTime = nextTime
+	}
+	return time.Time{}
+}
+
 // checkBaseTime returns an error if a slow clock has dated the base backup in restored before a write that it holds.
-// It reads the last entries, and the last one of the previous leader.
-func checkBaseTime(ctx context.Context, restored *replica.Replica, flushed ancestry, target Target) error {
+// It reads the last entries, and the last one of the previous leader. A time after maxTime is that of a fast clock.
+func checkBaseTime(
+	ctx context.Context, restored *replica.Replica, flushed ancestry, target Target, maxTime time.Time,
+) error {
 	var lastTime time.Time
 	var datedCount int
 	visitEntry := func(_ uint64, data []byte) error {
 		entry, err := ledger.DecodeEntry(data)
 		if entry.Kind == ledger.KindPrivate || entry.Kind == ledger.KindLineage {
-			lastTime, datedCount = getLaterTime(lastTime, time.UnixMilli(entry.Time)), datedCount+1
+			if datedCount++; entry.Time <= maxTime.UnixMilli() {
+				lastTime = getLaterTime(lastTime, time.UnixMilli(entry.Time))
+			}
 		}
 		return err
 	}

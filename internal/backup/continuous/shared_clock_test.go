@@ -162,3 +162,50 @@ func TestStepsOfASharedClockExpireNothingWithinTheRetention(t *testing.T) {
 		require.ErrorContains(c, err, "precedes the first base backup")
 	})
 }
+
+func TestBaseBackupOfASharedSlowClockNeverBecomesTheFirst(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		stepTime := time.Now().Add(30 * time.Second)
+		node := c.startWithSharedClock(-8*day, stepTime, stepTime.Add(2*time.Second))
+		expected := c.commitWrites(6, 5*time.Second, node)[2]
+		c.takeMisdatedBase(node, -8*day)
+		time.Sleep(2 * time.Second)
+		var err error
+		for step := 0; err == nil; step++ {
+			require.Less(c, step, 30, "the time never expires")
+			c.commitWrites(1, testRetention/10, node)
+			var stateDigest uint64
+			if stateDigest, _, err = c.restoreLedger(Target{Until: expected.time}); err == nil {
+				require.Equal(c, expected.stateDigest, stateDigest)
+			}
+		}
+		require.ErrorContains(c, err, "precedes the first base backup")
+	})
+}
+
+func TestFirstBaseBackupOfASharedSlowClockRestoresNoLaterWrite(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		stepTime := time.Now().Add(3 * time.Minute)
+		node := c.startWithSharedClock(-2*day, stepTime, stepTime.Add(2*time.Second))
+		node.SetRole(follower, "other")
+		writes := c.commitWrites(3, time.Minute, node)
+		c.takeMisdatedBase(node, -2*day)
+		time.Sleep(2 * time.Second)
+		node.SetRole(leader, "self")
+		later := c.commitWrites(2, 5*time.Second, node)
+		_, _, err := c.restoreLedger(Target{Until: writes[1].time})
+		require.ErrorContains(c, err, "misdated")
+		c.requireRestoreEndsWith(later[0], Target{Until: later[0].time})
+	})
+}
+
+func TestWriteOfAFastLeaderInTheFirstBaseBackupRefusesNoLaterTime(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node := c.startNode(follower)
+		c.commitMisdatedWrite(node, 50*time.Second)
+		node.SetRole(leader, "self")
+		time.Sleep(2 * time.Second)
+		writes := c.commitWrites(12, 5*time.Second, node)
+		c.requireRestoreEndsWith(writes[1], Target{Until: writes[1].time})
+	})
+}
