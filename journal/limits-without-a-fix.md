@@ -107,9 +107,9 @@ shortens the wait, at the price of the downloads, and cannot end it.
 another it is the company, has acknowledged private writes and is down, and the old site runs by mistake. `TestSiteFromBeforeARestoreNeverExpiresIt` makes the same calls as this
 test, and needs the opposite result. The shared chain does not tell either, because an unapproved restore leaves no entry. We keep what may be the only copy. It does not grow, and the next restore expires it.
 
-**An archive of 0.4.0 has one copy of a shared state file** (`TestArchiveWithoutDuplicatesSurvivesAMissingSharedFile`). We made the restore
-[use the file's parity](bugs/bug-corrupt-state-file-without-duplicate.md). If the object is missing, its request ids and final refusals are nowhere else: the chains
-hold neither, and the log starts after the first base backup, which has that file too.
+**An archive of 0.4.0 has one copy of a shared file of request ids** (`TestArchiveWithoutAJournalSurvivesAMissingFileOfRequestIDs`). We made the restore
+[use the file's parity](bugs/bug-corrupt-state-file-without-duplicate.md), and [compute what the chains determine](bugs/bug-missing-state-file-breaks-the-archive.md). If the object is missing, its request ids and final refusals are nowhere else: the chains
+hold neither, and the log starts after the first base backup, which has that file too. The log holds retries, so a replay without the ids could run a request twice.
 
 **A bare position of 0.3.0 passes after a rollback** (`TestBarePositionIsRefusedAfterARollbackToAnEarlierRelease`). In one run, 0.3.0 gave out `carrier1:100`, and the
 disks went back to 50 entries before the upgrade. In another, the company upgraded at 50, and a user typed `carrier1:100`, which the manual of 0.4.0 defines as that index.

@@ -9,7 +9,7 @@
 **Fix:** If a part has no intact copy, the restore decrypts it without its tags, and the file's parity repairs it. The result counts only if it has the
 SHA-256 in the authenticated manifest, so the store can still forge nothing.
 
-**Limits:** An object that is missing, has a corrupt header or is damaged beyond the parity has no second copy in such an archive
-(`TestArchiveWithoutDuplicatesSurvivesAMissingSharedFile`, expected to fail).
+**Limits:** An object that is missing, has a corrupt header or is damaged beyond the parity has no second copy in such an archive.
+The restore then [computes its rows](bug-missing-state-file-breaks-the-archive.md).
 
 **Test:** `TestArchiveWithoutDuplicatesSurvivesACorruptSharedFile`, `TestSalvagedObjectIsWrongOnlyWhereItIsCorrupt`.
