@@ -16,6 +16,9 @@ import (
 const (
 	maxBatchLength = 4096
 	maxBatchBytes  = 1 << 20
+	// maxSharedBatchBytes leaves room for the encryption within a participant's limit of 127 KiB, so that a node rarely
+	// has to refuse a batch for its size.
+	maxSharedBatchBytes = 64 << 10
 )
 
 // maxSpareBatchCount bounds the answered batches that a lane keeps for their buffers.
@@ -100,6 +103,10 @@ func (c *Client) enqueue(
 		return err
 	}
 	kind, fieldBytes := getLane(transaction), getFieldBytes(encodedBytes)
+	batchByteLimit := maxBatchBytes
+	if kind == laneShared {
+		batchByteLimit = maxSharedBatchBytes
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.reserveLocked(ctx, time.Time{}, kind, fieldBytes+itemOverheadBytes, canWait); err != nil {
@@ -108,7 +115,7 @@ func (c *Client) enqueue(
 	queue := &c.lanes[kind]
 	isolationKey, newNames := c.getIsolationKeyLocked(transaction)
 	if open := queue.openBatch; open != nil && (open.isolationKey != isolationKey || isolationKey == singleKey ||
-		len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > maxBatchBytes) {
+		len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > batchByteLimit) {
 		c.sealBatchLocked(queue)
 	}
 	if queue.openBatch == nil {

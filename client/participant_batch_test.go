@@ -10,7 +10,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // A batch that has timed out as pending is never divided, so it must be within the limit when it is first sent.
@@ -20,7 +19,5 @@ func TestFirstSharedBatchIsWithinTheLimitOfAParticipant(t *testing.T) {
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
 	registration := client.Register(&client.Custody{Remark: strings.Repeat("r", remarkBytes)})
 	lengths := listBatchLengths(t, ledgerClient, nodes[0], slices.Repeat([]*nerovav1.Transaction{registration}, 900)...)
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.LessOrEqual(t, slices.Max(lengths)*remarkBytes, participantLimitBytes)
-	})
+	require.LessOrEqual(t, slices.Max(lengths)*remarkBytes, participantLimitBytes)
 }

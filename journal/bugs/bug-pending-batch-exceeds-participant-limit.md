@@ -1,12 +1,20 @@
-# After an outage, a participant's automatic batch is refused as a whole (open)
+# After an outage, a participant's automatic batch was refused as a whole
 
 **Found by** an independent model that tested the SDKs' batches in outages.
 
 **Symptom.** 900 valid registrations with remarks timed out as `PENDING` at a participant. After the outage, the batch got the final refusal that it exceeds 127 KiB. None ran.
+The limits on proofs, cost, readers and history reads acted alike.
 
-**Cause.** The node checks that limit only after the encryption, which waits for the consortium. The SDKs form batches of up to 1 MiB, and divide none that has timed out.
+**Cause.** The node checked those limits only in the preparation, which waits for the consortium. An SDK divides no batch that it has reported as pending.
 
-**Fix.** None was attempted. The node could refuse at once a request whose estimated size after encryption exceeds the limit, or tell the SDKs its limit.
-Other refusals that need the shared state, such as for over 100 readers, should act alike; that was only read.
+**Fix.** Before a node defers a request of several transactions, it prepares that request in its own state, and refuses it if it exceeds a limit. Both SDKs then halve it as usual.
+The Go SDK also ends a shared batch at 64 KiB, which saves most of those round trips, and helps with nodes of 0.4.0.
 
-**Test.** `TestFirstSharedBatchIsWithinTheLimitOfAParticipant`, which is expected to fail.
+**Cost.** A request that waits for a second is prepared twice, and its deferral can follow up to 3 s later. The check counts every key grant, so it can refuse a request just below a limit.
+
+**What failed.** Our first check ran beside the deferral. The refusal of a deferred request is a shared entry, so in one run of five it stayed pending for the whole outage.
+
+**Still open** if only a change of the state puts the batch over a limit, such as a pending handoff whose proof its movements will need. Counting the largest possible proof for each dated movement would
+leave a few in each batch, and the Python SDK has one batch in flight.
+
+**Tests.** `TestRequestOverALimitIsRefusedBeforeItIsPending`, `TestFirstSharedBatchIsWithinTheLimitOfAParticipant`; open: `TestRequestThatOnlyAPendingOnePutsOverALimitIsRefusedBeforeItIsPending`.

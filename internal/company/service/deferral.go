@@ -13,12 +13,20 @@ func (r *Request) ComputeDigest() replica.RequestDigest {
 	return digest
 }
 
+// ValidateRequest returns the ErrInvalid with which Submit would refuse request at present, or nil.
+func (s *Service) ValidateRequest(request Request) error {
+	if _, err := validateRequest(s.options.Contracts, s.GetProgress(), request); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
+}
+
 // DeferRequest asks the leader to log the shared request as a replica.DeferredRequest, unless its id is known. The
 // message may be lost. After an error, none was sent.
 func (s *Service) DeferRequest(request Request) error {
 	progress := s.GetProgress()
-	if _, err := validateRequest(s.options.Contracts, progress, request); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	if err := s.ValidateRequest(request); err != nil {
+		return err
 	}
 	if s.options.CheckWritable != nil {
 		if err := s.options.CheckWritable(); err != nil {

@@ -37,6 +37,8 @@ type backgroundRequest struct {
 	*responder
 	// isAdopted means that the request comes from the company log, and has no client on this node.
 	isAdopted bool
+	// limitCheck is nil unless the request may be an SDK's batch.
+	limitCheck *limitCheck
 	// firstReadFailureTime is zero until a read has failed for another cause than a missing certificate.
 	firstReadFailureTime time.Time
 	// hasReadFailed reports such a failure in the latest attempt.
@@ -91,6 +93,9 @@ func (p *Preparer) runInBackground(entered *turn) {
 	timing.GrowStack()
 	r := entered.backgroundRequest
 	defer p.deferred.leave(entered)
+	if r.limitCheck != nil {
+		defer p.scheduleLimitCheck(r).Stop()
+	}
 	isFinal := false
 	if !r.isAdopted {
 		if !r.needsRuleVersion {
@@ -102,6 +107,16 @@ func (p *Preparer) runInBackground(entered *turn) {
 		if err := convertTimeout(p.confirmRuleVersion(r)); err != nil {
 			p.deferred.releaseID(entered)
 			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
+			isFinal = true
+		}
+	}
+	for _, predecessor := range entered.predecessors {
+		if isFinal {
+			break
+		}
+		err := r.limitCheck.waitUnlessRefused(context.Background(), predecessor.submitted)
+		if err != nil && !p.handleFailure(r, err) {
+			p.deferred.releaseID(entered)
 			isFinal = true
 		}
 	}
@@ -202,8 +217,12 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 		since = changeTime
 	}
 	if r.needsPresentState || r.needsPresentKeys {
-		if err := p.ConfirmState(p.Lifetime, since); err != nil {
+		joined := p.confirmations.joinConfirmation(since, p)
+		if err := r.limitCheck.waitUnlessRefused(p.Lifetime, joined.done); err != nil {
 			return err
+		}
+		if joined.err != nil {
+			return joined.err
 		}
 	}
 	held := p.acquireSlot()

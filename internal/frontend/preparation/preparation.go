@@ -31,7 +31,7 @@ const (
 
 func newEncryptedSizeError(next *item) error {
 	return fmt.Errorf("%w: transaction %d: with its encryption, the request exceeds its limit of %d bytes; split it",
-		service.ErrInvalid, next.offset, maxEncryptedRequestBytes)
+		errOverLimit, next.offset, maxEncryptedRequestBytes)
 }
 
 // Preparer submits requests through one node. It is safe for concurrent use once its exported fields are set.
@@ -55,6 +55,9 @@ type Preparer struct {
 	submitted     submittedContainers
 	eventTimes    custody.EventTimeCache
 	ownProposals  atomic.Pointer[custody.OwnProposals]
+
+	// checkSealer serves checkLimits. It confirms no grant, so each request carries all of its own, as after a restart.
+	checkSealer groupkey.Sealer
 
 	reportAgreements atomic.Pointer[custody.ReportAgreementCache]
 
@@ -109,6 +112,9 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		r := &backgroundRequest{
 			requirements: required, request: request, items: items, arrivalTime: now, timeout: timeout,
 			responder: &responder{done: done},
+		}
+		if hasVersion2 && len(request.Transactions) > 1 && !request.HasLinkedWrites && !items[0].operation.Atomic.IsValid() {
+			r.limitCheck = &limitCheck{refusal: make(chan error, 1)}
 		}
 		// A request that needsRuleVersion is refused instead of answered as pending.
 		r.deferral.isClosed = required.needsRuleVersion
@@ -194,11 +200,12 @@ func cloneTransactions(transactions []ledger.Transaction) []ledger.Transaction {
 	return cloned
 }
 
-func (p *Preparer) sealAndSubmit(
-	request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
-) error {
+// sealRequest sets request.Prepared to the encodings of items, which it modifies.
+func (p *Preparer) sealRequest(
+	sealer *groupkey.Sealer, request *service.Request, items []item,
+) (*groupkey.Request, error) {
 	progress := p.Service.GetProgress()
-	sealing := p.sealer.StartRequest(progress.Keyring, progress.Company, progress.Applied.Size)
+	sealing := sealer.StartRequest(progress.Keyring, progress.Company, progress.Applied.Size)
 	request.Prepared = slices.Clone(request.Transactions)
 	buffer := make([]byte, 0, ledger.CountPayloadBytes(request.Transactions)+sealingBytes*len(items))
 	var readers []string
@@ -216,12 +223,22 @@ func (p *Preparer) sealAndSubmit(
 			buffer, err = next.operation.Append(buffer)
 		}
 		if err != nil {
-			return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
+			return nil, fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
 		}
 		if len(buffer) > maxEncryptedRequestBytes {
-			return newEncryptedSizeError(next)
+			return nil, newEncryptedSizeError(next)
 		}
 		request.Prepared[next.offset].Payload = buffer[start:]
+	}
+	return sealing, nil
+}
+
+func (p *Preparer) sealAndSubmit(
+	request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
+) error {
+	sealing, err := p.sealRequest(&p.sealer, &request, items)
+	if err != nil {
+		return err
 	}
 	if !sealing.CarriesGrants() {
 		return p.submitAndTrack(request, items, timeout, done)

@@ -114,8 +114,12 @@ func (p *Preparer) findState(r *backgroundRequest) (state replica.RequestState, 
 	return state, err
 }
 
-// deferRequest sends r to the log unless that knows its id. It returns false after a transient failure.
+// deferRequest sends r to the log unless that knows its id. It returns false after a transient failure, and until the
+// limitCheck of r is done.
 func (p *Preparer) deferRequest(r *backgroundRequest, now time.Time) bool {
+	if r.limitCheck != nil && !r.limitCheck.isDone.Load() {
+		return false
+	}
 	state, err := p.findState(r)
 	d := &r.deferral
 	d.mutex.Lock()

@@ -3,7 +3,6 @@ package preparation_test
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,12 +137,6 @@ type invalidRequest struct {
 	reason       string
 }
 
-// newOversizedRequest exceeds the size limit of rule version 3 only after its encryption.
-func newOversizedRequest() invalidRequest {
-	remark := client.Remark(&client.Custody{Container: outageContainer, Remark: strings.Repeat("x", 380)})
-	return invalidRequest{slices.Repeat([]*nerovav1.Transaction{remark}, nerovav1.MaxTransactionCount), "limit 4194304"}
-}
-
 // newEmptyCorrection names a reader, and changes nothing in the registration.
 func (o *outage) newEmptyCorrection() invalidRequest {
 	correction := client.Correct(&client.Custody{
@@ -166,9 +159,6 @@ func runWithInvalidRequest(t *testing.T, test func(*testing.T, *outage, invalidR
 	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
 		o := startOutageWithVersion(t, ruleVersion)
 		request := o.newEmptyCorrection()
-		if ruleVersion == consortium.RuleVersion3 {
-			request = newOversizedRequest()
-		}
 		require.Eventually(t, func() bool {
 			response, _ := o.submitInvalid(request)
 			return response.GetStatus() == nerovav1.Status_PENDING

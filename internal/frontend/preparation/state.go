@@ -135,31 +135,12 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *sl
 // runPass completes a copy of the items of r. If a proof lacks a certificate, it obtains one and starts again.
 func (p *Preparer) runPass(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
 	for {
-		items := slices.Clone(r.items)
-		var requiredSize uint64
-		err := p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
-			query.ReleaseDuringWaits(held)
-			source := custodyquery.NewSource(query, p.Opener)
-			forecast := source.NewForecast()
-			if !p.HasVersion1History {
-				forecast.EventTimes = &p.eventTimes
-			}
-			if r.needsPresentState {
-				// The confirmation has just shown the shared time, which the node's own clock may miss.
-				forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
-			}
-			now := advanceTime(r.arrivalTime, p.Service.GetProgress().GetPresentSharedTime())
-			err := (&pass{p, query, source, forecast, now, items, map[uint64][]uint64{}}).completeItems(ctx)
-			requiredSize = query.GetProgress().Applied.Size
-			return err
-		})
+		items, requiredSize, err := p.runPassOnce(ctx, r, held)
 		switch {
 		case errors.Is(err, prover.ErrNotCertified):
 			if err = p.waitForCertificate(ctx, requiredSize); err != nil {
 				err = fmt.Errorf("%w: %w", err, prover.ErrNotCertified)
 			}
-		case errors.Is(err, custody.ErrForecastTooLong):
-			err = fmt.Errorf("%w: %w; split the request", service.ErrInvalid, err)
 		case errors.Is(err, custody.ErrInconsistentRead):
 			err = ctx.Err()
 		default:
@@ -169,6 +150,33 @@ func (p *Preparer) runPass(ctx context.Context, r *backgroundRequest, held *slot
 			return nil, err
 		}
 	}
+}
+
+// runPassOnce completes a copy of the items of r in the node's present state, whose shared chain has chainSize entries.
+func (p *Preparer) runPassOnce(
+	ctx context.Context, r *backgroundRequest, held *slot,
+) (items []item, chainSize uint64, err error) {
+	items = slices.Clone(r.items)
+	err = p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+		query.ReleaseDuringWaits(held)
+		source := custodyquery.NewSource(query, p.Opener)
+		forecast := source.NewForecast()
+		if !p.HasVersion1History {
+			forecast.EventTimes = &p.eventTimes
+		}
+		if r.needsPresentState {
+			// The confirmation has just shown the shared time, which the node's own clock may miss.
+			forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
+		}
+		now := advanceTime(r.arrivalTime, p.Service.GetProgress().GetPresentSharedTime())
+		err := (&pass{p, query, source, forecast, now, items, map[uint64][]uint64{}}).completeItems(ctx)
+		chainSize = query.GetProgress().Applied.Size
+		return err
+	})
+	if errors.Is(err, custody.ErrForecastTooLong) {
+		err = fmt.Errorf("%w: %w; split the request", errOverLimit, err)
+	}
+	return items, chainSize, err
 }
 
 // convertTimeout reports a timeout or a shutdown as a refusal, because the request was not submitted.
