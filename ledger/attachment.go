@@ -62,8 +62,8 @@ func (b *Batch) countAttachmentBytes() int {
 
 // ReadAttachment is ReadBatch for a batch that may not have attachments of its own.
 func ReadAttachment(reader *codec.Reader) Batch {
-	if version := peekVersion(reader); version > requestListBatchVersion {
-		reader.Fail("attachment has version %d, expected at most %d", version, requestListBatchVersion)
+	if flags := peekBatchFlags(reader); flags&attachmentFlag != 0 {
+		reader.Fail("attachment has version %d, which has attachments of its own", batchVersion+flags)
 		return Batch{}
 	}
 	return ReadBatch(reader)

@@ -43,12 +43,13 @@ const (
 )
 
 const (
-	batchVersion = 1
-	// requestListBatchVersion starts a batch that has a RequestList.
-	requestListBatchVersion = 2
-	// attachmentVersionOffset is added to either version if the batch has an AttachmentDigest.
-	attachmentVersionOffset = 2
-	blockVersion            = 1
+	// A batch starts with batchVersion plus the flag of each optional field that it has.
+	batchVersion    = 1
+	requestListFlag = 1
+	attachmentFlag  = 2
+	predecessorFlag = 4
+
+	blockVersion = 1
 	// recoveryBlockVersion starts a block that has only RecoveryConfig.
 	recoveryBlockVersion = 2
 )
@@ -97,6 +98,9 @@ type BatchHeader struct {
 	TransactionCount int
 	// AttachmentDigest commits to Batch.Attachments. It is zero if the origin attached none.
 	AttachmentDigest Hash
+	// Predecessor, unless zero, starts the Anchor of the origin's previous batch. It needs rule version 5. Execution
+	// discards the batch if the chain has another one at that number, so the histories of a rollback cannot mix.
+	Predecessor AnchorPrefix
 	// Signature is zero while the batch is in its origin's outbox.
 	Signature consortium.Signature
 }
@@ -134,11 +138,16 @@ func IsRequestListPartAt(part string, offset, precedingBytes int) bool {
 	return part == "" || precedingBytes == offset*maxRequestListPartBytes
 }
 
-func (h *BatchHeader) appendFields(buffer []byte, version byte) []byte {
+func (h *BatchHeader) appendFields(buffer []byte, flags byte) []byte {
+	versionIndex := len(buffer)
+	buffer = append(buffer, batchVersion+flags)
 	if h.HasAttachmentDigest() {
-		buffer = append(append(buffer, version+attachmentVersionOffset), h.AttachmentDigest[:]...)
-	} else {
-		buffer = append(buffer, version)
+		buffer = append(buffer, h.AttachmentDigest[:]...)
+		buffer[versionIndex] += attachmentFlag
+	}
+	if h.HasPredecessor() {
+		buffer = append(buffer, h.Predecessor[:]...)
+		buffer[versionIndex] += predecessorFlag
 	}
 	buffer = codec.AppendString(buffer, h.Origin)
 	buffer = append(codec.AppendUint(buffer, h.Number), h.Anchor[:]...)
@@ -147,9 +156,9 @@ func (h *BatchHeader) appendFields(buffer []byte, version byte) []byte {
 
 func (b *Batch) appendSignedFields(buffer []byte) []byte {
 	if b.RequestList == "" {
-		return b.appendFields(buffer, batchVersion)
+		return b.appendFields(buffer, 0)
 	}
-	return codec.AppendString(b.appendFields(buffer, requestListBatchVersion), b.RequestList)
+	return codec.AppendString(b.appendFields(buffer, requestListFlag), b.RequestList)
 }
 
 // ComputeStatement returns what the origin signs in an epoch with config. Its View changes at rule version 3, so that
@@ -168,7 +177,7 @@ func (b *Batch) ComputeStatement(config *consortium.Config) consortium.Statement
 // ComputeDigest hashes the encoded batch up to the signature, then the body.
 func (b *Batch) ComputeDigest() (digest Hash) {
 	hasher := sha256.New()
-	hasher.Write(b.appendSignedFields(make([]byte, 0, 96+len(b.RequestList))))
+	hasher.Write(b.appendSignedFields(make([]byte, 0, 128+len(b.RequestList))))
 	hasher.Write(b.Body)
 	hasher.Sum(digest[:0])
 	return digest
@@ -181,6 +190,9 @@ func (b *Batch) CheckRuleVersion(config *consortium.Config) error {
 	}
 	if b.HasAttachmentDigest() && !config.HasRuleVersion(consortium.RuleVersion4) {
 		return fmt.Errorf("batch %d of %s has attachments, which need rule version 4", b.Number, b.Origin)
+	}
+	if b.usesPredecessors() && !config.HasRuleVersion(consortium.RuleVersion5) {
+		return fmt.Errorf("batch %d of %s or an attachment has a predecessor, which needs rule version 5", b.Number, b.Origin)
 	}
 	if limit := b.getBodyLimit() + GetEncryptionAllowance(config); len(b.Body) > limit {
 		return fmt.Errorf("batch %d of %s has %d bytes, limit %d", b.Number, b.Origin, len(b.Body), limit)
@@ -198,24 +210,29 @@ func (b *Batch) Verify(keyring *consortium.Keyring) bool {
 }
 
 func appendBatchHeader(buffer []byte, header BatchHeader) []byte {
-	return append(header.appendFields(buffer, batchVersion), header.Signature[:]...)
+	return append(header.appendFields(buffer, 0), header.Signature[:]...)
 }
 
 func readBatchHeader(reader *codec.Reader) BatchHeader {
-	header := readBatchFields(reader, batchVersion)
+	header := readBatchFields(reader, 0)
 	reader.ReadInto(header.Signature[:])
 	return header
 }
 
-func readBatchFields(reader *codec.Reader, version byte) BatchHeader {
+// readBatchFields reads what appendFields wrote with flags.
+func readBatchFields(reader *codec.Reader, flags byte) BatchHeader {
 	var header BatchHeader
-	if peekVersion(reader) == version+attachmentVersionOffset {
-		reader.ReadUint8()
+	flags |= peekBatchFlags(reader) & (attachmentFlag | predecessorFlag)
+	reader.ReadVersion("batch", batchVersion+flags)
+	if flags&attachmentFlag != 0 {
 		if reader.ReadInto(header.AttachmentDigest[:]); !header.HasAttachmentDigest() {
 			reader.Fail("batch has a zero attachment digest")
 		}
-	} else {
-		reader.ReadVersion("batch", version)
+	}
+	if flags&predecessorFlag != 0 {
+		if reader.ReadInto(header.Predecessor[:]); !header.HasPredecessor() {
+			reader.Fail("batch has a zero predecessor")
+		}
 	}
 	header.Origin, header.Number = reader.ReadString(), reader.ReadUint()
 	reader.ReadInto(header.Anchor[:])
@@ -228,12 +245,12 @@ func readBatchFields(reader *codec.Reader, version byte) BatchHeader {
 	return header
 }
 
-// peekVersion returns the next byte of reader without consuming it, or 0 at the end.
-func peekVersion(reader *codec.Reader) byte {
-	if reader.Len() == 0 {
+// peekBatchFlags returns the flags in the next byte of reader without consuming it, or 0 if it is no batch's version.
+func peekBatchFlags(reader *codec.Reader) byte {
+	if reader.Len() == 0 || reader.GetUnread()[0]-batchVersion > requestListFlag|attachmentFlag|predecessorFlag {
 		return 0
 	}
-	return reader.GetUnread()[0]
+	return reader.GetUnread()[0] - batchVersion
 }
 
 // readRequestList reads a request list or a part of one.
@@ -245,8 +262,9 @@ func readRequestList(reader *codec.Reader, maxBytes int) string {
 	return string(list)
 }
 
-// AppendBatch appends the version byte, attachment digest unless it is zero, origin, number, anchor, transaction
-// count, request list unless it is empty, signature, list of attachments if there is their digest, and body.
+// AppendBatch appends the version byte, attachment digest and predecessor unless they are zero, origin, number,
+// anchor, transaction count, request list unless it is empty, signature, list of attachments if there is their digest,
+// and body.
 func AppendBatch(buffer []byte, batch Batch) []byte {
 	buffer = append(batch.appendSignedFields(buffer), batch.Signature[:]...)
 	if batch.HasAttachmentDigest() {
@@ -258,9 +276,8 @@ func AppendBatch(buffer []byte, batch Batch) []byte {
 // ReadBatch reads what AppendBatch wrote, and checks that the body holds
 // exactly TransactionCount transactions within the limits of the newest rule version. It checks no signature.
 func ReadBatch(reader *codec.Reader) (batch Batch) {
-	version := peekVersion(reader)
-	if version == requestListBatchVersion || version == requestListBatchVersion+attachmentVersionOffset {
-		batch.BatchHeader = readBatchFields(reader, requestListBatchVersion)
+	if peekBatchFlags(reader)&requestListFlag != 0 {
+		batch.BatchHeader = readBatchFields(reader, requestListFlag)
 		batch.RequestList = readRequestList(reader, maxRequestListPartBytes*batch.TransactionCount)
 		reader.ReadInto(batch.Signature[:])
 	} else {

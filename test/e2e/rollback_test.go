@@ -18,7 +18,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
@@ -148,7 +147,9 @@ func TestRetryAfterARollbackRunsOnceIfOnlyAnUnreachableCompanyHoldsItsBatch(t *t
 	entryCount := countEntries("shared", `"container":"RETRIED"`)
 	require.Positive(t, entryCount)
 	require.Equal(t, 1, countEntries("shared", `"container":"LAST"`))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 1, entryCount) })
+	require.Equal(t, 1, entryCount)
+	c.requireStopAfterRollback(target)
+	c.auditNode(relay.Nodes[0])
 }
 
 func (c *testCluster) requireStopAfterRollback(target *cluster.Node) {

@@ -261,7 +261,8 @@ func (s *Session) answerHeartbeat(view View, received receivedHeartbeat, message
 	s.send(messages...)
 }
 
-// receiveBatch takes an invalid signature for no violation, because the node may not have the sender's new key yet.
+// receiveBatch takes an invalid signature or a later format for no violation, because the node may not have the
+// sender's new key or rule version yet.
 func (s *Session) receiveBatch(view View, body []byte) error {
 	reader := codec.NewReader(body)
 	batch := ledger.ReadAttachment(reader)
@@ -272,7 +273,8 @@ func (s *Session) receiveBatch(view View, body []byte) error {
 		return fmt.Errorf("batch has origin %+.40q, expected %s", batch.Origin, s.company.name)
 	}
 	config := view.Keyring.Config
-	if config.Participants.Verify(view.Keyring.ID, batch.Origin, batch.ComputeStatement(config), batch.Signature) {
+	if batch.CheckRuleVersion(config) == nil &&
+		config.Participants.Verify(view.Keyring.ID, batch.Origin, batch.ComputeStatement(config), batch.Signature) {
 		attachment := wire.Attachment{RowVersion: config.GetParticipant(batch.Origin).Version, Batch: batch}
 		s.server.options.Forward(attachment.Encode())
 	}

@@ -49,6 +49,28 @@ func TestServerForwardsOnlyOwnSignedBatchesAtALimitedRate(t *testing.T) {
 	})
 }
 
+// The other voters would refuse the relay's batch with that attachment.
+func TestServerForwardsABatchWithAPredecessorOnlyUnderRuleVersion5(t *testing.T) {
+	for _, ruleVersion := range []int{consortium.RuleVersion4, consortium.RuleVersion5} {
+		members := consortiumtest.NewWithVersion(ruleVersion, "pbft", 4, 1)
+		config := members.Config.WithParticipants(consortiumtest.NewParticipants(members.Config, 1))
+		keyring, err := consortium.NewKeyring(members.ID, config)
+		require.NoError(t, err)
+		isForwarded := false
+		server := NewServer(Options{
+			GetView: func() View { return View{Keyring: keyring} }, Forward: func([]byte) { isForwarded = true },
+			Scheduler: timing.SystemScheduler, Logger: slog.New(slog.DiscardHandler),
+		})
+		_, key := consortiumtest.NewMember("participant1")
+		var batch ledger.Batch
+		batch.Origin, batch.Number, batch.Predecessor = "participant1", 2, ledger.AnchorPrefix{1}
+		batch.Signature = consortium.NewSigner(members.ID, key).Sign(batch.ComputeStatement(config))
+		frame := wire.EncodeFrame([]wire.Message{{Kind: wire.KindBatch, Body: ledger.AppendBatch(nil, batch)}})
+		require.Zero(t, server.OpenSession("participant1", nil).Receive(frame))
+		require.Equal(t, ruleVersion == consortium.RuleVersion5, isForwarded)
+	}
+}
+
 func TestFloodersBeyondTheTotalRateDelayNoOtherParticipant(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		const flooderCount, floodUnitCount, measuredSeconds = 333, 10, 5

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
@@ -15,6 +16,8 @@ type outbox struct {
 	// lastNumber is the highest batch number that the company has used.
 	lastNumber uint64
 	batches    []outboxBatch
+	// lastAnchor is that of batch lastNumber. It is zero if it is unknown, and before ruleVersion6.
+	lastAnchor ledger.AnchorPrefix
 	// linked holds the linked writes of the requests in batches, by RequestKey.
 	linked       map[string]linkedWrites
 	markedLinked []linkedRequest
@@ -103,10 +106,16 @@ func (r *Replica) addToOutbox(batch outboxBatch) {
 	r.appendToOutbox(batch)
 }
 
-// appendToOutbox gives batch, which has its anchor, the next number.
+// appendToOutbox gives batch, which has its anchor, the next number and its predecessor.
 func (r *Replica) appendToOutbox(batch outboxBatch) {
 	r.outbox.lastNumber++
-	batch.Number = r.outbox.lastNumber
+	batch.Number, batch.Predecessor = r.outbox.lastNumber, ledger.AnchorPrefix{}
+	if r.keyring.Config.HasRuleVersion(consortium.RuleVersion5) {
+		batch.Predecessor = r.outbox.lastAnchor
+	}
+	if r.rules.Version >= ruleVersion6 {
+		r.outbox.lastAnchor = batch.GetAnchorPrefix()
+	}
 	r.outbox.batches = append(r.outbox.batches, batch)
 	r.outbox.byteCount += len(batch.Body)
 	if batch.isAwaited {
@@ -126,6 +135,7 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 		return batch, true
 	}
 	r.recordUnknownBatch(executed.Number)
+	r.outbox.clearPredecessors()
 	switch {
 	case !isQueued:
 	case r.rules.Version < ruleVersion3:
@@ -136,6 +146,15 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 		r.appendToOutbox(batch)
 	}
 	return outboxBatch{}, false
+}
+
+// clearPredecessors lets the batches follow those of a lost generation, in any order. As for swapBatch, the agent has
+// not signed them.
+func (o *outbox) clearPredecessors() {
+	o.lastAnchor = ledger.AnchorPrefix{}
+	for index := range o.batches {
+		o.batches[index].Predecessor = ledger.AnchorPrefix{}
+	}
 }
 
 // swapBatch exchanges displaced with the batch that has contentDigest, and reports whether there is one. The agent need

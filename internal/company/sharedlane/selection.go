@@ -15,6 +15,9 @@ const minSignaturesPerWorker = 4
 // origin's next, so replays and conflicting variants have no effect. A participant's batch also needs its quota and,
 // as an attachment, its signature. A skipped batch changes no state, because a block that is rebuilt from the chain
 // lacks it. Only such a block, which a certificate covers, has participants' batches outside attachments.
+//
+// A batch that names another predecessor is discarded: it takes its number, so that no voter waits for it, but runs
+// nothing.
 func (l *Lane) selectBatches(offered []ledger.Batch, result *Result) []ledger.Batch {
 	config, executor := l.position.Config, l.writer.Executor
 	taken := make([]ledger.Batch, 0, len(offered))
@@ -27,12 +30,16 @@ func (l *Lane) selectBatches(offered []ledger.Batch, result *Result) []ledger.Ba
 		} else {
 			isTaken = config.IsVoter(batch.Origin)
 		}
-		if isTaken {
-			executor.TakeBatch(batch)
-			result.LastBatchNumbers[batch.Origin] = batch.Number
-			result.Batches, taken = append(result.Batches, batch.BatchHeader), append(taken, *batch)
+		if !isTaken {
+			return false
 		}
-		return isTaken
+		if !executor.FollowsLastBatch(&batch.BatchHeader) {
+			*batch = ledger.NewDiscardedBatch(batch.Origin, batch.Number)
+		}
+		executor.TakeBatch(batch)
+		result.LastBatchNumbers[batch.Origin] = batch.Number
+		result.Batches, taken = append(result.Batches, batch.BatchHeader), append(taken, *batch)
+		return true
 	}
 	isSigned, freeCount := l.verifyAttachments(offered), ledger.MaxBlockBatchCount-len(offered)
 	for relayIndex := range offered {

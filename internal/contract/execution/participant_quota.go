@@ -34,6 +34,7 @@ func (e *Executor) AllowsBatch(participant *consortium.Participant) bool {
 
 // TakeBatch must be called once for each batch that the current slot takes and that the header of BeginSlot lacked.
 func (e *Executor) TakeBatch(batch *ledger.Batch) {
+	e.storeAnchorPrefix(&batch.BatchHeader)
 	// A batch that only carries attachments is no request for a point.
 	e.slot.HasEmptyBatch = e.slot.HasEmptyBatch || batch.TransactionCount == 0 && !batch.HasAttachmentDigest()
 	if participant := e.keyring.Config.GetParticipant(batch.Origin); participant != nil {

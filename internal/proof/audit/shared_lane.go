@@ -261,8 +261,10 @@ func (l *sharedLane) checkBatch(ctx context.Context, batch ledger.Batch) error {
 	if err := batch.CheckRuleVersion(l.keyring.Config); err != nil {
 		return l.cursor.fail("%v", err)
 	}
-	l.signatures.addBatch(signedBatch{batch, l.keyring, l.slot, l.cursor.index})
-	l.report.BatchSignatureCount++
+	if !batch.IsDiscarded() || !l.keyring.Config.HasRuleVersion(consortium.RuleVersion5) {
+		l.signatures.addBatch(signedBatch{batch, l.keyring, l.slot, l.cursor.index})
+		l.report.BatchSignatureCount++
+	}
 	if batch.Origin != l.summary.Company {
 		return nil
 	}

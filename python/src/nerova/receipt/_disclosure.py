@@ -10,6 +10,7 @@ from nerova.receipt._merkle import HASH_BYTES, Tree, compute_hash
 
 _PRIVATE_TRANSACTION_KIND = 5
 _LEAF_SALT_BYTES = 16
+_PREDECESSOR_BYTES = 8
 _SIGNATURE_BYTES = 64
 # A private contract of release 0.1.0 can be called "commitment".
 _SHARED_CONTRACTS = {"custody", "governance", "evidence"}
@@ -61,9 +62,11 @@ def open_disclosure(disclosure: Disclosure, slot_header: VerifiedEntry) -> Priva
 def _read_batch_header(reader: Reader) -> tuple[str, int, bytes]:
     """Return the company, the batch number and the anchor."""
     version = reader.read_byte()
-    require_valid(version in (1, 3), "a batch header's version is unknown to this verifier")
-    if version != 1:
+    require_valid(version in (1, 3, 5, 7), "a batch header's version is unknown to this verifier")
+    if version in (3, 7):
         reader.read_fixed(HASH_BYTES)  # The digest of a relay's attachments.
+    if version in (5, 7):
+        reader.read_fixed(_PREDECESSOR_BYTES)
     batch = (reader.read_string(), reader.read_uint(), reader.read_fixed(HASH_BYTES))
     reader.read_uint()  # The transaction count.
     reader.read_fixed(_SIGNATURE_BYTES)

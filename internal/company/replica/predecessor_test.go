@@ -1,0 +1,114 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// createNamedBatch returns the signed batch of a request that has container as its id, and registers it.
+func (h *harness) createNamedBatch(container string) ledger.Batch {
+	registration := h.makeTransaction(custody.Name, custody.Operation{Kind: custody.KindRegister, Container: container})
+	return h.signWithKeyOf("company0", h.createBatch(encodeRequest(contract.Shared, container, registration)))
+}
+
+func (h *harness) listExecutedContainers() (containers []string) {
+	for _, entry := range h.readEntries(contract.Shared) {
+		if entry.Kind == ledger.KindShared {
+			operation, err := custody.DecodeOperation(entry.Transaction.Payload)
+			require.NoError(h, err)
+			containers = append(containers, operation.Container)
+		}
+	}
+	return containers
+}
+
+// Bit N of lostMask says whether the lost history or the new one supplies batch N + 1 after the disk's snapshot.
+func TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories(t *testing.T) {
+	const batchCount = 3
+	containers := []string{"CSQU3054383", "MSCU1234566", "MSKU9070323"}
+	for lostMask := range 1 << batchCount {
+		t.Run(fmt.Sprintf("%03b", lostMask), func(t *testing.T) {
+			h := newHarnessWithVersion(t, consortium.RuleVersion5)
+			h.startTerm(0)
+			h.applyBarrier()
+			h.activateLatestRules()
+			h.flush()
+			snapshot, logLength := h.fs.CrashClone(vfs.CrashCloneCfg{}), len(h.log)
+			var lost, ordered []ledger.Batch
+			for _, container := range containers {
+				lost = append(lost, h.createNamedBatch(container))
+			}
+
+			h.fs, h.log = snapshot, h.log[:logLength]
+			require.NoError(t, h.crash())
+			h.startTerm(time.Second)
+			h.applyBarrier()
+			for index := range batchCount {
+				ordered = append(ordered, h.createNamedBatch(containers[(index+1)%batchCount]))
+				if lostMask&(1<<index) != 0 {
+					ordered[index] = lost[index]
+				}
+				h.flush()
+				require.NoError(t, h.crash())
+			}
+			h.weave(1, ordered...)
+			require.Equal(t, lostMask != 0, len(h.getProgress().UnknownBatches) > 0, "the company notices the rollback")
+
+			h.restorePresentState()
+			pending := h.applyBarrier().Outbox
+			for index := range pending {
+				pending[index] = h.signWithKeyOf("company0", pending[index])
+			}
+			h.weave(2, append(pending, h.createNamedBatch("TGHU9521141"), h.createNamedBatch("TCNU4921781"))...)
+			require.ElementsMatch(t, slices.Concat(containers, []string{"TGHU9521141", "TCNU4921781"}),
+				h.listExecutedContainers())
+			require.Empty(t, h.applyBarrier().Outbox)
+			h.requireAuditPasses()
+			h.requireSameStateAfterRebuild()
+		})
+	}
+}
+
+func TestBatchNamesItsPredecessorOnlyUnderRuleVersion5AndApplyRules6(t *testing.T) {
+	for _, ruleVersion := range []int{consortium.RuleVersion4, consortium.RuleVersion5} {
+		for _, applyVersion := range []int{5, 6} {
+			h := newHarnessWithVersion(t, ruleVersion)
+			h.applyBarrier()
+			h.apply(replica.EncodeActivationRecord(replica.Rules{Version: applyVersion}))
+			first, second := h.createBatch(h.makeSharedRequest("first")), h.createBatch(h.makeSharedRequest("second"))
+			require.False(t, first.HasPredecessor())
+			require.Equal(t, ruleVersion == consortium.RuleVersion5 && applyVersion == 6, second.HasPredecessor())
+		}
+	}
+}
+
+func TestBatchThatWasPendingAtTheUpgradeToRuleVersion5IsFollowed(t *testing.T) {
+	for _, isOrderedBeforeUpgrade := range []bool{false, true} {
+		h := newHarnessWithVersion(t, consortium.RuleVersion4)
+		h.applyBarrier()
+		h.activateLatestRules()
+		pending := []ledger.Batch{h.createBatch(h.makeSharedRequest("first"))}
+		change, slot := governance.Change{RuleVersion: consortium.RuleVersion5}, uint64(3)
+		if isOrderedBeforeUpgrade {
+			h.weave(1, pending[0], makeBatch("company1", 1), makeBatch("company2", 1), makeBatch("company3", 1))
+			pending, slot = nil, 4
+		}
+		h.apply(h.enactChange(change)...)
+		require.Equal(t, pending, h.applyBarrier().Outbox, "other bytes would be an equivocation")
+		next := h.createBatch(h.makeSharedRequest("second"))
+		require.True(t, next.HasPredecessor())
+		require.Len(t, h.weave(slot, append(pending, next)...).Requests, len(pending)+1)
+	}
+}
