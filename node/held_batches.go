@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 
 const (
@@ -32,7 +34,13 @@ func (n *node) fetchHeldBatches() map[string]wire.HeldBatch {
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
 	data, _ := io.ReadAll(stream) // The decoder notices an incomplete answer.
-	if len(data) == 0 && ctx.Err() == nil {
+	return decodeHeldBatches(data, n.mesh.GetPeerVersions(leader))
+}
+
+// decodeHeldBatches returns nil unless data is a complete answer. A leader that crashes sends no data either, so only
+// leaderVersions show that it runs 0.4.0.
+func decodeHeldBatches(data []byte, leaderVersions identity.Versions) map[string]wire.HeldBatch {
+	if supported, isConnected := leaderVersions[sharedRulesName]; isConnected && supported.Max < consortium.RuleVersion5 {
 		return map[string]wire.HeldBatch{}
 	}
 	reader := codec.NewReader(data)

@@ -104,6 +104,7 @@ func (o *attachmentOrigin) discardUpTo(number uint64) {
 // log, so that its next leader signs the same bytes.
 type attachmentQueue struct {
 	*clock
+	id consortium.ID
 	// config has the participant rows of the last applied slot.
 	config    *consortium.Config
 	costModel contract.CostModel
@@ -128,7 +129,7 @@ func newAttachmentQueue(e *epoch, snapshot agentlog.Snapshot) *attachmentQueue {
 	q := &attachmentQueue{
 		clock: &e.clock, config: e.config.WithParticipants(snapshot.Participants), costModel: e.options.CostModel,
 		self: e.group.self, appliedNumbers: map[string]uint64{}, origins: map[string]*attachmentOrigin{},
-		heldBatches: map[string]wire.HeldBatch{},
+		heldBatches: map[string]wire.HeldBatch{}, id: e.options.ID,
 	}
 	maps.Copy(q.appliedNumbers, snapshot.LastBatchNumbers)
 	for _, batch := range snapshot.Outbox {

@@ -13,13 +13,22 @@ import (
 
 // A participant's unordered batches are in no pool. So each relay tells its rollbackCheck of the last that it holds.
 
-// recordHeldBatch takes a batch that the relay may attach, or has attached.
+// recordHeldBatch takes a batch that the relay may attach, or has attached. It also replaces a higher one with a
+// retired key, whose number a restored participant has yet to reach.
 func (q *attachmentQueue) recordHeldBatch(batch *ledger.Batch) {
-	if batch.Number > q.heldBatches[batch.Origin].Number {
+	if held := q.heldBatches[batch.Origin]; batch.Number > held.Number || !q.verifyHeldBatch(batch.Origin, held) {
 		q.heldBatches[batch.Origin] = wire.HeldBatch{
 			Number: batch.Number, Digest: batch.ComputeDigest(), Signature: batch.Signature,
 		}
 	}
+}
+
+// verifyHeldBatch reports whether held has the signature of the present key of origin.
+func (q *attachmentQueue) verifyHeldBatch(origin string, held wire.HeldBatch) bool {
+	statement := (&ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: origin, Number: held.Number}}).
+		ComputeStatement(q.config)
+	statement.Digest = held.Digest
+	return q.config.Participants.Verify(q.id, origin, statement, held.Signature)
 }
 
 // ListHeldBatches returns the last batch of each participant that the company has taken as a relay, or nil until the
@@ -65,18 +74,15 @@ func (p *participant) findLostNumber(heldBatches map[string]wire.HeldBatch) (los
 	if p.sender.signer == nil || p.willRestart() { // A restored company has retired the key of its lost batches.
 		return 0
 	}
-	config, name := p.attachments.config, p.row.Name
+	name := p.row.Name
 	for relay, held := range heldBatches {
 		if p.examinedBatches[relay] == held {
 			continue
 		}
 		p.examinedBatches[relay] = held
 		isOwn := func(own outgoingBatch) bool { return own.Number == held.Number && own.ComputeDigest() == held.Digest }
-		statement := (&ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: name, Number: held.Number}}).
-			ComputeStatement(p.config)
-		statement.Digest = held.Digest
 		if held.Number > p.attachments.appliedNumbers[name] && !slices.ContainsFunc(p.sender.outbox, isOwn) &&
-			config.Participants.Verify(p.options.ID, name, statement, held.Signature) {
+			p.attachments.verifyHeldBatch(name, held) {
 			lostNumber = max(lostNumber, held.Number)
 		}
 	}

@@ -29,7 +29,7 @@ func TestHeldBatchIsExaminedAgainOnceTheParticipantKnowsItsKey(t *testing.T) {
 	findLostNumber := func(rows *consortium.Participants) uint64 {
 		e := &epoch{
 			Core: NewCore(Options{ID: genesis.ID}), config: genesis.Config,
-			attachments: &attachmentQueue{config: genesis.Config.WithParticipants(rows)},
+			attachments: &attachmentQueue{id: genesis.ID, config: genesis.Config.WithParticipants(rows)},
 		}
 		p := &participant{
 			epoch: e, row: rows.Find(rotated.Name), sender: &participantSender{signer: signer}, restartAt: never,
@@ -39,6 +39,28 @@ func TestHeldBatchIsExaminedAgainOnceTheParticipantKnowsItsKey(t *testing.T) {
 	}
 	require.Zero(t, findLostNumber(rows))
 	require.EqualValues(t, 1, findLostNumber(rows.Update([]consortium.Participant{rotated})))
+}
+
+func TestBatchWithARetiredKeyHidesNoHeldBatchOfARestoredParticipant(t *testing.T) {
+	genesis := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1)
+	rows := consortiumtest.NewParticipants(genesis.Config, 1)
+	q := &attachmentQueue{
+		id: genesis.ID, config: genesis.Config.WithParticipants(rows), heldBatches: map[string]wire.HeldBatch{},
+	}
+	recordBatch := func(keyName string, number uint64) (heldNumber uint64) {
+		_, key := consortiumtest.NewMember(keyName)
+		batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "participant1", Number: number}}
+		batch.Signature = consortium.NewSigner(genesis.ID, key).Sign(batch.ComputeStatement(q.config))
+		q.recordHeldBatch(&batch)
+		return q.heldBatches[batch.Origin].Number
+	}
+	require.EqualValues(t, 9, recordBatch("participant1", 9))
+	require.EqualValues(t, 9, recordBatch("participant1", 8))
+	rotated := *rows.Find("participant1")
+	member, _ := consortiumtest.NewMember("rotated")
+	rotated.SigningKey, rotated.Version = member.SigningKey, rotated.Version+1
+	q.markApplied(agentlog.SlotApplied{Participants: rows.Update([]consortium.Participant{rotated})})
+	require.EqualValues(t, 3, recordBatch("rotated", 3))
 }
 
 func TestParticipantPassesNoRollbackCheckWithoutItsKey(t *testing.T) {
