@@ -235,7 +235,6 @@ inbound rate, and a way back to voting.
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
 | An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`), and for the backlog of an outage (`TestApprovalOvertakesTheBacklogOfAnOutage`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
 | Each flush writes the participant table eight times (`TestFlushWritesTheParticipantTableAtMostTwice`). | Both lanes' metadata hold it, and the manifest has four copies. A file beside the manifest would be written once for each change, but a restore from damaged state files reads only the manifest, and would have to derive both lanes' tables from the chain. That was not built: the cost is about 7 MB a flush with 1,000 participants, and no answer is wrong. |
-| After a rollback of all disks, a lost batch that only an unreachable or dishonest company holds can follow a new one (`TestRetryAfterARollbackRunsOnceIfOnlyAnUnreachableCompanyHoldsItsBatch`). | We made the [relays report what they hold](bugs/bug-rolled-back-participant-runs-request-twice.md). The company cannot wait for all of them, because a reboot looks the same and must succeed with f down. Each batch would have to name its predecessor. That changes a signed format, each origin's state in snapshots, and the renumbering after a restore, and was not built. |
 | Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. Blocks no longer fill the entries in flight, but they share the log with private writes (`TestLargeBlocksOfTwoCompaniesRaiseThePrivateLatencyByAtMostAFifth`). Storing batches elsewhere changes a stored format. |
 
 ## Open only under rule versions 1 to 3

@@ -16,6 +16,11 @@ If the new key was missing too, the check passed without an examination. It now 
 
 **Cost.** Two kinds of message, a stream between a voter's nodes, and a hash of each attachment. A restarted participant's first heartbeat takes up to 100 ms and a handshake longer.
 
-**Still open.** As for a voter, the check misses a batch that only an unreachable or dishonest company holds, or here a relay of 0.4.0. See [the limits](../limits-without-a-fix.md).
+A model that read the code found two more gaps. A relay kept the highest number, so a batch with a retired key hid those of the restored company; it now replaces one that the present key
+does not verify (`agent.TestBatchWithARetiredKeyHidesNoHeldBatchOfARestoredParticipant`). A leader that crashed after the handshake looked like one of 0.4.0, and so answered "nothing held".
+The node now takes the release from the leader's announced versions (`node.TestOnlyALeaderOfAnEarlierReleaseAnswersAHeldBatchQueryWithoutData`).
+
+**Limit.** As for a voter, the check misses a batch that only an unreachable or dishonest company holds, or here a relay of 0.4.0, or one that has restarted since it applied that batch in a slot
+which is still uncertified. Rule version 5 [makes that harmless](bug-lost-batch-follows-a-new-one.md).
 
 **Test.** `e2e.TestRolledBackParticipantSignsNothingWhileARelayHoldsALostBatch` and `agent.TestHeldBatchIsExaminedAgainOnceTheParticipantKnowsItsKey`.

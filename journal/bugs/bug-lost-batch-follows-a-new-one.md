@@ -1,0 +1,36 @@
+# After a rollback, a lost batch followed a new one
+
+**Found by** an independent model that reviewed the [check after a restart](bug-rolled-back-participant-runs-request-twice.md). Release 0.4.0 has it too.
+
+**Symptom.** A company's disks were reverted while only an unreachable company held its batches N and N + 1, the second with a pending request. The check passed, and the
+retry committed in a new batch N. When the holder returned, the lost batch N + 1 ran the request again.
+
+**Cause.** Execution took any signed batch with its origin's next number, so the chain could mix two histories of one company. No check can wait for
+every holder, because a reboot looks the same and must succeed with f companies down.
+
+**Fix.** Under rule version 5, a batch holds the first 8 bytes of the anchor of its origin's previous batch, and the shared state has a row with those of each origin's last one.
+Each start opens a random lineage, so the anchors of two histories differ. A batch with another predecessor is *discarded*: it takes its number, and leaves only its origin and number in the slot header.
+The chain thus runs a prefix of one history. The company finds a batch that its log lacks and stops, as before, and its restore runs each pending request once.
+
+The field protects only its origin, so it is optional. That made three hard cases simple:
+
+- A batch that is pending at the upgrade keeps its bytes and its signature. It needs no new view in the statement.
+- A restored company clears the predecessors in its outbox at each batch of a lost generation, and can then renumber as before.
+- A company that joins or is rewound names none in its first batch.
+
+**Rejected.**
+
+| Idea | Why not |
+|---|---|
+| Skip the batch, like a replay. | The voters have acknowledged it, and would replace each proposer for not ordering it. Every pool would have to follow the links of equivocated variants. |
+| Reject its transactions. | A restore would take those rejections for the outcomes of requests that have committed in the other history. |
+| Fill the send window with empty batches after each restart, which needs no format. | That is 1,024 batches before the first request. |
+| Keep one batch in flight after a restart. | The lost batches' numbers stay free however long that lasts. |
+| Put the link in the request list or the anchor. | A list of one request can be full, and a shorter hash would weaken private receipts. |
+
+**Cost.** 8 bytes in each batch and its header, and one row that is read and written for each batch. An audit cannot check a discarded batch, as it cannot a skipped one.
+The [relays' reports](bug-rolled-back-participant-runs-request-twice.md) stay, because rule version 4 has nothing else.
+
+**Still open** under rule versions 1 to 4, and in a company that has not started apply rules 6, whose metadata has no room for the last anchor.
+
+**Test.** `e2e.TestRetryAfterARollbackRunsOnceIfOnlyAnUnreachableCompanyHoldsItsBatch`, and `replica.TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories`, in which 6 of 8 mixes fail without the check.
