@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
@@ -148,11 +150,21 @@ func (n *node) acceptRecoveryPlan(ctx context.Context, plan *recovery.Plan) erro
 	return nil
 }
 
+// waitForAgent returns nil unless this node leads. A new leader starts its agent after a moment.
+func (n *node) waitForAgent(ctx context.Context) *agent.Runner {
+	for {
+		if runner := n.agent.Load(); runner != nil || n.log.Status().Role != companylog.RoleLeader ||
+			!timing.Sleep(ctx, freezePollInterval) {
+			return runner
+		}
+	}
+}
+
 // setEpochFrozen returns once agent.Core.SetFrozen has taken effect, or epoch has ended.
 func (n *node) setEpochFrozen(ctx context.Context, epoch uint64, isFrozen bool, excludedVoters []string) error {
 	isRecovering := func(name string) bool { return !slices.Contains(excludedVoters, name) }
 	for {
-		runner := n.agent.Load()
+		runner := n.waitForAgent(ctx)
 		if runner == nil {
 			return errNotLeading
 		}
@@ -185,7 +197,7 @@ func (n *node) applyRecovery(ctx context.Context, plan *recovery.Plan, certifica
 	if err := errors.Join(err, certificate.Verify(n.service.GetProgress().Keyring)); err != nil {
 		return err
 	}
-	runner := n.agent.Load()
+	runner := n.waitForAgent(ctx)
 	switch {
 	case certificate.Checkpoint != checkpoint:
 		return errors.New("the certificate is not that of the plan")

@@ -27,6 +27,7 @@ import (
 const (
 	recoveryRequestFileName = "recovery-request.json"
 	configFetchTimeout      = 5 * time.Second
+	maxLeaderAttemptCount   = 5
 )
 
 const recoveryAssumptions = `The recovery assumes that:
@@ -219,12 +220,33 @@ func (s *companyStatus) fetchStoppedLedger(ctx context.Context) (own recovery.Le
 	return own, err
 }
 
+// newLeaderCommand is newAdminCommand for a change that only the leader takes, and that can be repeated. It repeats a
+// refused one if another node leads by then, as is common while the company reaches too few others.
+func (f *globalFlags) newLeaderCommand(usage, summary string, checkArguments cobra.PositionalArgs,
+	change func(context.Context, *companyStatus, []string) (string, error),
+) *cobra.Command {
+	return f.newAdminCommand(usage, summary, checkArguments,
+		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
+			for attemptCount := 1; ; attemptCount++ {
+				message, err := change(ctx, company, arguments)
+				if _, isRefused := errors.AsType[refusalError](err); !isRefused || attemptCount == maxLeaderAttemptCount {
+					return message, err
+				}
+				current, statusErr := f.waitForLeader(ctx)
+				if statusErr != nil || current.best.node == company.best.node {
+					return "", err
+				}
+				company = current
+			}
+		})
+}
+
 func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	var outputFile string
 	var trustsAuthor bool
 	const summary = "Step 3, at each recovering voter: check the plan against the company's ledger, and sign it"
-	command := flags.newAdminCommand("sign PLAN_FILE [SIGNATURE_FILE...]", summary, cobra.MinimumNArgs(1),
+	command := flags.newLeaderCommand("sign PLAN_FILE [SIGNATURE_FILE...]", summary, cobra.MinimumNArgs(1),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
 			plan, witnesses, err := readSignedPlan(arguments)
 			if err != nil {
@@ -309,7 +331,7 @@ func signPlan(
 
 func newRecoveryApplyCommand(flags *globalFlags) *cobra.Command {
 	const summary = "Step 4, at the company that wrote the plan: start the new epoch"
-	return flags.newAdminCommand("apply PLAN_FILE SIGNATURE_FILE...", summary, cobra.MinimumNArgs(2),
+	return flags.newLeaderCommand("apply PLAN_FILE SIGNATURE_FILE...", summary, cobra.MinimumNArgs(2),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
 			plan, signatures, err := readSignedPlan(arguments)
 			if err != nil {
