@@ -41,3 +41,20 @@ func TestConnectionsAndStreamsEndWhenTheirCertificateExpires(t *testing.T) {
 		require.ErrorIs(t, err, io.EOF)
 	})
 }
+
+func TestDialerNamesAnExpiredCertificateForAsLongAsItIsPresented(t *testing.T) {
+	runOnVirtualClock(t, func(t *testing.T, onNetwork func(*Options)) {
+		companies, path := newTestConsortium(t, onNetwork), filepath.Join(t.TempDir(), "node.pem")
+		authority := companies.authorities[portIndex]
+		authority.WriteCertificate(t, "node1", path, time.Now().Add(time.Minute))
+		credentials, err := pki.LoadCredentials(pki.Identity{Company: "port1", Node: "node1"}, path, authority.CAFile,
+			slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		carrier := companies.startNode(carrierIndex, "node1")
+		port := companies.startNode(portIndex, "node1", func(options *Options) { options.Credentials = credentials })
+		carrier.link.Activate(1, carrier)
+		port.link.Activate(1, port)
+		time.Sleep(time.Minute + 2*refusalLifetime)
+		require.ErrorContains(t, carrier.link.GetRefusal("port1"), "certificate has expired")
+	})
+}

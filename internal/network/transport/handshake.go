@@ -108,6 +108,7 @@ func (c *connection) runHandshake(ctx context.Context, exchange func() error) er
 
 func (e *endpoint) exchangeHellosAsDialer(c *connection, own hello) error {
 	if err := c.tls.Handshake(); err != nil {
+		e.recordExpiry(c, own.target, err)
 		return err
 	}
 	if err := e.sendHello(c, own); err != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"time"
@@ -37,6 +38,16 @@ func (e *endpoint) recordRefusal(c *connection, cause error) error {
 	}
 	e.refusals[name] = entry
 	return err
+}
+
+// recordExpiry records the failure of a TLS handshake with target if its certificate has expired. That peer is not
+// authenticated, so only a dialer calls this, and it keeps a refusal on which the node acts.
+func (e *endpoint) recordExpiry(c *connection, target string, cause error) {
+	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](cause)
+	if isInvalid && invalid.Reason == x509.Expired && e.getPeerName(c.peer) == target &&
+		!isLocallySuperseded(e.getRefusal(target)) {
+		_ = e.recordRefusal(c, invalid) // The caller has cause.
+	}
 }
 
 func (e *endpoint) getRefusal(peer string) error {
