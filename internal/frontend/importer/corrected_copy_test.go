@@ -39,7 +39,7 @@ func TestCopyOfAChangeToAnEarlierCustodyAddsNoMovement(t *testing.T) {
 			r.requireImport(r.port, text, "COMMITTED")
 			r.requireImport(r.carrier, text, "SKIPPED")
 		}
-		r.requireImport(r.carrier, formatInterchange(3, "44+D1+4", "020837"), "WAITING")
+		r.requireImport(r.carrier, formatInterchange(3, "44+D1+4", "020837"), "WAITING differs")
 		require.Len(r.t, r.listEvents(), 2)
 	})
 }

@@ -12,11 +12,21 @@ import (
 )
 
 func TestRowAdoptsNoEarlierTripAcrossAnUndatedMove(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "an undated gate-in", func(r *trip) {
+	m, row := startMembers(t, consortium.LatestRuleVersion), formatMovements("GTOT,2026-07-20 08:00,")
+	m.runTripAtPort(t, "an undated gate-in", func(r *trip) {
 		r.commitMisdatedGateOut()
 		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN"})
-		result := r.predictRow(r.port, formatMovements("GTOT,2026-07-20 08:00,"))
-		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.NotEqual(t, "SKIPPED", result.Status) })
+		r.requireImport(r.port, row, "WAITING conflict")
+		r.requireDecision(r.port, row, &options{NewMove: true}, "COMMITTED")
+	})
+	m.runTripAtPort(t, "the gate-in is in the row's file", func(r *trip) {
+		r.commitMisdatedGateOut()
+		r.requireImport(r.port, formatMovements("GTIN,,", "GTOT,2026-07-20 08:00,"), "COMMITTED, WAITING conflict")
+	})
+	m.runTripAtPort(t, "an undated move before the entry is not between its times", func(r *trip) {
+		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN"})
+		r.commitMisdatedGateOut()
+		r.requireImport(r.port, row, "SKIPPED superseded")
 	})
 }
 

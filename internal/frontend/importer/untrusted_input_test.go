@@ -12,7 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // Only the last line is invalid, so its error shows that the parser has compared all pairs of keys.
@@ -107,7 +106,7 @@ func TestForgedIndexThatRelease040HasRewrittenCorrectsNothing(t *testing.T) {
 			r.number, inspectionTime, r.getContainer().Position, gateOutTime)
 		clustertest.Commit(r.t, r.port, client.Put(importer.IndexPrefix+r.number+"/0", head))
 		importText(r.t, r.port, "container,event_type,event_time\n"+r.number+",INSP,"+inspectionTime, &options{})
-		gateOuts := r.listGateOuts()
-		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.NotEmpty(t, gateOuts) })
+		require.NotEmpty(r.t, r.listGateOuts())
+		r.requireWaitingRun("WAITING legacy_conflict")
 	})
 }

@@ -133,12 +133,19 @@ func (t *task) hasOnlyDoubtfulTime(record *custody.Record) bool {
 		return min(present.UnixMilli, first.UnixMilli) < other.UnixMilli &&
 			other.UnixMilli < max(present.UnixMilli, first.UnixMilli)
 	}
+	// Only its index shows on which side of record an undated move lies, and it precedes its commit.
+	isFirstLater, target := first.UnixMilli > present.UnixMilli, t.findCorrectionTarget(record)
+	mayBeUndatedBetween := func(next *custody.Record) bool {
+		return next.Event.Time.IsZero() && ((isFirstLater && next.Index > target.Index) ||
+			(!isFirstLater && next.Index < record.Index && next.Time > first.UnixMilli))
+	}
 	return !isOwnTime(first) ||
 		slices.ContainsFunc(t.tasks, func(other *task) bool {
-			return other != t && !other.IsCancelled && isBetween(other.Time)
+			isNewUndated := other.Time.IsZero() && other.isRequested && other.anchor.Binding.Position == ""
+			return other != t && !other.IsCancelled && (isBetween(other.Time) || (isFirstLater && isNewUndated))
 		}) ||
 		t.FindNewest(func(next *custody.Record) bool {
-			return next.IsEffective && isMove(next) && isBetween(next.Event.Time)
+			return next.IsEffective && isMove(next) && (isBetween(next.Event.Time) || mayBeUndatedBetween(next))
 		}) != nil
 }
 

@@ -2,6 +2,7 @@ package reconciler
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
@@ -11,20 +12,22 @@ import (
 // A carrier gets copies of a terminal's reports. Importing the copy of an arrival must not take the container from the
 // terminal, and an edited copy of a CSV row must not record its move again.
 
-// isCopyOf reports whether the move is known to be a copy of another company's report of record.
-func (t *task) isCopyOf(record *custody.Record) bool {
+// matchesOtherReport reports whether record is another company's report with the move's type and time, of which the company
+// can have a copy. A movement of the operator that the row names is itself at most a copy of the move.
+func (t *task) matchesOtherReport(record *custody.Record) bool {
 	giver, receiver := record.GetParties()
 	return !t.isOwn(record) && !t.IsNewMove && record.Event.Type == t.event.Type && resolver.HasTimeOfDay(t.Time) &&
-		t.hasTime(record, resolver.IsSameInstant) && !t.isOriginalOf(record) &&
+		t.hasTime(record, resolver.IsSameInstant) &&
+		(record.Output.Action != custody.ActionMoved || t.findOperator() != record.Origin) &&
 		(!t.event.IsArrival() || giver == t.Company || receiver == t.Company || t.isCarrierOf(record))
 }
 
-// isOriginalOf reports whether record, another company's entry, is at most a copy of the move: a movement of the
-// operator that the row names, or one from before the custody that the company had at the move's time.
-func (t *task) isOriginalOf(record *custody.Record) bool {
+// isCopyOf reports whether the move is known to be a copy of another company's report of record. A movement from before
+// the custody that the company had at the move's time is no such report.
+func (t *task) isCopyOf(record *custody.Record) bool {
 	actual, _ := t.DryRun.Projection.FindCustody(t.Time.UnixMilli)
-	return record.Output.Action == custody.ActionMoved &&
-		(t.findOperator() == record.Origin || (actual.Holder == t.Company && record.Index < actual.HolderChange.Index))
+	return t.matchesOtherReport(record) &&
+		(record.Output.Action != custody.ActionMoved || actual.Holder != t.Company || record.Index >= actual.HolderChange.Index)
 }
 
 // hasDelivered reports whether the sender of record received the container from the company, with an arrival.
@@ -42,10 +45,16 @@ func (t *task) hasDelivered(record *custody.Record) bool {
 		(record.Event.Type != "DISC" || transfer.Event.Type == "DISC")
 }
 
+// listCarriers returns the container's operator and its prefix owner. Either can be "".
+func (t *task) listCarriers() []string {
+	number, _, _ := strings.Cut(t.Creator.ID, "/")
+	return []string{t.findOperator(), custody.FindPrefixOwner(t.Config, number)}
+}
+
 // isCarrierOf reports whether the company is known to get copies of the terminal's report of record. A delivery
 // to the container's operator or prefix owner does not show that.
 func (t *task) isCarrierOf(record *custody.Record) bool {
-	carriers := []string{t.findOperator(), custody.FindPrefixOwner(t.Config, t.DryRun.Container.Number)}
+	carriers := t.listCarriers()
 	return slices.Contains(carriers, t.Company) || (record.Output.Action == custody.ActionMoved &&
 		!slices.Contains(carriers, record.Origin) && t.hasDelivered(record))
 }
@@ -84,9 +93,11 @@ func (t *task) checkSimilarEntries() {
 	}
 }
 
-// isDoubtfulMatch reports whether only hasOnlyDoubtfulTime prevents the adoption of record.
+// isDoubtfulMatch reports whether record can be the move, or the report of which it is a copy, only by a time that can
+// have been a mistake. Such a time does not show whose custody the move is in.
 func (t *task) isDoubtfulMatch(record *custody.Record) bool {
-	return t.owners[record.Index] == nil && (t.isSameMove(record) || t.isCopyOf(record)) && t.hasOnlyDoubtfulTime(record)
+	return t.owners[record.Index] == nil && (t.isSameMove(record) || t.matchesOtherReport(record)) &&
+		t.hasOnlyDoubtfulTime(record)
 }
 
 // checkDoubtfulCancellation holds the cancellation of a move without an entry if the company may have that entry.

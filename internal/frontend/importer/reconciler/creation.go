@@ -42,7 +42,8 @@ func (t *task) runChecks(checks ...func(*task)) bool {
 }
 
 func (t *task) createEntry() {
-	if !t.isForced() && !t.runChecks((*task).checkWithdrawnEntry, (*task).checkIdentity, (*task).checkStaleRow) {
+	if !t.isForced() && !t.runChecks((*task).checkWithdrawnEntry, (*task).checkIdentity, (*task).checkStaleRow,
+		(*task).checkCopiedMove) {
 		return
 	}
 	t.keepManualCorrections()

@@ -107,6 +107,12 @@ func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, ar
 	if purpose != purposeCreate && !t.runChecks((*task).checkLoadJoinedByUpgrade) {
 		return
 	}
+	if (purpose == purposeCorrect || purpose == purposeWithdraw) && t.isBoundOnlyByLegacyRecord(entry) {
+		t.holdUntilApplied(resolver.CodeLegacyConflict, "a record of an earlier release, which may be forged, binds the row "+
+			"to %s, which has never had its event type and time; if the row is another move, run %s", entry.Binding.Position,
+			resolver.FormatCommand(t.Latest, "--new-move"))
+		return
+	}
 	if t.checkReplay(purpose, kind); t.result != nil {
 		return
 	}

@@ -332,17 +332,22 @@ func (input *Input) FindHistoryStart() func(*custody.HistoryEntry) bool {
 	if input.Pending != nil {
 		minIndex = input.Pending.LastIndex
 	}
-	for _, t := range input.newPlanner().tasks {
+	p := input.newPlanner()
+	positions := p.listLastSitePositions()
+	for _, t := range p.tasks {
 		if !t.isActive {
 			continue
 		}
 		for _, entry := range t.entries {
-			if index := input.parseIndex(entry.Binding.Position); index != 0 {
-				minIndex = min(minIndex, index)
-			}
+			positions = append(positions, entry.Binding.Position)
 		}
 		for _, eventTime := range t.Times {
 			minTime = min(minTime, eventTime.UnixMilli-maxOffsetMilliseconds)
+		}
+	}
+	for _, position := range positions {
+		if index := input.parseIndex(position); index != 0 {
+			minIndex = min(minIndex, index)
 		}
 	}
 	return func(entry *custody.HistoryEntry) bool { return entry.Index <= minIndex && entry.Time < minTime }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 // The lost files of a restore are repeated in order, and have caused all their entries already. While the company has
@@ -92,9 +93,11 @@ func (t *task) listEarlierFacts() (facts []*resolver.Fact) {
 	facts = slices.DeleteFunc(facts, func(fact *resolver.Fact) bool {
 		return fact == t.Latest || fact.ID == t.entries[len(t.entries)-1].Fact.ID
 	})
+	location := t.Time.ToTime().Location()
+	parseIssueTime := func(fact *resolver.Fact) time.Time { return importfile.ParseIssueTime(fact.IssueTime, location).Time }
 	slices.SortStableFunc(facts, func(left, right *resolver.Fact) int {
-		return cmp.Or(cmp.Compare(left.IssueTime, right.IssueTime), cmp.Compare(left.Labels.Revision, right.Labels.Revision),
-			left.Sequence-right.Sequence)
+		return cmp.Or(parseIssueTime(left).Compare(parseIssueTime(right)),
+			cmp.Compare(left.Labels.Revision, right.Labels.Revision), left.Sequence-right.Sequence)
 	})
 	return facts
 }
@@ -190,11 +193,19 @@ func (t *task) mayPrecede(record *custody.Record) bool {
 }
 
 // isStatedByAFact reports whether a move has the type and a time of record, and lacks an entry if record stands. A
-// discarded move has no time. It counts for any entry of its type, since the holds of a repeated row suggest --discard.
+// discarded move counts too, since the holds of a repeated row suggest --discard. Only its facts have its times.
 func (t *task) isStatedByAFact(record *custody.Record) bool {
+	hasEntryTime := func(fact *resolver.Fact) bool { return statesTimeOf(fact, t.ListVersions(record)) }
 	return slices.ContainsFunc(t.tasks, func(other *task) bool {
 		isEligible := !isStanding(record) || (other.record == nil && !other.IsCancelled)
-		return other.event.Type == record.Event.Type &&
-			(other.Latest.Decision.IsDiscarded || (isEligible && other.hasTime(record, resolver.IsSameInstant)))
+		return other.event.Type == record.Event.Type && ((isEligible && other.hasTime(record, resolver.IsSameInstant)) ||
+			(other.Latest.Decision.IsDiscarded && slices.ContainsFunc(other.Facts, hasEntryTime)))
+	})
+}
+
+// statesTimeOf reports whether fact has the time of one of versions, or like one of them has none.
+func statesTimeOf(fact *resolver.Fact, versions []resolver.Values) bool {
+	return slices.ContainsFunc(versions, func(version resolver.Values) bool {
+		return statesValue(fact, &version, resolver.FieldEventTime)
 	})
 }

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -81,4 +82,31 @@ func (t *task) isOnlyInLegacyRecord(purpose string, kind custody.Kind, arguments
 		}
 	}
 	return false
+}
+
+// isBoundOnlyByLegacyRecord reports whether entry is converted from a record of format 1 or 2, and neither a decision
+// nor a fact since shows that its position is the move's. A credential can have put any position in such a record.
+func (t *task) isBoundOnlyByLegacyRecord(entry *Entry) bool {
+	record := t.FindMove(entry.Binding.Position)
+	if entry.Fact.Legacy == "" || record == nil {
+		return false
+	}
+	versions := t.ListVersions(record)
+	// An amendment or a row with a key can have a new time. An alias that is no message has the entry's own values.
+	hasConvertedTime := slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool {
+		return fact.Legacy != "" && (fact.Legacy != resolver.LegacyAlias || fact.IsMessage()) && statesTimeOf(fact, versions)
+	})
+	return !slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool {
+		decision := &fact.Decision
+		if fact.Legacy != "" {
+			return decision.Sequence != 0 && t.IsAuthentic(fact)
+		}
+		// A row can have got its event type or its time from a column that was mapped later.
+		hasType := slices.ContainsFunc(versions, func(version resolver.Values) bool {
+			return version.EventType == "" || cmp.Or(fact.Values.EventType, version.EventType) == version.EventType
+		})
+		hasTime := versions[0].EventTime == "" || statesTimeOf(fact, versions) ||
+			(hasConvertedTime && (fact.IsAmendment() || fact.Labels.Key != ""))
+		return (hasType && hasTime) || decision.ApplySequence != 0 || decision.SameAs != ""
+	})
 }

@@ -1,0 +1,180 @@
+package importer_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// formatCarrierReport is formatInterchange for a container that carrier1 operates.
+func formatCarrierReport(issueMinute int, beginning, moveTime string, segments ...string) string {
+	return formatInterchange(issueMinute, beginning, moveTime, append(segments, "NAD+CF+CARRIER1")...)
+}
+
+// requireUnsentCopy imports text at the carrier, and checks that it writes no shared entry.
+func (r *trip) requireUnsentCopy(text, expected string) {
+	r.t.Helper()
+	position := r.getContainer().Position
+	r.requireImport(r.carrier, text, expected)
+	require.Equal(r.t, position, r.getContainer().Position)
+}
+
+// importAcceptedArrival imports text at the port, and accepts its request at the carrier.
+func (r *trip) importAcceptedArrival(text string) {
+	r.requireImport(r.port, text, "WAITING")
+	r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
+}
+
+func TestCopyAmendsNoReportOfTheTerminal(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	formatGateIn := func(issueMinute int, function, seal string) string {
+		return formatCarrierReport(issueMinute, "34+G1+"+function, "020800", "SEL+"+seal)
+	}
+	original, change, cancellation := formatGateIn(1, "9", "1"), formatGateIn(2, "4", "2"), formatGateIn(2, "1", "1")
+	importAnsweredAmendment := func(r *trip, text string, answer transactionBuilder) {
+		r.requireImport(r.port, text, "WAITING")
+		r.answerCorrection(r.carrier, answer)
+	}
+	m.runTrip(t, "the terminal has replaced the change", func(r *trip) {
+		r.importAcceptedArrival(original)
+		r.requireUnsentCopy(original, "SKIPPED")
+		importAnsweredAmendment(r, change, client.ConfirmCorrection)
+		importAnsweredAmendment(r, formatGateIn(3, "4", "1"), client.ConfirmCorrection)
+		r.requireUnsentCopy(change, "WAITING differs")
+		r.requireUnsentCopy(formatGateIn(3, "4", "1"), "SKIPPED")
+	})
+	m.runTrip(t, "the terminal has reissued the move", func(r *trip) {
+		r.importAcceptedArrival(original)
+		importAnsweredAmendment(r, cancellation, client.ConfirmCorrection)
+		r.importAcceptedArrival(formatGateIn(3, "9", "3"))
+		r.requireUnsentCopy(original, "WAITING differs")
+		r.requireUnsentCopy(cancellation, "WAITING differs")
+		r.requireUnsentCopy(formatGateIn(3, "9", "3"), "SKIPPED")
+	})
+	m.runTrip(t, "the copy is a CSV row", func(r *trip) {
+		r.importAcceptedArrival(original)
+		r.requireUnsentCopy(formatMovements("GTIN,2026-07-02 08:00,2"), "WAITING differs")
+	})
+	for name, amendment := range map[string]string{"change": change, "cancellation": cancellation} {
+		m.runTrip(t, "the carrier has declined the "+name, func(r *trip) {
+			r.importAcceptedArrival(original)
+			r.requireUnsentCopy(original, "SKIPPED")
+			importAnsweredAmendment(r, amendment, client.DeclineCorrection)
+			r.requireUnsentCopy(amendment, "WAITING differs")
+			r.requireDecision(r.carrier, amendment, &options{Apply: true}, "WAITING")
+			r.answerCorrection(r.port, client.ConfirmCorrection)
+			r.requireUnsentCopy(amendment, "SKIPPED")
+		})
+		m.runTrip(t, "the copy of the "+name+" precedes the terminal's import", func(r *trip) {
+			r.importAcceptedArrival(original)
+			r.requireUnsentCopy(original, "SKIPPED")
+			r.requireUnsentCopy(amendment, "WAITING differs")
+			importAnsweredAmendment(r, amendment, client.ConfirmCorrection)
+			r.requireUnsentCopy(amendment, "SKIPPED")
+		})
+	}
+	m.runTripAtPort(t, "the terminal has reported nothing, so the carrier amends its own entry", func(r *trip) {
+		r.requireImport(r.carrier, formatLoad(1, "L1+9", "1", "CARRIER1"), "WAITING")
+		r.commit(r.port, client.Accept, &client.Custody{Company: "carrier1"})
+		r.requireImport(r.carrier, formatLoad(2, "L1+4", "2", "CARRIER1"), "WAITING")
+		r.answerCorrection(r.port, client.ConfirmCorrection)
+		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
+	})
+	m.runTripAtPort(t, "the terminal has handed the container off at its gate", func(r *trip) {
+		r.commit(r.port, client.Handoff,
+			&client.Custody{To: "carrier1", EventType: "GTOT", EventTime: "2026-07-02T08:00Z", Seals: []string{"2"}})
+		r.requireUnsentCopy(formatGateOut(1, "9", "SEL+1"), "WAITING differs")
+	})
+}
+
+func TestCopyWithReplacedValuesAcceptsNoOffer(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	waitForEntry(t, m.port, clustertest.Commit(t, m.carrier, client.Revoke(&client.Custody{Company: "port1"})).Position)
+	original := formatCarrierReport(1, "46+L1+9", "031000", "SEL+1")
+	for name, change := range map[string]string{
+		"time": formatCarrierReport(2, "46+L1+4", "031003", "SEL+1"), "seal": formatLoad(2, "L1+4", "2", "CARRIER1"),
+	} {
+		m.runTripAtPort(t, "the offer has the corrected "+name, func(r *trip) {
+			r.importAll(original + change)
+			r.requireUnsentCopy(original, "WAITING differs")
+			r.requireImport(r.carrier, change, "COMMITTED")
+			r.requireImport(r.port, change, "SKIPPED")
+			require.Equal(r.t, "carrier1", r.getContainer().Holder)
+		})
+		m.runTripAtPort(t, "the copy has the corrected "+name, func(r *trip) {
+			r.importAll(original, change)
+			r.requireImport(r.carrier, original+change, "SKIPPED superseded, COMMITTED")
+			r.requireImport(r.port, change, "SKIPPED")
+		})
+	}
+}
+
+func TestCopyWaitsForTheTerminalThatHasReportedThePreviousMessage(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	gateOut := formatCarrierReport(3, "36+G2+9", "030800")
+	m.runTrip(t, "the carrier has declined the arrival", func(r *trip) {
+		gateIn := formatCarrierReport(1, "34+G1+9", "020800")
+		r.requireImport(r.port, gateIn, "WAITING")
+		r.commit(r.carrier, client.Decline, &client.Custody{Company: "port1"})
+		r.requireUnsentCopy(gateIn, "REJECTED declined")
+		r.requireUnsentCopy(gateOut, "WAITING missing_move, REJECTED declined")
+	})
+	m.runTrip(t, "the arrival is dated after the gate-out", func(r *trip) {
+		gateIn := formatCarrierReport(1, "34+G1+9", "040800")
+		r.importAcceptedArrival(gateIn)
+		r.requireUnsentCopy(gateIn, "SKIPPED")
+		r.requireImport(r.port, gateOut, "WAITING stale_event, SKIPPED")
+		r.requireUnsentCopy(gateOut, "WAITING missing_move")
+		r.importAll(formatCarrierReport(2, "34+G1+4", "020800"))
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.requireImport(r.port, gateOut, "COMMITTED, SKIPPED")
+		r.requireUnsentCopy(gateOut, "SKIPPED")
+	})
+	m.runTrip(t, "the terminal has cancelled a load while that waited", func(r *trip) {
+		arrival, load := formatCarrierReport(1, "44+D1+9", "020800"), formatLoad(2, "L1+9", "1", "CARRIER1")
+		cancellation := formatLoad(3, "L1+1", "1", "CARRIER1")
+		r.importAll(load, cancellation)
+		r.importAcceptedArrival(arrival)
+		r.requireUnsentCopy(arrival, "SKIPPED")
+		r.requireUnsentCopy(load, "WAITING missing_move")
+		r.requireUnsentCopy(cancellation, "SKIPPED")
+	})
+	for name, test := range map[string]struct{ location, expected string }{
+		"the same terminal": {"NLRTM", "WAITING missing_move"}, "a depot of the same sender": {"NLVEN", "WAITING"},
+	} {
+		m.runTripAtPort(t, "the container returns to "+name, func(r *trip) {
+			departure := formatCarrierReport(1, "36+G1+9", "020800", "LOC+165+NLRTM")
+			r.requireImport(r.port, departure, "COMMITTED")
+			r.requireUnsentCopy(departure, "SKIPPED")
+			r.requireImport(r.carrier, formatCarrierReport(2, "34+G2+9", "090800", "LOC+165+"+test.location), test.expected)
+		})
+	}
+}
+
+func TestRowIsHeldIfAFormerHoldersMovementHasHadItsTime(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "a gate-out", func(r *trip) {
+		r.commitMisdatedGateOut()
+		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventType: "LOAD", EventTime: "2026-07-05T08:00Z"})
+		row := formatMovements("GTOT,2026-07-20 08:00,")
+		r.requireUnsentCopy(row, "WAITING conflict")
+		r.requireDecision(r.carrier, row, &options{NewMove: true}, "COMMITTED")
+	})
+}
+
+// The carrier has the same ledger and file if the sender is a depot that is no member, and must then record the move.
+func TestCopyThatPrecedesTheTerminalsImportIsNoSecondEvent(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTrip(t, "a gate-in", func(r *trip) {
+		gateIn := formatCarrierReport(1, "34+G1+9", "020800")
+		importText(r.t, r.carrier, strings.ReplaceAll(gateIn, "#", r.number), &options{Timezone: "UTC"})
+		r.waitForMembers(r.carrier)
+		r.importAcceptedArrival(gateIn)
+		events := r.listEvents()
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Len(t, events, 1) })
+	})
+}

@@ -1,0 +1,134 @@
+package reconciler
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// A carrier's copies can be older or newer than what the terminal has imported, and no entry shows which. So a copy
+// sends nothing that is the terminal's to send, unless an operator decides so.
+
+// isEventOfOtherParty reports whether the move is a movement row about transfer, whose event is the other party's: an
+// arrival is the receiver's, and a departure the giver's.
+func (t *task) isEventOfOtherParty(transfer *custody.Record) bool {
+	giver, receiver := transfer.GetParties()
+	event := custody.Event{Type: transfer.Event.Type}
+	return t.Creator.Mode == importfile.ModeMovement && giver != "" &&
+		((event.IsArrival() && receiver != t.Company) || (event.IsDeparture() && giver != t.Company))
+}
+
+// findReporter returns the company whose event transfer is, if that is another one and has stated or amended the event,
+// or else "".
+func (t *task) findReporter(transfer *custody.Record) string {
+	if !t.isEventOfOtherParty(transfer) {
+		return ""
+	}
+	target := t.findCorrectionTarget(transfer)
+	statement := t.FindNewest(func(next *custody.Record) bool {
+		return next.Origin != t.Company &&
+			(isProposalFor(next, target) || (t.FollowAcceptance(next) == transfer && next.Operation.Event.Type != ""))
+	})
+	if statement == nil {
+		return ""
+	}
+	return statement.Origin
+}
+
+// holdCopiedAmendment holds the correction or the reversal of transfer, and reports true, if transfer has a reporter.
+func (t *task) holdCopiedAmendment(transfer *custody.Record, difference string) bool {
+	reporter := t.findReporter(transfer)
+	if reporter == "" || t.isForced() || t.Latest.Decision.IsDiscarded {
+		return false
+	}
+	t.holdUntilApplied(CodeDiffers, "%s, and the row may be an outdated copy of a report of %s; import that company's "+
+		"later reports, answer its corrections, or run %s", difference, reporter, resolver.FormatCommand(t.Latest, "--discard"))
+	return true
+}
+
+// checkCopiedMove holds a copy that would replace a value of the offer that it accepts, or else precede its report.
+func (t *task) checkCopiedMove() {
+	offer := t.FindNewest(func(record *custody.Record) bool {
+		return isOpenEntry(record) && record.Output.Action == custody.ActionOffered
+	})
+	switch {
+	case offer == nil || !t.isAnswerTo(offer):
+		t.checkSiteReporter()
+	case offer.Event.Type == t.event.Type && t.isEventOfOtherParty(offer):
+		t.checkOfferedValues(offer)
+	}
+}
+
+// checkOfferedValues holds the move if it contradicts a value of offer that none of its facts has had.
+func (t *task) checkOfferedValues(offer *custody.Record) {
+	offered := resolver.NewValues(&offer.Event)
+	for _, field := range t.Values.ListDifferences(&offered) {
+		if t.Values.GetField(field) != "" && offered.GetField(field) != "" &&
+			!slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return statesValue(fact, &offered, field) }) {
+			t.holdUntilApplied(CodeDiffers, "the offer %s has %s %.80q, and the row may be an outdated copy of a report of "+
+				"%s; import that company's later reports, or accept the offer", t.formatPosition(offer.Index), field,
+				offered.GetField(field), offer.Origin)
+			return
+		}
+	}
+}
+
+// site identifies the terminal or depot that a message is about.
+type site struct{ source, location, facility string }
+
+func (t *task) getSite() site {
+	return site{t.Creator.Source, t.Creator.Values.Location, t.Creator.Values.Facility}
+}
+
+// listLastSitePositions returns, for each site of a new message about a container that the company operates or owns,
+// the position of the site's last message that has one. checkSiteReporter needs those entries.
+func (p *planner) listLastSitePositions() (positions []string) {
+	lastPositions := map[site]string{}
+	for _, t := range p.tasks {
+		if t.Creator.IsMessage() && t.anchor.Binding.Position != "" {
+			lastPositions[t.getSite()] = t.anchor.Binding.Position
+		}
+	}
+	for _, t := range p.tasks {
+		if t.isActive && t.Creator.IsMessage() && slices.Contains(t.listCarriers(), t.Company) {
+			positions = append(positions, lastPositions[t.getSite()])
+		}
+	}
+	return positions
+}
+
+// findSiteReporter returns the other company that has reported the last message of target that has an entry, or "".
+func (p *planner) findSiteReporter(target site) string {
+	for _, t := range slices.Backward(p.tasks) {
+		if !t.Creator.IsMessage() || t.getSite() != target {
+			continue
+		}
+		record := cmp.Or(t.record, t.findRecord(func(record *custody.Record) bool {
+			return record.Event.Type == t.event.Type && t.hasTime(record, resolver.IsSameInstant)
+		}))
+		switch {
+		case record == nil && t.anchor.Binding.Position == "":
+		case record == nil || !slices.Contains(t.listCarriers(), t.Company):
+			return ""
+		case record.Output.Action == custody.ActionMoved && !t.isOwn(record):
+			return record.Origin
+		default:
+			return t.findReporter(record)
+		}
+	}
+	return ""
+}
+
+// checkSiteReporter holds a message if another company reports its site, and would record the event a second time.
+func (t *task) checkSiteReporter() {
+	if !t.Creator.IsMessage() || t.IsNewMove || isStanding(t.record) || !slices.Contains(t.listCarriers(), t.Company) {
+		return
+	}
+	if reporter := t.findSiteReporter(t.getSite()); reporter != "" {
+		t.holdUntilApplied(CodeMissingMove, "%s has reported this sender's last move at the row's location, and has not "+
+			"recorded this one yet", reporter)
+	}
+}
