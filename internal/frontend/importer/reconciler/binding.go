@@ -32,6 +32,7 @@ func (t *task) bindStoredPositions() {
 				t.owners[record.Index] = t
 			}
 		}
+		t.rebindRestoredEntry(entry)
 		record := t.FindMove(entry.Binding.Position)
 		if replacement := t.findRepeatedRequest(record); replacement != nil {
 			record, entry.Binding.Position = t.FollowAcceptance(replacement), t.formatPosition(replacement.Index)
@@ -75,13 +76,10 @@ func (t *task) isReversedMovement() bool {
 }
 
 // updateBinding includes the answer to the import's proposal, and forgets a correction that a recovery has lost.
-func (p *planner) updateBinding(binding *Binding, record *custody.Record) {
-	switch proposal := p.FindPosition(binding.Amendment); {
-	case binding.Amendment != "" && p.parseIndex(binding.Amendment) == 0:
-		if !binding.IsProposed {
-			binding.Applied = resolver.NewValues(&record.Event)
-		}
-		binding.Amendment, binding.IsProposed = "", false
+func (t *task) updateBinding(binding *Binding, record *custody.Record) {
+	switch proposal := t.FindPosition(binding.Amendment); {
+	case t.hasLostAmendment(binding):
+		t.revertBinding(binding, record)
 	case !binding.IsProposed || proposal == nil || proposal.State != custody.StateConfirmed:
 	case proposal.Operation.Reverse:
 		binding.IsProposed, binding.IsWithdrawn = false, true
@@ -301,13 +299,18 @@ func (t *task) isSameMove(record *custody.Record) bool {
 
 // ListVersions returns the values that record has had, or would have had by a closed proposal, oldest first.
 func (input *Input) ListVersions(record *custody.Record) []resolver.Values {
+	return input.listVersionsWith(record, func(correction *custody.Record) bool { return !isOpenEntry(correction) })
+}
+
+// listVersionsWith returns the values of record, and those after each correction for which isIncluded is true.
+func (input *Input) listVersionsWith(record *custody.Record, isIncluded func(*custody.Record) bool) []resolver.Values {
 	var values resolver.Values
 	var versions []resolver.Values
 	target := input.findCorrectionTarget(record)
 	for index := range input.DryRun.Projection.Records {
 		next := &input.DryRun.Projection.Records[index]
 		if input.FollowAcceptance(next) == record ||
-			(isProposalFor(next, target) && !next.Operation.Reverse && next.State != custody.StateOpen) {
+			(isProposalFor(next, target) && !next.Operation.Reverse && isIncluded(next)) {
 			change := resolver.NewValues(&next.Operation.Event)
 			values.MergeFields(&change, next.Operation.ClearedFields.ListNames())
 			versions = append(versions, values)

@@ -203,7 +203,7 @@ func (input *Input) CompleteOperation(isProposed bool, position string) {
 	binding, values := &entry.Binding, convertArguments(pending.Arguments)
 	switch {
 	case pending.Purpose == purposeClose:
-		binding.Amendment, binding.IsProposed = "", false
+		binding.Amendment, binding.IsProposed = position, false
 	case pending.Purpose == purposeCreate:
 		entry.replaceBinding(Binding{
 			Position: position, Applied: *cmp.Or(pending.SenderValues, &values), Receiver: pending.Receiver,

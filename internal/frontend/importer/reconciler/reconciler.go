@@ -77,8 +77,8 @@ type Binding struct {
 	// Applied and Receiver are what the move should have been when it was last reconciled.
 	Applied  resolver.Values `json:"applied,omitzero"`
 	Receiver string          `json:"receiver,omitempty"`
-	// Amendment is the position of the import's last correction or reversal, and IsProposed means that Applied does not
-	// include it yet.
+	// Amendment is the position of the import's last correction, reversal or closing of a proposal. IsProposed means that
+	// Applied does not include it yet.
 	Amendment  string `json:"amendment,omitempty"`
 	IsProposed bool   `json:"proposed,omitempty"`
 	// Adopted is set if the import has not sent the entry. It has the values to which discarding the facts returns.
@@ -339,7 +339,7 @@ func (input *Input) FindHistoryStart() func(*custody.HistoryEntry) bool {
 			continue
 		}
 		for _, entry := range t.entries {
-			positions = append(positions, entry.Binding.Position)
+			positions = append(append(positions, entry.Binding.Position), strings.Fields(entry.WithdrawnPositions)...)
 		}
 		for _, eventTime := range t.Times {
 			minTime = min(minTime, eventTime.UnixMilli-maxOffsetMilliseconds)

@@ -47,6 +47,7 @@ func encodeOperation(kind custody.Kind, arguments *nerovav1.CustodyOperation) ([
 // memoryLedger holds one container's committed transactions, and the terminal's stored index.
 type memoryLedger struct {
 	t        *testing.T
+	clock    custody.Clock
 	origins  []string
 	payloads [][]byte
 	index    struct {
@@ -58,13 +59,13 @@ type memoryLedger struct {
 }
 
 func newMemoryLedger(t *testing.T, holder string) *memoryLedger {
-	l := &memoryLedger{t: t}
+	l := &memoryLedger{t: t, clock: clock}
 	l.commitOperation(holder, custody.KindRegister, &nerovav1.CustodyOperation{Container: container})
 	return l
 }
 
 func (l *memoryLedger) replayHistory() *custody.DryRun {
-	dryRun, err := (&custody.HistoryReader{Clock: clock}).StartDryRun(emptyState{}, container, 1, nil)
+	dryRun, err := (&custody.HistoryReader{Clock: l.clock}).StartDryRun(emptyState{}, container, 1, nil)
 	require.NoError(l.t, err)
 	for index, payload := range l.payloads {
 		if _, outcome, err := dryRun.Apply(l.origins[index], payload); err != nil || !outcome.IsCommitted() {
@@ -97,7 +98,7 @@ func (l *memoryLedger) importFacts(facts ...resolver.Fact) (codes []string) {
 		moves, err := resolver.ResolveMoves(l.t.Context(), stored, map[string]*importfile.Source{"": {Identity: "document"}})
 		require.NoError(l.t, err)
 		input := &reconciler.Input{
-			Company: terminal, Config: clock.Config, DryRun: l.replayHistory(), Entries: l.index.Entries, Moves: moves,
+			Company: terminal, Config: l.clock.Config, DryRun: l.replayHistory(), Entries: l.index.Entries, Moves: moves,
 			Pending: l.index.Pending, Requested: requested, EncodeOperation: encodeOperation,
 			AuthorizeWrite: func(*nerovav1.Transaction) error { return nil },
 			IsAuthentic:    func(*resolver.Fact) bool { return true },
