@@ -167,14 +167,27 @@ func TestRowIsHeldIfAFormerHoldersMovementHasHadItsTime(t *testing.T) {
 	})
 }
 
-// The carrier has the same ledger and file if the sender is a depot that is no member, and must then record the move.
-func TestCopyThatPrecedesTheTerminalsImportIsNoSecondEvent(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTrip(t, "a gate-in", func(r *trip) {
-		gateIn := formatCarrierReport(1, "34+G1+9", "020800")
-		importText(r.t, r.carrier, strings.ReplaceAll(gateIn, "#", r.number), &options{Timezone: "UTC"})
+// The carrier has the same ledger and file if the row is about a depot that is no member, and must then record it.
+func TestCopyThatMatchesNoEntryIsNoSecondEvent(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	importCopy := func(r *trip, text string) {
+		importText(r.t, r.carrier, strings.ReplaceAll(text, "#", r.number), &options{Timezone: "UTC"})
 		r.waitForMembers(r.carrier)
-		r.importAcceptedArrival(gateIn)
+	}
+	requireOneEvent := func(r *trip) {
 		events := r.listEvents()
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Len(t, events, 1) })
+	}
+	m.runTrip(t, "it precedes the terminal's import", func(r *trip) {
+		gateIn := formatCarrierReport(1, "34+G1+9", "020800")
+		importCopy(r, gateIn)
+		r.importAcceptedArrival(gateIn)
+		requireOneEvent(r)
+	})
+	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
+	m.runTrip(t, "it has no time", func(r *trip) {
+		r.importAcceptedArrival(formatMovements("GTIN,,"))
+		importCopy(r, formatMovements("GTIN,,"))
+		requireOneEvent(r)
 	})
 }
