@@ -158,6 +158,15 @@ another. Without a seal or a numbered cell, the ledger and the file hold the sam
 from a recent one only in its time. That passed this test, and rejected the true next voyages in `TestRepeatedImportsMoveNothingTwice`.
 Every shuttle would need a new `--batch` for each file, which turns the check off again.
 
+**A carrier's copy that matches no entry is recorded again** (`TestCopyThatMatchesNoEntryIsNoSecondEvent`). A carrier imports a gate-in that the ledger lacks. In one run it is from
+a depot that is no member, and must commit. In another a member terminal imports it a minute later. The carrier's ledger and file are equal, since nothing maps a sender to a member.
+An undated row likewise equals the carrier's own next gate-in. We [hold a message that follows another copy from its terminal](bugs/bug-import-late-copy-amends-the-terminals-report.md).
+
+**A forged import record with its entry's time redirects an amendment** (`TestForgedRecordWithTheTimeOfItsEntryRedirectsNoAmendment`). The record says that document G2 is the
+gate-out of 2 July. In one run 0.3.0 has imported that, and in another a token has written the same bytes, and no shared entry has a document number. We tried requiring the entry's time
+in a row that a later release has stored. That passed this test, but held true amendments and id rows of converted moves, in `TestConversionOfRecordsThatExceedOneTransaction`
+and `TestUnknownKeysAndOrdersDecideNothing`, so we undid it. An entry without a time has nothing to compare.
+
 **Issue times without a zone hide the repeated hour** (`TestChangesOfTheRepeatedHourAreNotMisorderedWithoutAZone`). Two changes are issued at 02:50 and 02:10, and their event times have one offset.
 The sender's clocks go back between them in one run. In another its zone has no such hour, and the second file is merely late. The files are equal, and only `--timezone` tells the runs apart.
 

@@ -14,4 +14,7 @@ Excluding entries with another move in between missed moves in the row's own fil
 cancellation, as `conflict`. The first time adopts, as in 0.4.0, unless a move lies between it and the present one. Any time adopts an entry that an import has sent in the lost period of a restore.
 The tests are `TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake`, `TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder` and `TestDoubtfulMatchesAreHeldUntilADecision`.
 
-**Open.** An undated move does not count as lying between the two times (`TestRowAdoptsNoEarlierTripAcrossAnUndatedMove`). Counting one that committed after the entry was not attempted.
+**Two later finds,** by an independent model that tested this fix. An undated move did not count as lying between the two times, so the next trip's row was skipped. It now counts if its
+index is on the side of the first time, or if it is a new row of the same file (`TestRowAdoptsNoEarlierTripAcrossAnUndatedMove`). And a CSV copy with the first time of a former holder's
+movement was recorded again, because that time lay in the importer's own custody. A doubtful time shows no custody, so the row is held (`TestRowIsHeldIfAFormerHoldersMovementHasHadItsTime`).
+The cost is a decision for a true old row in those two cases.

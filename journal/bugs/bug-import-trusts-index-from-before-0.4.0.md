@@ -18,9 +18,7 @@ version printed a command that completed the forgery. A pending operation in an 
 A tester then passed that check with the ID of another container's fact, and with the mark of a converted move record, which needs no record of its own.
 An index with such an ID is now refused, and a page from before 0.4.0 loses that mark.
 
-**Still open.** Once an import of 0.4.0 has rewritten the page, a fact with that mark has the bytes of a true conversion, and a row that the forger has foreseen
-corrects the movement to which it is bound (`TestForgedIndexThatRelease040HasRewrittenCorrectsNothing`). Comparing it with its move record was not built, since
-the same token could write that record.
+Once an import of 0.4.0 has rewritten the page, a fact with that mark has the bytes of a true conversion. [Its entry is then checked](bug-import-forged-position-redirects-correction.md).
 
 **Cost.** An operation for an earlier import's fact reads that fact's record once, so it needs the archive if that holds the record. A move whose records a user has deleted is held. A decision that 0.4.0 stored
 about a move of 0.3.0 must be repeated if its operation is still unsent. What an import of 0.4.0 has already done with such a record stays, also a source that it has extended.

@@ -16,5 +16,4 @@ A row or a decision since must state it, under a credential that has it. A forge
 **Tests.** `TestLimitedCredentialWritesNoRecordThatALaterImportRuns`, `TestRecordThatWasForgedBeforeTheUpgradeRetractsNothing`,
 `TestUnfinishedAmendmentInARecordOfFormat2RunsOnlyIfItIsImportedAgain`.
 
-**Open.** A tester replaced the position in a real record, and a later row then corrected that other entry (`TestForgedPositionInAMoveRecordRedirectsNoCorrection`).
-The conversion could require that the entry has had one of the record's types and times, and hold the move otherwise. That was not attempted.
+A tester then [replaced the position in a real record](bug-import-forged-position-redirects-correction.md).
