@@ -12,8 +12,8 @@ import (
 // A carrier gets copies of a terminal's reports. Importing the copy of an arrival must not take the container from the
 // terminal, and an edited copy of a CSV row must not record its move again.
 
-// matchesOtherReport reports whether record is another company's report with the move's type and time, of which the company
-// can have a copy. A movement of the operator that the row names is itself at most a copy of the move.
+// matchesOtherReport reports whether record is another company's report with the move's type and time, of which the
+// company can have a copy. A movement of the operator that the row names is itself at most a copy of the move.
 func (t *task) matchesOtherReport(record *custody.Record) bool {
 	giver, receiver := record.GetParties()
 	return !t.isOwn(record) && !t.IsNewMove && record.Event.Type == t.event.Type && resolver.HasTimeOfDay(t.Time) &&
@@ -26,8 +26,8 @@ func (t *task) matchesOtherReport(record *custody.Record) bool {
 // the custody that the company had at the move's time is no such report.
 func (t *task) isCopyOf(record *custody.Record) bool {
 	actual, _ := t.DryRun.Projection.FindCustody(t.Time.UnixMilli)
-	return t.matchesOtherReport(record) &&
-		(record.Output.Action != custody.ActionMoved || actual.Holder != t.Company || record.Index >= actual.HolderChange.Index)
+	return t.matchesOtherReport(record) && (record.Output.Action != custody.ActionMoved ||
+		actual.Holder != t.Company || record.Index >= actual.HolderChange.Index)
 }
 
 // hasDelivered reports whether the sender of record received the container from the company, with an arrival.

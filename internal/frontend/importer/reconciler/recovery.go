@@ -18,7 +18,8 @@ func (p *planner) hasLostAmendment(binding *Binding) bool {
 		return false
 	}
 	amendment := p.FindPosition(binding.Amendment)
-	return p.parseIndex(binding.Amendment) == 0 || (!binding.IsProposed && (isOpenEntry(amendment) || isRefused(amendment)))
+	return p.parseIndex(binding.Amendment) == 0 ||
+		(!binding.IsProposed && (isOpenEntry(amendment) || isRefused(amendment)))
 }
 
 // rebindRestoredEntry binds entry to an earlier entry of its move that stands again, if a recovery has lost that one's

@@ -94,7 +94,9 @@ func (t *task) listEarlierFacts() (facts []*resolver.Fact) {
 		return fact == t.Latest || fact.ID == t.entries[len(t.entries)-1].Fact.ID
 	})
 	location := t.Time.ToTime().Location()
-	parseIssueTime := func(fact *resolver.Fact) time.Time { return importfile.ParseIssueTime(fact.IssueTime, location).Time }
+	parseIssueTime := func(fact *resolver.Fact) time.Time {
+		return importfile.ParseIssueTime(fact.IssueTime, location).Time
+	}
 	slices.SortStableFunc(facts, func(left, right *resolver.Fact) int {
 		return cmp.Or(parseIssueTime(left).Compare(parseIssueTime(right)),
 			cmp.Compare(left.Labels.Revision, right.Labels.Revision), left.Sequence-right.Sequence)

@@ -45,7 +45,8 @@ func (t *task) holdCopiedAmendment(transfer *custody.Record, difference string) 
 		return false
 	}
 	t.holdUntilApplied(CodeDiffers, "%s, and the row may be an outdated copy of a report of %s; import that company's "+
-		"later reports, answer its corrections, or run %s", difference, reporter, resolver.FormatCommand(t.Latest, "--discard"))
+		"later reports, answer its corrections, or run %s", difference, reporter,
+		resolver.FormatCommand(t.Latest, "--discard"))
 	return true
 }
 
