@@ -61,6 +61,13 @@ func listTransactions(body []byte) (transactions []ledger.Transaction) {
 	return transactions
 }
 
+// getLinkedWrites requires HasLinkedWrites. A node prepares only the first transaction.
+func (d *DeferredRequest) getLinkedWrites() linkedWrites {
+	reader := codec.NewReader(d.Body)
+	ledger.ReadTransaction(reader)
+	return linkedWrites{count: d.Count - 1, credential: d.Credential, body: reader.GetUnread()}
+}
+
 func (d *DeferredRequest) getState() RequestState {
 	return RequestState{Phase: PhaseDeferred, Scope: contract.Shared, Digest: d.Digest, Count: d.Count}
 }

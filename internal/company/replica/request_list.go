@@ -99,13 +99,15 @@ func (r *Replica) readRequestList(executed *sharedlane.OwnBatch) ([]RequestEvent
 }
 
 // recoverRequests returns the states of the requests in executed, a batch of a lost generation, and removes their
-// retries from the outbox and the deferred requests. It omits an id that has had another outcome since the restore.
+// retries from the outbox and the deferred requests. The outbox then has their linked writes. It omits an id that has
+// had another outcome since the restore.
 func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent {
 	events, isRefusalByOrdinal := r.readRequestList(executed)
 	var recovered []RequestEvent
 	isRetried := map[RequestKey]bool{}
 	for index, event := range events {
 		// A deferred request would outlast the recovered id, and then run again.
+		deferred := r.deferred.byKey[event.Key]
 		delete(r.deferred.byKey, event.Key)
 		if known, found := r.requests.find(event.Key); found {
 			if known.Phase != PhaseQueued || r.outbox.isMarkedLinked(event.Key) {
@@ -116,6 +118,9 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 			if known.Digest != event.Digest {
 				r.outbox.takeLinkedWrites(event.Key)
 			}
+		} else if deferred != nil && deferred.HasLinkedWrites && deferred.Digest == event.Digest &&
+			r.rules.Version >= ruleVersion6 {
+			r.outbox.addLinkedWrites(event.Key, deferred.getLinkedWrites())
 		}
 		r.recoverRefusal(&event, isRefusalByOrdinal[index+1])
 		recovered = append(recovered, event)

@@ -141,3 +141,40 @@ func TestApprovalCountsOnlyInItsEpochAndUntilTheNextRestore(t *testing.T) {
 	h.restorePresentState()
 	require.Zero(t, h.getProgress().Restore.ApprovalEpoch)
 }
+
+func TestLinkedWritesOfADeferredRequestRunIfTheLostGenerationHasCommittedItsTransfer(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSuperseded, hasOtherContents bool
+		expectedCodes                  []string
+	}{
+		"pending":        {expectedCodes: []string{"", ""}},
+		"superseded":     {isSuperseded: true, expectedCodes: []string{records.CodeVersionMismatch, ""}},
+		"other contents": {hasOtherContents: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, h := newDeferringHarness(t, consortium.RuleVersion3), newDeferringHarness(t, consortium.RuleVersion3)
+			prepared, deferred := h.makeLinkedPuts("pending", "booking", "invoice")
+			if test.hasOtherContents {
+				prepared, _ = h.makeLinkedPuts("pending", "other", "invoice")
+			}
+			h.apply(deferred)
+			h.restorePresentState()
+			if test.isSuperseded {
+				h.applyPut("later")
+			}
+			event := h.weave(1, lost.createBatch(prepared)).Requests[0]
+			require.Equal(t, 2, event.LinkedCount)
+			require.Equal(t, test.hasOtherContents, event.FirstLinkedIndex == 0)
+			require.Equal(t, event.RequestState, h.apply(prepared).Requests[0].RequestState)
+			require.Empty(t, h.listDeferredRequests())
+			var codes []string
+			for _, entry := range h.readEntries(contract.Private) {
+				if entry.LinkedIndex != 0 {
+					codes = append(codes, entry.Outcome.Code)
+				}
+			}
+			require.Equal(t, test.expectedCodes, codes)
+			h.requireSameStateAfterRebuild()
+		})
+	}
+}
