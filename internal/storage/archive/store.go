@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -71,7 +72,7 @@ func (d DirectoryStore) Put(_ context.Context, key string, source io.Reader, siz
 		return err
 	}
 	path := d.FS.PathJoin(d.Root, key)
-	if err := durable.CreateDirectory(d.FS, d.FS.PathDir(path)); err != nil {
+	if err := d.createDirectoryOf(key); err != nil {
 		return err
 	}
 	// Other nodes may be writing the same key.
@@ -84,6 +85,37 @@ func (d DirectoryStore) Put(_ context.Context, key string, source io.Reader, siz
 		return err
 	}
 	return durable.Rename(d.FS, uniquePath, path)
+}
+
+// createDirectoryOf creates the directories of key relative to the open Root. By path, it could create them in the mount
+// point of a volume that was unmounted since checkRoot, which would then accept that mount point.
+func (d DirectoryStore) createDirectoryOf(key string) error {
+	root, err := d.FS.OpenDir(d.Root)
+	if err != nil {
+		return fmt.Errorf("archive directory is not available: %s", err.Error()) // As in checkRoot, it is not wrapped.
+	}
+	defer root.Close()
+	if root.Fd() == vfs.InvalidFd { // It is in memory.
+		return durable.CreateDirectory(d.FS, d.FS.PathDir(d.FS.PathJoin(d.Root, key)))
+	}
+	descriptor, names := int(root.Fd()), strings.Split(key, "/")
+	hasMarker := unix.Fstatat(descriptor, MarkerFileName, new(unix.Stat_t), 0) == nil
+	for count := 1; count < len(names); count++ {
+		if count == 1 && !hasMarker {
+			continue // An earlier release has created it.
+		}
+		directory := strings.Join(names[:count], "/")
+		err := unix.Mkdirat(descriptor, directory, 0o700)
+		if err != nil && !errors.Is(err, os.ErrExist) {
+			return fmt.Errorf("create directory %s in %s: %s", directory, d.Root, err.Error())
+		}
+		if err == nil || count == len(names)-1 { // An earlier call may have failed to sync it.
+			if err := durable.SyncDirectory(d.FS, d.FS.PathDir(d.FS.PathJoin(d.Root, directory))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // GetSize implements Store.
