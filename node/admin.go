@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -11,6 +13,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // adminTimeout bounds a change that waits for a leader or a majority.
@@ -56,6 +59,11 @@ func (a *adminAPI) RemoveNode(
 	if err := config.CheckName(request.GetName()); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "name %.200v", err)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if request.GetName() != a.node.Config.Name {
+		go a.cancelAtOwnRemoval(ctx, cancel)
+	}
 	return a.runChange(ctx, "remove node", request.GetName(), func(ctx context.Context) error {
 		var keptName string
 		if !request.GetAcceptLostSegments() {
@@ -64,8 +72,20 @@ func (a *adminAPI) RemoveNode(
 				return err
 			}
 		}
-		return a.node.log.RemoveNode(ctx, request.GetName(), keptName)
+		err := a.node.log.RemoveNode(ctx, request.GetName(), keptName)
+		if errors.Is(err, companylog.ErrKeptNodeIsLeaving) { // The next call checks the other nodes.
+			return fmt.Errorf("%w (node %s %w)", errCheckIsRunning, keptName, companylog.ErrKeptNodeIsLeaving)
+		}
+		return err
 	})
+}
+
+// cancelAtOwnRemoval ends a call whose result this node may never learn, so that the caller repeats it at another node.
+func (a *adminAPI) cancelAtOwnRemoval(ctx context.Context, cancel context.CancelFunc) {
+	defer cancel()
+	isStaying := func(member companylog.MemberStatus) bool { return member.Name == a.node.Config.Name && !member.IsLeaving }
+	for slices.ContainsFunc(a.node.log.Status().Members, isStaying) && timing.Sleep(ctx, supervisionInterval) {
+	}
 }
 
 func (a *adminAPI) TransferLeadership(

@@ -74,6 +74,9 @@ func (r *removalChecks) waitForProof(ctx context.Context, n *node, removedName s
 			return name, nil
 		}
 	}
+	if _, err := n.log.ReadIndex(ctx); err != nil { // The others refuse this node if it has been removed meanwhile.
+		return "", err
+	}
 	return "", fmt.Errorf("node %s may have the only intact copy of some entries, because no remaining node has a "+
 		"complete ledger (%s); let it run until their repairs have ended, and try again; %s",
 		removedName, describeReports(reports), advice)
@@ -90,7 +93,7 @@ func (r *removalChecks) continueCheck(n *node, removedName string) *removalCheck
 	check.ctx, check.cancel = context.WithCancel(n.ctx)
 	check.expiryTimer = time.AfterFunc(abandonedCheckTimeout, func() { r.dropCheck(removedName, check) })
 	for _, member := range n.log.Status().Members {
-		if member.Name != removedName {
+		if member.Name != removedName && !member.IsLeaving {
 			check.reports[member.Name] = checkReport{}
 		}
 	}

@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -167,4 +169,25 @@ func TestRemovalReportsItsProgressWhileTheArchiveHangs(t *testing.T) {
 
 	clustertest.RunCommand(t, c.Cluster, append(arguments, "--accept-lost-segments")...)
 	require.NoError(t, command.Wait(), "the waiting command has not noticed the removal")
+}
+
+func TestConcurrentRemovalsOfHealthyNodesSucceed(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 7}, useSmallSegments)
+	company := c.Companies[0]
+	c.putBookings(company, 0, 10)
+	// The leader receives the other removals, and its own check of the ledger usually ends first.
+	leader := c.findRole(company, cluster.RoleLeader)
+	followers := slices.DeleteFunc(slices.Clone(company.Nodes), func(member *cluster.Node) bool { return member == leader })
+	removed := append([]*cluster.Node{leader}, followers[3:]...)
+	var commands errgroup.Group
+	for _, member := range removed {
+		commands.Go(func() error {
+			_, err := c.RunCommand(c.newContext(), "node", "remove", member.Name, "--profile", company.ProfileFile)
+			return err
+		})
+	}
+	require.NoError(t, commands.Wait())
+	require.NoError(t, c.Stop(c.newContext(), removed...))
+	c.requireBookings(c.connectToNode(followers[0]), 10)
 }

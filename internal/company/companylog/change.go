@@ -45,6 +45,9 @@ func (c *Core) RequestConfirmedChange(change Change, readSequence uint64) (isDon
 	return c.RequestChange(change)
 }
 
+// ErrKeptNodeIsLeaving is wrapped by the error of RequestRemoval if its keptName does not stay a member.
+var ErrKeptNodeIsLeaving = errors.New("is being removed too")
+
 // RequestRemoval is RequestConfirmedChange for a removal that takes effect only while keptName, unless it is empty,
 // stays a member. The leader ignores a request from another configuration than its own, so the check here suffices.
 func (c *Core) RequestRemoval(name, keptName string, readSequence uint64) (isDone bool, err error) {
@@ -52,7 +55,7 @@ func (c *Core) RequestRemoval(name, keptName string, readSequence uint64) (isDon
 	index := current.findMember(keptName)
 	if keptName != "" && (index < 0 || current.members[index].isLeaving) && !c.isChangeDone(change) {
 		return false, fmt.Errorf(
-			"cannot remove node %s: node %s, which has the other copy of its ledger, is being removed too", name, keptName)
+			"cannot remove node %s: node %s, which has the other copy of its ledger, %w", name, keptName, ErrKeptNodeIsLeaving)
 	}
 	return c.RequestConfirmedChange(change, readSequence)
 }

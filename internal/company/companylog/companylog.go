@@ -169,6 +169,8 @@ type MemberStatus struct {
 	Member
 	// IsVoter is false for a read replica, which IsReadOnly, and for a node that was added and has not caught up.
 	IsVoter, IsReadOnly bool
+	// IsLeaving reports that its removal has begun.
+	IsLeaving bool
 	// Role, MatchIndex and AppliedIndex are known only on the leader. For a node that has never answered it,
 	// AppliedIndex is an upper bound.
 	Role                     Role

@@ -142,7 +142,9 @@ func (c *Core) GetStatus() Status {
 		status.LostIndex = c.getMissingTail().Index
 	}
 	for _, member := range c.saved.configuration.members {
-		memberStatus := MemberStatus{Member: member.Member, IsVoter: member.voterID != 0, IsReadOnly: member.isReadOnly}
+		memberStatus := MemberStatus{
+			Member: member.Member, IsVoter: member.voterID != 0, IsReadOnly: member.isReadOnly, IsLeaving: member.isLeaving,
+		}
 		if member.Name == c.options.NodeName {
 			memberStatus.Role = status.Role
 			memberStatus.MatchIndex, memberStatus.AppliedIndex = c.syncs.syncedIndex, status.AppliedIndex
