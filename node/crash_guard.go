@@ -2,13 +2,18 @@ package node
 
 import (
 	"bytes"
+	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
@@ -142,16 +147,40 @@ func (g *crashGuard) deferRepair(cause error) error {
 	return errSharedContractFailed
 }
 
-// waitForDeferredRepair returns storage.ErrDamaged once another node of the company has executed the failed slot.
+// waitForDeferredRepair returns storage.ErrDamaged once another node of the company has executed the failed slot. The
+// log's marker of that slot is no proof, because an earlier executable of any node can have written it.
 func (m *stateMachine) waitForDeferredRepair() error {
 	guard := m.monitors[contract.Shared].guard
-	for guard != nil && guard.interrupted.Corruption != "" && timing.Sleep(m.ctx, supervisionInterval) {
-		if m.service.GetProgress().Applied.Slot >= guard.interrupted.Slot {
+	hasExecuted := func(peer string) bool { return m.queryExecutedSlot(peer) >= guard.interrupted.Slot }
+	for guard != nil && guard.interrupted.Corruption != "" && timing.Sleep(m.ctx, executedSlotInterval) {
+		if m.service.GetProgress().Applied.Slot >= guard.interrupted.Slot &&
+			slices.ContainsFunc(m.listRepairSources(), hasExecuted) {
 			cause := contract.CorruptStateError{Cause: errors.New(guard.interrupted.Corruption)}
 			return fmt.Errorf("%w: %w", storage.ErrDamaged, cause)
 		}
 	}
 	return nil
+}
+
+const (
+	// executedSlotService responds with the last slot that the node's shared lane has executed. A node of release 0.4.0
+	// closes its stream.
+	executedSlotService  = "executed-slot"
+	executedSlotInterval = 500 * time.Millisecond
+	executedSlotTimeout  = 3 * time.Second
+)
+
+// queryExecutedSlot returns 0 if peer does not respond.
+func (n *node) queryExecutedSlot(peer string) (slot uint64) {
+	ctx, cancel := context.WithTimeout(n.ctx, executedSlotTimeout)
+	defer cancel()
+	_ = n.callPeer(ctx, peer, executedSlotService, nil, &slot) // An error leaves slot unchanged.
+	return slot
+}
+
+func (n *node) serveExecutedSlot(_ string, stream net.Conn) {
+	_ = stream.SetDeadline(time.Now().Add(executedSlotTimeout))                       // The write reports a closed stream.
+	_ = binary.Write(stream, binary.BigEndian, n.service.GetProgress().Executed.Slot) // The caller repeats its query.
 }
 
 func (g *crashGuard) close() error {

@@ -46,6 +46,7 @@ func (n *node) openMaintenance() storage.Options {
 	server.LogAccess = n.logLedgerCopy
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
 	n.mesh.HandleStream(intactStateService, n.serveIntactState)
+	n.mesh.HandleStream(executedSlotService, n.serveExecutedSlot)
 	n.mesh.HandleStream(ledgerCheckService, n.serveLedgerCheck)
 	n.mesh.HandleStream(localRangesService, n.serveLocalRanges)
 	n.maintenance.archiver = &archive.Archiver{

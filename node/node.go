@@ -141,7 +141,12 @@ func (n *node) run(ctx context.Context) (err error) {
 	partsContext, stopParts := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopParts()
 	n.group, n.ctx = errgroup.WithContext(partsContext)
-	defer func() { err = errors.Join(err, n.close(), n.accessLog.Close()) }()
+	defer func() {
+		if !errors.Is(err, errPrivateContractHangs) { // The hung call still uses the storage.
+			err = errors.Join(err, n.close())
+		}
+		err = errors.Join(err, n.accessLog.Close())
+	}()
 	if err := n.open(); err != nil {
 		return err
 	}
@@ -169,13 +174,36 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.service.Stop("it is stopping")
 	n.service.AbandonRequests()
 	stopParts()
-	if err := n.group.Wait(); err != nil {
+	if err := n.waitForParts(); err != nil {
 		if isDivergence(err) {
 			_ = n.pipeline.FlushAndWait() // It only lets the operator read the last entries.
 		}
 		return n.stateMachine.monitors[contract.Shared].guard.deferRepair(err)
 	}
 	return n.pipeline.FlushAndWait()
+}
+
+// hungContractStopTimeout is how long a stopping node waits for a call of a private contract.
+const hungContractStopTimeout = 10 * time.Second
+
+var errPrivateContractHangs = errors.New("the node has stopped without a flush, and applies its log again when it starts")
+
+// waitForParts returns the first error of the parts once all have ended, or errPrivateContractHangs.
+func (n *node) waitForParts() error {
+	result := make(chan error, 1)
+	go func() { result <- n.group.Wait() }()
+	monitor := n.stateMachine.monitors[contract.Private]
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(hungContractStopTimeout):
+		}
+		if err := monitor.checkProgress(); err != nil {
+			monitor.abandon()
+			return fmt.Errorf("%w: %w", errPrivateContractHangs, err)
+		}
+	}
 }
 
 // open creates the parts, and starts none.

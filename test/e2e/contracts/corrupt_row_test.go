@@ -2,8 +2,11 @@ package contracts_test
 
 import (
 	"os"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,4 +68,37 @@ func TestRestartWithTheSameContractDiscardsTheReportedStateAgain(t *testing.T) {
 	require.NoError(t, c.Start(c.ctx, nodes...))
 	waitForFailedRestore(2)
 	require.False(t, nodes[0].GetStatus(c.ctx).IsReady)
+}
+
+func TestSharedContractThatMisreadsItsRowInAReplayPausesOnlyTheSharedLane(t *testing.T) {
+	c := startCluster(t, releaseFirst, 1, 3)
+	nodes := c.ListNodes()
+	c.trimLogs(nodes)
+	c.submit(nodes[0], makeCall(sharedContract, "misread"))
+	require.NoError(t, c.Kill(c.ctx, nodes...))
+	c.selectRelease(releaseFaulty)
+	require.NoError(t, c.Start(c.ctx, nodes...))
+	for _, target := range nodes {
+		c.waitForStallReason(target, "contract "+sharedContract+": a state row is corrupt")
+	}
+	require.Never(t, func() bool {
+		return slices.ContainsFunc(nodes, func(target *cluster.Node) bool {
+			_, err := os.Stat(target.DataDirectory + "/ledger/discarded-1")
+			return err == nil
+		})
+	}, 2*time.Second, pollInterval)
+	c.requirePrivateWriteCommits(nodes[0])
+}
+
+func TestNodeWithAHungPrivateContractStopsOnSIGTERM(t *testing.T) {
+	c := startCluster(t, releaseFaulty, 1, 1)
+	target := c.ListNodes()[0]
+	c.submit(target, makeCall(privateContract, ""))
+	c.startCall(target, privateContract, "hang")
+	c.waitForStallReason(target, "has not returned")
+	require.NoError(t, syscall.Kill(target.GetPID(), syscall.SIGTERM))
+	c.waitForExit(target, "the node has stopped without a flush")
+	c.selectRelease(releaseFirst)
+	require.NoError(t, c.StartAndWait(c.ctx, target))
+	c.requireTotal(target, privateContract, c.submit(target, makeCall(privateContract, "")).Position, "2100")
 }
