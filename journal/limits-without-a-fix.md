@@ -189,6 +189,13 @@ node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.m
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
 at that entry, but the other node has only a later state, and its chain holds no request ids. Neither node deletes anything while it waits.
 
+**Without an index, only tree nodes tie a block to the chain** (`TestSegmentWithoutAnIndexIsReadableBeforeALostBlockThatEndsATreeNode`). If the block that stores such a node is lost too,
+a file of this ledger and one of a ledger that differs in an entry below that node pass the same checks. Accepting every block before a later matching node
+[can serve a diverged entry](bugs/bug-second-loss-stops-repairs.md).
+
+**An increment needs the old value even after a put of its request** (`TestIncrementAfterAPutOfItsRequestNeedsNoLostValue`). If apply rejected that put, it would wait on every node for
+the lost value. Proving at admission that no rule can reject the put was not attempted, because an error there would stop the company.
+
 **With a node of 0.4.0, a lost block still stops copies and the history index** (`TestActiveSegmentCanBeSealedUnderEachApplyRules`). That release stops at the
 [seal record, and would ignore a gap](bugs/bug-lost-block-stops-archive-index-and-restore.md) in an index that it copies. Both wait for apply rules 6.
 

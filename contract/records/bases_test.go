@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/contracttest"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func newBaseSource(chain *contracttest.Ledger) BaseSource {
@@ -209,4 +210,12 @@ func TestCachedValuesTakeAtMostTwiceTheirEntry(t *testing.T) {
 		_, err = indexed.getValue(absentKey)
 		require.Error(t, err)
 	}
+}
+
+func TestIncrementAfterAPutOfItsRequestNeedsNoLostValue(t *testing.T) {
+	f := newIncrementFixture(t)
+	increment := f.putCounters(1, 1)[0]
+	f.source.ReadEntry = func(uint64) (ledger.Entry, error) { return ledger.Entry{}, errors.New("the block is lost") }
+	_, err := f.attachBases([]Operation{{Writes: []Write{newPut("counter0", "5")}}, increment})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }

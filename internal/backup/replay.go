@@ -132,7 +132,7 @@ func (s *settings) stopBeforeRetries(
 	flushed, err := copied.GetProgress()
 	comparableEnd := flushed.PrivateSize
 	// An entry that is missing in source ends the comparable range.
-	_ = storage.SalvagePrivateEntries(ctx, s.FS, source, comparableEnd, func(index uint64, _ []byte) error {
+	_ = storage.SalvagePrivateEntries(ctx, s.FS, source, s.Secret, comparableEnd, func(index uint64, _ []byte) error {
 		if index == comparableEnd {
 			comparableEnd++
 		}
@@ -165,7 +165,7 @@ func (s *settings) compareReplayedEntries(
 ) error {
 	return copied.UseStorage(func(opened *storage.Storage) (mismatch error) {
 		// An entry that is missing in source proves nothing.
-		_ = storage.SalvagePrivateEntries(ctx, s.FS, source, start, func(index uint64, expected []byte) error {
+		_ = storage.SalvagePrivateEntries(ctx, s.FS, source, s.Secret, start, func(index uint64, expected []byte) error {
 			if index >= opened.Private.GetSize() {
 				return nil
 			}

@@ -53,7 +53,8 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 	}
 	s.acceptsLostSegments, s.onUncertainEntries = options.AcceptsLostSegments, options.OnUncertainEntries
 	if options.VisitEntry != nil && storage.IsDiscarded(s.FS, options.Directory) {
-		return backup, storage.SalvagePrivateEntries(ctx, s.FS, options.Directory, options.FirstIndex, options.visitEncoded)
+		return backup, storage.SalvagePrivateEntries(
+			ctx, s.FS, options.Directory, s.Secret, options.FirstIndex, options.visitEncoded)
 	}
 	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
 	if options.Archive != nil {
@@ -213,9 +214,9 @@ func (s *settings) cloneLedger(
 		options.OnSegmentDamage = reportDamage
 	}
 	if len(listed.DamagedSegmentDigests) > 0 && s.repairsChains && s.Archives[storage.PrivateChain] != nil {
-		// A repair can change the digest of a segment that stays damaged, so a plain copy follows its failure.
+		// A repair needs the archive and other companies, so a plain copy follows its failure.
 		repairing := options
-		repairing.RepairsListedSegments, repairing.OnLostSegment = true, nil
+		repairing.RepairsListedSegments = true
 		if s.cloneWithRepairs(ctx, source, directory, repairing) == nil {
 			return false, nil
 		}

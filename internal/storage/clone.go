@@ -49,11 +49,21 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if _, err := lsm.ReadManifest(fs, to.getStatePath(currentName)); err != nil && !isUnflushed {
 		return err
 	}
-	firstOptions := options
-	if options.RepairsListedSegments {
-		firstOptions.DamagedSegmentDigests = nil
+	// A repair can change a file that stays damaged, so the digest is that of the original.
+	isListed := func(id ChainID, number uint64) bool {
+		digest, err := chain.Files{FS: fs, Directory: from.getChainPath(name, id)}.ComputeDigest(ctx, number)
+		return err == nil && slices.Contains(options.DamagedSegmentDigests, digest)
 	}
-	err = to.verifyClone(ctx, firstOptions, false)
+	acceptListed := func(id ChainID, number uint64, cause error) bool {
+		isAccepted := len(options.DamagedSegmentDigests) > 0 && isListed(id, number)
+		if isAccepted {
+			options.OnSegmentDamage(id, number, cause)
+		}
+		return isAccepted
+	}
+	err = to.verifyClone(ctx, options, func(id ChainID, number uint64, cause error) bool {
+		return !options.RepairsListedSegments && acceptListed(id, number, cause)
+	})
 	if !errors.Is(err, ErrChainDamaged) || options.FetchShared == nil {
 		return err
 	}
@@ -67,7 +77,14 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if repairErr != nil {
 		return fmt.Errorf("%w; its repair has failed: %w", err, repairErr)
 	}
-	if err = to.verifyClone(ctx, options, options.OnLostSegment != nil); errors.Is(err, ErrChainDamaged) {
+	err = to.verifyClone(ctx, options, func(id ChainID, number uint64, cause error) bool {
+		if isAccepted := acceptListed(id, number, cause); isAccepted || options.OnLostSegment == nil {
+			return isAccepted
+		}
+		options.OnLostSegment(id, number, cause)
+		return true
+	})
+	if errors.Is(err, ErrChainDamaged) {
 		return fmt.Errorf("%w; no other copy has it, and --accept-lost-segments restores the other entries", err)
 	}
 	return err
@@ -76,7 +93,10 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 // ErrChainDamaged is wrapped by an error of Clone for a damaged segment or catalog.
 var ErrChainDamaged = errors.New("chain is damaged")
 
-func (l layout) verifyClone(ctx context.Context, options Options, acceptsDamage bool) error {
+// acceptDamageFunc reports whether a clone may keep a damaged segment.
+type acceptDamageFunc func(id ChainID, number uint64, cause error) bool
+
+func (l layout) verifyClone(ctx context.Context, options Options, acceptDamage acceptDamageFunc) error {
 	opened, err := openDirectory(l, currentName, options)
 	if err != nil {
 		return err
@@ -86,7 +106,7 @@ func (l layout) verifyClone(ctx context.Context, options Options, acceptsDamage 
 		if err != nil {
 			break
 		}
-		if err = verifyChain(ctx, opened, id, options, acceptsDamage); errors.Is(err, ErrDamaged) {
+		if err = verifyChain(ctx, opened, id, acceptDamage); errors.Is(err, ErrDamaged) {
 			err = fmt.Errorf("the %s %w: %w", id, ErrChainDamaged, err)
 		}
 	}
@@ -116,7 +136,7 @@ func (s *Storage) VerifyState(ctx context.Context, output io.Writer) error {
 }
 
 // verifyChain verifies the whole catalog and the local segments.
-func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Options, acceptsDamage bool) error {
+func verifyChain(ctx context.Context, opened *Storage, id ChainID, acceptDamage acceptDamageFunc) error {
 	source := opened.GetChain(id)
 	sizes, err := source.ListLocalSegments()
 	if err != nil {
@@ -136,15 +156,7 @@ func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Optio
 			return err
 		}
 		err = source.VerifySegment(chain.NewSegmentReader(ctx, file), segment)
-		if errors.Is(err, ErrDamaged) && len(options.DamagedSegmentDigests) > 0 {
-			digest, readErr := chain.ComputeFileDigest(ctx, file)
-			if readErr == nil && slices.Contains(options.DamagedSegmentDigests, digest) {
-				options.OnSegmentDamage(id, number, err)
-				err = nil
-			}
-		}
-		if errors.Is(err, ErrDamaged) && acceptsDamage {
-			options.OnLostSegment(id, number, err)
+		if errors.Is(err, ErrDamaged) && acceptDamage(id, number, err) {
 			err = nil
 		}
 		if err = errors.Join(err, file.Close()); err != nil {

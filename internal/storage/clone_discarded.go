@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // copyName is the subdirectory in which CloneDiscarded copies its source.
@@ -80,7 +81,7 @@ func (l layout) completeDiscardedCopy(ctx context.Context, options Options, rebu
 // sealed one with a lost block. As for those, the loss of every block needs Options.OnLostSegment.
 func (l layout) sealDamagedActiveSegment(inventory *Inventory, options Options) error {
 	files, manifest := chain.Files{FS: l.fs, Directory: l.getChainPath(copyName, PrivateChain)}, inventory.Manifest
-	kind, err := files.CheckActiveSegment(manifest.Marks[PrivateChain])
+	kind, err := files.CheckActiveSegment(manifest.Marks[PrivateChain], options.GetSalt(PrivateChain))
 	if err != nil || kind == chain.ActiveIntact {
 		return err
 	}
@@ -88,7 +89,7 @@ func (l layout) sealDamagedActiveSegment(inventory *Inventory, options Options) 
 		return fmt.Errorf("%w: the active segment has no intact block; --accept-lost-segments restores the other entries",
 			ErrDamaged)
 	}
-	segment, mark, err := files.SealActiveSegment(manifest.Marks[PrivateChain])
+	segment, mark, err := files.SealActiveSegment(manifest.Marks[PrivateChain], options.GetSalt(PrivateChain))
 	if err != nil {
 		return err
 	}
@@ -139,7 +140,8 @@ func (i *Incoming) writeLocalSegment(ctx context.Context, id ChainID, number uin
 
 // SalvagePrivateEntries is chain.SalvageEntries for the discarded storage in path.
 func SalvagePrivateEntries(
-	ctx context.Context, fs vfs.FS, path string, start uint64, visit func(index uint64, entry []byte) error,
+	ctx context.Context, fs vfs.FS, path string, secret *ledger.Secret, start uint64,
+	visit func(index uint64, entry []byte) error,
 ) error {
 	paths := layout{fs: fs, directory: path}
 	if paths.isEmpty("") {
@@ -149,5 +151,5 @@ func SalvagePrivateEntries(
 	if manifest, err := paths.readManifest(""); err == nil {
 		mark = manifest.Marks[PrivateChain]
 	}
-	return chain.SalvageEntries(ctx, fs, paths.getChainPath("", PrivateChain), mark, start, visit)
+	return chain.SalvageEntries(ctx, fs, paths.getChainPath("", PrivateChain), mark, secret.AppendLeafSalt, start, visit)
 }

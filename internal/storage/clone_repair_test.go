@@ -2,6 +2,8 @@ package storage_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
@@ -119,4 +122,30 @@ func TestCloneOfALostPrivateBlockNeedsConsent(t *testing.T) {
 	require.Equal(t, []uint64{1}, lostNumbers)
 	fixture.Reopen()
 	require.EqualValues(t, 540, fixture.Storage.Private.GetSize())
+}
+
+func TestCloneAcceptsAListedSegmentThatItsRepairHasChanged(t *testing.T) {
+	const name = "/0000000001.segment"
+	fixture, options := createDamagedSource(t, "current/private"+name)
+	file, err := fixture.FS.Open("source/current/private" + name)
+	require.NoError(t, err)
+	data, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close(), fixture.FS.MkdirAll("archive", 0o700)))
+	require.NoError(t, durable.WriteBytes(fixture.FS, "archive"+name, data))
+	data = data[:len(data)-1]
+	require.NoError(t, durable.WriteBytes(fixture.FS, "source/current/private"+name, data))
+
+	var damagedNumbers []uint64
+	options.Archives[storage.PrivateChain] = copyingArchive{directoryArchive{fs: fixture.FS}}
+	options.DamagedSegmentDigests, options.RepairsListedSegments = []string{fmt.Sprintf("%x", sha256.Sum256(data))}, true
+	options.OnSegmentDamage = func(_ storage.ChainID, number uint64, _ error) {
+		damagedNumbers = append(damagedNumbers, number)
+	}
+	require.NoError(t, storage.Clone(t.Context(), fixture.FS, "source", storagetest.Directory, options))
+	require.Equal(t, []uint64{1}, damagedNumbers)
+	fixture.Reopen()
+	segment, err := fixture.Storage.Private.GetSegment(1)
+	require.NoError(t, err)
+	_, err = fixture.Storage.Private.Get(t.Context(), segment.Start)
+	require.NoError(t, err, "the archive's copy has the index")
 }

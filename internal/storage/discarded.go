@@ -188,7 +188,7 @@ func (l layout) isEmpty(name string) bool {
 	hasEntries := func(id ChainID) bool {
 		mark, rejectEntry := manifest.Marks[id], func(uint64, []byte) error { return os.ErrExist }
 		return mark != nil && mark.GetSize() > 0 ||
-			chain.SalvageEntries(context.Background(), l.fs, l.getChainPath(name, id), nil, 0, rejectEntry) != nil
+			chain.SalvageEntries(context.Background(), l.fs, l.getChainPath(name, id), nil, nil, 0, rejectEntry) != nil
 	}
 	return err == nil && !slices.ContainsFunc(ChainIDs[:], hasEntries)
 }

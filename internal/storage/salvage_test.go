@@ -15,8 +15,8 @@ func TestSalvageReadsTheEntriesAroundADamagedBlockAndNamesTheOthers(t *testing.T
 	fixture := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
 	fixture.WriteAndFlush(writeCount)
 	listIndexes := func() (indexes []uint64, err error) {
-		err = storage.SalvagePrivateEntries(t.Context(), fixture.FS, storagetest.Directory+"/current", 0,
-			func(index uint64, _ []byte) error {
+		err = storage.SalvagePrivateEntries(t.Context(), fixture.FS, storagetest.Directory+"/current",
+			fixture.Options.Secret, 0, func(index uint64, _ []byte) error {
 				indexes = append(indexes, index)
 				return nil
 			})

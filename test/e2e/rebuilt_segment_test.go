@@ -20,7 +20,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestRestoreFromALedgerRebuildsALostSegmentFromTheContinuousBackup(t *testing.T) {
@@ -175,7 +174,7 @@ func TestRestoreRebuildsAListedSegmentBesideALostFile(t *testing.T) {
 	t.Parallel()
 	removeFile := func(path string) { require.NoError(t, os.Remove(path)) }
 	_, isReplaced := restoreBesideALostSegment(t, removeFile, "--accept-lost-segments")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReplaced) })
+	require.True(t, isReplaced)
 }
 
 // restoreBesideALostSegment passes the first private segment to loseSegment before the company has an archive. It then

@@ -196,8 +196,8 @@ func (c *testCluster) waitUntilInSegment(member *cluster.Node, positionText stri
 	require.NoError(c.t, err)
 	directory := filepath.Join(member.DataDirectory, "ledger", "current")
 	require.Eventually(c.t, func() (isWritten bool) {
-		// The end of the files can be incomplete.
-		_ = storage.SalvagePrivateEntries(c.t.Context(), vfs.Default, directory, position.Index,
+		// The end of the files can be incomplete. Only the blocks after a damaged one need the company's secret.
+		_ = storage.SalvagePrivateEntries(c.t.Context(), vfs.Default, directory, ledger.NewSecret([32]byte{}), position.Index,
 			func(index uint64, _ []byte) error {
 				isWritten = isWritten || index == position.Index
 				return nil

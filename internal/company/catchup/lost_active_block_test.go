@@ -13,7 +13,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // blockEntryCount is the most entries that one block of a fixture has.
@@ -240,9 +239,6 @@ func TestUnconfirmedBlockStopsNoRepairOfTheOthers(t *testing.T) {
 
 		worse.repairer.repairSegments(t.Context(), worse, company.newClient(t, worse.Fixture),
 			func() []string { return sources })
-		unreadableCount := countUnreadableEntries(t, worse.Storage)
-		knownbug.ExpectFailureIf(t, len(sources) == 2, func(t require.TestingT) {
-			require.LessOrEqual(t, unreadableCount, expectedCount)
-		})
+		require.LessOrEqual(t, countUnreadableEntries(t, worse.Storage), expectedCount)
 	}
 }

@@ -26,7 +26,7 @@ const (
 
 // Repairer repairs damaged segments with other nodes' blocks while the node runs.
 type Repairer struct {
-	// OtherCompanies, unless nil, supplies a sealed shared segment that no node and no archive has. Set it before Run.
+	// OtherCompanies, unless nil, supplies a shared segment that no node and no archive has. Set it before Run.
 	OtherCompanies chain.EntrySource
 	// SealSegment, unless nil, is called for an active private segment with a block that no source has supplied. No node
 	// can copy the ledger until that segment is sealed. Set it before Run.
@@ -121,18 +121,18 @@ func (r *Repairer) repairOrReduceDamage(
 	if !errors.Is(err, storage.ErrDamaged) {
 		return err
 	}
-	if _, lookupErr := target.GetSegment(id.number); errors.Is(lookupErr, chain.ErrOutOfRange) {
-		if id.chainID == storage.PrivateChain && r.SealSegment != nil {
-			r.SealSegment(id.number)
-		}
-		return err
-	}
-	if id.chainID == storage.SharedChain && r.OtherCompanies != nil && id.number < target.GetDurableSegmentCount() {
+	if id.chainID == storage.SharedChain && r.OtherCompanies != nil {
 		fetchErr := target.FetchSegment(ctx, id.number, r.OtherCompanies)
 		if fetchErr == nil {
 			return nil
 		}
 		err = fmt.Errorf("%w; from other companies: %s", err, fetchErr.Error())
+	}
+	if _, lookupErr := target.GetSegment(id.number); errors.Is(lookupErr, chain.ErrOutOfRange) {
+		if id.chainID == storage.PrivateChain && r.SealSegment != nil {
+			r.SealSegment(id.number)
+		}
+		return err
 	}
 	r.failureCounts[id]++
 	if count := r.failureCounts[id]; bits.OnesCount(uint(count)) == 1 || count%maxMergeAttemptGap == 0 {

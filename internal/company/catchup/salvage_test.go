@@ -156,7 +156,7 @@ func TestTakeBackLeavesNoEmptyDiscardedStorage(t *testing.T) {
 	company := newCompany(t, map[string]int{"alone": 500})
 	node := company["alone"]
 	node.discardStorage(t)
-	err := storage.SalvagePrivateEntries(t.Context(), node.FS, currentPath, 0, nil)
+	err := storage.SalvagePrivateEntries(t.Context(), node.FS, currentPath, node.Options.Secret, 0, nil)
 	require.ErrorContains(t, err, "holds no entries")
 	company.restoreNode(t, "alone", 500)
 	names, err := node.FS.List(storagetest.Directory)

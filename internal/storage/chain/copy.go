@@ -147,31 +147,14 @@ type FetchProofFunc = func(ctx context.Context, start, size uint64, root Hash) (
 func (c *Copy) GetFetchedCopy(
 	ctx context.Context, number uint64, headerCopy OpenCopyFunc, fetch FetchEntriesFunc, fetchProof FetchProofFunc,
 ) OpenCopyFunc {
-	segment := Segment{Start: c.mark.activeStart, End: c.mark.GetSize(), Root: c.mark.GetRoot()}
-	blocksEnd := c.mark.tail.start
+	encoding := segmentEncoding{
+		segment:   Segment{Number: number, Start: c.mark.activeStart, End: c.mark.GetSize(), Root: c.mark.GetRoot()},
+		blocksEnd: c.mark.tail.start, endTree: &c.mark.tree, blockBytes: c.mark.blockBytes, salt: c.salt,
+	}
 	if number < c.mark.sealedCount {
-		segment, blocksEnd = c.segments[number], c.segments[number].End
+		encoding.segment, encoding.blocksEnd = c.segments[number], c.segments[number].End
 	}
-	return func() (io.ReadCloser, error) {
-		salvager := &blockSalvager{open: headerCopy, start: segment.Start}
-		tree, hasHeader := salvager.findHeader()
-		switch err := salvager.close(); {
-		case hasHeader:
-		case segment.Start == 0:
-			tree = frontier{}
-		case segment.Start == c.mark.GetSize():
-			tree = c.mark.tree
-		case fetchProof == nil:
-			return nil, errors.Join(fmt.Errorf("%w: segment %d has no intact header", ErrDamaged, number), err)
-		default:
-			proof, err := fetchProof(ctx, segment.Start, segment.End, segment.Root)
-			if err != nil {
-				return nil, err
-			}
-			tree = newFrontier(segment.Start, proof)
-		}
-		return segmentEncoding{segment, tree, blocksEnd, c.mark.blockBytes, c.salt}.fetchCopy(ctx, fetch)
-	}
+	return encoding.getFetchedCopy(ctx, headerCopy, fetch, fetchProof)
 }
 
 // Finish checks that each segment from number firstLocal on is present and

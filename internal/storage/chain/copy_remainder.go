@@ -19,8 +19,12 @@ func (c *Copy) WriteRemainder(ctx context.Context, segment Segment, copies []Ope
 	}
 	var candidates []candidate
 	for _, open := range copies {
-		if starts, err := findIntactBlocks(open, segment); err == nil && len(starts) > 0 {
-			candidates = append(candidates, candidate{open, len(starts)})
+		if ranges, err := findIntactBlocks(open, segment); err == nil && len(ranges) > 0 {
+			isFound := map[entryRange]bool{} // A concatenation of copies repeats blocks.
+			for _, found := range ranges {
+				isFound[found] = true
+			}
+			candidates = append(candidates, candidate{open, len(isFound)})
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.blockCount, a.blockCount) })
@@ -56,17 +60,22 @@ func (c *Copy) FindDroppedEntry(
 	ctx context.Context, segment Segment, directory string, flushed *Mark,
 ) (index uint64, isDropped bool) {
 	previous, wasReadable := c.listFlushedRanges(ctx, directory, segment, flushed)
-	kept, isReadable := c.listIntactRanges(ctx, c.directory, segment)
-	if wasReadable && !isReadable {
-		kept = nil
+	kept := findReadableBlocks(ctx, c.fs, c.directory, segment)
+	if !wasReadable {
+		kept, _ = findIntactBlocks(GetLocalCopy(c.fs, c.directory, segment.Number), segment) // A missing file has none.
 	}
-	for _, required := range previous {
-		for _, next := range kept {
+	return findMissingEntry(previous, kept, segment.End)
+}
+
+// findMissingEntry returns the first entry before end that is in requiredRanges, but not in the ascending keptRanges.
+func findMissingEntry(requiredRanges, keptRanges []entryRange, end uint64) (index uint64, isMissing bool) {
+	for _, required := range requiredRanges {
+		for _, next := range keptRanges {
 			if next.start <= required.start && required.start < next.end {
 				required.start = next.end
 			}
 		}
-		if required.start < min(required.end, segment.End) {
+		if required.start < min(required.end, end) {
 			return required.start, true
 		}
 	}
@@ -103,20 +112,21 @@ func (c *Copy) listFlushedRanges(
 // entryRange is the entries [start, end).
 type entryRange struct{ start, end uint64 }
 
-// listIntactRanges returns the intact blocks of the segment's file in directory, in the order of the file.
+func countEntries(ranges []entryRange) (entryCount uint64) {
+	for _, counted := range ranges {
+		entryCount += counted.end - counted.start
+	}
+	return entryCount
+}
+
+// listIntactRanges returns the intact blocks of the segment's file in directory. If the file has an index, those are
+// the ones that it locates.
 func (c *Copy) listIntactRanges(
 	ctx context.Context, directory string, segment Segment,
 ) (ranges []entryRange, hasIndex bool) {
-	salvager := &blockSalvager{open: GetLocalCopy(c.fs, directory, segment.Number), start: segment.Start, end: segment.End}
-	for frame := salvager.peekFrame(); frame != nil; frame = salvager.peekFrame() {
-		header, _ := decodeBlockHeader(frame) // The salvager has checked it.
-		ranges = append(ranges, entryRange{header.start, header.start + uint64(header.entryCount)})
-		salvager.offset += len(frame)
+	if readBoundaries(ctx, c.fs, directory, segment) != nil {
+		return findReadableBlocks(ctx, c.fs, directory, segment), true
 	}
-	_ = salvager.close() // A missing file has no block.
-	if file, err := OpenFile(c.fs, getSegmentPath(c.fs, directory, segment.Number)); err == nil {
-		_, err = readFooter(ctx, file, segment)
-		hasIndex = errors.Join(err, file.Close()) == nil
-	}
-	return ranges, hasIndex
+	ranges, _ = findIntactBlocks(GetLocalCopy(c.fs, directory, segment.Number), segment) // A missing file has no block.
+	return ranges, false
 }

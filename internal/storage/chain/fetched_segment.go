@@ -3,6 +3,8 @@ package chain
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 )
 
@@ -14,35 +16,54 @@ type EntrySource interface {
 	FetchProof(ctx context.Context, start, size uint64, root Hash) ([]Hash, error)
 }
 
-// FetchSegment is RepairSegment for a sealed segment, with a copy that is encoded from the entries of source.
+// FetchSegment is RepairSegment with a copy that is encoded from the entries of source.
 func (c *Chain) FetchSegment(ctx context.Context, number uint64, source EntrySource) error {
-	segment, err := c.GetSegment(number)
-	if err != nil {
-		return err
-	}
-	proof, err := source.FetchProof(ctx, segment.Start, segment.End, segment.Root)
-	if err != nil {
-		return err
-	}
-	encoding := segmentEncoding{
-		segment, newFrontier(segment.Start, proof), segment.End, c.options.BlockBytes, c.options.Salt,
-	}
-	return c.RepairSegment(ctx, number,
-		func() (io.ReadCloser, error) { return encoding.fetchCopy(ctx, source.FetchEntries) })
+	return c.repairSegment(ctx, number, func(encoding segmentEncoding) []OpenCopyFunc {
+		local := GetLocalCopy(c.fs, c.directory, number)
+		return []OpenCopyFunc{encoding.getFetchedCopy(ctx, local, source.FetchEntries, source.FetchProof)}
+	})
 }
 
 // segmentEncoding describes the file of segment up to the index blocksEnd.
 type segmentEncoding struct {
-	segment    Segment
-	startTree  frontier
+	segment Segment
+	// endTree is the frontier at segment.End. It is used only if the segment is empty.
+	endTree    *frontier
 	blocksEnd  uint64
 	blockBytes int
 	salt       SaltFunc
 }
 
-func (e segmentEncoding) fetchCopy(ctx context.Context, fetch FetchEntriesFunc) (io.ReadCloser, error) {
+// getFetchedCopy takes the segment's header from headerCopy, or else from fetchProof, which may be nil.
+func (e segmentEncoding) getFetchedCopy(
+	ctx context.Context, headerCopy OpenCopyFunc, fetch FetchEntriesFunc, fetchProof FetchProofFunc,
+) OpenCopyFunc {
+	segment := e.segment
+	return func() (io.ReadCloser, error) {
+		salvager := &blockSalvager{open: headerCopy, start: segment.Start}
+		tree, hasHeader := salvager.findHeader()
+		switch err := salvager.close(); {
+		case hasHeader:
+		case segment.Start == 0:
+			tree = frontier{}
+		case segment.Start == segment.End:
+			tree = *e.endTree
+		case fetchProof == nil:
+			return nil, errors.Join(fmt.Errorf("%w: segment %d has no intact header", ErrDamaged, segment.Number), err)
+		default:
+			proof, err := fetchProof(ctx, segment.Start, segment.End, segment.Root)
+			if err != nil {
+				return nil, err
+			}
+			tree = newFrontier(segment.Start, proof)
+		}
+		return e.fetchCopy(ctx, tree, fetch)
+	}
+}
+
+func (e segmentEncoding) fetchCopy(ctx context.Context, tree frontier, fetch FetchEntriesFunc) (io.ReadCloser, error) {
 	var encoder blockEncoder
-	segment, tree := e.segment, e.startTree
+	segment := e.segment
 	encoded, hasher, next := encodeSegmentHeader(&tree), &treeHasher{salt: e.salt}, block{start: segment.Start}
 	err := fetch(ctx, segment.Start, segment.End, segment.Root, func(index uint64, entry []byte) error {
 		next.data = append(next.data, entry...)

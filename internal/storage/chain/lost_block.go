@@ -1,10 +1,9 @@
 package chain
 
 import (
-	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
-	"io"
 	"os"
 	"slices"
 
@@ -73,24 +72,38 @@ func (c *Chain) RepairPartly(ctx context.Context, number uint64, otherCopies ...
 	if c.options.Archive != nil {
 		copies = append(copies, GetArchivedCopy(ctx, c.options.Archive, segment))
 	}
-	merged := &Copy{fs: vfs.NewMem(), directory: "/"}
-	if _, err := merged.WriteLeastDamagedSegment(ctx, segment, nil, copies); err != nil {
+	scans := (&Copy{fs: vfs.NewMem(), directory: "/", salt: c.options.Salt}).scanCopies(ctx, segment, copies)
+	if err := scans[0].err; err != nil && !errors.Is(err, os.ErrNotExist) {
 		return false, err
 	}
-	// The merged file must keep each block, although the merge may have failed to read the local file.
-	own := findReadableBlocks(ctx, c.fs, c.directory, segment)
-	best := findReadableBlocks(ctx, merged.fs, merged.directory, segment)
-	if len(best) <= len(own) || ctx.Err() != nil {
+	merged, err := mergeCopies(segment, scans, c.readEndTree(ctx, segment))
+	if err != nil {
+		return false, err
+	}
+	merged.unconfirmedBlocks = scans[0].unindexed
+	// The merged file must keep each block, although the scan may have met a read error in the local file.
+	own, best := findReadableBlocks(ctx, c.fs, c.directory, segment), merged.listRanges()
+	_, dropsEntry := findMissingEntry(own, best, segment.End)
+	// With all blocks and the header, RepairSegment has failed because the entries do not match the root.
+	isComplete := countEntries(best) == segment.End-segment.Start && (merged.header != nil || segment.Start == 0)
+	if dropsEntry || isComplete || countEntries(best) <= countEntries(own) || ctx.Err() != nil {
 		return false, ctx.Err()
 	}
-	for start := range own {
-		if !best[start] {
-			return false, nil
-		}
-	}
 	defer c.cache.invalidateSegment(number)
-	local := &Copy{fs: c.fs, directory: c.directory}
-	return true, local.writeUnverifiedFile(segment, GetLocalCopy(merged.fs, merged.directory, number))
+	return true, (&Copy{fs: c.fs, directory: c.directory}).writeUnverifiedFile(segment, merged.openCopy)
+}
+
+// readEndTree returns the frontier at the end of segment from the header of the next one, or nil if that is unreadable.
+func (c *Chain) readEndTree(ctx context.Context, segment Segment) *frontier {
+	file, err := c.OpenCheckedFile(ctx, segment.Number+1)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	if tree, err := readHeader(ctx, file, segment.End); err == nil && tree.computeRoot() == segment.Root {
+		return &tree
+	}
+	return nil
 }
 
 // ActiveDamage says what the active segment of a closed chain has lost.
@@ -106,17 +119,11 @@ const (
 )
 
 // CheckActiveSegment reads the active segment up to mark.
-func (f Files) CheckActiveSegment(mark *Mark) (ActiveDamage, error) {
-	salvager := f.newActiveSalvager(mark)
-	_, hasHeader := salvager.findHeader()
-	var intactCount uint64
-	for frame := salvager.peekFrame(); frame != nil; frame = salvager.peekFrame() {
-		decoded, _ := decodeBlockHeader(frame) // The salvager has checked it.
-		intactCount, salvager.start = intactCount+uint64(decoded.entryCount), decoded.start+uint64(decoded.entryCount)
-	}
-	err := closeUnlessMissing(salvager)
-	switch storedCount := mark.tail.start - mark.activeStart; {
-	case intactCount == storedCount && (hasHeader || mark.activeStart == 0 || mark.activeStart == mark.GetSize()):
+func (f Files) CheckActiveSegment(mark *Mark, salt SaltFunc) (ActiveDamage, error) {
+	stored, err := f.scanActiveSegment(mark, &blockScan{salt: salt})
+	switch intactCount, storedCount := countEntries(stored.listRanges()), mark.tail.start-mark.activeStart; {
+	case intactCount == storedCount &&
+		(stored.header != nil || mark.activeStart == 0 || mark.activeStart == mark.GetSize()):
 		return ActiveIntact, err
 	case intactCount == 0 && storedCount > 0:
 		return ActiveLost, err
@@ -124,34 +131,46 @@ func (f Files) CheckActiveSegment(mark *Mark) (ActiveDamage, error) {
 	return ActivePartlyLost, err
 }
 
-func (f Files) newActiveSalvager(mark *Mark) *blockSalvager {
-	open := GetLocalCopy(f.FS, f.Directory, mark.sealedCount)
-	return &blockSalvager{open: open, start: mark.activeStart, end: mark.tail.start}
-}
-
-func closeUnlessMissing(salvager *blockSalvager) error {
-	if err := salvager.close(); !errors.Is(err, os.ErrNotExist) {
-		return err
+// scanActiveSegment returns the blocks that the active segment's file has before the tail of mark.
+func (f Files) scanActiveSegment(mark *Mark, scan *blockScan) (*partialSegment, error) {
+	stored := &partialSegment{
+		segment: Segment{Number: mark.sealedCount, Start: mark.activeStart, End: mark.GetSize(), Root: mark.GetRoot()},
 	}
-	return nil
+	scan.salvager = &blockSalvager{
+		open: GetLocalCopy(f.FS, f.Directory, mark.sealedCount), start: mark.activeStart, end: MaxSize,
+	}
+	scan.knownBoundaries = map[boundary]bool{{index: mark.tail.start, offset: mark.activeBytes}: true}
+	if tree, hasHeader := scan.salvager.findHeader(); hasHeader {
+		stored.header = encodeSegmentHeader(&tree)
+	}
+	for _, found := range scan.listBlocks() {
+		switch {
+		case found.end > mark.tail.start:
+		case found.isGenuine:
+			stored.blocks = append(stored.blocks, found)
+		default:
+			stored.unconfirmedBlocks = append(stored.unconfirmedBlocks, found)
+		}
+	}
+	if err := scan.salvager.close(); !errors.Is(err, os.ErrNotExist) {
+		return stored, err
+	}
+	return stored, nil
 }
 
 // SealActiveSegment seals the damaged active segment of a closed chain at mark, with zeros for each lost range. Only
 // its index lets the later blocks be read and copied. It is for a restore, which has no other node.
 // It returns the new segment and mark, but leaves the catalog unchanged.
-func (f Files) SealActiveSegment(mark *Mark) (Segment, *Mark, error) {
-	segment := Segment{Number: mark.sealedCount, Start: mark.activeStart, End: mark.GetSize(), Root: mark.GetRoot()}
-	err := durable.WriteFile(f.FS, getSegmentPath(f.FS, f.Directory, segment.Number), func(output io.Writer) error {
-		stored, header := f.newActiveSalvager(mark), make([]byte, getSegmentHeaderBytes(segment.Start))
-		if tree, hasHeader := stored.findHeader(); hasHeader {
-			header = encodeSegmentHeader(&tree)
-		}
-		tail := &blockSalvager{end: segment.End, open: func() (io.ReadCloser, error) {
-			return io.NopCloser(bytes.NewReader(new(blockEncoder).appendBlock(nil, &mark.tail, storedSource{}, codecNone))), nil
-		}}
-		err := writeIntactBlocks(output, header, segment, []*blockSalvager{stored, tail})
-		return errors.Join(err, closeUnlessMissing(stored))
+func (f Files) SealActiveSegment(mark *Mark, salt SaltFunc) (Segment, *Mark, error) {
+	stored, err := f.scanActiveSegment(mark, &blockScan{salt: salt, frames: map[[sha256.Size]byte][]byte{}})
+	segment := stored.segment
+	stored.blocks = append(stored.blocks, scannedBlock{
+		entryRange: entryRange{mark.tail.start, segment.End},
+		frame:      new(blockEncoder).appendBlock(nil, &mark.tail, storedSource{}, codecNone),
 	})
+	if err == nil {
+		err = (&Copy{fs: f.FS, directory: f.Directory}).writeUnverifiedFile(segment, stored.openCopy)
+	}
 	header := encodeSegmentHeader(&mark.tree)
 	if err == nil {
 		err = durable.WriteBytes(f.FS, getSegmentPath(f.FS, f.Directory, segment.Number+1), header)

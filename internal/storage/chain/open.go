@@ -124,7 +124,7 @@ func (c *Chain) recoverActiveSegment(mark *Mark) error {
 		if err := c.reportDamage(mark.sealedCount, err); !errors.Is(err, ErrDamaged) {
 			return errors.Join(err, file.Close())
 		}
-		if err := c.active.markRestDamaged(file, mark.tail.start); err != nil {
+		if err := c.active.markRestDamaged(file, mark, c.options.Salt); err != nil {
 			return errors.Join(err, file.Close())
 		}
 	}
@@ -139,15 +139,15 @@ func (c *Chain) recoverActiveSegment(mark *Mark) error {
 	return nil
 }
 
-// markRestDamaged adds a block for the damaged entries, and the intact blocks from there up to end. Without those, it
-// keeps the rest of file for a repair.
-func (v *segmentView) markRestDamaged(file vfs.File, end uint64) error {
+// markRestDamaged adds a block for the damaged entries, and the intact blocks from there up to the tail of mark.
+// Without those, it keeps the rest of file for a repair.
+func (v *segmentView) markRestDamaged(file vfs.File, mark *Mark, salt SaltFunc) error {
 	info, err := file.Stat()
-	last := v.getLast()
+	last, end := v.getLast(), mark.tail.start
 	if err != nil || last.index >= end {
 		return err
 	}
-	later := findFinalBlocks(localFile{File: file, size: info.Size()}, last, end)
+	later := findFinalBlocks(localFile{File: file, size: info.Size()}, last, mark, salt)
 	if len(later) > 0 && later[0].index == last.index { // The damage is in the header, or between two blocks.
 		later = later[1:]
 	}
@@ -159,23 +159,26 @@ func (v *segmentView) markRestDamaged(file vfs.File, end uint64) error {
 	return nil
 }
 
-// findFinalBlocks returns the boundaries of the last adjacent, intact blocks after from that reach end. A block that is
-// not part of such a run could be stale data of another file.
-func findFinalBlocks(file localFile, from boundary, end uint64) (final []boundary) {
+// findFinalBlocks returns the boundaries of the last adjacent, intact blocks after from that reach the tail of mark. A
+// block that is not part of such a run could be stale data of another file.
+func findFinalBlocks(file localFile, from boundary, mark *Mark, salt SaltFunc) (final []boundary) {
 	open := func() (io.ReadCloser, error) { return io.NopCloser(file.newSalvagingReader()), nil }
-	salvager := &blockSalvager{open: open, start: from.index, end: end, maxRejectedBytes: 4 * maxFrameBytes}
+	scan := &blockScan{
+		salvager: newTruncationSalvager(open, mark.activeStart), salt: salt,
+		knownBoundaries: map[boundary]bool{{index: mark.tail.start, offset: mark.activeBytes}: true},
+	}
 	var run []boundary
-	for frame := salvager.peekFrame(); frame != nil; frame = salvager.peekFrame() {
-		header, _ := decodeBlockHeader(frame) // The salvager has checked it.
-		start := boundary{index: header.start, offset: salvager.bufferStart + int64(salvager.offset)}
-		if len(run) == 0 || run[len(run)-1] != start {
+	for _, found := range scan.listBlocks() {
+		if !found.isGenuine || found.start < from.index || found.end > mark.tail.start {
+			continue
+		}
+		if start := (boundary{index: found.start, offset: found.offset}); len(run) == 0 || run[len(run)-1] != start {
 			run = []boundary{start}
 		}
-		next := boundary{index: start.index + uint64(header.entryCount), offset: start.offset + int64(len(frame))}
-		if run = append(run, next); next.index == end && run[0].offset >= from.offset {
+		run = append(run, boundary{index: found.end, offset: found.endOffset})
+		if found.end == mark.tail.start && run[0].offset >= from.offset {
 			final = run
 		}
-		salvager.offset += len(frame)
 	}
 	return final
 }

@@ -17,11 +17,22 @@ import (
 // each block from the local file, one of otherCopies or the archive, and verifies the result against the chain's
 // root. After an error the file is unchanged.
 func (c *Chain) RepairSegment(ctx context.Context, number uint64, otherCopies ...OpenCopyFunc) error {
+	return c.repairSegment(ctx, number, func(segmentEncoding) []OpenCopyFunc { return otherCopies })
+}
+
+// repairSegment passes the description of the required file to listOtherCopies.
+func (c *Chain) repairSegment(
+	ctx context.Context, number uint64, listOtherCopies func(segmentEncoding) []OpenCopyFunc,
+) error {
 	c.repairMutex.Lock()
 	defer c.repairMutex.Unlock()
-	copies := slices.Concat([]OpenCopyFunc{GetLocalCopy(c.fs, c.directory, number)}, otherCopies)
-	if builder := c.planActiveRepair(number); builder != nil {
-		file, err := builder.buildFile(copies)
+	listCopies := func(segment Segment, blocksEnd uint64, endTree *frontier) []OpenCopyFunc {
+		encoding := segmentEncoding{segment, endTree, blocksEnd, c.options.BlockBytes, c.options.Salt}
+		return slices.Concat([]OpenCopyFunc{GetLocalCopy(c.fs, c.directory, number)}, listOtherCopies(encoding))
+	}
+	if builder, endTree := c.planActiveRepair(number); builder != nil {
+		active := Segment{Number: number, Start: builder.start, End: endTree.size, Root: builder.root}
+		file, err := builder.buildFile(listCopies(active, builder.end, endTree))
 		if err != nil {
 			return err
 		}
@@ -31,6 +42,7 @@ func (c *Chain) RepairSegment(ctx context.Context, number uint64, otherCopies ..
 	if err != nil {
 		return err
 	}
+	copies := listCopies(segment, segment.End, nil)
 	if c.options.Archive != nil {
 		copies = append(copies, GetArchivedCopy(ctx, c.options.Archive, segment))
 	}
@@ -43,12 +55,13 @@ func GetArchivedCopy(ctx context.Context, archive Archive, segment Segment) Open
 	return func() (io.ReadCloser, error) { return archive.OpenCopy(ctx, segment) }
 }
 
-// planActiveRepair returns the builder of the blocks that are written so far, or nil if the segment is sealed.
-func (c *Chain) planActiveRepair(number uint64) *segmentBuilder {
+// planActiveRepair returns the builder of the blocks that are written so far and the chain's frontier, or nil if the
+// segment is sealed.
+func (c *Chain) planActiveRepair(number uint64) (*segmentBuilder, *frontier) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.active.number != number {
-		return nil
+		return nil, nil
 	}
 	c.updateTreeLocked()
 	builder := &segmentBuilder{
@@ -59,7 +72,7 @@ func (c *Chain) planActiveRepair(number uint64) *segmentBuilder {
 		builder.laterBlocks = append(builder.laterBlocks, queued.clone())
 	}
 	builder.laterBlocks = append(builder.laterBlocks, c.tail.clone())
-	return builder
+	return builder, new(c.tree)
 }
 
 // replaceActiveFile adds the blocks that were written during the repair to file, and continues the chain in it.
