@@ -83,7 +83,9 @@ func (a *adminAPI) RemoveNode(
 // cancelAtOwnRemoval ends a call whose result this node may never learn, so that the caller repeats it at another node.
 func (a *adminAPI) cancelAtOwnRemoval(ctx context.Context, cancel context.CancelFunc) {
 	defer cancel()
-	isStaying := func(member companylog.MemberStatus) bool { return member.Name == a.node.Config.Name && !member.IsLeaving }
+	isStaying := func(member companylog.MemberStatus) bool {
+		return member.Name == a.node.Config.Name && !member.IsLeaving
+	}
 	for slices.ContainsFunc(a.node.log.Status().Members, isStaying) && timing.Sleep(ctx, supervisionInterval) {
 	}
 }

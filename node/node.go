@@ -186,7 +186,7 @@ func (n *node) run(ctx context.Context) (err error) {
 // hungContractStopTimeout is how long a stopping node waits for a call of a private contract.
 const hungContractStopTimeout = 10 * time.Second
 
-var errPrivateContractHangs = errors.New("the node has stopped without a flush, and applies its log again when it starts")
+var errPrivateContractHangs = errors.New("the node has stopped without a flush, and applies its log again at its start")
 
 // waitForParts returns the first error of the parts once all have ended, or errPrivateContractHangs.
 func (n *node) waitForParts() error {

@@ -178,7 +178,7 @@ func TestConcurrentRemovalsOfHealthyNodesSucceed(t *testing.T) {
 	c.putBookings(company, 0, 10)
 	// The leader receives the other removals, and its own check of the ledger usually ends first.
 	leader := c.findRole(company, cluster.RoleLeader)
-	followers := slices.DeleteFunc(slices.Clone(company.Nodes), func(member *cluster.Node) bool { return member == leader })
+	followers := slices.DeleteFunc(slices.Clone(company.Nodes), func(node *cluster.Node) bool { return node == leader })
 	removed := append([]*cluster.Node{leader}, followers[3:]...)
 	var commands errgroup.Group
 	for _, member := range removed {

@@ -87,8 +87,8 @@ func (d DirectoryStore) Put(_ context.Context, key string, source io.Reader, siz
 	return durable.Rename(d.FS, uniquePath, path)
 }
 
-// createDirectoryOf creates the directories of key relative to the open Root. By path, it could create them in the mount
-// point of a volume that was unmounted since checkRoot, which would then accept that mount point.
+// createDirectoryOf creates the directories of key relative to the open Root. By path, it could create them in the
+// mount point of a volume that was unmounted since checkRoot, which would then accept that mount point.
 func (d DirectoryStore) createDirectoryOf(key string) error {
 	root, err := d.FS.OpenDir(d.Root)
 	if err != nil {

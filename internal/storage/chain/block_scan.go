@@ -9,8 +9,8 @@ import (
 // A checksum does not prove that a frame is a block of the chain: an entry can contain any bytes, and a damaged block
 // exposes them to a scan. Where no root verifies the result, a run of adjacent frames therefore counts only if
 //
-//   - it starts or ends at a known boundary: the end of the segment's header, the end that the header of a damaged block
-//     gives, or the end of the copy; or
+//   - it starts or ends at a known boundary: the end of the segment's header, the end that the header of a damaged
+//     block gives, or the end of the copy; or
 //   - a stored tree node matches the leaves of several of its blocks. An entry's author does not know their salts.
 
 // scannedBlock is a frame with a valid checksum in one copy of a segment.
@@ -74,8 +74,9 @@ func (s *blockScan) listBlocks() []scannedBlock {
 			s.run.startsAtBoundary = s.knownBoundaries[start] || start == s.damagedEnd
 		}
 		s.run.end = boundary{index: start.index + uint64(header.entryCount), offset: start.offset + int64(len(frame))}
-		s.blocks = append(s.blocks,
-			scannedBlock{entryRange: entryRange{start.index, s.run.end.index}, offset: start.offset, endOffset: s.run.end.offset})
+		s.blocks = append(s.blocks, scannedBlock{
+			entryRange: entryRange{start.index, s.run.end.index}, offset: start.offset, endOffset: s.run.end.offset,
+		})
 		s.examineLastBlock(frame)
 		salvager.offset += len(frame)
 		s.readNextHeader()

@@ -87,7 +87,8 @@ func (c *Copy) scanCopies(ctx context.Context, segment Segment, copies []OpenCop
 func (c *Copy) scanStoredCopy(
 	ctx context.Context, segment Segment, frames map[[sha256.Size]byte][]byte, scanned *scannedCopy,
 ) {
-	salvager := &blockSalvager{open: GetLocalCopy(c.fs, c.directory, segment.Number), start: segment.Start, end: segment.End}
+	stored := GetLocalCopy(c.fs, c.directory, segment.Number)
+	salvager := &blockSalvager{open: stored, start: segment.Start, end: segment.End}
 	if tree, hasHeader := salvager.findHeader(); hasHeader {
 		scanned.header = encodeSegmentHeader(&tree)
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // mergeCopies returns a segment with the confirmed blocks of scans. The root cannot verify the result, so it relies on
-// the copies whose index names segment.Root, and on endTree, which is the frontier at segment.End or nil. Any other copy
-// may be of a diverged ledger, and counts only where its tree nodes equal theirs.
+// the copies whose index names segment.Root, and on endTree, which is the frontier at segment.End or nil. Any other
+// copy may be of a diverged ledger, and counts only where its tree nodes equal theirs.
 func mergeCopies(segment Segment, scans []scannedCopy, endTree *frontier) (*partialSegment, error) {
 	reference := blockReference{}
 	merged := &partialSegment{segment: segment}
