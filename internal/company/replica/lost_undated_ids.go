@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"io"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -87,19 +89,27 @@ func (r *Replica) ExpireRepeatedWrites(
 ) error {
 	requests, size := &r.requests, r.storage.Private.GetSize()
 	requests.journal = requestJournal{}
-	if requests.usesBuckets {
-		if err := r.restoreListedIDs(ctx, firstLateTime.UnixMilli(), fetch); err != nil {
+	if requests.hasVersion1Rows() {
+		// The metadata has no dates of these ids. The rows and mayBeLostLateID cover three quarters of a window ahead.
+		now := time.Now()
+		firstLateTime = now.Add(time.Millisecond)
+		lastIDTime = slices.MaxFunc([]time.Time{lastIDTime, now.Add(window * 3 / 4)}, time.Time.Compare)
+		r.ExpireUnknownIDs(now)
+		if err := r.ActivateLatestRules(); err != nil { // Rule version 1 has no such rows.
 			return err
 		}
 	}
+	if err := r.restoreListedIDs(ctx, firstLateTime.UnixMilli(), fetch); err != nil {
+		return err
+	}
 	hasLateIDs := !lastIDTime.Before(firstLateTime)
-	if !requests.usesBuckets || !hasLateIDs && requests.clock.undatedEnd <= requests.clock.firstUndatedBucket {
+	if !hasLateIDs && requests.clock.undatedEnd <= requests.clock.firstUndatedBucket {
 		return nil // It had no undated private id.
 	}
 	if hasLateIDs {
 		requests.addLateIDTimes(idTimeRange{first: firstLateTime.UnixMilli(), last: lastIDTime.UnixMilli()})
 	}
-	endTime := min(time.Now().UnixMilli(), requests.clock.trustedTime) // Either clock may be fast.
+	endTime := min(time.Now().UnixMilli(), cmp.Or(requests.clock.trustedTime, math.MaxInt64)) // Either may be fast.
 	start := r.findFirstEntrySince(ctx, time.UnixMilli(endTime).Add(-window))
 	covered, undatedCount, err := r.listCoveredEntries(start, size)
 	hasUndatedIDs := start >= requests.counts.start.private && undatedCount >= requests.counts.undated.sumCounts()
@@ -152,7 +162,7 @@ func (r *Replica) findFirstEntrySince(ctx context.Context, startTime time.Time) 
 // private ids that requestCounts covers.
 func (r *Replica) listCoveredEntries(start, end uint64) (covered indexSet, undatedCount uint64, err error) {
 	covered = indexSet{}
-	for _, keyspace := range []byte{tableDatedRequests, tableUndatedRequests} {
+	for _, keyspace := range []byte{tableDatedRequests, tableUndatedRequests, tableNamedRequests, tableUUIDRequests} {
 		rows := r.writer.State.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
 		for rows.Next() {
 			request := decodeRequestRow(rows.Key(), rows.Value())

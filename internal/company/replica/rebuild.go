@@ -156,12 +156,12 @@ func (b *rebuilder) copyRows(ctx context.Context, keyspace byte, isSelected func
 	return cmp.Or(ctx.Err(), b.Err())
 }
 
-// copyNumberedRows copies the rows whose keys are keyspace and a big-endian number in [start, end).
-func (b *rebuilder) copyNumberedRows(ctx context.Context, keyspace byte, start, end uint64) error {
-	return b.copyRows(ctx, keyspace, func(key, _ []byte) bool {
+// selectNumberedRows selects the rows whose keys are a keyspace and a big-endian number in [start, end).
+func selectNumberedRows(start, end uint64) func(key, value []byte) bool {
+	return func(key, _ []byte) bool {
 		number := binary.BigEndian.Uint64(key[1:])
 		return start <= number && number < end
-	})
+	}
 }
 
 func (b *rebuilder) salvageRetiredKeys(ctx context.Context) error {

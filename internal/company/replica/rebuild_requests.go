@@ -263,10 +263,27 @@ func (b *rebuilder) checkPeriod(ctx context.Context, start, end ledgerSizes, pri
 	})
 }
 
-// salvageVersion1Requests copies the expiry buckets, and then the ids that they list.
-func (b *rebuilder) salvageVersion1Requests(ctx context.Context) (loss error) {
+// salvageVersion1Requests reads the requestJournal only if the tables of the sources do not suffice.
+func (b *rebuilder) salvageVersion1Requests(ctx context.Context) error {
+	if err := b.copyVersion1Requests(ctx, b.copyRows); !errors.Is(err, ErrRowsLost) {
+		return err
+	}
+	return b.copyVersion1Requests(ctx,
+		func(ctx context.Context, keyspace byte, isSelected func(key, value []byte) bool) error {
+			if err := b.copyRows(ctx, keyspace, isSelected); err != nil || !b.isLost(keyspace) {
+				return err
+			}
+			_, err := b.copySelectedJournalRows(ctx, keyspace, isSelected) // The expiry buckets show what is missing.
+			return err
+		})
+}
+
+// copyVersion1Requests copies the expiry buckets, and then the ids that they list.
+func (b *rebuilder) copyVersion1Requests(
+	ctx context.Context, copyRows func(context.Context, byte, func(key, value []byte) bool) error,
+) (loss error) {
 	queue := &b.flushed.requests.version1
-	if err := b.copyNumberedRows(ctx, tableExpiry, queue.head, queue.tail); err != nil {
+	if err := copyRows(ctx, tableExpiry, selectNumberedRows(queue.head, queue.tail)); err != nil {
 		return err
 	}
 	isListed := map[string]bool{}
@@ -290,7 +307,7 @@ func (b *rebuilder) salvageVersion1Requests(ctx context.Context) (loss error) {
 		return isListed[string(key)] && sizes.includesRequest(decodeRequestRow(key, value))
 	}
 	for _, keyspace := range []byte{tableNamedRequests, tableUUIDRequests} {
-		if err := b.copyRows(ctx, keyspace, isSelected); err != nil {
+		if err := copyRows(ctx, keyspace, isSelected); err != nil {
 			return err
 		}
 	}

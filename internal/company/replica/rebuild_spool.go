@@ -68,7 +68,7 @@ func (r *Replica) CompleteSpool(ctx context.Context, fetch storage.FetchSharedFu
 func (b *rebuilder) salvageSpooledBlocks(ctx context.Context) (failures error) {
 	queue := &b.flushed.blocks
 	slot, end := queue.spoolStart, queue.spoolEnd
-	if err := b.copyNumberedRows(ctx, tableSpooledBlocks, slot, end); err != nil {
+	if err := b.copyRows(ctx, tableSpooledBlocks, selectNumberedRows(slot, end)); err != nil {
 		return err
 	}
 	hasAllBlocks := func() bool {

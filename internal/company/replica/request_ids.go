@@ -124,7 +124,13 @@ func (t *requestTable) startBuckets(queuedKeys []RequestKey) {
 func (t *requestTable) advanceTime(stamp stampMilliseconds) {
 	t.stamp = stamp
 	if t.hasVersion1Rows() {
+		openBucket := t.version1.tail
 		t.version1.expireRequests(t.rows, stamp, t.keepSharedID)
+		if t.journal.isStarted() && t.version1.tail > openBucket {
+			if row, found := t.rows.Get(makeExpiryKey(openBucket)); found {
+				t.journal.addRow(makeExpiryKey(openBucket), row)
+			}
+		}
 	}
 	if t.usesBuckets {
 		t.clock.advance(stamp)

@@ -20,7 +20,9 @@ const (
 )
 
 // journalKeyspaces is in the order of that copy. The permanent rows come first.
-var journalKeyspaces = []byte{tableRefusals, tableUndatedRequests, tableDatedRequests}
+var journalKeyspaces = []byte{
+	tableRefusals, tableUndatedRequests, tableDatedRequests, tableExpiry, tableNamedRequests, tableUUIDRequests,
+}
 
 // requestJournal is the second copy of the rows of request ids and final refusals, which no transaction's entry
 // determines. From ruleVersion6 on, each such row is in the metadata until the private chain has it. A rebuild thus
@@ -80,7 +82,8 @@ func (r *Replica) copyRowsToJournal() error {
 				journal.nextKey = bytes.Clone(rows.Key())
 				return rows.Close()
 			}
-			if keyspace == tableRefusals || decodeRequestRow(rows.Key(), rows.Value()).Phase != PhaseQueued {
+			if keyspace == tableRefusals || keyspace == tableExpiry ||
+				decodeRequestRow(rows.Key(), rows.Value()).Phase != PhaseQueued {
 				journal.addRow(rows.Key(), rows.Value())
 			}
 			r.unflushed.milliseconds = flushMilliseconds // A replay that has lost these rows could not repeat the step.
@@ -115,17 +118,23 @@ func (r *Replica) appendJournalEntries() {
 // copyJournalRows restores the unexpired rows of a keyspace from the journal, as far as the private chain is readable.
 // It returns the rows that the journal may lack.
 func (b *rebuilder) copyJournalRows(ctx context.Context, keyspace byte) ([]rowGap, error) {
+	expiry := b.State.GetTree().GetManifest().GetExpiry(keyspace)
+	return b.copySelectedJournalRows(ctx, keyspace, func(_, value []byte) bool { return !expiry.CoversValue(value) })
+}
+
+func (b *rebuilder) copySelectedJournalRows(
+	ctx context.Context, keyspace byte, isSelected func(key, value []byte) bool,
+) ([]rowGap, error) {
 	journal := &b.flushed.requests.journal
 	if !journal.isStarted() {
 		return []rowGap{unboundedGap}, nil
 	}
-	expiry := b.State.GetTree().GetManifest().GetExpiry(keyspace)
 	putRows := func(rows []byte) (err error) {
 		for reader := codec.NewReader(rows); reader.Len() > 0 && err == nil; {
 			key, value := reader.ReadBytes(), reader.ReadBytes()
 			if reader.Err() != nil || len(key) == 0 {
 				err = fmt.Errorf("%w: row of the request journal", codec.ErrMalformed)
-			} else if key[0] == keyspace && !expiry.CoversValue(value) {
+			} else if key[0] == keyspace && isSelected(key, value) {
 				err = b.putRow(key, value)
 			}
 		}
