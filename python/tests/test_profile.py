@@ -1,8 +1,10 @@
+import dataclasses
 from pathlib import Path
 
 import pytest
+from sandbox import Sandbox
 
-from nerova import Client, ProfileError, load_profile
+from nerova import Client, ProfileError, Put, StatusCode, StatusError, Transaction, load_profile
 
 PROFILE = 'ca_file = "ca.pem"\ntoken_file = "token"\n[[nodes]]\nhttp_url = "https://127.0.0.1:1/"\n'
 
@@ -35,3 +37,10 @@ def test_paths_start_at_the_profile(tmp_path: Path) -> None:
 def test_invalid_profile_names_its_cause(tmp_path: Path, old_text: str, new_text: str, expected: str) -> None:
     with pytest.raises(ProfileError, match=expected):
         Client(write_profile(tmp_path, PROFILE.replace(old_text, new_text)))
+
+
+def test_node_of_another_company_refuses_the_call(consortium: Sandbox) -> None:
+    profile = dataclasses.replace(load_profile(consortium.get_profile_file("port1")), company="carrier1")
+    with Client(profile) as client, pytest.raises(StatusError, match="belongs to port1") as raised:
+        client.submit(Transaction(put=Put(key="booking", value=1)))
+    assert raised.value.code == StatusCode.PERMISSION_DENIED

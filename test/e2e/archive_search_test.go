@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -17,19 +18,21 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func TestFeedsResumeAtLocalEntriesWithoutTheArchive(t *testing.T) {
-	archiveDirectory := createArchiveDirectory(t)
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, func(_ *cluster.Node, text string) string {
+// startWithUnreachableArchive registers 30,000 containers, of which the first has archivedPosition. It then renames
+// archiveDirectory with the suffix "-unmounted".
+func startWithUnreachableArchive(t *testing.T) (c *testCluster, archiveDirectory, archivedPosition string) {
+	archiveDirectory = createArchiveDirectory(t)
+	c = startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, func(_ *cluster.Node, text string) string {
 		return text + smallSegments + fmt.Sprintf("[archive]\nurl = '%s'\nlocal_size = '16KiB'\n", archiveDirectory)
 	})
 	company := c.Companies[0]
 	member, sender := company.Nodes[0], c.clients[company]
 	var registrations []*nerovav1.Transaction
-	for number := range 30_001 {
+	for number := range 30_000 {
 		registrations = append(registrations,
 			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(number)}))
 	}
-	archivedPosition := c.commit(sender, registrations[:1000]...)[0].Position
+	archivedPosition = c.commit(sender, registrations[:1000]...)[0].Position
 	for start := 1000; start < 30_000; start += 1000 {
 		c.commit(sender, registrations[start:start+1000]...)
 	}
@@ -39,17 +42,23 @@ func TestFeedsResumeAtLocalEntriesWithoutTheArchive(t *testing.T) {
 		shared, err := os.ReadDir(filepath.Join(member.DataDirectory, "ledger", "current", "shared"))
 		return err == nil && len(shared) <= 8 && len(listPrivateSegments(t, member)) <= 4
 	}, recoveryTimeout, pollInterval)
-	checkStatusCode := func(expected int, target string) {
-		response := clustertest.RequestHTTP(t, member, company.Profile.Token, target, "")
-		assert.Equal(t, expected, response.StatusCode, "%s: %.200s", target, response.Body)
-	}
 	require.NoError(t, c.Stop(c.newContext(), member))
 	require.NoError(t, os.RemoveAll(filepath.Join(member.DataDirectory, "archive-cache")))
 	require.NoError(t, os.Rename(archiveDirectory, archiveDirectory+"-unmounted"))
 	require.NoError(t, c.StartAndWait(c.newContext(), member))
+	return c, archiveDirectory, archivedPosition
+}
 
+func TestFeedsResumeAtLocalEntriesWithoutTheArchive(t *testing.T) {
+	c, archiveDirectory, archivedPosition := startWithUnreachableArchive(t)
+	company := c.Companies[0]
+	member, sender := company.Nodes[0], c.clients[company]
+	checkStatusCode := func(expected int, target string) {
+		response := clustertest.RequestHTTP(t, member, company.Profile.Token, target, "")
+		assert.Equal(t, expected, response.StatusCode, "%s: %.200s", target, response.Body)
+	}
 	movement := client.Movement(&client.Custody{Container: clustertest.FormatContainerNumber(30_000)})
-	c.commit(sender, registrations[30_000])
+	c.commit(sender, client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(30_000)}))
 	time.Sleep(5 * time.Millisecond) // The next slot has a later time.
 	position := c.commit(sender, movement)[0].Position
 	entry, err := sender.GetEntry(c.newContext(), &nerovav1.GetEntryRequest{Position: position})
@@ -62,4 +71,22 @@ func TestFeedsResumeAtLocalEntriesWithoutTheArchive(t *testing.T) {
 	page, err := sender.ListEntries(c.newContext(), &nerovav1.ListEntriesRequest{After: archivedPosition, PageSize: 1000})
 	require.NoError(t, err)
 	require.Equal(t, nerovav1.EntryKind_WEAVE, page.Entries[999].Kind, "the marker follows the first request")
+}
+
+func TestOnlyTheOperationsThatNeedAnUnreachableArchiveAreUnavailable(t *testing.T) {
+	c, _, archivedPosition := startWithUnreachableArchive(t)
+	company := c.Companies[0]
+	correction := fmt.Sprintf(`{"correct": {"container": %q, "reference": %q, "seals": ["S2"]}}`,
+		clustertest.FormatContainerNumber(0), archivedPosition)
+	registration := fmt.Sprintf(`{"register": {"container": %q}}`, clustertest.FormatContainerNumber(40_000))
+	response := clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/submit",
+		fmt.Sprintf(`{"transactions": [%s, %s, %[1]s]}`, correction, registration))
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+	var refusal nerovav1.Error
+	require.NoError(t, protojson.Unmarshal([]byte(response.Body), &refusal))
+	var indexes []uint32
+	for _, listed := range refusal.InvalidTransactions {
+		indexes = append(indexes, listed.Index)
+	}
+	require.Equal(t, []uint32{0, 2}, indexes, response.Body)
 }

@@ -57,6 +57,9 @@ const DecisionIDHeader = "nerova-decision-id"
 // company refuses the call. The suffix allows any bytes in the value.
 const CompanyHeader = "nerova-company-bin"
 
+// HTTPCompanyHeader is the HTTP header with the meaning of CompanyHeader.
+const HTTPCompanyHeader = "nerova-company"
+
 // The values of Link.Relation.
 const (
 	RelationPrevious  = "previous"

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 // limitCheckTimeout ends the waits of a limitCheck, for which the deferrals of later requests wait.
@@ -58,8 +59,9 @@ func (p *Preparer) scheduleLimitCheck(r *backgroundRequest) *time.Timer {
 	})
 }
 
-// checkLimits returns service.ErrInvalid if r exceeds a limit when it is prepared in the node's present state. It
-// ignores any other failure, which the confirmed state need not repeat.
+// checkLimits returns service.ErrInvalid if r exceeds a limit when it is prepared in the node's present state, and an
+// UnreadableError if only a part of r needs an unreachable archive. It ignores any other failure, which the confirmed
+// state need not repeat.
 func (p *Preparer) checkLimits(r *backgroundRequest) error {
 	ctx, cancel := context.WithTimeout(p.Lifetime, limitCheckTimeout)
 	defer cancel()
@@ -70,7 +72,9 @@ func (p *Preparer) checkLimits(r *backgroundRequest) error {
 		defer held.Unlock()
 		items, _, err = p.runPassOnce(ctx, r, held)
 	}
-	if errors.Is(err, errOverLimit) {
+	unreadable, isUnreadable := errors.AsType[*UnreadableError](err)
+	if errors.Is(err, errOverLimit) ||
+		isUnreadable && errors.Is(err, chain.ErrArchiveUnavailable) && len(unreadable.Indexes) < len(r.request.Transactions) {
 		return err
 	}
 	if err != nil {

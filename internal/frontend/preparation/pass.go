@@ -28,6 +28,8 @@ type pass struct {
 	items    []item
 	// unflaggedDepartures caches ListUnflaggedDepartures by the container's HolderIndex.
 	unflaggedDepartures map[uint64][]uint64
+	// unreadable, unless nil, is the result of the pass, whatever completeItems returns.
+	unreadable *UnreadableError
 }
 
 func (p *pass) hasRuleVersion3() bool {
@@ -61,7 +63,9 @@ func (p *pass) completeItems(ctx context.Context) error {
 			if errors.Is(err, custody.ErrHistoryTooLong) {
 				return fmt.Errorf("%w: transaction %d: %w", errOverLimit, next.offset, err)
 			}
-			if err != nil {
+			if isUnreadable(err) && ctx.Err() == nil {
+				p.addUnreadableItem(next, err)
+			} else if err != nil {
 				return err
 			}
 		}

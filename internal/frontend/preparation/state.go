@@ -169,8 +169,11 @@ func (p *Preparer) runPassOnce(
 			forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
 		}
 		now := advanceTime(r.arrivalTime, p.Service.GetProgress().GetPresentSharedTime())
-		err := (&pass{p, query, source, forecast, now, items, map[uint64][]uint64{}}).completeItems(ctx)
-		chainSize = query.GetProgress().Applied.Size
+		started := &pass{p, query, source, forecast, now, items, map[uint64][]uint64{}, nil}
+		err := started.completeItems(ctx)
+		if chainSize = query.GetProgress().Applied.Size; started.unreadable != nil {
+			return started.unreadable
+		}
 		return err
 	})
 	if errors.Is(err, custody.ErrForecastTooLong) {

@@ -173,6 +173,7 @@ func (s *Server) admitRequest(handler http.Handler) http.Handler {
 			Subject: grant.Name, RemoteAddress: request.RemoteAddr, Operation: copyText(request.Method),
 			Resource: copyText(request.URL.Path), IsRefusal: refusal != nil,
 		}
+		refusal = cmp.Or(refusal, s.checkCompany(request.Header.Get(nerovav1.HTTPCompanyHeader)))
 		if started.ticket.HeaderBytes = headerBytes; refusal == nil {
 			refusal = started.admitCall(grant)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/preparation"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -139,6 +140,19 @@ func (e invalidTransactionsError) Error() string {
 // GRPCStatus makes the error a gRPC status error.
 func (e invalidTransactionsError) GRPCStatus() *status.Status {
 	return newTransactionStatus(codes.InvalidArgument, e)
+}
+
+// listUnreadableTransactions gives a preparation.UnreadableError its invalid transactions. It returns any other err.
+func listUnreadableTransactions(err error) error {
+	unreadable, isUnreadable := errors.AsType[*preparation.UnreadableError](err)
+	if !isUnreadable {
+		return err
+	}
+	listed, message := make(invalidTransactionsError, len(unreadable.Indexes)), fmt.Sprintf("%.200s", err)
+	for position, index := range unreadable.Indexes {
+		listed[position] = &nerovav1.InvalidTransaction{Index: uint32(index), Message: message}
+	}
+	return recodedError{listed, codes.Unavailable}
 }
 
 // recodedError is an error under another gRPC code.

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, wait
 from typing import TypeVar
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
@@ -311,6 +311,8 @@ class Transport:
         decision_id: str = "",
     ) -> urllib3.BaseHTTPResponse:
         headers = {"Authorization": f"Bearer {attempt.profile.token}"} if attempt.profile.token else {}
+        if attempt.profile.company:
+            headers["nerova-company"] = quote(attempt.profile.company)
         if minimum_position:
             headers["nerova-minimum-position"] = minimum_position
         if decision_id:

@@ -1,0 +1,12 @@
+# In an archive outage, one custody operation failed its whole batch
+
+**Found by** an independent model that tested the clients.
+
+**Symptom.** Ten registrations shared an automatic batch with the correction of an archived movement. All eleven failed as `UNAVAILABLE` at their timeout.
+
+**Cause.** The preparation stopped at the failed read, and its refusal named no transaction, unlike [that of an increment](bug-archived-increment-fails-batch.md).
+
+**Fix.** It goes on without the archive, and names each operation that needs an unreadable entry. Naming only the first would cost the Python SDK one timeout for each.
+The SDKs are unchanged.
+
+**Test.** `TestOnlyTheOperationsThatNeedAnUnreachableArchiveAreUnavailable`.
