@@ -61,7 +61,7 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 		}
 		return isAccepted
 	}
-	err = to.verifyClone(ctx, options, func(id ChainID, number uint64, cause error) bool {
+	err = to.verifyClone(ctx, options, func(_ *chain.Chain, id ChainID, number uint64, cause error) bool {
 		return !options.RepairsListedSegments && acceptListed(id, number, cause)
 	})
 	if !errors.Is(err, ErrChainDamaged) || options.FetchShared == nil {
@@ -77,7 +77,10 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if repairErr != nil {
 		return fmt.Errorf("%w; its repair has failed: %w", err, repairErr)
 	}
-	err = to.verifyClone(ctx, options, func(id ChainID, number uint64, cause error) bool {
+	err = to.verifyClone(ctx, options, func(source *chain.Chain, id ChainID, number uint64, cause error) bool {
+		if source.RepairSegment(ctx, number) == nil { // Only an open chain can derive a lost header.
+			return true
+		}
 		if isAccepted := acceptListed(id, number, cause); isAccepted || options.OnLostSegment == nil {
 			return isAccepted
 		}
@@ -93,8 +96,8 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 // ErrChainDamaged is wrapped by an error of Clone for a damaged segment or catalog.
 var ErrChainDamaged = errors.New("chain is damaged")
 
-// acceptDamageFunc reports whether a clone may keep a damaged segment.
-type acceptDamageFunc func(id ChainID, number uint64, cause error) bool
+// acceptDamageFunc reports whether a clone may keep a damaged segment, or has repaired it.
+type acceptDamageFunc func(source *chain.Chain, id ChainID, number uint64, cause error) bool
 
 func (l layout) verifyClone(ctx context.Context, options Options, acceptDamage acceptDamageFunc) error {
 	opened, err := openDirectory(l, currentName, options)
@@ -156,7 +159,7 @@ func verifyChain(ctx context.Context, opened *Storage, id ChainID, acceptDamage 
 			return err
 		}
 		err = source.VerifySegment(chain.NewSegmentReader(ctx, file), segment)
-		if errors.Is(err, ErrDamaged) && acceptDamage(id, number, err) {
+		if errors.Is(err, ErrDamaged) && acceptDamage(source, id, number, err) {
 			err = nil
 		}
 		if err = errors.Join(err, file.Close()); err != nil {

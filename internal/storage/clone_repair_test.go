@@ -149,3 +149,23 @@ func TestCloneAcceptsAListedSegmentThatItsRepairHasChanged(t *testing.T) {
 	_, err = fixture.Storage.Private.Get(t.Context(), segment.Start)
 	require.NoError(t, err, "the archive's copy has the index")
 }
+
+func TestCloneNeedsNoConsentForLostHeaders(t *testing.T) {
+	options := storagetest.GetOptions()
+	fixture := storagetest.New(t, vfs.NewMem(), options)
+	fixture.WriteAndFlush(540)
+	for number := range fixture.Storage.Private.GetDurableSegmentCount() + 1 {
+		path := fmt.Sprintf("%s/current/private/%010d.segment", storagetest.Directory, number)
+		file, err := fixture.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damage"), 2)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	require.NoError(t, fixture.Storage.Close())
+	require.NoError(t, fixture.FS.Rename(storagetest.Directory, "source"))
+	options.FetchShared = fetchSharedEntries
+	require.NoError(t, storage.Clone(t.Context(), fixture.FS, "source", storagetest.Directory, options))
+	fixture.Reopen()
+	fixture.RequireWrites(540)
+	require.NoError(t, storage.Clone(t.Context(), fixture.FS, storagetest.Directory, "verified", fixture.Options))
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -188,5 +189,16 @@ func TestFramesWithinAnEntryNeverPassAsBlocks(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []int{number}, f.listUnreadableBlocks(openChain(t, f.fs, mark, f.options)), "restored")
 		}
+	}
+}
+
+func TestHeaderThatNoCopyHasIsDerivedFromTheEarlierSegments(t *testing.T) {
+	f := newMergeFixture(t, 2*mergeSegmentEntries+10, nil)
+	for _, number := range []uint64{1, 2} { // The second is active.
+		flipBit(t, f.fs, getSegmentPath(f.fs, testDirectory, number), 2)
+		target := f.open()
+		require.NoError(t, target.RepairSegment(t.Context(), number))
+		require.NoError(t, target.CheckSegment(t.Context(), number, io.Discard))
+		require.Empty(t, f.listUnreadableBlocks(target))
 	}
 }

@@ -20,6 +20,8 @@ var errOtherEntries = damage.Errorf("the entries of the segment do not match the
 // or with other block boundaries.
 var errMissingBlock = damage.Errorf("no copy of the segment has an intact block")
 
+var errMissingHeader = damage.Errorf("no copy of the segment has an intact header")
+
 // segmentBuilder writes a segment's file, taking each block from the first copy in which it is intact.
 type segmentBuilder struct {
 	fs   vfs.FS
@@ -98,7 +100,7 @@ func (b *segmentBuilder) writeSegment(output io.Writer, salvagers []*blockSalvag
 		tree, hasHeader = salvagers[index].findHeader()
 	}
 	if !hasHeader {
-		return damage.Errorf("no copy of the segment has an intact header")
+		return errMissingHeader
 	}
 	headerBytes, err := output.Write(encodeSegmentHeader(&tree))
 	next := boundary{index: b.start, offset: int64(headerBytes)}

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,24 @@ import (
 // each block from the local file, one of otherCopies or the archive, and verifies the result against the chain's
 // root. After an error the file is unchanged.
 func (c *Chain) RepairSegment(ctx context.Context, number uint64, otherCopies ...OpenCopyFunc) error {
-	return c.repairSegment(ctx, number, func(segmentEncoding) []OpenCopyFunc { return otherCopies })
+	err := c.repairSegment(ctx, number, func(segmentEncoding) []OpenCopyFunc { return otherCopies })
+	if errors.Is(err, errMissingHeader) && (Files{FS: c.fs, Directory: c.directory}).GetFileBytes(number) > 0 {
+		err = c.repairSegment(ctx, number, func(encoding segmentEncoding) []OpenCopyFunc {
+			return append([]OpenCopyFunc{c.deriveHeader(ctx, encoding.segment.Start)}, otherCopies...)
+		})
+	}
+	return err
+}
+
+// deriveHeader returns a copy that has only the header of the segment at start, which follows from the earlier blocks.
+func (c *Chain) deriveHeader(ctx context.Context, start uint64) OpenCopyFunc {
+	hashes, err := c.readHashes(ctx, splitRange(0, start))
+	return func() (io.ReadCloser, error) {
+		if err != nil {
+			return nil, err
+		}
+		return io.NopCloser(bytes.NewReader(encodeSegmentHeader(new(newFrontier(start, hashes))))), nil
+	}
 }
 
 // repairSegment passes the description of the required file to listOtherCopies.
