@@ -137,3 +137,20 @@ func TestDoubtfulMatchesAreHeldUntilADecision(t *testing.T) {
 		r.requireImport(r.port, formatMessage(3, "9"), "COMMITTED")
 	})
 }
+
+func TestSeparatedReissueKeepsItsValuesWhileTheCancellationIsHeld(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "both originals are decided to be new", func(r *trip) {
+		original, cancellation := formatGateOut(1, "9", "SEL+1"), formatGateOut(2, "1")
+		reissue := formatGateOut(3, "9", "SEL+2")
+		r.importAll(original)
+		r.requireDecision(r.port, original, &options{NewMove: true}, "SKIPPED")
+		r.importAll(cancellation, reissue)
+		position := r.getContainer().Position
+		importText(r.t, r.port, "", &options{Resolve: r.predictRow(r.port, reissue).Fact, NewMove: true})
+		require.Equal(r.t, []string{"08[2]"}, r.listGateOuts())
+		importText(r.t, r.port, "",
+			&options{Resolve: r.predictRow(r.port, cancellation).Fact, SameAs: r.predictRow(r.port, original).Fact})
+		r.requireWaitingCount(0)
+		require.Equal(r.t, position, r.getContainer().Position)
+	})
+}

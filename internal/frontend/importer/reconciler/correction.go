@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -146,7 +147,10 @@ func (t *task) planCorrection() {
 	foreignProposal := t.findForeignProposal(changed)
 	switch {
 	case t.holdForDetachedAmendment(func(amendment *resolver.Fact) bool {
-		return !amendment.IsCancellation() && slices.ContainsFunc(changed, func(field resolver.Field) bool {
+		if amendment.IsCancellation() { // The entry can be that of the reissue which has followed it.
+			return changed != nil && cmp.Or(amendment.PreviousDocument, amendment.Document) == t.Creator.Document
+		}
+		return slices.ContainsFunc(changed, func(field resolver.Field) bool {
 			return statesValue(amendment, &actual, field)
 		})
 	}):
