@@ -11,4 +11,5 @@ proposal now leaves its position in the binding, since a recovery can lose the c
 
 **A wrong guess.** The move's own facts do not suffice: a reissue under a new number has taken over the entry of the cancelled move, whose facts gave the earlier values.
 
-**Tests.** `TestRepeatedMessagesRestoreWhatARecoveryHasLost` loses every suffix of 120 random histories. `TestManualCorrectionSurvivesTheRecoveryOfALostChange`.
+**Tests.** `TestRepeatedMessagesRestoreWhatARecoveryHasLost` loses every suffix of 120 random histories. `TestManualCorrectionSurvivesTheRecoveryOfALostChange`,
+`TestLoadGetsItsNewOperatorAgainAfterARecovery`. In the finder's random histories on real nodes, 32 of 793 containers ended wrong without a held row before the fix, and none of 789 after it.

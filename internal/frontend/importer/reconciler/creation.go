@@ -166,7 +166,8 @@ func (t *task) checkStaleRow() {
 	if t.record == nil && t.Time.IsZero() && t.Creator.Mode != importfile.ModeRegister &&
 		t.DryRun.Container.HasMoved(t.Config) && t.canRunNow() &&
 		attemptVersion != version+1 && (attemptVersion != 0 || !t.isRequested) {
-		t.holdUntilApplied(CodeStaleRow, "an earlier import did not commit this row, and the container may have moved since")
+		t.holdUntilApplied(CodeStaleRow, "an earlier import did not commit this row, or a recovery has lost its entry, "+
+			"and the container may have moved since")
 	}
 }
 

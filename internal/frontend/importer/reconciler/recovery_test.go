@@ -82,3 +82,18 @@ func TestManualCorrectionSurvivesTheRecoveryOfALostChange(t *testing.T) {
 		require.Equal(t, []resolver.Values{values}, l.listMoves())
 	}
 }
+
+func TestLoadGetsItsNewOperatorAgainAfterARecovery(t *testing.T) {
+	values := resolver.Values{EventType: "LOAD", EventTime: "2026-07-01T10:00:00Z"}
+	messages := []resolver.Fact{newMessage(0, "original", "M", values), newMessage(1, "change", "M", values)}
+	messages[1].OperatorCode = "company2"
+	for keptCount, transactionCount := 1, 2; keptCount < transactionCount; keptCount++ {
+		l := newMemoryLedger(t, terminal)
+		l.repeatMessages(messages)
+		transactionCount = len(l.payloads)
+		l.recoverLedger(keptCount)
+		require.Empty(t, l.repeatMessages(messages), "keptCount %d", keptCount)
+		require.Equal(t, "company2", l.replayHistory().Container.Holder)
+		require.Len(t, l.listMoves(), 1)
+	}
+}
