@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -12,8 +14,10 @@ const keyCheckInterval = time.Second
 // findSigner returns nil unless the company may use the signing key of member, which is in config.
 func (c *Core) findSigner(config *consortium.Config, member *consortium.Member) *consortium.Signer {
 	c.missingKey = nil
+	hasUnknownBatch := slices.ContainsFunc(c.unknownBatchKeys,
+		func(key ed25519.PublicKey) bool { return key.Equal(member.SigningKey) })
 	for _, key := range c.options.GetKeys(config) {
-		if member.SigningKey.Equal(key.Public()) {
+		if member.SigningKey.Equal(key.Public()) && !hasUnknownBatch {
 			return consortium.NewSigner(c.options.ID, key)
 		}
 	}

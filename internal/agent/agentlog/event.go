@@ -1,6 +1,8 @@
 package agentlog
 
 import (
+	"crypto/ed25519"
+
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/ledger"
@@ -31,6 +33,8 @@ type Snapshot struct {
 	Outbox []ledger.Batch
 	// HasUnmarkedBatch reports that one of the company's applied batches has no marker yet.
 	HasUnmarkedBatch bool
+	// UnknownBatchKeys have signed a batch in the shared chain that the company's log lacks. The agent uses none of them.
+	UnknownBatchKeys []ed25519.PublicKey
 	// Participants holds the rows after the last applied slot.
 	Participants *consortium.Participants
 	Writes       []global.Write
@@ -78,9 +82,14 @@ type EpochStarted struct{ Snapshot }
 // SlotsSkipped reports that the company has moved to a certified snapshot. The agent starts again from a new barrier.
 type SlotsSkipped struct{}
 
-func (SlotsSkipped) isEvent()   {}
-func (BarrierApplied) isEvent() {}
-func (RecordApplied) isEvent()  {}
-func (BatchCreated) isEvent()   {}
-func (SlotApplied) isEvent()    {}
-func (EpochStarted) isEvent()   {}
+// UnknownBatchFound reports an addition to Snapshot.UnknownBatchKeys, before the outbox is rearranged for that batch.
+// An agent that can sign starts again from a new barrier.
+type UnknownBatchFound struct{}
+
+func (UnknownBatchFound) isEvent() {}
+func (SlotsSkipped) isEvent()      {}
+func (BarrierApplied) isEvent()    {}
+func (RecordApplied) isEvent()     {}
+func (BatchCreated) isEvent()      {}
+func (SlotApplied) isEvent()       {}
+func (EpochStarted) isEvent()      {}

@@ -98,6 +98,7 @@ func (r *Replica) takeSnapshot() agentlog.Snapshot {
 		LastBatchNumbers: maps.Clone(position.LastBatchNumbers),
 		Outbox:           r.outbox.listBatchesAfter(position.LastBatchNumbers[r.options.Company]),
 		Writes:           r.agent.ListWrites(), Blocks: r.agent.ListBlocks(), Participants: position.Config.Participants,
+		UnknownBatchKeys: r.listUnknownBatchKeys(),
 		HasUnmarkedBatch: position.LastBatchNumbers[r.options.Company] > r.marked.LastBatchNumbers[r.options.Company],
 	}
 	if r.endsEpoch(position) {

@@ -148,8 +148,8 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 	return outboxBatch{}, false
 }
 
-// clearPredecessors lets the batches follow those of a lost generation, in any order. As for swapBatch, the agent has
-// not signed them.
+// clearPredecessors lets the batches follow those of a lost generation, in any order. From the first such batch on,
+// the agent signs nothing with that generation's key, also if it has that key after a rollback.
 func (o *outbox) clearPredecessors() {
 	o.lastAnchor = ledger.AnchorPrefix{}
 	for index := range o.batches {

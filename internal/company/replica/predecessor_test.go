@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -79,6 +81,20 @@ func TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories(t *testing.T) {
 			h.requireSameStateAfterRebuild()
 		})
 	}
+}
+
+// The renumbered batch has no predecessor, and its event still has the retry.
+func TestAgentLearnsOfAnUnknownBatchBeforeTheBatchThatItDisplaces(t *testing.T) {
+	h := newHarnessWithVersion(t, consortium.RuleVersion5)
+	require.Empty(t, h.applyBarrier().UnknownBatchKeys)
+	h.createBatch(h.makeSharedRequest("retried"))
+	events := h.weave(1, makeBatch("company0", 1)).Agent
+	foundIndex := slices.Index(events, agentlog.Event(agentlog.UnknownBatchFound{}))
+	require.NotEqual(t, -1, foundIndex)
+	require.IsType(t, agentlog.BatchCreated{}, events[foundIndex+1])
+	h.flush()
+	require.NoError(t, h.crash())
+	require.Equal(t, []ed25519.PublicKey{h.consortium.Config.Members[0].SigningKey}, h.applyBarrier().UnknownBatchKeys)
 }
 
 func TestBatchNamesItsPredecessorOnlyUnderRuleVersion5AndApplyRules6(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 )
 
 // UnknownBatch is a batch in the shared chain that has the company's name, but that its log did not create.
@@ -20,7 +21,15 @@ func (r *Replica) recordUnknownBatch(number uint64) {
 	hasKey := func(known UnknownBatch) bool { return known.SigningKey.Equal(member.SigningKey) }
 	if member != nil && !slices.ContainsFunc(r.unknownBatches, hasKey) {
 		r.unknownBatches = append(r.unknownBatches, UnknownBatch{number, member.SigningKey})
+		r.emit(agentlog.UnknownBatchFound{})
 	}
+}
+
+func (r *Replica) listUnknownBatchKeys() (keys []ed25519.PublicKey) {
+	for _, batch := range r.unknownBatches {
+		keys = append(keys, batch.SigningKey)
+	}
+	return keys
 }
 
 func appendUnknownBatch(buffer []byte, batch UnknownBatch) []byte {
