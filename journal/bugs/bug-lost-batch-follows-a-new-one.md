@@ -18,6 +18,10 @@ The field protects only its origin, so it is optional. That made three hard case
 - A restored company clears the predecessors in its outbox at each batch of a lost generation, and can then renumber as before.
 - A company that joins or is rewound names none in its first batch.
 
+**Second case.** An independent model that tested this fix let the lost batch win its number. The company renumbered its displaced batch, without a predecessor and with the retry, and its agent
+signed that in the 50 ms before the node stopped. The outbox had assumed that a company with an unknown batch has no usable key, which holds only after a restore. The agent now drops
+a key at its first unknown batch, under every rule version (`agent.TestAgentStopsSigningWithAKeyThatHasAnUnknownBatch`, `replica.TestAgentLearnsOfAnUnknownBatchBeforeTheBatchThatItDisplaces`).
+
 **Rejected.**
 
 | Idea | Why not |
