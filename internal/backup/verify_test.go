@@ -47,6 +47,19 @@ func TestVerificationDeletesTheCopyOfAKilledOneOnly(t *testing.T) {
 	require.NoDirExists(t, killed)
 }
 
+func TestVerificationDeletesACopyWhoseMarkerAPowerLossHasEmptied(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	backupDirectory := assemblytest.CreateLedger(t, s.Settings)
+	interrupted, lock, err := s.createWorkDirectory(filepath.Dir(backupDirectory), backupDirectory)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(filepath.Join(interrupted, workMarkerFileName), 0))
+	require.NoError(t, lock.Close())
+
+	_, err = Verify(t.Context(), VerifyOptions{ConfigFile: s.Config.File, Directory: backupDirectory})
+	require.NoError(t, err)
+	require.NoDirExists(t, interrupted)
+}
+
 func TestVerificationDeletesNoFileOfTheUser(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	created := assemblytest.CreateLedger(t, s.Settings)

@@ -56,9 +56,10 @@ func containsPath(directory, path string) bool {
 }
 
 func (s *settings) removeUnusedWorkDirectory(directory string) {
-	// The marker is written under the lock. That of a renamed or copied directory has another name.
+	// The marker is written under the lock. That of a renamed or copied directory has another name. A power loss
+	// can leave it empty.
 	marker, err := os.ReadFile(filepath.Join(directory, workMarkerFileName))
-	if err != nil || string(marker) != filepath.Base(directory) {
+	if err != nil || len(marker) > 0 && string(marker) != filepath.Base(directory) {
 		return
 	}
 	opened, err := os.Open(directory)

@@ -158,6 +158,9 @@ type ExpiredError struct {
 }
 
 func (e ExpiredError) Error() string {
+	if time.UnixMilli(e.MinIDTime).UTC().Year() == 1970 { // No dated id is forgotten.
+		return fmt.Sprintf("%s; give new requests UUIDv7 ids of the present time", ErrRequestExpired)
+	}
 	return fmt.Sprintf("%s; date new ids %s or later", ErrRequestExpired,
 		time.UnixMilli(e.MinIDTime).UTC().Format(time.RFC3339))
 }
