@@ -161,7 +161,10 @@ func (r *Repository) uploadChain(
 		}
 		// The check reports a damaged segment as missing, and pruning keeps an earlier base that can rebuild it.
 		err := r.segments[id].CopySegment(ctx, source, segment.Segment)
-		if err != nil && !errors.Is(err, archive.ErrSourceDamaged) {
+		if errors.Is(err, archive.ErrSourceDamaged) {
+			err = r.uploadDamagedCopy(ctx, id, source, segment.Segment)
+		}
+		if err != nil {
 			return storedFile{}, fmt.Errorf("segment %d: %w", segment.Number, err)
 		}
 	}

@@ -29,10 +29,15 @@ type storedFile struct {
 
 // getStateFile names a state file after its contents, so that base backups share it.
 func (r *Repository) getStateFile(descriptor blob.Descriptor) storedFile {
+	return storedFile{r.getFileID(descriptor.Digest), descriptor.GetFileBytes()}
+}
+
+// getFileID takes the SHA-256 of a file.
+func (r *Repository) getFileID(digest [32]byte) string {
 	var words [4]uint64
-	_, _ = binary.Decode(descriptor.Digest[:], binary.BigEndian, &words) // The lengths are equal.
+	_, _ = binary.Decode(digest[:], binary.BigEndian, &words) // The lengths are equal.
 	key := r.secret.DeriveKey("backup file v1", words[:]...)
-	return storedFile{fmt.Sprintf("%x", key[:16]), descriptor.GetFileBytes()}
+	return fmt.Sprintf("%x", key[:16])
 }
 
 func (f storedFile) getPartName(offset int64) string {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -37,4 +39,9 @@ func TestMarkersSuccessionsAndCorrectionsKeepTheirFormats(t *testing.T) {
 		require.Equal(c, end, loaded.markers[0].end)
 		require.Equal(c, end, loaded.successions[0].predecessorEnd)
 	})
+}
+
+func TestDamagedCopiesKeepTheirDirectory(t *testing.T) {
+	require.Equal(t, "damaged/private-0000000007-ab000000000000000000000000000000",
+		getDamagedCopyDirectory(storage.PrivateChain, chain.Segment{Number: 7, Root: chain.Hash{0xab}}))
 }

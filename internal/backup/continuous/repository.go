@@ -27,6 +27,7 @@ const (
 	markerDirectory     = "ends"
 	successionDirectory = "successions"
 	correctionDirectory = "corrections"
+	damagedDirectory    = "damaged"
 )
 
 const (

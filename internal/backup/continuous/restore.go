@@ -65,6 +65,9 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 		err = contents.checkNoRestoreHasMore(timeline, job.restored)
 	}
 	if err == nil {
+		err = job.salvageLostSegments(ctx)
+	}
+	if err == nil {
 		err = revocation.WriteList(job.FS, job.Directory, summary.Revocations)
 	}
 	return Result{timeline.ID, end.time, summary}, err
@@ -89,6 +92,8 @@ type restoreJob struct {
 	hasLostStateFile, rebuildsStateFiles bool
 	// restored describes the ledger after the replay.
 	restored ancestry
+	// lostSegments are those that it lacks.
+	lostSegments segmentLists
 }
 
 // restoreAttempt is a restore from one base backup.
@@ -157,6 +162,7 @@ func (j *restoreJob) finishRestore(
 			return err
 		}
 	}
+	j.lostSegments = best.lostSegments
 	for _, reportLoss := range best.reportLosses {
 		reportLoss()
 	}
