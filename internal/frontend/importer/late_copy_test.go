@@ -79,13 +79,31 @@ func TestCopyAmendsNoReportOfTheTerminal(t *testing.T) {
 			r.requireUnsentCopy(amendment, "SKIPPED")
 		})
 	}
-	m.runTripAtPort(t, "the terminal has reported nothing, so the carrier amends its own entry", func(r *trip) {
-		r.requireImport(r.carrier, formatLoad(1, "L1+9", "1", "CARRIER1"), "WAITING")
+	load, loadChange := formatLoad(1, "L1+9", "1", "CARRIER1"), formatLoad(2, "L1+4", "2", "CARRIER1")
+	importCarriersLoad := func(r *trip) {
+		r.requireImport(r.carrier, load, "WAITING")
 		r.commit(r.port, client.Accept, &client.Custody{Company: "carrier1"})
-		r.requireImport(r.carrier, formatLoad(2, "L1+4", "2", "CARRIER1"), "WAITING")
+	}
+	m.runTripAtPort(t, "the terminal has only proposed a remark, so the carrier sends its reports", func(r *trip) {
+		importCarriersLoad(r)
+		r.commit(r.port, client.Correct,
+			&client.Custody{Reference: r.getContainer().Position, Company: "carrier1", Remark: "dent"})
+		r.answerCorrection(r.carrier, client.DeclineCorrection)
+		r.requireImport(r.carrier, loadChange, "WAITING")
 		r.answerCorrection(r.port, client.ConfirmCorrection)
 		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
+		r.requireImport(r.carrier, formatCarrierReport(3, "44+D1+9", "090800"), "COMMITTED, SKIPPED")
 	})
+	for name, amendment := range map[string]string{
+		"change": loadChange, "cancellation": formatLoad(2, "L1+1", "1", "CARRIER1"),
+	} {
+		m.runTripAtPort(t, "the carrier has declined the terminal's "+name+" of the carrier's entry", func(r *trip) {
+			importCarriersLoad(r)
+			r.requireImport(r.port, load, "SKIPPED")
+			importAnsweredAmendment(r, amendment, client.DeclineCorrection)
+			r.requireUnsentCopy(amendment, "WAITING differs")
+		})
+	}
 	m.runTripAtPort(t, "the terminal has handed the container off at its gate", func(r *trip) {
 		r.commit(r.port, client.Handoff,
 			&client.Custody{To: "carrier1", EventType: "GTOT", EventTime: "2026-07-02T08:00Z", Seals: []string{"2"}})
@@ -111,6 +129,34 @@ func TestCopyWithReplacedValuesAcceptsNoOffer(t *testing.T) {
 			r.importAll(original, change)
 			r.requireImport(r.carrier, original+change, "SKIPPED superseded, COMMITTED")
 			r.requireImport(r.port, change, "SKIPPED")
+		})
+	}
+	for date, expected := range map[string]string{"2026-07-03": "COMMITTED", "2026-07-02": "WAITING differs"} {
+		m.runTripAtPort(t, "the offer has only the date "+date, func(r *trip) {
+			r.importAll("container,to,event_type,event_time\n#,carrier1,LOAD," + date)
+			r.requireImport(r.carrier, original, expected)
+		})
+	}
+}
+
+// The terminal imports a message together with the change of its time, so no entry has the first time.
+func TestCopyWithATimeThatWasNeverSentIsNoSecondTransfer(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	waitForEntry(t, m.port, clustertest.Commit(t, m.carrier, client.Revoke(&client.Custody{Company: "port1"})).Position)
+	m.runTripAtPort(t, "an operator accepts the offer of a held load", func(r *trip) {
+		original, change := formatCarrierReport(1, "46+L1+9", "031000"), formatCarrierReport(2, "46+L1+4", "031003")
+		r.importAll(original + change)
+		r.requireUnsentCopy(original, "WAITING differs")
+		r.commit(r.carrier, client.Accept, &client.Custody{})
+		r.requireUnsentCopy(original, "WAITING conflict")
+		r.requireUnsentCopy(change, "SKIPPED")
+	})
+	for location, expected := range map[string]string{"NLRTM": "WAITING conflict", "NLVEN": "WAITING"} {
+		m.runTrip(t, "a gate-in at "+location, func(r *trip) {
+			r.importAll(formatCarrierReport(1, "34+G1+9", "020900", "LOC+165+NLRTM") +
+				formatCarrierReport(2, "34+G1+4", "020800", "LOC+165+NLRTM"))
+			r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
+			r.requireImport(r.carrier, formatCarrierReport(1, "34+G1+9", "020900", "LOC+165+"+location), expected)
 		})
 	}
 }

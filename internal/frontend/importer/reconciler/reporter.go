@@ -3,6 +3,8 @@ package reconciler
 import (
 	"cmp"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
@@ -21,28 +23,36 @@ func (t *task) isEventOfOtherParty(transfer *custody.Record) bool {
 		((event.IsArrival() && receiver != t.Company) || (event.IsDeparture() && giver != t.Company))
 }
 
-// findReporter returns the company whose event transfer is, if that is another one and has stated or amended the event,
-// or else "".
+// findReporter returns the company whose event transfer is, if that is another one and has stated it, or else "".
 func (t *task) findReporter(transfer *custody.Record) string {
-	if !t.isEventOfOtherParty(transfer) {
-		return ""
-	}
-	target := t.findCorrectionTarget(transfer)
-	statement := t.FindNewest(func(next *custody.Record) bool {
-		return next.Origin != t.Company &&
-			(isProposalFor(next, target) || (t.FollowAcceptance(next) == transfer && next.Operation.Event.Type != ""))
+	return t.findOtherSender(transfer, func(next *custody.Record) bool {
+		return t.FollowAcceptance(next) == transfer && next.Operation.Event.Type != ""
 	})
-	if statement == nil {
-		return ""
-	}
-	return statement.Origin
 }
 
-// holdCopiedAmendment holds the correction or the reversal of transfer, and reports true, if transfer has a reporter.
-func (t *task) holdCopiedAmendment(transfer *custody.Record, difference string) bool {
-	reporter := t.findReporter(transfer)
+// findOtherSender returns the company whose event transfer is, if that is another one and has sent an entry for which
+// isMatch is true, or else "".
+func (t *task) findOtherSender(transfer *custody.Record, isMatch func(*custody.Record) bool) string {
+	sent := t.FindNewest(func(next *custody.Record) bool { return next.Origin != t.Company && isMatch(next) })
+	if sent == nil || !t.isEventOfOtherParty(transfer) {
+		return ""
+	}
+	return sent.Origin
+}
+
+// holdCopiedAmendment holds the correction of fields in transfer, or its reversal if fields is nil, and reports true,
+// if transfer has a reporter, or the company whose event it is has proposed the same.
+func (t *task) holdCopiedAmendment(transfer *custody.Record, fields []resolver.Field) bool {
+	target := t.findCorrectionTarget(transfer)
+	reporter := cmp.Or(t.findReporter(transfer), t.findOtherSender(transfer, func(next *custody.Record) bool {
+		return isProposalFor(next, target) && ((fields == nil && next.Operation.Reverse) || t.repeatsProposal(next, fields))
+	}))
 	if reporter == "" || t.isForced() || t.Latest.Decision.IsDiscarded {
 		return false
+	}
+	difference := t.formatPosition(target.Index) + " is not reversed"
+	if fields != nil {
+		difference = t.describeFields(fields)
 	}
 	t.holdUntilApplied(CodeDiffers, "%s, and the row may be an outdated copy of a report of %s; import that company's "+
 		"later reports, answer its corrections, or run %s", difference, reporter,
@@ -50,28 +60,57 @@ func (t *task) holdCopiedAmendment(transfer *custody.Record, difference string) 
 	return true
 }
 
-// checkCopiedMove holds a copy that would replace a value of the offer that it accepts, or else precede its report.
+// checkCopiedMove holds a copy that would replace a value of the offer that it accepts, or else record an event that
+// is another company's to report.
 func (t *task) checkCopiedMove() {
 	offer := t.FindNewest(func(record *custody.Record) bool {
 		return isOpenEntry(record) && record.Output.Action == custody.ActionOffered
 	})
 	switch {
-	case offer == nil || !t.isAnswerTo(offer):
-		t.checkSiteReporter()
-	case offer.Event.Type == t.event.Type && t.isEventOfOtherParty(offer):
-		t.checkOfferedValues(offer)
+	case offer != nil && t.isAnswerTo(offer):
+		if offer.Event.Type == t.event.Type && t.isEventOfOtherParty(offer) {
+			t.checkOfferedValues(offer)
+		}
+	case t.Creator.IsMessage() && !t.IsNewMove && !isStanding(t.record) && slices.Contains(t.listCarriers(), t.Company):
+		t.runChecks((*task).checkAdjacentTransfers, (*task).checkSiteReporter)
 	}
+}
+
+// listContradictedFields returns the fields in which the move and record have different values. A date does not
+// contradict a time on that date.
+func (t *task) listContradictedFields(record *custody.Record) []resolver.Field {
+	actual := resolver.NewValues(&record.Event)
+	return slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
+		return t.Values.GetField(field) == "" || actual.GetField(field) == "" ||
+			(field == resolver.FieldEventTime && !resolver.HasTimeOfDay(record.Event.Time) &&
+				strings.HasPrefix(t.Values.EventTime, record.Event.Time.ToTime().Format(time.DateOnly)))
+	})
 }
 
 // checkOfferedValues holds the move if it contradicts a value of offer that none of its facts has had.
 func (t *task) checkOfferedValues(offer *custody.Record) {
 	offered := resolver.NewValues(&offer.Event)
-	for _, field := range t.Values.ListDifferences(&offered) {
-		if t.Values.GetField(field) != "" && offered.GetField(field) != "" &&
-			!slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return statesValue(fact, &offered, field) }) {
+	for _, field := range t.listContradictedFields(offer) {
+		if !slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return statesValue(fact, &offered, field) }) {
 			t.holdUntilApplied(CodeDiffers, "the offer %s has %s %.80q, and the row may be an outdated copy of a report of "+
-				"%s; import that company's later reports, or accept the offer", t.formatPosition(offer.Index), field,
-				offered.GetField(field), offer.Origin)
+				"%s; import that company's later reports", t.formatPosition(offer.Index), field, offered.GetField(field),
+				offer.Origin)
+			return
+		}
+	}
+}
+
+// checkAdjacentTransfers holds a message if another company has reported a transfer with its type and no other
+// location, no move lies between the two, and no other row has that entry. Its sender can have replaced the time.
+func (t *task) checkAdjacentTransfers() {
+	for _, record := range t.listPossibleOriginals() {
+		isElsewhere := slices.ContainsFunc(t.listContradictedFields(record), func(field resolver.Field) bool {
+			return field.String() == "location" || field.String() == "facility"
+		})
+		if reporter := t.findReporter(record); reporter != "" && t.owners[record.Index] == nil && !isElsewhere {
+			t.holdUntilApplied(resolver.CodeConflict, "the row may be a copy of the report %s of %s with another time; import "+
+				"that company's later reports, or run %s", t.formatPosition(record.Index), reporter,
+				resolver.FormatCommand(t.Latest, "--discard"))
 			return
 		}
 	}
@@ -125,9 +164,6 @@ func (p *planner) findSiteReporter(target site) string {
 
 // checkSiteReporter holds a message if another company reports its site, and would record the event a second time.
 func (t *task) checkSiteReporter() {
-	if !t.Creator.IsMessage() || t.IsNewMove || isStanding(t.record) || !slices.Contains(t.listCarriers(), t.Company) {
-		return
-	}
 	if reporter := t.findSiteReporter(t.getSite()); reporter != "" {
 		t.holdUntilApplied(CodeMissingMove, "%s has reported this sender's last move at the row's location, and has not "+
 			"recorded this one yet", reporter)
