@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
@@ -56,5 +57,16 @@ func TestForgedRecordWithTheTimeOfItsEntryRedirectsNoAmendment(t *testing.T) {
 		r.importAll(removeMoveTime(formatInterchange(2, "36+G2+1", "030900")))
 		gateOuts := r.listGateOuts()
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Contains(t, gateOuts, "08[]") })
+	})
+}
+
+func TestConvertedRowGetsItsTimeOfDayFromALaterColumn(t *testing.T) {
+	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "a gate-out", func(r *trip) {
+		const text = "container,event_type,event_time,Clock\n#,GTOT,2026-07-02,10:00\n"
+		r.importAll(text)
+		key, fingerprint := r.downgradeRecords(text)
+		clustertest.Commit(r.t, r.port, client.Put("import-alias/"+fingerprint, []byte(key)))
+		r.requireImportWith(r.port, text, &options{Column: []string{"time_of_day=Clock"}}, "COMMITTED")
+		require.Equal(r.t, []string{"10[]"}, r.listGateOuts())
 	})
 }

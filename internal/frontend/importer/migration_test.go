@@ -80,8 +80,8 @@ func TestFilesOfEarlierReleasesWriteNoSharedEntry(t *testing.T) {
 }
 
 // downgradeRecords deletes the container's index, and gives its only move a record of format 2 with just the last
-// report of lastFile. It applies replacements to that record.
-func (r *trip) downgradeRecords(lastFile string, replacements ...string) {
+// report of lastFile. It applies replacements to that record, and returns its key and the last row's fingerprint.
+func (r *trip) downgradeRecords(lastFile string, replacements ...string) (key, fingerprint string) {
 	file, err := importfile.Parse(r.t.Context(),
 		&options{File: []byte(strings.ReplaceAll(lastFile, "#", r.number)), Timezone: "UTC"},
 		func(string) (*importfile.Source, error) { return &importfile.Source{}, nil }, func(int) error { return nil })
@@ -96,6 +96,7 @@ func (r *trip) downgradeRecords(lastFile string, replacements ...string) {
 	require.NoError(r.t, err)
 	clustertest.Commit(r.t, r.port, client.Delete(r.readIndexHead().Key),
 		client.Put(page.Records[0].Key, []byte(strings.NewReplacer(replacements...).Replace(string(value)))))
+	return page.Records[0].Key, file.Rows[len(file.Rows)-1].Fingerprint
 }
 
 func TestRecordWithOnlyItsLatestReport(t *testing.T) {

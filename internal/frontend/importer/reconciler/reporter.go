@@ -3,8 +3,6 @@ package reconciler
 import (
 	"cmp"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
@@ -82,8 +80,7 @@ func (t *task) listContradictedFields(record *custody.Record) []resolver.Field {
 	actual := resolver.NewValues(&record.Event)
 	return slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
 		return t.Values.GetField(field) == "" || actual.GetField(field) == "" ||
-			(field == resolver.FieldEventTime && !resolver.HasTimeOfDay(record.Event.Time) &&
-				strings.HasPrefix(t.Values.EventTime, record.Event.Time.ToTime().Format(time.DateOnly)))
+			(field == resolver.FieldEventTime && resolver.IsDateOf(actual.EventTime, t.Values.EventTime))
 	})
 }
 
@@ -105,7 +102,7 @@ func (t *task) checkOfferedValues(offer *custody.Record) {
 func (t *task) checkAdjacentTransfers() {
 	for _, record := range t.listPossibleOriginals() {
 		isElsewhere := slices.ContainsFunc(t.listContradictedFields(record), func(field resolver.Field) bool {
-			return field.String() == "location" || field.String() == "facility"
+			return field == resolver.FieldLocation || field == resolver.FieldFacility
 		})
 		if reporter := t.findReporter(record); reporter != "" && t.owners[record.Index] == nil && !isElsewhere {
 			t.holdUntilApplied(resolver.CodeConflict, "the row may be a copy of the report %s of %s with another time; import "+

@@ -105,8 +105,8 @@ func (t *task) isBoundOnlyByLegacyRecord(entry *Entry) bool {
 		hasType := slices.ContainsFunc(versions, func(version resolver.Values) bool {
 			return version.EventType == "" || cmp.Or(fact.Values.EventType, version.EventType) == version.EventType
 		})
-		hasTime := versions[0].EventTime == "" || statesTimeOf(fact, versions) ||
-			(hasConvertedTime && (fact.IsAmendment() || fact.Labels.Key != ""))
+		hasTime := versions[0].EventTime == "" || resolver.IsDateOf(versions[0].EventTime, fact.Values.EventTime) ||
+			statesTimeOf(fact, versions) || (hasConvertedTime && (fact.IsAmendment() || fact.Labels.Key != ""))
 		return (hasType && hasTime) || decision.ApplySequence != 0 || decision.SameAs != ""
 	})
 }

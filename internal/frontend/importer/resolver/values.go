@@ -32,8 +32,10 @@ type Field int
 const (
 	FieldEventType    Field = 0
 	FieldEventTime    Field = 1
+	FieldLocation     Field = 2
 	FieldSeals        Field = 4
 	FieldOutsideParty Field = 6
+	FieldFacility     Field = 9
 	FieldCount        Field = 10
 )
 
@@ -156,6 +158,12 @@ func getClockTime(eventTime custody.EventTime) int64 {
 // HasTimeOfDay reports whether eventTime can identify a move. A date alone is read as its midnight.
 func HasTimeOfDay(eventTime custody.EventTime) bool {
 	return getClockTime(eventTime)%dayMilliseconds != 0
+}
+
+// IsDateOf reports whether the event time date has no time of day, and is the date of eventTime, which can be local.
+func IsDateOf(date, eventTime string) bool {
+	day, _, _ := strings.Cut(date, "T")
+	return date != "" && !HasTimeOfDay(ParseTime(date)) && strings.HasPrefix(eventTime, day)
 }
 
 // isTruncation reports whether one of two times in milliseconds is the other, truncated to one of units.
