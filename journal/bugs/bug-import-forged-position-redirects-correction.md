@@ -9,6 +9,7 @@
 **Fix.** Before it corrects or withdraws the entry of a converted fact, that entry must have had the event type and the time of a row that a later import has stored. For an amendment
 or a row with an id, which can have a new time, the record's own time suffices. Otherwise the row is held as `legacy_conflict`. The check is made for each operation, and not in
 the conversion, so it also covers an index that 0.4.0 has converted or rewritten. Discarding the held row confirms nothing.
+Our first version also held a file that was repeated with its `time_of_day` column, so an entry's date alone now suffices (`TestConvertedRowGetsItsTimeOfDayFromALaterColumn`).
 
 **Cost.** Reading an old file again with another `--date-order` needs `--apply` for the moves of 0.3.0 or earlier.
 

@@ -7,10 +7,14 @@ declined itself, accepted an offer with the time that the terminal had corrected
 
 **Cause.** The importer treated a copy that had adopted a transfer like that transfer's own report. But a copy can be older or newer than the terminal's state, and no entry shows which.
 
-**Fix.** An arrival is the receiver's to report, and a departure the giver's. If that company has stated or amended the event, the other party's row sends no correction or reversal,
+**Fix.** An arrival is the receiver's to report, and a departure the giver's. If that company has stated the event, or has proposed the same amendment, the other party's row sends no correction or reversal,
 and is held as `differs`. It accepts an offer only if each value that it replaces is in one of its own earlier messages. A message about the company's own container waits as `missing_move`
 if another company has reported the same sender's last message about that location. `--apply` overrides each hold. In the same histories the carrier now writes nothing
 but acceptances of offers.
+
+**Regressions,** found by an independent model that tested this fix. If an operator accepted the offer of a held load, the row became a second load, because no entry had had its time.
+A message beside another company's unbound transfer of its type is now held as `conflict` (`TestCopyWithATimeThatWasNeverSentIsNoSecondTransfer`). An offer with only a date held the
+load of that date, and any proposal, such as a remark, made its sender the reporter. Both are repaired.
 
 **Considered.** Holding only the values that the ledger shows to be replaced misses a version that the terminal replaced while its row waited.
 
