@@ -161,15 +161,18 @@ func (b *Batch) appendSignedFields(buffer []byte) []byte {
 	return codec.AppendString(b.appendFields(buffer, requestListFlag), b.RequestList)
 }
 
-// ComputeStatement returns what the origin signs in an epoch with config. Its View changes at rule version 3, so that
-// a pending batch can gain its RequestList: the earlier signature is then neither valid nor evidence. It also
-// differs for a participant, whose pending batch loses the attachments that it had before a demotion.
+// ComputeStatement returns what the origin signs in an epoch with config. Its View changes at rule versions 3 and 5, so
+// that a pending batch can gain its RequestList and its Predecessor: the earlier signature is then neither valid nor
+// evidence. It also differs for a participant, whose pending batch loses the attachments that it had before a demotion.
 func (b *Batch) ComputeStatement(config *consortium.Config) consortium.Statement {
 	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: b.Number, Digest: b.ComputeDigest()}
 	if config.HasRuleVersion(consortium.RuleVersion4) && !config.IsVoter(b.Origin) {
 		statement.View = 2
 	} else if config.HasRuleVersion(consortium.RuleVersion3) {
 		statement.View = 1
+	}
+	if config.HasRuleVersion(consortium.RuleVersion5) {
+		statement.View += 2
 	}
 	return statement
 }

@@ -8,19 +8,19 @@ retry committed in a new batch N. When the holder returned, the lost batch N + 1
 **Cause.** Execution took any signed batch with its origin's next number, so the chain could mix two histories of one company. No check can wait for
 every holder, because a reboot looks the same and must succeed with f companies down.
 
-**Fix.** Under rule version 5, a batch holds the first 8 bytes of the anchor of its origin's previous batch, and the shared state has a row with those of each origin's last one.
+**Fix.** Under rule version 5, a batch holds the first 8 bytes of the anchor of its origin's previous batch if that is still in the outbox, and the shared state has a row with those of each origin's last one.
 Each start opens a random lineage, so the anchors of two histories differ. A batch with another predecessor is *discarded*: it takes its number, and leaves only its origin and number in the slot header.
 The chain thus runs a prefix of one history. The company finds a batch that its log lacks and stops, as before, and its restore runs each pending request once.
 
-The field protects only its origin, so it is optional. That made three hard cases simple:
-
-- A batch that is pending at the upgrade keeps its bytes and its signature. It needs no new view in the statement.
-- A restored company clears the predecessors in its outbox at each batch of a lost generation, and can then renumber as before.
-- A company that joins or is rewound names none in its first batch.
+The field protects only its origin, so it is optional. A restored company clears the predecessors in its outbox at each batch of a lost generation, and can then renumber as before.
 
 **Second case.** An independent model that tested this fix let the lost batch win its number. The company renumbered its displaced batch, without a predecessor and with the retry, and its agent
 signed that in the 50 ms before the node stopped. The outbox had assumed that a company with an unknown batch has no usable key, which holds only after a restore. The agent now drops
 a key at its first unknown batch, under every rule version (`agent.TestAgentStopsSigningWithAKeyThatHasAnUnknownBatch`, `replica.TestAgentLearnsOfAnUnknownBatchBeforeTheBatchThatItDisplaces`).
+
+**Third case.** At first, batches that were pending at the upgrade kept their bytes, and the metadata of apply rules 6 held the last anchor. The same model reverted a company to before the upgrade,
+so that it formed its new batches under version 4, and a retry ran twice. The outbox now gains its predecessors when version 5 starts, and a new view in the statement keeps that from being an equivocation
+(`replica.TestBatchesThatArePendingAtTheUpgradeToRuleVersion5GainTheirPredecessors`). The stored anchor was needless, because a predecessor that has left the outbox is in the chain.
 
 **Rejected.**
 
@@ -32,9 +32,9 @@ a key at its first unknown batch, under every rule version (`agent.TestAgentStop
 | Keep one batch in flight after a restart. | The lost batches' numbers stay free however long that lasts. |
 | Put the link in the request list or the anchor. | A list of one request can be full, and a shorter hash would weaken private receipts. |
 
-**Cost.** 8 bytes in each batch and its header, and one row that is read and written for each batch. An audit cannot check a discarded batch, as it cannot a skipped one.
+**Cost.** 8 bytes in such a batch and its header, and one row that is read and written for each batch. An audit cannot check a discarded batch, as it cannot a skipped one.
 The [relays' reports](bug-rolled-back-participant-runs-request-twice.md) stay, because rule version 4 has nothing else.
 
-**Still open** under rule versions 1 to 4, and in a company that has not started apply rules 6, whose metadata has no room for the last anchor.
+**Still open** under rule versions 1 to 4.
 
 **Test.** `e2e.TestRetryAfterARollbackRunsOnceIfOnlyAnUnreachableCompanyHoldsItsBatch`, and `replica.TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories`, in which 6 of 8 mixes fail without the check.

@@ -63,6 +63,7 @@ func (r *Replica) applyCertificate(certificate ledger.Certificate) error {
 		return err
 	}
 	r.addMissingRequestLists(previous)
+	r.addMissingPredecessors(previous)
 	r.emit(agentlog.EpochStarted{Snapshot: r.takeSnapshot()})
 	return nil
 }

@@ -18,8 +18,8 @@ import (
 // every node can open a copy with it. Version 4 likewise appends the deferredRequests and the withheldSenders from
 // ruleVersion4 on, and version 5 the lineageState, the Restore and the restoredWrites from ruleVersion5 on.
 // Version 6 appends the Skip, and is used only after one. Version 7 is used from ruleVersion6 on. It puts a bool before
-// the Skip, which is optional, and appends the count of the refusal rows, the refusals in the outbox, the
-// requestJournal and the outbox's last anchor.
+// the Skip, which is optional, and appends the count of the refusal rows, the refusals in the outbox and the
+// requestJournal.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
@@ -143,7 +143,7 @@ func (r *Replica) encodeMetadata() []byte {
 	if r.rules.Version >= ruleVersion6 {
 		buffer[0] = metadataVersion7
 		buffer = r.outbox.appendRefusals(codec.AppendUint(buffer, r.refusalRowCount))
-		buffer = append(appendRequestJournal(buffer, &r.requests.journal), r.outbox.lastAnchor[:]...)
+		buffer = appendRequestJournal(buffer, &r.requests.journal)
 	}
 	return buffer
 }
@@ -181,7 +181,6 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 		stored.refusalRowCount = reader.ReadUint()
 		stored.outbox.readRefusals(reader)
 		stored.requests.journal = readRequestJournal(reader)
-		reader.ReadInto(stored.outbox.lastAnchor[:])
 	}
 	err := reader.Finish()
 	if err != nil {

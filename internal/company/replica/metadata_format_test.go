@@ -9,7 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 )
 
-// The fixture has three final refusals in rows, two more in the outbox, a started journal and a last anchor.
+// The fixture has three final refusals in rows, two more in the outbox, and a started journal.
 func TestMetadataKeepsVersion7(t *testing.T) {
 	h := newDeferringHarness(t, consortium.RuleVersion4)
 	data, err := os.ReadFile("testdata/metadata-version7")

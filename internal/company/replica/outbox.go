@@ -16,8 +16,6 @@ type outbox struct {
 	// lastNumber is the highest batch number that the company has used.
 	lastNumber uint64
 	batches    []outboxBatch
-	// lastAnchor is that of batch lastNumber. It is zero if it is unknown, and before ruleVersion6.
-	lastAnchor ledger.AnchorPrefix
 	// linked holds the linked writes of the requests in batches, by RequestKey.
 	linked       map[string]linkedWrites
 	markedLinked []linkedRequest
@@ -106,15 +104,13 @@ func (r *Replica) addToOutbox(batch outboxBatch) {
 	r.appendToOutbox(batch)
 }
 
-// appendToOutbox gives batch, which has its anchor, the next number and its predecessor.
+// appendToOutbox gives batch, which has its anchor, the next number. It names its predecessor unless the shared chain
+// has that batch already.
 func (r *Replica) appendToOutbox(batch outboxBatch) {
 	r.outbox.lastNumber++
 	batch.Number, batch.Predecessor = r.outbox.lastNumber, ledger.AnchorPrefix{}
-	if r.keyring.Config.HasRuleVersion(consortium.RuleVersion5) {
-		batch.Predecessor = r.outbox.lastAnchor
-	}
-	if r.rules.Version >= ruleVersion6 {
-		r.outbox.lastAnchor = batch.GetAnchorPrefix()
+	if count := len(r.outbox.batches); count > 0 && r.usesPredecessors() {
+		batch.Predecessor = r.outbox.batches[count-1].GetAnchorPrefix()
 	}
 	r.outbox.batches = append(r.outbox.batches, batch)
 	r.outbox.byteCount += len(batch.Body)
@@ -148,10 +144,25 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 	return outboxBatch{}, false
 }
 
+// usesPredecessors needs no activation record, because a node without them stops at the start of
+// consortium.RuleVersion5.
+func (r *Replica) usesPredecessors() bool {
+	return r.keyring.Config.HasRuleVersion(consortium.RuleVersion5)
+}
+
+// addMissingPredecessors is addMissingRequestLists for the first epoch of consortium.RuleVersion5.
+func (r *Replica) addMissingPredecessors(previous *consortium.Config) {
+	if !r.usesPredecessors() || previous.HasRuleVersion(consortium.RuleVersion5) {
+		return
+	}
+	for index := 1; index < len(r.outbox.batches); index++ {
+		r.outbox.batches[index].Predecessor = r.outbox.batches[index-1].GetAnchorPrefix()
+	}
+}
+
 // clearPredecessors lets the batches follow those of a lost generation, in any order. From the first such batch on,
 // the agent signs nothing with that generation's key, also if it has that key after a rollback.
 func (o *outbox) clearPredecessors() {
-	o.lastAnchor = ledger.AnchorPrefix{}
 	for index := range o.batches {
 		o.batches[index].Predecessor = ledger.AnchorPrefix{}
 	}

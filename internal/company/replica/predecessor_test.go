@@ -15,7 +15,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
-	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -97,34 +96,31 @@ func TestAgentLearnsOfAnUnknownBatchBeforeTheBatchThatItDisplaces(t *testing.T) 
 	require.Equal(t, []ed25519.PublicKey{h.consortium.Config.Members[0].SigningKey}, h.applyBarrier().UnknownBatchKeys)
 }
 
-func TestBatchNamesItsPredecessorOnlyUnderRuleVersion5AndApplyRules6(t *testing.T) {
+func TestBatchNamesItsPendingPredecessorOnlyUnderRuleVersion5(t *testing.T) {
 	for _, ruleVersion := range []int{consortium.RuleVersion4, consortium.RuleVersion5} {
-		for _, applyVersion := range []int{5, 6} {
-			h := newHarnessWithVersion(t, ruleVersion)
-			h.applyBarrier()
-			h.apply(replica.EncodeActivationRecord(replica.Rules{Version: applyVersion}))
-			first, second := h.createBatch(h.makeSharedRequest("first")), h.createBatch(h.makeSharedRequest("second"))
-			require.False(t, first.HasPredecessor())
-			require.Equal(t, ruleVersion == consortium.RuleVersion5 && applyVersion == 6, second.HasPredecessor())
-		}
+		h := newHarnessWithVersion(t, ruleVersion)
+		h.applyBarrier()
+		first, second := h.createBatch(h.makeSharedRequest("first")), h.createBatch(h.makeSharedRequest("second"))
+		require.False(t, first.HasPredecessor())
+		require.Equal(t, ruleVersion == consortium.RuleVersion5, second.HasPredecessor())
 	}
 }
 
-func TestBatchThatWasPendingAtTheUpgradeToRuleVersion5IsFollowed(t *testing.T) {
-	for _, isOrderedBeforeUpgrade := range []bool{false, true} {
+// A company that is rolled back to before the upgrade forms such batches until it has caught up.
+func TestBatchesThatArePendingAtTheUpgradeToRuleVersion5GainTheirPredecessors(t *testing.T) {
+	for _, followsLostBatch := range []bool{false, true} {
 		h := newHarnessWithVersion(t, consortium.RuleVersion4)
 		h.applyBarrier()
-		h.activateLatestRules()
-		pending := []ledger.Batch{h.createBatch(h.makeSharedRequest("first"))}
-		change, slot := governance.Change{RuleVersion: consortium.RuleVersion5}, uint64(3)
-		if isOrderedBeforeUpgrade {
-			h.weave(1, pending[0], makeBatch("company1", 1), makeBatch("company2", 1), makeBatch("company3", 1))
-			pending, slot = nil, 4
+		h.createBatch(h.makeSharedRequest("first"))
+		earlier := h.createBatch(h.makeSharedRequest("second"))
+		h.apply(h.enactChange(governance.Change{RuleVersion: consortium.RuleVersion5})...)
+		snapshot := h.applyBarrier().Snapshot
+		require.NotEqual(t, earlier.ComputeStatement(h.consortium.Config).View,
+			snapshot.Outbox[1].ComputeStatement(snapshot.Config).View, "the new bytes are no equivocation")
+		if followsLostBatch {
+			snapshot.Outbox[0].Anchor[0]++
 		}
-		h.apply(h.enactChange(change)...)
-		require.Equal(t, pending, h.applyBarrier().Outbox, "other bytes would be an equivocation")
-		next := h.createBatch(h.makeSharedRequest("second"))
-		require.True(t, next.HasPredecessor())
-		require.Len(t, h.weave(slot, append(pending, next)...).Requests, len(pending)+1)
+		taken := findEvent[agentlog.SlotApplied](t, h.weave(3, snapshot.Outbox...)).Batches
+		require.Equal(t, followsLostBatch, taken[1].IsDiscarded())
 	}
 }

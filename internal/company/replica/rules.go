@@ -26,8 +26,7 @@ const (
 	// backup's pending linked write. Like ruleVersion2, it is activated by the first log entry of its format.
 	ruleVersion5 = 5
 	// ruleVersion6 keeps final refusals for good, gives that of a deferred request a shared entry, and adds the
-	// requestJournal and the predecessors of batches. It has the log entry format of ruleVersion5, so an activation record
-	// activates it.
+	// requestJournal. It has the log entry format of ruleVersion5, so an activation record activates it.
 	ruleVersion6 = 6
 	// LatestRuleVersion is the newest version that this executable supports.
 	LatestRuleVersion = ruleVersion6

@@ -78,6 +78,7 @@ func (r *Replica) applySkipRecord(data []byte) error {
 		return err
 	}
 	r.addMissingRequestLists(previous)
+	r.addMissingPredecessors(previous)
 	return r.passConfigToExecutor()
 }
 
