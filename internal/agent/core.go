@@ -159,8 +159,6 @@ type Core struct {
 	rollbackCheck *rollbackCheck
 	// missingKey is nil unless the company lacks the key with which it would sign in epoch.
 	missingKey *missingKey
-	// unknownBatchKeys is that of the snapshot of epoch.
-	unknownBatchKeys []ed25519.PublicKey
 	// timeFloor outlasts views and epochs. See time_floor.go.
 	timeFloor int64
 }
@@ -221,9 +219,7 @@ func (c *Core) HandleEvent(now time.Duration, event agentlog.Event) {
 	case agentlog.SlotsSkipped:
 		c.restart("the company has skipped to a snapshot")
 	case agentlog.UnknownBatchFound:
-		if c.missingKey == nil {
-			c.restart("the shared chain has a batch of the company that its log lacks")
-		}
+		c.epoch.stopSigningBatches(event.SigningKey)
 	case agentlog.EpochStarted:
 		c.startEpoch(event.Snapshot)
 	}
@@ -251,7 +247,6 @@ func (c *Core) restart(reason string) {
 }
 
 func (c *Core) startEpoch(snapshot agentlog.Snapshot) {
-	c.unknownBatchKeys = snapshot.UnknownBatchKeys
 	started, err := newEpoch(c, snapshot)
 	if err != nil {
 		c.reportFailure(fmt.Errorf("start epoch %d: %w", snapshot.Config.Epoch, err))

@@ -86,6 +86,9 @@ func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
 		e.certifier.signCheckpoint(checkpoint)
 	}
 	e.attachments, e.participant = newAttachmentQueue(e, snapshot), newParticipant(e, snapshot)
+	for _, key := range snapshot.UnknownBatchKeys {
+		e.stopSigningBatches(key)
+	}
 	core.options.Logger.Info("agent started",
 		"epoch", config.Epoch, "view", e.view.View, "slot", snapshot.Applied.Slot, "voting", e.signer != nil)
 	return e, nil

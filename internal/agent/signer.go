@@ -2,7 +2,6 @@ package agent
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -14,15 +13,23 @@ const keyCheckInterval = time.Second
 // findSigner returns nil unless the company may use the signing key of member, which is in config.
 func (c *Core) findSigner(config *consortium.Config, member *consortium.Member) *consortium.Signer {
 	c.missingKey = nil
-	hasUnknownBatch := slices.ContainsFunc(c.unknownBatchKeys,
-		func(key ed25519.PublicKey) bool { return key.Equal(member.SigningKey) })
 	for _, key := range c.options.GetKeys(config) {
-		if member.SigningKey.Equal(key.Public()) && !hasUnknownBatch {
+		if member.SigningKey.Equal(key.Public()) {
 			return consortium.NewSigner(c.options.ID, key)
 		}
 	}
 	c.missingKey = &missingKey{config: config, member: member, checkAt: c.now + keyCheckInterval}
 	return nil
+}
+
+// stopSigningBatches takes a key that has signed a batch which the company's log lacks. If that is the present key, the
+// company was rolled back, and its node is about to stop. Its outbox can then repeat that batch's requests.
+func (e *epoch) stopSigningBatches(key ed25519.PublicKey) {
+	if self := e.group.self; self >= 0 && key.Equal(e.config.Members[self].SigningKey) {
+		e.batches.signer = nil
+	} else if p := e.participant; p != nil && key.Equal(p.row.SigningKey) {
+		p.sender.signer = nil
+	}
 }
 
 // missingKey holds the arguments of a call of findSigner that has found none.

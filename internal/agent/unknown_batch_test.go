@@ -13,7 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 )
 
-func TestAgentStopsSigningWithAKeyThatHasAnUnknownBatch(t *testing.T) {
+func TestAgentStopsSigningBatchesWithAKeyThatHasAnUnknownBatch(t *testing.T) {
 	genesis := consortiumtest.NewWithVersion(consortium.RuleVersion5, "pbft", 4, 1)
 	rows := consortiumtest.NewParticipants(genesis.Config, 1)
 	for _, company := range []string{"company0", "participant1"} {
@@ -24,7 +24,7 @@ func TestAgentStopsSigningWithAKeyThatHasAnUnknownBatch(t *testing.T) {
 		})
 		canSign := func() bool {
 			e := core.epoch
-			return e != nil && (e.signer != nil || e.participant != nil && e.participant.sender.signer != nil)
+			return e.batches.signer != nil || e.participant != nil && e.participant.sender.signer != nil
 		}
 		applyBarrier := func(unknownBatchKey ed25519.PublicKey) {
 			core.HandleEvent(0, agentlog.BarrierApplied{Snapshot: agentlog.Snapshot{
@@ -35,9 +35,11 @@ func TestAgentStopsSigningWithAKeyThatHasAnUnknownBatch(t *testing.T) {
 		}
 		retired, _ := consortiumtest.NewMember("retired")
 		applyBarrier(retired.SigningKey)
+		core.HandleEvent(0, agentlog.UnknownBatchFound{SigningKey: retired.SigningKey})
 		require.True(t, canSign(), "%s is restored and has a new key", company)
-		core.HandleEvent(0, agentlog.UnknownBatchFound{})
+		core.HandleEvent(0, agentlog.UnknownBatchFound{SigningKey: member.SigningKey})
 		require.False(t, canSign(), company)
+		core.restart("the leader has changed")
 		applyBarrier(member.SigningKey)
 		require.False(t, canSign(), company)
 	}

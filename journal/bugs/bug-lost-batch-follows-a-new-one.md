@@ -15,8 +15,8 @@ The chain thus runs a prefix of one history. The company finds a batch that its 
 The field protects only its origin, so it is optional. A restored company clears the predecessors in its outbox at each batch of a lost generation, and can then renumber as before.
 
 **Second case.** An independent model that tested this fix let the lost batch win its number. The company renumbered its displaced batch, without a predecessor and with the retry, and its agent
-signed that in the 50 ms before the node stopped. The outbox had assumed that a company with an unknown batch has no usable key, which holds only after a restore. The agent now drops
-a key at its first unknown batch, under every rule version (`agent.TestAgentStopsSigningWithAKeyThatHasAnUnknownBatch`, `replica.TestAgentLearnsOfAnUnknownBatchBeforeTheBatchThatItDisplaces`).
+signed that in the 50 ms before the node stopped. The outbox had assumed that a company with an unknown batch has no usable key, which holds only after a restore. The agent now signs
+no batch with a key after its first unknown one, under every rule version (`agent.TestAgentStopsSigningBatchesWithAKeyThatHasAnUnknownBatch`, `replica.TestAgentLearnsOfAnUnknownBatchBeforeTheBatchThatItDisplaces`).
 
 **Third case.** At first, batches that were pending at the upgrade kept their bytes, and the metadata of apply rules 6 held the last anchor. The same model reverted a company to before the upgrade,
 so that it formed its new batches under version 4, and a retry ran twice. The outbox now gains its predecessors when version 5 starts, and a new view in the statement keeps that from being an equivocation

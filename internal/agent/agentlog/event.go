@@ -33,7 +33,7 @@ type Snapshot struct {
 	Outbox []ledger.Batch
 	// HasUnmarkedBatch reports that one of the company's applied batches has no marker yet.
 	HasUnmarkedBatch bool
-	// UnknownBatchKeys have signed a batch in the shared chain that the company's log lacks. The agent uses none of them.
+	// UnknownBatchKeys have signed a batch in the shared chain that the company's log lacks. They sign no other one.
 	UnknownBatchKeys []ed25519.PublicKey
 	// Participants holds the rows after the last applied slot.
 	Participants *consortium.Participants
@@ -83,8 +83,7 @@ type EpochStarted struct{ Snapshot }
 type SlotsSkipped struct{}
 
 // UnknownBatchFound reports an addition to Snapshot.UnknownBatchKeys, before the outbox is rearranged for that batch.
-// An agent that can sign starts again from a new barrier.
-type UnknownBatchFound struct{}
+type UnknownBatchFound struct{ SigningKey ed25519.PublicKey }
 
 func (UnknownBatchFound) isEvent() {}
 func (SlotsSkipped) isEvent()      {}

@@ -161,7 +161,7 @@ func (r *Replica) addMissingPredecessors(previous *consortium.Config) {
 }
 
 // clearPredecessors lets the batches follow those of a lost generation, in any order. From the first such batch on,
-// the agent signs nothing with that generation's key, also if it has that key after a rollback.
+// the agent signs none with that generation's key, also if it has that key after a rollback.
 func (o *outbox) clearPredecessors() {
 	for index := range o.batches {
 		o.batches[index].Predecessor = ledger.AnchorPrefix{}

@@ -88,12 +88,12 @@ func TestAgentLearnsOfAnUnknownBatchBeforeTheBatchThatItDisplaces(t *testing.T) 
 	require.Empty(t, h.applyBarrier().UnknownBatchKeys)
 	h.createBatch(h.makeSharedRequest("retried"))
 	events := h.weave(1, makeBatch("company0", 1)).Agent
-	foundIndex := slices.Index(events, agentlog.Event(agentlog.UnknownBatchFound{}))
-	require.NotEqual(t, -1, foundIndex)
-	require.IsType(t, agentlog.BatchCreated{}, events[foundIndex+1])
+	key := h.consortium.Config.Members[0].SigningKey
+	require.Equal(t, agentlog.UnknownBatchFound{SigningKey: key}, events[len(events)-2])
+	require.IsType(t, agentlog.BatchCreated{}, events[len(events)-1])
 	h.flush()
 	require.NoError(t, h.crash())
-	require.Equal(t, []ed25519.PublicKey{h.consortium.Config.Members[0].SigningKey}, h.applyBarrier().UnknownBatchKeys)
+	require.Equal(t, []ed25519.PublicKey{key}, h.applyBarrier().UnknownBatchKeys)
 }
 
 func TestBatchNamesItsPendingPredecessorOnlyUnderRuleVersion5(t *testing.T) {

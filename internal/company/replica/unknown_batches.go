@@ -21,7 +21,7 @@ func (r *Replica) recordUnknownBatch(number uint64) {
 	hasKey := func(known UnknownBatch) bool { return known.SigningKey.Equal(member.SigningKey) }
 	if member != nil && !slices.ContainsFunc(r.unknownBatches, hasKey) {
 		r.unknownBatches = append(r.unknownBatches, UnknownBatch{number, member.SigningKey})
-		r.emit(agentlog.UnknownBatchFound{})
+		r.emit(agentlog.UnknownBatchFound{SigningKey: member.SigningKey})
 	}
 }
 
