@@ -39,7 +39,7 @@ type outlineRow struct {
 func (o *Outline) GetRowCount() int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return len(o.rows) + 2*len(o.effects)
+	return len(o.rows) + 3*len(o.effects)
 }
 
 // readOutlineRows returns the rows, oldest first, from startIndex back until continues returns false, with the index

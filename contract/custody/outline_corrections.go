@@ -7,8 +7,7 @@ import (
 	"sort"
 )
 
-// This file leaves out the corrections that later ones have replaced, for the events that one company corrects alone: a
-// movement, a remark and a registration.
+// This file leaves out the corrections that later ones have replaced.
 
 // maxUnfilteredCorrectionCount corrections of one event are read without a filter.
 const maxUnfilteredCorrectionCount = 4
@@ -24,6 +23,11 @@ type correctionEffect struct {
 	fields      uint16
 	access      Access
 	disclosedBy uint64
+	// sourceIndex is the entry with the values, which for a confirmation is its proposal. eventTime is among those.
+	sourceIndex uint64
+	eventTime   int64
+	// isVoid marks a confirmation with StateVoid.
+	isVoid bool
 	// lastIndex ended the container's history when access was determined. A later entry may disclose the correction.
 	lastIndex uint64
 }
@@ -57,13 +61,22 @@ func (r *HistoryReader) readCorrectionEffect(number string, index uint64) (corre
 	}
 	opener := HistoryReader{ReadEntry: r.ReadEntry, Open: r.outlineAccess.open}
 	entry, err := opener.GetEntry(number, index)
+	isVoid := false
+	if confirmer := entry.Origin; err == nil && entry.Operation.Kind == KindConfirmCorrection {
+		var transfer HistoryEntry
+		if transfer, err = readHistoryEntry(r.ReadEntry, number, entry.Output.Reference); err == nil {
+			entry, err = opener.GetEntry(number, entry.Operation.Reference)
+		}
+		isVoid = !transfer.isTransferOf(confirmer, entry.Origin)
+	}
 	if err != nil {
 		return effect, err
 	}
 	operation := &entry.Operation
 	effect = correctionEffect{
-		uint16(operation.Event.getDetailFields() | operation.ClearedFields), entry.Access, entry.DisclosedBy,
-		r.outlineAccess.lastIndex,
+		fields: uint16(operation.Event.getDetailFields() | operation.ClearedFields), access: entry.Access,
+		disclosedBy: entry.DisclosedBy, sourceIndex: entry.Index, eventTime: operation.Event.Time.UnixMilli,
+		isVoid: isVoid, lastIndex: r.outlineAccess.lastIndex,
 	}
 	if operation.HasOutsideParty() {
 		effect.fields |= uint16(FieldOutsideParty)
@@ -134,7 +147,7 @@ func (r *HistoryReader) selectCorrections(number string, corrections []*outlineR
 		}
 		if effect.fields&^later.fields != 0 || effect.access > later.access || effect.disclosedBy > later.disclosedBy {
 			if isSelected[row.index] = true; !effect.access.IsReadable() {
-				r.outlineAccess.unreadable[row.index] = effect.access
+				r.outlineAccess.unreadable[effect.sourceIndex] = effect.access
 			}
 			later.fields, later.access = later.fields|effect.fields, max(later.access, effect.access)
 			later.disclosedBy = max(later.disclosedBy, effect.disclosedBy)

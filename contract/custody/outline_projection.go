@@ -10,14 +10,14 @@ import (
 // This file selects the entries that decide a query from an Outline. Project alone interprets them.
 
 // projectSelection projects the entries in isSelected and the holder changes in rows, with the entries in rows that
-// amend one of those. It also returns all corrections of each registration, movement and remark, of which it can leave
-// some out.
+// amend one of those. It also returns all corrections of each event of whose corrections it can leave some out.
 func (r *HistoryReader) projectSelection(
 	number string, rows []outlineRow, isSelected map[uint64]bool,
 ) (_ *Projection, corrections map[uint64][]*outlineRow, _ error) {
 	corrections = map[uint64][]*outlineRow{}
 	var boundaries []uint64
 	isRegistration := map[uint64]bool{}
+	confirmations := confirmationRuns{byTransfer: map[uint64][][]*outlineRow{}}
 	for position := range rows {
 		row := &rows[position]
 		if row.action.IsHolderChange() || row.kind == KindConfirmCorrection {
@@ -25,6 +25,9 @@ func (r *HistoryReader) projectSelection(
 		}
 		earlier, isFiltered := corrections[row.reference]
 		switch {
+		case confirmations.addRow(row):
+		case row.action == ActionCorrectionProposed || row.action == ActionCorrectionDeclined:
+			// These change no event. A selected confirmation or reversal adds its own proposal.
 		case row.action == ActionRegistered:
 			isSelected[row.index], isRegistration[row.index], corrections[row.index] = true, true, nil
 		case row.action == ActionMoved || row.action == ActionRemarked:
@@ -47,6 +50,15 @@ func (r *HistoryReader) projectSelection(
 		}
 		if err != nil {
 			return nil, nil, err
+		}
+	}
+	for index, runs := range confirmations.byTransfer {
+		isFiltered, err := r.selectConfirmations(number, index, runs, isSelected)
+		if err != nil {
+			return nil, nil, err
+		}
+		if isFiltered {
+			corrections[index] = slices.Concat(runs...)
 		}
 	}
 	projection, err := r.projectIndexes(number, isSelected, rows[len(rows)-1].index)

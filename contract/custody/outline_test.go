@@ -167,8 +167,89 @@ func TestFeedReadsFewEntriesForEachConfirmedCorrectionOfATransfer(t *testing.T) 
 		proposalIndex, _ := s.commit(port, Operation{Kind: KindCorrect, Event: Event{Remark: "dent"}})
 		indexes[position], _ = s.commit(carrier, Operation{Kind: KindConfirmCorrection, Reference: proposalIndex})
 	}
-	readCount := s.countFeedReads(t, indexes)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, readCount, 15*len(indexes)) })
+	require.Less(t, s.countFeedReads(t, indexes), 15*len(indexes))
+}
+
+// countReadsOfNewTimes returns the reads for each of many confirmed times, which go to transferCount transfers in turn.
+func countReadsOfNewTimes(t *testing.T, transferCount int) int {
+	s, indexes := newScenario(t), make([]uint64, 200)
+	first, _ := s.commit(carrier, newHandoff(port, s.newDatedEvent(2)))
+	second, _ := s.commit(port, newHandoff(carrier, s.newDatedEvent(1)))
+	for position := range indexes {
+		s.Time += time.Minute.Milliseconds()
+		event := Event{Time: s.getTimeBefore(time.Duration(position%3*position+4) * time.Hour)}
+		proposalIndex, _ := s.commit(port, s.newCorrection([]uint64{second, first}[position%transferCount], event))
+		indexes[position], _ = s.commit(carrier, Operation{Kind: KindConfirmCorrection, Reference: proposalIndex})
+	}
+	return s.countFeedReads(t, indexes) / len(indexes)
+}
+
+func TestFeedReadsFewEntriesForEachNewTimeOfATransfer(t *testing.T) {
+	require.Less(t, countReadsOfNewTimes(t, 1), 60)
+}
+
+func TestFeedReadsFewEntriesForEachNewTimeOfTwoTransfersInTurn(t *testing.T) {
+	readCount := countReadsOfNewTimes(t, 2)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, readCount, 60) })
+}
+
+func TestOutlinedReadsAgreeForATimeThatIsCorrectedToItsCommitTime(t *testing.T) {
+	s := newScenario(t)
+	registrationIndex, commitTime := s.getContainer().HolderIndex, s.getTimeBefore(0)
+	transferIndex, _ := s.commit(carrier, newHandoff(port, s.newDatedEvent(1)))
+	s.Time += time.Hour.Milliseconds()
+	s.commit(carrier, s.newCorrection(registrationIndex, Event{Time: s.getTimeBefore(time.Minute)}))
+	for _, eventTime := range []EventTime{s.getTimeBefore(30 * time.Minute), commitTime} {
+		s.agreeOn(port, carrier, s.newCorrection(transferIndex, Event{Time: eventTime}))
+	}
+	s.requireOutlinedReads(t, rand.New(rand.NewPCG(0, 0)), 0)
+}
+
+// Few distinct times, some in the future, make the custodies limit one another and the corrections repeat each other.
+func TestOutlinedReadsAgreeForOftenCorrectedTransfers(t *testing.T) {
+	forEachRuleVersion(t, func(t *testing.T, first scenario) {
+		for seed := range uint64(12) {
+			s, random := newScenarioWithVersion(t, first.Config.Version), rand.New(rand.NewPCG(seed, 4))
+			startTime := s.Time
+			drawEvent := func() (event Event) {
+				if random.IntN(4) == 0 {
+					event.Type, event.Voyage = []string{"", "GTIN", "GTOT"}[random.IntN(3)], fmt.Sprint("V", random.IntN(100))
+				}
+				if event.Voyage == "" || random.IntN(2) == 0 {
+					offset := time.Duration(random.IntN(3+int(seed%8))-2) * 20 * time.Second
+					event.Time = s.getTimeBefore(time.Duration(s.Time-startTime)*time.Millisecond + offset)
+				}
+				return event
+			}
+			var transferIndexes []uint64
+			for range 6 {
+				if holder, receiver := s.getContainer().Holder, companies[random.IntN(len(companies))]; random.IntN(4) > 0 {
+					s.execute(holder, newHandoff(receiver, drawEvent()))
+					s.execute(receiver, Operation{Kind: KindAccept, Event: drawEvent()})
+					transferIndexes = append(transferIndexes, s.getContainer().HolderIndex)
+				} else {
+					s.executeDatedStep(random)
+				}
+				if len(transferIndexes) == 0 {
+					continue
+				}
+				transfer := s.readProjection().FindRecord(transferIndexes[random.IntN(len(transferIndexes))])
+				giver, receiver := transfer.GetParties()
+				for range random.IntN(14) {
+					s.Time += int64(random.IntN(2)) * 1500
+					correction := s.newCorrection(transfer.Index, drawEvent())
+					if correction.Company = receiver; random.IntN(30) == 0 {
+						correction.Company = companies[random.IntN(len(companies))] // It is void under rule version 1.
+					}
+					if giver != "" {
+						index, _ := s.execute(giver, correction)
+						s.execute(correction.Company, Operation{Kind: KindConfirmCorrection, Reference: index})
+					}
+				}
+			}
+			s.requireOutlinedReads(t, random, seed)
+		}
+	})
 }
 
 // The transfers are dated before the registration and each other, so that their custodies limit one another.
@@ -241,33 +322,50 @@ func TestOutlinedReadsAgreeForOftenCorrectedEvents(t *testing.T) {
 		for range 60 {
 			s.executeRandomCorrection(random, indexes[random.IntN(2)])
 		}
-		records, holderIndex := s.readProjection().Records, s.getContainer().HolderIndex
-		require.Greater(t, len(records), 25)
-		whole, outlined := s.newHistoryReader(), s.newHistoryReader()
-		outline := &Outline{}
-		// In each round, a disclosure has opened more entries.
-		for round := range uint64(3) {
-			whole.Open = func(entry *HistoryEntry) error {
-				entryRandom := rand.New(rand.NewPCG(seed, entry.Index))
-				if entryRandom.Uint64N(30) < 2-round {
-					entry.Access = AccessConfidential + Access(entryRandom.IntN(3))
-					return nil
-				}
-				entry.Access, entry.DisclosedBy = AccessDecrypted, entryRandom.Uint64N(1000)
-				return entry.Operation.Open(Sender{}, new(entry.Operation.Envelope.DeriveEntryKey(Sender{}, &GroupKey{})))
+		s.requireOutlinedAccess(t, random, seed)
+	}
+}
+
+func TestOutlinedReadsAgreeForEncryptedCorrectionsOfATransfer(t *testing.T) {
+	for seed := range uint64(12) {
+		s, random := newScenario(t), rand.New(rand.NewPCG(seed, 5))
+		transferIndex, _ := s.commit(carrier, newHandoff(port, s.newDatedEvent(1)))
+		for range 40 {
+			s.executeRandomCorrection(random, transferIndex)
+			s.execute(port, Operation{Kind: KindConfirmCorrection, Reference: s.getContainer().LastIndex})
+		}
+		s.requireOutlinedAccess(t, random, seed)
+	}
+}
+
+// requireOutlinedAccess compares the outlined reads with the plain ones, while some entries cannot be decrypted.
+func (s scenario) requireOutlinedAccess(t *testing.T, random *rand.Rand, seed uint64) {
+	records, holderIndex := s.readProjection().Records, s.getContainer().HolderIndex
+	require.Greater(t, len(records), 25)
+	whole, outlined := s.newHistoryReader(), s.newHistoryReader()
+	outline := &Outline{}
+	// In each round, a disclosure has opened more entries.
+	for round := range uint64(3) {
+		whole.Open = func(entry *HistoryEntry) error {
+			entryRandom := rand.New(rand.NewPCG(seed, entry.Index))
+			if entryRandom.Uint64N(30) < 2-round {
+				entry.Access = AccessConfidential + Access(entryRandom.IntN(3))
+				return nil
 			}
-			outlined.Open = whole.Open
-			outlined.SetOutline(outline, round)
-			for _, position := range random.Perm(len(records)) {
-				entry := &records[position].HistoryEntry
-				expected, err := whole.ReadSummary(number, entry.Index)
-				require.NoError(t, err)
-				summary, err := outlined.ReadSummary(number, entry.Index)
-				require.NoError(t, err)
-				require.Equal(t, expected, summary, "seed %d, entry %d", seed, entry.Index)
-				require.Equal(t, describeChanges(t, whole, entry, holderIndex),
-					describeChanges(t, outlined, entry, holderIndex), "seed %d, entry %d", seed, entry.Index)
-			}
+			entry.Access, entry.DisclosedBy = AccessDecrypted, entryRandom.Uint64N(1000)
+			return entry.Operation.Open(Sender{}, new(entry.Operation.Envelope.DeriveEntryKey(Sender{}, &GroupKey{})))
+		}
+		outlined.Open = whole.Open
+		outlined.SetOutline(outline, round)
+		for _, position := range random.Perm(len(records)) {
+			entry := &records[position].HistoryEntry
+			expected, err := whole.ReadSummary(number, entry.Index)
+			require.NoError(t, err)
+			summary, err := outlined.ReadSummary(number, entry.Index)
+			require.NoError(t, err)
+			require.Equal(t, expected, summary, "seed %d, entry %d", seed, entry.Index)
+			require.Equal(t, describeChanges(t, whole, entry, holderIndex),
+				describeChanges(t, outlined, entry, holderIndex), "seed %d, entry %d", seed, entry.Index)
 		}
 	}
 }

@@ -291,10 +291,7 @@ func (p *Projection) applyCorrection(record, corrected *Record) {
 	source := record
 	if record.Operation.Kind == KindConfirmCorrection {
 		source = p.getRecord(record.Operation.Reference)
-		giver, receiver := corrected.GetParties()
-		parties := []string{giver, receiver}
-		if !corrected.Output.Action.IsTransfer() ||
-			!slices.Contains(parties, record.Origin) || !slices.Contains(parties, source.Origin) {
+		if !corrected.isTransferOf(record.Origin, source.Origin) {
 			record.State = StateVoid
 			source.setState(StateVoid, record)
 			return
@@ -316,6 +313,12 @@ func (p *Projection) applyCorrection(record, corrected *Record) {
 	if index, found := p.findTenure(record.Output.Reference); found {
 		p.dateTenure(index)
 	}
+}
+
+// isTransferOf reports whether the entry is a transfer, and both companies are among its parties.
+func (h *HistoryEntry) isTransferOf(first, second string) bool {
+	giver, receiver := h.GetParties()
+	return h.Output.Action.IsTransfer() && (first == giver || first == receiver) && (second == giver || second == receiver)
 }
 
 // IsWithdrawn reports whether the record was retracted, reversed or annulled, which is final.

@@ -50,7 +50,9 @@ func (p *Projection) findClaimedStart() (claimedTime int64, isLimited bool) {
 	if first := current.findFirstMovement(); p.getClaimedTime(current.holderChange) == 0 && first != nil {
 		claimedTime = current.holderChange.limitTime(first.Event.Time.UnixMilli)
 	}
-	return claimedTime, claimedTime != current.holderChange.Time
+	// An earlier tenure can have followed a corrected time beyond the commit time.
+	isCorrected := p.findDatingRecord(current.holderChange).timeCorrection != nil
+	return claimedTime, isCorrected || claimedTime != current.holderChange.Time
 }
 
 // openSummary returns the Summary of projection, whose entries are not decrypted, with the details of its latest move.
