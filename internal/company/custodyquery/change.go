@@ -102,7 +102,7 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	isOwned := filter.Owner == "" || filter.Owner == owner
 	getsDeletions := isOwned
 	if err == nil && !isOwned && (action.IsWithdrawal() || action == custody.ActionReleased) {
-		getsDeletions, err = s.isFormerOwner(filter.Owner, &container, entry)
+		getsDeletions, err = s.isFormerOwner(filter.Owner, &container, entry, cache)
 	}
 	if err != nil || !getsDeletions {
 		return nil, err
@@ -133,85 +133,6 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 		isUpsert := change.Record != nil || change.Summary != nil
 		return !change.hasParty || (!hasAction && !completesEntry) || (isUpsert && !isOwned)
 	}), err
-}
-
-// isFormerOwner reports whether a copy of the containers of company can have a row that entry deletes: company has
-// registered the container, or had its prefix since the oldest such row.
-func (s *Source) isFormerOwner(
-	company string, container *custody.Container, entry *custody.HistoryEntry,
-) (bool, error) {
-	if hadPrefix, err := s.hadPrefixSinceSubject(company, container, entry); err != nil || hadPrefix {
-		return hadPrefix, err
-	}
-	// Only holds and remarks outlast an annulment, so a move's registrant is the present one unless an annulment follows.
-	if action := entry.Output.Action; action != custody.ActionAnnulled && action != custody.ActionReleased {
-		subject, err := s.GetEntry(container.Number, entry.Output.Reference)
-		isAnnulledSince := false
-		_, searchErr := s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
-			isAnnulledSince = change.Index > entry.Index && change.Output.Action == custody.ActionAnnulled
-			return isAnnulledSince || change.Index <= entry.Index
-		})
-		if err = cmp.Or(err, searchErr); err != nil {
-			return false, err
-		}
-		if subject.Output.Action != custody.ActionRemarked && !isAnnulledSince {
-			registrant, err := s.FindRegistrant(s.state, container)
-			return registrant == company, err
-		}
-	}
-	return s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
-		return change.Output.Action == custody.ActionRegistered && change.Origin == company
-	})
-}
-
-// hadPrefixSinceSubject reports whether company has had the container's prefix in an epoch from the entry that entry
-// refers to, or from the registration that it annuls, up to entry.
-func (s *Source) hadPrefixSinceSubject(
-	company string, container *custody.Container, entry *custody.HistoryEntry,
-) (hadPrefix bool, err error) {
-	startIndex := entry.Output.Reference
-	if entry.Output.Action == custody.ActionAnnulled {
-		_, err = s.hasHolderChange(container, func(change *custody.HistoryEntry) bool {
-			startIndex = min(change.Index, entry.Index)
-			return change.Index < entry.Index && change.Output.Action == custody.ActionRegistered
-		})
-	}
-	progress := s.Query.GetProgress()
-	for epoch := progress.GetEpoch(startIndex); epoch <= progress.GetEpoch(entry.Index) && err == nil; epoch++ {
-		var prefixes []string
-		prefixes, err = s.listPrefixes(companyEpoch{company, epoch})
-		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(container.Number, prefix) }) {
-			return true, nil
-		}
-	}
-	return false, err
-}
-
-type companyEpoch struct {
-	company string
-	epoch   uint64
-}
-
-// listPrefixes caches its results, because each earlier epoch's configuration must be read and parsed.
-func (s *Source) listPrefixes(key companyEpoch) ([]string, error) {
-	prefixes, isCached := s.prefixes[key]
-	if isCached {
-		return prefixes, nil
-	}
-	config, err := s.Query.GetEpochConfig(key.epoch)
-	if err != nil {
-		return nil, err
-	}
-	for prefix, owner := range custody.ListPrefixOwners(config) {
-		if owner == key.company {
-			prefixes = append(prefixes, prefix)
-		}
-	}
-	if s.prefixes == nil {
-		s.prefixes = map[companyEpoch][]string{}
-	}
-	s.prefixes[key] = prefixes
-	return prefixes, nil
 }
 
 // hasSelectedAction reports whether filter.Actions has the action of entry, or that of the entry which it discloses to
@@ -252,19 +173,6 @@ func (s *Source) mayHaveContainerRow(annulment *custody.HistoryEntry, filter *Ch
 			return !mayHave
 		})
 	return mayHave, err
-}
-
-// hasHolderChange reports whether isMatch selects a registration, a transfer or an annulment of container.
-func (s *Source) hasHolderChange(
-	container *custody.Container, isMatch func(*custody.HistoryEntry) bool,
-) (isFound bool, err error) {
-	readCount := 0
-	err = custody.HistoryHolderChanges.Walk(s.ReadEntry, container.Number, container.HolderIndex,
-		func(entry custody.HistoryEntry) bool {
-			isFound, readCount = isMatch(&entry), readCount+1
-			return !isFound && readCount < custody.MaxScannedEntryCount
-		})
-	return isFound, err
 }
 
 // listRecordChanges returns the changes of TableEvents and TableHolds.

@@ -32,8 +32,7 @@ type Source struct {
 	isRetried func(error) bool
 	// scannedBytes counts the reads since BeginScan.
 	scannedBytes int
-	// prefixes has the results of listPrefixes.
-	prefixes map[companyEpoch][]string
+	prefixes     epochPrefixes
 	// viewStartTime is zero unless the source serves a client's read.
 	viewStartTime time.Time
 }

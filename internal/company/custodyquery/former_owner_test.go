@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestFormerOwnerGetsTheDeletionsOfItsRows(t *testing.T) {
@@ -97,4 +98,75 @@ func TestFormerRegistrantGetsARetractionThatPrecedesTheAnnulment(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Entries, 1)
 	require.Equal(t, movement.Position, page.Entries[0].Change.Key)
+}
+
+// prefixChanges is a consortium with a participant, and one container of carrier1.
+type prefixChanges struct {
+	*cluster.Cluster
+	t       *testing.T
+	carrier *client.Client
+	number  string
+}
+
+func startPrefixChanges(t *testing.T) *prefixChanges {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1})
+	p := &prefixChanges{started, t, clustertest.NewClient(t, started.Companies[0]), clustertest.FormatContainerNumber(1)}
+	clustertest.Commit(t, p.carrier, client.Register(&client.Custody{Container: p.number}))
+	return p
+}
+
+func (p *prefixChanges) setTerms(company string, arguments ...string) {
+	for _, voter := range []*cluster.Company{p.Companies[1], p.Companies[2], p.Companies[0]} {
+		clustertest.RunCommand(p.t, p.Cluster,
+			append([]string{"--profile", voter.ProfileFile, "governance", "set", company}, arguments...)...)
+	}
+}
+
+// commitRetractedMovement returns the position of the movement.
+func (p *prefixChanges) commitRetractedMovement() string {
+	movement := clustertest.Commit(p.t, p.carrier, client.Movement(&client.Custody{Container: p.number}))
+	clustertest.Commit(p.t, p.carrier, client.Retract(&client.Custody{Container: p.number, Reference: movement.Position}))
+	return movement.Position
+}
+
+// listChangedKeys returns the keys of the events that the entries with action change in the feed of owner.
+func (p *prefixChanges) listChangedKeys(owner, action string) (keys []string) {
+	page, err := p.carrier.ListEntries(p.t.Context(), &nerovav1.ListEntriesRequest{
+		View: nerovav1.View_EVENTS, Owner: owner, Action: []string{action}, Linearizable: true,
+	})
+	require.NoError(p.t, err)
+	for _, entry := range page.Entries {
+		if entry.Change.Table == "events" {
+			keys = append(keys, entry.Change.Key)
+		}
+	}
+	return keys
+}
+
+func TestCopyThatLosesItsPrefixBetweenAnOldEventAndItsRetractionGetsBoth(t *testing.T) {
+	p := startPrefixChanges(t)
+	expected := []string{p.commitRetractedMovement()}
+	owners := []string{"carrier2", "participant1"}
+	for _, owner := range owners {
+		p.setTerms(owner, "--prefixes", "TSTU")
+		require.Equal(t, expected, p.listChangedKeys(owner, "moved"))
+		p.setTerms(owner, "--prefixes", "")
+		require.Equal(t, expected, p.listChangedKeys(owner, "retracted"), owner)
+	}
+	p.commitRetractedMovement()
+	for _, owner := range owners {
+		require.Equal(t, expected, p.listChangedKeys(owner, "retracted"), "%s never had the second movement", owner)
+	}
+	require.Empty(t, p.listChangedKeys("port1", "retracted"))
+}
+
+func TestParticipantGetsTheDeletionsOfALostPrefixAfterAnotherChangeOfItsRow(t *testing.T) {
+	p := startPrefixChanges(t)
+	p.setTerms("participant1", "--prefixes", "TSTU")
+	expected := []string{p.commitRetractedMovement()}
+	require.Equal(t, expected, p.listChangedKeys("participant1", "moved"))
+	p.setTerms("participant1", "--prefixes", "")
+	p.setTerms("participant1", "--prefixes", "OTHU")
+	deleted := p.listChangedKeys("participant1", "retracted")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, deleted) })
 }

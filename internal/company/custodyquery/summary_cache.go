@@ -16,8 +16,9 @@ const cachedSummaryCount = 1 << 16
 type SummaryCache struct {
 	mutex sync.Mutex
 	// slots is direct-mapped by the entry's index.
-	slots     map[uint64]cachedSummary
-	histories outlineCache
+	slots         map[uint64]cachedSummary
+	histories     outlineCache
+	registrations registrationCache
 }
 
 // summaryInputs is what a summary depends on, apart from its history.
