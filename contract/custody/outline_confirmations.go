@@ -58,8 +58,8 @@ func (r *HistoryReader) selectConfirmations(
 	return true, nil
 }
 
-// addProposedTimes returns a copy of runs whose rows have the event times of their proposals. It returns nil unless each
-// corrects the event of the transfer at transferIndex: none is void, and no accepted offer is an event of its own.
+// addProposedTimes returns a copy of runs whose rows have the event times of their proposals. It returns nil unless
+// each corrects the event of the transfer at transferIndex: none is void, and no accepted offer is a separate event.
 func (r *HistoryReader) addProposedTimes(
 	number string, transferIndex uint64, runs [][]*outlineRow,
 ) (datedRuns [][]*outlineRow, _ error) {
@@ -86,8 +86,8 @@ func (r *HistoryReader) addProposedTimes(
 	return datedRuns, nil
 }
 
-// selectLimitingTimes adds the corrections of run that decide the starts of the neighbouring custodies. A neighbour that
-// the transfer limits only moves towards its own claimed time, so it follows the transfer's earliest or latest time.
+// selectLimitingTimes adds the corrections of run that decide the starts of the neighbouring custodies. One that the
+// transfer limits only moves towards its own claimed time, so it follows the transfer's earliest or latest time.
 func selectLimitingTimes(run []*outlineRow, isSelected map[uint64]bool) {
 	// A repeated time keeps the commit time of its first statement, so that one must be selected with it.
 	var changes []*outlineRow

@@ -77,7 +77,9 @@ func (h *transferHistory) commitRoundTrips(count int) (lastIndex uint64) {
 	return lastIndex
 }
 
-func (h *transferHistory) listRegistrations(holderIndex, startIndex uint64, cache *SummaryCache) ([]registration, bool) {
+func (h *transferHistory) listRegistrations(
+	holderIndex, startIndex uint64, cache *SummaryCache,
+) ([]registration, bool) {
 	container := &custody.Container{Number: "CSQU3054383", HolderIndex: holderIndex}
 	registrations, isComplete, err := h.source.listRegistrationsSince(container, startIndex, false, cache)
 	require.NoError(h.t, err)
