@@ -13,6 +13,7 @@ The Go SDK also ends a shared batch at 64 KiB, which saves most of those round t
 **Cost.** A request that waits for a second is prepared twice, and its deferral can follow up to 3 s later. The check counts every key grant, so it can refuse a request just below a limit.
 
 **What failed.** Our first check ran beside the deferral. The refusal of a deferred request is a shared entry, so in one run of five it stayed pending for the whole outage.
+A tester then showed that a refused request behind a pending one kept its memory, so that other writes got 429. It now keeps only its container numbers (`TestRefusedRequestsBehindAPendingOneTakeNoRoomFromOthers`).
 
 **Still open** if only a change of the state puts the batch over a limit, such as a pending handoff whose proof its movements will need. Counting the largest possible proof for each dated movement would
 leave a few in each batch, and the Python SDK has one batch in flight.

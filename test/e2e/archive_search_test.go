@@ -1,8 +1,10 @@
 package e2e_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,8 +16,10 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // startWithUnreachableArchive registers 30,000 containers, of which the first has archivedPosition. It then renames
@@ -89,4 +93,30 @@ func TestOnlyTheOperationsThatNeedAnUnreachableArchiveAreUnavailable(t *testing.
 		indexes = append(indexes, listed.Index)
 	}
 	require.Equal(t, []uint32{0, 2}, indexes, response.Body)
+}
+
+func TestBatchIsDividedBeforeItIsPendingIfTheArchiveHangs(t *testing.T) {
+	c, archiveDirectory, archivedPosition := startWithUnreachableArchive(t)
+	company := c.Companies[0]
+	store := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		select {
+		case <-request.Context().Done():
+		case <-t.Context().Done():
+		}
+	}))
+	t.Cleanup(store.Close)
+	require.NoError(t, c.Stop(c.newContext(), company.Nodes...))
+	text, err := os.ReadFile(company.Nodes[0].ConfigFile)
+	require.NoError(t, err)
+	text = bytes.Replace(text, fmt.Appendf(nil, "url = '%s'", archiveDirectory), fmt.Appendf(nil,
+		"url = 's3://ledger'\nendpoint = '%s'\ncredentials_file = '%s'", store.URL, s3test.WriteCredentials(t, "secret")), 1)
+	require.NoError(t, os.WriteFile(company.Nodes[0].ConfigFile, text, 0o600))
+	require.NoError(t, c.StartAndWait(c.newContext(), company.Nodes...))
+
+	response := clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/submit", fmt.Sprintf(
+		`{"timeout_ms": 6000, "transactions": [{"register": {"container": %q}},
+			{"correct": {"container": %q, "reference": %q, "seals": ["S2"]}}]}`,
+		clustertest.FormatContainerNumber(40_000), clustertest.FormatContainerNumber(0), archivedPosition))
+	require.Contains(t, []int{http.StatusAccepted, http.StatusServiceUnavailable}, response.StatusCode, response.Body)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, response.Body, "invalid_transactions") })
 }

@@ -125,7 +125,11 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 		replica.MarkUnresolved(call.record)
 	}
 	if progress.SharedPause != nil && (call.needsSharedRows || scope == contract.Shared) {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, progress.SharedPause)
+		err := fmt.Errorf("%w: %w", ErrUnavailable, progress.SharedPause)
+		if call.needsSharedRows {
+			err = listSharedReaders(contracts, request.Transactions, err)
+		}
+		return nil, err
 	}
 	if scope == contract.Private {
 		return call, checkActivation(contracts, progress, request.Transactions)

@@ -91,8 +91,17 @@ func (r *backgroundRequest) answerAtTimeout(ctx context.Context, reason string) 
 // and answered as pending. It cannot enter the outbox yet, because its readers and their keys are not known.
 func (p *Preparer) runInBackground(entered *turn) {
 	timing.GrowStack()
+	if isRefusedEarly := p.runTurn(entered); isRefusedEarly {
+		p.deferred.leaveRefused(entered)
+	} else {
+		p.deferred.leave(entered)
+	}
+}
+
+// runTurn returns once the request of entered is submitted or refused. isRefusedEarly means that it has not waited for
+// the predecessors.
+func (p *Preparer) runTurn(entered *turn) (isRefusedEarly bool) {
 	r := entered.backgroundRequest
-	defer p.deferred.leave(entered)
 	if r.limitCheck != nil {
 		defer p.scheduleLimitCheck(r).Stop()
 	}
@@ -107,7 +116,7 @@ func (p *Preparer) runInBackground(entered *turn) {
 		if err := convertTimeout(p.confirmRuleVersion(r)); err != nil {
 			p.deferred.releaseID(entered)
 			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
-			isFinal = true
+			return true
 		}
 	}
 	for _, predecessor := range entered.predecessors {
@@ -116,8 +125,7 @@ func (p *Preparer) runInBackground(entered *turn) {
 		}
 		err := r.limitCheck.waitUnlessRefused(context.Background(), predecessor.submitted)
 		if err != nil && !p.handleFailure(r, err) {
-			p.deferred.releaseID(entered)
-			isFinal = true
+			return true
 		}
 	}
 	changeTime := p.deferred.waitForPredecessors(entered)
@@ -125,6 +133,7 @@ func (p *Preparer) runInBackground(entered *turn) {
 		err := convertTimeout(p.prepareAndSubmit(r, changeTime))
 		isFinal = err == nil || errors.Is(err, errNotDeferred) || !p.handleFailure(r, err)
 	}
+	return false
 }
 
 // confirmRuleVersion returns once the node knows the rule version at the arrival of r, or at the timeout of r.

@@ -2,8 +2,8 @@ package preparation
 
 import (
 	"cmp"
-	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +16,8 @@ const (
 	// requestBytes and itemBytes estimate that of a goroutine, and of a decoded operation.
 	requestBytes = 4 << 10
 	itemBytes    = 512
+	// numberBytes estimates the memory that a refused turn keeps for each of its containers.
+	numberBytes = 128
 )
 
 // deferredRequests orders the requests that are prepared in the background, and those that follow them, by container.
@@ -115,9 +117,12 @@ func (d *deferredRequests) addTurn(r *backgroundRequest) *turn {
 // order, it includes the earlier ones that were never checked.
 func (d *deferredRequests) listDueRequests(now time.Time) (due []*backgroundRequest) {
 	d.mutex.Lock()
-	turns := slices.Collect(maps.Values(d.turnsByKey))
+	turns := make([]turn, 0, len(d.turnsByKey))
+	for _, listed := range d.turnsByKey { // leaveRefused can take its request.
+		turns = append(turns, turn{backgroundRequest: listed.backgroundRequest, number: listed.number})
+	}
 	d.mutex.Unlock()
-	slices.SortFunc(turns, func(a, b *turn) int { return cmp.Compare(b.number, a.number) })
+	slices.SortFunc(turns, func(a, b turn) int { return cmp.Compare(b.number, a.number) })
 	for _, next := range turns {
 		if !next.isAdopted && (!next.deferral.checkTime.After(now) || (len(due) > 0 && !next.deferral.isChecked)) {
 			due = append(due, next.backgroundRequest)
@@ -143,6 +148,38 @@ func (d *deferredRequests) leave(finished *turn) {
 	d.byteCount -= finished.byteCount
 	d.payloadBytes -= ledger.CountPayloadBytes(finished.request.Transactions)
 	close(finished.submitted)
+}
+
+// leaveRefused is leave for a turn that has not waited for its predecessors. It still orders the later turns behind
+// those, but frees its request at once, because an SDK sends the parts of a refused batch again.
+func (d *deferredRequests) leaveRefused(refused *turn) {
+	numbers, predecessors := map[string]bool{}, map[*turn]bool{}
+	for index := range refused.items {
+		numbers[strings.Clone(refused.items[index].operation.Container)] = true
+	}
+	for _, predecessor := range refused.predecessors {
+		predecessors[predecessor] = true
+	}
+	keptBytes := requestBytes + numberBytes*len(numbers)
+	d.mutex.Lock()
+	d.releaseIDLocked(refused)
+	d.byteCount -= refused.byteCount - keptBytes
+	d.payloadBytes -= ledger.CountPayloadBytes(refused.request.Transactions)
+	refused.backgroundRequest, refused.predecessors = nil, nil
+	d.mutex.Unlock()
+
+	for predecessor := range predecessors {
+		<-predecessor.submitted
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for number := range numbers {
+		if queue := d.containers[number]; queue != nil && queue.last == refused {
+			delete(d.containers, number)
+		}
+	}
+	d.byteCount -= keptBytes
+	close(refused.submitted)
 }
 
 // releaseID makes the id of refused unknown. Its turn stays until it leaves, and orders the later ones.

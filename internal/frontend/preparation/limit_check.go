@@ -59,9 +59,9 @@ func (p *Preparer) scheduleLimitCheck(r *backgroundRequest) *time.Timer {
 	})
 }
 
-// checkLimits returns service.ErrInvalid if r exceeds a limit when it is prepared in the node's present state, and an
-// UnreadableError if only a part of r needs an unreachable archive. It ignores any other failure, which the confirmed
-// state need not repeat.
+// checkLimits returns service.ErrInvalid if r exceeds a limit when it is prepared in the node's present state, and a
+// service.UnavailableTransactionsError if only a part of r needs an unreachable archive. It ignores any other failure,
+// which the confirmed state need not repeat.
 func (p *Preparer) checkLimits(r *backgroundRequest) error {
 	ctx, cancel := context.WithTimeout(p.Lifetime, limitCheckTimeout)
 	defer cancel()
@@ -72,7 +72,7 @@ func (p *Preparer) checkLimits(r *backgroundRequest) error {
 		defer held.Unlock()
 		items, _, err = p.runPassOnce(ctx, r, held)
 	}
-	unreadable, isUnreadable := errors.AsType[*UnreadableError](err)
+	unreadable, isUnreadable := errors.AsType[*service.UnavailableTransactionsError](err)
 	if errors.Is(err, errOverLimit) ||
 		isUnreadable && errors.Is(err, chain.ErrArchiveUnavailable) && len(unreadable.Indexes) < len(r.request.Transactions) {
 		return err

@@ -1,6 +1,7 @@
 package preparation_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -106,4 +107,23 @@ func TestRequestThatOnlyAPendingOnePutsOverALimitIsRefusedBeforeItIsPending(t *t
 	_, err := o.sender.Submit(t.Context(), request)
 	require.ErrorContains(t, err, participantLimitReason)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, firstErr) })
+}
+
+func TestRefusedRequestsBehindAPendingOneTakeNoRoomFromOthers(t *testing.T) {
+	o := startParticipantOutage(t)
+	remark := client.Remark(&client.Custody{Container: o.number, Remark: "scratch"})
+	o.submitPending("first", remark, 1)
+	for index := range 16 { // Each is charged over 5 MiB of 64.
+		_, err := o.submitCopies(fmt.Sprint("refused ", index), nerovav1.MaxTimeoutMs, remark, nerovav1.MaxTransactionCount)
+		require.ErrorContains(t, err, participantLimitReason)
+	}
+	o.submitPending("second", remark, 1)
+	require.NoError(t, o.Up(t.Context()))
+	var indexes []uint64
+	for _, id := range []string{"first", "second"} {
+		response, err := o.submitCopies(id, nerovav1.MaxTimeoutMs, remark, 1)
+		require.NoError(t, err)
+		indexes = append(indexes, clustertest.ParsePosition(t, response.Results[0].Position).Index)
+	}
+	require.IsIncreasing(t, indexes)
 }

@@ -29,7 +29,8 @@ type pass struct {
 	// unflaggedDepartures caches ListUnflaggedDepartures by the container's HolderIndex.
 	unflaggedDepartures map[uint64][]uint64
 	// unreadable, unless nil, is the result of the pass, whatever completeItems returns.
-	unreadable *UnreadableError
+	unreadable   *service.UnavailableTransactionsError
+	skipsArchive bool
 }
 
 func (p *pass) hasRuleVersion3() bool {

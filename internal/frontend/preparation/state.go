@@ -169,7 +169,7 @@ func (p *Preparer) runPassOnce(
 			forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
 		}
 		now := advanceTime(r.arrivalTime, p.Service.GetProgress().GetPresentSharedTime())
-		started := &pass{p, query, source, forecast, now, items, map[uint64][]uint64{}, nil}
+		started := &pass{p, query, source, forecast, now, items, map[uint64][]uint64{}, nil, false}
 		err := started.completeItems(ctx)
 		if chainSize = query.GetProgress().Applied.Size; started.unreadable != nil {
 			return started.unreadable

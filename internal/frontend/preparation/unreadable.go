@@ -8,30 +8,19 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// UnreadableError refuses a request because some of its transactions need entries that cannot be read at present. An
-// SDK sends the rest of an automatic batch without them.
-type UnreadableError struct {
-	// Indexes are those of the transactions, in ascending order.
-	Indexes []int
-	// cause is the error of the first.
-	cause error
-}
-
-func (e *UnreadableError) Error() string { return e.cause.Error() }
-
-// Unwrap returns the error of the first transaction.
-func (e *UnreadableError) Unwrap() error { return e.cause }
-
 func isUnreadable(err error) bool {
 	return errors.Is(err, chain.ErrArchiveUnavailable) || errors.Is(err, chain.ErrPrefixUnavailable) ||
-		errors.Is(err, service.ErrUnavailable)
+		errors.Is(err, chain.ErrDamaged) || errors.Is(err, service.ErrUnavailable)
 }
 
 // addUnreadableItem records that next has failed with err, for which isUnreadable holds. The pass then only looks for
-// further such items, so it sends no more requests to the archive.
+// further such items, so it sends no more requests to an archive that has failed.
 func (p *pass) addUnreadableItem(next *item, err error) {
 	if p.unreadable == nil {
-		p.unreadable = &UnreadableError{cause: err}
+		p.unreadable = &service.UnavailableTransactionsError{Cause: err}
+	}
+	if errors.Is(err, chain.ErrArchiveUnavailable) && !p.skipsArchive {
+		p.skipsArchive = true
 		readEntry := p.source.ReadEntry
 		p.source.ReadEntry = func(index uint64) (ledger.Entry, error) {
 			if index < p.query.GetProgress().Applied.Size && !p.query.IsSharedEntryLocal(index) {

@@ -13,7 +13,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/preparation"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -142,14 +141,15 @@ func (e invalidTransactionsError) GRPCStatus() *status.Status {
 	return newTransactionStatus(codes.InvalidArgument, e)
 }
 
-// listUnreadableTransactions gives a preparation.UnreadableError its invalid transactions. It returns any other err.
-func listUnreadableTransactions(err error) error {
-	unreadable, isUnreadable := errors.AsType[*preparation.UnreadableError](err)
-	if !isUnreadable {
+// listUnavailableTransactions gives a service.UnavailableTransactionsError its invalid transactions. It returns any
+// other err unchanged.
+func listUnavailableTransactions(err error) error {
+	unavailable, hasList := errors.AsType[*service.UnavailableTransactionsError](err)
+	if !hasList || len(unavailable.Indexes) == 0 {
 		return err
 	}
-	listed, message := make(invalidTransactionsError, len(unreadable.Indexes)), fmt.Sprintf("%.200s", err)
-	for position, index := range unreadable.Indexes {
+	listed, message := make(invalidTransactionsError, len(unavailable.Indexes)), fmt.Sprintf("%.300s", err)
+	for position, index := range unavailable.Indexes {
 		listed[position] = &nerovav1.InvalidTransaction{Index: uint32(index), Message: message}
 	}
 	return recodedError{listed, codes.Unavailable}

@@ -156,7 +156,7 @@ func (a *ledgerAPI) startSubmission(
 		submitted.SentBytes = list.countEncodedBytes()
 	}
 	finish := func(response service.Response, err error) {
-		err = listUnreadableTransactions(err)
+		err = listUnavailableTransactions(err)
 		access.logOutcomes(response, err)
 		started.response, started.err = response, err
 		done(started)
