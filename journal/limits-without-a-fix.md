@@ -319,6 +319,13 @@ lacks, and is signed into a batch. The rejection is final and true, and its read
 | Offers expire early if many clocks are ahead. | More than f clocks, counting liars, must be wrong, which no node can tell from the passing of time. Order and durability hold, and a committed outcome cannot change. |
 | A company that has lied counts toward f until the next epoch. | Its signatures stay valid in that epoch, so three companies that lie in turn can supply what three liars at once could. The fault model bounds the companies that misbehave, without saying "at a time". |
 | A company that equivocates can stop itself. | The shared chain then holds a batch with its signature that its log lacks. A second installation with its key leaves the same bytes, and going on would equivocate again. The other companies are not affected. |
+| A user's foreign key that the ledger contradicts stops a sink. | The tables must equal the API, so the sink can neither keep an annulled container nor drop its remarks. It names the constraint, loses nothing, and goes on once the key is dropped, as the manual says. |
+| A sink that starts with an expired token exits, and one that has failed often waits up to 30 s to retry. | At its start every failure is reported at once, as for a wrong URL, and the stored cursor stays. No time is promised for a retry. Resetting the delay at each commit would repeat a copy that always fails late without a pause. |
+| Records of numbers such as `1e999` are slow to copy. | PostgreSQL expands them for the checksum: four records of 1 MiB took 3.4 s. Only the company's own writers can store them, and the sink lengthens its timeout for slow writes. |
+| A copy with `owner` keeps the rows of a container that it no longer owns, and one with `party` an old summary of a container that has left it. | The first gets the new owner's name, and then only deletions; a remark outlasts an annulment in the ledger too. `party` promises only events and holds. |
+| A tokens file that is cut exactly between two entries, or an intact entry with a lower level, gives a final denial. | The cut file has the bytes of a deliberate removal, and the lower level is the operator's. A final denial says only that no attempt runs, which stays true. `nerova token` replaces the file atomically. |
+| A client takes one node's `UNAUTHENTICATED` as final, although the others may have a newer tokens file. | The manual lists that code as not retried. The call has written nothing, or is reported as pending. |
+| While the connections are full, idle ones delay new ones: 100 of them delayed eight calls by 12 s in all at a limit of 512. | The manual says that a further connection waits. Each gets a second, because a slow handshake looks the same. At the default limit the reserve thus takes about 500 new ones a second. |
 | A stolen node keeps the company's keys and secret. | The fault model trusts a company's own nodes, and nothing takes back what a machine has read. The documented rotation ends its access to the other nodes and companies, also if 0.1.0 removed it and so did not revoke it. |
 | A custom contract that hangs or exits stops its lane. | Go cannot end a goroutine, and a timeout would give different outcomes on different nodes. Skipping the transaction would fork the ledger, so the node waits for corrected code. |
 | Rule versions 1 to 4 keep their faults, and the command line of an earlier release cannot read a later version. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |
