@@ -189,9 +189,9 @@ node [keep its truncated blocks](bugs/bug-lost-blocks-stop-repairs-and-backups.m
 1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
 at that entry, but the other node has only a later state, and its chain holds no request ids. Neither node deletes anything while it waits.
 
-**Without an index, only tree nodes tie a block to the chain** (`TestSegmentWithoutAnIndexIsReadableBeforeALostBlockThatEndsATreeNode`). If the block that stores such a node is lost too,
-a file of this ledger and one of a ledger that differs in an entry below that node pass the same checks. Accepting every block before a later matching node
-[can serve a diverged entry](bugs/bug-second-loss-stops-repairs.md).
+**Without an index, only tree nodes tie a block to the chain** (`TestSegmentWithoutAnIndexIsReadableBeforeALostBlockThatEndsATreeNode`, `TestMergeTakesNoDivergedBlockBelowALostTreeNode`,
+`TestSingleBlockBetweenALostHeaderAndAnotherDamagedBlockIsReadable`). If the block that stores the node above it is lost too, a block of this ledger, one of a diverged ledger, and a frame
+within a value pass the same checks. We accept such a block if a later node of its file matches and its position is proved. [Refusing all of them](bugs/bug-second-loss-stops-repairs.md) lost blocks after a mere truncation.
 
 **An increment needs the old value even after a put of its request** (`TestIncrementAfterAPutOfItsRequestNeedsNoLostValue`). If apply rejected that put, it would wait on every node for
 the lost value. Proving at admission that no rule can reject the put was not attempted, because an error there would stop the company.

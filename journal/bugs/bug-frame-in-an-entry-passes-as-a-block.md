@@ -10,7 +10,8 @@ entries: after a partial repair, a restart or a restore, and in `backup writes`.
 **Fix.** `blockScan` accepts a run of adjacent frames only if it starts or ends at a known boundary, or if a stored tree node matches the salted leaves of several of its blocks.
 All four readers use it.
 
-**Cost.** Without an index, one intact block between two with destroyed headers has no such evidence. It stays in the file, but only a full repair uses it.
+**Cost.** Without an index, one intact block between a destroyed header and another damaged block has no such evidence. It stays in the file, but only a full repair uses it
+(`TestSingleBlockBetweenALostHeaderAndAnotherDamagedBlockIsReadable`).
 A start with a damaged active segment hashes the blocks after the damage.
 
 **Test.** `TestFramesWithinAnEntryNeverPassAsBlocks`.

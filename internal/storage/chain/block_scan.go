@@ -20,9 +20,13 @@ type scannedBlock struct {
 	// isGenuine reports that the frame is not part of another block's entries.
 	isGenuine bool
 
-	// Only a blockScan with frames sets the other fields.
+	// blockContents is set only by a blockScan with contents.
+	blockContents
+}
+
+type blockContents struct {
 	frame []byte
-	// nodes has the spanning nodes, lowest level first, and then those of the frontier at the segment's end.
+	// nodes has the spanning nodes, and the largest ones within the block.
 	nodes []treeNode
 }
 
@@ -37,8 +41,8 @@ type blockScan struct {
 	salt     SaltFunc
 	// knownBoundaries need not include the end of the header. It may be nil.
 	knownBoundaries map[boundary]bool
-	// frames, unless nil, has one encoding of each block that this or another scan has found, by its digest.
-	frames map[[sha256.Size]byte][]byte
+	// contents, unless nil, has each block that this or another scan has found, by the digest of its frame.
+	contents map[[sha256.Size]byte]blockContents
 
 	blocks []scannedBlock
 	run    blockRun
@@ -116,7 +120,11 @@ func (s *blockScan) finishRun() {
 // examineLastBlock compares the spanning nodes of frame with the leaves of its run, and describes its contents.
 func (s *blockScan) examineLastBlock(frame []byte) {
 	run, decoded, scanned := &s.run, &s.decoded, &s.blocks[len(s.blocks)-1]
-	if run.startsAtBoundary && s.frames == nil {
+	if s.contents != nil {
+		scanned.blockContents = s.contents[sha256.Sum256(frame)]
+	}
+	needsContents := s.contents != nil && scanned.frame == nil
+	if run.startsAtBoundary && !needsContents {
 		return
 	}
 	if decoded.decode(frame) != nil {
@@ -138,20 +146,13 @@ func (s *blockScan) examineLastBlock(frame []byte) {
 			}
 		}
 	}
-	if s.frames == nil {
+	if !needsContents {
 		return
 	}
-	for _, node := range splitRange(0, s.salvager.end) {
-		if !decoded.contains(node.getEnd() - 1) {
-			continue
-		}
-		if hash, err := decoded.computeHash(node, &s.hasher); err == nil {
-			nodes = append(nodes, treeNode{node, hash})
-		}
+	for _, node := range splitRange(decoded.start, decoded.getEnd()) {
+		hash, _ := decoded.computeHash(node, &s.hasher) // It fails only for a spanning node.
+		nodes = append(nodes, treeNode{node, hash})
 	}
-	digest := sha256.Sum256(frame)
-	if s.frames[digest] == nil {
-		s.frames[digest] = bytes.Clone(frame)
-	}
-	scanned.frame, scanned.nodes = s.frames[digest], nodes
+	scanned.blockContents = blockContents{frame: bytes.Clone(frame), nodes: nodes}
+	s.contents[sha256.Sum256(frame)] = scanned.blockContents
 }

@@ -72,11 +72,11 @@ type scannedCopy struct {
 
 // scanCopies overwrites and removes the segment's file.
 func (c *Copy) scanCopies(ctx context.Context, segment Segment, copies []OpenCopyFunc) (scans []scannedCopy) {
-	frames := map[[sha256.Size]byte][]byte{}
+	contents := map[[sha256.Size]byte]blockContents{}
 	for _, open := range copies {
 		scanned := scannedCopy{open: open, err: c.writeUnverifiedFile(segment, open)}
 		if scanned.err == nil {
-			c.scanStoredCopy(ctx, segment, frames, &scanned)
+			c.scanStoredCopy(ctx, segment, contents, &scanned)
 		}
 		scans = append(scans, scanned)
 	}
@@ -85,7 +85,7 @@ func (c *Copy) scanCopies(ctx context.Context, segment Segment, copies []OpenCop
 }
 
 func (c *Copy) scanStoredCopy(
-	ctx context.Context, segment Segment, frames map[[sha256.Size]byte][]byte, scanned *scannedCopy,
+	ctx context.Context, segment Segment, contents map[[sha256.Size]byte]blockContents, scanned *scannedCopy,
 ) {
 	stored := GetLocalCopy(c.fs, c.directory, segment.Number)
 	salvager := &blockSalvager{open: stored, start: segment.Start, end: segment.End}
@@ -95,7 +95,7 @@ func (c *Copy) scanStoredCopy(
 	scanned.readable = findReadableBlocks(ctx, c.fs, c.directory, segment)
 	isLocated := readBoundaries(ctx, c.fs, c.directory, segment)
 	scanned.hasIndex = len(isLocated) > 0
-	for _, found := range (&blockScan{salvager: salvager, salt: c.salt, frames: frames}).listBlocks() {
+	for _, found := range (&blockScan{salvager: salvager, salt: c.salt, contents: contents}).listBlocks() {
 		switch {
 		case found.frame == nil: // It cannot be decoded.
 		case isLocated[boundary{found.start, found.offset}] && isLocated[boundary{found.end, found.endOffset}],

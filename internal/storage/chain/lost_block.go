@@ -162,11 +162,11 @@ func (f Files) scanActiveSegment(mark *Mark, scan *blockScan) (*partialSegment, 
 // its index lets the later blocks be read and copied. It is for a restore, which has no other node.
 // It returns the new segment and mark, but leaves the catalog unchanged.
 func (f Files) SealActiveSegment(mark *Mark, salt SaltFunc) (Segment, *Mark, error) {
-	stored, err := f.scanActiveSegment(mark, &blockScan{salt: salt, frames: map[[sha256.Size]byte][]byte{}})
+	stored, err := f.scanActiveSegment(mark, &blockScan{salt: salt, contents: map[[sha256.Size]byte]blockContents{}})
 	segment := stored.segment
 	stored.blocks = append(stored.blocks, scannedBlock{
-		entryRange: entryRange{mark.tail.start, segment.End},
-		frame:      new(blockEncoder).appendBlock(nil, &mark.tail, storedSource{}, codecNone),
+		entryRange:    entryRange{mark.tail.start, segment.End},
+		blockContents: blockContents{frame: new(blockEncoder).appendBlock(nil, &mark.tail, storedSource{}, codecNone)},
 	})
 	if err == nil {
 		err = (&Copy{fs: f.FS, directory: f.Directory}).writeUnverifiedFile(segment, stored.openCopy)

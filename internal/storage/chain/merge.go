@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 // mergeCopies returns a segment with the confirmed blocks of scans. The root cannot verify the result, so it relies on
 // the copies whose index names segment.Root, and on endTree, which is the frontier at segment.End or nil. Any other
-// copy may be of a diverged ledger, and counts only where its tree nodes equal theirs.
+// copy may be of a diverged ledger, and counts only as far as its tree nodes agree with theirs.
 func mergeCopies(segment Segment, scans []scannedCopy, endTree *frontier) (*partialSegment, error) {
 	reference := blockReference{}
 	merged := &partialSegment{segment: segment}
@@ -43,31 +45,52 @@ func mergeCopies(segment Segment, scans []scannedCopy, endTree *frontier) (*part
 // blockReference has the known tree nodes of a segment.
 type blockReference map[subtree]Hash
 
-// listMatchingNodes returns the ranges of those nodes of blocks that equal the reference's.
-func (r blockReference) listMatchingNodes(blocks ...scannedBlock) (ranges []entryRange) {
+// compareNodes returns the entries below those nodes of blocks that agree with the reference, and below those that
+// differ. A left child is also compared through its parent and its sibling, which end in a later block.
+func (r blockReference) compareNodes(blocks ...scannedBlock) (matching, differing []entryRange) {
 	for _, candidate := range blocks {
 		for _, node := range candidate.nodes {
-			if hash, isKnown := r[node.subtree]; isKnown && hash == node.hash {
-				ranges = append(ranges, entryRange{node.start, node.getEnd()})
+			actual := node.hash
+			expected, isKnown := r[node.subtree]
+			if sibling, hasSibling := r[subtree{level: node.level, start: node.getEnd()}]; !isKnown && hasSibling {
+				actual = tlog.NodeHash(node.hash, sibling)
+				expected, isKnown = r[subtree{level: node.level + 1, start: node.start}] // A right child has no such parent.
+			}
+			if covered := (entryRange{node.start, node.getEnd()}); isKnown && actual == expected {
+				matching = append(matching, covered)
+			} else if isKnown {
+				differing = append(differing, covered)
 			}
 		}
 	}
-	return ranges
+	return joinRanges(matching), joinRanges(differing)
 }
 
-// listConfirmedBlocks returns those frames of a copy whose entries are all below matching nodes of the same file. The
-// copy can be a concatenation of several files.
+func (r entryRange) isCoveredBy(ranges []entryRange) bool {
+	_, isMissing := findMissingEntry([]entryRange{r}, ranges, MaxSize)
+	return !isMissing
+}
+
+func (r entryRange) overlaps(other entryRange) bool {
+	return other.start < r.end && r.start < other.end
+}
+
+// listConfirmedBlocks takes the frames of a copy, which can be a concatenation of several files. It returns the blocks
+// that matching nodes of their file cover, and those that a matching node follows unless a differing one covers them.
 func (r blockReference) listConfirmedBlocks(frames []scannedBlock) (confirmed []scannedBlock) {
-	// No entry can contain a node that covers that entry or later ones.
-	isUnproved := func(frame scannedBlock) bool { return !frame.isGenuine && len(r.listMatchingNodes(frame)) == 0 }
+	isUnproved := func(frame scannedBlock) bool {
+		matching, _ := r.compareNodes(frame)
+		return !frame.isGenuine && !frame.isCoveredBy(matching)
+	}
 	for blocks := slices.DeleteFunc(slices.Clone(frames), isUnproved); len(blocks) > 0; {
 		count := 1
 		for count < len(blocks) && blocks[count].start >= blocks[count-1].end {
 			count++
 		}
-		covered := joinRanges(r.listMatchingNodes(blocks[:count]...))
+		matching, differing := r.compareNodes(blocks[:count]...)
 		for _, candidate := range blocks[:count] {
-			if _, isMissing := findMissingEntry([]entryRange{candidate.entryRange}, covered, MaxSize); !isMissing {
+			precedesMatch := len(matching) > 0 && candidate.end <= matching[len(matching)-1].end
+			if candidate.isCoveredBy(matching) || precedesMatch && !slices.ContainsFunc(differing, candidate.overlaps) {
 				confirmed = append(confirmed, candidate)
 			}
 		}
@@ -124,7 +147,7 @@ func (p *partialSegment) openCopy() (io.ReadCloser, error) {
 	readable, zeros := selectBlocks(p.blocks), make([]byte, blockHeaderBytes)
 	stored := slices.Clone(readable)
 	for _, kept := range p.unconfirmedBlocks {
-		overlaps := func(other scannedBlock) bool { return other.start < kept.end && kept.start < other.end }
+		overlaps := func(other scannedBlock) bool { return kept.overlaps(other.entryRange) }
 		if !slices.ContainsFunc(readable, overlaps) {
 			kept.frame = slices.Concat(zeros, kept.frame, zeros) // It is then part of no run of adjacent frames.
 			stored = append(stored, kept)

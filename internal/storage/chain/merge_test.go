@@ -122,11 +122,37 @@ func TestBlocksThatNoTreeNodeConfirmsStayAvailableToAFullRepair(t *testing.T) {
 }
 
 func TestSegmentWithoutAnIndexIsReadableBeforeALostBlockThatEndsATreeNode(t *testing.T) {
+	for _, number := range []int{15, mergeBlockCount - 1} {
+		f := newMergeFixture(t, mergeSegmentEntries+1, nil)
+		f.damageBodies(number, number-1)
+		f.removeIndex()
+		unreadable := f.repairPartly(f.open())
+		knownbug.ExpectFailureIf(t, number != 15, func(t require.TestingT) {
+			require.Equal(t, []int{number - 1, number}, unreadable)
+		})
+	}
+}
+
+func TestTruncatedCopySuppliesABlockAtEachAlignment(t *testing.T) {
+	for number := range mergeBlockCount - 3 {
+		for _, lostNumber := range []int{number + 2, mergeBlockCount - 1} {
+			f := newMergeFixture(t, mergeSegmentEntries+1, nil)
+			truncated := slices.Clone(f.data[:f.offsets[number+2]])
+			f.damageBodies(number, lostNumber)
+			require.Equal(t, []int{lostNumber}, f.repairPartly(f.open(), newCopy(truncated)), "block %d", number)
+		}
+	}
+}
+
+func TestMergeTakesNoDivergedBlockBelowALostTreeNode(t *testing.T) {
 	f := newMergeFixture(t, mergeSegmentEntries+1, nil)
-	f.damageBodies(15)
-	f.removeIndex()
-	unreadable := f.repairPartly(f.open())
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []int{15}, unreadable) })
+	diverged := newMergeFixture(t, 13*mergeBlockEntries, map[int][]byte{34: []byte("another outcome")})
+	f.damageBodies(11, 13) // The node over the entries [32, 40) ends in the second.
+	target := f.open()
+	_, err := target.RepairPartly(t.Context(), 0, newCopy(diverged.data))
+	require.NoError(t, err)
+	_, err = target.Get(t.Context(), 34)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, ErrDamaged) })
 }
 
 func TestMergeTakesNoBlockOfALedgerThatHasDivergedInOneEntry(t *testing.T) {
@@ -201,4 +227,13 @@ func TestHeaderThatNoCopyHasIsDerivedFromTheEarlierSegments(t *testing.T) {
 		require.NoError(t, target.CheckSegment(t.Context(), number, io.Discard))
 		require.Empty(t, f.listUnreadableBlocks(target))
 	}
+}
+
+func TestSingleBlockBetweenALostHeaderAndAnotherDamagedBlockIsReadable(t *testing.T) {
+	f := newMergeFixture(t, mergeSegmentEntries+1, nil)
+	f.damageHeaders(4)
+	f.damageBodies(6)
+	f.removeIndex()
+	unreadable := f.repairPartly(f.open())
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []int{4, 6}, unreadable) })
 }
