@@ -232,6 +232,9 @@ func (q *attachmentQueue) settleCarrier(following []ledger.BatchHeader) {
 			following = following[1:]
 			continue
 		}
+		if len(following) > 0 && following[0] == ledger.NewDiscardedBatch(attachment.Origin, attachment.Number).BatchHeader {
+			following = following[1:] // It costs its origin as much as a skipped one.
+		}
 		origin := q.origins[attachment.Origin]
 		if origin == nil { // An earlier agent has attached it.
 			continue

@@ -106,3 +106,19 @@ func TestRelayAttachesACostlyBatchOnlyForADemotedVoter(t *testing.T) {
 	q.addAttachment(costly)
 	require.Len(t, q.takeAttachments(false), 1)
 }
+
+func TestDiscardedAttachmentRaisesTheUsageOfNoOtherParticipant(t *testing.T) {
+	q := newTestAttachmentQueue()
+	q.addAttachment(newTestAttachment(1, 1, 10))
+	q.addAttachment(newTestAttachment(2, 1, 10))
+	carrier := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: q.config.Members[0].Name}}
+	carrier.SetAttachments(q.takeAttachments(false))
+	q.addCarrier(carrier)
+	discarded, taken := carrier.Attachments[0], carrier.Attachments[1]
+	usage := q.origins[taken.Origin].usage
+	q.markApplied(agentlog.SlotApplied{Participants: q.config.Participants, Batches: []ledger.BatchHeader{
+		carrier.BatchHeader, ledger.NewDiscardedBatch(discarded.Origin, discarded.Number).BatchHeader, taken.BatchHeader,
+	}})
+	require.InEpsilon(t, usage, q.origins[taken.Origin].usage, 0.01)
+	require.InEpsilon(t, skippedUsageFactor*usage, q.origins[discarded.Origin].usage, 0.01)
+}

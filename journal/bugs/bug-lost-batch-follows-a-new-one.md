@@ -12,7 +12,7 @@ every holder, because a reboot looks the same and must succeed with f companies 
 Each start opens a random lineage, so the anchors of two histories differ. A batch with another predecessor is *discarded*: it takes its number, and leaves only its origin and number in the slot header.
 The chain thus runs a prefix of one history. The company finds a batch that its log lacks and stops, as before, and its restore runs each pending request once.
 
-The field protects only its origin, so it is optional. A restored company clears the predecessors in its outbox at each batch of a lost generation, and can then renumber as before.
+The field protects only its origin, so it is optional. A restored company renumbers its outbox as before, and then sets the predecessors again.
 
 **Second case.** An independent model that tested this fix let the lost batch win its number. The company renumbered its displaced batch, without a predecessor and with the retry, and its agent
 signed that in the 50 ms before the node stopped. The outbox had assumed that a company with an unknown batch has no usable key, which holds only after a restore. The agent now signs
@@ -21,6 +21,9 @@ no batch with a key after its first unknown one, under every rule version (`agen
 **Third case.** At first, batches that were pending at the upgrade kept their bytes, and the metadata of apply rules 6 held the last anchor. The same model reverted a company to before the upgrade,
 so that it formed its new batches under version 4, and a retry ran twice. The outbox now gains its predecessors when version 5 starts, and a new view in the statement keeps that from being an equivocation
 (`replica.TestBatchesThatArePendingAtTheUpgradeToRuleVersion5GainTheirPredecessors`). The stored anchor was needless, because a predecessor that has left the outbox is in the chain.
+
+That model also read that a relay took every attachment after a discarded one for skipped, so a liar could lower its neighbours' priority (`agent.TestDiscardedAttachmentRaisesTheUsageOfNoOtherParticipant`).
+Otherwise a discarded batch gives a liar no more than an empty or a skipped one.
 
 **Rejected.**
 

@@ -131,7 +131,7 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 		return batch, true
 	}
 	r.recordUnknownBatch(executed.Number)
-	r.outbox.clearPredecessors()
+	defer r.resetPredecessors()
 	switch {
 	case !isQueued:
 	case r.rules.Version < ruleVersion3:
@@ -152,19 +152,21 @@ func (r *Replica) usesPredecessors() bool {
 
 // addMissingPredecessors is addMissingRequestLists for the first epoch of consortium.RuleVersion5.
 func (r *Replica) addMissingPredecessors(previous *consortium.Config) {
-	if !r.usesPredecessors() || previous.HasRuleVersion(consortium.RuleVersion5) {
-		return
-	}
-	for index := 1; index < len(r.outbox.batches); index++ {
-		r.outbox.batches[index].Predecessor = r.outbox.batches[index-1].GetAnchorPrefix()
+	if !previous.HasRuleVersion(consortium.RuleVersion5) {
+		r.resetPredecessors()
 	}
 }
 
-// clearPredecessors lets the batches follow those of a lost generation, in any order. From the first such batch on,
-// the agent signs none with that generation's key, also if it has that key after a rollback.
-func (o *outbox) clearPredecessors() {
-	for index := range o.batches {
-		o.batches[index].Predecessor = ledger.AnchorPrefix{}
+// resetPredecessors makes each batch name the one before it in the outbox. That voids their signatures, so the agent
+// must sign them again only under another rule version or key.
+func (r *Replica) resetPredecessors() {
+	if !r.usesPredecessors() {
+		return
+	}
+	var predecessor ledger.AnchorPrefix
+	for index := range r.outbox.batches {
+		batch := &r.outbox.batches[index]
+		batch.Predecessor, predecessor = predecessor, batch.GetAnchorPrefix()
 	}
 }
 

@@ -70,6 +70,7 @@ func TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories(t *testing.T) {
 			h.restorePresentState()
 			pending := h.applyBarrier().Outbox
 			for index := range pending {
+				require.Equal(t, index > 0, pending[index].HasPredecessor(), "a second rollback is as safe")
 				pending[index] = h.signWithKeyOf("company0", pending[index])
 			}
 			h.weave(2, append(pending, h.createNamedBatch("TGHU9521141"), h.createNamedBatch("TCNU4921781"))...)
@@ -82,7 +83,7 @@ func TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories(t *testing.T) {
 	}
 }
 
-// The renumbered batch has no predecessor, and its event still has the retry.
+// The renumbered batch can follow the unknown one, and its event still has the retry.
 func TestAgentLearnsOfAnUnknownBatchBeforeTheBatchThatItDisplaces(t *testing.T) {
 	h := newHarnessWithVersion(t, consortium.RuleVersion5)
 	require.Empty(t, h.applyBarrier().UnknownBatchKeys)

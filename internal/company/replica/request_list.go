@@ -134,13 +134,13 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 	return recovered
 }
 
-// removeRequests keeps the number and the anchor of batch. As for swapBatch, the agent has not signed it.
+// removeRequests keeps the number, anchor and predecessor of batch. As for swapBatch, the agent has not signed it.
 func (r *Replica) removeRequests(batch *outboxBatch, isRemoved map[RequestKey]bool) {
 	if !slices.ContainsFunc(batch.requests, func(request queuedRequest) bool { return isRemoved[request.key] }) {
 		return
 	}
 	kept := outboxBatch{isAwaited: batch.isAwaited}
-	kept.Origin, kept.Number, kept.Anchor = batch.Origin, batch.Number, batch.Anchor
+	kept.Origin, kept.Number, kept.Anchor, kept.Predecessor = batch.Origin, batch.Number, batch.Anchor, batch.Predecessor
 	reader := codec.NewReader(batch.Body)
 	for _, request := range batch.requests {
 		unread := reader.GetUnread()
