@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type Incoming struct {
 	localMarks map[string][chainCount]*chain.Mark
 	// isArchiveDown reports that a lookup has met an outage, after which CanSkipSegment sends no request.
 	isArchiveDown atomic.Bool
+	// unansweredNumbers has, for each chain, the segments for which CanSkipSegment has met an outage.
+	unansweredNumbers [chainCount]sync.Map
 }
 
 // BeginIncoming starts or resumes a copy of what inventory lists.
@@ -223,6 +226,7 @@ func (i *Incoming) CanSkipSegment(
 	if err == nil {
 		return true, nil
 	}
+	i.unansweredNumbers[id].Store(segment.Number, true)
 	if i.isArchiveDown.Store(true); isLocal && i.ReuseSegment(ctx, id, segment, true) {
 		i.chains[id].KeepArchivedSegment(segment.Number)
 		return true, nil
@@ -239,6 +243,12 @@ func (i *Incoming) CanSkipSegment(
 	}
 	i.chains[id].KeepArchivedSegment(segment.Number)
 	return false, outageErr
+}
+
+// MayBeArchived reports whether CanSkipSegment has had no response from the archive for a segment.
+func (i *Incoming) MayBeArchived(id ChainID, number uint64) bool {
+	_, isUnanswered := i.unansweredNumbers[id].Load(number)
+	return isUnanswered
 }
 
 func (i *Incoming) checkArchivedCopy(ctx context.Context, id ChainID, segment chain.Segment, shouldRead bool) error {

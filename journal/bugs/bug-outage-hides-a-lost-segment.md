@@ -12,6 +12,9 @@
 Such a copy can have a file before a gap, which the next copy would have taken for a loss, and waited. It now waits only while some node does not respond
 (`TestCopyInAnOutageFailsIfAStoppedNodeMayHaveADeletedSegment`).
 
+**A regression.** An independent model that tested the fix found that `backup create` then counted an archived segment as lost, if a node's file of it had no block. Only the archive's
+response proves a loss now (`TestBackupInAnOutageCountsNoSegmentAsLostWhoseOnlyFileHasNoBlock`). A partly damaged file is still kept and listed, since it may be the only copy.
+
 **Rejected.** A limit on the extra bytes would bring the loss back above it. Marking the extra files as requested copies hides them from the inventory, and so from the next copy.
 Waiting for every node would leave a company of three without a majority while one is down.
 

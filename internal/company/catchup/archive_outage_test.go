@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
@@ -192,4 +193,18 @@ func TestNodeInAnOutageFetchesASegmentWhoseHolderWasDownDuringItsCopy(t *testing
 	// Segment 0 is known to be archived, and no node has segment 2.
 	require.Equal(t, []uint64{1, 3, 4, 5}, copied.listLocalNumbers(t))
 	require.Zero(t, copied.repairer.GetDamagedCount())
+}
+
+func TestBackupInAnOutageCountsNoSegmentAsLostWhoseOnlyFileHasNoBlock(t *testing.T) {
+	company := newCompany(t, map[string]int{"source": 500, "other": 500})
+	require.NoError(t, durable.WriteBytes(company["other"].FS, currentPath+"private/0000000000.segment", []byte("rest")))
+	company["source"].removeSegments(t, unreachableArchive{}, 0)
+	options := storagetest.GetOptions()
+	options.Archives[storage.PrivateChain] = unreachableArchive{}
+	progress, err := company.newClient(t, storagetest.New(t, vfs.NewMem(), options)).Fetch(t.Context(), Target{
+		Sources: []string{"source", "other"}, HedgeDelay: time.Hour, AcceptsDamagedSegments: true,
+		MustCheckArchive: true, MustKeepAllIntactBlocks: true,
+	})
+	require.NoError(t, err)
+	require.Zero(t, progress.LostSegmentCount)
 }

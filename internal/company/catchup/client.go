@@ -324,10 +324,10 @@ func (j *fetchJob) keepRemainder(ctx context.Context, segment listedSegment) boo
 	case err != nil:
 		j.options.Logger.Error("cannot keep a damaged segment",
 			"chain", segment.chainID.String(), "segment", segment.Number, "error", err)
-	case digest == "":
-		j.counter.lostSegmentCount.Add(1)
-	default:
+	case digest != "":
 		j.counter.damagedDigests.Store(digest, true)
+	case !j.incoming.MayBeArchived(segment.chainID, segment.Number):
+		j.counter.lostSegmentCount.Add(1)
 	}
 	return err == nil
 }
