@@ -2,6 +2,7 @@ package operations
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -86,15 +89,22 @@ func (s *skipTest) getRequest(id string) *nerovav1.SubmitResponse {
 func (s *skipTest) killWithPendingRequests() {
 	nodes, sender := s.lagging.Nodes, openClient(s.t, s.lagging.ProfileFile)
 	require.NoError(s.t, s.Pause(s.ListOtherNodes(nodes)...))
+	handoff := client.Handoff(&client.Custody{Container: s.container, To: s.sources[0].Name})
 	for _, id := range []string{"committed", "rejected"} {
 		go func() {
-			handoff := client.Handoff(&client.Custody{Container: s.container, To: s.sources[0].Name})
 			_, _ = sender.SubmitWithID(s.t.Context(), id, handoff, client.Put(id, []byte("value")))
 		}()
-		waitUntil(s.t, id+" is pending", func() bool { return s.getRequest(id).GetStatus() == nerovav1.Status_PENDING })
+		for _, node := range nodes {
+			waitUntil(s.t, id+" is pending on "+node.Name, func() bool {
+				response := clustertest.RequestHTTP(s.t, node, s.lagging.Profile.Token, "/v1/requests/"+id, "")
+				return response.StatusCode == http.StatusAccepted
+			})
+		}
+		// A request is also pending before it is in the log, and a private write can overtake it. Only the log refuses
+		// other contents under its id.
+		_, err := sender.SubmitWithID(newTestContext(s.t), id, handoff)
+		require.Equal(s.t, codes.AlreadyExists, status.Code(err), "%v", err)
 	}
-	// A request is also pending before it is in the log. A later write is acknowledged only after it is.
-	clustertest.Commit(s.t, sender, client.Put("barrier", nil))
 	require.NoError(s.t, sender.Close())
 	require.NoError(s.t, s.Pause(nodes...))
 	require.NoError(s.t, s.Resume(s.ListOtherNodes(nodes)...))
@@ -227,8 +237,8 @@ func (s *skipTest) requireWholeLedger(container string) {
 
 func (s *skipTest) waitForUpload() {
 	waitUntil(s.t, "the continuous backup is current", func() bool {
-		status, _ := s.sender.GetStatus(newTestContext(s.t))
-		return status.GetBackup().GetBaseTime() != nil && status.GetBackup().GetLagSeconds() == 0
+		reported, _ := s.sender.GetStatus(newTestContext(s.t))
+		return reported.GetBackup().GetBaseTime() != nil && reported.GetBackup().GetLagSeconds() == 0
 	})
 }
 
