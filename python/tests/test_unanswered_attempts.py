@@ -183,6 +183,21 @@ def test_transaction_that_needs_an_unreachable_archive_fails_alone(tmp_path: Pat
     )
 
 
+def test_later_refusal_without_a_list_hides_no_unavailable_transaction(tmp_path: Path) -> None:
+    attempt_count = 0
+
+    def handle_request(exchange: Exchange) -> None:
+        nonlocal attempt_count
+        exchange.read_body()
+        attempt_count += 1
+        listed = [{"index": 1, "message": "the archive cannot be read"}] if attempt_count == 1 else []
+        exchange.send_json(503, {"code": StatusCode.UNAVAILABLE, "invalid_transactions": listed})
+
+    with open_fake_client(tmp_path, handle_request, timeout_seconds=5) as client, pytest.raises(StatusError) as raised:
+        client.submit(PUT, REFUSED_PUT)
+    assert [invalid.index for invalid in raised.value.invalid_transactions] == [1]
+
+
 def test_read_after_a_shared_feed_entry_needs_no_archived_entry(tmp_path: Path) -> None:
     minimum_positions = []
 

@@ -136,3 +136,16 @@ func TestRefusedRequestsBehindAPendingOneTakeNoRoomFromOthers(t *testing.T) {
 	}
 	require.IsIncreasing(t, indexes)
 }
+
+// The group key of the remarks is on the chain, so the request needs no grant.
+func TestLimitCheckFindsTheSizeThatThePreparationDoes(t *testing.T) {
+	o := startParticipantOutage(t)
+	remark := client.Remark(&client.Custody{Container: o.number, Remark: strings.Repeat("r", 80)})
+	o.submitPending("valid", remark, 1)
+	_, checkErr := o.submitCopies("checked", nerovav1.MaxTimeoutMs, remark, 1000)
+	require.ErrorContains(t, checkErr, participantLimitReason)
+	require.NoError(t, o.Up(t.Context()))
+	clustertest.Commit(t, o.clients[o.participant], remark)
+	_, err := o.submitCopies("prepared", nerovav1.MaxTimeoutMs, remark, 1000)
+	require.ErrorContains(t, err, checkErr.Error())
+}

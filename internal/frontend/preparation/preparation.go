@@ -56,9 +56,6 @@ type Preparer struct {
 	eventTimes    custody.EventTimeCache
 	ownProposals  atomic.Pointer[custody.OwnProposals]
 
-	// checkSealer serves checkLimits. It confirms no grant, so each request carries all of its own, as after a restart.
-	checkSealer groupkey.Sealer
-
 	reportAgreements atomic.Pointer[custody.ReportAgreementCache]
 
 	// awaitedRequests holds the ids for which waitForOutcome runs.
@@ -201,11 +198,9 @@ func cloneTransactions(transactions []ledger.Transaction) []ledger.Transaction {
 }
 
 // sealRequest sets request.Prepared to the encodings of items, which it modifies.
-func (p *Preparer) sealRequest(
-	sealer *groupkey.Sealer, request *service.Request, items []item,
-) (*groupkey.Request, error) {
+func (p *Preparer) sealRequest(request *service.Request, items []item) (*groupkey.Request, error) {
 	progress := p.Service.GetProgress()
-	sealing := sealer.StartRequest(progress.Keyring, progress.Company, progress.Applied.Size)
+	sealing := p.sealer.StartRequest(progress.Keyring, progress.Company, progress.Applied.Size)
 	request.Prepared = slices.Clone(request.Transactions)
 	buffer := make([]byte, 0, ledger.CountPayloadBytes(request.Transactions)+sealingBytes*len(items))
 	var readers []string
@@ -236,7 +231,7 @@ func (p *Preparer) sealRequest(
 func (p *Preparer) sealAndSubmit(
 	request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
 ) error {
-	sealing, err := p.sealRequest(&p.sealer, &request, items)
+	sealing, err := p.sealRequest(&request, items)
 	if err != nil {
 		return err
 	}

@@ -77,6 +77,13 @@ def is_connection_failure(error: NerovaError) -> bool:
     return isinstance(error.__cause__, HTTPError)
 
 
+def _hides_transactions(error: StatusError, earlier: NerovaError) -> bool:
+    """Report whether earlier lists transactions, and error only says that a node is down or had too little time."""
+    if not isinstance(earlier, StatusError) or not earlier.invalid_transactions or error.invalid_transactions:
+        return False
+    return is_connection_failure(error) or error.code == earlier.code == StatusCode.UNAVAILABLE
+
+
 def _parse_position(position: str) -> tuple[int, int]:
     """Return the generation and the index of position."""
     chain, _, index = position.partition(":")
@@ -201,9 +208,7 @@ class Transport:
                 failure = error
                 has_unknown_outcome = True
             except StatusError as error:
-                # A node that is down must not hide which transactions the other nodes refuse.
-                hides_transactions = isinstance(failure, StatusError) and failure.invalid_transactions
-                if not (hides_transactions and is_connection_failure(error)):
+                if not _hides_transactions(error, failure):
                     failure = error
                 if error.code == StatusCode.UNAUTHENTICATED and self.reload_profile(is_forced=True) is not profile:
                     continue
