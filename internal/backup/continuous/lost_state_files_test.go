@@ -76,6 +76,7 @@ func TestRestoreComputesAStateFileThatEveryBaseBackupLacks(t *testing.T) {
 			rows, err := c.restoreRows()
 			require.NoError(c, err)
 			require.Equal(c, expected, rows)
+			require.NoError(c, c.repository.RestoreTimeline(c.Context(), c.listTimelines()[0], c.newDestination()))
 		})
 	}
 }

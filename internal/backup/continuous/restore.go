@@ -77,7 +77,7 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 // repairs, and has no list of revocations.
 func (r *Repository) RestoreTimeline(ctx context.Context, timeline Timeline, destination Destination) error {
 	job := restoreJob{Repository: r, Destination: destination, maxIndex: timeline.end.index}
-	return job.restoreTimeline(ctx, timeline)
+	return job.restoreOrRebuild(ctx, timeline)
 }
 
 type restoreJob struct {

@@ -75,3 +75,47 @@ func TestVerificationReadsTheArchivedEntriesBeforeTheCompanysSnapshot(t *testing
 	require.NoError(t, os.Remove(tails[0]))
 	require.Contains(t, clustertest.RunCommand(t, testCluster, arguments...), "incomplete")
 }
+
+func TestLostStateFilesAreComputedFromTheEntriesBeforeTheCompanysSnapshot(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	ctx, founders := newTestContext(t), testCluster.Companies[:1]
+	container := registerFleet(t, founders[0], 10)
+	added := admitCompany(t, testCluster, founders, "port2")
+	member, archiveDirectory := added.Nodes[0], t.TempDir()
+	joinFromSnapshot(t, testCluster, added)
+	waitForHistory(t, added)
+	require.NoError(t, testCluster.Stop(ctx, added.Nodes...))
+	require.NoError(t, os.WriteFile(filepath.Join(archiveDirectory, "nerova-archive"), nil, 0o600))
+	text, err := os.ReadFile(member.ConfigFile)
+	require.NoError(t, err)
+	text = fmt.Appendf(text, "\n[archive]\nurl = '%s'\n", archiveDirectory)
+	require.NoError(t, os.WriteFile(member.ConfigFile, text, 0o600))
+	require.NoError(t, testCluster.Start(ctx, added.Nodes...))
+	waitUntil(t, "the archive has a base backup", func() bool {
+		bases, _ := filepath.Glob(filepath.Join(archiveDirectory, "*", "*", "backup", "bases", "*.base"))
+		return len(bases) > 0
+	})
+	require.NoError(t, testCluster.Wipe(ctx, added.Nodes...))
+	// Unlike that of an active segment, the id of a state file has 32 characters.
+	stateFiles, err := filepath.Glob(
+		filepath.Join(archiveDirectory, "*", "*", "backup", "files", strings.Repeat("?", 32)+"-0"))
+	require.NoError(t, err)
+	require.NotEmpty(t, stateFiles)
+	for _, path := range stateFiles {
+		require.NoError(t, os.Rename(path, path+".lost"))
+		_, err := testCluster.RunCommand(ctx,
+			"backup", "verify", "--config", member.ConfigFile, "--from-archive", "--work-directory", t.TempDir())
+		if err != nil { // No chain has a block that awaits its execution.
+			require.ErrorContains(t, err, "of the block of slot")
+			require.NoError(t, os.Rename(path+".lost", path))
+		}
+	}
+
+	clustertest.RunCommand(t, testCluster, "backup", "restore", "--config", member.ConfigFile, "--from-archive")
+	require.NoError(t, testCluster.Start(ctx, member))
+	waitUntil(t, "the container is readable", func() bool {
+		_, err := testCluster.RunCommand(ctx, "container", "history", container, "--local", "--profile", added.ProfileFile)
+		return err == nil
+	})
+}
