@@ -14,7 +14,8 @@ but acceptances of offers.
 
 **Regressions,** found by an independent model that tested this fix. If an operator accepted the offer of a held load, the row became a second load, because no entry had had its time.
 A message beside another company's unbound transfer of its type is now held as `conflict` (`TestCopyWithATimeThatWasNeverSentIsNoSecondTransfer`). An offer with only a date held the
-load of that date, and any proposal, such as a remark, made its sender the reporter. Both are repaired.
+load of that date, and any proposal, such as a remark, made its sender the reporter. Both are repaired. The carrier also could not correct a value that only its own acceptance had set, which it
+now can. An open offer lifted the wait for an arrival's copy, and so did an entry that a recovery had lost (`TestRepeatedCopyWaitsForTheReportsThatARecoveryHasLost`).
 
 **Considered.** Holding only the values that the ledger shows to be replaced misses a version that the terminal replaced while its row waited.
 

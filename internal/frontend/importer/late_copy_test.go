@@ -131,6 +131,21 @@ func TestCopyWithReplacedValuesAcceptsNoOffer(t *testing.T) {
 			r.requireImport(r.port, change, "SKIPPED")
 		})
 	}
+	m.runTripAtPort(t, "the carrier corrects a value that its own acceptance has set", func(r *trip) {
+		change, reversion := formatLoad(2, "L1+4", "2", "CARRIER1"), formatLoad(3, "L1+4", "1", "CARRIER1")
+		r.importAll(original, change, reversion)
+		r.requireImport(r.carrier, original+change, "SKIPPED superseded, COMMITTED")
+		r.requireImport(r.carrier, reversion, "WAITING")
+		r.answerCorrection(r.port, client.ConfirmCorrection)
+		require.Equal(r.t, []string{"1"}, r.listEvents()[0].Seals)
+	})
+	m.runTrip(t, "the copy of an arrival is no answer to the offer of a load", func(r *trip) {
+		arrival := formatCarrierReport(0, "44+D1+9", "020800")
+		r.importAcceptedArrival(arrival)
+		r.importAll(original)
+		r.requireUnsentCopy(arrival, "SKIPPED")
+		r.requireUnsentCopy(formatCarrierReport(2, "44+D2+9", "090800"), "WAITING missing_move")
+	})
 	for date, expected := range map[string]string{"2026-07-03": "COMMITTED", "2026-07-02": "WAITING differs"} {
 		m.runTripAtPort(t, "the offer has only the date "+date, func(r *trip) {
 			r.importAll("container,to,event_type,event_time\n#,carrier1,LOAD," + date)

@@ -39,12 +39,15 @@ func (t *task) findOtherSender(transfer *custody.Record, isMatch func(*custody.R
 }
 
 // holdCopiedAmendment holds the correction of fields in transfer, or its reversal if fields is nil, and reports true,
-// if transfer has a reporter, or the company whose event it is has proposed the same.
+// if the company whose event it is has proposed the same, or is its reporter. The company can correct its own values.
 func (t *task) holdCopiedAmendment(transfer *custody.Record, fields []resolver.Field) bool {
 	target := t.findCorrectionTarget(transfer)
-	reporter := cmp.Or(t.findReporter(transfer), t.findOtherSender(transfer, func(next *custody.Record) bool {
+	reporter := t.findOtherSender(transfer, func(next *custody.Record) bool {
 		return isProposalFor(next, target) && ((fields == nil && next.Operation.Reverse) || t.repeatsProposal(next, fields))
-	}))
+	})
+	if fields == nil || slices.ContainsFunc(fields, func(field resolver.Field) bool { return !t.hasOwnValue(field) }) {
+		reporter = cmp.Or(reporter, t.findReporter(transfer))
+	}
 	if reporter == "" || t.isForced() || t.Latest.Decision.IsDiscarded {
 		return false
 	}
@@ -58,6 +61,16 @@ func (t *task) holdCopiedAmendment(transfer *custody.Record, fields []resolver.F
 	return true
 }
 
+// hasOwnValue reports whether the company, and no other, has stated the present value of field in the move's entry.
+func (t *task) hasOwnValue(field resolver.Field) bool {
+	actual, target := resolver.NewValues(&t.record.Event), t.findCorrectionTarget(t.record)
+	statesActual := func(next *custody.Record) bool {
+		return (t.FollowAcceptance(next) == t.record || isProposalFor(next, target)) && countStatedFields(next, field) > 0 &&
+			actual.HasEqualField(new(resolver.NewValues(&next.Operation.Event)), field)
+	}
+	return t.FindNewest(statesActual) != nil && t.findOtherSender(t.record, statesActual) == ""
+}
+
 // checkCopiedMove holds a copy that would replace a value of the offer that it accepts, or else record an event that
 // is another company's to report.
 func (t *task) checkCopiedMove() {
@@ -65,7 +78,8 @@ func (t *task) checkCopiedMove() {
 		return isOpenEntry(record) && record.Output.Action == custody.ActionOffered
 	})
 	switch {
-	case offer != nil && t.isAnswerTo(offer):
+	case offer != nil && t.isAnswerTo(offer) && (t.isOwnLoad() || offer.Event.Type == t.event.Type) &&
+		t.findLaterTransfer() == nil:
 		if offer.Event.Type == t.event.Type && t.isEventOfOtherParty(offer) {
 			t.checkOfferedValues(offer)
 		}
@@ -125,7 +139,7 @@ func (t *task) getSite() site {
 func (p *planner) listLastSitePositions() (positions []string) {
 	lastPositions := map[site]string{}
 	for _, t := range p.tasks {
-		if t.Creator.IsMessage() && t.anchor.Binding.Position != "" {
+		if t.Creator.IsMessage() && p.parseIndex(t.anchor.Binding.Position) != 0 {
 			lastPositions[t.getSite()] = t.anchor.Binding.Position
 		}
 	}
@@ -147,7 +161,7 @@ func (p *planner) findSiteReporter(target site) string {
 			return record.Event.Type == t.event.Type && t.hasTime(record, resolver.IsSameInstant)
 		}))
 		switch {
-		case record == nil && t.anchor.Binding.Position == "":
+		case record == nil && p.parseIndex(t.anchor.Binding.Position) == 0:
 		case record == nil || !slices.Contains(t.listCarriers(), t.Company):
 			return ""
 		case record.Output.Action == custody.ActionMoved && !t.isOwn(record):
