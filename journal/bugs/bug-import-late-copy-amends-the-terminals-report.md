@@ -16,6 +16,7 @@ but acceptances of offers.
 A message beside another company's unbound transfer of its type is now held as `conflict` (`TestCopyWithATimeThatWasNeverSentIsNoSecondTransfer`). An offer with only a date held the
 load of that date, and any proposal, such as a remark, made its sender the reporter. Both are repaired. The carrier also could not correct a value that only its own acceptance had set, which it
 now can. An open offer lifted the wait for an arrival's copy, and so did an entry that a recovery had lost (`TestRepeatedCopyWaitsForTheReportsThatARecoveryHasLost`).
+The holds advised `--discard` for an original, which left its later changes without one. They now advise it only for an amendment or a CSV row.
 
 **Considered.** Holding only the values that the ledger shows to be replaced misses a version that the terminal replaced while its row waited.
 

@@ -54,7 +54,9 @@ func TestCopyAmendsNoReportOfTheTerminal(t *testing.T) {
 		importAnsweredAmendment(r, cancellation, client.ConfirmCorrection)
 		r.importAcceptedArrival(formatGateIn(3, "9", "3"))
 		r.requireUnsentCopy(original, "WAITING differs")
+		require.NotContains(r.t, r.predictRow(r.carrier, original).Reason, "--discard")
 		r.requireUnsentCopy(cancellation, "WAITING differs")
+		require.Contains(r.t, r.predictRow(r.carrier, cancellation).Reason, "--discard")
 		r.requireUnsentCopy(formatGateIn(3, "9", "3"), "SKIPPED")
 	})
 	m.runTrip(t, "the copy is a CSV row", func(r *trip) {

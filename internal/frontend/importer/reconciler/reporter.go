@@ -56,9 +56,16 @@ func (t *task) holdCopiedAmendment(transfer *custody.Record, fields []resolver.F
 		difference = t.describeFields(fields)
 	}
 	t.holdUntilApplied(CodeDiffers, "%s, and the row may be an outdated copy of a report of %s; import that company's "+
-		"later reports, answer its corrections, or run %s", difference, reporter,
-		resolver.FormatCommand(t.Latest, "--discard"))
+		"later reports, or answer its corrections%s", difference, reporter, t.formatDiscardAdvice())
 	return true
+}
+
+// formatDiscardAdvice returns "" for an original message, without which its later changes would be held.
+func (t *task) formatDiscardAdvice() string {
+	if t.Latest.IsMessage() && !t.Latest.IsAmendment() {
+		return ""
+	}
+	return ", or run " + resolver.FormatCommand(t.Latest, "--discard")
 }
 
 // hasOwnValue reports whether the company, and no other, has stated the present value of field in the move's entry.
@@ -120,8 +127,7 @@ func (t *task) checkAdjacentTransfers() {
 		})
 		if reporter := t.findReporter(record); reporter != "" && t.owners[record.Index] == nil && !isElsewhere {
 			t.holdUntilApplied(resolver.CodeConflict, "the row may be a copy of the report %s of %s with another time; import "+
-				"that company's later reports, or run %s", t.formatPosition(record.Index), reporter,
-				resolver.FormatCommand(t.Latest, "--discard"))
+				"that company's later reports%s", t.formatPosition(record.Index), reporter, t.formatDiscardAdvice())
 			return
 		}
 	}
