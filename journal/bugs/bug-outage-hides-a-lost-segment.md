@@ -19,4 +19,4 @@ response proves a loss now (`TestBackupInAnOutageCountsNoSegmentAsLostWhoseOnlyF
 Waiting for every node would leave a company of three without a majority while one is down.
 
 **Cost.** In an outage, a copy is as large as the files of all nodes together, so a node with a larger `local_size` can fill a new node's disk until the archive returns.
-That was already so if that node was the source. Each node with archived segments sends one more lookup a minute for each chain.
+That was already so if that node was the source. A running node whose `archive-cache` was deleted fetches them too. Each node with archived segments sends one more lookup a minute for each chain.

@@ -105,7 +105,10 @@ func (d DirectoryStore) createDirectoryOf(key string) error {
 			continue // An earlier release has created it.
 		}
 		directory := strings.Join(names[:count], "/")
-		err := unix.Mkdirat(descriptor, directory, 0o700)
+		err := os.ErrExist // A network file system can deny the creation of an existing directory.
+		if unix.Fstatat(descriptor, directory, new(unix.Stat_t), 0) != nil {
+			err = unix.Mkdirat(descriptor, directory, 0o700)
+		}
 		if err != nil && !errors.Is(err, os.ErrExist) {
 			return fmt.Errorf("create directory %s in %s: %s", directory, d.Root, err.Error())
 		}
