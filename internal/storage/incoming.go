@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,8 +35,6 @@ type Incoming struct {
 	localMarks map[string][chainCount]*chain.Mark
 	// isArchiveDown reports that a lookup has met an outage, after which CanSkipSegment sends no request.
 	isArchiveDown atomic.Bool
-	// unansweredNumbers has, for each chain, the segments for which CanSkipSegment has met an outage.
-	unansweredNumbers [chainCount]sync.Map
 }
 
 // BeginIncoming starts or resumes a copy of what inventory lists.
@@ -226,7 +223,6 @@ func (i *Incoming) CanSkipSegment(
 	if err == nil {
 		return true, nil
 	}
-	i.unansweredNumbers[id].Store(segment.Number, true)
 	if i.isArchiveDown.Store(true); isLocal && i.ReuseSegment(ctx, id, segment, true) {
 		i.chains[id].KeepArchivedSegment(segment.Number)
 		return true, nil
@@ -245,10 +241,16 @@ func (i *Incoming) CanSkipSegment(
 	return false, outageErr
 }
 
-// MayBeArchived reports whether CanSkipSegment has had no response from the archive for a segment.
-func (i *Incoming) MayBeArchived(id ChainID, number uint64) bool {
-	_, isUnanswered := i.unansweredNumbers[id].Load(number)
-	return isUnanswered
+// MayBeArchived reports whether an outage of the archive hides whether it has segment.
+func (i *Incoming) MayBeArchived(ctx context.Context, id ChainID, segment chain.Segment) bool {
+	if i.options.Archives[id] == nil {
+		return false
+	}
+	if i.isArchiveDown.Load() {
+		return true
+	}
+	err := i.checkArchivedCopy(ctx, id, segment, false)
+	return err != nil && !errors.Is(err, ErrDamaged)
 }
 
 func (i *Incoming) checkArchivedCopy(ctx context.Context, id ChainID, segment chain.Segment, shouldRead bool) error {

@@ -201,10 +201,14 @@ func TestBackupInAnOutageCountsNoSegmentAsLostWhoseOnlyFileHasNoBlock(t *testing
 	company["source"].removeSegments(t, unreachableArchive{}, 0)
 	options := storagetest.GetOptions()
 	options.Archives[storage.PrivateChain] = unreachableArchive{}
-	progress, err := company.newClient(t, storagetest.New(t, vfs.NewMem(), options)).Fetch(t.Context(), Target{
-		Sources: []string{"source", "other"}, HedgeDelay: time.Hour, AcceptsDamagedSegments: true,
-		MustCheckArchive: true, MustKeepAllIntactBlocks: true,
-	})
-	require.NoError(t, err)
-	require.Zero(t, progress.LostSegmentCount)
+	company["other"].removeSegments(t, unreachableArchive{})
+	// A backup accepts damage only after it has tried each source.
+	for source, acceptsDamage := range map[string]bool{"source": false, "other": true} {
+		progress, err := company.newClient(t, storagetest.New(t, vfs.NewMem(), options)).Fetch(t.Context(), Target{
+			Sources: []string{source, "other"}, HedgeDelay: time.Hour, AcceptsDamagedSegments: acceptsDamage,
+			MustCheckArchive: true, MustKeepAllIntactBlocks: true,
+		})
+		require.NoError(t, err, source)
+		require.Zero(t, progress.LostSegmentCount, source)
+	}
 }

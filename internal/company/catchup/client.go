@@ -277,7 +277,9 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 			if outageErr != nil && j.target.MustCheckArchive { // A node keeps its old storage as a discarded one.
 				return errors.Join(outageErr, err)
 			}
-			if !j.target.AcceptsDamagedSegments || !j.keepDamagedSegment(ctx, segment) {
+			// Another attempt could only take a snapshot of the node with the damaged file.
+			isOptional := segment.isArchived && j.incoming.MayBeArchived(ctx, segment.chainID, segment.Segment)
+			if !j.target.AcceptsDamagedSegments && !isOptional || !j.keepDamagedSegment(ctx, segment) {
 				return err
 			}
 			if j.target.MustKeepAllIntactBlocks {
@@ -326,7 +328,7 @@ func (j *fetchJob) keepRemainder(ctx context.Context, segment listedSegment) boo
 			"chain", segment.chainID.String(), "segment", segment.Number, "error", err)
 	case digest != "":
 		j.counter.damagedDigests.Store(digest, true)
-	case !j.incoming.MayBeArchived(segment.chainID, segment.Number):
+	case !j.incoming.MayBeArchived(ctx, segment.chainID, segment.Segment):
 		j.counter.lostSegmentCount.Add(1)
 	}
 	return err == nil
