@@ -109,14 +109,8 @@ func (n *node) describeDiskStall() string {
 // completeStatus implements server.Options.CompleteStatus.
 func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.NodeStatus) {
 	logStatus := r.node.log.Status()
-	report := r.node.buildReport(logStatus)
-	if logStatus.Leader != "" && logStatus.Role != companylog.RoleLeader {
-		if fetched, err := r.getLeaderReport(ctx, logStatus.Leader); err == nil {
-			report = fetched
-		} else {
-			report.StallReason = fmt.Sprintf("leader %s does not answer: %v", logStatus.Leader, err)
-		}
-	}
+	report, warnings := r.selectReport(ctx, logStatus, r.node.buildReport(logStatus))
+	status.Warnings = append(status.Warnings, warnings...)
 	if err := r.tokens.Err(); err != nil {
 		status.TokensFileError = err.Error()
 	}
@@ -150,6 +144,21 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 			}
 		}
 	}
+}
+
+// selectReport returns the leader's report, or else own. The query needs a new connection, which can fail while writes
+// commit, so its failure is no stall.
+func (r *statusReporter) selectReport(
+	ctx context.Context, logStatus companylog.Status, own *nerovav1.NodeStatus,
+) (report *nerovav1.NodeStatus, warnings []string) {
+	if logStatus.Leader == "" || logStatus.Role == companylog.RoleLeader {
+		return own, nil
+	}
+	report, err := r.getLeaderReport(ctx, logStatus.Leader)
+	if err != nil {
+		return own, []string{fmt.Sprintf("leader %s does not answer the query for its status: %v", logStatus.Leader, err)}
+	}
+	return report, nil
 }
 
 // buildReport returns the fields of a NodeStatus that are complete only on the leader.
