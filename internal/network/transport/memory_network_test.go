@@ -28,6 +28,8 @@ type memoryPath struct {
 	bytesPerSecond float64
 	// lossRate is the share of writes that take a round trip longer, and hold up the later ones of their connection.
 	lossRate float64
+	// maxWriteBytes, unless 0, is the limit above which a write and all later ones of its connection take an hour.
+	maxWriteBytes int
 }
 
 func newMemoryNetwork(seed uint64, path memoryPath) *memoryNetwork {
@@ -170,6 +172,9 @@ func (c *memoryConnection) Write(data []byte) (count int, err error) {
 		delay := network.path.delay + time.Duration(network.random.Int64N(int64(network.path.jitter)+1))
 		if network.random.Float64() < network.path.lossRate {
 			delay += 2 * network.path.delay
+		}
+		if limit := network.path.maxWriteBytes; limit > 0 && len(data) > limit {
+			delay = time.Hour
 		}
 		for rest := append([]byte(nil), data...); ; {
 			length := len(rest)
