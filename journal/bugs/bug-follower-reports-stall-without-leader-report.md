@@ -8,4 +8,6 @@
 
 **Fix.** The failure is a warning. A leader that has really stopped shows in the follower's election timer and in its pending writes.
 
-**Test.** `node.TestFailedQueryOfTheLeadersReportIsAWarningAndNoStall`. The sandbox's faults do not delay such connections, so no test runs it between processes.
+**Cost.** Such a follower names a stall only after 3 or 5 s without progress, and without the cause that the leader knows.
+
+**Test.** `e2e.TestFollowerWithSlowDialsThatCommitsWritesReportsNoStall`.

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // startSlowDialProxy returns the address of a TCP proxy that waits for dialDelay before it connects to target.
@@ -61,11 +61,11 @@ func TestFollowerWithSlowDialsThatCommitsWritesReportsNoStall(t *testing.T) {
 		readers = append(readers, c.connectToNode(member))
 		c.commit(readers[len(readers)-1], client.Put("key", nil))
 	}
-	reportsStall := func(reader *client.Client) bool {
+	warnsOfFailedQuery := func(reader *client.Client) bool {
 		status, _ := reader.GetStatus(t.Context())
-		return strings.Contains(status.GetStallReason(), "does not answer")
+		assert.NotContains(t, status.GetStallReason(), "does not answer")
+		return strings.Contains(strings.Join(status.GetWarnings(), "\n"), "does not answer the query for its status")
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.Never(t, func() bool { return slices.ContainsFunc(readers, reportsStall) }, recoveryTimeout, pollInterval)
-	})
+	require.Eventually(t, func() bool { return slices.ContainsFunc(readers, warnsOfFailedQuery) },
+		recoveryTimeout, pollInterval)
 }
