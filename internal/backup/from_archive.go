@@ -8,7 +8,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/proof/join"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
@@ -40,16 +39,6 @@ func ListArchive(ctx context.Context, configFile string, extensions assembly.Ext
 	return repository.ListContents(ctx)
 }
 
-// newRemotePrefix reads the entries before the company's snapshot from other companies, for the rebuild of a lost state
-// file. It returns nil if they cannot be dialed, which no other part of a restore needs.
-func (s *settings) newRemotePrefix() chain.Prefix {
-	sources, err := s.newContactSources()
-	if err != nil {
-		return nil
-	}
-	return join.NewHistory(join.HistoryOptions{Sources: sources})
-}
-
 // openArchiveCopy is openBackupCopy for the continuous backup.
 func (s *settings) openArchiveCopy(
 	ctx context.Context, source *ArchiveSource, directory string, sharedPrefix chain.Prefix,
@@ -63,7 +52,8 @@ func (s *settings) openArchiveCopy(
 	destination := continuous.Destination{
 		FS: s.FS, Directory: directory, Storage: options, Replica: s.GetReplicaOptions(directory, options), Logger: s.Logger,
 	}
-	destination.Storage.SharedPrefix = s.newRemotePrefix()
+	prefix := s.newRebuildPrefix(directory + "-history")
+	destination.Storage.SharedPrefix = prefix
 	rebuilding := &rebuildingArchive{
 		Archive: s.Archives[storage.PrivateChain], settings: s, directory: directory + "-rebuilt", restoreContext: ctx,
 		needsSeveralTimelines: true,
@@ -72,7 +62,7 @@ func (s *settings) openArchiveCopy(
 		destination.Storage.Archives[storage.PrivateChain] = rebuilding
 	}
 	source.Result, err = repository.Restore(ctx, source.Target, destination)
-	if err := errors.Join(err, rebuilding.removeRebuiltLedger()); err != nil {
+	if err := errors.Join(err, rebuilding.removeRebuiltLedger(), prefix.closeCopy()); err != nil {
 		return nil, Description{}, err
 	}
 	return s.openBackup(directory, options, Description{Time: source.Result.LastTime})

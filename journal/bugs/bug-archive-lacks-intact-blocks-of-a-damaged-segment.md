@@ -8,6 +8,10 @@
 
 **Fix.** A base backup stores it below `backup/damaged/`, under a keyed digest of its bytes. A restore that accepts the segment's loss merges those copies into a local file.
 
-**Cost.** Those objects never expire. The leader holds such a file in memory during the upload.
+A tester found that the archive kept the leader's copy from before its repair for a day, so each probe now stores a changed one
+(`TestPartlyRepairedSegmentIsStoredBeforeTheNextBaseBackup`). It also found that the replay failed at an increment that reads an intact block, so the merge
+precedes it (`TestReplayCanReadTheIntactBlocksOfALostSegment`).
+
+**Cost.** Those objects never expire. The leader reads such a file into memory every 5 s.
 
 **Test.** `TestRestoreFromTheArchiveKeepsTheIntactBlocksOfASegmentThatWasNeverArchived`.

@@ -8,7 +8,7 @@
 
 **Fix.** If no base backup is whole, the restore runs that rebuild on the newest one. It accepts no loss, so the log then applies as on the nodes.
 
-A reviewer saw that it had no source for the entries before a company's snapshot, where `verify` then panicked. It reads them from other companies
+A reviewer saw that it had no source for the entries before a company's snapshot, where `verify` then panicked. It reads them from the archive or from other companies
 (`TestLostStateFilesAreComputedFromTheEntriesBeforeTheCompanysSnapshot`).
 
 **Cost.** It executes the chains from their start, and downloads the base backups again.

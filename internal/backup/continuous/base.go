@@ -160,11 +160,7 @@ func (r *Repository) uploadChain(
 			continue
 		}
 		// The check reports a damaged segment as missing, and pruning keeps an earlier base that can rebuild it.
-		err := r.segments[id].CopySegment(ctx, source, segment.Segment)
-		if errors.Is(err, archive.ErrSourceDamaged) {
-			err = r.uploadDamagedCopy(ctx, id, source, segment.Segment)
-		}
-		if err != nil {
+		if _, err := r.uploadSegment(ctx, id, source, segment.Segment); err != nil {
 			return storedFile{}, fmt.Errorf("segment %d: %w", segment.Number, err)
 		}
 	}

@@ -114,7 +114,8 @@ func (u *Uploader) replaceMissingSegments(ctx context.Context, missing segmentLi
 			localSizes, err := source.ListLocalSegments()
 			missing[id] = slices.DeleteFunc(slices.Clone(missing[id]), func(segment chain.Segment) bool {
 				if _, isLocal := localSizes[segment.Number]; isLocal {
-					return u.Repository.segments[id].CopySegment(ctx, source, segment) == nil
+					isArchived, _ := u.Repository.uploadSegment(ctx, id, source, segment) // The next probe repeats it.
+					return isArchived
 				}
 				return shouldRepair && source.CheckSegmentExists(ctx, segment.Number) == nil
 			})

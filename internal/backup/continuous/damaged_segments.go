@@ -15,7 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
-// A sealed segment with a lost block stays out of its chain's archive, where it would count as intact. A base backup
+// A sealed segment with a lost block stays out of its chain's archive, where it would count as intact. The leader
 // stores its file in the directory of getDamagedCopyDirectory instead, under a keyed digest, so that no copy replaces
 // a better one. Like the segments, these objects never expire.
 
@@ -34,6 +34,17 @@ func (r segmentFileReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	return len(buffer), nil
+}
+
+// uploadSegment archives a local segment of source, or else stores its damaged copy.
+func (r *Repository) uploadSegment(
+	ctx context.Context, id storage.ChainID, source *chain.Chain, segment chain.Segment,
+) (isArchived bool, _ error) {
+	err := r.segments[id].CopySegment(ctx, source, segment)
+	if errors.Is(err, archive.ErrSourceDamaged) {
+		return false, r.uploadDamagedCopy(ctx, id, source, segment)
+	}
+	return err == nil, err
 }
 
 // uploadDamagedCopy stores what is readable of a local segment of source, unless the archive has those bytes.
@@ -56,10 +67,10 @@ func (r *Repository) uploadDamagedCopy(
 	return r.writeObject(ctx, name, data)
 }
 
-// salvageLostSegments gives the restored ledger the intact blocks of j.lostSegments, as damaged local files.
-func (j *restoreJob) salvageLostSegments(ctx context.Context) error {
+// salvageLostSegments gives the restored ledger the intact blocks of lostSegments, as damaged local files.
+func (j *restoreJob) salvageLostSegments(ctx context.Context, lostSegments segmentLists) error {
 	for _, id := range storage.ChainIDs {
-		for _, segment := range j.lostSegments[id] {
+		for _, segment := range lostSegments[id] {
 			copies, err := j.readDamagedCopies(ctx, id, segment)
 			if err == nil && len(copies) > 0 {
 				err = j.salvageSegment(ctx, id, segment, copies)

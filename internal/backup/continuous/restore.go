@@ -60,12 +60,9 @@ func (r *Repository) Restore(ctx context.Context, target Target, destination Des
 	if err != nil {
 		return Result{}, fmt.Errorf("read the archived revocations: %w", err)
 	}
-	job := restoreJob{Repository: r, Destination: destination, target: target, maxIndex: end.index}
+	job := restoreJob{Repository: r, Destination: destination, target: target, maxIndex: end.index, salvagesSegments: true}
 	if err = job.restoreOrRebuild(ctx, timeline); err == nil && end.isInferred {
 		err = contents.checkNoRestoreHasMore(timeline, job.restored)
-	}
-	if err == nil {
-		err = job.salvageLostSegments(ctx)
 	}
 	if err == nil {
 		err = revocation.WriteList(job.FS, job.Directory, summary.Revocations)
@@ -88,12 +85,12 @@ type restoreJob struct {
 	maxIndex uint64
 	// ignoresLostSegments keeps a base backup although an earlier one would rebuild a segment that it lacks.
 	ignoresLostSegments bool
+	// salvagesSegments is off for a source of repairs, whose damaged file would hide another timeline's intact one.
+	salvagesSegments bool
 	// hasLostStateFile reports that a base backup has failed for one. With rebuildsStateFiles, none does.
 	hasLostStateFile, rebuildsStateFiles bool
 	// restored describes the ledger after the replay.
 	restored ancestry
-	// lostSegments are those that it lacks.
-	lostSegments segmentLists
 }
 
 // restoreAttempt is a restore from one base backup.
@@ -162,7 +159,6 @@ func (j *restoreJob) finishRestore(
 			return err
 		}
 	}
-	j.lostSegments = best.lostSegments
 	for _, reportLoss := range best.reportLosses {
 		reportLoss()
 	}
@@ -221,7 +217,10 @@ func (j *restoreJob) downloadBase(ctx context.Context, attempt *restoreAttempt) 
 	if err := storage.Install(j.FS, j.Directory); err != nil {
 		return err
 	}
-	return j.checkSegments(ctx, attempt)
+	if err := j.checkSegments(ctx, attempt); err != nil || !j.salvagesSegments {
+		return err
+	}
+	return j.salvageLostSegments(ctx, attempt.lostSegments) // An increment in the log can read their entries.
 }
 
 func (j *restoreJob) checkSegments(ctx context.Context, attempt *restoreAttempt) error {

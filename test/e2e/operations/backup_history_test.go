@@ -92,9 +92,10 @@ func TestLostStateFilesAreComputedFromTheEntriesBeforeTheCompanysSnapshot(t *tes
 	text = fmt.Appendf(text, "\n[archive]\nurl = '%s'\n", archiveDirectory)
 	require.NoError(t, os.WriteFile(member.ConfigFile, text, 0o600))
 	require.NoError(t, testCluster.Start(ctx, added.Nodes...))
-	waitUntil(t, "the archive has a base backup", func() bool {
+	waitUntil(t, "the archive has a base backup and the history", func() bool {
+		tails, _ := filepath.Glob(filepath.Join(archiveDirectory, "*", "*", "history", "*.tail"))
 		bases, _ := filepath.Glob(filepath.Join(archiveDirectory, "*", "*", "backup", "bases", "*.base"))
-		return len(bases) > 0
+		return len(bases) > 0 && len(tails) > 0
 	})
 	require.NoError(t, testCluster.Wipe(ctx, added.Nodes...))
 	// Unlike that of an active segment, the id of a state file has 32 characters.
@@ -112,7 +113,15 @@ func TestLostStateFilesAreComputedFromTheEntriesBeforeTheCompanysSnapshot(t *tes
 		}
 	}
 
+	// The restore has the archive's history alone, and the verification after it only the other company.
+	require.NoError(t, testCluster.Pause(testCluster.Companies[0].Nodes...))
 	clustertest.RunCommand(t, testCluster, "backup", "restore", "--config", member.ConfigFile, "--from-archive")
+	require.NoError(t, testCluster.Resume(testCluster.Companies[0].Nodes...))
+	tails, err := filepath.Glob(filepath.Join(archiveDirectory, "*", "*", "history", "*.tail"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(tails[0]))
+	clustertest.RunCommand(t, testCluster,
+		"backup", "verify", "--config", member.ConfigFile, "--from-archive", "--work-directory", t.TempDir())
 	require.NoError(t, testCluster.Start(ctx, member))
 	waitUntil(t, "the container is readable", func() bool {
 		_, err := testCluster.RunCommand(ctx, "container", "history", container, "--local", "--profile", added.ProfileFile)
