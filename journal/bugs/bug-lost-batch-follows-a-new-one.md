@@ -38,6 +38,8 @@ Otherwise a discarded batch gives a liar no more than an empty or a skipped one.
 **Cost.** 8 bytes in such a batch and its header, and one row that is read and written for each batch. An audit cannot check a discarded batch, as it cannot a skipped one.
 The [relays' reports](bug-rolled-back-participant-runs-request-twice.md) stay, because rule version 4 has nothing else.
 
-**Still open** under rule versions 1 to 4.
+**Still open** under rule versions 1 to 4, and in one case that a second independent model found (`replica.TestRetryRunsOnceAfterARollbackToBeforeTheCatchUpOfARestore`). The snapshot is from between a restore
+and its catch-up, and has a pending batch. Both histories renumber that batch, with its anchor, behind different ones, so it is a valid predecessor in both. A link that also covered the batch's own predecessor would
+tell them apart. But a restored company recognizes a lost generation's batch without knowing which predecessor that generation signed, so its next batch could be discarded, which stops it. That was not built.
 
 **Test.** `e2e.TestRetryAfterARollbackRunsOnceIfOnlyAnUnreachableCompanyHoldsItsBatch`, and `replica.TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories`, in which 6 of 8 mixes fail without the check.

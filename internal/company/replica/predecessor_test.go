@@ -16,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // createNamedBatch returns the signed batch of a request that has container as its id, and registers it.
@@ -81,6 +82,32 @@ func TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories(t *testing.T) {
 			h.requireSameStateAfterRebuild()
 		})
 	}
+}
+
+// Both histories move the batch from before the snapshot to the same number, behind different ones.
+func TestRetryRunsOnceAfterARollbackToBeforeTheCatchUpOfARestore(t *testing.T) {
+	const pending, other, retried = "CSQU3054383", "MSCU1234566", "MSKU9070323"
+	h := newHarnessWithVersion(t, consortium.RuleVersion5)
+	h.startTerm(0)
+	h.applyBarrier()
+	h.restorePresentState()
+	h.createNamedBatch(pending)
+	h.flush()
+	snapshot, logLength := h.fs.CrashClone(vfs.CrashCloneCfg{}), len(h.log)
+	h.createNamedBatch(other)
+	h.weave(1, makeBatch("company0", 1))
+	lost := h.createNamedBatch(retried)
+
+	h.fs, h.log = snapshot, h.log[:logLength]
+	require.NoError(t, h.crash())
+	h.startTerm(time.Second)
+	h.applyBarrier()
+	h.createNamedBatch(retried)
+	h.weave(1, makeBatch("company0", 1))
+	h.weave(2, append(h.applyBarrier().Outbox, lost)...)
+	executed := h.listExecutedContainers()
+	require.Subset(t, executed, []string{retried, pending})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, executed, 2) })
 }
 
 // The renumbered batch can follow the unknown one, and its event still has the retry.
