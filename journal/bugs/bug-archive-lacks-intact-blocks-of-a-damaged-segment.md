@@ -10,7 +10,8 @@
 
 A tester found that the archive kept the leader's copy from before its repair for a day, so each probe now stores a changed one
 (`TestPartlyRepairedSegmentIsStoredBeforeTheNextBaseBackup`). It also found that the replay failed at an increment that reads an intact block, so the merge
-precedes it (`TestReplayCanReadTheIntactBlocksOfALostSegment`).
+precedes it (`TestReplayCanReadTheIntactBlocksOfALostSegment`). A corrupt copy stayed for good, so the hourly check reads it
+(`TestCorruptCopyOfADamagedSegmentIsReplacedAtTheNextCheck`).
 
 **Cost.** Those objects never expire. The leader reads such a file into memory every 5 s.
 

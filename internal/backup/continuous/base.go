@@ -160,7 +160,7 @@ func (r *Repository) uploadChain(
 			continue
 		}
 		// The check reports a damaged segment as missing, and pruning keeps an earlier base that can rebuild it.
-		if _, err := r.uploadSegment(ctx, id, source, segment.Segment); err != nil {
+		if _, err := r.uploadSegment(ctx, id, source, segment.Segment, false); err != nil {
 			return storedFile{}, fmt.Errorf("segment %d: %w", segment.Number, err)
 		}
 	}

@@ -101,7 +101,7 @@ func (u *Uploader) probeRepository(ctx context.Context, state uploaderState) (is
 }
 
 // replaceMissingSegments uploads those of missing that this node has, and records the others. With shouldRepair, it
-// has the node copy these from its peers, for a later call.
+// has the node copy these from its peers, for a later call, and replaces a corrupt damaged copy.
 func (u *Uploader) replaceMissingSegments(ctx context.Context, missing segmentLists, shouldRepair bool) {
 	u.updateState(func(s *uploaderState) { s.missingSegments = missing })
 	for _, id := range storage.ChainIDs {
@@ -114,7 +114,8 @@ func (u *Uploader) replaceMissingSegments(ctx context.Context, missing segmentLi
 			localSizes, err := source.ListLocalSegments()
 			missing[id] = slices.DeleteFunc(slices.Clone(missing[id]), func(segment chain.Segment) bool {
 				if _, isLocal := localSizes[segment.Number]; isLocal {
-					isArchived, _ := u.Repository.uploadSegment(ctx, id, source, segment) // The next probe repeats it.
+					// The next probe repeats a failed upload.
+					isArchived, _ := u.Repository.uploadSegment(ctx, id, source, segment, shouldRepair)
 					return isArchived
 				}
 				return shouldRepair && source.CheckSegmentExists(ctx, segment.Number) == nil

@@ -38,18 +38,19 @@ func (r segmentFileReader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // uploadSegment archives a local segment of source, or else stores its damaged copy.
 func (r *Repository) uploadSegment(
-	ctx context.Context, id storage.ChainID, source *chain.Chain, segment chain.Segment,
+	ctx context.Context, id storage.ChainID, source *chain.Chain, segment chain.Segment, shouldVerify bool,
 ) (isArchived bool, _ error) {
 	err := r.segments[id].CopySegment(ctx, source, segment)
 	if errors.Is(err, archive.ErrSourceDamaged) {
-		return false, r.uploadDamagedCopy(ctx, id, source, segment)
+		return false, r.uploadDamagedCopy(ctx, id, source, segment, shouldVerify)
 	}
 	return err == nil, err
 }
 
-// uploadDamagedCopy stores what is readable of a local segment of source, unless the archive has those bytes.
+// uploadDamagedCopy stores what is readable of a local segment of source, unless the archive has those bytes. With
+// shouldVerify, it reads them to know that.
 func (r *Repository) uploadDamagedCopy(
-	ctx context.Context, id storage.ChainID, source *chain.Chain, segment chain.Segment,
+	ctx context.Context, id storage.ChainID, source *chain.Chain, segment chain.Segment, shouldVerify bool,
 ) error {
 	file, err := source.OpenLocalSegment(segment.Number)
 	if err != nil {
@@ -61,7 +62,10 @@ func (r *Repository) uploadDamagedCopy(
 		return err
 	}
 	name := path.Join(getDamagedCopyDirectory(id, segment), r.getFileID(sha256.Sum256(data)))
-	if err := r.objects.FindObject(ctx, name); !errors.Is(err, chain.ErrNotArchived) {
+	if err = r.objects.FindObject(ctx, name); err == nil && shouldVerify {
+		_, err = r.objects.ReadObject(ctx, name)
+	}
+	if !errors.Is(err, chain.ErrDamaged) {
 		return err
 	}
 	return r.writeObject(ctx, name, data)
@@ -83,15 +87,18 @@ func (j *restoreJob) salvageLostSegments(ctx context.Context, lostSegments segme
 	return nil
 }
 
-func (r *Repository) readDamagedCopies(
+func (j *restoreJob) readDamagedCopies(
 	ctx context.Context, id storage.ChainID, segment chain.Segment,
 ) (copies []chain.OpenCopyFunc, _ error) {
 	directory := getDamagedCopyDirectory(id, segment)
-	objects, err := r.objects.ListObjects(ctx, archive.KeyRange{Directory: directory})
+	objects, err := j.objects.ListObjects(ctx, archive.KeyRange{Directory: directory})
 	for _, object := range objects {
-		if data, err := r.objects.ReadObject(ctx, path.Join(directory, object.Name)); err == nil {
+		switch data, err := j.objects.ReadObject(ctx, path.Join(directory, object.Name)); {
+		case err == nil:
 			copies = append(copies, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil })
-		} else if ignoreCorruption(err) != nil {
+		case ignoreCorruption(err) == nil:
+			j.Logger.Warn("a copy of the intact blocks of a lost segment is corrupt", "error", err)
+		default:
 			return nil, err
 		}
 	}

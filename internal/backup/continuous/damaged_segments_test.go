@@ -74,3 +74,16 @@ func TestReplayCanReadTheIntactBlocksOfALostSegment(t *testing.T) {
 		require.Positive(c, readCount)
 	})
 }
+
+func TestCorruptCopyOfADamagedSegmentIsReplacedAtTheNextCheck(t *testing.T) {
+	runWithCompany(t, func(c *testCompany) {
+		node, _, _ := c.startWithDamagedSegment(func([]byte) {})
+		segment := node.uploader.getState().missingSegments[storage.PrivateChain][0]
+		c.flipBit(c.listPaths("backup/" + getDamagedCopyDirectory(storage.PrivateChain, segment))[0])
+		time.Sleep(testBaseInterval + probeInterval)
+		destination := c.newDestination()
+		_, err := c.repository.Restore(c.Context(), Target{}, destination)
+		require.NoError(c, err)
+		require.NoError(c, c.openReplica(destination).UseStorage(c.readLastEntryOfFirstSegment))
+	})
+}
