@@ -27,7 +27,7 @@ func (r *trip) requireUnsentCopy(text, expected string) {
 
 // importAcceptedArrival imports text at the port, and accepts its request at the carrier.
 func (r *trip) importAcceptedArrival(text string) {
-	r.requireImport(r.port, text, "WAITING")
+	r.importAll(text)
 	r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
 }
 
@@ -129,17 +129,31 @@ func TestCopyWithReplacedValuesAcceptsNoOffer(t *testing.T) {
 		})
 		m.runTripAtPort(t, "the copy has the corrected "+name, func(r *trip) {
 			r.importAll(original, change)
-			r.requireImport(r.carrier, original+change, "SKIPPED superseded, COMMITTED")
+			r.requireUnsentCopy(original+change, "WAITING differs, WAITING differs")
+			r.requireDecision(r.carrier, change, &options{Apply: true}, "COMMITTED")
 			r.requireImport(r.port, change, "SKIPPED")
 		})
 	}
-	m.runTripAtPort(t, "the carrier corrects a value that its own acceptance has set", func(r *trip) {
+	m.runTripAtPort(t, "the terminal has returned to the offer's value", func(r *trip) {
 		change, reversion := formatLoad(2, "L1+4", "2", "CARRIER1"), formatLoad(3, "L1+4", "1", "CARRIER1")
 		r.importAll(original, change, reversion)
-		r.requireImport(r.carrier, original+change, "SKIPPED superseded, COMMITTED")
-		r.requireImport(r.carrier, reversion, "WAITING")
-		r.answerCorrection(r.port, client.ConfirmCorrection)
+		r.requireUnsentCopy(original+change, "WAITING differs, WAITING differs")
+		r.requireImport(r.carrier, reversion, "COMMITTED")
 		require.Equal(r.t, []string{"1"}, r.listEvents()[0].Seals)
+	})
+	m.runTripAtPort(t, "the terminal corrects a value that the acceptance has added", func(r *trip) {
+		change, lastChange := formatLoad(2, "L1+4", "2", "CARRIER1"), formatLoad(3, "L1+4", "3", "CARRIER1")
+		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventType: "LOAD", EventTime: "2026-07-03T10:00Z"})
+		r.requireImport(r.carrier, original, "COMMITTED")
+		r.importAll(original + change + lastChange)
+		r.requireUnsentCopy(change, "WAITING differs")
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.requireUnsentCopy(lastChange, "SKIPPED")
+	})
+	m.runTrip(t, "a depot's gate-in accepts the offer of a gate-out", func(r *trip) {
+		r.importAcceptedArrival(formatCarrierReport(0, "34+G1+9", "020800"))
+		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventType: "GTOT", EventTime: "2026-07-04T08:00Z"})
+		r.requireImport(r.carrier, formatCarrierReport(1, "34+G2+9", "041000"), "COMMITTED")
 	})
 	m.runTrip(t, "the copy of an arrival is no answer to the offer of a load", func(r *trip) {
 		arrival := formatCarrierReport(0, "44+D1+9", "020800")
@@ -166,6 +180,7 @@ func TestCopyWithATimeThatWasNeverSentIsNoSecondTransfer(t *testing.T) {
 		r.requireUnsentCopy(original, "WAITING differs")
 		r.commit(r.carrier, client.Accept, &client.Custody{})
 		r.requireUnsentCopy(original, "WAITING conflict")
+		require.Contains(r.t, r.predictRow(r.carrier, original).Reason, "--discard")
 		r.requireUnsentCopy(change, "SKIPPED")
 	})
 	for location, expected := range map[string]string{"NLRTM": "WAITING conflict", "NLVEN": "WAITING"} {
@@ -252,5 +267,13 @@ func TestCopyThatMatchesNoEntryIsNoSecondEvent(t *testing.T) {
 		r.importAcceptedArrival(formatMovements("GTIN,,"))
 		importCopy(r, formatMovements("GTIN,,"))
 		requireOneEvent(r)
+	})
+	m.runTrip(t, "a move lies between its time and the one that the terminal has sent", func(r *trip) {
+		original := formatCarrierReport(1, "34+G1+9", "040800")
+		r.importAcceptedArrival(original + formatCarrierReport(2, "34+G1+4", "020800"))
+		r.importAll(formatCarrierReport(3, "36+G2+9", "030800"))
+		importCopy(r, original)
+		holder := r.getContainer().Holder
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, "port1", holder) })
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
@@ -28,6 +29,23 @@ func TestRowAdoptsNoEarlierTripAcrossAnUndatedMove(t *testing.T) {
 		r.commitMisdatedGateOut()
 		r.requireImport(r.port, row, "SKIPPED superseded")
 	})
+}
+
+func TestLoadThatIsCorrectedToBeforeAnArrivalIsHeld(t *testing.T) {
+	m := startMembers(t, consortium.LatestRuleVersion)
+	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
+	load, change := formatCarrierReport(1, "46+L1+9", "060800"), formatCarrierReport(2, "46+L1+4", "020800")
+	gateIn := formatCarrierReport(3, "34+G1+9", "040800")
+	for name, files := range map[string][]string{"before": {gateIn, load}, "after": {load, gateIn}} {
+		m.runTripAtPort(t, "the gate-in is imported "+name+" the load", func(r *trip) {
+			r.importAll(append(files, change)...)
+			r.answerCorrection(r.carrier, client.ConfirmCorrection)
+			r.requireImport(r.port, change, "WAITING transfer_order")
+			r.commit(r.port, client.Retract, &client.Custody{Reference: r.predictRow(r.port, gateIn).Position})
+			r.requireDecision(r.port, gateIn, &options{Apply: true}, "COMMITTED, SKIPPED")
+			require.Equal(r.t, "port1", r.getContainer().Holder)
+		})
+	}
 }
 
 // The sender's clocks go back between the two changes, which are issued at 02:50 and 02:10.

@@ -270,6 +270,8 @@ func (t *task) acceptRecord(overridden []resolver.Field) {
 		t.result = NewResult(StatusWaiting, CodeTransferOrder, "the move %s is in a custody that the earlier load %s has "+
 			"ended; retract %[1]s, and run %[3]s",
 			position, t.formatPosition(load.Index), resolver.FormatCommand(t.Latest, "--apply"))
+	} else {
+		t.checkOvertakenArrivals()
 	}
 }
 

@@ -157,6 +157,30 @@ func (t *task) findEarlierLoad() *custody.Record {
 	return nil
 }
 
+// checkOvertakenArrivals holds a load that a correction has dated before an arrival, which the company has recorded as
+// a movement of the custody that the load ended. That arrival should have returned the container.
+func (t *task) checkOvertakenArrivals() {
+	load := t.findCorrectionTarget(t.record)
+	if giver, _ := load.GetParties(); giver != t.Company || t.record.Event.Type != "LOAD" || t.record.CorrectedBy == nil ||
+		t.ApplySequence != 0 || load.Index != t.getCustody().HolderChange.Index {
+		return
+	}
+	arrival := t.FindNewest(func(record *custody.Record) bool {
+		return record.Output.Action == custody.ActionMoved && record.IsEffective && record.Origin == t.Company &&
+			record.Event.IsArrival() && isClearlyBefore(&custody.Record{Event: t.record.Event}, &record.Event)
+	})
+	if arrival == nil {
+		return
+	}
+	step := "record it again"
+	if owner := t.owners[arrival.Index]; owner != nil {
+		step = "run " + resolver.FormatCommand(owner.Latest, "--apply")
+	}
+	t.result = NewResult(StatusWaiting, CodeTransferOrder, "the load is now dated before the arrival %s, which has not "+
+		"returned the container; retract that and %s, or to keep both, run %s", t.formatPosition(arrival.Index), step,
+		resolver.FormatCommand(t.Latest, "--apply"))
+}
+
 // checkLaterMovements holds a load before any of the company's movements, and any other handoff before an arrival,
 // since the container would end with the wrong holder.
 func (t *task) checkLaterMovements() {

@@ -39,43 +39,25 @@ func (t *task) findOtherSender(transfer *custody.Record, isMatch func(*custody.R
 }
 
 // holdCopiedAmendment holds the correction of fields in transfer, or its reversal if fields is nil, and reports true,
-// if the company whose event it is has proposed the same, or is its reporter. The company can correct its own values.
+// if transfer has a reporter, or the company whose event it is has proposed the same.
 func (t *task) holdCopiedAmendment(transfer *custody.Record, fields []resolver.Field) bool {
 	target := t.findCorrectionTarget(transfer)
-	reporter := t.findOtherSender(transfer, func(next *custody.Record) bool {
+	reporter := cmp.Or(t.findReporter(transfer), t.findOtherSender(transfer, func(next *custody.Record) bool {
 		return isProposalFor(next, target) && ((fields == nil && next.Operation.Reverse) || t.repeatsProposal(next, fields))
-	})
-	if fields == nil || slices.ContainsFunc(fields, func(field resolver.Field) bool { return !t.hasOwnValue(field) }) {
-		reporter = cmp.Or(reporter, t.findReporter(transfer))
-	}
+	}))
 	if reporter == "" || t.isForced() || t.Latest.Decision.IsDiscarded {
 		return false
 	}
-	difference := t.formatPosition(target.Index) + " is not reversed"
+	difference, discardAdvice := t.formatPosition(target.Index)+" is not reversed", ""
 	if fields != nil {
 		difference = t.describeFields(fields)
 	}
+	if !t.Latest.IsMessage() || t.Latest.IsAmendment() { // Without its original, a later change would be held.
+		discardAdvice = ", or run " + resolver.FormatCommand(t.Latest, "--discard")
+	}
 	t.holdUntilApplied(CodeDiffers, "%s, and the row may be an outdated copy of a report of %s; import that company's "+
-		"later reports, or answer its corrections%s", difference, reporter, t.formatDiscardAdvice())
+		"later reports, or answer its corrections%s", difference, reporter, discardAdvice)
 	return true
-}
-
-// formatDiscardAdvice returns "" for an original message, without which its later changes would be held.
-func (t *task) formatDiscardAdvice() string {
-	if t.Latest.IsMessage() && !t.Latest.IsAmendment() {
-		return ""
-	}
-	return ", or run " + resolver.FormatCommand(t.Latest, "--discard")
-}
-
-// hasOwnValue reports whether the company, and no other, has stated the present value of field in the move's entry.
-func (t *task) hasOwnValue(field resolver.Field) bool {
-	actual, target := resolver.NewValues(&t.record.Event), t.findCorrectionTarget(t.record)
-	statesActual := func(next *custody.Record) bool {
-		return (t.FollowAcceptance(next) == t.record || isProposalFor(next, target)) && countStatedFields(next, field) > 0 &&
-			actual.HasEqualField(new(resolver.NewValues(&next.Operation.Event)), field)
-	}
-	return t.FindNewest(statesActual) != nil && t.findOtherSender(t.record, statesActual) == ""
 }
 
 // checkCopiedMove holds a copy that would replace a value of the offer that it accepts, or else record an event that
@@ -84,14 +66,15 @@ func (t *task) checkCopiedMove() {
 	offer := t.FindNewest(func(record *custody.Record) bool {
 		return isOpenEntry(record) && record.Output.Action == custody.ActionOffered
 	})
+	isAnswer := offer != nil && t.isAnswerTo(offer) && t.findLaterTransfer() == nil
 	switch {
-	case offer != nil && t.isAnswerTo(offer) && (t.isOwnLoad() || offer.Event.Type == t.event.Type) &&
-		t.findLaterTransfer() == nil:
-		if offer.Event.Type == t.event.Type && t.isEventOfOtherParty(offer) {
-			t.checkOfferedValues(offer)
-		}
-	case t.Creator.IsMessage() && !t.IsNewMove && !isStanding(t.record) && slices.Contains(t.listCarriers(), t.Company):
+	case isAnswer && offer.Event.Type == t.event.Type && t.isEventOfOtherParty(offer):
+		t.checkOfferedValues(offer)
+	case !t.Creator.IsMessage() || t.IsNewMove || isStanding(t.record) || !slices.Contains(t.listCarriers(), t.Company):
+	case !isAnswer:
 		t.runChecks((*task).checkAdjacentTransfers, (*task).checkSiteReporter)
+	case offer.Event.Type == "LOAD": // An arrival after a load can be the container's return to that terminal.
+		t.checkSiteReporter()
 	}
 }
 
@@ -105,16 +88,12 @@ func (t *task) listContradictedFields(record *custody.Record) []resolver.Field {
 	})
 }
 
-// checkOfferedValues holds the move if it contradicts a value of offer that none of its facts has had.
+// checkOfferedValues holds the move if it contradicts offer.
 func (t *task) checkOfferedValues(offer *custody.Record) {
-	offered := resolver.NewValues(&offer.Event)
-	for _, field := range t.listContradictedFields(offer) {
-		if !slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return statesValue(fact, &offered, field) }) {
-			t.holdUntilApplied(CodeDiffers, "the offer %s has %s %.80q, and the row may be an outdated copy of a report of "+
-				"%s; import that company's later reports", t.formatPosition(offer.Index), field, offered.GetField(field),
-				offer.Origin)
-			return
-		}
+	if fields := t.listContradictedFields(offer); len(fields) > 0 {
+		t.holdUntilApplied(CodeDiffers, "the offer %s has %s %.80q, and the row may be an outdated copy of a report of %s; "+
+			"import that company's later reports, if there are any", t.formatPosition(offer.Index), fields[0],
+			new(resolver.NewValues(&offer.Event)).GetField(fields[0]), offer.Origin)
 	}
 }
 
@@ -127,7 +106,8 @@ func (t *task) checkAdjacentTransfers() {
 		})
 		if reporter := t.findReporter(record); reporter != "" && t.owners[record.Index] == nil && !isElsewhere {
 			t.holdUntilApplied(resolver.CodeConflict, "the row may be a copy of the report %s of %s with another time; import "+
-				"that company's later reports%s", t.formatPosition(record.Index), reporter, t.formatDiscardAdvice())
+				"that company's later reports, or if none follows, run %s", t.formatPosition(record.Index), reporter,
+				resolver.FormatCommand(t.Latest, "--discard"))
 			return
 		}
 	}
