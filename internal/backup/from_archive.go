@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
@@ -37,6 +38,24 @@ func ListArchive(ctx context.Context, configFile string, extensions assembly.Ext
 		return continuous.Contents{}, err
 	}
 	return repository.ListContents(ctx)
+}
+
+// salvageLostSegments gives the closed copy of a backup directory what the archive has left of s.lostSegments. The
+// operator has accepted their loss, which may be that of the whole archive, so a failure is only a warning.
+func (s *settings) salvageLostSegments(ctx context.Context, directory string) {
+	var lostNumbers [len(storage.ChainIDs)][]uint64
+	for key := range s.lostSegments.Range {
+		lost := key.([2]uint64)
+		lostNumbers[lost[0]] = append(lostNumbers[lost[0]], lost[1])
+	}
+	repository, err := s.openRepository()
+	if err != nil || len(slices.Concat(lostNumbers[:]...)) == 0 {
+		return
+	}
+	destination := continuous.Destination{FS: s.FS, Directory: directory, Storage: s.GetStorageOptions(), Logger: s.Logger}
+	if err := repository.SalvageSegments(ctx, destination, lostNumbers); err != nil {
+		s.Logger.Warn("the archive supplies no intact blocks of the lost segments", "error", err)
+	}
 }
 
 // openArchiveCopy is openBackupCopy for the continuous backup.

@@ -142,6 +142,7 @@ func (s *settings) openBackupCopy(
 	if err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
+	s.salvageLostSegments(ctx, directory)
 	storageOptions := s.getCopyOptions()
 	storageOptions.SharedPrefix = sharedPrefix
 	copied, backup, err := s.openBackup(directory, storageOptions, listed)

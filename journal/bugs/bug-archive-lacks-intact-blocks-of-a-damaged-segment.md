@@ -6,7 +6,7 @@
 
 **Cause.** A damaged file is never uploaded as its segment, because it could replace an intact object, and would count as archived.
 
-**Fix.** A base backup stores it below `backup/damaged/`, under a keyed digest of its bytes. A restore that accepts the segment's loss merges those copies into a local file.
+**Fix.** A base backup stores it below `backup/damaged/`, under a keyed digest of its bytes. A restore of either kind that accepts the segment's loss merges those copies into a local file.
 
 A tester found that the archive kept the leader's copy from before its repair for a day, so each probe now stores a changed one
 (`TestPartlyRepairedSegmentIsStoredBeforeTheNextBaseBackup`). It also found that the replay failed at an increment that reads an intact block, so the merge

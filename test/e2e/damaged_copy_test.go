@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -59,4 +60,14 @@ func TestRestoreFromTheArchiveKeepsTheIntactBlocksOfASegmentThatWasNeverArchived
 	for _, node := range company.Profile.Nodes {
 		requireOneLostBlock(node)
 	}
+
+	member, oldDirectory := company.Nodes[0], filepath.Join(t.TempDir(), "old")
+	require.NoError(t, c.Stop(c.newContext(), company.Nodes...))
+	path := filepath.Join(member.DataDirectory, "ledger", "current", "private", "0000000001.segment")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Rename(member.DataDirectory, oldDirectory))
+	require.NoError(t, c.Wipe(c.newContext(), member))
+	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", member.ConfigFile, "--accept-lost-segments",
+		"--from", filepath.Join(oldDirectory, "ledger"))
+	require.FileExists(t, path, "a restore from a directory uses the archive's copy too")
 }

@@ -71,6 +71,29 @@ func (r *Repository) uploadDamagedCopy(
 	return r.writeObject(ctx, name, data)
 }
 
+// SalvageSegments gives the closed ledger in destination the stored blocks of its sealed segments with lostNumbers.
+func (r *Repository) SalvageSegments(
+	ctx context.Context, destination Destination, lostNumbers [len(storage.ChainIDs)][]uint64,
+) error {
+	job := restoreJob{Repository: r, Destination: destination}
+	opened, err := job.openStorage()
+	if err != nil {
+		return err
+	}
+	var lost segmentLists
+	for _, id := range storage.ChainIDs {
+		for _, number := range lostNumbers[id] {
+			if segment, err := opened.GetChain(id).GetSegment(number); err == nil { // No copy has a name without it.
+				lost[id] = append(lost[id], segment)
+			}
+		}
+	}
+	if err := opened.Close(); err != nil {
+		return err
+	}
+	return job.salvageLostSegments(ctx, lost)
+}
+
 // salvageLostSegments gives the restored ledger the intact blocks of lostSegments, as damaged local files.
 func (j *restoreJob) salvageLostSegments(ctx context.Context, lostSegments segmentLists) error {
 	for _, id := range storage.ChainIDs {
