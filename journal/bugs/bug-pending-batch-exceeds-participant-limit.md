@@ -14,7 +14,8 @@ The Go SDK also ends a shared batch at 64 KiB, which saves most of those round t
 
 **What failed.** Our first check ran beside the deferral. The refusal of a deferred request is a shared entry, so in one run of five it stayed pending for the whole outage.
 Counting every key grant, as a leader with no cached key would, could refuse a valid request with many sets of readers, so the check uses the node's own keys.
-A tester then showed that a refused request behind a pending one kept its memory, so that other writes got 429. It now keeps only its container numbers (`TestRefusedRequestsBehindAPendingOneTakeNoRoomFromOthers`).
+A tester then showed that a refused request behind a pending one kept its memory, so that other writes got 429. It now keeps only the numbers of the containers with an earlier request, and a duplicate does not wait for that one
+(`TestRefusedRequestsBehindAPendingOneTakeNoRoomFromOthers`, `TestRefusedTurnKeepsOnlyTheOrderOfAContainerWithAnEarlierTurn`, `TestConcurrentDuplicatesOfARequestOverALimitAreAllRefused`).
 
 **Still open** if only a change of the state puts the batch over a limit, such as a pending handoff whose proof its movements will need, or if the check lacks a certificate, takes over 3 s, or has keys that the leader lacks. Counting the largest possible proof for each dated movement would
 leave a few in each batch, and the Python SDK has one batch in flight.

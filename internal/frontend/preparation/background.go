@@ -282,8 +282,8 @@ func (p *Preparer) submitIfReadersExist(r *backgroundRequest) {
 	}
 }
 
-// followFirstAttempt submits r, which repeats the request of first, once that has left. It takes no turn of its own, so
-// a client's retries do not pile up during an outage.
+// followFirstAttempt submits r, which repeats the request of first, once that has ended. It takes no turn of its own,
+// so a client's retries do not pile up during an outage.
 func (p *Preparer) followFirstAttempt(r *backgroundRequest, first *turn) {
 	timer := time.NewTimer(max(r.timeout, minReadTimeout))
 	defer timer.Stop()
@@ -294,7 +294,7 @@ func (p *Preparer) followFirstAttempt(r *backgroundRequest, first *turn) {
 	select {
 	case <-timer.C:
 		r.answer(service.Response{IsPending: true, PendingReason: p.waitForDeferral(p.Lifetime, r)}, nil)
-	case <-first.submitted:
+	case <-first.released:
 		if err := p.Submit(r.request, r.getRemainingTime(), r.answer); err != nil {
 			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
 		}

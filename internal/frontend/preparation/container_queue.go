@@ -10,7 +10,9 @@ import (
 // containerQueue describes the deferred requests for one container. A request needs a confirmation that follows those
 // earlier operations which can change its preparation, and shares one with the others.
 type containerQueue struct {
-	last *turn
+	// firstNumber is the number of the turn that has created the queue.
+	firstNumber uint64
+	last        *turn
 	// submitTime is when the last operation left the queue, nonMovementTime the last one other than a movement, and
 	// nonReportTime the last one for which isReport is false.
 	submitTime, nonMovementTime, nonReportTime time.Time

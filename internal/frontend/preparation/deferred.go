@@ -16,7 +16,7 @@ const (
 	// requestBytes and itemBytes estimate that of a goroutine, and of a decoded operation.
 	requestBytes = 4 << 10
 	itemBytes    = 512
-	// numberBytes estimates the memory that a refused turn keeps for each of its containers.
+	// numberBytes estimates the memory that a refused turn keeps for each container that has an earlier turn.
 	numberBytes = 128
 )
 
@@ -39,8 +39,10 @@ type turn struct {
 	number       uint64
 	byteCount    int
 	predecessors []*turn
-	// submitted is closed once the request is submitted or refused.
-	submitted chan struct{}
+	// submitted is closed once the request is submitted or refused, and its predecessors have left. released is closed
+	// once its id is unknown, which can be earlier.
+	submitted, released chan struct{}
+	isReleased          bool
 }
 
 // findTurn returns the turn of the request with id, or nil.
@@ -93,7 +95,7 @@ func (d *deferredRequests) addTurn(r *backgroundRequest) *turn {
 	d.enteredCount++
 	entered := &turn{
 		backgroundRequest: r, number: d.enteredCount, predecessors: d.listPredecessors(r.items),
-		submitted: make(chan struct{}),
+		submitted: make(chan struct{}), released: make(chan struct{}),
 		byteCount: requestBytes + itemBytes*len(r.items) + 2*ledger.CountPayloadBytes(r.request.Transactions),
 	}
 	r.hasPredecessors = len(entered.predecessors) > 0
@@ -104,7 +106,7 @@ func (d *deferredRequests) addTurn(r *backgroundRequest) *turn {
 	for index := range r.items {
 		number := r.items[index].operation.Container
 		if d.containers[number] == nil {
-			d.containers[number] = &containerQueue{}
+			d.containers[number] = &containerQueue{firstNumber: entered.number}
 		}
 		d.containers[number].last = entered
 	}
@@ -154,14 +156,21 @@ func (d *deferredRequests) leave(finished *turn) {
 // those, but frees its request at once, because an SDK sends the parts of a refused batch again.
 func (d *deferredRequests) leaveRefused(refused *turn) {
 	numbers, predecessors := map[string]bool{}, map[*turn]bool{}
-	for index := range refused.items {
-		numbers[strings.Clone(refused.items[index].operation.Container)] = true
-	}
 	for _, predecessor := range refused.predecessors {
 		predecessors[predecessor] = true
 	}
-	keptBytes := requestBytes + numberBytes*len(numbers)
 	d.mutex.Lock()
+	for index := range refused.items {
+		number := refused.items[index].operation.Container
+		switch queue := d.containers[number]; {
+		case queue == nil || queue.last != refused:
+		case queue.firstNumber == refused.number: // No other turn concerns it.
+			delete(d.containers, number)
+		case !numbers[number]:
+			numbers[strings.Clone(number)] = true
+		}
+	}
+	keptBytes := requestBytes + numberBytes*len(numbers)
 	d.releaseIDLocked(refused)
 	d.byteCount -= refused.byteCount - keptBytes
 	d.payloadBytes -= ledger.CountPayloadBytes(refused.request.Transactions)
@@ -192,6 +201,10 @@ func (d *deferredRequests) releaseID(refused *turn) {
 func (d *deferredRequests) releaseIDLocked(finished *turn) {
 	if key := replica.NewRequestKey(finished.request.ID); d.turnsByKey[key] == finished {
 		delete(d.turnsByKey, key)
+	}
+	if !finished.isReleased {
+		finished.isReleased = true
+		close(finished.released)
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -148,4 +150,18 @@ func TestLimitCheckFindsTheSizeThatThePreparationDoes(t *testing.T) {
 	clustertest.Commit(t, o.clients[o.participant], remark)
 	_, err := o.submitCopies("prepared", nerovav1.MaxTimeoutMs, remark, 1000)
 	require.ErrorContains(t, err, checkErr.Error())
+}
+
+func TestConcurrentDuplicatesOfARequestOverALimitAreAllRefused(t *testing.T) {
+	o := startParticipantOutage(t)
+	remark := client.Remark(&client.Custody{Container: o.number, Remark: "scratch"})
+	o.submitPending("first", remark, 1)
+	var attempts sync.WaitGroup
+	for range 4 {
+		attempts.Go(func() {
+			_, err := o.submitCopies("duplicated", nerovav1.MaxTimeoutMs, o.retraction, 2000)
+			assert.ErrorContains(t, err, participantLimitReason)
+		})
+	}
+	attempts.Wait()
 }
