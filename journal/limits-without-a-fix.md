@@ -248,6 +248,7 @@ inbound rate, and a way back to voting.
 
 | Limit | The fix, and its cost |
 |---|---|
+| A restore fails if no base backup has its file of shared blocks that awaited their execution (`TestArchiveSurvivesTheLossOfBlocksThatAwaitedTheirExecution`). | We made the restore [compute the other files](bugs/bug-missing-state-file-breaks-the-archive.md). These blocks are in no chain of the company yet. It would have to fetch them from other companies after the replay, as the restore of a discarded ledger does. That was not built. |
 | A running company repairs no lost block from its continuous backup (`TestRunningCompanyRepairsALostBlockFromItsContinuousBackup`). | No write is lost: pruning keeps the base backup and the log that rebuild the segment, and a restore uses them. A node would have to replay them in a second ledger beside its own, which is a new kind of repair. That was not built. |
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
 | An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`), and for the backlog of an outage (`TestApprovalOvertakesTheBacklogOfAnOutage`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
