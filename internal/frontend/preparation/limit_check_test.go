@@ -26,7 +26,8 @@ type participantOutage struct {
 	*scenario
 	participant string
 	sender      nerovav1.LedgerClient
-	retraction  *nerovav1.Transaction
+	// retraction always waits for a confirmation, whereas a remark can use a lease.
+	retraction *nerovav1.Transaction
 }
 
 func startParticipantOutage(t *testing.T) *participantOutage {
@@ -88,6 +89,7 @@ func TestRequestOverALimitIsRefusedBeforeItIsPending(t *testing.T) {
 		}
 	}
 	requireRefusals("first ")
+	o.submitPending("retraction", o.retraction, 1)
 	o.submitPending("valid", remark, 2)
 	requireRefusals("behind a pending request ")
 
@@ -123,7 +125,7 @@ func TestRequestThatOnlyAPendingOnePutsOverALimitIsRefusedBeforeItIsPending(t *t
 func TestRefusedRequestsBehindAPendingOneTakeNoRoomFromOthers(t *testing.T) {
 	o := startParticipantOutage(t)
 	remark := client.Remark(&client.Custody{Container: o.number, Remark: "scratch"})
-	o.submitPending("first", remark, 1)
+	o.submitPending("first", o.retraction, 1)
 	for index := range 16 { // Each is charged over 5 MiB of 64.
 		_, err := o.submitCopies(fmt.Sprint("refused ", index), nerovav1.MaxTimeoutMs, remark, nerovav1.MaxTransactionCount)
 		require.ErrorContains(t, err, participantLimitReason)
@@ -131,8 +133,8 @@ func TestRefusedRequestsBehindAPendingOneTakeNoRoomFromOthers(t *testing.T) {
 	o.submitPending("second", remark, 1)
 	require.NoError(t, o.Up(t.Context()))
 	var indexes []uint64
-	for _, id := range []string{"first", "second"} {
-		response, err := o.submitCopies(id, nerovav1.MaxTimeoutMs, remark, 1)
+	for index, transaction := range []*nerovav1.Transaction{o.retraction, remark} {
+		response, err := o.submitCopies([]string{"first", "second"}[index], nerovav1.MaxTimeoutMs, transaction, 1)
 		require.NoError(t, err)
 		indexes = append(indexes, clustertest.ParsePosition(t, response.Results[0].Position).Index)
 	}
@@ -154,8 +156,7 @@ func TestLimitCheckFindsTheSizeThatThePreparationDoes(t *testing.T) {
 
 func TestConcurrentDuplicatesOfARequestOverALimitAreAllRefused(t *testing.T) {
 	o := startParticipantOutage(t)
-	remark := client.Remark(&client.Custody{Container: o.number, Remark: "scratch"})
-	o.submitPending("first", remark, 1)
+	o.submitPending("first", o.retraction, 1)
 	var attempts sync.WaitGroup
 	for range 4 {
 		attempts.Go(func() {
