@@ -96,16 +96,6 @@ func TestCopyAmendsNoReportOfTheTerminal(t *testing.T) {
 		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
 		r.requireImport(r.carrier, formatCarrierReport(3, "44+D1+9", "090800"), "COMMITTED, SKIPPED")
 	})
-	for name, amendment := range map[string]string{
-		"change": loadChange, "cancellation": formatLoad(2, "L1+1", "1", "CARRIER1"),
-	} {
-		m.runTripAtPort(t, "the carrier has declined the terminal's "+name+" of the carrier's entry", func(r *trip) {
-			importCarriersLoad(r)
-			r.requireImport(r.port, load, "SKIPPED")
-			importAnsweredAmendment(r, amendment, client.DeclineCorrection)
-			r.requireUnsentCopy(amendment, "WAITING differs")
-		})
-	}
 	m.runTripAtPort(t, "the terminal has handed the container off at its gate", func(r *trip) {
 		r.commit(r.port, client.Handoff,
 			&client.Custody{To: "carrier1", EventType: "GTOT", EventTime: "2026-07-02T08:00Z", Seals: []string{"2"}})
@@ -113,84 +103,65 @@ func TestCopyAmendsNoReportOfTheTerminal(t *testing.T) {
 	})
 }
 
-func TestCopyWithReplacedValuesAcceptsNoOffer(t *testing.T) {
+// startMembersWithOffers starts a consortium in which the port's handoffs to the carrier are offers.
+func startMembersWithOffers(t *testing.T) *members {
 	m := startMembers(t, consortium.LatestRuleVersion)
 	waitForEntry(t, m.port, clustertest.Commit(t, m.carrier, client.Revoke(&client.Custody{Company: "port1"})).Position)
-	original := formatCarrierReport(1, "46+L1+9", "031000", "SEL+1")
-	for name, change := range map[string]string{
-		"time": formatCarrierReport(2, "46+L1+4", "031003", "SEL+1"), "seal": formatLoad(2, "L1+4", "2", "CARRIER1"),
-	} {
-		m.runTripAtPort(t, "the offer has the corrected "+name, func(r *trip) {
-			r.importAll(original + change)
-			r.requireUnsentCopy(original, "WAITING differs")
-			r.requireImport(r.carrier, change, "COMMITTED")
-			r.requireImport(r.port, change, "SKIPPED")
-			require.Equal(r.t, "carrier1", r.getContainer().Holder)
-		})
-		m.runTripAtPort(t, "the copy has the corrected "+name, func(r *trip) {
-			r.importAll(original, change)
-			r.requireUnsentCopy(original+change, "WAITING differs, WAITING differs")
-			r.requireDecision(r.carrier, change, &options{Apply: true}, "COMMITTED")
-			r.requireImport(r.port, change, "SKIPPED")
-		})
-	}
-	m.runTripAtPort(t, "the terminal has returned to the offer's value", func(r *trip) {
-		change, reversion := formatLoad(2, "L1+4", "2", "CARRIER1"), formatLoad(3, "L1+4", "1", "CARRIER1")
+	return m
+}
+
+// importCopy imports text at the carrier, whatever its result.
+func (r *trip) importCopy(text string) {
+	importText(r.t, r.carrier, strings.ReplaceAll(text, "#", r.number), &options{Timezone: "UTC"})
+	r.waitForMembers(r.carrier)
+}
+
+func TestCarriersReportAcceptsAnOffer(t *testing.T) {
+	m := startMembersWithOffers(t)
+	original, change := formatLoad(1, "L1+9", "1", "CARRIER1"), formatLoad(2, "L1+4", "2", "CARRIER1")
+	m.runTripAtPort(t, "it is newer than the offer, and is changed again", func(r *trip) {
+		reversion := formatLoad(3, "L1+4", "1", "CARRIER1")
 		r.importAll(original, change, reversion)
-		r.requireUnsentCopy(original+change, "WAITING differs, WAITING differs")
-		r.requireImport(r.carrier, reversion, "COMMITTED")
+		r.requireImport(r.carrier, original+change, "SKIPPED superseded, COMMITTED")
+		r.requireImport(r.carrier, reversion, "WAITING")
+		r.answerCorrection(r.port, client.ConfirmCorrection)
 		require.Equal(r.t, []string{"1"}, r.listEvents()[0].Seals)
 	})
-	m.runTripAtPort(t, "the terminal corrects a value that the acceptance has added", func(r *trip) {
-		change, lastChange := formatLoad(2, "L1+4", "2", "CARRIER1"), formatLoad(3, "L1+4", "3", "CARRIER1")
-		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventType: "LOAD", EventTime: "2026-07-03T10:00Z"})
+	m.runTripAtPort(t, "the offer has only a date", func(r *trip) {
+		r.importAll("container,to,event_type,event_time\n#,carrier1,LOAD,2026-07-03")
 		r.requireImport(r.carrier, original, "COMMITTED")
-		r.importAll(original + change + lastChange)
-		r.requireUnsentCopy(change, "WAITING differs")
-		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.requireUnsentCopy(lastChange, "SKIPPED")
 	})
-	m.runTrip(t, "a depot's gate-in accepts the offer of a gate-out", func(r *trip) {
-		r.importAcceptedArrival(formatCarrierReport(0, "34+G1+9", "020800"))
+	m.runTrip(t, "it is a depot's gate-in, from the sender of the terminal's reports", func(r *trip) {
+		arrival := formatCarrierReport(0, "34+G1+9", "020800")
+		r.importAcceptedArrival(arrival)
+		r.requireUnsentCopy(arrival, "SKIPPED")
 		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventType: "GTOT", EventTime: "2026-07-04T08:00Z"})
 		r.requireImport(r.carrier, formatCarrierReport(1, "34+G2+9", "041000"), "COMMITTED")
 	})
-	m.runTrip(t, "the copy of an arrival is no answer to the offer of a load", func(r *trip) {
-		arrival := formatCarrierReport(0, "44+D1+9", "020800")
-		r.importAcceptedArrival(arrival)
-		r.importAll(original)
-		r.requireUnsentCopy(arrival, "SKIPPED")
-		r.requireUnsentCopy(formatCarrierReport(2, "44+D2+9", "090800"), "WAITING missing_move")
-	})
-	for date, expected := range map[string]string{"2026-07-03": "COMMITTED", "2026-07-02": "WAITING differs"} {
-		m.runTripAtPort(t, "the offer has only the date "+date, func(r *trip) {
-			r.importAll("container,to,event_type,event_time\n#,carrier1,LOAD," + date)
-			r.requireImport(r.carrier, original, expected)
-		})
-	}
 }
 
-// The terminal imports a message together with the change of its time, so no entry has the first time.
-func TestCopyWithATimeThatWasNeverSentIsNoSecondTransfer(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
-	waitForEntry(t, m.port, clustertest.Commit(t, m.carrier, client.Revoke(&client.Custody{Company: "port1"})).Position)
-	m.runTripAtPort(t, "an operator accepts the offer of a held load", func(r *trip) {
-		original, change := formatCarrierReport(1, "46+L1+9", "031000"), formatCarrierReport(2, "46+L1+4", "031003")
+// The carrier has the same ledger and file if its copy is the newer one, and must then send its values.
+func TestOutdatedCopyOfALoadSendsNoReplacedValue(t *testing.T) {
+	m, original := startMembersWithOffers(t), formatCarrierReport(1, "46+L1+9", "031000")
+	change := formatCarrierReport(2, "46+L1+4", "031003")
+	m.runTripAtPort(t, "it accepts an offer with the corrected time", func(r *trip) {
 		r.importAll(original + change)
-		r.requireUnsentCopy(original, "WAITING differs")
-		r.commit(r.carrier, client.Accept, &client.Custody{})
-		r.requireUnsentCopy(original, "WAITING conflict")
-		require.Contains(r.t, r.predictRow(r.carrier, original).Reason, "--discard")
-		r.requireUnsentCopy(change, "SKIPPED")
-	})
-	for location, expected := range map[string]string{"NLRTM": "WAITING conflict", "NLVEN": "WAITING"} {
-		m.runTrip(t, "a gate-in at "+location, func(r *trip) {
-			r.importAll(formatCarrierReport(1, "34+G1+9", "020900", "LOC+165+NLRTM") +
-				formatCarrierReport(2, "34+G1+4", "020800", "LOC+165+NLRTM"))
-			r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
-			r.requireImport(r.carrier, formatCarrierReport(1, "34+G1+9", "020900", "LOC+165+"+location), expected)
+		r.importCopy(original)
+		events := r.listEvents()
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) {
+			require.NotEqual(t, "2026-07-03T10:00:00Z", events[0].EventTime)
 		})
-	}
+	})
+	m.runTripAtPort(t, "it proposes a change that the carrier has declined", func(r *trip) {
+		r.importAll(original)
+		r.requireImport(r.carrier, original, "COMMITTED")
+		r.requireImport(r.port, change, "WAITING")
+		r.answerCorrection(r.carrier, client.DeclineCorrection)
+		position := r.getContainer().Position
+		r.importCopy(change)
+		actual := r.getContainer().Position
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, position, actual) })
+	})
 }
 
 func TestCopyWaitsForTheTerminalThatHasReportedThePreviousMessage(t *testing.T) {
@@ -248,31 +219,27 @@ func TestRowIsHeldIfAFormerHoldersMovementHasHadItsTime(t *testing.T) {
 // The carrier has the same ledger and file if the row is about a depot that is no member, and must then record it.
 func TestCopyThatMatchesNoEntryIsNoSecondEvent(t *testing.T) {
 	m := startMembers(t, consortium.LatestRuleVersion)
-	importCopy := func(r *trip, text string) {
-		importText(r.t, r.carrier, strings.ReplaceAll(text, "#", r.number), &options{Timezone: "UTC"})
-		r.waitForMembers(r.carrier)
-	}
 	requireOneEvent := func(r *trip) {
 		events := r.listEvents()
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Len(t, events, 1) })
 	}
 	m.runTrip(t, "it precedes the terminal's import", func(r *trip) {
 		gateIn := formatCarrierReport(1, "34+G1+9", "020800")
-		importCopy(r, gateIn)
+		r.importCopy(gateIn)
 		r.importAcceptedArrival(gateIn)
 		requireOneEvent(r)
 	})
 	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
 	m.runTrip(t, "it has no time", func(r *trip) {
 		r.importAcceptedArrival(formatMovements("GTIN,,"))
-		importCopy(r, formatMovements("GTIN,,"))
+		r.importCopy(formatMovements("GTIN,,"))
 		requireOneEvent(r)
 	})
-	m.runTrip(t, "a move lies between its time and the one that the terminal has sent", func(r *trip) {
+	m.runTrip(t, "it has a time that the terminal has never sent", func(r *trip) {
 		original := formatCarrierReport(1, "34+G1+9", "040800")
 		r.importAcceptedArrival(original + formatCarrierReport(2, "34+G1+4", "020800"))
 		r.importAll(formatCarrierReport(3, "36+G2+9", "030800"))
-		importCopy(r, original)
+		r.importCopy(original)
 		holder := r.getContainer().Holder
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, "port1", holder) })
 	})

@@ -120,7 +120,7 @@ func (t *task) withdrawRecord(entry *Entry, record *custody.Record) {
 		t.closeProposal(entry, proposal)
 	case isRefused(proposal) && proposal.Operation.Reverse && !t.isForced():
 		t.rejectRefusedProposal(proposal)
-	case t.holdCopiedAmendment(record, nil):
+	case t.holdCopiedAmendment(record, arguments.Reference+" is not reversed"):
 	default:
 		if t.checkReversalOrder(target); t.result == nil {
 			arguments.Reverse = true
@@ -189,7 +189,7 @@ func (t *task) planCorrection() {
 			t.describeFields(conflicting), resolver.FormatCommand(t.Latest, "--discard"))
 	case isRefused(proposal) && !t.isForced() && t.repeatsProposal(proposal, changed):
 		t.rejectRefusedProposal(proposal)
-	case t.holdCopiedAmendment(record, changed):
+	case t.holdCopiedAmendment(record, t.describeFields(changed)):
 	default:
 		if t.checkEditedRow(&actual, changed); t.result == nil {
 			t.correctFields(changed)

@@ -43,7 +43,7 @@ func (t *task) runChecks(checks ...func(*task)) bool {
 
 func (t *task) createEntry() {
 	if !t.isForced() && !t.runChecks((*task).checkWithdrawnEntry, (*task).checkIdentity, (*task).checkStaleRow,
-		(*task).checkCopiedMove) {
+		(*task).checkSiteReporter) {
 		return
 	}
 	t.keepManualCorrections()

@@ -21,36 +21,27 @@ func (t *task) isEventOfOtherParty(transfer *custody.Record) bool {
 		((event.IsArrival() && receiver != t.Company) || (event.IsDeparture() && giver != t.Company))
 }
 
-// findReporter returns the company whose event transfer is, if that is another one and has stated it, or else "".
-func (t *task) findReporter(transfer *custody.Record) string {
-	return t.findOtherSender(transfer, func(next *custody.Record) bool {
-		return t.FollowAcceptance(next) == transfer && next.Operation.Event.Type != ""
+// findStatement returns the entry in which the company, or else another one, has stated the event of transfer, or nil.
+func (t *task) findStatement(transfer *custody.Record, isOwn bool) *custody.Record {
+	return t.FindNewest(func(next *custody.Record) bool {
+		return (next.Origin == t.Company) == isOwn && t.FollowAcceptance(next) == transfer && next.Operation.Event.Type != ""
 	})
 }
 
-// findOtherSender returns the company whose event transfer is, if that is another one and has sent an entry for which
-// isMatch is true, or else "".
-func (t *task) findOtherSender(transfer *custody.Record, isMatch func(*custody.Record) bool) string {
-	sent := t.FindNewest(func(next *custody.Record) bool { return next.Origin != t.Company && isMatch(next) })
-	if sent == nil || !t.isEventOfOtherParty(transfer) {
-		return ""
+// findReporter returns the company whose event transfer is, if that is another one and has stated it, or else "".
+func (t *task) findReporter(transfer *custody.Record) string {
+	if statement := t.findStatement(transfer, false); statement != nil && t.isEventOfOtherParty(transfer) {
+		return statement.Origin
 	}
-	return sent.Origin
+	return ""
 }
 
-// holdCopiedAmendment holds the correction of fields in transfer, or its reversal if fields is nil, and reports true,
-// if transfer has a reporter, or the company whose event it is has proposed the same.
-func (t *task) holdCopiedAmendment(transfer *custody.Record, fields []resolver.Field) bool {
-	target := t.findCorrectionTarget(transfer)
-	reporter := cmp.Or(t.findReporter(transfer), t.findOtherSender(transfer, func(next *custody.Record) bool {
-		return isProposalFor(next, target) && ((fields == nil && next.Operation.Reverse) || t.repeatsProposal(next, fields))
-	}))
-	if reporter == "" || t.isForced() || t.Latest.Decision.IsDiscarded {
+// holdCopiedAmendment holds the correction or the reversal of transfer, and reports true, if only its reporter has
+// stated its event. The values of the company's own acceptance are the company's to amend.
+func (t *task) holdCopiedAmendment(transfer *custody.Record, difference string) bool {
+	reporter, discardAdvice := t.findReporter(transfer), ""
+	if reporter == "" || t.findStatement(transfer, true) != nil || t.isForced() || t.Latest.Decision.IsDiscarded {
 		return false
-	}
-	difference, discardAdvice := t.formatPosition(target.Index)+" is not reversed", ""
-	if fields != nil {
-		difference = t.describeFields(fields)
 	}
 	if !t.Latest.IsMessage() || t.Latest.IsAmendment() { // Without its original, a later change would be held.
 		discardAdvice = ", or run " + resolver.FormatCommand(t.Latest, "--discard")
@@ -58,59 +49,6 @@ func (t *task) holdCopiedAmendment(transfer *custody.Record, fields []resolver.F
 	t.holdUntilApplied(CodeDiffers, "%s, and the row may be an outdated copy of a report of %s; import that company's "+
 		"later reports, or answer its corrections%s", difference, reporter, discardAdvice)
 	return true
-}
-
-// checkCopiedMove holds a copy that would replace a value of the offer that it accepts, or else record an event that
-// is another company's to report.
-func (t *task) checkCopiedMove() {
-	offer := t.FindNewest(func(record *custody.Record) bool {
-		return isOpenEntry(record) && record.Output.Action == custody.ActionOffered
-	})
-	isAnswer := offer != nil && t.isAnswerTo(offer) && t.findLaterTransfer() == nil
-	switch {
-	case isAnswer && offer.Event.Type == t.event.Type && t.isEventOfOtherParty(offer):
-		t.checkOfferedValues(offer)
-	case !t.Creator.IsMessage() || t.IsNewMove || isStanding(t.record) || !slices.Contains(t.listCarriers(), t.Company):
-	case !isAnswer:
-		t.runChecks((*task).checkAdjacentTransfers, (*task).checkSiteReporter)
-	case offer.Event.Type == "LOAD": // An arrival after a load can be the container's return to that terminal.
-		t.checkSiteReporter()
-	}
-}
-
-// listContradictedFields returns the fields in which the move and record have different values. A date does not
-// contradict a time on that date.
-func (t *task) listContradictedFields(record *custody.Record) []resolver.Field {
-	actual := resolver.NewValues(&record.Event)
-	return slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
-		return t.Values.GetField(field) == "" || actual.GetField(field) == "" ||
-			(field == resolver.FieldEventTime && resolver.IsDateOf(actual.EventTime, t.Values.EventTime))
-	})
-}
-
-// checkOfferedValues holds the move if it contradicts offer.
-func (t *task) checkOfferedValues(offer *custody.Record) {
-	if fields := t.listContradictedFields(offer); len(fields) > 0 {
-		t.holdUntilApplied(CodeDiffers, "the offer %s has %s %.80q, and the row may be an outdated copy of a report of %s; "+
-			"import that company's later reports, if there are any", t.formatPosition(offer.Index), fields[0],
-			new(resolver.NewValues(&offer.Event)).GetField(fields[0]), offer.Origin)
-	}
-}
-
-// checkAdjacentTransfers holds a message if another company has reported a transfer with its type and no other
-// location, no move lies between the two, and no other row has that entry. Its sender can have replaced the time.
-func (t *task) checkAdjacentTransfers() {
-	for _, record := range t.listPossibleOriginals() {
-		isElsewhere := slices.ContainsFunc(t.listContradictedFields(record), func(field resolver.Field) bool {
-			return field == resolver.FieldLocation || field == resolver.FieldFacility
-		})
-		if reporter := t.findReporter(record); reporter != "" && t.owners[record.Index] == nil && !isElsewhere {
-			t.holdUntilApplied(resolver.CodeConflict, "the row may be a copy of the report %s of %s with another time; import "+
-				"that company's later reports, or if none follows, run %s", t.formatPosition(record.Index), reporter,
-				resolver.FormatCommand(t.Latest, "--discard"))
-			return
-		}
-	}
 }
 
 // site identifies the terminal or depot that a message is about.
@@ -160,7 +98,17 @@ func (p *planner) findSiteReporter(target site) string {
 }
 
 // checkSiteReporter holds a message if another company reports its site, and would record the event a second time.
+// A message that accepts an offer does not wait.
 func (t *task) checkSiteReporter() {
+	if !t.Creator.IsMessage() || t.IsNewMove || isStanding(t.record) || !slices.Contains(t.listCarriers(), t.Company) {
+		return
+	}
+	offer := t.FindNewest(func(record *custody.Record) bool {
+		return isOpenEntry(record) && record.Output.Action == custody.ActionOffered
+	})
+	if offer != nil && t.isAnswerTo(offer) && t.findLaterTransfer() == nil {
+		return
+	}
 	if reporter := t.findSiteReporter(t.getSite()); reporter != "" {
 		t.holdUntilApplied(CodeMissingMove, "%s has reported this sender's last move at the row's location, and has not "+
 			"recorded this one yet", reporter)

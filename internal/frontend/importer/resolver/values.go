@@ -32,10 +32,8 @@ type Field int
 const (
 	FieldEventType    Field = 0
 	FieldEventTime    Field = 1
-	FieldLocation     Field = 2
 	FieldSeals        Field = 4
 	FieldOutsideParty Field = 6
-	FieldFacility     Field = 9
 	FieldCount        Field = 10
 )
 
