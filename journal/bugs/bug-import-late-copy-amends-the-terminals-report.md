@@ -7,23 +7,26 @@ declined itself, accepted an offer with the time that the terminal had corrected
 
 **Cause.** The importer treated a copy that had adopted a transfer like that transfer's own report. But a copy can be older or newer than the terminal's state, and no entry shows which.
 
-**Fix.** An arrival is the receiver's to report, and a departure the giver's. If that company has stated the event, or has proposed the same amendment, the other party's row sends no correction or reversal,
-and is held as `differs`. It accepts no offer that it contradicts. A message about the company's own container waits as `missing_move`
-if another company has reported the same sender's last message about that location. `--apply` overrides each hold. In the same histories the carrier now writes nothing
-but acceptances of offers.
+**Fix.** An arrival is the receiver's to report, and a departure the giver's. If only that company has stated the event, the other party's row sends no correction or reversal, and is held
+as `differs`. A message about the company's own container waits as `missing_move` if another company has reported the same sender's last message about that location, unless it
+accepts an offer. `--apply` overrides both holds.
 
-**Regressions,** found by an independent model that tested this fix. If an operator accepted the offer of a held load, the row became a second load, because no entry had had its time.
-A message beside another company's unbound transfer of its type is now held as `conflict` (`TestCopyWithATimeThatWasNeverSentIsNoSecondTransfer`). An offer with only a date held the
-load of that date, and any proposal, such as a remark, made its sender the reporter. Both are repaired.
-An open offer lifted the wait for an arrival's copy, and so did an entry that a recovery had lost (`TestRepeatedCopyWaitsForTheReportsThatARecoveryHasLost`).
-`differs` advised `--discard` for an original, which left its later changes without one.
+**Regressions,** found by independent models that tested this fix. Any proposal, such as a remark, made its sender the reporter; now only the entry or its offer does. An entry that a
+recovery had lost ended the wait. And `differs` advised `--discard` for an original, which left its later changes without one.
 
-**Failed attempts.** We first let a copy replace an offer's value that one of its earlier messages had. The terminal can have returned to that value, and then neither company restored it.
-We then let the carrier correct a value that only it had stated, and an outdated copy overwrote the terminal's open correction. Both exceptions are gone, so only the terminal amends.
+**Failed attempts.** We landed four further rules, and removed each for a counterexample of those testers.
 
-**Considered.** Holding only the values that the ledger shows to be replaced misses a version that the terminal replaced while its row waited.
+| Rule | Counterexample |
+|---|---|
+| A copy accepts no offer that it contradicts. | A load with one ordinary change waits at both companies, because the terminal amends no open offer. An outdated copy still adds a value that the terminal has removed, and then neither company corrects it. |
+| The same, unless an earlier message of the copy has the offer's value. | The terminal has returned to that value. The copy replaces it, and neither company restores it. |
+| The carrier corrects only values that it alone has stated, and repeats no proposal of the terminal. | An outdated copy overwrites the terminal's open correction, and the right one is then held. |
+| A message beside another company's unbound transfer of its type is held. | The hold ends when the terminal records a move between the two times. It also held a depot's true gate-in, and no decision can bind the row to that transfer. |
 
-**Cost.** A copy that is ahead of the terminal no longer proposes its change, and needs `--apply` if the terminal imports nothing. So does one that is newer than the open offer, unless an operator accepts that. A carrier's import reads the history back to that last message.
+Two bugs [remain open](../limits-without-a-fix.md): an outdated acceptance, and a copy that matches no entry.
 
-**Tests.** `TestCopyAmendsNoReportOfTheTerminal`, `TestCopyWithReplacedValuesAcceptsNoOffer`, `TestCopyWaitsForTheTerminalThatHasReportedThePreviousMessage`.
-A copy that matches no entry and follows no other [is still recorded](../limits-without-a-fix.md).
+**Cost.** A copy that is ahead of the terminal no longer proposes its change, and needs `--apply` if the terminal imports nothing. One sender's messages without a location count as one
+site, so another terminal's can wait. A carrier's import reads the history back to the site's last message.
+
+**Tests.** `TestCopyAmendsNoReportOfTheTerminal`, `TestCopyWaitsForTheTerminalThatHasReportedThePreviousMessage`, `TestRepeatedCopyWaitsForTheReportsThatARecoveryHasLost`,
+`TestCarriersReportAcceptsAnOffer`.
