@@ -39,8 +39,10 @@ func TestAgentStopsSigningBatchesWithAKeyThatHasAnUnknownBatch(t *testing.T) {
 		require.True(t, canSign(), "%s is restored and has a new key", company)
 		core.HandleEvent(0, agentlog.UnknownBatchFound{SigningKey: member.SigningKey})
 		require.False(t, canSign(), company)
+		require.Equal(t, company == "company0", core.epoch.certifier.signer != nil, "a voter goes on voting")
 		core.restart("the leader has changed")
 		applyBarrier(member.SigningKey)
 		require.False(t, canSign(), company)
+		require.Equal(t, company == "company0", core.epoch.signer != nil, "a voter goes on voting")
 	}
 }

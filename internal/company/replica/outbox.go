@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
@@ -131,9 +132,10 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 		return batch, true
 	}
 	r.recordUnknownBatch(executed.Number)
-	defer r.resetPredecessors()
 	switch {
 	case !isQueued:
+	case r.usesPredecessors():
+		return r.shiftOutbox(batch, executed)
 	case r.rules.Version < ruleVersion3:
 		r.addToOutbox(batch)
 	case r.outbox.swapBatch(&batch, executed.ContentDigest):
@@ -142,6 +144,33 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 		r.appendToOutbox(batch)
 	}
 	return outboxBatch{}, false
+}
+
+// shiftOutbox returns displaced to the front of the outbox, and takes out the batch with the content of executed, if
+// there is one. The batches keep the order of their anchors, so a predecessor identifies all batches before it too.
+func (r *Replica) shiftOutbox(displaced outboxBatch, executed *sharedlane.OwnBatch) (batch outboxBatch, isQueued bool) {
+	o := &r.outbox
+	o.batches = slices.Insert(o.batches, 0, displaced)
+	for index := range o.batches {
+		if isQueued = o.batches[index].getContentDigest() == executed.ContentDigest; isQueued {
+			batch = o.batches[index]
+			o.batches = slices.Delete(o.batches, index, index+1)
+			break
+		}
+	}
+	o.byteCount += len(displaced.Body) - len(batch.Body)
+	o.lastNumber = executed.Number
+	for index := range o.batches {
+		o.lastNumber++
+		if o.batches[index].Number = o.lastNumber; o.batches[index].isAwaited {
+			r.shared.lastAwaitedBatch = o.lastNumber
+		}
+	}
+	r.resetPredecessors()
+	if !isQueued {
+		r.emit(agentlog.BatchCreated{Batch: o.batches[len(o.batches)-1].Batch})
+	}
+	return batch, isQueued
 }
 
 // usesPredecessors needs no activation record, because a node without them stops at the start of

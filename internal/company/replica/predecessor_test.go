@@ -16,7 +16,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // createNamedBatch returns the signed batch of a request that has container as its id, and registers it.
@@ -84,7 +83,7 @@ func TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories(t *testing.T) {
 	}
 }
 
-// Both histories move the batch from before the snapshot to the same number, behind different ones.
+// Both histories renumber the batch from before the snapshot, which must not follow their different later ones.
 func TestRetryRunsOnceAfterARollbackToBeforeTheCatchUpOfARestore(t *testing.T) {
 	const pending, other, retried = "CSQU3054383", "MSCU1234566", "MSKU9070323"
 	h := newHarnessWithVersion(t, consortium.RuleVersion5)
@@ -107,7 +106,42 @@ func TestRetryRunsOnceAfterARollbackToBeforeTheCatchUpOfARestore(t *testing.T) {
 	h.weave(2, append(h.applyBarrier().Outbox, lost)...)
 	executed := h.listExecutedContainers()
 	require.Subset(t, executed, []string{retried, pending})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, executed, 2) })
+	require.Len(t, executed, 2)
+}
+
+func TestShiftedOutboxRecognizesABatchThatALostGenerationSentOutOfOrder(t *testing.T) {
+	containers := []string{"CSQU3054383", "MSCU1234566", "MSKU9070323"}
+	h := newHarnessWithVersion(t, consortium.RuleVersion5)
+	h.applyBarrier()
+	h.createNamedBatch(containers[0])
+	sent := h.createNamedBatch(containers[1])
+	h.createNamedBatch(containers[2])
+	h.restorePresentState()
+	sent.Number, sent.Predecessor = 2, ledger.AnchorPrefix{}
+	require.Len(t, h.weave(1, makeBatch("company0", 1), sent).Requests, 1)
+	output := h.weave(2, h.applyBarrier().Outbox...)
+	require.Len(t, output.Requests, 2)
+	require.True(t, output.Requests[1].Outcomes[0].IsCommitted())
+	require.Equal(t, []string{containers[1], containers[0], containers[2]}, h.listExecutedContainers())
+	require.Zero(t, output.Progress.OutboxBytes)
+	require.EqualValues(t, 4, output.Progress.LastBatchNumber)
+}
+
+func TestBatchFollowsOneFromBeforeTheUpgradeToRuleVersion5(t *testing.T) {
+	for _, isOrderedBeforeUpgrade := range []bool{false, true} {
+		h := newHarnessWithVersion(t, consortium.RuleVersion4)
+		h.applyBarrier()
+		first, slot := h.createBatch(h.makeSharedRequest("first")), uint64(3)
+		h.createBatch(h.makeSharedRequest("second"))
+		expectedCount := 3
+		if isOrderedBeforeUpgrade {
+			h.weave(1, first, makeBatch("company1", 1), makeBatch("company2", 1), makeBatch("company3", 1))
+			slot, expectedCount = 4, 2
+		}
+		h.apply(h.enactChange(governance.Change{RuleVersion: consortium.RuleVersion5})...)
+		require.NotZero(t, h.createBatch(h.makeSharedRequest("third")).Predecessor)
+		require.Len(t, h.weave(slot, h.applyBarrier().Outbox...).Requests, expectedCount)
+	}
 }
 
 // The renumbered batch can follow the unknown one, and its event still has the retry.
