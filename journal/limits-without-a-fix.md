@@ -259,7 +259,6 @@ inbound rate, and a way back to voting.
 | A leader with connected but useless links keeps leading (`TestLinkEndsSoonIfOnlyItsSmallPacketsArrive`). | An independent model dropped packets above 1,420 bytes, and the links ended after 30 s; above 4,000 bytes, handshakes pass and the leader stays. A shorter timeout for one silent connection would end sessions on lossy links, and would not help in the second case. The nodes would have to compare the delivery rates of their links, which only the leader's carry. That was not built. |
 | A container's pending requests drain at about one for each round (`TestPendingRequestsOfOneContainerShareTheirRoundsAfterAnOutage`). | This explains the reports of up to 33 s without an acknowledgement or a `stall_reason`, which included their outages. With 20 ms on each link, entries committed at 20 to 35 a second throughout, so the status rightly named no stall. A request's readers depend on the outcome of the one before it, and a wrong guess leaks its details. We first suspected that the status ignores deferred requests, but each queues an empty batch, whose stall it names. |
 | A restore across a skip needs another company (`TestRestoreAcrossASkipNeedsNoOtherCompany`). | The log has only the skip's record, and the restore gets the entries only from other companies. The refusal to sign a recovery is right, because the company lacks entries that it has acknowledged. The fix is to restore them from the archive, or to take a base backup after each skip, which only shortens the exposure. Neither was built. |
-| A rollback to before a restore's catch-up can still run a retry twice (`TestRetryRunsOnceAfterARollbackToBeforeTheCatchUpOfARestore`). | A batch's predecessor would have to [cover all earlier ones](bugs/bug-lost-batch-follows-a-new-one.md), also across a renumbering. |
 | Each flush writes the participant table eight times (`TestFlushWritesTheParticipantTableAtMostTwice`). | Both lanes' metadata hold it, and the manifest has four copies. A file beside the manifest would be written once for each change, but a restore from damaged state files reads only the manifest, and would have to derive both lanes' tables from the chain. That was not built: the cost is about 7 MB a flush with 1,000 participants, and no answer is wrong. |
 | Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. Blocks no longer fill the entries in flight, but they share the log with private writes (`TestLargeBlocksOfTwoCompaniesRaiseThePrivateLatencyByAtMostAFifth`). Storing batches elsewhere changes a stored format. |
 
@@ -322,7 +321,7 @@ lacks, and is signed into a batch. The rejection is final and true, and its read
 | `recovery sign --trust-author` accepts unchecked entries. | The command refuses without the flag, and a recovery is needed only after more than f companies have failed. Signers could execute the entries instead, which would be a feature. |
 | An offline recovery can lose an acknowledged shared entry. | Its n - f signers and the n - f participants share more than f companies. All of those must have lost their data or lie. An offline verifier cannot learn that a receipt's entry was lost. |
 | During the catch-up after a restore, a holder condition uses the earlier holder. | It is promised to hold at its position in the company ledger, where the later handoff follows it. Refusing it would let other companies stall a private write (`TestPrivateCallsDoNotWaitForTheCatchUpAfterARestore`). |
-| A restore can reorder pending shared requests. | A batch whose number the lost generation has used moves to the end of the outbox. A request is never divided, so its transactions keep their order. Requests that are pending together have no promised order. |
+| A restore can reorder pending shared requests. | Before rule version 5, a batch whose number the lost generation has used moves to the end of the outbox. A request is never divided, so its transactions keep their order. Requests that are pending together have no promised order. |
 | A returning company sees `UNDECRYPTABLE` on a rejected handoff from its absence. | The entry names it as a party, but it was no member and so no reader. That is what the value means, and no details of a committed entry are missing. |
 | `node vouch` and `--assume-new` can lose writes. | Each states a fact that the node cannot know, and needs an explicit flag. The node could check only by asking the nodes whose absence made the flag necessary. |
 | Offers expire early if many clocks are ahead. | More than f clocks, counting liars, must be wrong, which no node can tell from the passing of time. Order and durability hold, and a committed outcome cannot change. |

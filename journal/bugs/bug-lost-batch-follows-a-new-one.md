@@ -12,7 +12,7 @@ every holder, because a reboot looks the same and must succeed with f companies 
 Each start opens a random lineage, so the anchors of two histories differ. A batch with another predecessor is *discarded*: it takes its number, and leaves only its origin and number in the slot header.
 The chain thus runs a prefix of one history. The company finds a batch that its log lacks and stops, as before, and its restore runs each pending request once.
 
-The field protects only its origin, so it is optional. A restored company renumbers its outbox as before, and then sets the predecessors again.
+The field protects only its origin, so it is optional. A restored company renumbers its outbox, and then sets the predecessors again.
 
 **Second case.** An independent model that tested this fix let the lost batch win its number. The company renumbered its displaced batch, without a predecessor and with the retry, and its agent
 signed that in the 50 ms before the node stopped. The outbox had assumed that a company with an unknown batch has no usable key, which holds only after a restore. The agent now signs
@@ -25,6 +25,10 @@ so that it formed its new batches under version 4, and a retry ran twice. The ou
 That model also read that a relay took every attachment after a discarded one for skipped, so a liar could lower its neighbours' priority (`agent.TestDiscardedAttachmentRaisesTheUsageOfNoOtherParticipant`).
 Otherwise a discarded batch gives a liar no more than an empty or a skipped one.
 
+**Fourth case.** A second independent model reverted a company to between a restore and its catch-up. Both histories moved a pending batch, with its anchor, behind different later ones, so it was a valid
+predecessor in both. Under version 5 a lost generation's batch now shifts the whole outbox. Batches thus stay in the order of their anchors, each of which commits to all before it (`replica.TestRetryRunsOnceAfterARollbackToBeforeTheCatchUpOfARestore`).
+The price is that every pending batch changes its number, so its anchor entry serves no private receipt, and lists its senders under the old number.
+
 **Rejected.**
 
 | Idea | Why not |
@@ -33,13 +37,13 @@ Otherwise a discarded batch gives a liar no more than an empty or a skipped one.
 | Reject its transactions. | A restore would take those rejections for the outcomes of requests that have committed in the other history. |
 | Fill the send window with empty batches after each restart, which needs no format. | That is 1,024 batches before the first request. |
 | Keep one batch in flight after a restart. | The lost batches' numbers stay free however long that lasts. |
+| Chain the links. | A restored company recognizes a lost generation's batch without knowing which predecessor that generation signed. |
+| Give a displaced batch a new anchor. | Each lost batch would cost a private entry, and a hash of up to 4 MiB. |
 | Put the link in the request list or the anchor. | A list of one request can be full, and a shorter hash would weaken private receipts. |
 
 **Cost.** 8 bytes in such a batch and its header, and one row that is read and written for each batch. An audit cannot check a discarded batch, as it cannot a skipped one.
 The [relays' reports](bug-rolled-back-participant-runs-request-twice.md) stay, because rule version 4 has nothing else.
 
-**Still open** under rule versions 1 to 4, and in one case that a second independent model found (`replica.TestRetryRunsOnceAfterARollbackToBeforeTheCatchUpOfARestore`). The snapshot is from between a restore
-and its catch-up, and has a pending batch. Both histories renumber that batch, with its anchor, behind different ones, so it is a valid predecessor in both. A link that also covered the batch's own predecessor would
-tell them apart. But a restored company recognizes a lost generation's batch without knowing which predecessor that generation signed, so its next batch could be discarded, which stops it. That was not built.
+**Still open** under rule versions 1 to 4, and so for a snapshot from the catch-up after a restore that renumbers its batches under those.
 
 **Test.** `e2e.TestRetryAfterARollbackRunsOnceIfOnlyAnUnreachableCompanyHoldsItsBatch`, and `replica.TestRetriesAfterARollbackRunOnceInEachMixOfBothHistories`, in which 6 of 8 mixes fail without the check.
