@@ -14,6 +14,7 @@ The Go SDK also ends a shared batch at 64 KiB, which saves most of those round t
 
 **What failed.** Our first check ran beside the deferral. The refusal of a deferred request is a shared entry, so in one run of five it stayed pending for the whole outage.
 Counting every key grant, as a leader with no cached key would, could refuse a valid request with many sets of readers, so the check uses the node's own keys.
+It then used up the renewal of a grant, which it now leaves alone (`TestDryRunLeavesTheRenewalOfAGrantToTheNextRequest`).
 A tester then showed that a refused request behind a pending one kept its memory, so that other writes got 429. It now keeps only the numbers of the containers with an earlier request, and a duplicate does not wait for that one
 (`TestRefusedRequestsBehindAPendingOneTakeNoRoomFromOthers`, `TestRefusedTurnKeepsOnlyTheOrderOfAContainerWithAnEarlierTurn`, `TestConcurrentDuplicatesOfARequestOverALimitAreAllRefused`).
 

@@ -183,6 +183,14 @@ def test_transaction_that_needs_an_unreachable_archive_fails_alone(tmp_path: Pat
     )
 
 
+@pytest.mark.xfail(reason="a known issue in README.md", raises=AssertionError, strict=True)
+def test_unavailable_transaction_fails_alone_after_an_unanswered_attempt(tmp_path: Path) -> None:
+    code = StatusCode.UNAVAILABLE
+    assert_fails_alone(
+        submit_batch(tmp_path, PUT, REFUSED_PUT, code, is_named=True, first_answer="lost", timeout_seconds=5)
+    )
+
+
 def test_later_refusal_without_a_list_hides_no_unavailable_transaction(tmp_path: Path) -> None:
     attempt_count = 0
 

@@ -47,6 +47,9 @@ type sendingGroup struct {
 
 // Request seals the operations of one request, whose entries are consecutive on the shared chain.
 type Request struct {
+	// IsDryRun means that the payloads will not be sent, so their grants renew none.
+	IsDryRun bool
+
 	sealer     *Sealer
 	config     *consortium.Config
 	sender     custody.Sender
@@ -123,7 +126,9 @@ func (r *Request) locateGrant(group *sendingGroup, offset int) custody.KeyRefere
 		r.grantOffsets = map[*sendingGroup]int{}
 	}
 	r.grantOffsets[group] = offset
-	group.carriedSize.Store(r.sharedSize)
+	if !r.IsDryRun {
+		group.carriedSize.Store(r.sharedSize)
+	}
 	return custody.KeyReference{Grant: group.grant}
 }
 

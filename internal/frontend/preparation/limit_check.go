@@ -81,7 +81,7 @@ func (p *Preparer) checkLimits(r *backgroundRequest) error {
 		return nil //nolint:nilerr // The preparation in the confirmed state reports it.
 	}
 	request := r.request
-	if _, err := p.sealRequest(&request, items); err != nil {
+	if _, err := p.sealRequest(&request, items, true); err != nil {
 		return err
 	}
 	return p.Service.ValidateRequest(request)

@@ -198,10 +198,10 @@ func cloneTransactions(transactions []ledger.Transaction) []ledger.Transaction {
 }
 
 // sealRequest sets request.Prepared to the encodings of items, which it modifies.
-func (p *Preparer) sealRequest(request *service.Request, items []item) (*groupkey.Request, error) {
+func (p *Preparer) sealRequest(request *service.Request, items []item, isDryRun bool) (*groupkey.Request, error) {
 	progress := p.Service.GetProgress()
 	sealing := p.sealer.StartRequest(progress.Keyring, progress.Company, progress.Applied.Size)
-	request.Prepared = slices.Clone(request.Transactions)
+	sealing.IsDryRun, request.Prepared = isDryRun, slices.Clone(request.Transactions)
 	buffer := make([]byte, 0, ledger.CountPayloadBytes(request.Transactions)+sealingBytes*len(items))
 	var readers []string
 	for index := range items {
@@ -231,7 +231,7 @@ func (p *Preparer) sealRequest(request *service.Request, items []item) (*groupke
 func (p *Preparer) sealAndSubmit(
 	request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
 ) error {
-	sealing, err := p.sealRequest(&request, items)
+	sealing, err := p.sealRequest(&request, items, false)
 	if err != nil {
 		return err
 	}
