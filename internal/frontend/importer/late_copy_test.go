@@ -164,48 +164,6 @@ func TestOutdatedCopyOfALoadSendsNoReplacedValue(t *testing.T) {
 	})
 }
 
-func TestCopyWaitsForTheTerminalThatHasReportedThePreviousMessage(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
-	gateOut := formatCarrierReport(3, "36+G2+9", "030800")
-	m.runTrip(t, "the carrier has declined the arrival", func(r *trip) {
-		gateIn := formatCarrierReport(1, "34+G1+9", "020800")
-		r.requireImport(r.port, gateIn, "WAITING")
-		r.commit(r.carrier, client.Decline, &client.Custody{Company: "port1"})
-		r.requireUnsentCopy(gateIn, "REJECTED declined")
-		r.requireUnsentCopy(gateOut, "WAITING missing_move, REJECTED declined")
-	})
-	m.runTrip(t, "the arrival is dated after the gate-out", func(r *trip) {
-		gateIn := formatCarrierReport(1, "34+G1+9", "040800")
-		r.importAcceptedArrival(gateIn)
-		r.requireUnsentCopy(gateIn, "SKIPPED")
-		r.requireImport(r.port, gateOut, "WAITING stale_event, SKIPPED")
-		r.requireUnsentCopy(gateOut, "WAITING missing_move")
-		r.importAll(formatCarrierReport(2, "34+G1+4", "020800"))
-		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.requireImport(r.port, gateOut, "COMMITTED, SKIPPED")
-		r.requireUnsentCopy(gateOut, "SKIPPED")
-	})
-	m.runTrip(t, "the terminal has cancelled a load while that waited", func(r *trip) {
-		arrival, load := formatCarrierReport(1, "44+D1+9", "020800"), formatLoad(2, "L1+9", "1", "CARRIER1")
-		cancellation := formatLoad(3, "L1+1", "1", "CARRIER1")
-		r.importAll(load, cancellation)
-		r.importAcceptedArrival(arrival)
-		r.requireUnsentCopy(arrival, "SKIPPED")
-		r.requireUnsentCopy(load, "WAITING missing_move")
-		r.requireUnsentCopy(cancellation, "SKIPPED")
-	})
-	for name, test := range map[string]struct{ location, expected string }{
-		"the same terminal": {"NLRTM", "WAITING missing_move"}, "a depot of the same sender": {"NLVEN", "WAITING"},
-	} {
-		m.runTripAtPort(t, "the container returns to "+name, func(r *trip) {
-			departure := formatCarrierReport(1, "36+G1+9", "020800", "LOC+165+NLRTM")
-			r.requireImport(r.port, departure, "COMMITTED")
-			r.requireUnsentCopy(departure, "SKIPPED")
-			r.requireImport(r.carrier, formatCarrierReport(2, "34+G2+9", "090800", "LOC+165+"+test.location), test.expected)
-		})
-	}
-}
-
 func TestRowIsHeldIfAFormerHoldersMovementHasHadItsTime(t *testing.T) {
 	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "a gate-out", func(r *trip) {
 		r.commitMisdatedGateOut()
@@ -227,6 +185,14 @@ func TestCopyThatMatchesNoEntryIsNoSecondEvent(t *testing.T) {
 		gateIn := formatCarrierReport(1, "34+G1+9", "020800")
 		r.importCopy(gateIn)
 		r.importAcceptedArrival(gateIn)
+		requireOneEvent(r)
+	})
+	m.runTrip(t, "the terminal's row waits", func(r *trip) {
+		gateOut := formatCarrierReport(2, "36+G2+9", "030800")
+		r.importAcceptedArrival(formatCarrierReport(1, "34+G1+9", "040800"))
+		r.importCopy(formatCarrierReport(1, "34+G1+9", "040800"))
+		r.requireImport(r.port, gateOut, "WAITING stale_event, SKIPPED")
+		r.importCopy(gateOut)
 		requireOneEvent(r)
 	})
 	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))

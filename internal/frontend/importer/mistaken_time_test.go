@@ -46,6 +46,12 @@ func TestLoadThatIsCorrectedToBeforeAnArrivalIsHeld(t *testing.T) {
 			require.Equal(r.t, "port1", r.getContainer().Holder)
 		})
 	}
+	m.runTripAtPort(t, "the carrier has moved the container since", func(r *trip) {
+		r.importAll(gateIn, load, change)
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.commit(r.carrier, client.Movement, &client.Custody{EventType: "DISC", EventTime: "2026-07-20T08:00Z"})
+		r.requireImport(r.port, change, "SKIPPED")
+	})
 }
 
 // The sender's clocks go back between the two changes, which are issued at 02:50 and 02:10.

@@ -2,7 +2,6 @@ package reconciler
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
@@ -45,16 +44,10 @@ func (t *task) hasDelivered(record *custody.Record) bool {
 		(record.Event.Type != "DISC" || transfer.Event.Type == "DISC")
 }
 
-// listCarriers returns the container's operator and its prefix owner. Either can be "".
-func (t *task) listCarriers() []string {
-	number, _, _ := strings.Cut(t.Creator.ID, "/")
-	return []string{t.findOperator(), custody.FindPrefixOwner(t.Config, number)}
-}
-
 // isCarrierOf reports whether the company is known to get copies of the terminal's report of record. A delivery
 // to the container's operator or prefix owner does not show that.
 func (t *task) isCarrierOf(record *custody.Record) bool {
-	carriers := t.listCarriers()
+	carriers := []string{t.findOperator(), custody.FindPrefixOwner(t.Config, t.DryRun.Container.Number)}
 	return slices.Contains(carriers, t.Company) || (record.Output.Action == custody.ActionMoved &&
 		!slices.Contains(carriers, record.Origin) && t.hasDelivered(record))
 }

@@ -42,8 +42,7 @@ func (t *task) runChecks(checks ...func(*task)) bool {
 }
 
 func (t *task) createEntry() {
-	if !t.isForced() && !t.runChecks((*task).checkWithdrawnEntry, (*task).checkIdentity, (*task).checkStaleRow,
-		(*task).checkSiteReporter) {
+	if !t.isForced() && !t.runChecks((*task).checkWithdrawnEntry, (*task).checkIdentity, (*task).checkStaleRow) {
 		return
 	}
 	t.keepManualCorrections()

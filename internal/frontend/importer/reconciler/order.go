@@ -158,11 +158,12 @@ func (t *task) findEarlierLoad() *custody.Record {
 }
 
 // checkOvertakenArrivals holds a load that a correction has dated before an arrival, which the company has recorded as
-// a movement of the custody that the load ended. That arrival should have returned the container.
+// a movement of the custody that the load ended. That arrival should have returned the container, if the load is still
+// its latest move.
 func (t *task) checkOvertakenArrivals() {
 	load := t.findCorrectionTarget(t.record)
 	if giver, _ := load.GetParties(); giver != t.Company || t.record.Event.Type != "LOAD" || t.record.CorrectedBy == nil ||
-		t.ApplySequence != 0 || load.Index != t.getCustody().HolderChange.Index {
+		t.ApplySequence != 0 || load.Index != t.getCustody().LatestMove.Index {
 		return
 	}
 	arrival := t.FindNewest(func(record *custody.Record) bool {

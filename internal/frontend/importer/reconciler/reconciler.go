@@ -332,9 +332,8 @@ func (input *Input) FindHistoryStart() func(*custody.HistoryEntry) bool {
 	if input.Pending != nil {
 		minIndex = input.Pending.LastIndex
 	}
-	p := input.newPlanner()
-	positions := p.listLastSitePositions()
-	for _, t := range p.tasks {
+	var positions []string
+	for _, t := range input.newPlanner().tasks {
 		if !t.isActive {
 			continue
 		}

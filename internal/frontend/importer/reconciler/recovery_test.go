@@ -10,7 +10,6 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 )
 
@@ -97,20 +96,4 @@ func TestLoadGetsItsNewOperatorAgainAfterARecovery(t *testing.T) {
 		require.Equal(t, "company2", l.replayHistory().Container.Holder)
 		require.Len(t, l.listMoves(), 1)
 	}
-}
-
-// The importing company is the operator here, and has copies of the other company's reports.
-func TestRepeatedCopyWaitsForTheReportsThatARecoveryHasLost(t *testing.T) {
-	l := newMemoryLedger(t, carrier)
-	var copies []resolver.Fact
-	for index, eventType := range []string{"GTOT", "GTIN", "GTOT"} {
-		values := resolver.Values{EventType: eventType, EventTime: fmt.Sprintf("2026-07-0%dT10:00:00Z", index+1)}
-		l.commitOperation(carrier, custody.KindMovement, reconciler.NewArguments(container, &values))
-		copies = append(copies, newMessage(index, "original", fmt.Sprint("M", index), values))
-		copies[index].OperatorCode = terminal
-		require.Empty(t, l.importFacts(copies[index]))
-		l.index.Entries[index].Progress = reconciler.ProgressDone
-	}
-	l.recoverLedger(2)
-	require.Equal(t, []string{reconciler.CodeMissingMove}, l.importFacts(copies[1]))
 }

@@ -1,16 +1,13 @@
 package reconciler
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 // A carrier's copies can be older or newer than what the terminal has imported, and no entry shows which. So a copy
-// sends nothing that is the terminal's to send, unless an operator decides so.
+// leaves the amendments of the terminal's transfers to the terminal, unless an operator decides so.
 
 // isEventOfOtherParty reports whether the move is a movement row about transfer, whose event is the other party's: an
 // arrival is the receiver's, and a departure the giver's.
@@ -49,68 +46,4 @@ func (t *task) holdCopiedAmendment(transfer *custody.Record, difference string) 
 	t.holdUntilApplied(CodeDiffers, "%s, and the row may be an outdated copy of a report of %s; import that company's "+
 		"later reports, or answer its corrections%s", difference, reporter, discardAdvice)
 	return true
-}
-
-// site identifies the terminal or depot that a message is about.
-type site struct{ source, location, facility string }
-
-func (t *task) getSite() site {
-	return site{t.Creator.Source, t.Creator.Values.Location, t.Creator.Values.Facility}
-}
-
-// listLastSitePositions returns, for each site of a new message about a container that the company operates or owns,
-// the position of the site's last message that has one. checkSiteReporter needs those entries.
-func (p *planner) listLastSitePositions() (positions []string) {
-	lastPositions := map[site]string{}
-	for _, t := range p.tasks {
-		if t.Creator.IsMessage() && p.parseIndex(t.anchor.Binding.Position) != 0 {
-			lastPositions[t.getSite()] = t.anchor.Binding.Position
-		}
-	}
-	for _, t := range p.tasks {
-		if t.isActive && t.Creator.IsMessage() && slices.Contains(t.listCarriers(), t.Company) {
-			positions = append(positions, lastPositions[t.getSite()])
-		}
-	}
-	return positions
-}
-
-// findSiteReporter returns the other company that has reported the last message of target that has an entry, or "".
-func (p *planner) findSiteReporter(target site) string {
-	for _, t := range slices.Backward(p.tasks) {
-		if !t.Creator.IsMessage() || t.getSite() != target {
-			continue
-		}
-		record := cmp.Or(t.record, t.findRecord(func(record *custody.Record) bool {
-			return record.Event.Type == t.event.Type && t.hasTime(record, resolver.IsSameInstant)
-		}))
-		switch {
-		case record == nil && p.parseIndex(t.anchor.Binding.Position) == 0:
-		case record == nil || !slices.Contains(t.listCarriers(), t.Company):
-			return ""
-		case record.Output.Action == custody.ActionMoved && !t.isOwn(record):
-			return record.Origin
-		default:
-			return t.findReporter(record)
-		}
-	}
-	return ""
-}
-
-// checkSiteReporter holds a message if another company reports its site, and would record the event a second time.
-// A message that accepts an offer does not wait.
-func (t *task) checkSiteReporter() {
-	if !t.Creator.IsMessage() || t.IsNewMove || isStanding(t.record) || !slices.Contains(t.listCarriers(), t.Company) {
-		return
-	}
-	offer := t.FindNewest(func(record *custody.Record) bool {
-		return isOpenEntry(record) && record.Output.Action == custody.ActionOffered
-	})
-	if offer != nil && t.isAnswerTo(offer) && t.findLaterTransfer() == nil {
-		return
-	}
-	if reporter := t.findSiteReporter(t.getSite()); reporter != "" {
-		t.holdUntilApplied(CodeMissingMove, "%s has reported this sender's last move at the row's location, and has not "+
-			"recorded this one yet", reporter)
-	}
 }
