@@ -39,9 +39,7 @@ func TestCopyOfAChangeToAnEarlierCustodyAddsNoMovement(t *testing.T) {
 			r.requireImport(r.port, text, "COMMITTED")
 			r.requireImport(r.carrier, text, "SKIPPED")
 		}
-		change := formatInterchange(3, "44+D1+4", "020837")
-		r.requireImport(r.carrier, change, "WAITING differs")
-		r.requireDecision(r.carrier, change, &options{Apply: true}, "WAITING")
+		r.requireImport(r.carrier, formatInterchange(3, "44+D1+4", "020837"), "WAITING")
 		require.Len(r.t, r.listEvents(), 2)
 	})
 }

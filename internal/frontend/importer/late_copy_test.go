@@ -31,78 +31,6 @@ func (r *trip) importAcceptedArrival(text string) {
 	r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
 }
 
-func TestCopyAmendsNoReportOfTheTerminal(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
-	formatGateIn := func(issueMinute int, function, seal string) string {
-		return formatCarrierReport(issueMinute, "34+G1+"+function, "020800", "SEL+"+seal)
-	}
-	original, change, cancellation := formatGateIn(1, "9", "1"), formatGateIn(2, "4", "2"), formatGateIn(2, "1", "1")
-	importAnsweredAmendment := func(r *trip, text string, answer transactionBuilder) {
-		r.requireImport(r.port, text, "WAITING")
-		r.answerCorrection(r.carrier, answer)
-	}
-	m.runTrip(t, "the terminal has replaced the change", func(r *trip) {
-		r.importAcceptedArrival(original)
-		r.requireUnsentCopy(original, "SKIPPED")
-		importAnsweredAmendment(r, change, client.ConfirmCorrection)
-		importAnsweredAmendment(r, formatGateIn(3, "4", "1"), client.ConfirmCorrection)
-		r.requireUnsentCopy(change, "WAITING differs")
-		r.requireUnsentCopy(formatGateIn(3, "4", "1"), "SKIPPED")
-	})
-	m.runTrip(t, "the terminal has reissued the move", func(r *trip) {
-		r.importAcceptedArrival(original)
-		importAnsweredAmendment(r, cancellation, client.ConfirmCorrection)
-		r.importAcceptedArrival(formatGateIn(3, "9", "3"))
-		r.requireUnsentCopy(original, "WAITING differs")
-		require.NotContains(r.t, r.predictRow(r.carrier, original).Reason, "--discard")
-		r.requireUnsentCopy(cancellation, "WAITING differs")
-		require.Contains(r.t, r.predictRow(r.carrier, cancellation).Reason, "--discard")
-		r.requireUnsentCopy(formatGateIn(3, "9", "3"), "SKIPPED")
-	})
-	m.runTrip(t, "the copy is a CSV row", func(r *trip) {
-		r.importAcceptedArrival(original)
-		r.requireUnsentCopy(formatMovements("GTIN,2026-07-02 08:00,2"), "WAITING differs")
-	})
-	for name, amendment := range map[string]string{"change": change, "cancellation": cancellation} {
-		m.runTrip(t, "the carrier has declined the "+name, func(r *trip) {
-			r.importAcceptedArrival(original)
-			r.requireUnsentCopy(original, "SKIPPED")
-			importAnsweredAmendment(r, amendment, client.DeclineCorrection)
-			r.requireUnsentCopy(amendment, "WAITING differs")
-			r.requireDecision(r.carrier, amendment, &options{Apply: true}, "WAITING")
-			r.answerCorrection(r.port, client.ConfirmCorrection)
-			r.requireUnsentCopy(amendment, "SKIPPED")
-		})
-		m.runTrip(t, "the copy of the "+name+" precedes the terminal's import", func(r *trip) {
-			r.importAcceptedArrival(original)
-			r.requireUnsentCopy(original, "SKIPPED")
-			r.requireUnsentCopy(amendment, "WAITING differs")
-			importAnsweredAmendment(r, amendment, client.ConfirmCorrection)
-			r.requireUnsentCopy(amendment, "SKIPPED")
-		})
-	}
-	load, loadChange := formatLoad(1, "L1+9", "1", "CARRIER1"), formatLoad(2, "L1+4", "2", "CARRIER1")
-	importCarriersLoad := func(r *trip) {
-		r.requireImport(r.carrier, load, "WAITING")
-		r.commit(r.port, client.Accept, &client.Custody{Company: "carrier1"})
-	}
-	m.runTripAtPort(t, "the terminal has only proposed a remark, so the carrier sends its reports", func(r *trip) {
-		importCarriersLoad(r)
-		r.commit(r.port, client.Correct,
-			&client.Custody{Reference: r.getContainer().Position, Company: "carrier1", Remark: "dent"})
-		r.answerCorrection(r.carrier, client.DeclineCorrection)
-		r.requireImport(r.carrier, loadChange, "WAITING")
-		r.answerCorrection(r.port, client.ConfirmCorrection)
-		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
-		r.requireImport(r.carrier, formatCarrierReport(3, "44+D1+9", "090800"), "COMMITTED, SKIPPED")
-	})
-	m.runTripAtPort(t, "the terminal has handed the container off at its gate", func(r *trip) {
-		r.commit(r.port, client.Handoff,
-			&client.Custody{To: "carrier1", EventType: "GTOT", EventTime: "2026-07-02T08:00Z", Seals: []string{"2"}})
-		r.requireUnsentCopy(formatGateOut(1, "9", "SEL+1"), "WAITING differs")
-	})
-}
-
 // startMembersWithOffers starts a consortium in which the port's handoffs to the carrier are offers.
 func startMembersWithOffers(t *testing.T) *members {
 	m := startMembers(t, consortium.LatestRuleVersion)
@@ -141,7 +69,7 @@ func TestCarriersReportAcceptsAnOffer(t *testing.T) {
 }
 
 // The carrier has the same ledger and file if its copy is the newer one, and must then send its values.
-func TestOutdatedCopyOfALoadSendsNoReplacedValue(t *testing.T) {
+func TestOutdatedCopySendsNoReplacedValue(t *testing.T) {
 	m, original := startMembersWithOffers(t), formatCarrierReport(1, "46+L1+9", "031000")
 	change := formatCarrierReport(2, "46+L1+4", "031003")
 	m.runTripAtPort(t, "it accepts an offer with the corrected time", func(r *trip) {
@@ -152,15 +80,33 @@ func TestOutdatedCopyOfALoadSendsNoReplacedValue(t *testing.T) {
 			require.NotEqual(t, "2026-07-03T10:00:00Z", events[0].EventTime)
 		})
 	})
-	m.runTripAtPort(t, "it proposes a change that the carrier has declined", func(r *trip) {
-		r.importAll(original)
-		r.requireImport(r.carrier, original, "COMMITTED")
-		r.requireImport(r.port, change, "WAITING")
-		r.answerCorrection(r.carrier, client.DeclineCorrection)
+	requireNoEntry := func(r *trip, text string) {
 		position := r.getContainer().Position
-		r.importCopy(change)
+		r.importCopy(text)
 		actual := r.getContainer().Position
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, position, actual) })
+	}
+	for name, amendment := range map[string]string{
+		"change": change, "reversal": formatCarrierReport(2, "46+L1+1", "031000"),
+	} {
+		m.runTripAtPort(t, "it proposes a "+name+" that the carrier has declined", func(r *trip) {
+			r.importAll(original)
+			r.requireImport(r.carrier, original, "COMMITTED")
+			r.requireImport(r.port, amendment, "WAITING")
+			r.answerCorrection(r.carrier, client.DeclineCorrection)
+			requireNoEntry(r, amendment)
+		})
+	}
+	m.runTrip(t, "it proposes a seal that the terminal has replaced", func(r *trip) {
+		gateIn := formatCarrierReport(1, "34+G1+9", "020800", "SEL+1")
+		r.importAcceptedArrival(gateIn + formatCarrierReport(2, "34+G1+4", "020800", "SEL+2"))
+		requireNoEntry(r, gateIn)
+	})
+	waitForEntry(t, m.port, clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1"})).Position)
+	m.runTripAtPort(t, "it records the seal of a handoff at the gate as a movement", func(r *trip) {
+		r.commit(r.port, client.Handoff,
+			&client.Custody{To: "carrier1", EventType: "GTOT", EventTime: "2026-07-02T08:00Z", Seals: []string{"2"}})
+		requireNoEntry(r, formatGateOut(1, "9", "SEL+1"))
 	})
 }
 

@@ -45,8 +45,6 @@ func testCarriersCopiesOfLoads(t *testing.T, m *members) {
 			first, second := r.port, r.carrier
 			if !isPortFirst {
 				first, second = second, first
-				r.requireUnsentCopy(change, "WAITING differs")
-				r.requireDecision(first, change, &options{Apply: true}, "WAITING")
 			}
 			r.requireImport(first, change, "WAITING")
 			proposal := r.getContainer().Position

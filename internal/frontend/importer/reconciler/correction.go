@@ -120,7 +120,6 @@ func (t *task) withdrawRecord(entry *Entry, record *custody.Record) {
 		t.closeProposal(entry, proposal)
 	case isRefused(proposal) && proposal.Operation.Reverse && !t.isForced():
 		t.rejectRefusedProposal(proposal)
-	case t.holdCopiedAmendment(record, arguments.Reference+" is not reversed"):
 	default:
 		if t.checkReversalOrder(target); t.result == nil {
 			arguments.Reverse = true
@@ -178,8 +177,9 @@ func (t *task) planCorrection() {
 	case changed == nil && conflicting == nil:
 		t.acceptRecord(overridden)
 	case t.Creator.Mode == importfile.ModeMovement && !t.isOwn(record) && t.beginsPresentCustody(record) &&
-		!t.isEventOfOtherParty(record):
-		// The holder's own findings, such as damage at a discharge, become a movement, which needs no consent.
+		t.event.Type != "LOAD":
+		// The holder's own findings, such as damage at a discharge, become a movement, which needs no consent. The report of
+		// a load is the terminal's, and so has none.
 	case !record.EventAccess.IsReadable():
 		t.result = NewResult(StatusRejected, CodeDiffers, "this company cannot read the details of %s to compare them",
 			t.formatPosition(record.Index))
@@ -189,7 +189,6 @@ func (t *task) planCorrection() {
 			t.describeFields(conflicting), resolver.FormatCommand(t.Latest, "--discard"))
 	case isRefused(proposal) && !t.isForced() && t.repeatsProposal(proposal, changed):
 		t.rejectRefusedProposal(proposal)
-	case t.holdCopiedAmendment(record, t.describeFields(changed)):
 	default:
 		if t.checkEditedRow(&actual, changed); t.result == nil {
 			t.correctFields(changed)
