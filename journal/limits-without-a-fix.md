@@ -160,11 +160,12 @@ Every shuttle would need a new `--batch` for each file, which turns the check of
 
 **A carrier's copy that matches no entry is recorded again** (`TestCopyThatMatchesNoEntryIsNoSecondEvent`). A carrier imports a gate-in that the ledger lacks. In one run it is from
 a depot that is no member, and must commit. In another a member terminal imports it a minute later. The carrier's ledger and file are equal, since nothing maps a sender to a member.
-An undated row likewise equals the carrier's own next gate-in. We [hold a message that follows another copy from its terminal](bugs/bug-import-late-copy-amends-the-terminals-report.md).
+An undated row likewise equals the carrier's own next gate-in. We held a message that follows another copy from its terminal, and one beside
+a transfer of its type, and [undid both](bugs/bug-import-late-copy-amends-the-terminals-report.md), because true moves then waited for good.
 
-**An outdated copy of a load sends replaced values** (`TestOutdatedCopyOfALoadSendsNoReplacedValue`). An offer has 10:03, and the carrier's message 10:00. In one run the terminal has since corrected
-that message, and in another the message corrects the offer. No entry has an issue time, so the carrier reads the same in both. We held such copies in three ways, and
-[undid each](bugs/bug-import-late-copy-amends-the-terminals-report.md): ordinary loads waited at both companies, or a replaced value stayed for good.
+**An outdated copy sends replaced values** (`TestOutdatedCopySendsNoReplacedValue`). An offer has 10:03, and the carrier's message 10:00. In one run the terminal has since corrected
+that message, and in another the message corrects the offer. No entry has an issue time, so the carrier reads the same in both. We held such copies in four ways, and
+[undid each](bugs/bug-import-late-copy-amends-the-terminals-report.md): ordinary loads waited at both companies, a replaced value stayed for good, or a later row overtook the held one.
 
 **A forged import record with its entry's time redirects an amendment** (`TestForgedRecordWithTheTimeOfItsEntryRedirectsNoAmendment`). The record says that document G2 is the
 gate-out of 2 July. In one run 0.3.0 has imported that, and in another a token has written the same bytes, and no shared entry has a document number. We tried requiring the entry's time

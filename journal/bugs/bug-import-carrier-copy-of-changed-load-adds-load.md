@@ -6,6 +6,6 @@ Found by an independent model that tested the importer. While the terminal's pro
 
 **Fix.** A row waits for another company's open proposal with its values. A load has no findings of the receiver, so a remaining difference is a proposal.
 
-**Cost.** A carrier's load report that differs from the terminal's entry now needs the terminal's confirmation, and [a decision](bug-import-late-copy-amends-the-terminals-report.md).
+**Cost.** A carrier's load report that differs from the terminal's entry now needs the terminal's confirmation.
 
 **Tests.** `TestLoadsLeaveTheRightHolderOrAHold`.

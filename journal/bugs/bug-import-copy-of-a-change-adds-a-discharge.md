@@ -4,6 +4,6 @@
 
 **Cause.** A difference from another company's entry became the holder's own movement whenever the company held the container, also in a later custody.
 
-**Fix.** That applies only to the transfer by which it holds the container now. Any other difference is proposed as a correction, which a copy [now leaves to the terminal](bug-import-late-copy-amends-the-terminals-report.md).
+**Fix.** That applies only to the transfer by which it holds the container now. Any other difference is proposed as a correction.
 
 **Test.** `TestCopyOfAChangeToAnEarlierCustodyAddsNoMovement`.

@@ -7,7 +7,7 @@
 
 **Cause.** Only a new handoff was compared with the company's later movements, and not a corrected one.
 
-**Fix.** A corrected load that began the present custody is held as `transfer_order` while an arrival of the company is dated after it. The reason says to retract that arrival and
+**Fix.** A corrected load that is still the container's latest move is held as `transfer_order` while an arrival of the company is dated after it. The reason says to retract that arrival and
 send it again, which makes it a `receive`.
 
 **Test.** `TestLoadThatIsCorrectedToBeforeAnArrivalIsHeld`.
