@@ -75,7 +75,9 @@ On a busier host at 44,000, the same code had 40 / 159, 17 / 81 and 16 / 69 on 1
 
 ## The second sync, and rule version 5
 
-The [manual](../docs/performance.md#one-machine) has the runs of `e3d3e773`, with rule version 5, an end marker of three blocks and the request journal. Before the journal, `a5e7dec2` had
+The [manual](../docs/performance.md#one-machine) has the runs of `52e8f468`, in which batches name their predecessors. The host stole 9 to 16 cores in its six worst runs with 3 ms syncs, so those
+show little. Before the predecessors, `e3d3e773` had rule version 5, an end marker of three blocks and the request journal. It had 14 / 67, 16 / 82, 17 / 78 and 20 / 102 on 14 cores,
+and with 3 ms syncs 29 / 155, 30 / 158, 30 / 165 and 30 / 166 on 11. The later runs on a quiet host are about a tenth slower, and with 3 ms syncs so are those of 0.4.0 beside them. Before the journal, `a5e7dec2` had
 15 / 78, 17 / 77, 24 / 121 and 33 / 154, and with 3 ms syncs 28 / 157, 33 / 182, 34 / 180 and 41 / 215; the host stole over a core in the worst three. Before all three, `12a67995` had
 16 / 78, 16 / 83, 18 / 100 and 27 / 127, and with 3 ms syncs 27 / 148, 29 / 161, 32 / 172 and 34 / 180. On a quiet host they thus cost nothing that these runs can show,
 and the difference to 0.4.0 remains that of the second sync. The standard mix reserves no prefix, so it omits the disclosure that version 5 sends to a prefix's owner.

@@ -39,5 +39,9 @@ A second run, on `dc184769`, took 5,000 writes a second for 70 minutes with segm
 Its anonymous memory rose from 192 to about 225 MiB, so a slow growth is still not excluded.
 
 A third run, on `1e6ca6ff`, had segments of the default size, and took 70% of 2,500 writes a second among four companies for 105 minutes, to 10.8 million private entries. From minute 30 on, its anonymous
-memory stayed between 177 and 190 MiB, and its heap after a forced collection between 105 and 112 MiB, without a trend. The second run's settings were not tried again. Its growth may be that of the open
-segments, whose number is limited.
+memory stayed between 177 and 190 MiB, and its heap after a forced collection between 105 and 112 MiB, without a trend.
+
+A fourth run, on `33d4b365`, repeated the second one for 105 minutes: 70% of 5,000 writes a second, segments of 1 MiB, a cache and an index of 16 MiB each, and a window of 60 s. We took a heap profile every five minutes.
+From minute 15 on, the anonymous memory moved between 163 and 226 MiB without a trend. The mean heap rose from 113 MiB in minutes 15 to 30 to 130 in the last four samples. The largest growth
+was that of the tables' filters, from 3.9 MiB in minute 20 to 13.8, which `storage.index_memory` limits. After a restart with a limit of 4 MiB and 90 s of that load, the sampled profile had 4.9 MiB of them.
+The next largest part, 3 MiB, was log entries before their trim. The growth is thus a cache that fills, and we removed the known issue. The run ended before the filters had reached 16 MiB.
