@@ -19,7 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
-	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
-	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/snapshot/join"
 )
 
 const (

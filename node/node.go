@@ -32,7 +32,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
-	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
-	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )

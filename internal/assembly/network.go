@@ -9,7 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/transport"
-	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 

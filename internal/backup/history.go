@@ -14,7 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
-	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )

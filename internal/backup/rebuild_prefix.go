@@ -5,7 +5,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
-	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/internal/importer/importfile"
 )
 
 const maxInputFileBytes = 512 << 20

@@ -11,8 +11,8 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/internal/importer"
+	"github.com/nerova-freight/ledger/internal/importer/importfile"
 )
 
 func newImportResolveCommand(flags *globalFlags) *cobra.Command {

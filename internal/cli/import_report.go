@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
-	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/internal/importer"
+	"github.com/nerova-freight/ledger/internal/importer/importfile"
+	"github.com/nerova-freight/ledger/internal/importer/reconciler"
 )
 
 // maxListedRowCount is the size up to which the text output lists the successful rows too. A dry run lists all.

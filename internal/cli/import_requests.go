@@ -18,7 +18,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/frontend/importer/reconciler"
+	"github.com/nerova-freight/ledger/internal/importer/reconciler"
 )
 
 // A request of an import takes no further container once it has importPartRowCount rows or importPartBytes.

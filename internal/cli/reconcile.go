@@ -20,8 +20,8 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
-	"github.com/nerova-freight/ledger/internal/frontend/importer/resolver"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/internal/importer/importfile"
+	"github.com/nerova-freight/ledger/internal/importer/resolver"
 )
 
 // maxReconcileReadCount is the number of containers in progress. A node serves 64 such reads at once.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/frontend/sink"
+	"github.com/nerova-freight/ledger/internal/sink"
 )
 
 func newSinkCommand(flags *globalFlags) *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/importer"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

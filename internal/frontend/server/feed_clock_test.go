@@ -15,7 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
-	"github.com/nerova-freight/ledger/internal/frontend/preparation"
+	"github.com/nerova-freight/ledger/internal/preparation"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )

@@ -30,8 +30,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/importer"
-	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/internal/importer"
+	"github.com/nerova-freight/ledger/internal/importer/importfile"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 

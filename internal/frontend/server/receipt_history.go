@@ -19,7 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/preparation"
+	"github.com/nerova-freight/ledger/internal/preparation"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"

@@ -29,7 +29,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
-	"github.com/nerova-freight/ledger/internal/frontend/preparation"
+	"github.com/nerova-freight/ledger/internal/preparation"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/frontend/preparation"
+	"github.com/nerova-freight/ledger/internal/preparation"
 )
 
 // A status reports the latency of the last latencySampleCount requests within latencyWindow.

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/internal/frontend/sink"
+	"github.com/nerova-freight/ledger/internal/sink"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
