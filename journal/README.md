@@ -2,7 +2,7 @@
 
 Each file records one design decision: the problem, the options with their numbers, and the wrong guesses. A file describes its own time;
 the [manual](../docs/README.md) describes the present. [bugs/](bugs) has a note for each bug: who found it, its symptom and cause, and its fix and test or the failed attempts.
-The [README](../README.md#known-issues) says which are still open.
+The [known issues](../docs/known-issues.md) say which are still open.
 
 ## Between companies
 

@@ -2,7 +2,7 @@
 
 An independent model argued that these limits cannot be fixed. A second model checked each argument against the code, the requirements and
 the manual. Unless a test is named, that check was by reading. A named test asserts the desired behaviour, and is expected to fail.
-The [README](../README.md#known-issues) lists every open bug; the files in [bugs](bugs) give the reasons for those that are not here.
+The [known issues](../docs/known-issues.md) list every open bug; the files in [bugs](bugs) give the reasons for those that are not here.
 
 ## Open, and no fix exists
 

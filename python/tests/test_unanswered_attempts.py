@@ -183,7 +183,7 @@ def test_transaction_that_needs_an_unreachable_archive_fails_alone(tmp_path: Pat
     )
 
 
-@pytest.mark.xfail(reason="a known issue in README.md", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="listed in docs/known-issues.md", raises=AssertionError, strict=True)
 def test_unavailable_transaction_fails_alone_after_an_unanswered_attempt(tmp_path: Path) -> None:
     code = StatusCode.UNAVAILABLE
     assert_fails_alone(

@@ -19,7 +19,7 @@ type TestingT interface {
 }
 
 // ExpectFailure runs check, which asserts the correct behaviour, and fails t unless one of those assertions fails.
-// Do the setup with t itself, so that a broken setup does not count as the bug. The README's known issues must
+// Do the setup with t itself, so that a broken setup does not count as the bug. docs/known-issues.md must
 // name the calling test.
 func ExpectFailure(t TestingT, check func(t require.TestingT)) {
 	t.Helper()
@@ -28,7 +28,7 @@ func ExpectFailure(t TestingT, check func(t require.TestingT)) {
 	group.Go(func() { check(&recorder) }) // FailNow ends the goroutine.
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("the known bug is gone: remove knownbug.ExpectFailure here, and its line from README.md")
+		t.Errorf("the known bug is gone: remove knownbug.ExpectFailure here, and its row from docs/known-issues.md")
 		return
 	}
 	t.Logf("expected failure:%s", strings.Join(recorder.messages, "\n"))

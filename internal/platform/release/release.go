@@ -8,7 +8,7 @@ import (
 )
 
 // name is the release that the first section of CHANGELOG.md describes. It ends in "-dev" until that is released.
-const name = "v0.5.0-dev"
+const name = "v0.6.0-dev"
 
 // GetVersion returns the release, with the commit if the Go toolchain has recorded it, as in "v0.4.0+1a2b3c4".
 var GetVersion = sync.OnceValue(func() string {
