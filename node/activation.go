@@ -8,18 +8,14 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 
-// Names in the versions that a company's nodes exchange.
-const (
-	companyRulesName      = "company-rules"
-	privateContractPrefix = "private-contract/"
-)
+// privateContractPrefix starts the name of a private contract in the versions that a company's nodes exchange.
+const privateContractPrefix = "private-contract/"
 
 // maxContractVersion ends the search for the newest version of a contract.
 const maxContractVersion = 10_000
 
-// addPrivateVersions adds the company's rules and the custom private contracts to versions.
+// addPrivateVersions adds the custom private contracts to versions.
 func (s *settings) addPrivateVersions(versions identity.Versions) identity.Versions {
-	versions[companyRulesName] = identity.Range{Min: 1, Max: replica.LatestRuleVersion}
 	for _, name := range s.Contracts.ListCustomNames(contract.Private) {
 		newest := 0
 		for newest < maxContractVersion && contract.SupportsVersion(s.Contracts[name], newest+1) {
@@ -30,21 +26,17 @@ func (s *settings) addPrivateVersions(versions identity.Versions) identity.Versi
 	return versions
 }
 
-// findCommonRules returns the newest versions that every member of the company supports. A member that is not
-// connected supports none.
+// findCommonRules returns the latest apply rules, which the protocol version implies, and the newest version of each
+// private contract that every member of the company supports. A member that is not connected supports none.
 func (n *node) findCommonRules() replica.Rules {
-	common, members := replica.Rules{Contracts: map[string]int{}}, n.log.Status().Members
+	common := replica.Rules{Version: replica.LatestRuleVersion, Contracts: map[string]int{}}
 	for name, supported := range n.addPrivateVersions(identity.Versions{}) {
-		for _, member := range members {
+		for _, member := range n.log.Status().Members {
 			if member.Name != n.Config.Name {
 				supported.Max = supported.FindHighestCommon(n.mesh.GetPeerVersions(member.Name)[name])
 			}
 		}
-		if contractName, isContract := strings.CutPrefix(name, privateContractPrefix); isContract {
-			common.Contracts[contractName] = int(supported.Max)
-		} else {
-			common.Version = int(supported.Max)
-		}
+		common.Contracts[strings.TrimPrefix(name, privateContractPrefix)] = int(supported.Max)
 	}
 	return common
 }

@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 
 const (
 	// heldBatchesService is the mesh service on which a leader sends a bool that reports whether its agent has answered,
-	// and then the map of agent.Core.ListHeldBatches. A leader of 0.4.0 closes the stream without data.
+	// and then the map of agent.Core.ListHeldBatches.
 	heldBatchesService = "held-batches"
 	heldBatchesTimeout = 5 * time.Second
 )
@@ -34,15 +32,11 @@ func (n *node) fetchHeldBatches() map[string]wire.HeldBatch {
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
 	data, _ := io.ReadAll(stream) // The decoder notices an incomplete answer.
-	return decodeHeldBatches(data, n.mesh.GetPeerVersions(leader))
+	return decodeHeldBatches(data)
 }
 
-// decodeHeldBatches returns nil unless data is a complete answer. A leader that crashes sends no data either, so only
-// leaderVersions show that it runs 0.4.0.
-func decodeHeldBatches(data []byte, leaderVersions identity.Versions) map[string]wire.HeldBatch {
-	if supported, isConnected := leaderVersions[sharedRulesName]; isConnected && supported.Max < consortium.RuleVersion5 {
-		return map[string]wire.HeldBatch{}
-	}
+// decodeHeldBatches returns nil unless data is a complete answer.
+func decodeHeldBatches(data []byte) map[string]wire.HeldBatch {
 	reader := codec.NewReader(data)
 	isKnown, heldBatches := reader.ReadBool(), codec.ReadMap(reader, wire.ReadHeldBatch)
 	if !isKnown || reader.Finish() != nil {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// idleSlotService is the mesh service on which a leader sends the result of waitForIdleSlot: the slot and then the
-	// time, each in 8 big-endian bytes. Earlier releases omit the time.
+	// time, each in 8 big-endian bytes.
 	idleSlotService      = "idle-slot"
 	idleSlotPollInterval = 20 * time.Millisecond
 	idleSlotRetryDelay   = 200 * time.Millisecond
@@ -25,33 +25,14 @@ const (
 	idleQueryTimeout = agent.ClockTolerance + 2*time.Second
 )
 
-// waitForProposedBlocks is the argument of server.Server.HandleFeed. It writes nothing, except on a participant whose
-// voters may run a release that ignores its query.
-func (n *node) waitForProposedBlocks(ctx context.Context, unixMilli int64) error {
-	if n.getConsortiumConfig().IsVoter(n.Config.Company) {
-		return n.applyIdleSlot(ctx, unixMilli)
-	}
-	queryContext, cancel := context.WithTimeout(ctx, idleQueryTimeout)
-	defer cancel()
-	if err := n.applyIdleSlot(queryContext, unixMilli); err == nil || queryContext.Err() == nil || ctx.Err() != nil {
-		return err
-	}
-	if err := n.service.SendEmptyBatch(ctx); err != nil {
-		return err
-	}
-	if sharedTime := n.service.GetProgress().GetPresentSharedTime(); sharedTime < unixMilli {
-		return newFastClockError(unixMilli - sharedTime)
-	}
-	return nil
-}
-
 func newFastClockError(leadMilliseconds int64) error {
 	return fmt.Errorf("the clock of this node is about %s ahead of the voters' clocks, expected at most %s",
 		(time.Duration(leadMilliseconds) * time.Millisecond).Round(time.Second), agent.ClockTolerance)
 }
 
-// applyIdleSlot returns once the node has applied the result of selectIdleSlot.
-func (n *node) applyIdleSlot(ctx context.Context, unixMilli int64) error {
+// waitForProposedBlocks is the argument of server.Server.HandleFeed. It returns once the node has applied the result of
+// selectIdleSlot.
+func (n *node) waitForProposedBlocks(ctx context.Context, unixMilli int64) error {
 	slot, err := selectIdleSlot(ctx, unixMilli, n.fetchIdleSlot)
 	if err == nil {
 		_, err = n.service.WaitForProgress(ctx,
@@ -89,11 +70,9 @@ func (n *node) fetchIdleSlot(ctx context.Context) (idle wire.IdleSlot, isKnown b
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	idle.Time = time.Now().UnixMilli()
-	err = binary.Read(stream, binary.BigEndian, &idle.Slot)
-	if err == nil {
-		_ = binary.Read(stream, binary.BigEndian, &idle.Time) // A failure leaves it unchanged.
-	}
+	var fields [2]uint64
+	err = binary.Read(stream, binary.BigEndian, &fields)
+	idle = wire.IdleSlot{Slot: fields[0], Time: int64(fields[1])}
 	return idle, err == nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
@@ -39,11 +40,7 @@ func (n *node) listStorageProblems() (problems []string) {
 }
 
 // proposeSeal implements catchup.Repairer.SealSegment. If no node has a block, the leader lacks it too.
-func (n *node) proposeSeal(number uint64) {
-	if record := n.service.GetProgress().Rules.EncodeSealRecord(number); record != nil {
-		n.pipeline.ProposeRecord(record)
-	}
-}
+func (n *node) proposeSeal(number uint64) { n.pipeline.ProposeRecord(replica.EncodeSealRecord(number)) }
 
 func (n *node) countDamagedSegments() int {
 	return n.maintenance.repairer.GetDamagedCount() + n.history.GetDamagedCount()

@@ -7,15 +7,13 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 )
 
-// getMedianTime returns the voters' median clock. A connected voter that reports none runs an earlier release.
+// getMedianTime returns the voters' median clock.
 func (e *epoch) getMedianTime() time.Time {
 	wallTime, offsets := e.options.GetWallTime(), []time.Duration{0}
 	for _, other := range e.group.others {
 		if report := &other.report; report.clock.Time != 0 {
 			age := e.now - report.clockReceivedAt + other.roundTrip.peak.value/2
 			offsets = append(offsets, time.UnixMilli(report.clock.Time).Add(age).Sub(wallTime))
-		} else if report.isKnown {
-			offsets = append(offsets, 0)
 		}
 	}
 	slices.Sort(offsets)
@@ -57,8 +55,7 @@ func (e *epoch) getIdleTime(medianTime time.Time) time.Duration {
 }
 
 // getEarliestBlockTime returns, on the Core's clock, the earliest time of a block that gets the vote of a company which
-// was idle at idleAt. One whose floor stays far behind has a wrong clock, or it or all its peers run an earlier
-// release. It only refuses a block that is too old.
+// was idle at idleAt. One whose floor stays far behind has a wrong clock. It only refuses a block that is too old.
 func (e *epoch) getEarliestBlockTime(
 	medianTime time.Time, idleAt time.Duration, report wire.ClockReport,
 ) time.Duration {

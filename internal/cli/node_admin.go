@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/mod/semver"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -77,18 +76,6 @@ func (s *companyStatus) listTargets(removedName string) []nodeAnswer {
 		targets = slices.Concat(targets[:index], targets[index+1:], targets[index:index+1])
 	}
 	return targets
-}
-
-// selectCheckingTargets returns those of targets whose release checks the remaining ledgers before a removal. It
-// returns none if all memberCount members are targets, and only the node removedName has such a release.
-func selectCheckingTargets(targets []nodeAnswer, removedName string, memberCount int) []nodeAnswer {
-	checking := slices.DeleteFunc(slices.Clone(targets), func(target nodeAnswer) bool {
-		return semver.Compare(semver.MajorMinor(target.status.GetRelease()), "v0.5") < 0
-	})
-	if len(checking) == 1 && memberCount > 1 && len(targets) == memberCount && checking[0].node.Name == removedName {
-		return nil
-	}
-	return checking
 }
 
 // changeMembership sends a change, which can be repeated safely, to one of targets after another until its outcome is
@@ -179,14 +166,7 @@ func (s *companyStatus) removeNode(
 	ctx context.Context, name string, acceptsLostSegments bool, progressOutput io.Writer,
 ) error {
 	request := &nerovav1.RemoveNodeRequest{Name: name, AcceptLostSegments: acceptsLostSegments}
-	targets := s.listTargets(name)
-	if checking := selectCheckingTargets(targets, name, len(s.best.status.GetMembers())); len(checking) > 0 {
-		targets = checking
-	} else if !acceptsLostSegments {
-		fmt.Fprintf(progressOutput, "No reachable remaining node runs 0.5.0 or later, so none checks the ledgers. "+
-			"Keep the data directory of %s.\n", name)
-	}
-	return changeMembership(targets, func(target client.Node) error {
+	return changeMembership(s.listTargets(name), func(target client.Node) error {
 		for {
 			err := callAdmin(ctx, s.profile, target, nerovav1.AdminClient.RemoveNode, request)
 			if _, isRunning := errors.AsType[progressError](err); !isRunning {

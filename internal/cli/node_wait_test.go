@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/platform/release"
 	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
@@ -35,15 +33,4 @@ func TestWaitForAnAddedNodeEndsOnlyIfItIsSilent(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRemovalIsSentOnlyToNodesThatCheckTheLedgers(t *testing.T) {
-	var targets []nodeAnswer
-	for _, version := range []string{"", "v0.4.0+1d0c150", release.GetVersion(), "v0.10.0"} {
-		targets = append(targets,
-			nodeAnswer{node: client.Node{Name: version}, status: &nerovav1.NodeStatus{Release: version}})
-	}
-	require.Equal(t, targets[2:], selectCheckingTargets(targets, "v0.10.0", 4))
-	require.Empty(t, selectCheckingTargets(targets[:3], release.GetVersion(), 3))
-	require.Equal(t, targets[2:3], selectCheckingTargets(targets[:3], release.GetVersion(), 4), "a member is down")
 }

@@ -133,7 +133,7 @@ type placementReport struct{ placement.Report }
 type entryRequest struct{ index uint64 }
 
 // entryReply has the entry at point. Without one, point is the sender's trim point, which configuration covers.
-// Entries that the sender does not know to be committed follow point, which release 0.4.0 leaves zero.
+// Entries that the sender does not know to be committed follow point.
 type entryReply struct {
 	point         logPoint
 	entries       []local.Entry

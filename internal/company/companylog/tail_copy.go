@@ -65,8 +65,8 @@ func (c *Core) extendTailCopy(source string, reply *entryReply) {
 	if reply.point.index == first.Index { // The source has committed that entry.
 		expectedDigest = computeDigest(expectedDigest, first)
 	}
-	// The source has replaced the earlier entries, or has other ones. Release 0.4.0 may send no point.
-	if reply.point != (logPoint{}) && reply.point.digest != expectedDigest {
+	// The source has replaced the earlier entries, or has other ones.
+	if reply.point.digest != expectedDigest {
 		copied.restartAfter(c.getLogPoint(c.commitIndex))
 		return
 	}

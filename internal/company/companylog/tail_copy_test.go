@@ -127,15 +127,3 @@ func TestVouchDoesNotSpliceTwoLogsOfOneSource(t *testing.T) {
 	s.requireNoLeader(s.nodes...)
 	s.vouchAndRequireRecords()
 }
-
-func TestLostTailIsCopiedFromAReplyWithoutAPoint(t *testing.T) {
-	s := startLostTailScenario(t, raft.Factory)
-	s.damageVoters()
-	s.isBlocked = func(packet) bool { return true }
-	s.runFor(time.Second)
-	core := s.damaged[0].core
-	entries, err := engineHost{s.replica.core}.ReadEntries(core.commitIndex+1, s.entries[2].Index+1, math.MaxInt)
-	require.NoError(t, err)
-	core.extendTailCopy(s.replica.name, &entryReply{entries: entries})
-	require.Equal(t, s.entries[2].Index, core.log.GetLastIndex())
-}

@@ -13,7 +13,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestFeedReplacesASummaryThatAnEarlierReleaseGave(t *testing.T) {
@@ -44,9 +43,6 @@ func TestFeedReplacesASummaryThatAnEarlierReleaseGave(t *testing.T) {
 		}
 		return heldSince
 	}
-	heldSince := readHeldSince(t)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, movementTime, heldSince) })
-
 	voters := []*client.Client{carrier, port, clustertest.NewClient(t, started.Companies[1])}
 	config, err := cluster.FetchConfig(ctx, carrier, true)
 	require.NoError(t, err)

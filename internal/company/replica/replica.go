@@ -144,7 +144,6 @@ func (r *Replica) load() (err error) {
 	r.durableIndex.Store(r.appliedIndex)
 	r.publishProgress()
 	// Until then, a node that would ignore the gaps can copy the index.
-	r.storage.RecordIndex.MayStoreGaps = func() bool { return r.published.Load().Rules.Version >= ruleVersion6 }
 	return nil
 }
 

@@ -60,8 +60,9 @@ func readRules(reader *codec.Reader) Rules {
 	return Rules{Version: readVersion(reader), Contracts: codec.ReadMap(reader, readVersion)}
 }
 
-// EncodeActivationRecord returns a record that raises the company's versions to rules. The leader proposes it
-// once every node supports them. A node that does not stops when it applies the record.
+// EncodeActivationRecord returns a record that raises the company's versions to rules. The leader proposes the
+// latest Version at once, and that of a contract once every node supports it. A node that does not stops when it
+// applies the record.
 func EncodeActivationRecord(rules Rules) []byte {
 	return codec.AppendBytes([]byte{recordActivation}, appendRules(nil, rules))
 }

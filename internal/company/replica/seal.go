@@ -3,11 +3,8 @@ package replica
 import "github.com/nerova-freight/ledger/codec"
 
 // EncodeSealRecord returns a record at which each node seals its private segment with the given number, if that is
-// still the active one. It returns nil while a node of the company may not know that record.
-func (r Rules) EncodeSealRecord(number uint64) []byte {
-	if r.Version < ruleVersion6 {
-		return nil
-	}
+// still the active one.
+func EncodeSealRecord(number uint64) []byte {
 	return codec.AppendBytes([]byte{recordSeal}, codec.AppendUint(nil, number))
 }
 

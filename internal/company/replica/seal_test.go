@@ -7,7 +7,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // Only a sealed segment can be copied with a lost block.
@@ -16,9 +15,7 @@ func TestActiveSegmentCanBeSealedUnderEachApplyRules(t *testing.T) {
 		h := newHarnessWithApplyRules5(t)
 		h.apply(replica.EncodeActivationRecord(replica.Rules{Version: version}))
 		h.applyPut("before")
-		if record := h.getProgress().Rules.EncodeSealRecord(0); record != nil {
-			h.apply(record, record)
-		}
+		h.apply(replica.EncodeSealRecord(0), replica.EncodeSealRecord(0))
 		h.applyPut("after")
 		h.crashAndReplay()
 		h.flush()
@@ -27,6 +24,6 @@ func TestActiveSegmentCanBeSealedUnderEachApplyRules(t *testing.T) {
 			sealedCount = opened.Private.GetDurableSegmentCount()
 			return nil
 		}))
-		knownbug.ExpectFailureIf(t, version == 5, func(t require.TestingT) { require.EqualValues(t, 1, sealedCount) })
+		require.EqualValues(t, 1, sealedCount)
 	}
 }

@@ -28,7 +28,7 @@ func TestMeshRefusesAnotherIdentityAtBothEnds(t *testing.T) {
 		"consortium is":          func(options *Options) { options.Consortium = consortium.ID{2} },
 		"company secret has":     func(options *Options) { options.Secret = ledger.NewSecret([32]byte{2}) },
 		"restore id is":          useRestoreID(2),
-		"protocol version is":    func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 1, Max: 3}} },
+		"protocol version is":    func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 1, Max: 4}} },
 		"upgrade the older node": func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 2, Max: 2}} },
 	} {
 		runOnVirtualClock(t, func(t *testing.T, onNetwork func(*Options)) {

@@ -19,7 +19,7 @@ const (
 )
 
 // protocolVersions are the wire formats that this release speaks.
-var protocolVersions = identity.Range{Min: 4, Max: 4}
+var protocolVersions = identity.Range{Min: 5, Max: 5}
 
 // hello opens every connection between nodes. The dialer sends one, and the acceptor answers with its own. A later
 // release may append fields, which this one ignores.

@@ -19,7 +19,7 @@ import (
 )
 
 // The mark is stored twice. The file checkedMarkFileName ends with its little-endian XXH64. The file markFileName has
-// no checksum, and is the only one that earlier releases read and write.
+// no checksum. It replaces a damaged first one, and is the only one in the data of releases before 0.5.0.
 const (
 	markFileName        = "mark"
 	checkedMarkFileName = "checked-mark"

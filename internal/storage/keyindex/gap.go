@@ -10,7 +10,7 @@ import (
 )
 
 // gap is the entries [start, end), which were damaged when the index reached them. No row has indexes on both sides of
-// it, so its own rows can be added after a repair. Release 0.4.0 would ignore it.
+// it, so its own rows can be added after a repair.
 type gap struct{ start, end uint64 }
 
 func encodeSizeRow(size uint64, gaps []gap) []byte {
@@ -33,7 +33,7 @@ func decodeSizeRow(row []byte) (size uint64, gaps []gap) {
 func (x *Index) addGap(ctx context.Context, cause error) error {
 	start := x.GetSize()
 	end, err := x.chain.FindDamageEnd(ctx, start)
-	if err != nil || end > x.chain.GetDurableSize() || x.MayStoreGaps != nil && !x.MayStoreGaps() {
+	if err != nil || end > x.chain.GetDurableSize() {
 		return cause
 	}
 	if err := x.commitRows(end, append(slices.Clip(x.gaps), gap{start, end}), x.recent); err != nil {

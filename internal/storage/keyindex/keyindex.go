@@ -51,8 +51,6 @@ type write struct{ hash, index uint64 }
 type Index struct {
 	// BatchSize can be changed before the first use.
 	BatchSize int
-	// MayStoreGaps can be set before the first use. While it returns false, a damaged block stops the index.
-	MayStoreGaps func() bool
 
 	tree  *lsm.Tree
 	chain *chain.Chain

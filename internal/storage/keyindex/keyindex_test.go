@@ -111,9 +111,6 @@ func TestListStopsAtAGapUntilItIsRepaired(t *testing.T) {
 			require.NoError(t, err)
 			return indexes
 		}
-		fixture.Storage.RecordIndex.MayStoreGaps = func() bool { return false }
-		require.ErrorIs(t, fixture.Storage.RecordIndex.ExtendTo(t.Context(), entryCount), storage.ErrDamaged)
-
 		for range 2 { // The gap outlasts a restart.
 			fixture.Reopen()
 			fixture.Storage.RecordIndex.BatchSize = 100
