@@ -369,6 +369,7 @@ func (c *Client) handleReplyLocked(
 		Message:             refusal.Message,
 		InvalidTransactions: refusal.InvalidTransactions,
 		isIDExpired:         refusal.MinRequestIdTimeMs != 0,
+		isPositionLost:      refusal.PositionLost,
 	}
 	c.minRequestIDTime.Store(max(c.minRequestIDTime.Load(), int64(refusal.MinRequestIdTimeMs)))
 	if code == codes.Unimplemented {

@@ -18,6 +18,8 @@ var (
 	ErrQueueFull = errors.New("client queue is full: the node is overloaded, or operations exceed MaxPendingBytes")
 	// ErrNotFound matches the error for a record, container, entry or request that does not exist.
 	ErrNotFound = errors.New("not found")
+	// ErrPositionLost matches the refusal of a position, cursor or page token that a restore or a recovery has lost.
+	ErrPositionLost = errors.New("the position is lost")
 	// ErrPending matches every *PendingError, and the error of an Import that may have written.
 	ErrPending = errors.New("request is pending")
 )
@@ -51,13 +53,15 @@ type StatusError struct {
 	// InvalidTransactions lists the transactions that caused a request to be refused, if any.
 	InvalidTransactions []*nerovav1.InvalidTransaction
 
-	isIDExpired bool
+	isIDExpired, isPositionLost bool
 }
 
 func (e *StatusError) Error() string { return e.Message }
 
-// Is matches ErrNotFound if Code is codes.NotFound.
-func (e *StatusError) Is(target error) bool { return target == ErrNotFound && e.Code == codes.NotFound }
+// Is matches ErrNotFound if Code is codes.NotFound, and ErrPositionLost if the node has set Error.position_lost.
+func (e *StatusError) Is(target error) bool {
+	return (target == ErrNotFound && e.Code == codes.NotFound) || (target == ErrPositionLost && e.isPositionLost)
+}
 
 // GRPCStatus returns the error as a gRPC status.
 func (e *StatusError) GRPCStatus() *status.Status { return status.New(e.Code, e.Message) }
@@ -65,7 +69,13 @@ func (e *StatusError) GRPCStatus() *status.Status { return status.New(e.Code, e.
 // convertError turns the error of a gRPC call into a *StatusError.
 func convertError(err error) *StatusError {
 	converted := status.Convert(err)
-	return &StatusError{Code: converted.Code(), Message: converted.Message()}
+	refusal := &StatusError{Code: converted.Code(), Message: converted.Message()}
+	for _, details := range converted.Details() {
+		if details, isError := details.(*nerovav1.Error); isError {
+			refusal.isPositionLost = details.PositionLost
+		}
+	}
+	return refusal
 }
 
 // isRetryable reports whether a later attempt can succeed after an error with this code.

@@ -14,7 +14,7 @@ const (
 	GenerationStride uint64 = 1e14
 )
 
-// ErrLost is wrapped by the error for a name from a history that a restore, a rollback or a new bootstrap has ended.
+// ErrLost is wrapped by the error for a name from a history that a restore, a recovery or a new bootstrap has ended.
 var ErrLost = errors.New("a restore or rollback has lost it")
 
 // Lineage is a range of a private chain whose positions have one generation. It ends where the next one starts.

@@ -52,9 +52,20 @@ func CheckSharedPosition(config *consortium.Config, size uint64, position Positi
 		start := GetSharedPosition(config, recovery.Index)
 		lineages = append(lineages, Lineage{Generation: start.Generation, Start: start.Index})
 	}
-	return fmt.Errorf("position %s is not in the shared chain: since an offline recovery, that index belongs to %s; %s",
-		position, actual, lineages.describeCommonPosition("", size, position.Generation))
+	return NewRecoveryLossError("position %s is not in the shared chain: since an offline recovery, that index belongs "+
+		"to %s; %s", position, actual, lineages.describeCommonPosition("", size, position.Generation))
 }
+
+// NewRecoveryLossError returns the refusal of a name that an offline recovery has lost. It wraps ErrLost.
+func NewRecoveryLossError(format string, values ...any) error {
+	return recoveryLossError(fmt.Sprintf(format, values...))
+}
+
+type recoveryLossError string
+
+func (e recoveryLossError) Error() string { return string(e) }
+
+func (e recoveryLossError) Unwrap() error { return ErrLost }
 
 // GetRecoveryID returns the consortium.Recovery.ID in a shared position, or 0 if its generation is a number.
 func (p Position) GetRecoveryID() uint64 {

@@ -35,7 +35,8 @@ func newPostgresSinkCommand(flags *globalFlags) *cobra.Command {
 		Use: "postgres --url URL", Short: "Keep tables of containers, events, holds and records", Args: cobra.NoArgs,
 		Long: `Create the tables containers, events, holds and records, and keep them equal to the API until interrupted.
 
-Each transaction also stores its cursor, so the same command resumes after any failure.`,
+Each transaction also stores its cursor, so the same command resumes after any failure.
+A host other than loopback or a local socket needs sslmode=verify-full, unless the URL names another mode.`,
 		Example: "  nerova sink postgres --url postgres://nerova@localhost/freight",
 	}
 	setSinkRun(flags, command, func(ctx context.Context, call *clientCall, logger *slog.Logger) error {

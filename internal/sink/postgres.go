@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +18,6 @@ import (
 )
 
 const (
-	connectTimeout = 15 * time.Second
-
 	custodyStream = "custody"
 	recordsStream = "records"
 )
@@ -109,23 +106,4 @@ func (p *Postgres) runStream(
 		previousErr = err
 		return err
 	})
-}
-
-func (p *Postgres) openConnection(ctx context.Context) (*pgx.Conn, error) {
-	config, err := pgx.ParseConfig(p.URL)
-	if err != nil {
-		return nil, fmt.Errorf("the URL is not of the form postgres://USER@HOST/DATABASE: %w", err)
-	}
-	config.RuntimeParams["client_encoding"] = "UTF8"
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	connection, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return nil, err
-	}
-	if encoding := connection.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
-		_ = connection.Close(ctx) // It has done nothing.
-		return nil, permanentError{fmt.Errorf("the database has the encoding %s, expected UTF8", encoding)}
-	}
-	return connection, nil
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
 )
 
 const (
@@ -40,7 +41,7 @@ func (s *postgresSession) copyCustody(ctx context.Context) error {
 		}
 		return err
 	})
-	if !isPositionLost(err) {
+	if !errors.Is(err, client.ErrPositionLost) {
 		return err
 	}
 	s.Logger.Warn("the ledger has lost the cursor's entry, so containers, events and holds are copied again", "cause", err)
@@ -98,7 +99,7 @@ func (s *postgresSession) copyRecords(ctx context.Context) error {
 			}
 		}
 		err := s.followRecords(ctx)
-		if !isPositionLost(err) {
+		if !errors.Is(err, client.ErrPositionLost) {
 			return err
 		}
 		s.Logger.Warn("the ledger has lost the cursor's entry, so the records are copied again", "cause", err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -35,11 +34,6 @@ func isPermanent(err error) bool {
 	_, isMarked := errors.AsType[permanentError](err)
 	permanentCodes := []codes.Code{codes.InvalidArgument, codes.PermissionDenied, codes.Unimplemented}
 	return isMarked || slices.Contains(permanentCodes, status.Code(err))
-}
-
-// isPositionLost reports whether a node has refused a cursor because a restore or a recovery has lost its entry.
-func isPositionLost(err error) bool {
-	return status.Code(err) == codes.InvalidArgument && strings.Contains(err.Error(), "the last common position is")
 }
 
 // retryWithBackoff calls attempt until it succeeds or fails permanently, or ctx ends.

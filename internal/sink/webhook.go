@@ -83,7 +83,7 @@ func (w *Webhook) Run(ctx context.Context) (err error) {
 			return w.saveCursor(page.Cursor)
 		})
 	})
-	if isPositionLost(err) {
+	if errors.Is(err, client.ErrPositionLost) {
 		return fmt.Errorf("%w; undo the later changes in the receiver, delete %s, and start after that position",
 			err, w.CursorFile)
 	}

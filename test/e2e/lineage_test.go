@@ -77,6 +77,7 @@ func TestRollbackRefusesEachLostNameWithTheLastCommonPosition(t *testing.T) {
 		response := clustertest.RequestHTTP(t, target, company.Profile.Token, path, "")
 		require.Equal(t, http.StatusBadRequest, response.StatusCode, path)
 		require.Contains(t, response.Body, expectedText, path)
+		require.Regexp(t, `"position_lost": ?true`, response.Body, path)
 	}
 	_, err = sender.ListEntries(ctx, &nerovav1.ListEntriesRequest{After: newCursor})
 	require.NoError(t, err)
@@ -118,6 +119,7 @@ func TestNewBootstrapReusesNoPositionOrVersion(t *testing.T) {
 	for _, position := range []string{lost.Position, ahead.String()} {
 		_, err = sender.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: position})
 		require.ErrorContains(t, err, "the last common position is")
+		require.ErrorIs(t, err, client.ErrPositionLost)
 	}
 }
 

@@ -773,8 +773,10 @@ type Error struct {
 	InvalidTransactions []*InvalidTransaction `protobuf:"bytes,3,rep,name=invalid_transactions,json=invalidTransactions,proto3" json:"invalid_transactions,omitempty"`
 	// If a submitted request's id has expired: the earliest date, in Unix milliseconds, for the next UUIDv7 ids.
 	MinRequestIdTimeMs uint64 `protobuf:"varint,4,opt,name=min_request_id_time_ms,json=minRequestIdTimeMs,proto3" json:"min_request_id_time_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A restore or a recovery has lost the position, cursor or page token. The message names the last common position.
+	PositionLost  bool `protobuf:"varint,5,opt,name=position_lost,json=positionLost,proto3" json:"position_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -833,6 +835,13 @@ func (x *Error) GetMinRequestIdTimeMs() uint64 {
 		return x.MinRequestIdTimeMs
 	}
 	return 0
+}
+
+func (x *Error) GetPositionLost() bool {
+	if x != nil {
+		return x.PositionLost
+	}
+	return false
 }
 
 // InvalidTransaction is a transaction that caused its request to be refused.
@@ -948,12 +957,13 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\tcontainer\x18\x04 \x01(\v2\x14.nerova.v1.ContainerH\x00R\tcontainer\x12(\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.nerova.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\xbb\x01\n" +
+	"\bresponse\"\xe0\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12P\n" +
 	"\x14invalid_transactions\x18\x03 \x03(\v2\x1d.nerova.v1.InvalidTransactionR\x13invalidTransactions\x122\n" +
-	"\x16min_request_id_time_ms\x18\x04 \x01(\x04R\x12minRequestIdTimeMs\"D\n" +
+	"\x16min_request_id_time_ms\x18\x04 \x01(\x04R\x12minRequestIdTimeMs\x12#\n" +
+	"\rposition_lost\x18\x05 \x01(\bR\fpositionLost\"D\n" +
 	"\x12InvalidTransaction\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage2\xd6\f\n" +

@@ -770,6 +770,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PositionLost {
+		i--
+		if m.PositionLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MinRequestIdTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRequestIdTimeMs))
 		i--
@@ -1185,6 +1195,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.MinRequestIdTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRequestIdTimeMs))
+	}
+	if m.PositionLost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3005,6 +3018,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PositionLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // maxStatusDetailBytes keeps the trailers of a unary call below the 8 KiB that some gRPC clients accept.
@@ -50,7 +51,8 @@ var errorCodes = []struct {
 	{context.Canceled, codes.Canceled},
 }
 
-// convertError returns err as a gRPC status error, or nil. That of an expired request id has an Error as its details.
+// convertError returns err as a gRPC status error, or nil. That of an expired request id or a lost position has an
+// Error as its details.
 func convertError(err error) error {
 	if _, isStatus := status.FromError(err); isStatus {
 		return err
@@ -60,6 +62,9 @@ func convertError(err error) error {
 			Code: uint32(codes.FailedPrecondition), Message: err.Error(), MinRequestIdTimeMs: uint64(expired.MinIDTime),
 		}
 		return newDetailedStatus(details).Err()
+	}
+	if errors.Is(err, ledger.ErrLost) && errors.Is(err, service.ErrInvalid) {
+		return newLostPositionError(err.Error())
 	}
 	for _, known := range errorCodes {
 		if errors.Is(err, known.target) {
@@ -100,13 +105,21 @@ func describeError(err error) *nerovav1.Error {
 	}
 	for _, details := range converted.Details() {
 		if details, isError := details.(*nerovav1.Error); isError {
-			described.MinRequestIdTimeMs = details.MinRequestIdTimeMs
+			described.MinRequestIdTimeMs, described.PositionLost = details.MinRequestIdTimeMs, details.PositionLost
 		}
 	}
 	return described
 }
 
+func newLostPositionError(message string) error {
+	details := &nerovav1.Error{Code: uint32(codes.InvalidArgument), Message: message, PositionLost: true}
+	return newDetailedStatus(details).Err()
+}
+
 func newInvalidArgument(field string, cause error) error {
+	if errors.Is(cause, ledger.ErrLost) {
+		return newLostPositionError(fmt.Sprintf("%s: %v", field, cause))
+	}
 	return status.Errorf(codes.InvalidArgument, "%s: %v", field, cause)
 }
 

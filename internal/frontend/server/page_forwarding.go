@@ -27,7 +27,7 @@ const forwardingTimeout = 20 * time.Second
 func forwardPage[Response any](ctx context.Context, a *ledgerAPI, list *snapshotList) (page Response, err error) {
 	message, position, err := a.exchangePage(ctx, list)
 	if refusal, isRefusal := message.(*nerovav1.Error); isRefusal {
-		return page, status.Error(codes.Code(refusal.Code), refusal.Message)
+		return page, newDetailedStatus(refusal).Err()
 	}
 	page, isPage := message.(Response)
 	if err != nil || !isPage {

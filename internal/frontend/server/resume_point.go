@@ -149,8 +149,8 @@ func findPrivateCursor(query *replica.Query, view nerovav1.View, after resumePoi
 	current := getPrivateResumePoint(&progress, view, after.Index, &entry)
 	keptSize := progress.Rewinds.GetKeptSize(after.Index, entry.SharedSize)
 	if current.markerGeneration != 0 && current.markerGeneration != after.markerGeneration {
-		err = newInvalidArgument("after", fmt.Errorf("%s follows shared entries that an offline recovery has abandoned; "+
-			"the last common position is %s", after, progress.GetPosition(contract.Shared, keptSize-1)))
+		err = newInvalidArgument("after", ledger.NewRecoveryLossError("%s follows shared entries that an offline recovery "+
+			"has abandoned; the last common position is %s", after, progress.GetPosition(contract.Shared, keptSize-1)))
 	} else if view != nerovav1.View_PRIVATE && current.markerGeneration != after.markerGeneration && err == nil {
 		err = newInvalidArgument("after", progress.NewLossError("cursor "+after.String(), after.markerGeneration))
 	}

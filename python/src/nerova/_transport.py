@@ -65,6 +65,7 @@ def create_status_error(error: Error) -> StatusError:
     error_type = NotFoundError if error.code == StatusCode.NOT_FOUND else StatusError
     created = error_type(error.code, error.message, error.invalid_transactions)
     created.min_request_id_time_ms = error.min_request_id_time_ms
+    created.position_lost = error.position_lost
     return created
 
 

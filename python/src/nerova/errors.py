@@ -36,6 +36,8 @@ class StatusError(NerovaError):
 
     # If the request id has expired: the earliest date for the next ids, in Unix milliseconds.
     min_request_id_time_ms: int = 0
+    # A restore or a recovery has lost the position, cursor or page token of the call.
+    position_lost: bool = False
 
     def __init__(self, code: int, message: str, invalid_transactions: Sequence[InvalidTransaction] = ()) -> None:
         super().__init__(code, message, invalid_transactions)

@@ -366,6 +366,8 @@ class Error:
     invalid_transactions: list[InvalidTransaction] = dataclasses.field(default_factory=list)
     # If a submitted request's id has expired: the earliest date, in Unix milliseconds, for the next UUIDv7 ids.
     min_request_id_time_ms: int = 0
+    # A restore or a recovery has lost the position, cursor or page token. The message names the last common position.
+    position_lost: bool = False
 
 
 # Approvals is the state of a proposal after a governance operation.

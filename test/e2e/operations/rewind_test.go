@@ -70,6 +70,7 @@ func checkLedgerViewAfterRewind(t *testing.T, reader *client.Client, position st
 	ctx := newTestContext(t)
 	_, err := reader.ListEntries(ctx, &nerovav1.ListEntriesRequest{After: position})
 	require.ErrorContains(t, err, "the last common position is")
+	require.ErrorIs(t, err, client.ErrPositionLost)
 	_, err = reader.ListEntries(ctx, &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, After: position})
 	require.NoError(t, err)
 
