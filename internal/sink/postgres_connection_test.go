@@ -51,12 +51,12 @@ func TestRemoteHostIsVerifiedUnlessTheURLNamesAnotherMode(t *testing.T) {
 		"postgres://u@db.test,127.0.0.1/d":                 "db.test:verified " + loopback,
 		"postgres://u@/d?host=/run/postgresql,db.test":     "/run/postgresql:plaintext db.test:verified",
 		"host=db.test password='sslmode=disable'":          "db.test:verified",
-		"service=weak":                                     "db.test:verified",
-		"postgres://u@localhost/d":                         "localhost:unverified localhost:plaintext",
-		"postgres://u@[::1]/d?sslmode=verify-full":         "::1:verified",
-		"postgres://u@db.test/d?sslmode=prefer":            "db.test:unverified db.test:plaintext",
-		"postgres://u@db.test/d?user=v&sslmode=require":    "db.test:unverified",
-		"service=weak sslmode = disable":                   "db.test:plaintext",
+		"service=weak":                                  "db.test:verified",
+		"postgres://u@localhost/d":                      "localhost:unverified localhost:plaintext",
+		"postgres://u@[::1]/d?sslmode=verify-full":      "::1:verified",
+		"postgres://u@db.test/d?sslmode=prefer":         "db.test:unverified db.test:plaintext",
+		"postgres://u@db.test/d?user=v&sslmode=require": "db.test:unverified",
+		"service=weak sslmode = disable":                "db.test:plaintext",
 	} {
 		require.Equal(t, expected, describeAttempts(t, connectionString), connectionString)
 	}
