@@ -22,12 +22,15 @@ const (
 	RuleVersion4 = 4
 	// RuleVersion5 holds the fixes that change an outcome of RuleVersion4.
 	RuleVersion5 = 5
+	// RuleVersion6 is a draft. It adds the extensions of the custody contract, and the fixes that change an outcome of
+	// RuleVersion5.
+	RuleVersion6 = 6
 	// DefaultRuleVersion is the highest frozen version.
 	DefaultRuleVersion = RuleVersion5
 	// LatestRuleVersion is the highest version that this release runs.
-	LatestRuleVersion = RuleVersion5
+	LatestRuleVersion = RuleVersion6
 	// CurrentDraft numbers the draft of LatestRuleVersion that this release runs. It is 0 once that version is frozen.
-	CurrentDraft = 0
+	CurrentDraft = 1
 )
 
 // MaxContractCount limits Config.Contracts.

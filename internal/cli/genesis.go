@@ -87,6 +87,9 @@ func printConfiguration(output io.Writer, configuration *consortium.Config) {
 	fmt.Fprintf(output, "%s, epoch %d: %s with %d companies, of which %d may misbehave. Rule version %d.\n\n",
 		configuration.Name, configuration.Epoch, configuration.GlobalEngine, len(configuration.Members),
 		configuration.FaultCount, configuration.Version)
+	if configuration.Draft != 0 {
+		fmt.Fprintf(output, "This is draft %d of that version. No later release opens its data.\n\n", configuration.Draft)
+	}
 	fmt.Fprintln(output, "COMPANY\tSIGNING KEY\tCA SHA-256\tROLES\tPREFIXES\tQUOTA\tADDRESSES")
 	for index, member := range append(configuration.ListAllMembers(), configuration.ListParticipants()...) {
 		name := member.Name

@@ -30,13 +30,13 @@ func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra
 		newGovernanceShowCommand(flags), newAddCompanyCommand(flags), newPromoteCommand(flags), newDemoteCommand(flags),
 		newRemoveCompanyCommand(flags), newUpdateCompanyCommand(flags), newSetTermsCommand(flags),
 		newSetLimitsCommand(flags), newSetContractCommand(flags), newCorrectTimeCommand(flags),
-		newSetEngineCommand(flags), newUpgradeRulesCommand(flags, extensions),
+		newSetEngineCommand(flags), addAllowDraftFlag(newUpgradeRulesCommand(flags, extensions)),
 		flags.newProposeCommand("set-fault-count", "Propose a new --fault-count alone", 0,
 			func(context.Context, changeRequest) (governance.Change, error) { return governance.Change{}, nil }),
-		flags.newProposalCommand("approve", "Approve an open proposal",
+		addAllowDraftFlag(flags.newProposalCommand("approve", "Approve an open proposal",
 			func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
 				return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{Approve: operation}}
-			}),
+			})),
 		flags.newProposalCommand("withdraw", "Withdraw this company's approval",
 			func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
 				return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Withdraw{Withdraw: operation}}
@@ -92,7 +92,13 @@ func (f *globalFlags) newProposalCommand(
 			}
 		}
 		operation := &nerovav1.GovernanceOperation{Epoch: config.Epoch, ProposalId: arguments[0]}
-		return call.submitGovernance(ctx, config, &change, buildTransaction(operation))
+		transaction := buildTransaction(operation)
+		if transaction.GetApprove() != nil {
+			if err := checkDraftAllowed(command, &change); err != nil {
+				return err
+			}
+		}
+		return call.submitGovernance(ctx, config, &change, transaction)
 	})
 }
 
@@ -123,7 +129,7 @@ func (f *globalFlags) newProposeCommand(
 		}
 		change.FaultCount = getFlagValue(request, "fault-count", *faultCount)
 		change.RowVersions = change.GetRowVersions(config)
-		if err := checkChange(&change, config); err != nil {
+		if err := cmp.Or(checkChange(&change, config), checkDraftAllowed(command, &change)); err != nil {
 			return err
 		}
 		transactions, err := newProposals(config, change)

@@ -141,7 +141,7 @@ func testConfirmationAfterAMissedUpgrade(t *testing.T, ruleVersion int) {
 	for _, company := range s.Companies {
 		if company.Name != rival {
 			clustertest.RunCommand(t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile,
-				"--rule-version", strconv.Itoa(ruleVersion))
+				"--allow-draft", "--rule-version", strconv.Itoa(ruleVersion))
 		}
 	}
 	profileFile := s.Companies[slices.Index(companies, customs)].ProfileFile

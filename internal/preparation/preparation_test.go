@@ -629,7 +629,7 @@ func (s *scenario) upgradeRules(ruleVersion int) {
 	s.ruleVersion = ruleVersion
 	for _, company := range s.Companies[:3] {
 		clustertest.RunCommand(s.t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile,
-			"--rule-version", strconv.Itoa(ruleVersion))
+			"--allow-draft", "--rule-version", strconv.Itoa(ruleVersion))
 	}
 	for _, company := range s.Companies[:len(companies)] {
 		require.Eventually(s.t, func() bool {

@@ -26,12 +26,18 @@ type governanceOutput struct {
 	} `json:"approvals"`
 }
 
+// consentFlagPattern matches the flags that every approver of a change repeats.
+var consentFlagPattern = regexp.MustCompile(`^--(allow-draft$|roles=|prefixes=)`)
+
 // enactChange has the first approver propose a change and the others approve it by ID. Exactly the last approval must
 // enact it. It returns the position of that approval.
 func enactChange(t *testing.T, testCluster *cluster.Cluster, approvers []*cluster.Company, arguments ...string) string {
 	t.Helper()
 	var result governanceOutput
 	previous := getMembership(t, testCluster, approvers[0])
+	consentFlags := slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool {
+		return !consentFlagPattern.MatchString(argument)
+	})
 	for index, company := range approvers {
 		result = runJSON[governanceOutput](
 			t,
@@ -39,7 +45,7 @@ func enactChange(t *testing.T, testCluster *cluster.Cluster, approvers []*cluste
 			slices.Concat([]string{"governance", "--profile", company.ProfileFile}, arguments,
 				[]string{"--wait", "1m"})...)
 		require.Equal(t, index == len(approvers)-1, result.Action == "enacted")
-		arguments = []string{"approve", result.Approvals.ProposalID}
+		arguments = append([]string{"approve", result.Approvals.ProposalID}, consentFlags...)
 	}
 	// The next change must name the new epoch or participant row, which each company has to apply first.
 	for _, company := range approvers {

@@ -39,7 +39,7 @@ func TestConsortiumThatWasKilledUnderLoadKeepsItsRequestsAndUpgrades(t *testing.
 
 			enactNewAddresses(t, testCluster, members)
 			writer := startLoad(t, members[0].ProfileFile, members[1].Name)
-			position := enactChange(t, testCluster, members[:3], "upgrade-rules", "--rule-version",
+			position := enactChange(t, testCluster, members[:3], "upgrade-rules", "--allow-draft", "--rule-version",
 				strconv.Itoa(consortium.LatestRuleVersion))
 			require.Contains(t, runAs(t, testCluster, members[0], "governance", "show"),
 				fmt.Sprint("Rule version ", consortium.LatestRuleVersion))

@@ -134,7 +134,8 @@ func upgradeFirstReleaseUnderLoad(t *testing.T, ruleVersion int) {
 	if ruleVersion >= consortium.RuleVersion3 {
 		enactNewAddresses(t, testCluster, members)
 		writer.waitForProgress()
-		position = enactChange(t, testCluster, early, "upgrade-rules", "--rule-version", strconv.Itoa(ruleVersion))
+		position = enactChange(t, testCluster, early, "upgrade-rules", "--allow-draft",
+			"--rule-version", strconv.Itoa(ruleVersion))
 		require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), fmt.Sprint("Rule version ", ruleVersion))
 	}
 
@@ -181,7 +182,8 @@ func upgradeSecondReleaseUnderLoad(t *testing.T, ruleVersion int) {
 	reversal := []string{"container", "correct", "CSQU3054383", "--reverse", "--reference", "shared:4"}
 	require.Contains(t, tryAs(t, testCluster, holder, reversal...), "not_correctable")
 
-	position := enactChange(t, testCluster, early, "upgrade-rules", "--rule-version", strconv.Itoa(ruleVersion))
+	position := enactChange(t, testCluster, early, "upgrade-rules", "--allow-draft",
+		"--rule-version", strconv.Itoa(ruleVersion))
 	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), fmt.Sprint("Rule version ", ruleVersion))
 	giverLoad.waitForProgress()
 

@@ -32,7 +32,8 @@ func testOfferOfRuleVersion1(t *testing.T, ruleVersion int) {
 		client.Handoff(&client.Custody{Container: number, To: "port1", EventType: "DISC"}))
 
 	upgradeRules(t, testCluster)
-	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules", "--rule-version", strconv.Itoa(ruleVersion))
+	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules", "--allow-draft",
+		"--rule-version", strconv.Itoa(ruleVersion))
 	hold := clustertest.Commit(t, customs, client.Hold(&client.Custody{Container: number}))
 	runAs(t, testCluster, testCluster.Companies[2], "agreement", "list", "--minimum-position", hold.Position)
 	require.Equal(t, "accepted", clustertest.Commit(t, port, client.Accept(&client.Custody{Container: number})).Action)

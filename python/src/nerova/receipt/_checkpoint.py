@@ -16,7 +16,7 @@ from nerova.receipt._merkle import Tree, compute_hash
 
 _STRING_OR_WHITE_SPACE = re.compile(rb'("(?:[^"\\]|\\.)*")|\s+')
 # Each rule version, with its draft number, which is 0 for a frozen version.
-_RULE_VERSIONS = ((1, 0), (2, 0), (3, 0), (4, 0), (5, 0))
+_RULE_VERSIONS = ((1, 0), (2, 0), (3, 0), (4, 0), (5, 0), (6, 1))
 _CHECKPOINT_TEXT = re.compile(
     r"nerova/v1/(?P<id>[0-9a-f]{64})\n(?P<size>\d{1,20})\n(?P<root>[\w+/=]+)\n"
     r"epoch (?P<epoch>\d{1,20})\nslot \d{1,20}\n",
