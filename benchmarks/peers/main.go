@@ -47,6 +47,7 @@ type options struct {
 	shouldSearch, isVerbose bool
 	search                  bench.SearchOptions
 	nerovaExecutable        string
+	nerovaFlags             []string
 	tuning                  tuning
 	workload                bench.Config
 	// workloadFlags are bound to workload. nerova bench has the same ones.
@@ -96,6 +97,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&o.companyCount, "companies", cluster.DefaultCompanyCount, "number of companies")
 	flags.IntVar(&o.nodeCount, "nodes", cluster.DefaultNodeCount, "etcd or nerova nodes of each company")
 	flags.StringVar(&o.nerovaExecutable, "nerova", "", "nerova `EXECUTABLE`; by default it is built from this checkout")
+	flags.StringArrayVar(&o.nerovaFlags, "nerova-flag", nil, "a further `FLAG` of nerova bench, such as --quota=100000")
 	o.tuning.registerFlags(flags)
 	o.workload.RegisterFlags(o.workloadFlags)
 	flags.AddFlagSet(o.workloadFlags)

@@ -35,7 +35,7 @@ func buildNerova(ctx context.Context, directory string) (executable string, err 
 
 // runNerova runs nerova bench on a temporary cluster, with the workload flags that this command was given.
 func (o *options) runNerova(ctx context.Context, l load) (*bench.Report, error) {
-	arguments := []string{"bench", "--json", "--quiet"}
+	arguments := append([]string{"bench", "--json", "--quiet"}, o.nerovaFlags...)
 	o.workloadFlags.VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed {
 			arguments = append(arguments, fmt.Sprintf("--%s=%s", flag.Name, flag.Value))

@@ -43,10 +43,11 @@ func (f *consortiumFlags) register(command *cobra.Command) {
 		"`DIRECTORY` of a running local cluster; without it and --profiles, a temporary cluster is started")
 	flags.StringSliceVar(&f.profileFiles, "profiles", nil,
 		"client profile `FILES`, one for each company, of nodes on any machine")
-	registerSpecFlags(flags, &f.spec)
+	registerSpecFlags(command, &f.spec)
 	for _, name := range []string{
 		"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval", "cache-size",
-		"round-trips", "sync-delay", "participants", "participant-quota",
+		"round-trips", "sync-delay", "participants", "participant-quota", "quota", "link-mbit-per-second",
+		"registration-limit",
 	} {
 		command.MarkFlagsMutuallyExclusive("dir", name)
 		if name != "profiles" {
@@ -150,7 +151,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 		return err
 	}
 	bench.PrepareProcess()
-	f.options.OwnsProcess = true
+	f.options.OwnsProcess, f.options.OwnsCluster = true, f.consortium.isTemporary()
 	ctx := command.Context()
 	if f.shouldSearch {
 		return f.runSearch(command)
@@ -235,12 +236,14 @@ func (f *benchFlags) runSearch(command *cobra.Command) (err error) {
 }
 
 // registerSpecFlags adds the flags that describe a new cluster.
-func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
+func registerSpecFlags(command *cobra.Command, spec *cluster.Spec) {
+	flags := command.Flags()
 	flags.IntVar(&spec.CompanyCount, "companies", cluster.DefaultCompanyCount, "number of companies")
 	flags.IntVar(&spec.ParticipantCount, "participants", 0,
 		"number of further companies, of one node each, that write without a vote")
 	flags.IntVar(&spec.ParticipantQuota, "participant-quota", 0,
 		"handoffs a second that each participant may send; 0 means 100, or what a benchmark needs")
+	addLimitFlags(command, &spec.Limits)
 	flags.IntSliceVar(&spec.NodeCounts, "nodes", []int{cluster.DefaultNodeCount},
 		"number of nodes in each company, or a list that is assigned to the companies in rotation")
 	flags.TextVar(&spec.RoundTrips, "round-trips", cluster.RoundTrips(nil),

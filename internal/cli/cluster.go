@@ -77,7 +77,7 @@ func newClusterUpCommand(flags *clusterFlags) *cobra.Command {
 			})
 		},
 	}
-	registerSpecFlags(command.Flags(), &spec)
+	registerSpecFlags(command, &spec)
 	command.Flags().IntVar(&spec.RuleVersion, "rule-version", 0,
 		"version of the shared rules (0 means the default of \"genesis create\")")
 	command.Flags().DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait for the nodes")
@@ -94,6 +94,15 @@ func checkSpecFlags(command *cobra.Command, requested, existing cluster.Spec) er
 		{"companies", requested.CompanyCount == existing.CompanyCount, existing.CompanyCount},
 		{"participants", requested.ParticipantCount == existing.ParticipantCount, existing.ParticipantCount},
 		{"participant-quota", requested.ParticipantQuota == existing.ParticipantQuota, existing.ParticipantQuota},
+		{"quota", requested.Limits.Quota == existing.Limits.Quota, existing.Limits.Quota},
+		{
+			"link-mbit-per-second", requested.Limits.LinkMbitPerSecond == existing.Limits.LinkMbitPerSecond,
+			existing.Limits.LinkMbitPerSecond,
+		},
+		{
+			"registration-limit", requested.Limits.RegistrationLimit == existing.Limits.RegistrationLimit,
+			existing.Limits.RegistrationLimit,
+		},
 		{"nodes", requested.FormatNodeCounts() == existing.FormatNodeCounts(), existing.FormatNodeCounts()},
 		{"round-trips", requested.RoundTrips.String() == existing.RoundTrips.String(), existing.RoundTrips},
 		{

@@ -28,7 +28,7 @@ func newDemoCommand(global *globalFlags) *cobra.Command {
 				report.CheckFailures())
 		},
 	}
-	registerSpecFlags(command.Flags(), &options.Spec)
+	registerSpecFlags(command, &options.Spec)
 	command.Flags().Float64Var(&options.Rate, "rate", demo.ComputeDefaultRate(),
 		"writes a second; the default depends on the number of cores")
 	command.Flags().DurationVar(&options.Duration, "duration", 15*time.Second, "measured time under load")

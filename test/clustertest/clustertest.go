@@ -26,6 +26,9 @@ const commandVariable = "NEROVA_TEST_COMMAND"
 // Timeout bounds the start of a cluster. It is long enough for a loaded 2-core machine.
 const Timeout = 2 * time.Minute
 
+// RaisedLimits is the cluster.Spec.Limits of a test that writes faster than the default quotas allow.
+var RaisedLimits = consortium.Limits{Quota: 100_000, LinkMbitPerSecond: 100_000}
+
 func init() {
 	if os.Getenv(commandVariable) != "" {
 		command.Main(node.Extensions{})
@@ -40,6 +43,7 @@ func New(t testing.TB) *cluster.Cluster {
 	testCluster, err := cluster.New(t.TempDir())
 	require.NoError(t, err)
 	testCluster.Environment, testCluster.IsAttached = []string{commandVariable + "=1"}, true
+	testCluster.Spec.Limits = RaisedLimits
 	t.Cleanup(func() {
 		require.NoError(t, testCluster.CutPower(context.Background(), testCluster.ListNodes()...))
 		for _, node := range testCluster.ListNodes() {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/testing/bench"
+	"github.com/nerova-freight/ledger/internal/testing/bench/ledgerbench"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -58,4 +60,33 @@ func TestBenchAndHistoryRunRepeatedlyOnOneCluster(t *testing.T) {
 	recordOutput := clustertest.RunCommand(t, localCluster, "history", "record", historyFile, "--profiles",
 		strings.Join(profileFiles, ","), "--duration", "1s", "--rate", "0")
 	require.Equal(t, recordOutput, clustertest.RunCommand(t, localCluster, "history", "check", historyFile))
+}
+
+func TestBenchNamesChangedAndReachedLimits(t *testing.T) {
+	runBench := func(arguments ...string) (report bench.Report, changedValues map[string]string) {
+		runner := clustertest.New(t)
+		runner.Environment = append(runner.Environment, "TMPDIR="+t.TempDir())
+		output := clustertest.RunCommand(t, runner, slices.Concat([]string{
+			"bench", "--json", "--companies", "2", "--nodes", "1", "--warmup", "0s", "--keys", "100", "--verify=false",
+		}, arguments)...)
+		require.NoError(t, json.Unmarshal([]byte(output), &report))
+		changedValues = map[string]string{}
+		for _, limit := range report.ChangedLimits {
+			changedValues[limit.Name] = limit.Value
+		}
+		return report, changedValues
+	}
+	isQuota := func(limit bench.ReachedLimit) bool { return limit.Name == ledgerbench.QuotaLimitName }
+	report, changedValues := runBench("--rate", "100", "--duration", "1s", "--containers", "100")
+	require.NotContains(t, changedValues, "quota")
+	require.NotContains(t, changedValues, "link_mbit_per_second")
+	require.Contains(t, changedValues, "GOMAXPROCS")
+	require.False(t, slices.ContainsFunc(report.ReachedLimits, isQuota))
+
+	// This fleet is loaded under raised limits, which must end before the run.
+	report, changedValues = runBench("--rate", "400", "--handoff-fraction", "0.5", "--duration", "3s", "--quota", "50",
+		"--link-mbit-per-second", "1000", "--containers", "25000")
+	require.Equal(t, "50", changedValues["quota"])
+	require.Equal(t, "1000", changedValues["link_mbit_per_second"])
+	require.True(t, slices.ContainsFunc(report.ReachedLimits, isQuota), "reached: %v", report.ReachedLimits)
 }

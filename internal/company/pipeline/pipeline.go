@@ -29,6 +29,9 @@ import (
 // TickInterval is how often the driver calls Tick.
 const TickInterval = 250 * time.Millisecond
 
+// quotaBurst is the debt up to which a proposer orders a company's batches at once.
+const quotaBurst = time.Second
+
 // Log is the company log; companylog.Log documents the methods.
 type Log interface {
 	Propose(entry []byte) error
@@ -86,6 +89,8 @@ type Options struct {
 type Pipeline struct {
 	// flushDemandBits holds the float64 that GetFlushDemand returns.
 	flushDemandBits atomic.Uint64
+	// quotaExceededTickCount counts the calls of Tick at which the company's debt exceeded quotaBurst.
+	quotaExceededTickCount atomic.Int64
 
 	options    Options
 	service    *service.Service
@@ -180,9 +185,17 @@ func (p *Pipeline) SetMinBatchInterval(interval time.Duration) {
 	p.intake.SetMinBatchInterval(interval)
 }
 
+// GetQuotaExceededTime returns for how long the company's batches have waited for a quota since the node started.
+func (p *Pipeline) GetQuotaExceededTime() time.Duration {
+	return time.Duration(p.quotaExceededTickCount.Load()) * TickInterval
+}
+
 // Tick performs the periodic duties. checkSharedContract fails if a call of a shared contract hangs.
 func (p *Pipeline) Tick(checkSharedContract func() error) error {
 	p.proposeActivation()
+	if p.service.Quota.GetDebt(p.options.Scheduler.GetTime(), p.service.GetProgress()) > quotaBurst {
+		p.quotaExceededTickCount.Add(1)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.passResolvedMessagesLocked()

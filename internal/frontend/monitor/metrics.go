@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"time"
@@ -11,6 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/admission"
 )
 
 // MetricsPath serves the Prometheus metrics.
@@ -25,6 +28,7 @@ const (
 type Metrics struct {
 	registry *prometheus.Registry
 	scopes   map[contract.Scope]*scopeMetrics
+	refusals *prometheus.CounterVec
 }
 
 type scopeMetrics struct {
@@ -47,7 +51,10 @@ func NewMetrics(collect func(Sink)) *Metrics {
 	}, []string{"scope"})
 
 	metrics := &Metrics{registry: prometheus.NewRegistry(), scopes: map[contract.Scope]*scopeMetrics{}}
-	metrics.registry.MustRegister(latency, transactions, pending, scrapeCollector(collect),
+	metrics.refusals = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Namespace: namespace, Name: "overload_refusals_total", Help: "Write requests that a limit of this node refused.",
+	}, []string{"limit"})
+	metrics.registry.MustRegister(latency, transactions, pending, metrics.refusals, scrapeCollector(collect),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for scope, name := range map[contract.Scope]string{contract.Private: "private", contract.Shared: "shared"} {
 		metrics.scopes[scope] = &scopeMetrics{
@@ -66,6 +73,13 @@ func (m *Metrics) ObserveRequest(scope contract.Scope, response *nerovav1.Submit
 	metrics.rejected.Add(float64(response.GetRejectedCount()))
 	if response.GetStatus() == nerovav1.Status_PENDING {
 		metrics.pending.Inc()
+	}
+}
+
+// ObserveRefusal records one write request that ended with err.
+func (m *Metrics) ObserveRefusal(err error) {
+	if overload, isOverload := errors.AsType[admission.OverloadError](err); isOverload {
+		m.refusals.WithLabelValues(fmt.Sprint(overload.Limit.Max, " ", overload.Limit.Resource)).Inc()
 	}
 }
 

@@ -95,6 +95,8 @@ type Options struct {
 	// ObserveRequest, if not nil, is called for each write request that the node answers. It must not
 	// retain response.
 	ObserveRequest func(scope contract.Scope, response *nerovav1.SubmitResponse, latency time.Duration)
+	// ObserveRefusal, if not nil, is called for each write request that ends with an error.
+	ObserveRefusal func(error)
 	// AccessLog may be nil.
 	AccessLog *accesslog.Log
 	Logger    *slog.Logger

@@ -81,6 +81,7 @@ func (a *ledgerAPI) startSubmission(
 ) (refusal error) {
 	current := getCall(ctx)
 	defer func() {
+		a.observeRefusal(refusal)
 		if refusal != nil && (current.access.log.HasFile() || isRefusal(getErrorCode(refusal))) {
 			current.access.describeWrite(request.RequestId, list).logOutcomes(service.Response{}, refusal)
 		}
@@ -156,6 +157,7 @@ func (a *ledgerAPI) startSubmission(
 		submitted.SentBytes = list.countEncodedBytes()
 	}
 	finish := func(response service.Response, err error) {
+		a.observeRefusal(err)
 		err = listUnavailableTransactions(err)
 		access.logOutcomes(response, err)
 		started.response, started.err = response, err
@@ -184,6 +186,12 @@ func (a *ledgerAPI) startSubmission(
 		a.service.AnswerRefused(submitted, err, timeout, finish)
 	}
 	return nil
+}
+
+func (a *ledgerAPI) observeRefusal(err error) {
+	if err != nil && a.options.ObserveRefusal != nil {
+		a.options.ObserveRefusal(err)
+	}
 }
 
 // finalizeDenial logs the refusal of request, which a node with another tokens file may have admitted. done gets no

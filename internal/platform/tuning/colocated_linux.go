@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// colocatedTimerSlack keeps the Go runtime's monitor thread from waking every 70
+// ColocatedTimerSlack keeps the Go runtime's monitor thread from waking every 70
 // microseconds. The systemd unit has a smaller value, for a node with its own machine.
-const colocatedTimerSlack = time.Millisecond
+const ColocatedTimerSlack = time.Millisecond
 
 // StartColocated starts command as one of many processes that share this machine.
 // It confines the process to cpuCount of the caller's CPUs, chosen by processIndex,
@@ -19,7 +19,7 @@ const colocatedTimerSlack = time.Millisecond
 func StartColocated(command *exec.Cmd, processIndex, cpuCount int) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(colocatedTimerSlack), 0, 0, 0)
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(ColocatedTimerSlack), 0, 0, 0)
 	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }() // 0 restores the default.
 	var allowed unix.CPUSet
 	if unix.SchedGetaffinity(0, &allowed) == nil {

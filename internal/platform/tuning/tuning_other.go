@@ -11,6 +11,9 @@ import (
 // UseHugePages has an effect on Linux only.
 func UseHugePages() {}
 
+// ColocatedTimerSlack is 0, because only Linux has the setting.
+const ColocatedTimerSlack = 0
+
 // StartColocated starts command. Its adjustments exist on Linux only.
 func StartColocated(command *exec.Cmd, _, _ int) error { return command.Start() }
 

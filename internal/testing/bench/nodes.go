@@ -40,6 +40,8 @@ type NodeSample struct {
 	CompanySentBytes, ConsortiumSentBytes, StolenSeconds float64
 	// Backlogs is keyed by the kind of work, and lacks those that the node does not do.
 	Backlogs map[string]float64
+	// LimitCounters is keyed by the name of a limit. A value grows while that limit refuses or delays writes.
+	LimitCounters map[string]float64
 }
 
 // NodeReport describes one node during the windows.
@@ -114,6 +116,7 @@ func (r *Report) addNodes(rounds [][]NodeSample) {
 			node.Error, node.NodeFigures = "", summarizeNode(samples)
 			if !slices.Contains(r.Config.FaultyCompanies, node.Company) {
 				r.includeBacklogs(node.Backlogs)
+				r.includeReachedLimits(samples)
 			}
 		}
 		r.Nodes = append(r.Nodes, node)

@@ -27,6 +27,8 @@ type Report struct {
 	// Backlogs holds the largest of an honest company's node, for each kind of background work.
 	Backlogs         map[string]Backlog `json:"backlog"`
 	IsBacklogGrowing bool               `json:"backlog_growing"`
+	ChangedLimits    []ChangedLimit     `json:"changed_limits"`
+	ReachedLimits    []ReachedLimit     `json:"reached_limits"`
 	// StolenCPUCores is the processor time that the hypervisor withheld from the generator's machine, or nil.
 	StolenCPUCores *float64 `json:"stolen_cpu_cores"`
 	// NodeCPUCores and NodeMemoryMaxBytes are nil unless Runner.GetNodeUsage is set.
@@ -220,6 +222,7 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	r.writeSentBytes(output)
 	r.writeBacklogs(output)
+	r.writeChangedAndReachedLimits(output)
 	if r.FirstFailure != "" {
 		fmt.Fprintf(output, "Failures\t%d refused, %d with an unknown outcome; the first: %s\n", r.RefusedCount,
 			r.UnknownCount, r.FirstFailure)

@@ -25,12 +25,6 @@ const (
 	maxSyncDelay        = time.Second
 )
 
-// The limits in a sandbox's genesis suit a capacity benchmark on the loopback interface.
-const (
-	sandboxLinkMbitPerSecond = "100000"
-	sandboxQuota             = "100000"
-)
-
 // Spec describes a new cluster. A zero field takes its default.
 type Spec struct {
 	CompanyCount int `json:"company_count"`
@@ -54,8 +48,9 @@ type Spec struct {
 	MinCommitInterval time.Duration `json:"min_commit_interval_ns,omitempty"`
 	// CacheSize is each node's config.Node.CacheSize.
 	CacheSize config.ByteSize `json:"cache_size,omitempty"`
-	// RuleVersion defaults to that of `nerova genesis create`.
-	RuleVersion int `json:"rule_version,omitempty"`
+	// RuleVersion and Limits default to those of `nerova genesis create`.
+	RuleVersion int               `json:"rule_version,omitempty"`
+	Limits      consortium.Limits `json:"limits,omitzero"`
 }
 
 func (s *Spec) normalize() error {
@@ -137,6 +132,7 @@ func (c *Cluster) Create(ctx context.Context, spec Spec) error {
 	if entries, _ := os.ReadDir(c.Directory); len(entries) > 0 {
 		return fmt.Errorf("directory %s is not empty and has no %s", c.Directory, manifestFileName)
 	}
+	spec.Limits = cmp.Or(spec.Limits, c.Spec.Limits)
 	c.Spec = spec
 	names := append(generateCompanyNames(spec.CompanyCount), spec.ListParticipantNames()...)
 	err := c.foundConsortium(ctx, names)
@@ -169,7 +165,8 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) (err erro
 	arguments := []string{
 		"genesis", "create", "--name", "sandbox", "--global-engine", c.Spec.GlobalEngine, "--output", c.GetGenesisFile(),
 	}
-	arguments = append(arguments, "--link-mbit-per-second", sandboxLinkMbitPerSecond, "--quota", sandboxQuota)
+	arguments = append(arguments, fmt.Sprint("--link-mbit-per-second=", c.Spec.Limits.LinkMbitPerSecond),
+		fmt.Sprint("--quota=", c.Spec.Limits.Quota), fmt.Sprint("--registration-limit=", c.Spec.Limits.RegistrationLimit))
 	if c.Spec.RuleVersion != 0 {
 		arguments = append(arguments, "--rule-version", fmt.Sprint(c.Spec.RuleVersion))
 	}

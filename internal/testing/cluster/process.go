@@ -102,9 +102,9 @@ var getLifetimePipe = sync.OnceValues(func() ([2]*os.File, error) {
 // cpusPerThread sizes the set of CPUs that a node runs on. journal/performance.md compares the choices.
 const cpusPerThread = 2
 
-// getThreadCount returns GOMAXPROCS for a node. Each Go scheduler spins on its idle processors, so many processes that
+// GetThreadCount returns GOMAXPROCS for a node. Each Go scheduler spins on its idle processors, so many processes that
 // all assume the whole machine waste CPU. The factor leaves room for the leaders, which are busier than the average.
-func (c *Cluster) getThreadCount(node *Node) int {
+func (c *Cluster) GetThreadCount(node *Node) int {
 	if slices.Contains(c.ListParticipants(), node.Company) {
 		return 1
 	}
@@ -142,7 +142,7 @@ func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 	command := exec.Command(c.Executable, "node", "run", "--config", node.ConfigFile, "--enable-fault-injection")
 	command.Stdout, command.Stderr, command.Dir = logFile, logFile, c.Directory
 	// A later entry takes precedence, so the caller's environment can override GOMAXPROCS.
-	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", c.getThreadCount(node))}, os.Environ(), c.Environment)
+	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", c.GetThreadCount(node))}, os.Environ(), c.Environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.IsAttached {
 		pipe, err := getLifetimePipe()
@@ -152,7 +152,7 @@ func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 		command.Stdin, command.Args = pipe[0], append(command.Args, "--exit-on-stdin-close")
 	}
 	if err := tuning.StartColocated(command, slices.Index(c.ListNodes(), node),
-		cpusPerThread*max(2, c.getThreadCount(node))); err != nil {
+		cpusPerThread*max(2, c.GetThreadCount(node))); err != nil {
 		return fmt.Errorf("start node %s: %w", node.Name, err)
 	}
 	exitResult := make(chan error, 1)

@@ -76,7 +76,7 @@ func Run(ctx context.Context, options Options, output io.Writer) (report *bench.
 			len(temporary.ListNodes()))
 	}
 	session, err := ledgerbench.Open(ctx,
-		ledgerbench.Options{Config: config, Cluster: temporary, Log: indentingWriter{output}})
+		ledgerbench.Options{OwnsCluster: true, Config: config, Cluster: temporary, Log: indentingWriter{output}})
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,9 @@ import (
 
 const scrapeTimeout = 15 * time.Second
 
+// QuotaLimitName is the bench.ReachedLimit.Name of a company whose batches waited for a quota.
+const QuotaLimitName = "the quota or the byte quota"
+
 var backlogKindByMetric = map[string]string{
 	"nerova_history_index_backlog_entries": bench.BacklogHistoryIndex,
 	"nerova_flush_backlog":                 bench.BacklogFlushes,
@@ -107,22 +110,26 @@ func (e metricsEndpoint) fetchSample(ctx context.Context) (sample bench.NodeSamp
 
 func convertMetrics(families map[string]*dto.MetricFamily) (bench.NodeSample, error) {
 	const sentBytesMetric = "nerova_sent_bytes_total"
-	sample := bench.NodeSample{Time: time.Now(), Backlogs: map[string]float64{}}
+	sample := bench.NodeSample{Time: time.Now(), Backlogs: map[string]float64{}, LimitCounters: map[string]float64{}}
 	if families[sentBytesMetric] == nil {
 		return sample, errors.New("the node does not export " + sentBytesMetric)
 	}
 	for _, metric := range families[sentBytesMetric].GetMetric() {
-		for _, label := range metric.GetLabel() {
-			switch label.GetValue() {
-			case "company":
-				sample.CompanySentBytes = metric.GetCounter().GetValue()
-			case "consortium":
-				sample.ConsortiumSentBytes = metric.GetCounter().GetValue()
-			}
+		switch getLabel(metric, "network") {
+		case "company":
+			sample.CompanySentBytes = metric.GetCounter().GetValue()
+		case "consortium":
+			sample.ConsortiumSentBytes = metric.GetCounter().GetValue()
 		}
 	}
 	for _, metric := range families["nerova_machine_stolen_microseconds_total"].GetMetric() {
 		sample.StolenSeconds = metric.GetCounter().GetValue() / 1e6
+	}
+	for _, metric := range families["nerova_overload_refusals_total"].GetMetric() {
+		sample.LimitCounters[getLabel(metric, "limit")] = metric.GetCounter().GetValue()
+	}
+	for _, metric := range families["nerova_quota_exceeded_microseconds_total"].GetMetric() {
+		sample.LimitCounters[QuotaLimitName] = metric.GetCounter().GetValue()
 	}
 	for name, kind := range backlogKindByMetric {
 		for _, metric := range families[name].GetMetric() {
@@ -135,4 +142,14 @@ func convertMetrics(families map[string]*dto.MetricFamily) (bench.NodeSample, er
 		}
 	}
 	return sample, nil
+}
+
+// getLabel returns the value of the label called name, or "".
+func getLabel(metric *dto.Metric, name string) string {
+	for _, label := range metric.GetLabel() {
+		if label.GetName() == name {
+			return label.GetValue()
+		}
+	}
+	return ""
 }

@@ -40,13 +40,18 @@ func (t *target) ReservePrefixes(ctx context.Context, ownerByPrefix map[string]i
 	if change.Update == nil {
 		return nil
 	}
+	return t.changeConfig(ctx, config, &change)
+}
+
+// changeConfig has the voters approve change to config, and waits until each company has the next epoch.
+func (t *target) changeConfig(ctx context.Context, config *consortium.Config, change *governance.Change) error {
 	var voters []*client.Client
 	for company, clients := range t.clients {
 		if config.IsVoter(t.names[company]) {
 			voters = append(voters, clients[0])
 		}
 	}
-	if err := cluster.ApproveChange(ctx, voters, config.Epoch, &change); err != nil {
+	if err := cluster.ApproveChange(ctx, voters, config.Epoch, change); err != nil {
 		return fmt.Errorf("the change needs the admin profiles of %d companies: %w", config.GetQuorum(), err)
 	}
 	for company, clients := range t.clients {

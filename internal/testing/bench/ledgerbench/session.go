@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
@@ -51,17 +52,20 @@ type Options struct {
 	Client          client.Options
 	// OwnsProcess sets bench.Runner.OwnsProcess.
 	OwnsProcess bool
+	// OwnsCluster lets Open raise the limits by governance while it loads the workload.
+	OwnsCluster bool
 	// Log, unless nil, receives progress lines.
 	Log io.Writer
 }
 
 // Session is a workload that is loaded into a consortium and ready to run.
 type Session struct {
-	options  Options
-	profiles []*client.Profile
-	target   *target
-	runner   *bench.Runner
-	metrics  metricsEndpoints
+	options       Options
+	profiles      []*client.Profile
+	target        *target
+	runner        *bench.Runner
+	metrics       metricsEndpoints
+	changedLimits changedLimits
 	// byzantineCompanies lists the companies whose misbehaviour Close must end.
 	byzantineCompanies []string
 	modesByCompany     map[string][]string
@@ -129,9 +133,14 @@ func (s *Session) prepare(ctx context.Context) error {
 		return err
 	}
 	s.modesByCompany = modesByCompany
-	if err := s.findParticipants(ctx); err != nil {
+	current, err := cluster.FetchConfig(ctx, s.target.clients[0][0], false)
+	if err != nil {
 		return err
 	}
+	if err := s.findParticipants(current); err != nil {
+		return err
+	}
+	s.changedLimits.addConsortiumLimits(current)
 	config, byzantineCompanies := s.options.Config, slices.Sorted(maps.Keys(modesByCompany))
 	config.Companies, config.FaultyCompanies = s.target.names, slices.Concat(config.FaultyCompanies, byzantineCompanies)
 	if s.runner, err = bench.NewRunner(config, s.target); err != nil {
@@ -142,10 +151,11 @@ func (s *Session) prepare(ctx context.Context) error {
 	s.runner.SampleNodes = s.metrics.sampleNodes
 	if s.options.Cluster != nil {
 		s.runner.GetNodeUsage = s.getNodeUsage
+		s.changedLimits.addNodeSettings(s.options.Cluster)
 	}
 	fmt.Fprintf(s.options.Log, "Loading %d containers and %d records...\n", config.ContainerCount, config.RecordCount)
 	startTime := time.Now()
-	writeCount, err := s.runner.Load(ctx)
+	writeCount, err := s.loadWorkload(ctx, current)
 	if err != nil {
 		return err
 	}
@@ -165,11 +175,7 @@ func (s *Session) prepare(ctx context.Context) error {
 }
 
 // findParticipants sets Config.Participants. The metrics of the nodes cover only the other companies.
-func (s *Session) findParticipants(ctx context.Context) error {
-	current, err := cluster.FetchConfig(ctx, s.target.clients[0][0], false)
-	if err != nil {
-		return err
-	}
+func (s *Session) findParticipants(current *consortium.Config) (err error) {
 	var voters []*client.Profile
 	for _, profile := range s.profiles {
 		if current.GetParticipant(profile.Company) == nil {
@@ -239,6 +245,9 @@ func (s *Session) Run(
 	fmt.Fprintf(s.options.Log, "Offering %.0f writes/s for %s, after a warmup of %s...\n", rate, duration,
 		s.options.Config.Warmup)
 	report, err := s.runWithHostileLoads(ctx, rate, duration)
+	if report != nil {
+		report.ChangedLimits = s.changedLimits
+	}
 	if err != nil || !shouldVerify || ctx.Err() != nil {
 		return report, errors.Join(err, ctx.Err())
 	}
