@@ -3,11 +3,14 @@ package consortium
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"slices"
 	"sync/atomic"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // MaxParticipantTableBytes limits Participants.Encode. A row with one CA has about 900 bytes.
@@ -70,6 +73,8 @@ type Participants struct {
 	rowsByName   map[string]*participantRow
 	prefixOwners map[string]string
 	encodedBytes int
+	// digest is set by the first GetDigest.
+	digest atomic.Pointer[[sha256.Size]byte]
 }
 
 // Update returns a table in which each of changed replaces the row with its ID. Without a change, it returns p.
@@ -193,6 +198,23 @@ func (p *Participants) Encode() []byte {
 		rows = append(rows, row.encoded)
 	}
 	return slices.Concat([]byte("["), bytes.Join(rows, []byte(",")), []byte("]"))
+}
+
+// GetDigest returns the SHA-256 of Encode. Only the first call computes it. p must not be nil.
+func (p *Participants) GetDigest() [sha256.Size]byte {
+	if p.digest.Load() == nil {
+		p.digest.Store(new(sha256.Sum256(p.Encode())))
+	}
+	return *p.digest.Load()
+}
+
+// ParseParticipants decodes the result of Participants.Encode.
+func ParseParticipants(data []byte) (*Participants, error) {
+	var rows []Participant
+	if err := strict.DecodeJSON(data, &rows); err != nil {
+		return nil, err
+	}
+	return (*Participants)(nil).Update(rows), nil
 }
 
 // EncodeMember returns the canonical JSON form of Member.

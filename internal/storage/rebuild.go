@@ -102,10 +102,11 @@ func (r *Rebuild) ClearParts(parts lsm.Parts) error { return r.tree.ClearParts(p
 // MergeRuns merges the committed rows of a keyspace, so that the order of its runs is that of the ledger again.
 func (r *Rebuild) MergeRuns(keyspace byte) error { return r.tree.MergeRuns(keyspace) }
 
-// CommitRows makes the written rows of a lane durable, and keeps its metadata and the mark of its chain.
-func (r *Rebuild) CommitRows(id ChainID) error {
+// CommitRows makes the written rows of a lane durable, and keeps its metadata, its attachments and the mark of its
+// chain. It also commits added.
+func (r *Rebuild) CommitRows(id ChainID, added ...lsm.Attachment) error {
 	store := r.GetLane(id).State
-	return store.BeginFlush(store.GetMetadata()).Commit()
+	return store.BeginFlush(store.GetMetadata(), store.KeepAttachments(added...)...).Commit()
 }
 
 // rebuildState replaces lostFiles of the storage in a subdirectory, whose manifest is given.

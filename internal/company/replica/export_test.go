@@ -1,6 +1,11 @@
 package replica
 
-import "runtime"
+import (
+	"runtime"
+
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
 
 // WaitUntilApplyWaits returns once the driver has asked for the write lock that a query blocks.
 func (r *Replica) WaitUntilApplyWaits() {
@@ -19,6 +24,15 @@ func (r *Replica) RetireKeys() {
 	r.writer.State.Put(append([]byte{tableRetiredKeys}, key...), nil)
 }
 
+// FlushWithParticipantRowsInMetadata flushes both lanes as release 0.5.0 did. All blocks must have been executed.
+func (r *Replica) FlushWithParticipantRowsInMetadata() error {
+	if err := r.BeginFlush()(); err != nil {
+		return err
+	}
+	shared := r.storage.GetLane(storage.SharedChain).BeginFlush(sharedlane.AppendPosition([]byte{2}, &r.shared.position))
+	return storage.CommitFlushes(shared, r.writer.BeginFlush(r.encodeMetadata(nil)))
+}
+
 // ReencodeMetadata decodes and encodes data. It also returns the count of refusal rows, and of refusals in the outbox.
 func (r *Replica) ReencodeMetadata(data []byte) (encoded []byte, rowCount uint64, queuedCount int, _ error) {
 	stored, err := r.decodeMetadata(data)
@@ -26,5 +40,5 @@ func (r *Replica) ReencodeMetadata(data []byte) (encoded []byte, rowCount uint64
 		return nil, 0, 0, err
 	}
 	decoded := &Replica{id: r.id, options: r.options, metadata: stored.metadata}
-	return decoded.encodeMetadata(), stored.refusalRowCount, len(stored.outbox.refusals), nil
+	return decoded.encodeMetadata(nil), stored.refusalRowCount, len(stored.outbox.refusals), nil
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
@@ -114,7 +115,9 @@ func (r *Replica) BeginFlush() (commit func() error) {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	r.blocks.spoolBlocks(r.writer.State, max(r.shared.flushedSlot, r.getSkippedSlot()))
-	flushes = append(flushes, r.writer.BeginFlush(r.encodeMetadata()))
+	var files sharedlane.ParticipantFiles
+	metadata := r.encodeMetadata(&files)
+	flushes = append(flushes, r.writer.BeginFlush(metadata, files.ListAttachments(r.writer.State)...))
 	r.unflushed = unflushedLog{}
 	index := r.appliedIndex
 	return func() error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/global"
@@ -57,6 +58,8 @@ type harness struct {
 	sequence     uint64
 	// entryReadCount counts the earlier entries that Apply has read.
 	entryReadCount int
+	// injector, unless nil, sees the file operations from the next open on.
+	injector errorfs.Injector
 }
 
 func newHarness(t *testing.T, customContracts ...contract.Contract) *harness {
@@ -97,7 +100,11 @@ func (h *harness) open() error {
 		},
 		OpenStorage: func() (*storage.Storage, error) {
 			stateOptions := state.Options{CacheBytes: h.cacheBytes, DisableBackgroundWork: true}
-			return storage.Open(h.fs, "ledger", storage.Options{Secret: secret, State: stateOptions})
+			var fs vfs.FS = h.fs
+			if h.injector != nil {
+				fs = errorfs.Wrap(fs, h.injector)
+			}
+			return storage.Open(fs, "ledger", storage.Options{Secret: secret, State: stateOptions})
 		},
 	})
 	if err == nil {

@@ -87,9 +87,12 @@ type storedMetadata struct {
 	unmarked []*sharedlane.Summary
 	// hasRequestCounts is false before metadataVersion3.
 	hasRequestCounts bool
+	// participantFiles lists the tables that the configurations lack until they are loaded.
+	participantFiles sharedlane.ParticipantFiles
 }
 
-func (r *Replica) encodeMetadata() []byte {
+// encodeMetadata adds the participant tables of its result to files.
+func (r *Replica) encodeMetadata(files *sharedlane.ParticipantFiles) []byte {
 	buffer := codec.AppendString(append([]byte{metadataVersion2}, r.id[:]...), r.options.Company)
 	buffer = codec.AppendList(codec.AppendUint(buffer, r.appliedIndex), r.generationStarts, codec.AppendUint)
 	buffer = appendExpiryQueue(codec.AppendUint(buffer, r.wovenSize), &r.requests.version1)
@@ -98,7 +101,7 @@ func (r *Replica) encodeMetadata() []byte {
 	if r.endsEpoch(&r.marked) {
 		nextConfig = r.marked.Config
 	}
-	buffer = sharedlane.AppendConfig(sharedlane.AppendConfig(buffer, r.keyring.Config), nextConfig)
+	buffer = files.AppendConfig(files.AppendConfig(buffer, r.keyring.Config), nextConfig)
 	buffer = ledger.AppendCheckpoint(codec.AppendInt(buffer, r.marked.Time), r.marked.Checkpoint)
 	buffer = codec.AppendList(buffer, r.uncertified, ledger.AppendCheckpoint)
 	buffer = ledger.AppendCertificate(buffer, r.certificate)
@@ -138,7 +141,7 @@ func (r *Replica) encodeMetadata() []byte {
 	}
 	if r.skip != nil {
 		buffer[0] = metadataVersion6
-		buffer = appendSkip(buffer, r.skip)
+		buffer = appendSkip(buffer, r.skip, files)
 	}
 	if r.rules.Version >= ruleVersion6 {
 		buffer[0] = metadataVersion7
@@ -175,7 +178,7 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 		stored.refusals = readRefusalTable(reader)
 	}
 	if version == metadataVersion6 || version >= metadataVersion7 && reader.ReadBool() {
-		stored.skip = readSkip(reader)
+		stored.skip = readSkip(reader, &stored.participantFiles)
 	}
 	if version >= metadataVersion7 {
 		stored.refusalRowCount = reader.ReadUint()
@@ -210,12 +213,12 @@ func (m *storedMetadata) readVersion1Fields(reader *codec.Reader) *consortium.Co
 	m.wovenSize = reader.ReadUint()
 	m.requests.version1 = readExpiryQueue(reader)
 
-	config := sharedlane.ReadConfig(reader)
+	config := m.participantFiles.ReadConfig(reader)
 	if config == nil {
 		reader.Fail("configuration is missing")
 	}
 	m.marked = sharedlane.Position{
-		Config: cmp.Or(sharedlane.ReadConfig(reader), config), Time: reader.ReadInt(),
+		Config: cmp.Or(m.participantFiles.ReadConfig(reader), config), Time: reader.ReadInt(),
 		Checkpoint: ledger.ReadCheckpoint(reader),
 	}
 	m.uncertified = codec.ReadList(reader, agentlog.MaxUncertifiedCount, ledger.ReadCheckpoint)
@@ -247,12 +250,12 @@ func (m *storedMetadata) readVersion2Fields(reader *codec.Reader) {
 // decodeSharedPosition returns the position in the shared lane's metadata, or nil if it has none. Until its
 // first flush, the lane of a 0.1.0 data directory has that release's metadata. The migration thus writes
 // nothing of its own.
-func (r *Replica) decodeSharedPosition(data []byte) (*sharedlane.Position, error) {
+func (r *Replica) decodeSharedPosition(data []byte, files *sharedlane.ParticipantFiles) (*sharedlane.Position, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
 	if data[0] != metadataVersion1 {
-		return sharedlane.DecodeMetadata(data)
+		return sharedlane.DecodeMetadata(data, files)
 	}
 	stored, err := r.decodeMetadata(data)
 	if err != nil {

@@ -73,8 +73,8 @@ func (b *rebuilder) run(ctx context.Context, options Options) error {
 	b.flushed.startRequestCounts(b.Private.GetSize())
 	b.flushed.requests.attachStore(b.State)
 	b.selectSources(ctx)
-	if b.Lost.Attachments[storage.SharedChain] {
-		b.Lost.Keyspaces = append(b.Lost.Keyspaces, execution.SharedKeyPrefix) // They hold the container table.
+	if slices.Contains(b.Lost.Attachments[:], true) { // They hold the container table and the participant tables.
+		b.Lost.Keyspaces = append(b.Lost.Keyspaces, execution.SharedKeyPrefix)
 	}
 	// The steps that can lack rows precede the slow one. The history index is built again in the background.
 	steps := []rebuildStep{

@@ -22,8 +22,10 @@ type chainReplay struct {
 	shared *sharedlane.Replayer
 	// flushedSharedSize is the size of the shared chain in the flush.
 	flushedSharedSize uint64
-	private           *lane.Writer
-	abandoned         execution.AbandonedStates
+	// sharedFiles lists the participant table of that flush.
+	sharedFiles sharedlane.ParticipantFiles
+	private     *lane.Writer
+	abandoned   execution.AbandonedStates
 	// config, versions and lineages are those of the next private transaction.
 	config   *consortium.Config
 	versions map[string]int
@@ -33,7 +35,8 @@ type chainReplay struct {
 // startReplay clears the shared state.
 func (b *rebuilder) startReplay() (*chainReplay, error) {
 	options, target := &b.decoder.options, b.GetLane(storage.SharedChain)
-	position, err := b.decoder.decodeSharedPosition(target.GetMetadata())
+	replay := &chainReplay{rebuilder: b, flushedSharedSize: b.Shared.GetSize(), versions: map[string]int{}}
+	position, err := b.decoder.decodeSharedPosition(target.GetMetadata(), &replay.sharedFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -42,9 +45,12 @@ func (b *rebuilder) startReplay() (*chainReplay, error) {
 	if err := b.ClearParts(sharedParts); err != nil {
 		return nil, err
 	}
-	replay := &chainReplay{rebuilder: b, flushedSharedSize: b.Shared.GetSize(), versions: map[string]int{}}
 	replay.shared, err = sharedlane.NewReplayer(sharedlane.Options{
 		Company: options.Company, Genesis: options.Genesis, Contracts: options.Contracts, CheckEngine: options.CheckEngine,
+		ObserveParticipants: func(table *consortium.Participants) {
+			replay.sharedFiles.Supply(table)
+			b.flushed.participantFiles.Supply(table)
+		},
 	}, target, position)
 	return replay, err
 }
@@ -58,7 +64,30 @@ func (b *rebuilder) replayChains(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return replay.advanceSharedState(ctx, replay.flushedSharedSize)
+	if err := replay.advanceSharedState(ctx, replay.flushedSharedSize); err != nil {
+		return err
+	}
+	if err := replay.sharedFiles.CheckIsComplete(); err != nil || !b.Lost.Attachments[storage.PrivateChain] {
+		return err
+	}
+	return replay.commitParticipantTables(ctx)
+}
+
+// commitParticipantTables writes the tables of the log lane, whose marker can be ahead of the shared lane's flush.
+func (r *chainReplay) commitParticipantTables(ctx context.Context) error {
+	files := &r.flushed.participantFiles
+	if files.CheckIsComplete() != nil {
+		if err := r.CommitRows(storage.PrivateChain); err != nil { // readSpooledBlock reads only committed rows.
+			return err
+		}
+		if err := r.advanceSharedState(ctx, r.flushed.marked.Checkpoint.Size); err != nil {
+			return err
+		}
+	}
+	if err := files.CheckIsComplete(); err != nil {
+		return err
+	}
+	return r.CommitRows(storage.PrivateChain, files.ListAttachments(r.State)...)
 }
 
 // advanceSharedState executes the shared entries up to size, and commits the shared rows at flushedSharedSize. The
@@ -67,7 +96,7 @@ func (r *chainReplay) advanceSharedState(ctx context.Context, size uint64) error
 	if end := min(size, r.flushedSharedSize); r.shared.GetSize() < end {
 		err := r.shared.ReplayTo(ctx, end, func() error { return r.commitIfDue(storage.SharedChain) })
 		if err == nil && end == r.flushedSharedSize {
-			err = r.CommitRows(storage.SharedChain)
+			err = r.CommitRows(storage.SharedChain, r.sharedFiles.ListAttachments(r.GetLane(storage.SharedChain).State)...)
 		}
 		if err != nil {
 			return fmt.Errorf("shared chain: %w", err)

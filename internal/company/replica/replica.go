@@ -163,6 +163,9 @@ func (r *Replica) openLanes() error {
 		return r.startChains()
 	}
 	stored, err := r.decodeMetadata(private.GetMetadata())
+	if err == nil {
+		err = stored.participantFiles.Load(private.State)
+	}
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,8 @@ func OpenRewound(ctx context.Context, options Options, size uint64, fetchFrontie
 	}
 	if err == nil && job.flushedPosition != nil {
 		err = job.useStorage(func(opened *storage.Storage) error {
-			return opened.RewindSharedLane(ctx, job.size, job.flushedPosition.EncodeMetadata())
+			metadata, attachments := job.flushedPosition.EncodeMetadata(opened.GetLane(storage.SharedChain).State)
+			return opened.RewindSharedLane(ctx, job.size, metadata, attachments...)
 		})
 	}
 	if err != nil {
@@ -77,6 +78,9 @@ func (j *rewinder) useStorage(use func(*storage.Storage) error) error {
 func (j *rewinder) replayChains(ctx context.Context, opened *storage.Storage) (err error) {
 	b := &rebuilder{Rebuild: &storage.Rebuild{Storage: opened}}
 	if err := b.readFlush(j.options); err != nil {
+		return err
+	}
+	if err := b.flushed.participantFiles.Load(opened.State); err != nil {
 		return err
 	}
 	markedSize, flushedSize := b.flushed.marked.Checkpoint.Size, opened.Shared.GetSize()

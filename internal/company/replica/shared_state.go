@@ -49,7 +49,11 @@ type sharedState struct {
 // openSharedLane opens the lane at its last flush. unmarked holds the slots from the last marker up to it.
 func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 	target := r.storage.GetLane(storage.SharedChain)
-	position, err := r.decodeSharedPosition(target.GetMetadata())
+	var files sharedlane.ParticipantFiles
+	position, err := r.decodeSharedPosition(target.GetMetadata(), &files)
+	if err == nil {
+		err = files.Load(target.State)
+	}
 	if err != nil {
 		return err
 	}

@@ -28,30 +28,30 @@ type Skip struct {
 // it, so that all have the same segments.
 func (s *Skip) GetKeptSize() uint64 { return s.Start.Size + 1 }
 
-func appendSkip(buffer []byte, skip *Skip) []byte {
+func appendSkip(buffer []byte, skip *Skip, files *sharedlane.ParticipantFiles) []byte {
 	buffer = codec.AppendBytes(ledger.AppendCheckpoint(buffer, skip.Start), skip.Claim.Encode())
-	return sharedlane.AppendPosition(buffer, &skip.Target)
+	return files.AppendPosition(buffer, &skip.Target)
 }
 
-func readSkip(reader *codec.Reader) *Skip {
+func readSkip(reader *codec.Reader, files *sharedlane.ParticipantFiles) *Skip {
 	start := ledger.ReadCheckpoint(reader)
 	claim, err := commitment.DecodeClaim(reader.ReadBytes())
 	if err != nil {
 		reader.Fail("%v", err)
 	}
-	return &Skip{start, claim, sharedlane.ReadPosition(reader)}
+	return &Skip{start, claim, files.ReadPosition(reader)}
 }
 
 // EncodeSkipRecord returns the record of a skip that the leader has verified. epochCertificates holds the last
 // certificate of each epoch before that of skip.Target.Config.
 func EncodeSkipRecord(skip *Skip, epochCertificates []ledger.Certificate) []byte {
-	data := codec.AppendList(appendSkip(nil, skip), epochCertificates, ledger.AppendCertificate)
+	data := codec.AppendList(appendSkip(nil, skip, nil), epochCertificates, ledger.AppendCertificate)
 	return codec.AppendBytes([]byte{recordSkip}, data)
 }
 
 func (r *Replica) applySkipRecord(data []byte) error {
 	reader := codec.NewReader(data)
-	skip, epochCertificates := readSkip(reader), codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
+	skip, epochCertificates := readSkip(reader, nil), codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
 	target, company := skip.Target.Checkpoint, r.options.Company
 	isApplicable := skip.Start == r.marked.Checkpoint && skip.Start.Slot == r.blocks.lastSlot &&
 		target.Slot > skip.Start.Slot && len(epochCertificates) >= len(r.epochCertificates) && r.abandonedIndex == 0 &&

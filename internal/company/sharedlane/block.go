@@ -87,7 +87,7 @@ func (l *Lane) finishSlot(next *consortium.Config) error {
 		}
 	}
 	if next == nil {
-		l.position.Config = l.writer.Executor.GetKeyring().Config
+		l.setConfig(l.writer.Executor.GetKeyring().Config)
 		return nil
 	}
 	return l.startEpoch(next)

@@ -36,6 +36,8 @@ type Options struct {
 	Observer execution.Observer
 	// HandleCapture, unless nil, takes the state at each point of the commitment contract. It must not block.
 	HandleCapture func(*Capture)
+	// ObserveParticipants, unless nil, takes the participant table after each slot.
+	ObserveParticipants func(*consortium.Participants)
 }
 
 // Lane is one node's shared chain and shared state. Methods that change it need the write lock, and the
@@ -86,10 +88,17 @@ func (l *Lane) startEpoch(config *consortium.Config) error {
 	if err != nil {
 		return err
 	}
-	l.position.Config = config
+	l.setConfig(config)
 	l.supportErr = l.options.Contracts.CheckSharedSupport(config)
 	l.writer.Executor.StartEpoch(keyring)
 	return nil
+}
+
+func (l *Lane) setConfig(config *consortium.Config) {
+	l.position.Config = config
+	if l.options.ObserveParticipants != nil {
+		l.options.ObserveParticipants(config.Participants)
+	}
 }
 
 // Lock takes the write lock. Another goroutine may release it.
@@ -138,4 +147,7 @@ func (l *Lane) NewView() *state.View { return l.writer.State.NewView() }
 func (l *Lane) GetFlushDemand() float64 { return l.writer.GetFlushDemand() }
 
 // BeginFlush captures the lane. Its metadata is the encoded Position.
-func (l *Lane) BeginFlush() *storage.Flush { return l.writer.BeginFlush(l.position.EncodeMetadata()) }
+func (l *Lane) BeginFlush() *storage.Flush {
+	metadata, attachments := l.position.EncodeMetadata(l.writer.State)
+	return l.writer.BeginFlush(metadata, attachments...)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -48,17 +49,27 @@ func (p *Position) Advance(next *Summary) {
 	p.Config = cmp.Or(next.NextConfig, p.Config).WithParticipants(p.Config.Participants.Update(next.ChangedParticipants))
 }
 
-// AppendPosition appends the fields of position in order.
+// AppendPosition appends the fields of position in order, with the rows of its participants.
 func AppendPosition(buffer []byte, position *Position) []byte {
-	buffer = codec.AppendInt(AppendConfig(buffer, position.Config), position.Time)
-	buffer = ledger.AppendCheckpoint(buffer, position.Checkpoint)
-	return codec.AppendMap(buffer, position.LastBatchNumbers, codec.AppendUint)
+	return (*ParticipantFiles)(nil).AppendPosition(buffer, position)
 }
 
 // ReadPosition reads what AppendPosition wrote.
 func ReadPosition(reader *codec.Reader) Position {
+	return (*ParticipantFiles)(nil).ReadPosition(reader)
+}
+
+// AppendPosition appends the fields of position in order.
+func (f *ParticipantFiles) AppendPosition(buffer []byte, position *Position) []byte {
+	buffer = codec.AppendInt(f.AppendConfig(buffer, position.Config), position.Time)
+	buffer = ledger.AppendCheckpoint(buffer, position.Checkpoint)
+	return codec.AppendMap(buffer, position.LastBatchNumbers, codec.AppendUint)
+}
+
+// ReadPosition reads what ParticipantFiles.AppendPosition wrote.
+func (f *ParticipantFiles) ReadPosition(reader *codec.Reader) Position {
 	position := Position{
-		Config: ReadConfig(reader), Time: reader.ReadInt(), Checkpoint: ledger.ReadCheckpoint(reader),
+		Config: f.ReadConfig(reader), Time: reader.ReadInt(), Checkpoint: ledger.ReadCheckpoint(reader),
 		LastBatchNumbers: codec.ReadMap(reader, (*codec.Reader).ReadUint),
 	}
 	if position.Config == nil {
@@ -67,33 +78,20 @@ func ReadPosition(reader *codec.Reader) Position {
 	return position
 }
 
-// EncodeMetadata returns the metadata of a flush at the position.
-func (p *Position) EncodeMetadata() []byte { return AppendPosition([]byte{metadataVersion}, p) }
+// EncodeMetadata returns the metadata and the attachments of a flush of store at the position.
+func (p *Position) EncodeMetadata(store *state.Store) ([]byte, []state.Attachment) {
+	var files ParticipantFiles
+	metadata := files.AppendPosition([]byte{metadataVersion}, p)
+	return metadata, files.ListAttachments(store)
+}
 
-// DecodeMetadata returns the position in the metadata of a flush by Lane.BeginFlush.
-func DecodeMetadata(data []byte) (*Position, error) {
+// DecodeMetadata returns the position in the metadata of a flush by Lane.BeginFlush, and adds its table to files.
+func DecodeMetadata(data []byte, files *ParticipantFiles) (*Position, error) {
 	reader := codec.NewReader(data)
 	reader.ReadVersion("shared lane metadata", metadataVersion)
-	position := ReadPosition(reader)
+	position := files.ReadPosition(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("shared lane metadata: %w", err)
 	}
 	return &position, nil
-}
-
-// AppendConfig appends the length and the encoding of config, which may be nil, with its participants.
-func AppendConfig(buffer []byte, config *consortium.Config) []byte {
-	if config == nil {
-		return codec.AppendBytes(buffer, nil)
-	}
-	return codec.AppendBytes(buffer, config.EncodeWithParticipants())
-}
-
-// ReadConfig reads what AppendConfig wrote.
-func ReadConfig(reader *codec.Reader) *consortium.Config {
-	config, err := consortium.ParseConfigWithParticipants(reader.ReadBytes())
-	if err != nil {
-		reader.Fail("%v", err)
-	}
-	return config
 }

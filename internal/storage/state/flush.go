@@ -31,6 +31,17 @@ func (s *Store) BeginFlush(metadata []byte, attachments ...Attachment) *Flush {
 	}}
 }
 
+// KeepAttachments returns the argument of BeginFlush that keeps the last flush's attachments, and adds added.
+func (s *Store) KeepAttachments(added ...Attachment) []Attachment {
+	attachments := slices.Clone(added)
+	for _, name := range s.ListAttachments() {
+		if !isResidentFile(name) && !slices.ContainsFunc(added, func(other Attachment) bool { return other.Name == name }) {
+			attachments = append(attachments, Attachment{Name: name})
+		}
+	}
+	return attachments
+}
+
 func (r unflushedRows) iterateRows(yield func(table.Row, error) bool) {
 	merger := newRowMerger(r, keyRange{})
 	for row, hasRow := merger.popRow(); hasRow && yield(row, nil); {

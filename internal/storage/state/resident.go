@@ -40,9 +40,10 @@ func (s *Store) GetResidentTable() *rowtable.Table {
 }
 
 func (s *Store) listResidentFiles() []string {
-	isOtherFile := func(name string) bool { return !strings.HasSuffix(name, rowtable.FileSuffix) }
-	return slices.DeleteFunc(s.ListAttachments(), isOtherFile)
+	return slices.DeleteFunc(s.ListAttachments(), func(name string) bool { return !isResidentFile(name) })
 }
+
+func isResidentFile(name string) bool { return strings.HasSuffix(name, rowtable.FileSuffix) }
 
 // findRowKey returns the key in the table for the store key, or nil if that is not resident. r may be nil.
 func (r *residentRows) findRowKey(key []byte) []byte {

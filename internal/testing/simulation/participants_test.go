@@ -1,12 +1,8 @@
 package simulation
 
 import (
-	"bytes"
-	"errors"
 	"flag"
 	"fmt"
-	"io"
-	"path"
 	"slices"
 	"testing"
 	"time"
@@ -18,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
@@ -243,27 +238,5 @@ func runManyParticipants(t *testing.T, ruleVersion int) {
 		w.waitForResults()
 		require.Less(t, w.now-endedAt, 250*time.Millisecond)
 		t.Logf("%d honest participants: the last result took %s; %d slots", len(honest), w.now-endedAt, len(w.checkpoints))
-	})
-}
-
-// The simulator holds these files twice for each node, which is most of the memory of 1,000 participants.
-func TestFlushWritesTheParticipantTableAtMostTwice(t *testing.T) {
-	t.Parallel()
-	options := getOptions(t, *firstSeed)
-	options.RuleVersion = consortium.LatestRuleVersion
-	runScenario(t, options, 4, 1, func(w *world) {
-		participant := w.admitParticipants(1)[0]
-		w.commitRequest(participant, w.newRegistration())
-		node := participant.nodes[0]
-		node.process.flushState()
-		table, copyCount := node.process.progress.Keyring.Config.Participants.Encode(), 0
-		for _, name := range []string{"manifest-copy", "tables/manifest", "tables/manifest-spare"} {
-			file, err := node.disk.Open(path.Join(storageDirectory, "current", name))
-			require.NoError(t, err)
-			data, err := io.ReadAll(file)
-			require.NoError(t, errors.Join(err, file.Close()))
-			copyCount += bytes.Count(data, table)
-		}
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, copyCount, 2) })
 	})
 }
