@@ -122,11 +122,13 @@ type Sender struct {
 	TransactionCount int
 }
 
-func appendSender(buffer []byte, sender Sender) []byte {
+// AppendSender appends the credential and the transaction count.
+func AppendSender(buffer []byte, sender Sender) []byte {
 	return codec.AppendCount(codec.AppendString(buffer, sender.Credential), sender.TransactionCount)
 }
 
-func readSender(reader *codec.Reader) Sender {
+// ReadSender reads what AppendSender wrote.
+func ReadSender(reader *codec.Reader) Sender {
 	return Sender{Credential: reader.ReadString(), TransactionCount: reader.ReadSize(MaxBatchTransactionCount)}
 }
 
@@ -171,7 +173,7 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		if len(entry.Senders) == 0 {
 			return buffer
 		}
-		return codec.AppendList(buffer, entry.Senders, appendSender)
+		return codec.AppendList(buffer, entry.Senders, AppendSender)
 	case KindActivation:
 		buffer = codec.AppendString(codec.AppendUint(buffer, entry.SharedSize), entry.Transaction.Contract)
 		return codec.AppendCount(buffer, entry.ContractVersion)
@@ -277,7 +279,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindAnchor:
 		entry.SharedSize, entry.Generation, entry.BatchNumber = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 		if reader.Len() > 0 {
-			entry.Senders = readListFromCopy(reader, math.MaxInt, readSender)
+			entry.Senders = readListFromCopy(reader, math.MaxInt, ReadSender)
 			if len(entry.Senders) == 0 {
 				reader.Fail("entry has trailing bytes")
 			}

@@ -19,7 +19,7 @@ import (
 // ruleVersion4 on, and version 5 the lineageState, the Restore and the restoredWrites from ruleVersion5 on.
 // Version 6 appends the Skip, and is used only after one. Version 7 is used from ruleVersion6 on. It puts a bool before
 // the Skip, which is optional, and appends the count of the refusal rows, the refusals in the outbox and the
-// requestJournal.
+// requestJournal. Version 8 appends the senders of the outbox, from ruleVersion7 on.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
@@ -28,6 +28,7 @@ const (
 	metadataVersion5 = 5
 	metadataVersion6 = 6
 	metadataVersion7 = 7
+	metadataVersion8 = 8
 )
 
 // First bytes of the log lane's store keys. Package execution owns 'p' there, and 'l' and 's' in the shared lane.
@@ -148,12 +149,16 @@ func (r *Replica) encodeMetadata(files *sharedlane.ParticipantFiles) []byte {
 		buffer = r.outbox.appendRefusals(codec.AppendUint(buffer, r.refusalRowCount))
 		buffer = appendRequestJournal(buffer, &r.requests.journal)
 	}
+	if r.rules.Version >= ruleVersion7 {
+		buffer[0] = metadataVersion8
+		buffer = r.outbox.appendSenders(buffer)
+	}
 	return buffer
 }
 
 func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	reader, stored := codec.NewReader(data), &storedMetadata{}
-	version := min(max(data[0], metadataVersion1), metadataVersion7)
+	version := min(max(data[0], metadataVersion1), metadataVersion8)
 	reader.ReadVersion("replica metadata", version)
 	var id consortium.ID
 	reader.ReadInto(id[:])
@@ -184,6 +189,9 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 		stored.refusalRowCount = reader.ReadUint()
 		stored.outbox.readRefusals(reader)
 		stored.requests.journal = readRequestJournal(reader)
+	}
+	if version >= metadataVersion8 {
+		stored.outbox.readSenders(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

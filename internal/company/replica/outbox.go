@@ -36,8 +36,11 @@ type outboxBatch struct {
 	requests []queuedRequest
 	// isAwaited reports that a client of this node waits for one of requests. It is not stored.
 	isAwaited bool
-	// senders and listBytes, the size of requests in a request list, are set only while the batch is forming.
-	senders   []ledger.Sender
+	// senders is empty if they are withheld, or if the batch was formed before ruleVersion7.
+	senders []ledger.Sender
+	// mayBeRenumbered reports that the anchor entry with the batch's final number may list other senders.
+	mayBeRenumbered bool
+	// listBytes, the size of requests in a request list, is set only while the batch is forming.
 	listBytes int
 	// contentDigest caches the result of getContentDigest. It is not stored.
 	contentDigest ledger.Hash
@@ -98,7 +101,9 @@ func (r *Replica) addToOutbox(batch outboxBatch) {
 	r.appendPrivateEntry(&ledger.Entry{
 		Kind: ledger.KindAnchor, Generation: generation, BatchNumber: batch.Number, Senders: batch.senders,
 	})
-	batch.senders, batch.contentDigest = nil, ledger.Hash{}
+	if batch.contentDigest = (ledger.Hash{}); r.rules.Version < ruleVersion7 {
+		batch.senders = nil // The metadata of earlier rules does not store them.
+	}
 	if r.usesRequestLists() {
 		r.setRequestList(&batch)
 	}
@@ -132,16 +137,33 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 		return batch, true
 	}
 	r.recordUnknownBatch(executed.Number)
+	if !isQueued {
+		return outboxBatch{}, false
+	}
+	if r.rules.Version < ruleVersion7 {
+		return r.renumberBatch(batch, executed)
+	}
+	batch.mayBeRenumbered = true
+	for index := range r.outbox.batches {
+		r.outbox.batches[index].mayBeRenumbered = true
+	}
+	if batch, isQueued = r.renumberBatch(batch, executed); !isQueued {
+		r.appendSendersEntry(executed.Number, nil) // The lost generation's senders are unknown.
+	}
+	return batch, isQueued
+}
+
+// renumberBatch returns displaced to the outbox, and takes out the batch with the content of executed, if there is one.
+func (r *Replica) renumberBatch(displaced outboxBatch, executed *sharedlane.OwnBatch) (_ outboxBatch, isQueued bool) {
 	switch {
-	case !isQueued:
 	case r.usesPredecessors():
-		return r.shiftOutbox(batch, executed)
+		return r.shiftOutbox(displaced, executed)
 	case r.rules.Version < ruleVersion3:
-		r.addToOutbox(batch)
-	case r.outbox.swapBatch(&batch, executed.ContentDigest):
-		return batch, true
+		r.addToOutbox(displaced)
+	case r.outbox.swapBatch(&displaced, executed.ContentDigest):
+		return displaced, true
 	default:
-		r.appendToOutbox(batch)
+		r.appendToOutbox(displaced)
 	}
 	return outboxBatch{}, false
 }
@@ -220,7 +242,7 @@ func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
 	batch, isQueued := r.takeExecutedBatch(&executed)
 	var events, awaited []RequestEvent
 	if isQueued {
-		r.releaseSenders(batch.requests, executed.Number)
+		r.settleSenders(&batch, executed.Number)
 		events = locateRequests(batch.requests, executed.FirstIndex)
 	} else {
 		events = r.recoverRequests(&executed)

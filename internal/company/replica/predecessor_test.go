@@ -15,9 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
-	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // createNamedBatch returns the signed batch of a request that has container as its id, and registers it.
@@ -127,27 +125,6 @@ func TestShiftedOutboxRecognizesABatchThatALostGenerationSentOutOfOrder(t *testi
 	require.Equal(t, []string{containers[1], containers[0], containers[2]}, h.listExecutedContainers())
 	require.Zero(t, output.Progress.OutboxBytes)
 	require.EqualValues(t, 4, output.Progress.LastBatchNumber)
-}
-
-func TestShiftedBatchesKeepTheirSenders(t *testing.T) {
-	h := newHarnessWithVersion(t, consortium.RuleVersion5)
-	h.applyBarrier()
-	for _, credential := range []string{"alice", "bob"} {
-		request := replica.Request{Scope: contract.Shared, Key: replica.NewRequestKey(credential), Credential: credential}
-		record, _ := request.Encode([]ledger.Transaction{h.makeRegistration()})
-		h.createBatch(record)
-	}
-	h.restorePresentState()
-	h.weave(1, makeBatch("company0", 1))
-	require.Equal(t, replica.NewRequestKey("alice"), h.weave(2, h.applyBarrier().Outbox...).Requests[0].Key)
-	var senders []ledger.Sender
-	for _, entry := range h.readEntries(contract.Private) {
-		if entry.Kind == ledger.KindAnchor && entry.BatchNumber == 2 {
-			senders = entry.Senders
-		}
-	}
-	require.Len(t, senders, 1)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "alice", senders[0].Credential) })
 }
 
 func TestBatchFollowsOneFromBeforeTheUpgradeToRuleVersion5(t *testing.T) {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -40,14 +42,29 @@ func appendSender(senders []ledger.Sender, credential string, transactionCount i
 	return senders
 }
 
-// releaseSenders appends the second anchor entry of a batch that has been executed under number, if it needs one.
-func (r *Replica) releaseSenders(requests []queuedRequest, number uint64) {
+// settleSenders appends the second anchor entry of a batch that has been executed under number, if it needs one.
+func (r *Replica) settleSenders(batch *outboxBatch, number uint64) {
+	if senders := r.releaseSenders(batch.requests); len(senders) > 0 {
+		r.appendSendersEntry(number, senders)
+	} else if batch.mayBeRenumbered {
+		r.appendSendersEntry(number, batch.senders)
+	}
+}
+
+// appendSendersEntry replaces the senders of all earlier anchor entries with number.
+func (r *Replica) appendSendersEntry(number uint64, senders []ledger.Sender) {
+	r.appendPrivateEntry(&ledger.Entry{
+		Kind: ledger.KindAnchor, Generation: r.getGeneration(), BatchNumber: number, Senders: senders,
+	})
+}
+
+// releaseSenders returns the withheld senders of an executed batch's requests.
+func (r *Replica) releaseSenders(requests []queuedRequest) (senders []ledger.Sender) {
 	withheld := &r.withheldSenders
-	var senders []ledger.Sender
 	for _, request := range requests {
 		sender, isWithheld := withheld.byKey[string(request.key)]
 		if !isWithheld {
-			return // A batch has all its senders withheld, or none.
+			return nil // A batch has all its senders withheld, or none.
 		}
 		if withheld.isActive && sender.generation == r.getGeneration() {
 			r.finishFormingBatch()
@@ -56,10 +73,21 @@ func (r *Replica) releaseSenders(requests []queuedRequest, number uint64) {
 		delete(withheld.byKey, string(request.key))
 		senders = appendSender(senders, sender.credential, request.count)
 	}
-	if len(senders) > 0 {
-		r.appendPrivateEntry(&ledger.Entry{
-			Kind: ledger.KindAnchor, Generation: r.getGeneration(), BatchNumber: number, Senders: senders,
-		})
+	return senders
+}
+
+// appendSenders appends mayBeRenumbered and the senders of each batch.
+func (o *outbox) appendSenders(buffer []byte) []byte {
+	for _, batch := range o.batches {
+		buffer = codec.AppendList(codec.AppendBool(buffer, batch.mayBeRenumbered), batch.senders, ledger.AppendSender)
+	}
+	return buffer
+}
+
+func (o *outbox) readSenders(reader *codec.Reader) {
+	for index := range o.batches {
+		batch := &o.batches[index]
+		batch.mayBeRenumbered, batch.senders = reader.ReadBool(), codec.ReadList(reader, math.MaxInt, ledger.ReadSender)
 	}
 }
 
