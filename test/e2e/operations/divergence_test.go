@@ -42,7 +42,7 @@ func corruptStoppedNode(t *testing.T, node *cluster.Node) {
 	row := page[:len(page)/rows.GetRowCount()]
 	row[len(row)-1] ^= 1
 	table.Put(row)
-	require.NoError(t, lane.BeginFlush(lane.GetMetadata()).Commit())
+	require.NoError(t, lane.BeginFlush(lane.GetMetadata(), lane.State.KeepAttachments()...).Commit())
 	require.NoError(t, opened.Close())
 }
 
