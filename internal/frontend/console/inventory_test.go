@@ -53,7 +53,7 @@ func TestContainerListFiltersByKeyboardAndKeepsItsPosition(t *testing.T) {
 	tab.pressKeys("22" + kb.Enter)
 	waitForRowCount(3)
 	tab.pressKeys("x" + kb.Enter)
-	tab.waitForText("#inventory .bad", `held_longer_than: "22x" is not a duration`)
+	tab.waitForText("#inventory [role=alert]", `held_longer_than: "22x" is not a duration`)
 	tab.pressKeys(kb.Backspace + kb.Backspace + kb.Backspace)
 	tab.focusByTab("[name=vessel]")
 	tab.pressKeys(vessel + kb.Enter)

@@ -1,5 +1,7 @@
 // Element construction and updates. Strings always become text nodes, so ledger contents are never parsed as markup.
 
+import { escapeHiddenCharacters } from "./hidden-characters.js";
+
 /** @typedef {Node | string | false | undefined} Child A false or undefined child is omitted. */
 
 /** @param {string} id */
@@ -16,15 +18,9 @@ export function getInput(id) {
   return /** @type {HTMLInputElement} */ (getElement(id));
 }
 
-/**
- * Returns child, with each invisible or reordering character of a text as an escape. Line breaks and tabs stay.
- * @param {Node | string} child
- */
-function escapeHiddenCharacters(child) {
-  return typeof child !== "string" ? child : child.replace(/(?![\n\t])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (character) => {
-    const digits = (character.codePointAt(0) ?? 0).toString(16);
-    return digits.length > 4 ? `\\U${digits.padStart(8, "0")}` : `\\u${digits.padStart(4, "0")}`;
-  });
+/** @param {Node | string} child */
+function escapeChild(child) {
+  return typeof child === "string" ? escapeHiddenCharacters(child) : child;
 }
 
 /**
@@ -36,7 +32,7 @@ function escapeHiddenCharacters(child) {
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children.filter((child) => child !== false && child !== undefined).map(escapeHiddenCharacters));
+  element.append(...children.filter((child) => child !== false && child !== undefined).map(escapeChild));
   return element;
 }
 
@@ -50,7 +46,7 @@ export function createSvgElement(tag, attributes, ...children) {
   for (const [name, value] of Object.entries(attributes)) {
     element.setAttribute(name, String(value));
   }
-  element.append(...children.map(escapeHiddenCharacters));
+  element.append(...children.map(escapeChild));
   return element;
 }
 

@@ -103,6 +103,7 @@ function followLedger(pageSignal) {
  */
 function selectEntry(pageSignal, position) {
   let isSelected = false;
+  const isPaging = Boolean(document.activeElement?.closest(".lane"));
   bindReceiptForm(pageSignal, "entry-receipt", "position", position);
 
   /** @param {AbortSignal} signal */
@@ -115,6 +116,10 @@ function selectEntry(pageSignal, position) {
       showLanes(await addNewerPositions(signal, lanes), entry.position);
       showText(getElement("dag-title"), `Entries at ${entry.position}`);
       scrollToTabStop();
+      // The panel follows the drawing, which fills a small screen. A lane's links page through the drawing instead.
+      if (!isPaging) {
+        getElement("entry-summary").scrollIntoView({ block: "nearest" });
+      }
       isSelected = true;
       return;
     }
@@ -144,9 +149,7 @@ export function openLedgerPage(signal, position) {
   showText(getElement("dag-title"), position ? "Entries" : "Latest entries");
   getElement("latest").hidden = !position;
   getElement("pause-choice").hidden = Boolean(position);
-  for (const id of ["entry", "entry-problem", "dag-problem"]) {
-    getElement(id).hidden = true;
-  }
+  getElement("entry").hidden = true;
   getElement("dag").addEventListener("keydown", handleArrowKey, { signal });
   if (position) {
     selectEntry(signal, position);

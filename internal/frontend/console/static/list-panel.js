@@ -4,6 +4,7 @@ import { fetchList } from "./api.js";
 import { createElement, showText, updateChildren } from "./dom.js";
 import { startRefreshLoop } from "./refresh.js";
 import { getLedgerEnd } from "./status.js";
+import { focusFirstNewItem, getViewState, storeItemCount, trackViewPosition } from "./view-state.js";
 
 const INITIAL_ROW_COUNT = 10;
 const LIST_REFRESH_INTERVAL_MS = 5000;
@@ -16,21 +17,7 @@ const LIST_REFRESH_INTERVAL_MS = 5000;
  * @property {(company: string) => Record<string, string>} getFilter
  * @property {(page: ListPage) => HTMLElement[] | undefined} createRows
  * @property {(filter: Record<string, string>, count: number, isTotal: boolean) => string} [describeUnreadableCount]
- *
- * @typedef {object} ListState What the browser's history keeps of a page of lists.
- * @property {Record<string, number>} [rowCounts] By the ids of the lists.
- * @property {number} [viewportOffset] Of the lists' top. Unlike scrollY, it does not depend on a banner above them.
- * @property {string} [focusSelector]
  */
-
-function getListState() {
-  return /** @type {ListState | null} */ (/** @type {unknown} */ (history.state)) ?? {};
-}
-
-/** @param {ListState} changes */
-function updateListState(changes) {
-  history.replaceState({ ...getListState(), ...changes }, "");
-}
 
 /**
  * @param {AbortSignal} pageSignal
@@ -39,14 +26,14 @@ function updateListState(changes) {
  */
 function createListPanel(pageSignal, definition, onRefreshed) {
   const { id, title, path = "containers", getFilter, createRows, describeUnreadableCount } = definition;
-  const problem = createElement("p", "bad");
+  const problem = createElement("p", "alert list-problem");
   problem.role = "alert";
   const list = createElement("ul", "rows");
   list.tabIndex = -1;
   const note = createElement("p", "muted");
   const moreButton = createElement("button", "", "Show more");
   moreButton.hidden = true;
-  let rowCount = getListState().rowCounts?.[id] ?? INITIAL_ROW_COUNT;
+  let rowCount = getViewState().itemCounts?.[id] ?? INITIAL_ROW_COUNT;
   let shownRowCount = 0;
   /** @type {number | undefined} The row that gets the focus once "Show more" has loaded it. */
   let firstNewRowIndex;
@@ -62,9 +49,8 @@ function createListPanel(pageSignal, definition, onRefreshed) {
     const emptyText = lastPage.next_page_token ? "The search is incomplete, and has found none yet." : "None.";
     updateChildren(list, items.length ? items : [createElement("li", "muted", emptyText)]);
     showText(note, describeUnreadableCount?.(filter, unreadableCount, !lastPage.next_page_token) ?? "");
-    if (firstNewRowIndex !== undefined && document.activeElement === moreButton) {
-      const link = list.children[firstNewRowIndex]?.querySelector("a");
-      (link ?? (lastPage.next_page_token ? moreButton : list)).focus();
+    if (firstNewRowIndex !== undefined) {
+      focusFirstNewItem(list, firstNewRowIndex, moreButton, Boolean(lastPage.next_page_token));
     }
     firstNewRowIndex = undefined;
     shownRowCount = items.length;
@@ -76,11 +62,11 @@ function createListPanel(pageSignal, definition, onRefreshed) {
   moreButton.addEventListener("click", () => {
     firstNewRowIndex = shownRowCount;
     rowCount *= 2;
-    updateListState({ rowCounts: { ...getListState().rowCounts, [id]: rowCount } });
+    storeItemCount(id, rowCount);
     refreshNow();
   });
 
-  const panel = createElement("section", "panel", createElement("h2", "", title), problem, list, note, moreButton);
+  const panel = createElement("section", "panel", createElement("h2", "", title), list, note, moreButton, problem);
   panel.id = id;
   return panel;
 }
@@ -92,30 +78,12 @@ function createListPanel(pageSignal, definition, onRefreshed) {
  * @param {ListDefinition[]} definitions
  */
 export function showListPanels(signal, parent, definitions) {
-  const { viewportOffset, focusSelector } = getListState();
-  const getViewportOffset = () => parent.getBoundingClientRect().top;
-  const pageUrl = location.href;
+  const restoreViewPosition = trackViewPosition(signal, parent);
   const loading = new Set(definitions);
   parent.replaceChildren(...definitions.map((definition) => createListPanel(signal, definition, () => {
-    if (loading.delete(definition) && !loading.size && !signal.aborted && viewportOffset !== undefined) {
-      const link = /** @type {HTMLElement | null} */ (parent.querySelector(focusSelector ?? ":focus"));
-      link?.focus({ preventScroll: true });
-      scrollBy(0, getViewportOffset() - viewportOffset);
+    loading.delete(definition);
+    if (!loading.size) {
+      restoreViewPosition();
     }
   })));
-  parent.addEventListener("click", ({ target }) => {
-    const link = /** @type {Element} */ (target).closest("a");
-    if (link) {
-      const panelId = link.closest("section")?.id ?? "";
-      updateListState({
-        viewportOffset: getViewportOffset(),
-        focusSelector: `#${panelId} a[href="${CSS.escape(link.hash)}"]`,
-      });
-    }
-  }, { signal });
-  addEventListener("scrollend", () => {
-    if (!loading.size && location.href === pageUrl) {
-      updateListState({ viewportOffset: getViewportOffset() });
-    }
-  }, { signal });
 }

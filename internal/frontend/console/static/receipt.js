@@ -1,6 +1,6 @@
 // The download of a receipt.
 
-import { describeError, fetchText } from "./api.js";
+import { describeError, fetchText, parseJson } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 
 // A history's receipt waits for a certified state.
@@ -35,10 +35,12 @@ export function bindReceiptForm(signal, formId, subjectParameter, subject) {
     if (new FormData(form).has("disclose")) {
       parameters.disclose = "all";
     }
-    const fileName = `${baseName}${parameters.disclose ? "-disclosed" : ""}.json`;
     progress.textContent = "The node is preparing the receipt…";
     try {
-      saveFile(fileName, await fetchText(signal, "receipt", parameters, RECEIPT_TIMEOUT_MS));
+      const text = await fetchText(signal, "receipt", parameters, RECEIPT_TIMEOUT_MS);
+      const hasPrivateEntry = "private" in /** @type {object} */ (parseJson(text));
+      const fileName = `${baseName}${parameters.disclose || hasPrivateEntry ? "-disclosed" : ""}.json`;
+      saveFile(fileName, text);
       progress.textContent = `Verify it with: nerova receipt verify --genesis genesis.json ${fileName}`;
     } catch (error) {
       if (!signal.aborted) {

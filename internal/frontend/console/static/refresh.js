@@ -6,7 +6,7 @@ import { showText } from "./dom.js";
 const REFRESH_INTERVAL_MS = 1000;
 
 /**
- * Calls refresh repeatedly until signal is aborted, and shows its failure in problemElement.
+ * Calls refresh repeatedly until signal is aborted, and shows its failure in problemElement until then.
  * @param {AbortSignal} signal
  * @param {HTMLElement} problemElement
  * @param {(signal: AbortSignal) => Promise<void>} refresh
@@ -38,6 +38,9 @@ export function startRefreshLoop(signal, problemElement, refresh, intervalMs = R
   }
 
   showText(problemElement, "");
+  signal.addEventListener("abort", () => {
+    showText(problemElement, "");
+  });
   restartLoop();
   return restartLoop;
 }
