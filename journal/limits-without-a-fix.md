@@ -260,7 +260,6 @@ inbound rate, and a way back to voting.
 | A leader with connected but useless links keeps leading (`TestLinkEndsSoonIfOnlyItsSmallPacketsArrive`). | An independent model dropped packets above 1,420 bytes, and the links ended after 30 s; above 4,000 bytes, handshakes pass and the leader stays. A shorter timeout for one silent connection would end sessions on lossy links, and would not help in the second case. The nodes would have to compare the delivery rates of their links, which only the leader's carry. That was not built. |
 | A container's pending requests drain at about one for each round (`TestPendingRequestsOfOneContainerShareTheirRoundsAfterAnOutage`). | This explains the reports of up to 33 s without an acknowledgement or a `stall_reason`, which included their outages. With 20 ms on each link, entries committed at 20 to 35 a second throughout, so the status rightly named no stall. A request's readers depend on the outcome of the one before it, and a wrong guess leaks its details. We first suspected that the status ignores deferred requests, but each queues an empty batch, whose stall it names. |
 | A restore across a skip needs another company (`TestRestoreAcrossASkipNeedsNoOtherCompany`). | The log has only the skip's record, and the restore gets the entries only from other companies. The refusal to sign a recovery is right, because the company lacks entries that it has acknowledged. The fix is to restore them from the archive, or to take a base backup after each skip, which only shortens the exposure. Neither was built. |
-| Each flush writes the participant table eight times (`TestFlushWritesTheParticipantTableAtMostTwice`). | Both lanes' metadata hold it, and the manifest has four copies. A file beside the manifest would be written once for each change, but a restore from damaged state files reads only the manifest, and would have to derive both lanes' tables from the chain. That was not built: the cost is about 7 MB a flush with 1,000 participants, and no answer is wrong. |
 | Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. Blocks no longer fill the entries in flight, but they share the log with private writes (`TestLargeBlocksOfTwoCompaniesRaiseThePrivateLatencyByAtMostAFifth`). Storing batches elsewhere changes a stored format. |
 
 ## Open only under rule versions 1 to 3

@@ -26,6 +26,22 @@ A fourth asked an epoch's configuration whether an annulled holder had been remo
 
 A transaction holds about 80 member files, so the command sends several proposals in one request. 1,000 files took 13 proposals and 0.4 to 0.6 s at each voter.
 
+## The table in a file
+
+Both lanes' metadata held the table, and the manifest has four copies, which every flush and merge writes. With 2,000 rows of 690 bytes, one run on an in-memory file system:
+
+| Option | Manifest bytes of a flush | Time | Result |
+|---|---|---|---|
+| In the metadata | 11,059,200 | 86 ms | Replaced. |
+| Compressed | | | Rejected on paper: keys and certificates are most of a row. |
+| A state row for each participant | | | Rejected on paper. It would write one row for each change, but the log lane needs up to three tables at once: its epoch's, its marker's and its last skip's. |
+| **An attachment that is named by its digest** | 49,152 | 1.5 ms; 12 ms after a change | Built. A change writes the table once in each lane. |
+
+The obstacle had been a rebuild that has only the manifest and the chains. It replays the shared chain anyway, so it now offers the table after each slot to the
+references that lack one, and fails if a digest stays unmatched. If the log lane's marker is ahead of the shared lane's flush, it executes the spooled blocks up to there.
+
+The wrong guess was that only the replica flushes a lane. A rebuild, a rewind and a test's helper flush with the stored metadata, and so dropped the attachment that it names.
+
 ## Other decisions
 
 - **A row's version is the index of the entry that changed it.** It never repeats, and tells a relay up to where to serve a removed participant. Rows are never deleted.

@@ -28,8 +28,10 @@ Otherwise a discarded batch gives a liar no more than an empty or a skipped one.
 **Fourth case.** A second independent model reverted a company to between a restore and its catch-up. Both histories moved a pending batch, with its anchor, behind different later ones, so it was a valid
 predecessor in both. Under version 5 a lost generation's batch now shifts the whole outbox. Batches thus stay in the order of their anchors, each of which commits to all before it (`replica.TestRetryRunsOnceAfterARollbackToBeforeTheCatchUpOfARestore`).
 The price is that every pending batch changes its number, so its anchor entry serves no private receipt, and lists its senders under the old number.
-A third model showed that this names the wrong credential for each batch that was pending before the restore, where it used to for one (`replica.TestShiftedBatchesKeepTheirSenders`). That regression is open:
-the outbox stores no senders from which to write a second anchor entry. We keep the shift, because a double execution is worse.
+A third model showed that this names the wrong credential for each batch that was pending before the restore, where it used to for one.
+Under apply rules 7 the outbox stores each batch's senders. Once a lost batch has displaced any, each pending batch gets a second anchor entry under its final number, and the
+lost batch an empty one (`replica.TestLastAnchorEntryOfEachNumberNamesTheSendersOfItsBatch`). A batch that an earlier release formed gets an empty one too. Reading its first anchor
+entry back at the restore would have kept those senders, but needs a backward scan of the private chain without a bound, through segments that a restore may have lost.
 
 **Rejected.**
 
