@@ -74,8 +74,8 @@ var custodyCommands = []struct {
 		client.Retract, noteFlagNames, "reference",
 	},
 	{
-		"disclose", "Let the company --to read the details of the entry at --reference; needs rule version 4",
-		client.Disclose, "", "reference to",
+		"disclose", "Let the company --to read the details of the entry at --reference",
+		client.Disclose, "include-superseded", "reference to",
 	},
 	{
 		"confirm-correction", "Agree to the correction proposed at --reference",
@@ -140,6 +140,8 @@ func (f *custodyFlags) newFlagSet() *pflag.FlagSet {
 		"a further `COMPANY` that can read the details; repeat the flag for several")
 	set.StringVar(&arguments.Visibility, "visibility", "",
 		"who reads the details: involved (default: parties, prefix owner, previous holder), parties or public")
+	set.BoolVar(&arguments.IncludeSuperseded, "include-superseded", false,
+		"also reveal details that were since cleared, replaced or withdrawn")
 	set.StringVar(&f.deadline, "deadline", "", "reject if it would commit after this `TIME`, or this duration from now")
 	set.StringVar(&f.offerExpiry, "offer-expiry", "",
 		"let an offer or a request expire at this `TIME`, or this duration from now (default 7 days)")

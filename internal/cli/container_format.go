@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -80,6 +81,26 @@ func summarizeEvent(entry *nerovav1.Entry) string {
 		parts = append(parts, fmt.Sprintf("opens %s (%s)", disclosed.Position, strings.Join(event, ", ")))
 	}
 	return strings.Join(parts, ", ")
+}
+
+// summarizeHiddenDetails returns the decrypted details of entry that summarizeEvent does not show, or "".
+func summarizeHiddenDetails(entry *nerovav1.Entry) string {
+	status := entry.CustodyStatus
+	if status == nil || entry.DetailsAccess != nerovav1.DetailsAccess_DECRYPTED {
+		return ""
+	}
+	_, arguments := entry.Transaction.GetCustody()
+	shown := listEventParts(status.Event, status.WithOutsideParty, status.DetailsAccess)
+	public := &nerovav1.CustodyOperation{
+		EventType: arguments.GetEventType(), EventTime: arguments.GetEventTime(), ClearFields: arguments.GetClearFields(),
+	}
+	shown = append(shown, listEventParts(public, false, entry.DetailsAccess)...)
+	hidden := slices.DeleteFunc(listEventParts(arguments, false, entry.DetailsAccess),
+		func(part string) bool { return slices.Contains(shown, part) })
+	if len(hidden) == 0 {
+		return ""
+	}
+	return "also reveals: " + strings.Join(hidden, ", ")
 }
 
 // summarizeStatus returns what later entries made of a custody entry, such as "released by shared:9", or "".

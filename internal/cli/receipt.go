@@ -37,6 +37,8 @@ func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 		Short: "Write the receipt of an entry, or of a container's history",
 		Long: "Write a receipt as JSON. The receipt of a private position discloses that entry, and the size of the\n" +
 			"private chain, to whoever receives it. A custody entry's details stay encrypted without --disclose.\n" +
+			"An entry with details that were since cleared, replaced or withdrawn needs --disclose superseded too.\n" +
+			"Without it, all omits such an entry if none of its details stands, and current omits every such entry.\n" +
 			"The receipt of an increment of a field reveals the whole record, and so needs --disclose all.",
 		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
@@ -62,7 +64,7 @@ func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 	})
 	command.Flags().StringVar(&container, "container", "", "prove the whole history of this container")
 	command.Flags().StringSliceVar(&disclosed, "disclose", nil,
-		"reveal the encrypted details of the entry at this `POSITION`, or with all, of every readable entry")
+		"reveal the encrypted details of the entry at this `POSITION`, or with all or current, of every readable entry")
 	command.Flags().StringVarP(&outputFile, "output", "o", "", "write to this `FILE` (default: standard output)")
 	return index.register(command)
 }
@@ -185,7 +187,9 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 		}
 		for _, entry := range entries {
 			fmt.Fprintln(output, formatEntryLine(entry, "\t"))
-			for _, details := range []string{summarizeStatus(entry.CustodyStatus), summarizeEvent(entry)} {
+			for _, details := range []string{
+				summarizeStatus(entry.CustodyStatus), summarizeEvent(entry), summarizeHiddenDetails(entry),
+			} {
 				if details != "" {
 					fmt.Fprintf(output, "\t\t\t%s\n", details)
 				}

@@ -2,12 +2,15 @@ package preparation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // isDisclosedAfterCommit reports whether operation is encrypted only for the readers that it names.
@@ -23,6 +26,7 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 		return fmt.Errorf("%w: transaction %d: disclose needs rule version 4, but the consortium runs rule version %d; "+
 			"send the recipient a receipt that discloses the entry", service.ErrInvalid, next.offset, keyring.Config.Version)
 	}
+	includesSuperseded := operation.TakeIncludeSuperseded()
 	if len(operation.DisclosedKeys) > 0 || operation.ReaderRole != 0 {
 		return nil
 	}
@@ -40,6 +44,11 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 	if err != nil || len(operation.DisclosedKeys) == 0 {
 		return err
 	}
+	if !includesSuperseded {
+		if err := p.checkSuperseded(next, container); err != nil {
+			return err
+		}
+	}
 	if _, err := operation.Encode(); err != nil {
 		if operation.DisclosedKeys = nil; len(p.items) > 1 {
 			return nil // The contract rejects next alone.
@@ -54,6 +63,33 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 		p.withholdKeys(operation)
 	}
 	return err
+}
+
+// checkSuperseded refuses the disclosure next if one of its keys opens a superseded detail.
+func (p *pass) checkSuperseded(next *item, container *custody.Container) error {
+	var indexes []uint64
+	for _, key := range next.operation.DisclosedKeys {
+		indexes = append(indexes, key.Index)
+	}
+	found, err := p.forecast.ReadSupersessions(container, indexes)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	var descriptions []string
+	for _, index := range slices.Sorted(maps.Keys(found)) {
+		descriptions = append(descriptions, found[index].Describe(index, p.formatPosition))
+	}
+	return fmt.Errorf("%w: transaction %d: %s; a disclosure opens whole entries, so set include_superseded "+
+		"(--include-superseded) to reveal those too, or send the present values in a remark with readers",
+		errEarlyRefusal, next.offset, strings.Join(descriptions, "; "))
+}
+
+// formatPosition returns the position of the entry at index, which may be a forecast index.
+func (p *pass) formatPosition(index uint64) string {
+	if custody.IsForecastIndex(index) {
+		return "this request"
+	}
+	return ledger.GetSharedPosition(p.forecast.Clock.Config, index).String()
 }
 
 // wrapEntryKeys returns the company's keys of sources, for the recipient of next. It returns none if the company

@@ -27,8 +27,9 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
+// newDisclosure includes the superseded details of result.
 func newDisclosure(result *nerovav1.Result, recipient string) *nerovav1.Transaction {
-	return client.Disclose(&client.Custody{Reference: result.Position, To: recipient})
+	return client.Disclose(&client.Custody{Reference: result.Position, To: recipient, IncludeSuperseded: true})
 }
 
 func (s *scenario) getCompany(name string) *cluster.Company {

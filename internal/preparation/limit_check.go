@@ -14,8 +14,8 @@ import (
 // limitCheckTimeout ends the waits of a limitCheck, for which the deferrals of later requests wait.
 const limitCheckTimeout = maxDeferralWait - 2*maxDeferralDelay
 
-// errOverLimit is service.ErrInvalid for a request whose preparation exceeds a limit.
-var errOverLimit = fmt.Errorf("%w", service.ErrInvalid)
+// errEarlyRefusal is service.ErrInvalid for a cause that a limitCheck reports too, such as an exceeded limit.
+var errEarlyRefusal = fmt.Errorf("%w", service.ErrInvalid)
 
 // limitCheck prepares a waiting request in the node's own state, only to check its limits. An SDK divides a refused
 // batch until the cause fails alone, but the refusal of a deferred one waits for the consortium. So the check precedes
@@ -73,7 +73,7 @@ func (p *Preparer) checkLimits(r *backgroundRequest) error {
 		items, _, err = p.runPassOnce(ctx, r, held)
 	}
 	unreadable, isUnreadable := errors.AsType[*service.UnavailableTransactionsError](err)
-	if errors.Is(err, errOverLimit) ||
+	if errors.Is(err, errEarlyRefusal) ||
 		isUnreadable && errors.Is(err, chain.ErrArchiveUnavailable) && len(unreadable.Indexes) < len(r.request.Transactions) {
 		return err
 	}

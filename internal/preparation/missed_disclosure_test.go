@@ -32,14 +32,19 @@ func TestMissedDisclosureOfAnAcceptanceOmitsALaterCorrection(t *testing.T) {
 }
 
 func testMissedDisclosureOfAnAcceptanceOmitsALaterCorrection(t *testing.T, ruleVersion int) {
-	s := startConsortium(t, ruleVersion)(t)
-	acceptance, repeatRequest := s.discloseOfferWithoutAcceptance()
-	proposal := s.commit(rival, client.Correct(&client.Custody{Remark: "hole", Visibility: "parties"}))
-	s.commit(port, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}))
-	s.commit(rival, newDisclosure(acceptance, carrier))
-	repeatRequest()
-	s.requireFinalReaders(acceptance, port, rival, carrier, customs)
-	s.requireReaders(proposal, port, rival, carrier)
+	newScenario := startConsortium(t, ruleVersion)
+	for correction, acceptanceReaders := range map[*client.Custody][]string{
+		{Vessel: "Ever", Visibility: "parties"}: {port, rival, carrier, customs},
+		{Remark: "hole", Visibility: "parties"}: {port, rival, carrier}, // It supersedes the acceptance's remark.
+	} {
+		s := newScenario(t)
+		acceptance, repeatRequest := s.discloseOfferWithoutAcceptance()
+		proposal := s.correctTransfer(rival, port, correction)
+		s.commit(rival, newDisclosure(acceptance, carrier))
+		repeatRequest()
+		s.requireFinalReaders(acceptance, acceptanceReaders...)
+		s.requireReaders(proposal, port, rival, carrier)
+	}
 }
 
 func TestMissedDisclosureCommitsAfterTheAllowanceIsUsedUp(t *testing.T) {

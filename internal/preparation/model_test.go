@@ -158,7 +158,7 @@ func (r *modelRun) runDisclosureStep() {
 		fallthrough
 	default:
 		recipient := drawItem(r.random, companies...)
-		result := r.submit(sender, client.Disclose(&client.Custody{Reference: move.Position, To: recipient}))[0]
+		result := r.submit(sender, newDisclosure(&nerovav1.Result{Position: move.Position}, recipient))[0]
 		r.t.Log(result.Position, result.Code, sender, "discloses", move.Position, "to", recipient)
 		if r.checkVerdict(r.timeline.JudgeDisclosure(move, sender, recipient), result) {
 			r.timeline.Disclose(move, sender, recipient)

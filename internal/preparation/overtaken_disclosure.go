@@ -215,6 +215,13 @@ func (p *pass) findMissedDisclosures(index uint64) (missed []custody.Operation, 
 		if entry.Access != custody.AccessDecrypted {
 			continue
 		}
+		superseded, err := p.forecast.ReadSupersessions(&container, []uint64{entry.Index})
+		if err != nil {
+			return nil, err
+		}
+		if len(superseded) > 0 {
+			continue // Only a client can ask for superseded details.
+		}
 		readers, err := p.listEntryReaders(&container, &entry)
 		if err != nil {
 			return nil, err

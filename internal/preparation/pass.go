@@ -62,7 +62,7 @@ func (p *pass) completeItems(ctx context.Context) error {
 		if end := readEnds[next.operation.Container]; index < end || predictsAll {
 			err := cmp.Or(p.completeItem(ctx, next, index+1 < end || predictsAll), ctx.Err())
 			if errors.Is(err, custody.ErrHistoryTooLong) {
-				return fmt.Errorf("%w: transaction %d: %w", errOverLimit, next.offset, err)
+				return fmt.Errorf("%w: transaction %d: %w", errEarlyRefusal, next.offset, err)
 			}
 			if isUnreadable(err) && ctx.Err() == nil {
 				p.addUnreadableItem(next, err)
@@ -72,7 +72,7 @@ func (p *pass) completeItems(ctx context.Context) error {
 		}
 		if proofBytes += len(next.operation.Proof); proofBytes > service.MaxSharedRequestBytes {
 			return fmt.Errorf("%w: transaction %d: the proofs of the request exceed its limit of %d bytes; split it",
-				errOverLimit, next.offset, service.MaxSharedRequestBytes)
+				errEarlyRefusal, next.offset, service.MaxSharedRequestBytes)
 		}
 		if keyBytes += custody.WrappedKeyBytes * len(next.operation.DisclosedKeys); keyBytes > maxEncryptedRequestBytes {
 			return newEncryptedSizeError(next)
@@ -122,7 +122,7 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) 
 		// A later correction finds the readers of next in the forecast's entry.
 		predicted.Readers = listReaders(nil, p.Opener.Company, config, next)
 		if err := groupkey.CheckReaderCount(len(predicted.Readers)); err != nil {
-			return fmt.Errorf("%w: transaction %d: %w", errOverLimit, next.offset, err)
+			return fmt.Errorf("%w: transaction %d: %w", errEarlyRefusal, next.offset, err)
 		}
 		prediction, err = p.forecast.Predict(p.Opener.Company, &predicted)
 	}

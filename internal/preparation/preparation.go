@@ -31,7 +31,7 @@ const (
 
 func newEncryptedSizeError(next *item) error {
 	return fmt.Errorf("%w: transaction %d: with its encryption, the request exceeds its limit of %d bytes; split it",
-		errOverLimit, next.offset, maxEncryptedRequestBytes)
+		errEarlyRefusal, next.offset, maxEncryptedRequestBytes)
 }
 
 // Preparer submits requests through one node. It is safe for concurrent use once its exported fields are set.

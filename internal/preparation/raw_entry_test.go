@@ -198,7 +198,7 @@ func (r *readerRun) listEventReaders(event *modelledEvent) []string {
 
 func (r *readerRun) discloseEvent(sender string, event *modelledEvent) {
 	recipient := drawItem(r.random, companies...)
-	if r.submitAndKeep(sender, client.Disclose(&client.Custody{Reference: event.positions[0], To: recipient})).Code != "" {
+	if r.submitAndKeep(sender, newDisclosure(&nerovav1.Result{Position: event.positions[0]}, recipient)).Code != "" {
 		return
 	}
 	event.recipients[sender] = append(event.recipients[sender], recipient)

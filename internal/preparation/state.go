@@ -177,7 +177,7 @@ func (p *Preparer) runPassOnce(
 		return err
 	})
 	if errors.Is(err, custody.ErrForecastTooLong) {
-		err = fmt.Errorf("%w: %w; split the request", errOverLimit, err)
+		err = fmt.Errorf("%w: %w; split the request", errEarlyRefusal, err)
 	}
 	return items, chainSize, err
 }

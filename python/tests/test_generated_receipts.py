@@ -78,7 +78,7 @@ class History:
             case 6:
                 self.submit_operation(other, "remark", remark="dent")
             case _:
-                self.submit_operation(sender, "disclose", reference=position, to=other)
+                self.submit_operation(sender, "disclose", reference=position, to=other, include_superseded=True)
 
     def hand_over(self, receiver: str) -> None:
         if self.holder != receiver:
@@ -143,7 +143,7 @@ def test_both_verifiers_agree_on_random_histories(sandbox: Sandbox) -> None:
                 history.submit_operation(voter, "annul")
             history.submit_operation("carrier2", "register", as_marked=True)
             assert history.holder == "carrier2"
-            document = clients["carrier2"].get_receipt(container=history.container, disclose=["all"])
+            document = clients["carrier2"].get_receipt(container=history.container, disclose=["all", "superseded"])
             labels |= compare_verifiers(sandbox, document)
     assert labels >= {"annulled", "reversed", "retracted", "corrected", "accepted", "received", "disclosed", "released"}
 

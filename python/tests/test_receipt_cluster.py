@@ -145,7 +145,8 @@ def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None
     genesis = consortium.read_genesis()
     for company in ("carrier1", "port1", "customs1"):
         with consortium.open_client(company) as client:
-            document = client.get_receipt(container=CONTAINER, disclose=["all"], minimum_position=positions[-1])
+            disclose = ["all", "superseded"]
+            document = client.get_receipt(container=CONTAINER, disclose=disclose, minimum_position=positions[-1])
             history = verify_receipt(genesis, document)
             assert [entry.position for entry in history.entries] == positions
             assert history.complete_until

@@ -142,9 +142,11 @@ type CustodyOperation struct {
 	Readers []string `protobuf:"bytes,24,rep,name=readers,proto3" json:"readers,omitempty"`
 	// Who reads the details beside readers. The default, "involved", is the parties, the owner of the container's
 	// prefix and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".
-	Visibility    string `protobuf:"bytes,25,opt,name=visibility,proto3" json:"visibility,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Visibility string `protobuf:"bytes,25,opt,name=visibility,proto3" json:"visibility,omitempty"`
+	// Lets disclose reveal details that were since cleared, replaced or withdrawn. Without it, such a disclosure is refused.
+	IncludeSuperseded bool `protobuf:"varint,26,opt,name=include_superseded,json=includeSuperseded,proto3" json:"include_superseded,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CustodyOperation) Reset() {
@@ -350,6 +352,13 @@ func (x *CustodyOperation) GetVisibility() string {
 		return x.Visibility
 	}
 	return ""
+}
+
+func (x *CustodyOperation) GetIncludeSuperseded() bool {
+	if x != nil {
+		return x.IncludeSuperseded
+	}
+	return false
 }
 
 // CustodyStatus is what later entries have made of a committed custody entry.
@@ -2096,7 +2105,7 @@ var File_nerova_v1_custody_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\n" +
-	"\x17nerova/v1/custody.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbd\x06\n" +
+	"\x17nerova/v1/custody.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xec\x06\n" +
 	"\x10CustodyOperation\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
@@ -2128,7 +2137,8 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\areaders\x18\x18 \x03(\tR\areaders\x12\x1e\n" +
 	"\n" +
 	"visibility\x18\x19 \x01(\tR\n" +
-	"visibilityB\x13\n" +
+	"visibility\x12-\n" +
+	"\x12include_superseded\x18\x1a \x01(\bR\x11includeSupersededB\x13\n" +
 	"\x11_expected_version\"\xa7\x02\n" +
 	"\rCustodyStatus\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x1d\n" +

@@ -1781,6 +1781,8 @@ type GetReceiptRequest struct {
 	// The container whose whole history to prove. If that exceeds a receipt, only its holder changes are proved.
 	Container string `protobuf:"bytes,2,opt,name=container,proto3" json:"container,omitempty"`
 	// The positions of the entries whose encrypted details the receipt discloses, or "all" for every readable one.
+	// An entry with details that were since cleared, replaced or withdrawn needs the further element "superseded".
+	// Without it, "all" omits such an entry if none of its details stands, and "current" omits every such entry.
 	Disclose        []string `protobuf:"bytes,3,rep,name=disclose,proto3" json:"disclose,omitempty"`
 	MinimumPosition string   `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
 	Linearizable    bool     `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`

@@ -500,7 +500,7 @@ type Transaction_Retract struct {
 
 type Transaction_Disclose struct {
 	// By a reader of the entry at reference. Lets the member in the field to read its details, and those of its
-	// corrections. Needs rule version 4.
+	// corrections. Takes include_superseded.
 	Disclose *CustodyOperation `protobuf:"bytes,25,opt,name=disclose,proto3,oneof"`
 }
 

@@ -24,7 +24,7 @@ func TestActionSelectsTheManualDisclosureOfItsEntries(t *testing.T) {
 	cursor := clustertest.WaitForDisclosures(t, holder, hold.Position)
 	for _, reference := range []string{movement.Position, hold.Position} {
 		clustertest.Commit(t, holder,
-			client.Disclose(&client.Custody{Container: number, Reference: reference, To: "carrier2"}))
+			client.Disclose(&client.Custody{Container: number, Reference: reference, To: "carrier2", IncludeSuperseded: true}))
 	}
 	for action, expected := range map[string][]string{
 		"held": {"X-ray"}, "moved": {"deep dent"}, "corrected": {"deep dent"}, "transferred": nil,

@@ -112,7 +112,7 @@ func (r *randomRun) runRandomStep() {
 		reference.Voyage, reference.EventTime = fields.Voyage, fields.EventTime
 		r.submitOperation(earlier.sender, earlier.container, client.Correct(reference))
 	case choice < 24:
-		reference.To = observer
+		reference.To, reference.IncludeSuperseded = observer, true
 		r.submitOperation(earlier.sender, earlier.container, client.Disclose(reference))
 	case choice < 27 && len(container.Holds) == 0:
 		r.submitOperation(customs, number, client.Hold(&client.Custody{Container: number, Remark: "X-ray"}))

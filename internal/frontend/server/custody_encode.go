@@ -45,6 +45,8 @@ func appendCustody(buffer []byte, kind custody.Kind, arguments *nerovav1.Custody
 		return nil, fmt.Errorf(`%s names its receiver in the field "to"`, kind)
 	case !takesFieldTo(kind) && arguments.To != "":
 		return nil, fmt.Errorf(`%s does not take the field "to"`, kind)
+	case arguments.IncludeSuperseded && kind != custody.KindDisclose:
+		return nil, fmt.Errorf(`%s does not take the field "include_superseded"`, kind)
 	case arguments.ExpectedVersion != nil && *arguments.ExpectedVersion == 0:
 		return nil, errors.New("expected_version is 0, but a container's first version is 1; omit it for no condition")
 	}
@@ -69,6 +71,9 @@ func appendCustody(buffer []byte, kind custody.Kind, arguments *nerovav1.Custody
 	operation.ClearedFields, errs[6] = custody.ParseFields(arguments.ClearFields)
 	if err := cmp.Or(errs[:]...); err != nil {
 		return nil, err
+	}
+	if arguments.IncludeSuperseded {
+		operation.IncludeSuperseded()
 	}
 	return operation.Append(buffer)
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -21,9 +20,6 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 )
-
-// discloseAll is the element of GetReceiptRequest.Disclose that selects every readable entry.
-const discloseAll = "all"
 
 // GetReceipt implements nerovav1.LedgerServer.
 func (a *ledgerAPI) GetReceipt(ctx context.Context, request *nerovav1.GetReceiptRequest) (*nerovav1.Receipt, error) {
@@ -141,51 +137,6 @@ func checkCopiedValues(built *receipt.Receipt, positions []string) error {
 			"record's whole value; set disclose to %q (--disclose all) to accept that", copied[0].Key, discloseAll)
 	}
 	return err
-}
-
-// discloseDetails adds the keys of the entries that positions selects to built.
-func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt, positions []string) error {
-	isNamed, progress := map[uint64]bool{}, query.GetProgress()
-	for _, text := range positions {
-		if text == discloseAll {
-			continue
-		}
-		position, err := parseReference(text)
-		if err != nil {
-			return newInvalidArgument("disclose", err)
-		}
-		if actual := progress.GetPosition(contract.Shared, position.Index); position != actual {
-			return newInvalidArgument("disclose", fmt.Errorf("%s is not in the receipt: that index belongs to %s",
-				position, actual))
-		}
-		isNamed[position.Index] = true
-	}
-	disclosesAll, source := slices.Contains(positions, discloseAll), a.newCustodySource(query)
-	for index := range built.Entries {
-		proved := &built.Entries[index]
-		if !disclosesAll && !isNamed[proved.Index] {
-			continue
-		}
-		entry, _ := ledger.DecodeEntry(proved.Data) // The next call refuses an incomplete entry.
-		decoded, err := custody.DecodeEntry(proved.Index, &entry)
-		if err != nil || decoded.Access == custody.AccessPublic {
-			delete(isNamed, proved.Index)
-			continue
-		}
-		key, err := source.OpenDetails(&decoded)
-		if err != nil {
-			return err
-		}
-		if key != nil {
-			proved.DetailsKey = key[:]
-			delete(isNamed, proved.Index)
-		}
-	}
-	for index := range isNamed {
-		return newInvalidArgument("disclose", fmt.Errorf("%s is not in the receipt, or %s cannot decrypt its details",
-			a.service.GetProgress().GetPosition(contract.Shared, index), a.options.Company))
-	}
-	return nil
 }
 
 // DescribeReceiptEntries returns the entries of a verified receipt as the API

@@ -324,7 +324,8 @@ class Client:
     ) -> bytes:
         """Return the receipt of the entry at position, or of the history of container.
 
-        disclose lists the positions whose encrypted details the receipt reveals, or is ["all"].
+        disclose lists the positions whose encrypted details the receipt reveals, or is ["all"] or ["current"].
+        Details that were since cleared, replaced or withdrawn need the further element "superseded".
         """
         return self._read_body("receipt", position=position, container=container, disclose=disclose, **consistency)
 

@@ -69,6 +69,8 @@ class CustodyOperation:
     # Who reads the details beside readers. The default, "involved", is the parties, the owner of the container's
     # prefix and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".
     visibility: str = ""
+    # Lets disclose reveal details that were since cleared, replaced or withdrawn. Without it, such a disclosure is refused.
+    include_superseded: bool = False
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
@@ -315,7 +317,7 @@ class Transaction:
     # Withdraws the sender's own movement or remark at reference.
     retract: CustodyOperation | None = None
     # By a reader of the entry at reference. Lets the member in the field to read its details, and those of its
-    # corrections. Needs rule version 4.
+    # corrections. Takes include_superseded.
     disclose: CustodyOperation | None = None
     # Publishes and approves a change of the consortium's configuration. Needs change.
     propose: GovernanceOperation | None = None
