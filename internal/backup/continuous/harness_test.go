@@ -59,8 +59,10 @@ func (s *faultyStore) sendRequest(ctx context.Context, method, key string, send 
 	return send()
 }
 
-func (s *faultyStore) Put(ctx context.Context, key string, source io.Reader, size int64) error {
-	return s.sendRequest(ctx, "put", key, func() error { return s.Store.Put(ctx, key, source, size) })
+func (s *faultyStore) Put(
+	ctx context.Context, key string, source io.Reader, size int64, mode archive.PutMode,
+) error {
+	return s.sendRequest(ctx, "put", key, func() error { return s.Store.Put(ctx, key, source, size, mode) })
 }
 
 func (s *faultyStore) Delete(ctx context.Context, key string) error {

@@ -47,7 +47,7 @@ func (a *Archive) getKey(segment chain.Segment) string {
 
 // FindSegment implements chain.Archive.
 func (a *Archive) FindSegment(ctx context.Context, segment chain.Segment) error {
-	_, err := a.store.GetSize(ctx, a.getKey(segment))
+	_, err := a.store.GetVersion(ctx, a.getKey(segment))
 	if errors.Is(err, chain.ErrNotArchived) {
 		a.Cache.removeEdges(a.getKey(segment))
 	}
@@ -87,25 +87,39 @@ func (a *Archive) OpenCopyByNumber(ctx context.Context, number uint64) (io.ReadC
 
 // OpenSegment implements chain.Archive. It sends no request if the segment's edges are cached.
 func (a *Archive) OpenSegment(ctx context.Context, segment chain.Segment) (chain.SegmentFile, error) {
-	key := a.getKey(segment)
-	opened := &object{archive: a, wrapper: keyWrapper{aead: a.aead, objectKey: key}}
-	opened.onDamage = func() { a.Cache.removeEdges(key) }
+	opened := a.newObject(segment)
 	var err error
-	opened.edges, err = a.Cache.loadEdges(key)
+	opened.edges, err = a.Cache.loadEdges(opened.wrapper.objectKey)
 	if err == nil && opened.decryptEdges(ctx) == nil {
 		return opened, nil
 	}
-	if err := opened.fetchEdges(ctx); err != nil {
-		return nil, err
-	}
-	footerOffset, err := chain.ReadFooterOffset(ctx, opened)
-	if err == nil {
-		err = opened.resizeTail(ctx, footerOffset)
+	return a.openStoredSegment(ctx, segment)
+}
+
+func (a *Archive) newObject(segment chain.Segment) *object {
+	return &object{archive: a, wrapper: keyWrapper{aead: a.aead, objectKey: a.getKey(segment)}}
+}
+
+// openStoredSegment opens the object's current version, and replaces the cached edges.
+func (a *Archive) openStoredSegment(ctx context.Context, segment chain.Segment) (chain.SegmentFile, error) {
+	opened := a.newObject(segment)
+	err := restartIfReplaced(func() error {
+		if err := opened.fetchEdges(ctx); err != nil {
+			return err
+		}
+		footerOffset, err := chain.ReadFooterOffset(ctx, opened)
+		if err != nil {
+			return err
+		}
+		return opened.resizeTail(ctx, footerOffset)
+	})
+	if errors.Is(err, chain.ErrDamaged) {
+		a.Cache.removeEdges(opened.wrapper.objectKey)
 	}
 	if err != nil {
 		return nil, err
 	}
-	a.Cache.storeEdges(key, opened.edges)
+	a.Cache.storeEdges(opened.wrapper.objectKey, opened.edges)
 	return opened, nil
 }
 
@@ -115,7 +129,7 @@ func (a *Archive) CopySegment(ctx context.Context, source *chain.Chain, segment 
 	if err := a.FindSegment(ctx, segment); !errors.Is(err, chain.ErrNotArchived) {
 		return err
 	}
-	return a.uploadSegment(ctx, source, segment)
+	return a.uploadSegment(ctx, source, segment, KeepExisting)
 }
 
 // ReplaceCorruptCopy uploads a local segment of source again if the archive has a corrupt copy of it.
@@ -125,7 +139,7 @@ func (a *Archive) ReplaceCorruptCopy(ctx context.Context, source *chain.Chain, s
 	case errors.Is(err, chain.ErrNotArchived), errors.Is(err, errOfflineObject):
 		return nil // Only CopySegment adds a segment.
 	case errors.Is(err, chain.ErrDamaged):
-		return a.uploadSegment(ctx, source, segment)
+		return a.uploadSegment(ctx, source, segment, ReplaceExisting)
 	}
 	return err
 }
@@ -135,8 +149,10 @@ func (a *Archive) ReplaceCorruptCopy(ctx context.Context, source *chain.Chain, s
 // first uploads the segment if the archive has no intact, readable copy.
 func (a *Archive) moveSegment(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
 	err := a.VerifyCopy(ctx, source, segment)
-	if errors.Is(err, chain.ErrDamaged) || errors.Is(err, errOfflineObject) {
-		err = a.uploadSegment(ctx, source, segment)
+	if errors.Is(err, chain.ErrNotArchived) {
+		err = a.uploadSegment(ctx, source, segment, KeepExisting)
+	} else if errors.Is(err, chain.ErrDamaged) || errors.Is(err, errOfflineObject) {
+		err = a.uploadSegment(ctx, source, segment, ReplaceExisting)
 	}
 	if err == nil {
 		err = a.store.SyncObject(ctx, a.getKey(segment))
@@ -147,31 +163,21 @@ func (a *Archive) moveSegment(ctx context.Context, source *chain.Chain, segment 
 	return source.RemoveLocalSegment(segment.Number)
 }
 
-// maxVerificationCount allows for the company's other nodes replacing an object while it is read, which looks like
-// damage.
-const maxVerificationCount = 4
-
 // VerifyCopy implements chain.Archive.
 func (a *Archive) VerifyCopy(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
-	for count := 1; ; count++ {
-		err := a.verifyCopyOnce(ctx, source, segment)
-		if !errors.Is(err, chain.ErrDamaged) || errors.Is(err, chain.ErrNotArchived) || count == maxVerificationCount {
+	return restartIfReplaced(func() error {
+		file, err := a.openStoredSegment(ctx, segment)
+		if err != nil {
 			return err
 		}
-	}
+		return errors.Join(source.VerifySegment(chain.NewSegmentReader(ctx, file), segment), file.Close())
+	})
 }
 
-func (a *Archive) verifyCopyOnce(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
-	a.Cache.removeEdges(a.getKey(segment)) // The store's own edges must be verified too.
-	file, err := a.OpenSegment(ctx, segment)
-	if err != nil {
-		return err
-	}
-	return errors.Join(source.VerifySegment(chain.NewSegmentReader(ctx, file), segment), file.Close())
-}
-
-// uploadSegment uploads and verifies a segment.
-func (a *Archive) uploadSegment(ctx context.Context, source *chain.Chain, segment chain.Segment) (err error) {
+// uploadSegment uploads a segment, and verifies the object, which with KeepExisting can be another node's.
+func (a *Archive) uploadSegment(
+	ctx context.Context, source *chain.Chain, segment chain.Segment, mode PutMode,
+) (err error) {
 	// A damaged file must not replace the copy that another node has just stored.
 	if err := source.CheckSegment(ctx, segment.Number, io.Discard); errors.Is(err, chain.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrSourceDamaged, err)
@@ -189,7 +195,7 @@ func (a *Archive) uploadSegment(ctx context.Context, source *chain.Chain, segmen
 	if err != nil {
 		return err
 	}
-	if err := a.store.Put(ctx, key, contents, size); err != nil {
+	if err := a.store.Put(ctx, key, contents, size, mode); err != nil && !errors.Is(err, ErrObjectExists) {
 		return err
 	}
 	return a.VerifyCopy(ctx, source, segment)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -75,7 +76,7 @@ type faultyStore struct {
 
 var errStoreDown = errors.New("store is down")
 
-func (s *faultyStore) Put(ctx context.Context, key string, source io.Reader, size int64) error {
+func (s *faultyStore) Put(ctx context.Context, key string, source io.Reader, size int64, mode PutMode) error {
 	data, err := io.ReadAll(source)
 	if s.isDown || err != nil {
 		return errStoreDown
@@ -84,15 +85,15 @@ func (s *faultyStore) Put(ctx context.Context, key string, source io.Reader, siz
 	if s.isCorrupting {
 		data[len(data)/2] ^= 1
 	}
-	return s.Store.Put(ctx, key, bytes.NewReader(data), size)
+	return s.Store.Put(ctx, key, bytes.NewReader(data), size, mode)
 }
 
-func (s *faultyStore) GetSize(ctx context.Context, key string) (int64, error) {
+func (s *faultyStore) GetVersion(ctx context.Context, key string) (ObjectVersion, error) {
 	if s.isDown {
-		return 0, errStoreDown
+		return ObjectVersion{}, errStoreDown
 	}
 	s.readCount.Add(1)
-	return s.Store.GetSize(ctx, key)
+	return s.Store.GetVersion(ctx, key)
 }
 
 func (s *faultyStore) List(ctx context.Context, keys KeyRange) ([]ObjectInfo, error) {
@@ -102,19 +103,21 @@ func (s *faultyStore) List(ctx context.Context, keys KeyRange) ([]ObjectInfo, er
 	return s.Store.List(ctx, keys)
 }
 
-func (s *faultyStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+func (s *faultyStore) ReadRange(
+	ctx context.Context, key string, version ObjectVersion, buffer []byte, offset int64,
+) error {
 	if s.isDown {
 		return errStoreDown
 	}
 	s.readCount.Add(1)
-	return s.Store.ReadRange(ctx, key, buffer, offset)
+	return s.Store.ReadRange(ctx, key, version, buffer, offset)
 }
 
 // checkStore holds the tests that both stores pass.
 func checkStore(t *testing.T, store Store) {
 	t.Run("objects are listed by range and deleted", func(t *testing.T) {
 		for _, key := range []string{"listed/1/a", "listed/1/b", "listed/2/a", "listed/2/b", "listed-other/a"} {
-			require.NoError(t, store.Put(t.Context(), key, bytes.NewReader([]byte{1}), 1))
+			require.NoError(t, store.Put(t.Context(), key, bytes.NewReader([]byte{1}), 1, ReplaceExisting))
 		}
 		listNames := func(keys KeyRange) (names []string) {
 			objects, err := store.List(t.Context(), keys)
@@ -168,7 +171,7 @@ func checkStore(t *testing.T, store Store) {
 			wrapper := keyWrapper{aead: newArchiveCipher([32]byte{1}), objectKey: "ranges/object"}
 			encrypted, encryptedSize, err := wrapper.encrypt(bytes.NewReader(plaintext), size)
 			require.NoError(t, err)
-			require.NoError(t, store.Put(t.Context(), wrapper.objectKey, encrypted, encryptedSize))
+			require.NoError(t, store.Put(t.Context(), wrapper.objectKey, encrypted, encryptedSize, ReplaceExisting))
 			file := &object{archive: &Archive{store: store}, wrapper: wrapper}
 			require.NoError(t, file.fetchEdges(t.Context()))
 			for range 10 {
@@ -181,8 +184,36 @@ func checkStore(t *testing.T, store Store) {
 		}
 	})
 
+	t.Run("uploads and reads are conditional", func(t *testing.T) {
+		const key = "conditional/object"
+		putObject := func(contents string, mode PutMode) error {
+			return store.Put(t.Context(), key, strings.NewReader(contents), int64(len(contents)), mode)
+		}
+		require.NoError(t, putObject("first", KeepExisting))
+		first, err := store.GetVersion(t.Context(), key)
+		require.NoError(t, err)
+		require.ErrorIs(t, putObject("other", KeepExisting), ErrObjectExists)
+		buffer := make([]byte, 4)
+		require.NoError(t, store.ReadRange(t.Context(), key, first, buffer, 1))
+		require.Equal(t, "irst", string(buffer))
+
+		for _, contents := range []string{"x", "later"} { // The first is too short for the range.
+			require.NoError(t, putObject(contents, ReplaceExisting))
+			err = store.ReadRange(t.Context(), key, first, buffer, 1)
+			require.ErrorIs(t, err, ErrObjectReplaced, contents)
+			require.NotErrorIs(t, err, chain.ErrDamaged, contents)
+		}
+		objects, err := store.List(t.Context(), KeyRange{Directory: "conditional"})
+		require.NoError(t, err)
+		require.Len(t, objects, 1)
+	})
+
+	t.Run("an object that is replaced during its download is read again", func(t *testing.T) {
+		checkReplacedObjectIsReadAgain(t, store)
+	})
+
 	t.Run("a missing object is not archived", func(t *testing.T) {
-		_, err := store.GetSize(t.Context(), "missing/object")
+		_, err := store.GetVersion(t.Context(), "missing/object")
 		require.ErrorIs(t, err, chain.ErrNotArchived)
 	})
 }
@@ -197,8 +228,8 @@ func TestMissingDirectoryOrUnmountedVolumeIsAnOutage(t *testing.T) {
 		localBytes := getLocalBytes(t, fixture)
 		require.ErrorContains(t, archiver.MoveSegments(t.Context()), "not available")
 		require.Equal(t, localBytes, getLocalBytes(t, fixture))
-		require.ErrorContains(t, store.Put(t.Context(), "key", bytes.NewReader(nil), 0), "not available")
-		require.NotErrorIs(t, store.ReadRange(t.Context(), "key", make([]byte, 1), 0), chain.ErrDamaged)
+		require.ErrorContains(t, store.Put(t.Context(), "key", bytes.NewReader(nil), 0, ReplaceExisting), "not available")
+		require.NotErrorIs(t, store.ReadRange(t.Context(), "key", ObjectVersion{}, make([]byte, 1), 0), chain.ErrDamaged)
 	}
 }
 
@@ -213,7 +244,7 @@ func TestPrivateSegmentsNeedTheCompanyKey(t *testing.T) {
 	key := private.getKey(segment)
 
 	stored := make([]byte, 1000)
-	require.NoError(t, store.ReadRange(t.Context(), key, stored, 0))
+	require.NoError(t, store.ReadRange(t.Context(), key, ObjectVersion{}, stored, 0))
 	decrypted, err := private.OpenSegment(t.Context(), segment)
 	require.NoError(t, err)
 	require.NotContains(t, string(stored), string(readAll(t, decrypted)[:16]))
@@ -237,7 +268,7 @@ func TestArchivedSegmentsThatTheCompanyDidNotUploadAreNotRead(t *testing.T) {
 		require.NoError(t, err)
 		substitute := readAll(t, original)
 		require.NoError(t, store.Put(t.Context(), archiver.Archives[id].getKey(segment), bytes.NewReader(substitute),
-			int64(len(substitute))))
+			int64(len(substitute)), ReplaceExisting))
 
 		archiver.Archives[id].Cache = nil // It holds all of a small segment.
 		fixture.Reopen()
@@ -488,36 +519,7 @@ func TestArchivedEntryTakesOneRequest(t *testing.T) {
 	segment, err := other.Storage.Shared.GetSegment(0)
 	require.NoError(t, err)
 	require.NoError(t, otherArchiver.Archives[storage.SharedChain].uploadSegment(t.Context(), other.Storage.Shared,
-		segment))
+		segment, ReplaceExisting))
 	require.Greater(t, countRequests(1000), int64(1))
 	require.EqualValues(t, 1, countRequests(1000))
-}
-
-// racingStore calls race once, in the middle of the first verification.
-type racingStore struct {
-	Store
-	readCount int
-	race      func()
-}
-
-func (s *racingStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
-	s.readCount++
-	if s.readCount == 2 {
-		s.race()
-	}
-	return s.Store.ReadRange(ctx, key, buffer, offset)
-}
-
-func TestTwoNodesUploadOneSegmentAtOnce(t *testing.T) {
-	store := &racingStore{Store: newDirectoryStore(t)}
-	uploadFirstSegment := func(store Store) {
-		fixture, archiver := newNode(t, store)
-		fixture.WriteAndFlush(300)
-		segment, err := fixture.Storage.Shared.GetSegment(0)
-		require.NoError(t, err)
-		require.NoError(t, archiver.Archives[storage.SharedChain].uploadSegment(t.Context(), fixture.Storage.Shared, segment))
-	}
-	store.race = func() { uploadFirstSegment(store.Store) }
-	uploadFirstSegment(store)
-	require.Greater(t, store.readCount, 2)
 }

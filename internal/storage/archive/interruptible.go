@@ -51,7 +51,7 @@ func (s interruptibleStore) runCall(
 }
 
 // Put keeps source from the store's call, since the caller closes it after an error.
-func (s interruptibleStore) Put(ctx context.Context, key string, source io.Reader, size int64) error {
+func (s interruptibleStore) Put(ctx context.Context, key string, source io.Reader, size int64, mode PutMode) error {
 	reader, writer := io.Pipe()
 	copied := make(chan struct{})
 	go func() {
@@ -60,33 +60,35 @@ func (s interruptibleStore) Put(ctx context.Context, key string, source io.Reade
 		writer.CloseWithError(err)
 	}()
 	err := s.runCall(ctx, putTimeout, func(ctx context.Context) error {
-		return s.store.Put(ctx, key, progressReader{reader, ctx}, size)
+		return s.store.Put(ctx, key, progressReader{reader, ctx}, size, mode)
 	})
 	_ = reader.Close() // It ends the copy, and never fails.
 	<-copied
 	return err
 }
 
-func (s interruptibleStore) GetSize(ctx context.Context, key string) (int64, error) {
-	var size int64
+func (s interruptibleStore) GetVersion(ctx context.Context, key string) (ObjectVersion, error) {
+	var version ObjectVersion
 	err := s.runCall(ctx, readTimeout, func(ctx context.Context) (err error) {
-		size, err = s.store.GetSize(ctx, key)
+		version, err = s.store.GetVersion(ctx, key)
 		return err
 	})
 	if err != nil {
-		return 0, err
+		return ObjectVersion{}, err
 	}
-	return size, nil
+	return version, nil
 }
 
 func (s interruptibleStore) SyncObject(ctx context.Context, key string) error {
 	return s.runCall(ctx, putTimeout, func(ctx context.Context) error { return s.store.SyncObject(ctx, key) })
 }
 
-func (s interruptibleStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+func (s interruptibleStore) ReadRange(
+	ctx context.Context, key string, version ObjectVersion, buffer []byte, offset int64,
+) error {
 	data := make([]byte, len(buffer))
 	err := s.runCall(ctx, readTimeout, func(ctx context.Context) error {
-		return s.store.ReadRange(ctx, key, data, offset)
+		return s.store.ReadRange(ctx, key, version, data, offset)
 	})
 	if err == nil {
 		copy(buffer, data)

@@ -23,10 +23,10 @@ func TestHungDirectoryIsAnOutage(t *testing.T) {
 		}))
 		store := NewInterruptibleStore(DirectoryStore{FS: fs, Root: "archive"})
 		for range maxBlockedCallCount {
-			_, sizeErr := store.GetSize(t.Context(), "key")
+			_, sizeErr := store.GetVersion(t.Context(), "key")
 			for _, err := range []error{
-				sizeErr, store.ReadRange(t.Context(), "key", make([]byte, 1), 0),
-				store.Put(t.Context(), "key", bytes.NewReader([]byte{1}), 1),
+				sizeErr, store.ReadRange(t.Context(), "key", ObjectVersion{}, make([]byte, 1), 0),
+				store.Put(t.Context(), "key", bytes.NewReader([]byte{1}), 1, ReplaceExisting),
 			} {
 				require.ErrorIs(t, err, context.DeadlineExceeded)
 				require.NotErrorIs(t, err, chain.ErrDamaged)

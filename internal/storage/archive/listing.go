@@ -90,11 +90,15 @@ func (d DirectoryStore) Delete(_ context.Context, key string) error {
 	return ignoreNotExist(err)
 }
 
-// List implements Store.
+// List implements Store. After a failure it resumes behind the last object.
 func (s *S3Store) List(ctx context.Context, keys KeyRange) (objects []ObjectInfo, _ error) {
-	err := retryRead(ctx, func(ctx context.Context) (_ int, err error) {
-		objects, err = s.listPages(ctx, keys)
-		return 0, err
+	err := retryRequest(ctx, readTimeout, func(ctx context.Context) (_ bool, err error) {
+		previousCount := len(objects)
+		if previousCount > 0 {
+			keys.After = objects[previousCount-1].Name
+		}
+		objects, err = s.appendPages(ctx, objects, keys)
+		return len(objects) > previousCount, err
 	})
 	if err != nil {
 		return nil, s.wrapError("list", keys.Directory, err)
@@ -102,23 +106,29 @@ func (s *S3Store) List(ctx context.Context, keys KeyRange) (objects []ObjectInfo
 	return objects, nil
 }
 
-func (s *S3Store) listPages(ctx context.Context, keys KeyRange) (objects []ObjectInfo, _ error) {
+// appendPages returns the objects before a failure too.
+func (s *S3Store) appendPages(ctx context.Context, objects []ObjectInfo, keys KeyRange) ([]ObjectInfo, error) {
 	options := minio.ListObjectsOptions{Prefix: path.Join(s.options.Prefix, keys.Directory) + "/", Recursive: true}
 	if keys.After != "" {
 		options.StartAfter = options.Prefix + keys.After
 	}
 	for object := range s.client.ListObjectsIter(ctx, s.options.Bucket, options) {
 		if object.Err != nil {
-			return nil, object.Err
+			return objects, object.Err
 		}
 		name, hasPrefix := strings.CutPrefix(object.Key, options.Prefix)
 		if !hasPrefix {
-			return nil, fmt.Errorf("the listing has the key %.200q, expected the prefix %s", object.Key, options.Prefix)
+			return objects, fmt.Errorf("the listing has the key %.200q, expected the prefix %s", object.Key, options.Prefix)
 		}
-		if keys.isFilledBy(objects) || keys.endsBefore(name) {
+		if keys.endsBefore(name) {
 			break
 		}
-		objects = append(objects, ObjectInfo{name, object.LastModified})
+		if name <= keys.After { // A service that ignores start-after would otherwise never end a failing call.
+			continue
+		}
+		if objects = append(objects, ObjectInfo{name, object.LastModified}); keys.isFilledBy(objects) {
+			break
+		}
 	}
 	// The library's iterator ends without an error when ctx does.
 	return objects, context.Cause(ctx)
@@ -126,10 +136,10 @@ func (s *S3Store) listPages(ctx context.Context, keys KeyRange) (objects []Objec
 
 // Delete implements Store. A versioned bucket keeps the object as a noncurrent version.
 func (s *S3Store) Delete(ctx context.Context, key string) error {
-	ctx, cancel := WithStallTimeout(ctx, readTimeout)
-	defer cancel()
-	err := s.client.RemoveObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.RemoveObjectOptions{})
-	return s.wrapError("delete", key, err)
+	name := path.Join(s.options.Prefix, key)
+	return s.wrapError("delete", key, retryRequest(ctx, readTimeout, func(ctx context.Context) (bool, error) {
+		return false, s.client.RemoveObject(ctx, s.options.Bucket, name, minio.RemoveObjectOptions{})
+	}))
 }
 
 func (s interruptibleStore) List(ctx context.Context, keys KeyRange) ([]ObjectInfo, error) {

@@ -14,14 +14,15 @@ import (
 // maxObjectBytes limits the memory of ReadObject.
 const maxObjectBytes = 1 << 30
 
-// WriteObject encrypts data, and stores it under name, which is relative to the archive's prefix.
+// WriteObject encrypts data, and stores it under name, which is relative to the archive's prefix. It replaces an
+// existing object, which is how callers repair a corrupt one and keep a reused one from expiring.
 func (a *Archive) WriteObject(ctx context.Context, name string, data []byte) error {
 	key := path.Join(a.prefix, name)
 	contents, size, err := keyWrapper{aead: a.aead, objectKey: key}.encrypt(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		return err
 	}
-	return a.store.Put(ctx, key, contents, size)
+	return a.store.Put(ctx, key, contents, size, ReplaceExisting)
 }
 
 // ReadObject returns the data of WriteObject. The error for a missing or altered object wraps chain.ErrDamaged.
@@ -56,26 +57,24 @@ func (a *Archive) SalvageObject(ctx context.Context, name string, data []byte) e
 	return nil
 }
 
-func (a *Archive) downloadObject(ctx context.Context, key string) ([]byte, error) {
-	size, err := a.store.GetSize(ctx, key)
-	if err != nil {
-		return nil, err
-	}
-	if size > maxObjectBytes {
-		return nil, damage.Errorf("archive object %s has %d bytes, the limit is %d", key, size, maxObjectBytes)
-	}
-	encrypted := make([]byte, size)
-	for offset := int64(0); offset < size; offset += salvageWindowBytes {
-		if err := a.readObjectRange(ctx, key, encrypted[offset:min(offset+salvageWindowBytes, size)], offset); err != nil {
-			return nil, err
+func (a *Archive) downloadObject(ctx context.Context, key string) (encrypted []byte, _ error) {
+	err := restartIfReplaced(func() error {
+		version, err := a.store.GetVersion(ctx, key)
+		if err == nil && version.Size > maxObjectBytes {
+			err = damage.Errorf("archive object %s has %d bytes, the limit is %d", key, version.Size, maxObjectBytes)
 		}
-	}
-	return encrypted, nil
+		if encrypted = nil; err != nil || version.Size == 0 {
+			return err
+		}
+		encrypted = make([]byte, version.Size)
+		return a.readObjectRange(ctx, key, version, encrypted, 0)
+	})
+	return encrypted, err
 }
 
 // FindObject returns an error that wraps chain.ErrNotArchived if the store lacks an object of WriteObject.
 func (a *Archive) FindObject(ctx context.Context, name string) error {
-	_, err := a.store.GetSize(ctx, path.Join(a.prefix, name))
+	_, err := a.store.GetVersion(ctx, path.Join(a.prefix, name))
 	return err
 }
 

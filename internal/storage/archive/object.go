@@ -23,40 +23,41 @@ const (
 // objectEdges holds the first and last encrypted bytes of an object, which every read needs. With them, a read takes
 // one request. They need no checksum, because decryption authenticates them.
 type objectEdges struct {
-	size       int64
+	version    ObjectVersion
 	head, tail []byte
 }
 
 func (e *objectEdges) encode() []byte {
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendInt(nil, e.size), e.head), e.tail)
+	data := codec.AppendBytes(codec.AppendBytes(codec.AppendInt(nil, e.version.Size), e.head), e.tail)
+	return codec.AppendString(data, e.version.Tag)
 }
 
 func decodeEdges(data []byte) (objectEdges, error) {
 	reader := codec.NewReader(data)
-	edges := objectEdges{size: reader.ReadInt(), head: reader.ReadBytes(), tail: reader.ReadBytes()}
+	edges := objectEdges{version: ObjectVersion{Size: reader.ReadInt()}, head: reader.ReadBytes(), tail: reader.ReadBytes()}
+	edges.version.Tag = reader.ReadString()
 	return edges, reader.Finish()
 }
 
 // object is the plaintext of an encrypted object. It implements chain.SegmentFile, and its reads run in parallel.
+// They all read the version that its edges are from.
 type object struct {
 	archive *Archive
 	wrapper keyWrapper
 	edges   objectEdges
 	size    int64
-	// onDamage, if set, is called when a read fails to decrypt, as it does once the object has been replaced.
-	onDamage func()
 }
 
 // fetchEdges sends three requests.
 func (o *object) fetchEdges(ctx context.Context) (err error) {
 	o.edges = objectEdges{}
-	o.edges.size, err = o.archive.store.GetSize(ctx, o.wrapper.objectKey)
+	o.edges.version, err = o.archive.store.GetVersion(ctx, o.wrapper.objectKey)
 	if err != nil {
 		return wrapStoreError(err)
 	}
 	o.edges.head, err = o.readEncrypted(ctx, 0, headBytes)
 	if err == nil {
-		o.edges.tail, err = o.readEncrypted(ctx, max(0, o.edges.size-initialTailBytes), initialTailBytes)
+		o.edges.tail, err = o.readEncrypted(ctx, max(0, o.edges.version.Size-initialTailBytes), initialTailBytes)
 	}
 	if err != nil {
 		return err
@@ -76,7 +77,7 @@ func (o *object) decryptEdges(ctx context.Context) error {
 func (o *object) resizeTail(ctx context.Context, offset int64) error {
 	firstChunk, lastChunk := offset/ageChunkBytes, (o.size-1)/ageChunkBytes
 	tailBytes := o.size - firstChunk*ageChunkBytes + (lastChunk-firstChunk+1)*ageTagBytes
-	tail, err := o.readEncrypted(ctx, o.edges.size-tailBytes, tailBytes)
+	tail, err := o.readEncrypted(ctx, o.edges.version.Size-tailBytes, tailBytes)
 	if err == nil {
 		o.edges.tail = tail
 	}
@@ -88,7 +89,7 @@ func (o *object) findInEdges(start, end int64) ([]byte, bool) {
 	if end <= int64(len(o.edges.head)) {
 		return o.edges.head[start:end], true
 	}
-	if tailOffset := o.edges.size - int64(len(o.edges.tail)); start >= tailOffset {
+	if tailOffset := o.edges.version.Size - int64(len(o.edges.tail)); start >= tailOffset {
 		return o.edges.tail[start-tailOffset : end-tailOffset], true
 	}
 	return nil, false
@@ -96,12 +97,12 @@ func (o *object) findInEdges(start, end int64) ([]byte, bool) {
 
 // readEncrypted returns up to length encrypted bytes from offset.
 func (o *object) readEncrypted(ctx context.Context, offset, length int64) ([]byte, error) {
-	end := min(offset+length, o.edges.size)
+	end := min(offset+length, o.edges.version.Size)
 	if data, found := o.findInEdges(offset, end); found {
 		return data, nil
 	}
 	data := make([]byte, end-offset)
-	return data, wrapStoreError(o.archive.readObjectRange(ctx, o.wrapper.objectKey, data, offset))
+	return data, wrapStoreError(o.archive.readObjectRange(ctx, o.wrapper.objectKey, o.edges.version, data, offset))
 }
 
 // wrapStoreError marks every failure of the store but damage as an outage.
@@ -129,15 +130,15 @@ func (o *object) ReadAt(ctx context.Context, buffer []byte, offset int64) error 
 // usePlaintext calls read with a reader that requests windowBytes at once. A failure that is not the store's is damage.
 func (o *object) usePlaintext(ctx context.Context, windowBytes int64, read func(io.ReaderAt, int64) error) error {
 	source := &windowReader{object: o, ctx: ctx, windowBytes: windowBytes}
-	plaintext, size, err := age.DecryptReaderAt(source, o.edges.size, o.wrapper)
+	plaintext, size, err := age.DecryptReaderAt(source, o.edges.version.Size, o.wrapper)
 	if err == nil {
 		err = read(plaintext, size)
 	}
 	if err != nil && source.err == nil {
 		source.err = damage.Errorf("decrypt the archived object: %w", err)
 	}
-	if errors.Is(source.err, damage.ErrDamaged) && o.onDamage != nil {
-		o.onDamage()
+	if errors.Is(source.err, damage.ErrDamaged) || errors.Is(source.err, ErrObjectReplaced) {
+		o.archive.Cache.removeEdges(o.wrapper.objectKey)
 	}
 	return source.err
 }
@@ -153,7 +154,7 @@ type windowReader struct {
 }
 
 func (r *windowReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	end := min(offset+int64(len(buffer)), r.object.edges.size)
+	end := min(offset+int64(len(buffer)), r.object.edges.version.Size)
 	if offset >= end {
 		return 0, io.EOF
 	}

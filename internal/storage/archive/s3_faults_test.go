@@ -56,10 +56,10 @@ func TestS3ForeignResponseIsAnOutage(t *testing.T) {
 			fmt.Fprint(writer, "<html><body>Maintenance</body></html>")
 		}, nil)
 		_, listErr := store.List(t.Context(), KeyRange{Directory: "bases"})
-		_, sizeErr := store.GetSize(t.Context(), "key")
+		_, sizeErr := store.GetVersion(t.Context(), "key")
 		for _, err := range []error{
-			listErr, sizeErr, store.ReadRange(t.Context(), "key", make([]byte, 4), 0),
-			store.Put(t.Context(), "key", strings.NewReader("x"), 1),
+			listErr, sizeErr, store.ReadRange(t.Context(), "key", ObjectVersion{}, make([]byte, 4), 0),
+			store.Put(t.Context(), "key", strings.NewReader("x"), 1, ReplaceExisting),
 		} {
 			require.Error(t, err, status)
 			require.NotErrorIs(t, err, chain.ErrDamaged, status)
@@ -118,7 +118,7 @@ func TestS3ReadFailsOnlyWithoutProgress(t *testing.T) {
 					}
 				})
 				actual := make([]byte, len(contents))
-				err := store.ReadRange(t.Context(), "key", actual, 0)
+				err := store.ReadRange(t.Context(), "key", ObjectVersion{}, actual, 0)
 				if bytesPerResponse == 0 {
 					require.Error(t, err, name)
 					require.EqualValues(t, s3AttemptCount, requestCount.Load(), name)
@@ -151,7 +151,7 @@ func TestS3ListingOfSlowPagesOutlastsEveryStallTimeout(t *testing.T) {
 }
 
 func TestS3ObjectThatOnlyHeadDoesNotFindIsNotMissing(t *testing.T) {
-	for _, failureCount := range []int{1, 2} {
+	for _, failureCount := range []int{1, s3AttemptCount} {
 		headCount := 0
 		store := newInMemoryStore(t, func(writer http.ResponseWriter, request *http.Request) {
 			if request.Method == http.MethodHead && headCount < failureCount {
@@ -161,8 +161,8 @@ func TestS3ObjectThatOnlyHeadDoesNotFindIsNotMissing(t *testing.T) {
 			}
 			http.ServeContent(writer, request, "", time.Now(), strings.NewReader("data"))
 		}, nil)
-		size, err := store.GetSize(t.Context(), "key")
+		version, err := store.GetVersion(t.Context(), "key")
 		require.NotErrorIs(t, err, chain.ErrDamaged)
-		require.Equal(t, failureCount == 1, err == nil && size == 4)
+		require.Equal(t, failureCount == 1, err == nil && version.Size == 4)
 	}
 }

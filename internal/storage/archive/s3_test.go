@@ -1,21 +1,19 @@
 package archive
 
 import (
-	"bytes"
 	"crypto/md5"
 	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
 	"os"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -31,20 +29,24 @@ func TestS3Store(t *testing.T) {
 		CredentialsFile: s3test.WriteCredentials(t, "test-secret")}
 	store, err := NewS3Store(options)
 	require.NoError(t, err)
-	require.NoError(t, store.Put(t.Context(), "probe", strings.NewReader("x"), 1))
+	require.NoError(t, store.Put(t.Context(), "probe", strings.NewReader("x"), 1, ReplaceExisting))
 	checkStore(t, store)
 
 	options.CredentialsFile = s3test.WriteCredentials(t, "wrong-secret")
 	denied, err := NewS3Store(options)
 	require.NoError(t, err)
-	_, err = denied.GetSize(t.Context(), "probe")
+	_, err = denied.GetVersion(t.Context(), "probe")
 	require.Error(t, err)
 	require.NotErrorIs(t, err, chain.ErrNotArchived)
 
 	stop()
-	_, err = store.GetSize(t.Context(), "probe")
+	_, err = store.GetVersion(t.Context(), "probe")
 	require.ErrorContains(t, err, "archive bucket ledger")
 	require.NotErrorIs(t, err, chain.ErrNotArchived)
+}
+
+func TestS3StoreOnAMockBucket(t *testing.T) {
+	checkStore(t, newMockStore(t, newMockBucket().handleRequest))
 }
 
 func TestS3StoreRequiresCredentials(t *testing.T) {
@@ -70,24 +72,25 @@ func TestS3ResponseThatIgnoresTheRangeIsAnError(t *testing.T) {
 		request.Header.Del("Range")
 		http.ServeContent(writer, request, "", time.Now(), strings.NewReader("0123456789"))
 	})
-	require.ErrorContains(t, store.ReadRange(t.Context(), "key", make([]byte, 2), 4), "expected bytes 4-5")
+	require.ErrorContains(t, store.ReadRange(t.Context(), "key", ObjectVersion{}, make([]byte, 2), 4), "expected bytes 4-5")
 }
 
 func TestS3UploadCarriesAChecksum(t *testing.T) {
 	const contents = "0123456789"
-	checksums := make(chan string, 1)
-	store := newMockStore(t,
-		func(_ http.ResponseWriter, request *http.Request) { checksums <- request.Header.Get("Content-MD5") })
-	require.NoError(t, store.Put(t.Context(), "key", io.MultiReader(strings.NewReader(contents)), int64(len(contents))))
-	expected := md5.Sum([]byte(contents))
-	require.Equal(t, base64.StdEncoding.EncodeToString(expected[:]), <-checksums)
+	expected, bucket := md5.Sum([]byte(contents)), newMockBucket()
+	store := newMockStore(t, func(writer http.ResponseWriter, request *http.Request) {
+		assert.Equal(t, base64.StdEncoding.EncodeToString(expected[:]), request.Header.Get("Content-MD5"))
+		bucket.handleRequest(writer, request)
+	})
+	source := io.MultiReader(strings.NewReader(contents))
+	require.NoError(t, store.Put(t.Context(), "key", source, int64(len(contents)), ReplaceExisting))
 }
 
 func TestS3MissingBucketIsNotAMissingSegment(t *testing.T) {
 	for code, isNotArchived := range map[string]bool{minio.NoSuchKey: true, minio.NoSuchBucket: false} {
 		_, err := newMockStore(t, func(writer http.ResponseWriter, _ *http.Request) {
 			http.Error(writer, "<Error><Code>"+code+"</Code></Error>", http.StatusNotFound)
-		}).GetSize(t.Context(), "key")
+		}).GetVersion(t.Context(), "key")
 		require.Error(t, err)
 		require.Equal(t, isNotArchived, errors.Is(err, chain.ErrNotArchived), "%s: %v", code, err)
 	}
@@ -98,7 +101,7 @@ func TestS3CredentialsErrorQuotesNoSecret(t *testing.T) {
 		func(http.ResponseWriter, *http.Request) { t.Error("a request was sent without credentials") })
 	require.NoError(t, os.WriteFile(store.options.CredentialsFile,
 		[]byte("[default]\naws_secret_access_key test-secret\n"), 0o600))
-	_, requestErr := store.GetSize(t.Context(), "key")
+	_, requestErr := store.GetVersion(t.Context(), "key")
 	_, startErr := NewS3Store(store.options)
 	for _, err := range []error{requestErr, startErr} {
 		require.ErrorContains(t, err, store.options.CredentialsFile)
@@ -106,33 +109,9 @@ func TestS3CredentialsErrorQuotesNoSecret(t *testing.T) {
 	}
 }
 
-// lifecycleBucket is an S3 mock. An offline object answers HEAD, and refuses GET.
-type lifecycleBucket struct {
-	mutex     sync.Mutex
-	objects   map[string][]byte
-	isOffline map[string]bool
-}
-
-func (b *lifecycleBucket) handleRequest(writer http.ResponseWriter, request *http.Request) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	key := request.URL.Path
-	switch stored, exists := b.objects[key]; {
-	case request.Method == http.MethodPut:
-		b.objects[key], _ = io.ReadAll(httputil.NewChunkedReader(request.Body))
-		delete(b.isOffline, key)
-	case !exists:
-		http.Error(writer, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
-	case b.isOffline[key] && request.Method == http.MethodGet:
-		http.Error(writer, "<Error><Code>InvalidObjectState</Code></Error>", http.StatusForbidden)
-	default:
-		http.ServeContent(writer, request, "", time.Now(), bytes.NewReader(stored))
-	}
-}
-
 func TestArchivingContinuesAfterALifecycleRule(t *testing.T) {
 	for _, isExpiration := range []bool{false, true} {
-		bucket := &lifecycleBucket{objects: map[string][]byte{}, isOffline: map[string]bool{}}
+		bucket := newMockBucket()
 		fixture, archiver := newNode(t, newMockStore(t, bucket.handleRequest))
 		fixture.WriteAndFlush(300)
 		require.NoError(t, archiver.MoveSegments(t.Context()))

@@ -14,7 +14,7 @@ import (
 const maxDocumentBytes = 16 << 20
 
 // s3Transport reports transferred bytes as progress, and fails a request whose response is not from an S3 service, as
-// a proxy's own page is. The library would take that for an empty listing, a stored upload or a missing object.
+// a proxy's own page is. The library would take that for an empty listing or a missing object.
 type s3Transport struct{ next http.RoundTripper }
 
 func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -57,8 +57,6 @@ func checkResponse(request *http.Request, response *http.Response) error {
 		return err
 	case response.ContentLength != 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html"):
 		return errors.New("its Content-Type is text/html")
-	case response.ContentLength != 0 && request.Method == http.MethodPut && response.Header.Get("ETag") == "":
-		return errors.New("it lacks an ETag")
 	}
 	return nil
 }

@@ -12,12 +12,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
-// salvageWindowBytes is the size of the requests of OpenCopy.
-const salvageWindowBytes = 32 * ageChunkBytes
-
 // OpenCopy implements chain.Archive. A chunk that fails to decrypt reads as zeros.
 func (a *Archive) OpenCopy(ctx context.Context, segment chain.Segment) (io.ReadCloser, error) {
-	file, err := a.OpenSegment(ctx, segment)
+	file, err := a.openStoredSegment(ctx, segment)
 	if errors.Is(err, chain.ErrDamaged) && !errors.Is(err, chain.ErrNotArchived) {
 		return a.openLeadingChunks(ctx, a.getKey(segment))
 	}
@@ -31,12 +28,14 @@ func (a *Archive) OpenCopy(ctx context.Context, segment chain.Segment) (io.ReadC
 
 // openLeadingChunks reads an object up to its first damaged chunk. Unlike a read by range, it does not need the last.
 func (a *Archive) openLeadingChunks(ctx context.Context, key string) (io.ReadCloser, error) {
-	size, err := a.store.GetSize(ctx, key)
+	version, err := a.store.GetVersion(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	encrypted := readAtFunc(func(buffer []byte, offset int64) error { return a.readObjectRange(ctx, key, buffer, offset) })
-	plaintext, err := age.Decrypt(newWindowedReader(encrypted, size), keyWrapper{aead: a.aead, objectKey: key})
+	encrypted := readAtFunc(func(buffer []byte, offset int64) error {
+		return a.readObjectRange(ctx, key, version, buffer, offset)
+	})
+	plaintext, err := age.Decrypt(newWindowedReader(encrypted, version.Size), keyWrapper{aead: a.aead, objectKey: key})
 	if err != nil {
 		return nil, damage.Errorf("decrypt the archived object: %w", err)
 	}
@@ -44,7 +43,7 @@ func (a *Archive) openLeadingChunks(ctx context.Context, key string) (io.ReadClo
 }
 
 func newWindowedReader(source io.ReaderAt, size int64) io.Reader {
-	return bufio.NewReaderSize(io.NewSectionReader(source, 0, size), salvageWindowBytes)
+	return bufio.NewReaderSize(io.NewSectionReader(source, 0, size), int(min(size, chain.ArchiveReadAheadBytes)))
 }
 
 // readAtFunc is an io.ReaderAt that fills buffer or fails.

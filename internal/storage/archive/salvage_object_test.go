@@ -23,7 +23,7 @@ func TestSalvagedObjectIsWrongOnlyWhereItIsCorrupt(t *testing.T) {
 		encrypted, err := objects.downloadObject(t.Context(), key)
 		require.NoError(t, err)
 		replaceObject := func(contents []byte) {
-			require.NoError(t, store.Put(t.Context(), key, bytes.NewReader(contents), int64(len(contents))))
+			require.NoError(t, store.Put(t.Context(), key, bytes.NewReader(contents), int64(len(contents)), ReplaceExisting))
 			_, err := objects.ReadObject(t.Context(), "part")
 			require.ErrorIs(t, err, chain.ErrDamaged)
 		}

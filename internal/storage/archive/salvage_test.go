@@ -16,12 +16,12 @@ func flipObjectBit(t *testing.T, fixture *storagetest.Fixture, archiver *Archive
 	segment, err := fixture.Storage.Private.GetSegment(0)
 	require.NoError(t, err)
 	private := archiver.Archives[storage.PrivateChain]
-	size, err := private.store.GetSize(t.Context(), private.getKey(segment))
+	key := private.getKey(segment)
+	data, err := private.downloadObject(t.Context(), key)
 	require.NoError(t, err)
-	data := make([]byte, size)
-	require.NoError(t, private.store.ReadRange(t.Context(), private.getKey(segment), data, 0))
+	size := int64(len(data))
 	data[(size-1)*percent/100] ^= 1
-	require.NoError(t, private.store.Put(t.Context(), private.getKey(segment), bytes.NewReader(data), size))
+	require.NoError(t, private.store.Put(t.Context(), key, bytes.NewReader(data), size, ReplaceExisting))
 }
 
 func TestDiscardedSegmentStaysUntilItsObjectIsVerified(t *testing.T) {

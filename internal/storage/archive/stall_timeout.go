@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -34,8 +33,6 @@ func reportProgress(ctx context.Context) {
 		restartTimers()
 	}
 }
-
-func hasStalled(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errStalled) }
 
 // progressReader reports each read of data as progress of ctx.
 type progressReader struct {

@@ -16,6 +16,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/uuid"
@@ -26,17 +27,42 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
+// PutMode says what Store.Put does to an existing object.
+type PutMode int
+
+const (
+	// ReplaceExisting replaces it atomically.
+	ReplaceExisting PutMode = iota
+	// KeepExisting fails with ErrObjectExists. It spares the readers of that object a restart, and is no lock: a
+	// directory and some S3 services let the later of two concurrent uploads replace the earlier one.
+	KeepExisting
+)
+
+// Errors of a Store that callers distinguish with errors.Is. Neither is damage.
+var (
+	// ErrObjectExists is the result of Put with KeepExisting for a key that has an object.
+	ErrObjectExists = errors.New("the object exists already")
+	// ErrObjectReplaced is the result of ReadRange for an outdated ObjectVersion.
+	ErrObjectReplaced = errors.New("the object was replaced while it was read")
+)
+
+// ObjectVersion identifies one upload of an object. Two uploads of one plaintext have different ciphertexts.
+type ObjectVersion struct {
+	Size int64
+	// Tag is opaque. If it is empty, ReadRange accepts every version.
+	Tag string
+}
+
 // Store holds objects under slash-separated keys.
 type Store interface {
-	// Put stores size bytes of source durably, and replaces an existing object
-	// atomically.
-	Put(ctx context.Context, key string, source io.Reader, size int64) error
-	// GetSize returns chain.ErrNotArchived if the store works and lacks the object.
-	GetSize(ctx context.Context, key string) (int64, error)
+	// Put stores size bytes of source durably.
+	Put(ctx context.Context, key string, source io.Reader, size int64, mode PutMode) error
+	// GetVersion returns chain.ErrNotArchived if the store works and lacks the object.
+	GetVersion(ctx context.Context, key string) (ObjectVersion, error)
 	// SyncObject makes a visible object durable. The Put that stored it may have failed, or may still be running.
 	SyncObject(ctx context.Context, key string) error
-	// ReadRange fills buffer, which must not be empty, from offset of an object, in one request.
-	ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error
+	// ReadRange fills buffer, which must not be empty, from offset of one version of an object, in one request.
+	ReadRange(ctx context.Context, key string, version ObjectVersion, buffer []byte, offset int64) error
 	// List returns the objects in keys, in the order of their names.
 	List(ctx context.Context, keys KeyRange) ([]ObjectInfo, error)
 	// Delete succeeds if the object is absent.
@@ -67,7 +93,7 @@ func (d DirectoryStore) checkRoot(key string) error {
 }
 
 // Put implements Store.
-func (d DirectoryStore) Put(_ context.Context, key string, source io.Reader, size int64) error {
+func (d DirectoryStore) Put(_ context.Context, key string, source io.Reader, size int64, mode PutMode) error {
 	if err := d.checkRoot(key); err != nil {
 		return err
 	}
@@ -83,6 +109,10 @@ func (d DirectoryStore) Put(_ context.Context, key string, source io.Reader, siz
 	})
 	if err != nil {
 		return err
+	}
+	// A hard link would make this atomic, but many network file systems have none.
+	if _, err := d.FS.Stat(path); err == nil && mode == KeepExisting {
+		return cmp.Or(d.FS.Remove(uniquePath), ErrObjectExists)
 	}
 	return durable.Rename(d.FS, uniquePath, path)
 }
@@ -121,13 +151,22 @@ func (d DirectoryStore) createDirectoryOf(key string) error {
 	return nil
 }
 
-// GetSize implements Store.
-func (d DirectoryStore) GetSize(_ context.Context, key string) (int64, error) {
+// GetVersion implements Store.
+func (d DirectoryStore) GetVersion(_ context.Context, key string) (ObjectVersion, error) {
 	info, err := d.FS.Stat(d.FS.PathJoin(d.Root, key))
 	if err != nil {
-		return 0, d.classifyError(key, err)
+		return ObjectVersion{}, d.classifyError(key, err)
 	}
-	return info.Size(), nil
+	return getFileVersion(info), nil
+}
+
+// getFileVersion includes the inode, because concurrent uploads can have one modification time.
+func getFileVersion(info vfs.FileInfo) ObjectVersion {
+	var inode uint64
+	if stat, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
+		inode = stat.Ino
+	}
+	return ObjectVersion{Size: info.Size(), Tag: fmt.Sprintf("%x-%x-%x", inode, info.ModTime().UnixNano(), info.Size())}
 }
 
 // SyncObject implements Store. Put syncs the contents before it gives the file its name.
@@ -142,12 +181,20 @@ func (d DirectoryStore) SyncObject(_ context.Context, key string) error {
 }
 
 // ReadRange implements Store.
-func (d DirectoryStore) ReadRange(_ context.Context, key string, buffer []byte, offset int64) error {
+func (d DirectoryStore) ReadRange(
+	_ context.Context, key string, version ObjectVersion, buffer []byte, offset int64,
+) error {
 	file, err := d.FS.Open(d.FS.PathJoin(d.Root, key))
 	if err != nil {
 		return d.classifyError(key, err)
 	}
-	return errors.Join(damage.ReadAt(file, buffer, offset), file.Close())
+	info, err := file.Stat()
+	if err == nil && version.Tag != "" && version != getFileVersion(info) {
+		err = fmt.Errorf("%w: %s", ErrObjectReplaced, key)
+	} else if err == nil {
+		err = damage.ReadAt(file, buffer, offset)
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (d DirectoryStore) classifyError(key string, err error) error {

@@ -33,7 +33,7 @@ func TestUploadDuringAnUnmountCreatesNothingInTheMountPoint(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(root, MarkerFileName), nil, 0o600))
 		}
 		putObject := func(fs vfs.FS, key string) error {
-			return DirectoryStore{FS: fs, Root: root}.Put(t.Context(), key, bytes.NewReader([]byte{1}), 1)
+			return DirectoryStore{FS: fs, Root: root}.Put(t.Context(), key, bytes.NewReader([]byte{1}), 1, ReplaceExisting)
 		}
 		require.NoError(t, putObject(vfs.Default, "consortium/company/private/first"))
 		require.Error(t, putObject(unmountingFS{vfs.Default, filepath.Join(root, "consortium"), sync.OnceFunc(func() {

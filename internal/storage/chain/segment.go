@@ -94,10 +94,18 @@ func openLocalFile(fs vfs.FS, path string) (localFile, error) {
 	return localFile{File: file, size: info.Size()}, nil
 }
 
+// ArchiveReadAheadBytes is what a reader of a whole archived segment requests at once, which the archive divides into
+// parallel requests. The reader holds that much of both the ciphertext and the plaintext.
+const ArchiveReadAheadBytes = 8 << 20
+
 // NewSegmentReader returns a sequential reader of file.
 func NewSegmentReader(ctx context.Context, file SegmentFile) io.Reader {
+	bufferBytes := min(file.GetSize(), ArchiveReadAheadBytes)
+	if _, isLocal := file.(localFile); isLocal {
+		bufferBytes = min(bufferBytes, maxReadAheadBytes)
+	}
 	return bufio.NewReaderSize(io.NewSectionReader(contextReader{ctx: ctx, file: file}, 0, file.GetSize()),
-		maxReadAheadBytes)
+		int(bufferBytes))
 }
 
 type contextReader struct {

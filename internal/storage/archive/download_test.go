@@ -34,11 +34,13 @@ func newWithholdingStore(t *testing.T) *withholdingStore {
 	return &withholdingStore{newDirectoryStore(t), broken, func(string) bool { return false }}
 }
 
-func (s *withholdingStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+func (s *withholdingStore) ReadRange(
+	ctx context.Context, key string, version ObjectVersion, buffer []byte, offset int64,
+) error {
 	if s.isWithheld(key) {
-		return s.broken.ReadRange(ctx, key, buffer, offset)
+		return s.broken.ReadRange(ctx, key, ObjectVersion{}, buffer, offset)
 	}
-	return s.Store.ReadRange(ctx, key, buffer, offset)
+	return s.Store.ReadRange(ctx, key, version, buffer, offset)
 }
 
 func TestWithheldObjectIsDamagedOnlyWhileOthersAreServed(t *testing.T) {
