@@ -181,11 +181,13 @@ func lockBackupContents(directory string) (unlock func()) {
 // prepareBackupDirectory returns the description of the backup in directory. It
 // starts one if directory is absent or empty.
 func (s *settings) prepareBackupDirectory(directory string) (Description, error) {
-	names, err := s.FS.List(directory)
-	// An interrupted first run can leave this file alone.
-	names = slices.DeleteFunc(names, func(name string) bool { return name == backupFileName+durable.TemporarySuffix })
-	if len(names) > 0 || (err != nil && !errors.Is(err, os.ErrNotExist)) {
+	if _, err := s.FS.Stat(filepath.Join(directory, backupFileName)); !errors.Is(err, os.ErrNotExist) {
 		return s.readBackupFile(directory)
+	}
+	// An interrupted first run can leave the temporary file alone.
+	if err := durable.CheckDirectoryIsEmpty(s.FS, directory, backupFileName+durable.TemporarySuffix); err != nil {
+		return Description{}, fmt.Errorf("%w; expected an empty directory, or an earlier backup with its %s",
+			err, backupFileName)
 	}
 	backup := Description{Version: backupVersion, Consortium: s.Genesis.ComputeID().String(), Company: s.Config.Company}
 	if err := durable.CreateDirectory(s.FS, directory); err != nil {

@@ -26,3 +26,17 @@ func TestBackupWithoutAnAnswerKeepsTheDamageOfItsRevocationsVisible(t *testing.T
 		require.ErrorContains(t, updateErr, revocation.FileName)
 	}
 }
+
+func TestBackupStartsOnANewVolumeButNotAmongOtherFiles(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	volume, used := t.TempDir(), t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(volume, "lost+found"), 0o700))
+	for range 2 {
+		backup, err := s.prepareBackupDirectory(volume)
+		require.NoError(t, err)
+		require.Equal(t, s.Config.Company, backup.Company)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(used, "notes.txt"), nil, 0o600))
+	_, err := s.prepareBackupDirectory(used)
+	require.ErrorContains(t, err, `is not empty (it holds "notes.txt"); expected an empty directory`)
+}

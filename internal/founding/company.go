@@ -20,10 +20,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/nerova-freight/ledger/client"
@@ -32,6 +32,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
@@ -88,10 +89,8 @@ func (c *Company) GetPath(name ...string) string {
 // CreateCompany generates a company's keys, node configurations and member file in directory, which must be empty or
 // absent. It takes the roles, prefixes, quota and standing agreements from terms.
 func CreateCompany(directory string, settings Settings, terms consortium.Member) (*Company, error) {
-	if entries, err := os.ReadDir(directory); len(entries) > 0 {
-		return nil, fmt.Errorf("directory %s is not empty; existing keys are never overwritten", directory)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if err := durable.CheckDirectoryIsEmpty(vfs.Default, directory); err != nil {
+		return nil, fmt.Errorf("%w; existing keys are never overwritten", err)
 	}
 	settings.Version = settingsVersion
 	company := &Company{Directory: directory, Settings: settings}

@@ -80,6 +80,13 @@ func TestGeneratedFilesLoad(t *testing.T) {
 	}
 }
 
+func TestCompanyIsCreatedOnANewVolume(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0o700))
+	_, err := CreateCompany(directory, createTestCompany(t, "carrier1").Settings, consortium.Member{})
+	require.NoError(t, err)
+}
+
 func TestInvalidSettingsAreRefused(t *testing.T) {
 	company := createTestCompany(t, "carrier1")
 	_, err := CreateCompany(company.Directory, company.Settings, consortium.Member{})

@@ -11,9 +11,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
 // Limits and defaults of a Spec.
@@ -129,8 +132,8 @@ func (c *Cluster) Create(ctx context.Context, spec Spec) error {
 	if err := spec.normalize(); err != nil {
 		return err
 	}
-	if entries, _ := os.ReadDir(c.Directory); len(entries) > 0 {
-		return fmt.Errorf("directory %s is not empty and has no %s", c.Directory, manifestFileName)
+	if err := durable.CheckDirectoryIsEmpty(vfs.Default, c.Directory); err != nil {
+		return fmt.Errorf("%w; expected an empty directory, or a cluster with its %s", err, manifestFileName)
 	}
 	spec.Limits = cmp.Or(spec.Limits, c.Spec.Limits)
 	c.Spec = spec
