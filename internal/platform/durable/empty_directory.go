@@ -12,7 +12,7 @@ import (
 // recoveryDirectoryName is in the root of every new ext4 volume, and belongs to the file system's checker.
 const recoveryDirectoryName = "lost+found"
 
-// CheckDirectoryIsEmpty returns nil if directory is absent, or holds nothing but ignoredNames and what a new volume has.
+// CheckDirectoryIsEmpty returns nil if directory is absent, or holds only ignoredNames and what a new volume has.
 func CheckDirectoryIsEmpty(fileSystem vfs.FS, directory string, ignoredNames ...string) error {
 	names, err := fileSystem.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -34,9 +34,8 @@ func (e *objectEdges) encode() []byte {
 
 func decodeEdges(data []byte) (objectEdges, error) {
 	reader := codec.NewReader(data)
-	edges := objectEdges{version: ObjectVersion{Size: reader.ReadInt()}, head: reader.ReadBytes(), tail: reader.ReadBytes()}
-	edges.version.Tag = reader.ReadString()
-	return edges, reader.Finish()
+	size, head, tail, tag := reader.ReadInt(), reader.ReadBytes(), reader.ReadBytes(), reader.ReadString()
+	return objectEdges{version: ObjectVersion{Size: size, Tag: tag}, head: head, tail: tail}, reader.Finish()
 }
 
 // object is the plaintext of an encrypted object. It implements chain.SegmentFile, and its reads run in parallel.

@@ -72,7 +72,8 @@ func TestS3ResponseThatIgnoresTheRangeIsAnError(t *testing.T) {
 		request.Header.Del("Range")
 		http.ServeContent(writer, request, "", time.Now(), strings.NewReader("0123456789"))
 	})
-	require.ErrorContains(t, store.ReadRange(t.Context(), "key", ObjectVersion{}, make([]byte, 2), 4), "expected bytes 4-5")
+	err := store.ReadRange(t.Context(), "key", ObjectVersion{}, make([]byte, 2), 4)
+	require.ErrorContains(t, err, "expected bytes 4-5")
 }
 
 func TestS3UploadCarriesAChecksum(t *testing.T) {
