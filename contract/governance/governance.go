@@ -75,13 +75,12 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 
 // loadProposal returns the stored proposal, or a new one for KindPropose.
 func loadProposal(ctx *contract.Context, operation *Operation) (Proposal, contract.Outcome) {
-	proposal := Proposal{
-		ID: operation.ID, Epoch: operation.Epoch, Index: ctx.Index, Proposer: ctx.Origin, Change: operation.Change,
-	}
-	if row, found := ctx.State.Get(proposal.getKey()); found {
-		stored, err := decodeProposal(row)
+	if stored, isOpen, err := GetProposal(ctx.State, operation.Epoch, operation.ID); isOpen {
 		contract.FailOnCorruptState(err)
 		return stored, contract.Outcome{}
+	}
+	proposal := Proposal{
+		ID: operation.ID, Epoch: operation.Epoch, Index: ctx.Index, Proposer: ctx.Origin, Change: operation.Change,
 	}
 	if operation.Kind != KindPropose {
 		return Proposal{}, contract.Reject(CodeUnknownProposal, "epoch %d has no open proposal %s; "+

@@ -54,6 +54,15 @@ func ListProposals(scan contract.ScanFunc, epoch uint64) ([]Proposal, error) {
 	return proposals, cmp.Or(err, decodeErr)
 }
 
+// GetProposal returns the proposal of epoch with the given ID, if it is open.
+func GetProposal(state contract.Reader, epoch uint64, id ProposalID) (proposal Proposal, isOpen bool, err error) {
+	row, isOpen := state.Get(encodeKey(proposalPrefix, epoch, id[:]))
+	if isOpen {
+		proposal, err = decodeProposal(row)
+	}
+	return proposal, isOpen, err
+}
+
 // HasOpenProposals reports whether the epoch of config has an open proposal. Unlike ListProposals, it needs no scan.
 func HasOpenProposals(state contract.Reader, config *consortium.Config) bool {
 	return slices.ContainsFunc(config.ListAllMembers(), func(member consortium.Member) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/node"
@@ -39,6 +40,7 @@ func newGenesisCommand(flags *globalFlags, extensions node.Extensions) *cobra.Co
 func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	var engineName, outputFile string
 	var terms consortium.Config
+	var named governance.Privileges
 	command := &cobra.Command{
 		Use:   "create MEMBER_FILE...",
 		Short: "Assemble a genesis file from the companies' public member files",
@@ -53,6 +55,9 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 			}
 			genesis, err := founding.AssembleGenesis(terms, engine, memberFiles)
 			if err != nil {
+				return err
+			}
+			if err := named.Check(genesis.Members); err != nil {
 				return err
 			}
 			if err := founding.WriteGenesis(outputFile, genesis); err != nil {
@@ -71,6 +76,7 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 	command.Flag("rule-version").Hidden = true // Only the sandbox and tests found a consortium under another version.
 	addContractsFlag(command, &terms.Contracts, extensions)
 	addLimitFlags(command, &terms.Limits)
+	addPrivilegeFlags(command, &named)
 	requireFlags(command, "name")
 	return command
 }

@@ -33,10 +33,7 @@ func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra
 		newSetEngineCommand(flags), addAllowDraftFlag(newUpgradeRulesCommand(flags, extensions)),
 		flags.newProposeCommand("set-fault-count", "Propose a new --fault-count alone", 0,
 			func(context.Context, changeRequest) (governance.Change, error) { return governance.Change{}, nil }),
-		addAllowDraftFlag(flags.newProposalCommand("approve", "Approve an open proposal",
-			func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
-				return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{Approve: operation}}
-			})),
+		newApproveCommand(flags),
 		flags.newProposalCommand("withdraw", "Withdraw this company's approval",
 			func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
 				return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Withdraw{Withdraw: operation}}
@@ -44,10 +41,10 @@ func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra
 	command.PersistentFlags().Duration(waitFlag, 5*time.Second,
 		"how long the last approval waits for a quorum to be ready")
 	command.Long = `A change takes effect when n - f companies approve it. A company approves by proposing the same
-change, or with "approve PROPOSAL_ID". A change of members, keys, addresses or contracts also waits until a
-quorum of the companies is ready for it, and "withdraw" cancels it meanwhile. An enacted change starts a new epoch
-and closes all other proposals, so approve one change at a time. A change of participants alone does neither.
-"nerova governance show" tells whether a change is in effect, open or closed.`
+change, or with "approve PROPOSAL_ID", and names each role and prefix that it grants. A change of members, keys,
+addresses or contracts also waits until a quorum of the companies is ready for it, and "withdraw" cancels it meanwhile.
+An enacted change starts a new epoch and closes all other proposals, so approve one change at a time. A change of
+participants alone does neither. "nerova governance show" tells whether a change is in effect, open or closed.`
 	return command
 }
 
@@ -74,6 +71,17 @@ func (c *clientCall) fetchEpochConfig(ctx context.Context, epoch uint64) (*conso
 func parseChange(proposal *nerovav1.Proposal) (change governance.Change) {
 	_ = json.Unmarshal(proposal.GetChange(), &change) // The node encoded it from a Change.
 	return change
+}
+
+func newApproveCommand(flags *globalFlags) *cobra.Command {
+	var named governance.Privileges
+	command := flags.newProposalCommand("approve", "Approve an open proposal",
+		func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
+			setPrivileges(operation, named) // The node compares them with the proposal.
+			return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{Approve: operation}}
+		})
+	addPrivilegeFlags(command, &named)
+	return addAllowDraftFlag(command)
 }
 
 func (f *globalFlags) newProposalCommand(
@@ -157,6 +165,7 @@ func newProposals(current *consortium.Config, change governance.Change) ([]*nero
 			return nil, err
 		}
 		operation := &nerovav1.GovernanceOperation{Epoch: current.Epoch, Change: encoded}
+		setPrivileges(operation, governance.ListPrivileges(part.ListAddedMembers())) // add-company has checked them.
 		transactions[index] = &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: operation}}
 	}
 	return transactions, nil
@@ -272,6 +281,8 @@ func printProposal(output io.Writer, proposal *nerovav1.Proposal, current *conso
 	fmt.Fprintf(output, "\nProposal %s by %s has %d of %d approvals (%s):\n%s\n",
 		proposal.GetProposalId(), proposal.GetProposer(), len(proposal.GetApprovers()), current.GetQuorum(),
 		strings.Join(proposal.GetApprovers(), ", "), escapeText(string(proposal.GetChange())))
+	change := parseChange(proposal)
+	printGrantees(output, &change)
 	if proposal.GetSuperseded() {
 		fmt.Fprintln(output, `A later change of a participant has superseded it. Close it with "withdraw".`)
 	} else if proposal.GetAwaitsReadiness() {

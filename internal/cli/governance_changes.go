@@ -20,6 +20,7 @@ import (
 
 func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 	var isSameCompany, isNonVoting, isParticipant bool
+	var named governance.Privileges
 	command := flags.newProposeCommand("add-company MEMBER_FILE...", "Propose to add a voter, or participants", 1,
 		func(ctx context.Context, request changeRequest) (governance.Change, error) {
 			var members []consortium.Member
@@ -29,6 +30,9 @@ func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 					return governance.Change{}, err
 				}
 				members = append(members, member)
+			}
+			if err := named.Check(members); err != nil {
+				return governance.Change{}, err
 			}
 			switch {
 			case isParticipant:
@@ -53,6 +57,7 @@ func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 		"add members that hold containers and write, but do not vote (from rule version 4 on)")
 	command.Flags().BoolVar(&isNonVoting, "non-voting", false, `keep it read-only until "promote" (before rule version 4)`)
 	command.MarkFlagsMutuallyExclusive("participant", "non-voting")
+	addPrivilegeFlags(command, &named)
 	return command
 }
 
@@ -102,6 +107,7 @@ func newUpdateCompanyCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return governance.Change{}, err
 			}
+			warnOfIgnoredPrivileges(request.call.command, &member.Member, request.current)
 			restoreID := selectRestoreID(request.current, member.Member)
 			if isCredentialsOnly || !request.current.HasRuleVersion(consortium.RuleVersion2) {
 				member = founding.MemberFile{Member: member.ConvertToVersion1()}

@@ -22,7 +22,7 @@ func (r *trip) reservePrefix(owner string) {
 			} `json:"approvals"`
 		}
 		require.NoError(r.t, json.Unmarshal([]byte(output), &result))
-		arguments = []string{"approve", result.Approvals.ProposalID}
+		arguments = []string{"approve", result.Approvals.ProposalID, "--prefixes", r.number[:4]}
 	}
 	// A public remark causes no disclosure, which would add an entry at an unknown time.
 	r.commit(r.carrier, client.Remark, &client.Custody{Remark: "in the next epoch", Visibility: "public"})

@@ -28,8 +28,15 @@ type GovernanceOperation struct {
 	// Must be the current epoch when the operation commits.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A JSON object with the fields of Change in the Go package contract/governance, such as add, remove and update.
-	Change        []byte `protobuf:"bytes,2,opt,name=change,proto3,oneof" json:"change,omitempty"`
-	ProposalId    string `protobuf:"bytes,3,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	Change     []byte `protobuf:"bytes,2,opt,name=change,proto3,oneof" json:"change,omitempty"`
+	ProposalId string `protobuf:"bytes,3,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	// Every role that the sender grants, as COMPANY=ROLE, or as ROLE for all companies of the change. A proposal that adds
+	// companies, and an approval of one that adds companies or sets roles, is refused unless this matches it exactly.
+	Roles []string `protobuf:"bytes,4,rep,name=roles,proto3" json:"roles,omitempty"`
+	// The same for container prefixes.
+	Prefixes []string `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The same for the limits of added companies, with the values quota:N, byte-quota:N and registration-limit:N.
+	Limits        []string `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +90,27 @@ func (x *GovernanceOperation) GetProposalId() string {
 		return x.ProposalId
 	}
 	return ""
+}
+
+func (x *GovernanceOperation) GetRoles() []string {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+func (x *GovernanceOperation) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *GovernanceOperation) GetLimits() []string {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 // Approvals is the state of a proposal after a governance operation.
@@ -660,12 +688,15 @@ var File_nerova_v1_governance_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1anerova/v1/governance.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"t\n" +
+	"\x1anerova/v1/governance.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x01\n" +
 	"\x13GovernanceOperation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\x06change\x18\x02 \x01(\fH\x00R\x06change\x88\x01\x01\x12\x1f\n" +
 	"\vproposal_id\x18\x03 \x01(\tR\n" +
-	"proposalIdB\t\n" +
+	"proposalId\x12\x14\n" +
+	"\x05roles\x18\x04 \x03(\tR\x05roles\x12\x1a\n" +
+	"\bprefixes\x18\x05 \x03(\tR\bprefixes\x12\x16\n" +
+	"\x06limits\x18\x06 \x03(\tR\x06limitsB\t\n" +
 	"\a_change\"i\n" +
 	"\tApprovals\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\tR\n" +

@@ -171,7 +171,11 @@ func (a *ledgerAPI) startSubmission(
 		a.service.AnswerRefused(submitted, slotRefusal, timeout, finish)
 		return nil
 	}
-	if err = cmp.Or(admitted.deferredRefusal, a.checkMissingReference(admitted)); err == nil {
+	err = cmp.Or(admitted.deferredRefusal, a.checkMissingReference(admitted))
+	if err == nil && admitted.hasControlTransaction {
+		err = a.checkPrivileges(ctx, started.requestID, list, transactions)
+	}
+	if err == nil {
 		err = a.attachBases(ctx, &submitted, timeout, started.memory)
 	}
 	if err == nil {

@@ -174,6 +174,9 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) (err erro
 		arguments = append(arguments, "--rule-version", fmt.Sprint(c.Spec.RuleVersion))
 	}
 	for _, company := range c.ListFounders() {
+		if strings.HasPrefix(company.Name, "customs") {
+			arguments = append(arguments, "--roles", company.Name+"="+consortium.RoleCustoms)
+		}
 		arguments = append(arguments, company.Files.GetPath(founding.MemberFileName))
 	}
 	if _, err := c.RunCommand(ctx, arguments...); err != nil {

@@ -104,12 +104,15 @@ func ApproveChange(ctx context.Context, voters []*client.Client, epoch uint64, c
 	if err != nil {
 		return err
 	}
+	named := governance.ListPrivileges(change.ListAddedMembers())
 	var isApproved atomic.Bool
 	var running sync.WaitGroup
 	errs := make([]error, len(voters))
 	for index, voter := range voters {
 		running.Go(func() {
-			operation := &nerovav1.Transaction_Propose{Propose: &nerovav1.GovernanceOperation{Epoch: epoch, Change: encoded}}
+			operation := &nerovav1.Transaction_Propose{Propose: &nerovav1.GovernanceOperation{
+				Epoch: epoch, Change: encoded, Roles: named.Roles, Prefixes: named.Prefixes, Limits: named.Limits,
+			}}
 			response, err := voter.Submit(ctx, &nerovav1.Transaction{Operation: operation})
 			if err != nil {
 				errs[index] = fmt.Errorf("%s: %w", voter.GetCompany(), err)

@@ -253,6 +253,13 @@ class GovernanceOperation:
     # A JSON object with the fields of Change in the Go package contract/governance, such as add, remove and update.
     change: Document | None = None
     proposal_id: str = ""
+    # Every role that the sender grants, as COMPANY=ROLE, or as ROLE for all companies of the change. A proposal that adds
+    # companies, and an approval of one that adds companies or sets roles, is refused unless this matches it exactly.
+    roles: list[str] = dataclasses.field(default_factory=list)
+    # The same for container prefixes.
+    prefixes: list[str] = dataclasses.field(default_factory=list)
+    # The same for the limits of added companies, with the values quota:N, byte-quota:N and registration-limit:N.
+    limits: list[str] = dataclasses.field(default_factory=list)
 
 
 # ContractCall calls any contract that the consortium's nodes run, with a payload in that contract's encoding.

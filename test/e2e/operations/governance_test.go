@@ -161,7 +161,7 @@ func TestRemovedCompanyResumesWhenAddedAgain(t *testing.T) {
 	enactChange(t, testCluster, remaining, "remove-company", removed.Name)
 	enactChange(t, testCluster, remaining[:3], "set", remaining[0].Name, "--quota", "100000")
 	position := enactChange(t, testCluster, remaining[:3],
-		"add-company", "--same-company", removed.Files.GetPath(founding.MemberFileName))
+		"add-company", "--same-company", "--roles=customs", removed.Files.GetPath(founding.MemberFileName))
 	waitForPosition(t, removed, position)
 	waitUntilVoting(t, testCluster, removed)
 	startLoad(t, removed.ProfileFile, remaining[0].Name).verify(testCluster.ListOtherNodes(nil)...)
@@ -271,7 +271,7 @@ func TestChangeTerms(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	ctx, companies := newTestContext(t), testCluster.Companies
-	arguments := []string{"set", "port1", "--roles", "customs", "--prefixes", "prtu", "--quota", "500"}
+	arguments := []string{"set", "port1", "--roles=customs", "--prefixes=prtu", "--quota", "500"}
 	enactChange(t, testCluster, companies[:3], arguments...)
 	require.Regexp(t, `port1 .* customs +PRTU +500`,
 		clustertest.RunCommand(t, testCluster, "governance", "show", "--profile", companies[0].ProfileFile))

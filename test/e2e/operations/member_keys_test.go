@@ -124,7 +124,8 @@ func testKeyThatAReturningCompanyReplaced(t *testing.T, ruleVersion int) {
 	enactChange(t, testCluster, approvers, "remove-company", owner.Name, "--fault-count", "0")
 	clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", "encryption", "--dir", owner.Files.Directory)
 	enactChange(t, testCluster, approvers,
-		"add-company", owner.Files.GetPath(founding.MemberFileName), "--same-company", getNonVoterFlag(ruleVersion))
+		"add-company", owner.Files.GetPath(founding.MemberFileName), "--same-company", getNonVoterFlag(ruleVersion),
+		"--roles=customs")
 	expectedReason := "was replaced"
 	if ruleVersion >= consortium.RuleVersion4 {
 		expectedReason = "has endorsed" // The node first checks the endorsement that each new key of a participant needs.

@@ -99,7 +99,7 @@ func checkFormerPrefixOwnerReadsNothing(t *testing.T, ruleVersion int) {
 	approvers, owner, sender := testCluster.Companies[:3], testCluster.Companies[0], testCluster.Companies[3]
 	senderClient := clustertest.NewClient(t, sender)
 	clustertest.Commit(t, senderClient, client.Register(&client.Custody{Container: "CSQU3054383"}))
-	enactChange(t, testCluster, approvers, "set", owner.Name, "--prefixes", "CSQU")
+	enactChange(t, testCluster, approvers, "set", owner.Name, "--prefixes=CSQU")
 	// The remark starts a lease.
 	clustertest.Commit(t, senderClient, client.Remark(&client.Custody{Container: "CSQU3054383", Remark: "dent"}))
 	require.NoError(t, testCluster.Partition(newTestContext(t), sender.Nodes, testCluster.ListOtherNodes(sender.Nodes)))

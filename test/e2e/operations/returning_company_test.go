@@ -29,7 +29,7 @@ func (o *outage) readmitWithoutData(rotatesKey bool) {
 		require.NoError(o.t, os.Remove(oldKeys[0]))
 	}
 	enactChange(o.t, o.Cluster, remaining[:3],
-		"add-company", "--same-company", returning.Files.GetPath(founding.MemberFileName))
+		"add-company", "--same-company", "--roles=customs", returning.Files.GetPath(founding.MemberFileName))
 }
 
 func (o *outage) requireBootstrapRefusal(returning *cluster.Company) {
