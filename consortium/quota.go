@@ -18,16 +18,11 @@ const (
 	DefaultLinkMbitPerSecond = 100
 	// DefaultRegistrationLimit exceeds the largest carrier's fleet, and takes 530 MB of each node's memory.
 	DefaultRegistrationLimit = 10_000_000
-
-	// byteQuotaDivisor is the ratio of the link rate to a company's default byte quota, because packet loss limits
-	// a fetch to a small part of a fast link. A slow link is its own limit, so the ratio falls to minByteQuotaDivisor.
-	byteQuotaDivisor    = 64
-	minByteQuotaDivisor = 2
 )
 
 // Limits holds the consortium-wide settings of RuleVersion2. A zero field takes its default.
 type Limits struct {
-	// LinkMbitPerSecond is the rate that the links between members provide.
+	// LinkMbitPerSecond is the rate at which each voter can send to all others together, and receive from them.
 	LinkMbitPerSecond int `json:"link_mbit_per_second,omitempty"`
 	// Quota applies to each member whose own Quota is 0.
 	Quota int `json:"quota,omitempty"`
@@ -47,17 +42,18 @@ func checkRange(field string, value int) error {
 	return nil
 }
 
-// GetLinkBytesPerSecond returns the rate that the links between members provide.
+// GetLinkBytesPerSecond returns Limits.LinkMbitPerSecond in bytes.
 func (c *Config) GetLinkBytesPerSecond() int64 {
 	return int64(cmp.Or(c.Limits.LinkMbitPerSecond, DefaultLinkMbitPerSecond)) * 1_000_000 / 8
 }
 
-// GetByteQuota returns the bytes of batches per second that member may have ordered.
+// GetByteQuota returns the bytes of batches per second that the voter member may have ordered. It decides no outcome.
+//
+// By default, a voter's link carries its own batches to the n - 1 others, and serves one more byte quota to each of the
+// f members that faulty origins can leave out. It receives each origin's batches once.
 func (c *Config) GetByteQuota(member *Member) int64 {
-	const defaultByteQuota = DefaultLinkMbitPerSecond * 1_000_000 / 8 / byteQuotaDivisor
-	linkRate := c.GetLinkBytesPerSecond()
-	slowLinkQuota := min(linkRate/minByteQuotaDivisor, defaultByteQuota)
-	return cmp.Or(int64(member.ByteQuota), max(linkRate/byteQuotaDivisor, slowLinkQuota))
+	copyCount := max(1, len(c.Members)-1+c.FaultCount)
+	return cmp.Or(int64(member.ByteQuota), c.GetLinkBytesPerSecond()/int64(copyCount))
 }
 
 // GetQuota returns member's quota per second: in transactions under RuleVersion1, and later in StandardCost.

@@ -10,9 +10,14 @@ import (
 )
 
 func TestDefaultByteQuotaFollowsTheLinkRate(t *testing.T) {
-	for linkMbit, expected := range map[int]int64{1: 62_500, 5: 195_312, 100: 195_312, 1000: 1_953_125} {
-		config := consortium.Config{Limits: consortium.Limits{LinkMbitPerSecond: linkMbit}}
-		require.Equal(t, expected, config.GetByteQuota(&consortium.Member{}), "at %d Mbit/s", linkMbit)
+	for _, row := range []struct{ linkMbit, voterCount, faultCount, expected int }{
+		{0, 1, 0, 12_500_000}, {0, 4, 1, 3_125_000}, {0, 9, 2, 1_250_000}, {0, 31, 10, 312_500}, {1000, 31, 10, 3_125_000},
+	} {
+		config := consortium.Config{
+			Limits:  consortium.Limits{LinkMbitPerSecond: row.linkMbit},
+			Members: make([]consortium.Member, row.voterCount), FaultCount: row.faultCount,
+		}
+		require.EqualValues(t, row.expected, config.GetByteQuota(&config.Members[0]), "%+v", row)
 	}
 }
 

@@ -7,11 +7,13 @@ import (
 )
 
 // blockAdmission decides when the company may vote for a new block. It keeps a faulty proposer from ordering more
-// than the quotas allow, and so more than the members that lack it could have fetched. It only ever delays a vote.
+// than the quotas allow, or batches that few members hold. It only ever delays a vote.
 type blockAdmission struct {
 	*clock
 	// meters holds, by origin, the quota that the admitted blocks have used.
 	meters []quotaMeter
+	// earlyByteLimit is the result of getEarlyByteLimit.
+	earlyByteLimit int
 	// deferred holds the blocks that were refused, in slot order. They are tested again at retryAt.
 	deferred         []*heldBlock
 	retryAt          time.Duration
@@ -44,8 +46,8 @@ func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 		if isCharged {
 			continue
 		}
-		if !a.areBytesCovered(&meters[origin], batch, block.requestedAt) ||
-			meters[origin].getCostPaidTime(batch) > a.now+voterCostQuotaBurst {
+		if !a.isAvailable(&meters[origin], batch, block.requestedAt) ||
+			meters[origin].getPaidTime(batch) > a.now+voterCostQuotaBurst {
 			return false
 		}
 		meters[origin].charge(a.now, min(batch.arrivedAt, batch.reachedAt[heldByFew]), batch)
@@ -57,15 +59,17 @@ func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 	return true
 }
 
-func (a *blockAdmission) areBytesCovered(meter *quotaMeter, batch *pooledBatch, proposedAt time.Duration) bool {
+// isAvailable reports whether an honest proposer could have ordered batch. From a quorum of holders on, its slot is
+// timed, which limits what a faulty proposer gains by skipping the fetch delay.
+func (a *blockAdmission) isAvailable(meter *quotaMeter, batch *pooledBatch, proposedAt time.Duration) bool {
 	switch {
-	case batch.isByteQuotaWaived():
+	case batch.hasReached(heldByQuorum):
 		return true
-	case batch.cost.byteTime <= byteQuotaBurst && batch.reference.BodyBytes <= maxUnacknowledgedBytes:
-		return meter.getBytesPaidTime(batch, heldByFew, proposedAt) <= a.now+voterByteQuotaBurst
+	case batch.cost.byteTime <= fetchDelayBurst && batch.reference.BodyBytes <= a.earlyByteLimit:
+		return meter.getFetchedTime(batch, heldByFew, proposedAt) <= a.now+voterFetchDelayBurst
 	}
 	return batch.hasReached(heldByMost) &&
-		meter.getBytesPaidTime(batch, heldByFew, never) <= a.now+voterByteQuotaBurst
+		meter.getFetchedTime(batch, heldByFew, never) <= a.now+voterFetchDelayBurst
 }
 
 // takeAdmittedSlots returns the slots of the deferred blocks that are admitted now.

@@ -39,8 +39,8 @@ const (
 	skippedUsageFactor = 4
 )
 
-// computeAttachmentCost returns what attachment takes from the quotas of the voter at index relay. Only voters may call
-// control contracts, so such calls must not use up the relay's control quota.
+// computeAttachmentCost returns what attachment takes from the cost quota of the voter at index relay. Only voters may
+// call control contracts, so such calls must not use up the relay's control quota.
 func computeAttachmentCost(
 	config *consortium.Config, model contract.CostModel, relay int, attachment *ledger.Batch,
 ) batchCost {
@@ -51,7 +51,6 @@ func computeAttachmentCost(
 	}
 	return batchCost{
 		ordinaryTime: attachmentQuotaTime + costTime,
-		byteTime:     getAccrualTime(int64(attachment.GetAttachedBytes()), getByteQuota(config, relay)),
 		weight:       1 + cost/consortium.StandardCost,
 	}
 }
@@ -68,7 +67,7 @@ func hasDeadline(batch ledger.Batch) bool {
 
 type queuedAttachment struct {
 	ledger.Batch
-	cost batchCost
+	quotaTime time.Duration
 }
 
 // attachmentOrigin is what a relay holds for one participant.
@@ -121,8 +120,8 @@ type attachmentQueue struct {
 	// heldBatches is the result of Core.ListHeldBatches.
 	heldBatches map[string]wire.HeldBatch
 
-	costBudget, byteBudget rateBudget
-	attachedAt             time.Duration
+	budget     rateBudget
+	attachedAt time.Duration
 }
 
 func newAttachmentQueue(e *epoch, snapshot agentlog.Snapshot) *attachmentQueue {
@@ -153,6 +152,12 @@ func (c *Core) AddAttachment(now time.Duration, attachment wire.Attachment) {
 // AddAttachment passes attachment to Core.AddAttachment. It does not block: each relay.Server limits their rate.
 func (r *Runner) AddAttachment(attachment wire.Attachment) {
 	r.enqueueCall(func(now time.Duration) { r.core.AddAttachment(now, attachment) })
+}
+
+// computeQuotaTime returns the most that attachment adds to the quota time of its carrier.
+func (q *attachmentQueue) computeQuotaTime(attachment *ledger.Batch) time.Duration {
+	return max(computeAttachmentCost(q.config, q.costModel, q.self, attachment).ordinaryTime,
+		getAccrualTime(int64(attachment.GetAttachedBytes()), getByteQuota(q.config, q.self)))
 }
 
 func (q *attachmentQueue) getOrigin(name string) *attachmentOrigin {
@@ -189,8 +194,7 @@ func (q *attachmentQueue) addAttachment(attachment wire.Attachment) {
 	} else if isFull {
 		origin.discardUpTo(math.MaxUint64) // The later batches are of no use without this one.
 	}
-	cost := computeAttachmentCost(q.config, q.costModel, q.self, &batch)
-	origin.queue = slices.Insert(origin.queue, position, queuedAttachment{batch, cost})
+	origin.queue = slices.Insert(origin.queue, position, queuedAttachment{batch, q.computeQuotaTime(&batch)})
 	origin.queuedBytes += batch.GetAttachedBytes()
 	q.recordHeldBatch(&batch)
 }
@@ -239,8 +243,7 @@ func (q *attachmentQueue) settleCarrier(following []ledger.BatchHeader) {
 		if origin == nil { // An earlier agent has attached it.
 			continue
 		}
-		cost := computeAttachmentCost(q.config, q.costModel, q.self, &attachment)
-		origin.addUsage(q.now, (skippedUsageFactor-1)*(cost.ordinaryTime+cost.byteTime))
+		origin.addUsage(q.now, (skippedUsageFactor-1)*q.computeQuotaTime(&attachment))
 		if attachment.Number > q.appliedNumbers[origin.name] {
 			origin.attachedNumber = 0
 		}
@@ -258,7 +261,7 @@ func (q *attachmentQueue) selectOrigin() (selected *attachmentOrigin) {
 	for _, origin := range q.waiting {
 		next := &origin.queue[0]
 		origin.addUsage(q.now, 0)
-		usage := origin.usage + (next.cost.ordinaryTime + next.cost.byteTime).Seconds()
+		usage := origin.usage + next.quotaTime.Seconds()
 		if selected != nil && usage >= lowestUsage || next.Number != q.getNextNumber(origin) {
 			continue
 		}
@@ -271,9 +274,8 @@ func (q *attachmentQueue) selectOrigin() (selected *attachmentOrigin) {
 }
 
 // takeAttachments returns the batches that the relay's limits allow now.
-func (q *attachmentQueue) takeAttachments(isByteQuotaBinding bool) (taken []ledger.Batch) {
-	for len(taken) < ledger.MaxAttachmentCount && q.costBudget.isAvailable(q.now, relayQuotaBurst) &&
-		q.byteBudget.isAvailable(q.now, relayQuotaBurst) {
+func (q *attachmentQueue) takeAttachments() (taken []ledger.Batch) {
+	for len(taken) < ledger.MaxAttachmentCount && q.budget.isAvailable(q.now, relayQuotaBurst) {
 		origin := q.selectOrigin()
 		if origin == nil {
 			break
@@ -285,11 +287,8 @@ func (q *attachmentQueue) takeAttachments(isByteQuotaBinding bool) (taken []ledg
 		}
 		origin.discardUpTo(next.Number)
 		q.removeIdleOrigins()
-		if isByteQuotaBinding {
-			q.byteBudget.charge(q.now, relayQuotaDivisor*next.cost.byteTime)
-		}
-		q.costBudget.charge(q.now, relayQuotaDivisor*next.cost.ordinaryTime)
-		origin.addUsage(q.now, next.cost.ordinaryTime+next.cost.byteTime)
+		q.budget.charge(q.now, relayQuotaDivisor*next.quotaTime)
+		origin.addUsage(q.now, next.quotaTime)
 		origin.debt.Charge(1, computeTotalCost(q.costModel, &next.Batch))
 		origin.attachedNumber = next.Number
 		q.unappliedBytes += byteCount
@@ -309,7 +308,7 @@ func (e *epoch) relayAttachments() {
 		return
 	}
 	if q.attachedAt = e.now; e.hasQuotaForAttachments() {
-		e.log.next.Attachments = q.takeAttachments(e.isByteQuotaBinding())
+		e.log.next.Attachments = q.takeAttachments()
 	}
 	if len(q.waiting) > 0 {
 		e.scheduleStep(e.now + interval)
@@ -340,7 +339,9 @@ func (e *epoch) getOwnQuotaDebt() time.Duration {
 func (e *epoch) hasQuotaForAttachments() bool {
 	debt := e.getOwnQuotaDebt()
 	if e.options.GetProposedCost != nil {
-		debt += getAccrualTime(e.options.GetProposedCost(), e.config.GetCostQuota(&e.config.Members[e.group.self]))
+		// Each byte has a cost of at least 1.
+		rate := min(e.config.GetCostQuota(&e.config.Members[e.group.self]), getByteQuota(e.config, e.group.self))
+		debt += getAccrualTime(e.options.GetProposedCost(), rate)
 	}
 	return len(e.batches.outbox) == 0 && debt <= maxRelayDebt
 }

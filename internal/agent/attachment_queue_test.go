@@ -19,7 +19,10 @@ import (
 const testParticipantCount = 200
 
 func newTestAttachmentQueue() *attachmentQueue {
-	config := consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1).Config
+	return newAttachmentQueueWithConfig(consortiumtest.NewWithVersion(consortium.RuleVersion4, "pbft", 4, 1).Config)
+}
+
+func newAttachmentQueueWithConfig(config *consortium.Config) *attachmentQueue {
 	return newAttachmentQueue(&epoch{Core: &Core{}, config: config, group: &peerGroup{}},
 		agentlog.Snapshot{Participants: consortiumtest.NewParticipants(config, testParticipantCount)})
 }
@@ -48,18 +51,19 @@ func TestRelayAttachesEachBatchOnceAndInOrder(t *testing.T) {
 	first, second := newTestAttachment(1, 1, 10), newTestAttachment(1, 2, 10)
 	q.addAttachment(second)
 	q.addAttachment(wire.Attachment{RowVersion: 2, Batch: first.Batch})
-	require.Empty(t, q.takeAttachments(false))
+	require.Empty(t, q.takeAttachments())
 	q.addAttachment(first)
-	require.Equal(t, []ledger.Batch{first.Batch, second.Batch}, q.takeAttachments(false))
+	require.Equal(t, []ledger.Batch{first.Batch, second.Batch}, q.takeAttachments())
 	q.addAttachment(second)
-	require.Empty(t, q.takeAttachments(false))
+	require.Empty(t, q.takeAttachments())
 }
 
 func TestFloodersGetHalfOfTheRelaysQuotasAndDelayNoSmallBatch(t *testing.T) {
 	const duration, payloadBytes = 10 * time.Second, 2000
-	for _, isByteQuotaBinding := range []bool{false, true} {
+	for _, byteQuota := range []int{0, 195_000} { // The cost is the limit, and then the bytes.
 		q := newTestAttachmentQueue()
-		var used batchCost
+		q.config.Members[0].ByteQuota = byteQuota
+		var usedTime time.Duration
 		for ; q.now < duration; q.now += 50 * time.Millisecond {
 			for flooder := 2; flooder <= testParticipantCount; flooder++ {
 				number := q.appliedNumbers[fmt.Sprint("participant", flooder)] + 1
@@ -68,21 +72,34 @@ func TestFloodersGetHalfOfTheRelaysQuotasAndDelayNoSmallBatch(t *testing.T) {
 			if q.now == duration/2 {
 				q.addAttachment(newTestAttachment(1, 1, 10))
 			}
-			taken := q.takeAttachments(isByteQuotaBinding)
+			taken := q.takeAttachments()
 			require.LessOrEqual(t, q.unappliedBytes, maxUnappliedAttachmentBytes)
 			require.Equal(t, q.now == duration/2, taken[0].Origin == "participant1")
-			for index := range taken {
-				cost := computeAttachmentCost(q.config, q.costModel, 0, &taken[index])
-				used.ordinaryTime, used.byteTime = used.ordinaryTime+cost.ordinaryTime, used.byteTime+cost.byteTime
-			}
+			var carrier ledger.Batch
+			carrier.SetAttachments(taken)
+			usedTime += computeBatchCost(q.config, q.costModel, 0, &carrier).ordinaryTime
+			carrier.SetAttachments(nil)
+			usedTime -= computeBatchCost(q.config, q.costModel, 0, &carrier).byteTime
 			q.applyAttachments(taken)
 		}
-		binding := used.ordinaryTime
-		if isByteQuotaBinding {
-			binding = used.byteTime
-		}
-		require.InDelta(t, duration/2, binding, float64(relayQuotaBurst))
+		require.InDelta(t, duration/2, usedTime, float64(relayQuotaBurst))
 	}
+}
+
+func TestTwentyOneOfThirtyOneRelaysAttachSixThousandBatchesASecondWithTheDefaults(t *testing.T) {
+	const duration, attachedBytes = 10 * time.Second, 480
+	q := newAttachmentQueueWithConfig(consortiumtest.New("pbft", 31, 10).Config)
+	attachedCount := 0
+	for ; q.now < duration; q.now += 50 * time.Millisecond {
+		for participant := 1; participant <= testParticipantCount; participant++ {
+			number := q.appliedNumbers[fmt.Sprint("participant", participant)] + 1
+			q.addAttachment(newTestAttachment(participant, number, attachedBytes-ledger.MaxBatchHeaderBytes))
+		}
+		taken := q.takeAttachments()
+		attachedCount += len(taken)
+		q.applyAttachments(taken)
+	}
+	require.Greater(t, 21*float64(attachedCount)/duration.Seconds(), 6000.0)
 }
 
 func TestVotersChargeAttachmentsToTheRelayAndRefuseAStrippedCarrier(t *testing.T) {
@@ -101,10 +118,10 @@ func TestRelayAttachesACostlyBatchOnlyForADemotedVoter(t *testing.T) {
 	costly := newTestAttachment(1, 1, 10)
 	costly.Batch.Body = bytes.Repeat(ledger.AppendTransaction(nil, ledger.Transaction{Contract: "governance"}), 8000)
 	q.addAttachment(costly)
-	require.Empty(t, q.takeAttachments(false))
+	require.Empty(t, q.takeAttachments())
 	q.config.FormerMembers = []consortium.FormerMember{{Name: costly.Batch.Origin}}
 	q.addAttachment(costly)
-	require.Len(t, q.takeAttachments(false), 1)
+	require.Len(t, q.takeAttachments(), 1)
 }
 
 func TestDiscardedAttachmentRaisesTheUsageOfNoOtherParticipant(t *testing.T) {
@@ -112,7 +129,7 @@ func TestDiscardedAttachmentRaisesTheUsageOfNoOtherParticipant(t *testing.T) {
 	q.addAttachment(newTestAttachment(1, 1, 10))
 	q.addAttachment(newTestAttachment(2, 1, 10))
 	carrier := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: q.config.Members[0].Name}}
-	carrier.SetAttachments(q.takeAttachments(false))
+	carrier.SetAttachments(q.takeAttachments())
 	q.addCarrier(carrier)
 	discarded, taken := carrier.Attachments[0], carrier.Attachments[1]
 	usage := q.origins[taken.Origin].usage

@@ -16,6 +16,11 @@ const (
 	maxRequestBackoffExponent = 5
 	// basePrefetchDelay lets a batch that no block needs yet arrive from its origin.
 	basePrefetchDelay = 15 * time.Millisecond
+	// fetchRateFactor is the number of byte quotas that one link is expected to carry. It also limits the rate at which
+	// an origin's batches are fetched before a block needs them.
+	fetchRateFactor = 2
+	// Hedged requests take at most one part in hedgeShareDivisor of the link rate.
+	hedgeShareDivisor = 4
 )
 
 func getFetchTimeout(roundTrip time.Duration, failureCount int) time.Duration {
@@ -31,6 +36,18 @@ type missingBatch struct {
 	source       *peer
 	retryAt      time.Duration
 	requestCount int
+	// hedgeAt, which is at most retryAt, is when the next holder may be asked in addition.
+	hedgeAt time.Duration
+}
+
+// batchSource is what a batchFetcher knows about one member as a holder.
+type batchSource struct {
+	// hasRelayed is set once it has sent another origin's batch.
+	hasRelayed bool
+	// failureCount grows with its timeouts, and is halved by each batch that it supplies on request.
+	failureCount int
+	// load is charged the time in which one byte quota covers each batch that it is asked for.
+	load rateBudget
 }
 
 // batchFetcher requests the batches that their origins have not delivered, from one holder at a time.
@@ -40,17 +57,20 @@ type batchFetcher struct {
 	pool   *batchPool
 	blocks *blockStore
 
-	missing   []*missingBatch
-	isMissing map[wire.BatchReference]bool
-	scanAt    time.Duration
-	// failureCounts holds, by member index, the timeouts since that member last supplied a batch.
-	failureCounts []int
+	missing     []*missingBatch
+	byReference map[wire.BatchReference]*missingBatch
+	scanAt      time.Duration
+	// sources and prefetchBudgets are indexed by member.
+	sources         []batchSource
+	prefetchBudgets []rateBudget
+	hedgeBudget     rateBudget
 }
 
 func newBatchFetcher(peers *peerGroup, pool *batchPool, blocks *blockStore) *batchFetcher {
 	return &batchFetcher{
 		clock: peers.clock, peers: peers, pool: pool, blocks: blocks,
-		isMissing: map[wire.BatchReference]bool{}, failureCounts: make([]int, len(peers.members)), scanAt: never,
+		byReference: map[wire.BatchReference]*missingBatch{}, scanAt: never,
+		sources: make([]batchSource, len(peers.members)), prefetchBudgets: make([]rateBudget, len(peers.members)),
 	}
 }
 
@@ -59,21 +79,40 @@ func (f *batchFetcher) isNeeded(reference wire.BatchReference) bool {
 }
 
 func (f *batchFetcher) addMissing(reference wire.BatchReference) {
-	if !f.isMissing[reference] {
-		f.isMissing[reference] = true
-		f.missing = append(f.missing, &missingBatch{reference: reference, neededAt: f.now})
+	if f.byReference[reference] == nil {
+		f.byReference[reference] = &missingBatch{reference: reference, neededAt: f.now}
+		f.missing = append(f.missing, f.byReference[reference])
 		f.scanAt = min(f.scanAt, f.now+pollInterval)
 	}
 }
 
-// restartRequests lets member, which has reconnected, be asked for every batch at once.
-func (f *batchFetcher) restartRequests(member *peer) {
+// recordRelay notes that member has sent a valid batch of another origin, which the company may hold already.
+func (f *batchFetcher) recordRelay(member int, reference wire.BatchReference) {
+	source := &f.sources[member]
+	if !source.hasRelayed {
+		source.hasRelayed, source.failureCount = true, 0
+	} else if batch := f.byReference[reference]; batch != nil && batch.asked.contains(member) {
+		source.failureCount /= 2
+	}
+}
+
+// resendRequests repeats the open requests to member, which may have lost them, and lets it be asked for every batch.
+// Asking another holder instead would duplicate the transfers that are under way.
+func (f *batchFetcher) resendRequests(member *peer) {
+	var references []wire.BatchReference
 	for _, batch := range f.missing {
-		batch.asked.remove(member.index)
 		if batch.source == member {
-			batch.source, batch.retryAt = nil, 0
-			f.scanAt = f.now
+			references = append(references, batch.reference)
+		} else {
+			batch.asked.remove(member.index)
 		}
+	}
+	f.sendRequests(member, references)
+}
+
+func (f *batchFetcher) sendRequests(member *peer, references []wire.BatchReference) {
+	for part := range slices.Chunk(references, ledger.MaxBlockBatchCount) {
+		f.peers.send(member, wire.KindBatchRequest, wire.EncodeReferences(f.peers.config, part))
 	}
 }
 
@@ -89,7 +128,7 @@ func (f *batchFetcher) requestBatches(isProposer bool) {
 	f.missing = slices.DeleteFunc(f.missing, func(batch *missingBatch) bool {
 		isNeeded := f.isNeeded(batch.reference)
 		if !isNeeded {
-			delete(f.isMissing, batch.reference)
+			delete(f.byReference, batch.reference)
 		}
 		return !isNeeded
 	})
@@ -98,24 +137,32 @@ func (f *batchFetcher) requestBatches(isProposer bool) {
 	requests := make([][]wire.BatchReference, len(f.peers.members))
 	f.scanAt = never
 	for _, batch := range f.missing {
-		if f.now >= batch.retryAt && f.assignSource(batch, isProposer) {
+		if (f.now >= batch.retryAt || f.takeHedge(batch)) && f.assignSource(batch, isProposer) {
 			requests[batch.source.index] = append(requests[batch.source.index], batch.reference)
 		}
-		f.scanAt = min(f.scanAt, max(batch.retryAt, earliestScan))
+		f.scanAt = min(f.scanAt, max(batch.hedgeAt, earliestScan))
 	}
 	f.scheduleStep(f.scanAt)
 	for member, references := range requests {
-		for part := range slices.Chunk(references, ledger.MaxBlockBatchCount) {
-			f.peers.send(f.peers.members[member], wire.KindBatchRequest, wire.EncodeReferences(f.peers.config, part))
-		}
+		f.sendRequests(f.peers.members[member], references)
 	}
+}
+
+// takeHedge reports whether batch may be requested again before its timeout. The burst covers f requests.
+func (f *batchFetcher) takeHedge(batch *missingBatch) bool {
+	config := f.peers.config
+	linkTime := hedgeShareDivisor * getAccrualTime(int64(batch.reference.BodyBytes), config.GetLinkBytesPerSecond())
+	return batch.source != nil && f.now >= batch.hedgeAt &&
+		f.hedgeBudget.take(f.now, linkTime, time.Duration(config.FaultCount-1)*linkTime)
 }
 
 // assignSource reports whether batch is to be requested now, and then sets its source.
 func (f *batchFetcher) assignSource(batch *missingBatch, isProposer bool) bool {
 	if batch.source != nil {
-		f.failureCounts[batch.source.index]++
-		batch.source = nil
+		if failed := &f.sources[batch.source.index]; f.now >= batch.retryAt || !failed.hasRelayed {
+			failed.failureCount++
+		}
+		batch.source, batch.retryAt = nil, 0
 	}
 	source := f.selectSource(batch)
 	if source == nil {
@@ -123,11 +170,10 @@ func (f *batchFetcher) assignSource(batch *missingBatch, isProposer bool) bool {
 		return false
 	}
 	reference, roundTrip := batch.reference, source.roundTrip.peak.value
-	// A link carries at least two byte quotas.
-	byteQuota := getByteQuota(f.peers.config, reference.Origin)
-	transferTime := getAccrualTime(int64(reference.BodyBytes), 2*byteQuota)
+	transferTime := f.getTransferTime(reference)
 	startAt := batch.neededAt + roundTrip/2
-	if f.blocks.awaited[reference] == nil {
+	isPrefetch, budget := f.blocks.awaited[reference] == nil, &f.prefetchBudgets[reference.Origin]
+	if isPrefetch {
 		startAt = f.getPrefetchTime(batch, isProposer) + transferTime/2
 	}
 	congestionDelay := f.peers.getCongestionDelay()
@@ -135,21 +181,33 @@ func (f *batchFetcher) assignSource(batch *missingBatch, isProposer bool) bool {
 	if congestionDelay > 0 && origin.pushedNumber < reference.Number {
 		startAt = max(startAt, min(origin.pushedAt+congestionDelay, startAt+2*congestionDelay))
 	}
-	if f.now < startAt {
+	if f.now < startAt || isPrefetch && batch.requestCount == 0 && !budget.take(f.now, transferTime, fetchDelayBurst) {
 		return false
 	}
-	batch.source = source
-	batch.asked.add(source.index)
-	// The first f sources may be faulty, which says nothing about the links. Together they get half a transfer time, so
-	// that an honest one after them delivers the batch by the time that its origin's byte quota has covered it.
-	faultCount := f.peers.config.FaultCount
-	if batch.requestCount < faultCount {
-		transferTime /= time.Duration(2 * faultCount)
-	}
-	timeout := getFetchTimeout(roundTrip, max(0, batch.requestCount-faultCount))
-	batch.retryAt = f.now + transferTime + congestionDelay + timeout
-	batch.requestCount++
+	f.startRequest(batch, source)
 	return true
+}
+
+func (f *batchFetcher) getTransferTime(reference wire.BatchReference) time.Duration {
+	return getAccrualTime(int64(reference.BodyBytes), fetchRateFactor*getByteQuota(f.peers.config, reference.Origin))
+}
+
+// startRequest sets the timeouts of a request. The first f sources may be faulty, which says nothing about the links.
+// They are hedged within half a transfer time in all, so that an honest one after them delivers the batch within its
+// fetch delay. A first source that has relayed before is not, because the batch would then always arrive f + 1 times.
+func (f *batchFetcher) startRequest(batch *missingBatch, member *peer) {
+	source, faultCount := &f.sources[member.index], f.peers.config.FaultCount
+	transferTime := f.getTransferTime(batch.reference)
+	source.load.charge(f.now, fetchRateFactor*transferTime)
+	answerAt := f.now + f.peers.getCongestionDelay() +
+		getFetchTimeout(member.roundTrip.peak.value, max(0, batch.requestCount-faultCount))
+	batch.retryAt = answerAt + (time.Duration(source.load)-f.now)/fetchRateFactor
+	batch.source, batch.hedgeAt = member, batch.retryAt
+	if batch.requestCount < faultCount && (batch.requestCount > 0 || !source.hasRelayed) {
+		batch.hedgeAt = answerAt + transferTime/time.Duration(2*faultCount)
+	}
+	batch.asked.add(member.index)
+	batch.requestCount++
 }
 
 // getPrefetchTime returns when a batch that no block needs is unlikely to be on its way from its origin.
@@ -162,7 +220,13 @@ func (f *batchFetcher) getPrefetchTime(batch *missingBatch, isProposer bool) tim
 	return min(mostAt, max(batch.neededAt, f.pool.origins[batch.reference.Origin].deliveredAt)) + delay
 }
 
-// selectSource returns the holder with the fewest failures and then the shortest round trip, or nil if all were
+// estimateResponseTime returns the round trip to source, after the time that its earlier requests take at one byte
+// quota. So the batches of f faulty origins are spread over the holders.
+func (f *batchFetcher) estimateResponseTime(source *peer) time.Duration {
+	return max(0, time.Duration(f.sources[source.index].load)-f.now) + source.roundTrip.getUpperEstimate(f.now)
+}
+
+// selectSource returns the holder with the fewest failures and then the shortest response time, or nil if all were
 // asked. The origin comes last, since it has failed to deliver the batch.
 func (f *batchFetcher) selectSource(batch *missingBatch) *peer {
 	var holders memberSet
@@ -178,8 +242,8 @@ func (f *batchFetcher) selectSource(batch *missingBatch) *peer {
 			continue
 		}
 		if best == nil || best.index == batch.reference.Origin || candidate.index != batch.reference.Origin && cmp.Or(
-			cmp.Compare(f.failureCounts[candidate.index], f.failureCounts[best.index]),
-			cmp.Compare(candidate.roundTrip.getUpperEstimate(f.now), best.roundTrip.getUpperEstimate(f.now)),
+			cmp.Compare(f.sources[candidate.index].failureCount, f.sources[best.index].failureCount),
+			cmp.Compare(f.estimateResponseTime(candidate), f.estimateResponseTime(best)),
 		) < 0 {
 			best = candidate
 		}

@@ -26,7 +26,6 @@ const (
 	heldByOneHonest                     // f + 1
 	heldByMost                          // n - 2f
 	heldByQuorum                        // n - f
-	heldByAll                           // n
 	availabilityCount
 )
 
@@ -53,16 +52,14 @@ type pooledBatch struct {
 	// batchContents is nil unless the company holds the batch.
 	*batchContents
 	reference wire.BatchReference
-	// holders have acknowledged the batch. confirmers have said that all members have acknowledged it to them.
-	holders, confirmers memberSet
+	// holders have acknowledged the batch.
+	holders memberSet
 	// reachedAt holds the time at which holders reached each availability, or never.
 	reachedAt [availabilityCount]time.Duration
-	// isHeldByRunning is set by waiveByteQuotas.
-	isHeldByRunning bool
 }
 
 func newPooledBatch(reference wire.BatchReference) *pooledBatch {
-	return &pooledBatch{reference: reference, reachedAt: [...]time.Duration{never, never, never, never, never}}
+	return &pooledBatch{reference: reference, reachedAt: [...]time.Duration{never, never, never, never}}
 }
 
 func (b *pooledBatch) isHeld() bool { return b != nil && b.batchContents != nil }
@@ -91,10 +88,6 @@ type originPool struct {
 	deliveredAt, pushedAt time.Duration
 	// pushedNumber is the number of that batch. The origin has sent or skipped all lower ones.
 	pushedNumber uint64
-	// urgentNumber is that of the last pooled batch for which isUrgent holds.
-	urgentNumber uint64
-	// waiverBudget is charged the byte quota that waiveByteQuotas has waived.
-	waiverBudget rateBudget
 }
 
 // batchPool holds the batches that wait to be applied, and which members have acknowledged them. The company
@@ -104,18 +97,15 @@ type batchPool struct {
 	self       int
 	thresholds [availabilityCount]int
 	origins    []originPool
-	// unannounced holds the company's acknowledgements that are not yet sent, and unconfirmed the batches that
-	// have just reached heldByAll.
-	unannounced, unconfirmed []wire.BatchReference
+	// unannounced holds the company's acknowledgements that are not yet sent.
+	unannounced []wire.BatchReference
 }
 
 func newBatchPool(clock *clock, config *consortium.Config, self int, appliedNumbers map[string]uint64) *batchPool {
 	quorum, faultCount := config.GetQuorum(), config.FaultCount
 	p := &batchPool{
 		clock: clock, self: self,
-		thresholds: [...]int{
-			min(quorum-2*faultCount, faultCount+1), faultCount + 1, quorum - faultCount, quorum, len(config.Members),
-		},
+		thresholds: [...]int{min(quorum-2*faultCount, faultCount+1), faultCount + 1, quorum - faultCount, quorum},
 	}
 	for _, member := range config.Members {
 		number := appliedNumbers[member.Name]
@@ -203,9 +193,6 @@ func (p *batchPool) addBatch(reference wire.BatchReference, contents *batchConte
 	batch.batchContents = contents
 	origin.byteCount += reference.BodyBytes
 	origin.highestNumber = max(origin.highestNumber, reference.Number)
-	if contents.isUrgent() {
-		origin.urgentNumber = max(origin.urgentNumber, reference.Number)
-	}
 	if isFirst {
 		entry.first = batch
 		p.acknowledgeHeldBatches(reference.Origin)
@@ -277,9 +264,6 @@ func (p *batchPool) addAcknowledgement(member int, reference wire.BatchReference
 		if holderCount == threshold {
 			batch.reachedAt[level] = p.now
 		}
-	}
-	if holderCount == p.thresholds[heldByAll] {
-		p.unconfirmed = append(p.unconfirmed, reference)
 	}
 	return !batch.isHeld() && slices.Contains(p.thresholds[:], holderCount)
 }

@@ -107,7 +107,11 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	isFirst := first == nil && origin == sender.index && x.pool.isInWindow(origin, batch.Number) &&
 		x.pool.origins[origin].makeRoom(reference)
 	isLost := origin == x.peers.self && x.lostNumber == 0 && x.isUnknown(&batch)
-	if !isFirst && !isEvidence && !isLost && !x.fetcher.isNeeded(reference) {
+	isNeeded := x.fetcher.isNeeded(reference)
+	if origin != sender.index && (isNeeded || x.blocks.findBatch(reference) != nil) {
+		x.fetcher.recordRelay(sender.index, reference)
+	}
+	if !isFirst && !isEvidence && !isLost && !isNeeded {
 		return nil
 	}
 	if !x.keyring.Verify(origin, statement, batch.Signature) {
@@ -126,8 +130,6 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 		x.pool.addAcknowledgement(origin, reference)
 		pushed := &x.pool.origins[origin]
 		pushed.pushedAt, pushed.pushedNumber = x.peers.now, batch.Number
-	} else {
-		x.fetcher.failureCounts[sender.index] /= 2
 	}
 	x.holdBatch(origin, batch, statement.Digest, body)
 	return nil
@@ -159,40 +161,6 @@ func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error
 	return nil
 }
 
-func (x *batchExchange) receiveConfirmations(sender *peer, body []byte) error {
-	references, err := wire.DecodeReferences(x.peers.config, body)
-	if err != nil {
-		return err
-	}
-	for _, reference := range references {
-		if batch := x.pool.findBatch(reference); batch != nil {
-			batch.confirmers.add(sender.index)
-		}
-	}
-	return nil
-}
-
-// confirmBatches tells recipients which of references all members hold. It omits the ordinary batches of an origin
-// whose pooled batches fit in the burst of its byte quota, and overwrites references.
-func (x *batchExchange) confirmBatches(references []wire.BatchReference, recipients ...*peer) {
-	references = slices.DeleteFunc(references, func(reference wire.BatchReference) bool {
-		pooledBytes := int64(x.pool.origins[reference.Origin].byteCount)
-		fitsInBurst := getAccrualTime(pooledBytes, getByteQuota(x.peers.config, reference.Origin)) <= byteQuotaBurst
-		// The step that brought the last acknowledgement may also have applied the batch.
-		batch := x.pool.findBatch(reference)
-		return batch == nil || fitsInBurst && batch.cost.controlTime == 0 || !batch.isByteQuotaWaived()
-	})
-	for _, reference := range references {
-		x.pool.findBatch(reference).confirmers.add(x.peers.self)
-	}
-	for part := range slices.Chunk(references, ledger.MaxBlockBatchCount) {
-		body := wire.EncodeReferences(x.peers.config, part)
-		for _, recipient := range recipients {
-			x.peers.send(recipient, wire.KindConfirmation, body)
-		}
-	}
-}
-
 func (x *batchExchange) markApplied(headers []ledger.BatchHeader) {
 	for _, header := range headers {
 		origin := x.peers.config.FindMember(header.Origin)
@@ -213,8 +181,6 @@ func (x *batchExchange) transferBatches(isProposer bool, settledNumber, nextSlot
 		x.peers.sendAcknowledgements(recipient, x.pool.unannounced)
 	}
 	x.pool.unannounced = x.pool.unannounced[:0]
-	x.confirmBatches(x.pool.unconfirmed, x.peers.others...)
-	x.pool.unconfirmed = x.pool.unconfirmed[:0]
 	x.blocks.requestOutlines(nextSlot)
 	x.fetcher.requestBatches(isProposer)
 	x.sender.sendBatches(settledNumber)
@@ -224,10 +190,8 @@ func (x *batchExchange) transferBatches(isProposer bool, settledNumber, nextSlot
 func (x *batchExchange) resendControl(member *peer) {
 	if x.peers.self >= 0 {
 		member.acknowledgements = nil
-		references := x.pool.listAcknowledged()
-		x.peers.sendAcknowledgements(member, references)
-		x.confirmBatches(references, member)
+		x.peers.sendAcknowledgements(member, x.pool.listAcknowledged())
 	}
-	x.fetcher.restartRequests(member)
+	x.fetcher.resendRequests(member)
 	x.blocks.resendOutlineRequests(member.index)
 }

@@ -4,21 +4,29 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
 	// targetBlockWeight ends a block once every origin has had its guaranteed share.
 	targetBlockWeight = guaranteedWeight
-	// An origin's batches that are proposed before a quorum has acknowledged them are limited to byteQuotaBurst of
-	// its byte quota, and to maxUnacknowledgedBytes.
-	maxUnacknowledgedBytes = 256 << 10
+	// An origin's batches that are proposed before a quorum has acknowledged them are limited to fetchDelayBurst of its
+	// byte quota, and to what the link carries in earlyTransferTime, within these bounds. All voters may have to fetch
+	// them from the proposer.
+	earlyTransferTime = 3 * time.Millisecond
+	minEarlyBytes     = 39_000
+	maxEarlyBytes     = 256 << 10
 	// If such a batch has no quorum after a round trip and acknowledgementTimeout, voters had to fetch it. Its
 	// origin's batches wait for their quorum while that happens more than once in lateQuorumCost, beyond a burst.
 	acknowledgementTimeout = 75 * time.Millisecond
 	lateQuorumCost         = 10 * time.Second
 	lateQuorumBurst        = 2 * lateQuorumCost
 )
+
+func getEarlyByteLimit(config *consortium.Config) int {
+	return int(min(max(float64(config.GetLinkBytesPerSecond())*earlyTransferTime.Seconds(), minEarlyBytes), maxEarlyBytes))
+}
 
 // originAllowance limits one origin's batches that are proposed early, before a quorum has acknowledged them.
 type originAllowance struct {
@@ -32,10 +40,10 @@ type originAllowance struct {
 	refund time.Duration
 }
 
-func (a *originAllowance) hasRoom(now time.Duration, batch *pooledBatch) bool {
+func (a *originAllowance) hasRoom(now time.Duration, batch *pooledBatch, byteLimit int) bool {
 	return !a.isLate && a.lateBudget.isAvailable(now, lateQuorumBurst) &&
-		a.byteCount+batch.reference.BodyBytes <= maxUnacknowledgedBytes &&
-		a.byteTime+batch.cost.byteTime <= byteQuotaBurst
+		a.byteCount+batch.reference.BodyBytes <= byteLimit &&
+		a.byteTime+batch.cost.byteTime <= fetchDelayBurst
 }
 
 func (a *originAllowance) addBatch(batch *pooledBatch) {
@@ -108,12 +116,22 @@ func (b *blockBuilder) releaseAllowances() {
 // countSilentMembers returns the number of members that send nothing, and are not late.
 func (b *blockBuilder) countSilentMembers() (count int) {
 	for _, other := range b.peers.others {
-		isSilent := !other.isConnected || b.now > other.lastFrameAt+b.peers.getHeartbeatInterval()+baseTimeout
-		if isSilent && !b.allowances[other.index].isLate {
+		if b.isSilent(other) && !b.allowances[other.index].isLate {
 			count++
 		}
 	}
 	return count
+}
+
+func (b *blockBuilder) isSilent(member *peer) bool {
+	return !member.isConnected || b.now > member.lastFrameAt+b.peers.getHeartbeatInterval()+baseTimeout
+}
+
+// mayBeFetched reports whether a member lacks batch and is not silent.
+func (b *blockBuilder) mayBeFetched(batch *pooledBatch) bool {
+	return slices.ContainsFunc(b.peers.others, func(other *peer) bool {
+		return !batch.holders.contains(other.index) && !b.isSilent(other)
+	})
 }
 
 // selectBatches gives each origin its guaranteed share, and then spare capacity to the origins in turn. It also
@@ -165,10 +183,6 @@ func (b *blockBuilder) selectBatches(openWeightLimit int64) (batches []*pooledBa
 // findReadyBatch returns the origin's next batch if its quotas and holders allow it. isEarly reports that it has no
 // quorum yet.
 //
-// A batch that all members hold needs no byte quota. The proposer's own count is not enough for that, since faulty
-// members may acknowledge to it alone. With n - f confirmations, n - 2f honest voters admit the batch, and their
-// votes overrule the others.
-//
 // A batch with a deadline is never early. A block keeps its time once it has votes, so one that is proposed during an
 // outage would commit after it with a time from before the deadline.
 func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor) (_ *pooledBatch, isEarly bool) {
@@ -177,17 +191,16 @@ func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor) (_ *pool
 		return nil, false
 	}
 	for _, batch := range entry.variants {
-		if !batch.isHeld() || !b.pollDeadline(cursor.getCostPaidTime(batch)-costQuotaBurst) {
+		if !batch.isHeld() || !b.pollDeadline(cursor.getPaidTime(batch)-costQuotaBurst) {
 			continue
 		}
-		if batch.confirmers.countMembers() >= b.peers.config.GetQuorum() ||
-			batch.hasReached(heldByQuorum) &&
-				b.pollDeadline(cursor.getBytesPaidTime(batch, heldByMost, never)-byteQuotaBurst) {
+		if batch.hasReached(heldByQuorum) &&
+			(!b.mayBeFetched(batch) || b.pollDeadline(cursor.getFetchedTime(batch, heldByMost, never)-fetchDelayBurst)) {
 			return batch, false
 		}
-		if b.allowances[origin].hasRoom(b.now, batch) && !b.isQuorumOverdue(batch) &&
+		if b.allowances[origin].hasRoom(b.now, batch, getEarlyByteLimit(b.peers.config)) && !b.isQuorumOverdue(batch) &&
 			!batch.hasDeadline && !b.peers.isCongested() && !b.peers.areManyCongested() &&
-			b.pollDeadline(cursor.getBytesPaidTime(batch, heldByMost, b.now)-byteQuotaBurst) {
+			b.pollDeadline(cursor.getFetchedTime(batch, heldByMost, b.now)-fetchDelayBurst) {
 			return batch, true
 		}
 	}

@@ -120,7 +120,9 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 	e.host = &engineHost{
 		keyring: e.keyring, blocks: blocks, monitor: e.monitor, getWallTime: e.options.GetWallTime,
 		getTimeFloor: e.getTimeFloor,
-		admission:    blockAdmission{clock: &e.clock, meters: make([]quotaMeter, memberCount)},
+		admission: blockAdmission{
+			clock: &e.clock, meters: make([]quotaMeter, memberCount), earlyByteLimit: getEarlyByteLimit(e.config),
+		},
 	}
 	e.weaver = newWeaver(snapshot)
 	e.certifier = &certifier{
@@ -388,8 +390,6 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 		return e.batches.receiveBatch(sender, message.Body)
 	case wire.KindAcknowledgement:
 		return e.batches.receiveAcknowledgements(sender, message.Body)
-	case wire.KindConfirmation:
-		return e.batches.receiveConfirmations(sender, message.Body)
 	case wire.KindQuotaDebts:
 		return e.debts.receiveDebts(sender, message.Body)
 	case wire.KindBatchRequest:

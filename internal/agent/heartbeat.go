@@ -123,7 +123,6 @@ func (e *epoch) exchangeHeartbeats() {
 	e.group.estimateLatency(e.log.latency.value)
 	e.batchInterval = e.computeBatchInterval()
 	e.advanceTimeFloor()
-	e.waiveByteQuotas()
 	for _, recipient := range e.group.all {
 		status := e.options.GetLinkStatus(recipient.name)
 		recipient.saturation <<= 1

@@ -15,15 +15,6 @@ func (s *memberSet) remove(member int) { s[member/64] &^= 1 << (member % 64) }
 
 func (s *memberSet) contains(member int) bool { return s[member/64]&(1<<(member%64)) != 0 }
 
-func (s *memberSet) containsAll(other memberSet) bool {
-	for index, word := range other {
-		if word&^s[index] != 0 {
-			return false
-		}
-	}
-	return true
-}
-
 func (s *memberSet) countMembers() int {
 	count := 0
 	for _, word := range s {

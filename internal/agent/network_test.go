@@ -110,6 +110,8 @@ type company struct {
 	certifiedSize uint64
 	// contractName is that of the transactions that the company submits.
 	contractName string
+	// paddingBytes is added to each payload of makeHandoffs.
+	paddingBytes int
 	// entryDuration is the time that the shared lane takes for each entry.
 	entryDuration time.Duration
 	// minCommitInterval applies from the next startAgent.

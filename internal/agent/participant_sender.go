@@ -146,7 +146,7 @@ func (s *participantSender) sendBatches() {
 }
 
 // isFirstOversized reports whether the first batch is from before a demotion, and above the limit of a participant.
-// While a voter is down, it delays each relay that attaches it by its size, so it goes to one at a time.
+// It uses the byte quota of each relay that attaches it, so it goes to one at a time.
 func (s *participantSender) isFirstOversized() bool {
 	return s.outbox[0].GetAttachedBytes() > ledger.MaxParticipantBatchBytes
 }

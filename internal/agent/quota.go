@@ -8,21 +8,27 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// The proposer, a voter and a timer apply the same quotas, each more or less generously, so that a voter admits
-// what an honest proposer orders, and expects nothing that it holds back:
+// A batch uses its origin's quota for the time of its cost or of its bytes, whichever is longer. That is charged when
+// it is ordered, and delays the origin's later batches.
 //
-//	           byte quota accrues from   may run ahead by     cost quota may run ahead by
-//	voter      n - 3f holders            2 x byteQuotaBurst   3 x costQuotaBurst
-//	proposer   n - 2f holders            byteQuotaBurst       costQuotaBurst
-//	timer      n - f holders             0                    0
+// It also has a fetch delay before it is ordered: the time in which the byte quota covers it. A faulty origin can leave
+// out f honest members whose votes are needed, and they fetch the batch meanwhile, instead of while a slot waits.
+//
+// The proposer, a voter and a timer apply both, each more or less generously, so that a voter admits what an honest
+// proposer orders, and expects nothing that it holds back:
+//
+//	           the fetch delay starts at   and is shortened by    the quota may run ahead by
+//	voter      n - 3f holders              2 x fetchDelayBurst    3 x costQuotaBurst
+//	proposer   n - 2f holders              fetchDelayBurst        costQuotaBurst
+//	timer      n - f holders               0                      0
 //
 // Each row needs f more holders than the one above it, because f members may acknowledge to some companies only.
 const (
-	byteQuotaBurst      = 200 * time.Millisecond
-	voterByteQuotaBurst = 2 * byteQuotaBurst
-	costQuotaBurst      = time.Second
-	voterCostQuotaBurst = 3 * costQuotaBurst
-	maxAccrualTime      = 365 * 24 * time.Hour
+	fetchDelayBurst      = 200 * time.Millisecond
+	voterFetchDelayBurst = 2 * fetchDelayBurst
+	costQuotaBurst       = time.Second
+	voterCostQuotaBurst  = 3 * costQuotaBurst
+	maxAccrualTime       = 365 * 24 * time.Hour
 
 	// batchHeaderBytes is at least the size of an encoded batch without its body and request list.
 	batchHeaderBytes = ledger.MaxBatchHeaderBytes
@@ -35,15 +41,19 @@ const (
 
 // batchCost is what a batch takes from its origin's quotas, each as the time in which that much accrues.
 type batchCost struct {
-	ordinaryTime, controlTime, byteTime time.Duration
+	ordinaryTime, controlTime time.Duration
+	// byteTime is the time of its bytes alone.
+	byteTime time.Duration
 	// weight is the cost of executing and storing the batch, in units of one handoff.
 	weight int64
 }
 
 func computeBatchCost(config *consortium.Config, model contract.CostModel, origin int, batch *ledger.Batch) batchCost {
 	member, cost := &config.Members[origin], model.ComputeCost(batch.Body)
-	byteCount := int64(batch.GetAttachedBytes())
-	result := batchCost{weight: 1 + (cost.Ordinary+cost.Control)/consortium.StandardCost}
+	result := batchCost{
+		byteTime: getAccrualTime(int64(batch.GetAttachedBytes()), getByteQuota(config, origin)),
+		weight:   1 + (cost.Ordinary+cost.Control)/consortium.StandardCost,
+	}
 	if config.HasRuleVersion(consortium.RuleVersion2) {
 		result.ordinaryTime = getAccrualTime(cost.Ordinary, config.GetCostQuota(member))
 		result.controlTime = getAccrualTime(cost.Control, consortium.ControlCostQuota)
@@ -58,11 +68,22 @@ func computeBatchCost(config *consortium.Config, model contract.CostModel, origi
 	if result.controlTime == 0 {
 		result.ordinaryTime = max(result.ordinaryTime, minBatchQuotaTime)
 	}
-	result.byteTime = getAccrualTime(byteCount, getByteQuota(config, origin))
+	if config.HasRuleVersion(consortium.RuleVersion2) {
+		result.includeBytes()
+	}
 	return result
 }
 
-// getByteQuota returns the bytes per second that the origin may have ordered before all members hold them.
+// includeBytes raises the time of each quota that the batch uses to that of its bytes.
+func (c *batchCost) includeBytes() {
+	for _, quotaTime := range []*time.Duration{&c.ordinaryTime, &c.controlTime} {
+		if *quotaTime > 0 {
+			*quotaTime = max(*quotaTime, c.byteTime)
+		}
+	}
+}
+
+// getByteQuota returns the bytes per second that the origin may have ordered.
 func getByteQuota(config *consortium.Config, origin int) int64 {
 	if config.HasRuleVersion(consortium.RuleVersion2) {
 		return config.GetByteQuota(&config.Members[origin])
@@ -77,12 +98,12 @@ func getAccrualTime(amount, ratePerSecond int64) time.Duration {
 // quotaMeter holds the times at which an origin's quotas have covered a sequence of its batches.
 type quotaMeter struct {
 	ordinaryAt, controlAt time.Duration
-	// bytesAt has an element for each availability from which the byte quota can accrue.
-	bytesAt [heldByAll]time.Duration
+	// fetchedAt holds the end of the fetch delays, for each availability at which they can start.
+	fetchedAt [availabilityCount]time.Duration
 }
 
-// getCostPaidTime returns when the cost quotas that batch uses have covered the earlier batches.
-func (m *quotaMeter) getCostPaidTime(batch *pooledBatch) time.Duration {
+// getPaidTime returns when the quotas that batch uses have covered the earlier batches.
+func (m *quotaMeter) getPaidTime(batch *pooledBatch) time.Duration {
 	var paidAt time.Duration
 	if batch.cost.ordinaryTime > 0 {
 		paidAt = m.ordinaryAt
@@ -93,10 +114,10 @@ func (m *quotaMeter) getCostPaidTime(batch *pooledBatch) time.Duration {
 	return paidAt
 }
 
-// getBytesPaidTime returns when the byte quota has covered batch too. It accrues from the time at which batch
-// reached level, or from latestStart if that is earlier.
-func (m *quotaMeter) getBytesPaidTime(batch *pooledBatch, level availability, latestStart time.Duration) time.Duration {
-	return max(m.bytesAt[level], min(batch.reachedAt[level], latestStart)) + batch.cost.byteTime
+// getFetchedTime returns when the fetch delay of batch ends. It follows those of the earlier batches, and starts when
+// batch reached level, or at latestStart if that is earlier.
+func (m *quotaMeter) getFetchedTime(batch *pooledBatch, level availability, latestStart time.Duration) time.Duration {
+	return max(m.fetchedAt[level], min(batch.reachedAt[level], latestStart)) + batch.cost.byteTime
 }
 
 // charge adds a batch that is ordered now. Its cost accrues from costStart, so the time for which a proposer made it
@@ -109,8 +130,8 @@ func (m *quotaMeter) charge(now, costStart time.Duration, batch *pooledBatch) {
 	}
 	chargeCost(&m.ordinaryAt, batch.cost.ordinaryTime)
 	chargeCost(&m.controlAt, batch.cost.controlTime)
-	for level := range heldByAll {
-		m.bytesAt[level] = min(m.getBytesPaidTime(batch, level, now), now+voterByteQuotaBurst)
+	for level := range availabilityCount {
+		m.fetchedAt[level] = min(m.getFetchedTime(batch, level, now), now+voterFetchDelayBurst)
 	}
 }
 

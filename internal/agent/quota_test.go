@@ -230,21 +230,23 @@ func (n *network) measureApprovalBehindLargeBatches() time.Duration {
 	return origin.latencies[len(origin.latencies)-1]
 }
 
-func TestApprovalOvertakesABatchThatWaitsForTheByteQuota(t *testing.T) {
+func TestApprovalDoesNotWaitForAVoterThatIsDown(t *testing.T) {
 	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
 		n.companies[3].stopAgent()
-		require.Less(t, n.measureApprovalBehindLargeBatches(), 3*time.Second)
+		require.Less(t, n.measureApprovalBehindLargeBatches(), time.Second)
 	})
 }
 
-func TestControlBatchesDoNotLiftTheByteQuotaForGood(t *testing.T) {
+func TestControlBatchesDoNotLiftTheByteQuota(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const payloadCount, payloadBytes, duration = 32, 64_000, 20 * time.Second
-	configure := func(config *consortium.Config) { config.Limits.Quota = consortium.DefaultQuota }
+	configure := func(config *consortium.Config) {
+		config.Limits = consortium.Limits{Quota: consortium.DefaultQuota, LinkMbitPerSecond: 32}
+	}
 	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
 		n.companies[3].stopAgent()
 		origin, byteQuota := n.companies[2], n.Config.GetByteQuota(&n.Config.Members[2])
-		maxBytes := 28<<20 + 2*byteQuota*int64(duration.Seconds()) // the burst, one batch, and both quotas
+		maxBytes := payloadCount*payloadBytes + byteQuota*int64(1+duration.Seconds()) // one batch and the burst
 		var orderedBytes int64
 		for endAt := n.now + duration; n.now < endAt; orderedBytes += payloadCount * payloadBytes {
 			require.Less(t, orderedBytes, maxBytes)
@@ -260,7 +262,7 @@ func TestControlBatchesDoNotLiftTheByteQuotaForGood(t *testing.T) {
 		}
 		n.requireView(0)
 		approvalLatency := origin.latencies[len(origin.latencies)-1]
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, approvalLatency, 3*time.Second) })
+		require.Less(t, approvalLatency, 3*time.Second)
 	})
 }
 
@@ -270,8 +272,7 @@ func TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge(t *testing
 		n.filter = func(from, _ int, message wire.Message) bool {
 			return from != 3 || message.Kind != wire.KindAcknowledgement
 		}
-		latency := n.measureApprovalBehindLargeBatches()
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, latency, 3*time.Second) })
+		require.Less(t, n.measureApprovalBehindLargeBatches(), 3*time.Second)
 	})
 }
 

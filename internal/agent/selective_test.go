@@ -26,7 +26,7 @@ type selectiveSenders struct {
 func (s *selectiveSenders) drawRecipients() {
 	for _, kind := range []wire.Kind{
 		wire.KindBatch, wire.KindAcknowledgement, wire.KindEngine, wire.KindShare, wire.KindOutline,
-		wire.KindFetchResponse, wire.KindEcho, wire.KindConfirmation,
+		wire.KindFetchResponse, wire.KindEcho,
 	} {
 		masks := []uint{0, 1, s.random.Uint(), s.random.Uint() | s.random.Uint(), ^uint(1), ^uint(0)}
 		s.recipients[kind] = masks[s.random.IntN(len(masks))]

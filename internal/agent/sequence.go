@@ -29,7 +29,7 @@ func (c *originCursor) advance(now time.Duration, batch *pooledBatch) {
 
 // getDueTime returns when every honest proposer may propose the origin's next batch.
 func (c *originCursor) getDueTime(batch *pooledBatch) time.Duration {
-	return min(never, max(c.getCostPaidTime(batch), c.getBytesPaidTime(batch, heldByQuorum, never)))
+	return min(never, max(c.getPaidTime(batch), c.getFetchedTime(batch, heldByQuorum, never)))
 }
 
 // sequencedSlot holds each origin's cursor after one slot.

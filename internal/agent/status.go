@@ -41,10 +41,8 @@ type Status struct {
 	PendingBatchCount int
 	// Timeout is how long a batch may wait before the company suspects the proposer.
 	Timeout time.Duration
-	// QuotaDebt is the time until the company's cost quota has covered its ordered batches, and a voter's signed ones.
+	// QuotaDebt is the time until the company's quotas have covered its ordered batches, and a voter's signed ones.
 	QuotaDebt time.Duration
-	// IsByteQuotaBinding reports that a quorum, but not every member, acknowledges the company's batches.
-	IsByteQuotaBinding bool
 	// IsMissingVoters reports that no slot has been certified for a while, although work waits only for other voters,
 	// and at most f links are saturated.
 	IsMissingVoters bool
@@ -107,7 +105,6 @@ func (c *Core) GetStatus() Status {
 		status.IdleAt, status.QuotaDebt = e.getIdleTime(medianTime), e.getOwnQuotaDebt()
 		status.IsMissingVoters = e.now > e.progressAt+stallThreshold+e.monitor.getBaseTimeout() &&
 			!e.group.isCongested()
-		status.IsByteQuotaBinding = e.isByteQuotaBinding()
 	} else if e.participant != nil {
 		status.ClockOrigin = e.options.GetWallTime().Add(-e.now)
 		e.participant.completeStatus(&status)
@@ -128,20 +125,6 @@ func (e *epoch) updateProgressTime() {
 	if slot := e.certifier.getHighest().Slot; !isWaiting || slot != e.progressSlot {
 		e.progressAt, e.progressSlot = e.now, slot
 	}
-}
-
-func (e *epoch) isByteQuotaBinding() bool {
-	unreachableCount := 0
-	for _, other := range e.group.others {
-		if !e.isReachable(other) {
-			unreachableCount++
-		}
-	}
-	if unreachableCount > 0 {
-		return unreachableCount <= e.config.FaultCount
-	}
-	own := e.batches.sender.own
-	return len(own) > 0 && !own[0].hasReached(heldByAll) && e.now-own[0].reachedAt[heldByQuorum] > stallThreshold
 }
 
 // stallThreshold is the delay, beyond the expected latency, from which the status names a cause.
@@ -251,18 +234,12 @@ func (e *epoch) describeOwnBacklog(threshold time.Duration) string {
 	cursor := &e.sequence.getCursors()[e.group.self]
 	switch next := e.batches.pool.findFirstHeld(e.group.self, cursor.number+1); {
 	case next == nil:
-	case cursor.getCostPaidTime(next) > e.now+costQuotaBurst:
-		return fmt.Sprintf("this company exceeds its quota of %d shared transactions a second",
-			e.config.GetQuota(&e.config.Members[e.group.self]))
+	case cursor.getPaidTime(next) > e.now+costQuotaBurst:
+		return fmt.Sprintf("this company exceeds its quota of %d shared transactions or its byte quota of %d bytes a second",
+			e.config.GetQuota(&e.config.Members[e.group.self]), getByteQuota(e.config, e.group.self))
 	case e.now < next.arrivedAt+threshold:
-	case !next.hasReached(heldByQuorum):
+	case !next.hasReached(heldByQuorum) || e.builder.mayBeFetched(next) && cursor.getDueTime(next) > e.now:
 		return "this company's batches have not reached " + e.listMembersWithout(next)
-	case !next.hasReached(heldByAll) && cursor.getDueTime(next) > e.now:
-		return fmt.Sprintf(
-			"this company exceeds its byte quota of %d bytes a second, and its batches have not reached %s",
-			getByteQuota(e.config, e.group.self),
-			e.listMembersWithout(next),
-		)
 	}
 	return ""
 }

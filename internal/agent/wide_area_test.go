@@ -60,7 +60,7 @@ func runWithEachBatchFormat(t *testing.T, test func(*testing.T, *network)) {
 func (c *company) makeHandoffs(count int) [][]byte {
 	payloads := make([][]byte, count)
 	for index := range payloads {
-		payloads[index] = fmt.Appendf(nil, "%s/%032d/%032d", c.name, len(c.requests), index)
+		payloads[index] = fmt.Appendf(nil, "%s/%032d/%0*d", c.name, len(c.requests), 32+c.paddingBytes, index)
 	}
 	return payloads
 }
@@ -150,7 +150,7 @@ func TestViewChangeOnSaturatedLinksWaitsForNoPayload(t *testing.T) {
 }
 
 func TestBurstDelaysOnlyItsOrigin(t *testing.T) {
-	for name, downCount := range map[string]int{"all members hold it": 0, "at its byte quota": 1} {
+	for name, downCount := range map[string]int{"all members hold it": 0, "one is down": 1} {
 		t.Run(name, func(t *testing.T) {
 			runOnThreeContinents(t, 1_000_000, func(t *testing.T, n *network) {
 				for _, down := range n.companies[2:][:downCount] {
@@ -161,9 +161,8 @@ func TestBurstDelaysOnlyItsOrigin(t *testing.T) {
 				n.runLoad(5*time.Second, 100*time.Millisecond, 4, 8)
 				n.requireSettled(time.Second)
 				n.requireView(0)
-				// The transfer takes 0.8 s, and the default byte quota another 4 s.
-				expected := []time.Duration{1400 * time.Millisecond, 5100 * time.Millisecond}[downCount]
-				require.InDelta(t, expected, origin.latencies[0], float64(200*time.Millisecond))
+				// The transfer takes 0.8 s.
+				require.Less(t, origin.latencies[0], 1600*time.Millisecond)
 				origin.latencies = nil
 				require.Less(t, n.takeMaxLatency(), 500*time.Millisecond)
 			})
@@ -193,7 +192,7 @@ func TestBatchesShownOnlyToTheProposerStallNobody(t *testing.T) {
 	}
 }
 
-// Companies 2 and 3 make the proposer believe that all members hold a batch, which would exempt it from the byte quota.
+// Companies 2 and 3 make the proposer believe that all members hold a batch, which ends its fetch delay.
 func TestAcknowledgingToTheProposerOnlyDoesNotFrameIt(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	runWithConfig(t, 9, func(*consortium.Config) {}, func(t *testing.T, n *network) {
@@ -280,21 +279,29 @@ func TestFetchRequestsCannotFillALink(t *testing.T) {
 }
 
 // Two liars show a large batch to five honest members, serve nobody and do not vote, so the other two must fetch it.
+// Each link carries 2.3 byte quotas.
 func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	runOnThreeContinents(t, 450_000, func(t *testing.T, n *network) {
-		n.companies[6].isFaulty, n.companies[7].isFaulty = true, true
-		n.filter = func(from, to int, message wire.Message) bool {
-			isHidden := message.Kind == wire.KindEngine || message.Kind == wire.KindBatch && (to == 5 || to == 8)
-			return !n.companies[from].isFaulty || !isHidden
-		}
-		n.companies[7].submitPayloads(n.companies[7].makeHandoffs(10_000)...)
-		n.runLoad(7*time.Second, 100*time.Millisecond, 1)
-		n.runFor(time.Second)
-		require.Greater(t, n.companies[8].progress.Executed.Size, uint64(10_000))
-		require.Less(t, n.takeMaxLatency(), 1100*time.Millisecond)
-		n.requireView(0)
-	})
+	t.Parallel()
+	for byteQuota, linkRate := range map[int]int{195_312: 450_000, 0: 2_880_000} {
+		t.Run(fmt.Sprint(linkRate), func(t *testing.T) {
+			configure := func(config *consortium.Config) { config.Members[7].ByteQuota = byteQuota }
+			runWithConfig(t, 9, configure, func(t *testing.T, n *network) {
+				n.connectThreeContinents(linkRate)
+				n.companies[6].isFaulty, n.companies[7].isFaulty = true, true
+				n.filter = func(from, to int, message wire.Message) bool {
+					isHidden := message.Kind == wire.KindEngine || message.Kind == wire.KindBatch && (to == 5 || to == 8)
+					return !n.companies[from].isFaulty || !isHidden
+				}
+				n.companies[7].submitPayloads(n.companies[7].makeHandoffs(10_000)...)
+				n.runLoad(7*time.Second, 100*time.Millisecond, 1)
+				n.runFor(time.Second)
+				require.Greater(t, n.companies[8].progress.Executed.Size, uint64(10_000))
+				require.Less(t, n.takeMaxLatency(), 1100*time.Millisecond)
+				n.requireView(0)
+			})
+		})
+	}
 }
 
 func TestLeaderChangeBetweenContinentsDelaysHandoffsByAboutARoundTrip(t *testing.T) {

@@ -26,7 +26,7 @@ func addLimitFlags(command *cobra.Command, limits *consortium.Limits) {
 		command.Flags().
 			IntVar(target, name, 0, fmt.Sprintf("%s, from rule version 2 (0 means %d)", usage, defaultValue))
 	}
-	addFlag(&limits.LinkMbitPerSecond, "link-mbit-per-second", "rate of the links between companies",
+	addFlag(&limits.LinkMbitPerSecond, "link-mbit-per-second", "rate of each voter's link to all others together",
 		consortium.DefaultLinkMbitPerSecond)
 	addFlag(&limits.Quota, "quota", "each company's handoffs per second, or other work of equal cost",
 		consortium.DefaultStandardQuota)

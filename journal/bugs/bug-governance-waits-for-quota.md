@@ -18,7 +18,7 @@ for now, because it changes the rules and every reader of batch numbers.
 fetches nothing. So a voter now treats a control batch, and its origin's earlier ones, as held by all once every company holds them that it has heard in the last 1.5 s or so.
 The proposer needs n - f such confirmations, as for any batch without a quota, so it works beside 0.4.0 and under every rule version.
 A dishonest company could then make every batch urgent, and ordered 39 MB in under 20 s in the simulator. The waived bytes now have a quota of their own, at the same rate, whose burst is one full pool
-(`TestControlBatchesDoNotLiftTheByteQuotaForGood`). An approval waits again once its company has used that up.
+(`TestControlBatchesDoNotLiftTheByteQuota`). An approval waits again once its company has used that up.
 
 **Still open:** A company that is connected and does not acknowledge may be one on a slow link. Letting the approval's predecessors pass on credit would stall every quorum that needs
 that company for the whole transfer, so only a second sequence can help. Counting a batch as held once the transport has delivered it would pass the test, but a liar need only read slowly.
@@ -28,5 +28,5 @@ charge it only from its arrival (`TestApprovalOvertakesTheBacklogOfAnOutage`). R
 one that was down cannot tell it from idle time, and a liar could claim any age. This too needs the second sequence.
 
 **Test:** `TestControlRequestPassesOrdinaryOnesThatWouldWaitForTheQuota` and `TestGovernanceDoesNotWaitForTheByteQuota`.
-`TestApprovalOvertakesABatchThatWaitsForTheByteQuota` shows the second fix.
-`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge` is expected to fail.
+`TestApprovalDoesNotWaitForAVoterThatIsDown` shows the second fix.
+[A new byte quota](../byte-quota.md) has since replaced the second fix.

@@ -50,7 +50,6 @@ const (
 	KindBatchRequest    Kind = 11 // EncodeReferences
 	KindOutline         Kind = 12 // Outline
 	KindOutlineRequest  Kind = 13 // EncodeBlockID
-	KindConfirmation    Kind = 14 // EncodeReferences, of batches that all members have acknowledged to the sender
 	KindRecoveries      Kind = 15 // EncodeRecoveries, of the sender's configuration; it follows a Heartbeat
 	KindQuotaDebts      Kind = 16 // EncodeQuotaDebts, in the order of the members
 	KindSubscription    Kind = 17 // Subscription, from a participant

@@ -19,8 +19,8 @@ const (
 	maxOrderedDebt = time.Second
 )
 
-// AgentQuotaFunc returns QuotaDebt and IsByteQuotaBinding of this node's agent, if it has one in epoch.
-type AgentQuotaFunc func(epoch uint64) (debt time.Duration, isByteQuotaBinding bool)
+// AgentQuotaFunc returns QuotaDebt of this node's agent, if it has one in epoch.
+type AgentQuotaFunc func(epoch uint64) time.Duration
 
 // Quota estimates how far the company is ahead of its quotas. It is safe for concurrent use.
 type Quota struct {
@@ -73,13 +73,18 @@ func NewQuota(contracts execution.Registry, getAgentQuota AgentQuotaFunc) *Quota
 	return &Quota{model: contracts.NewCostModel(), getAgentQuota: getAgentQuota}
 }
 
-// getAccrualTime returns the time in which the company's quota covers cost, or 0 if it has no cost quota.
-func getAccrualTime(progress *replica.Progress, cost contract.Cost) time.Duration {
-	costQuota := GetQuotaTerms(progress).CostQuota
-	if costQuota == 0 {
+// getAccrualTime returns the time in which the company's quotas cover both cost and byteCount, or 0 if it has no cost
+// quota or cost is that of control contracts alone. A participant has no byte quota.
+func getAccrualTime(progress *replica.Progress, cost contract.Cost, byteCount int) time.Duration {
+	config, costQuota := progress.Keyring.Config, GetQuotaTerms(progress).CostQuota
+	if costQuota == 0 || cost.Ordinary == 0 {
 		return 0
 	}
-	return time.Duration(float64(cost.Ordinary) / float64(costQuota) * float64(time.Second))
+	seconds := float64(cost.Ordinary) / float64(costQuota)
+	if voter := config.FindMember(progress.Company); voter >= 0 {
+		seconds = max(seconds, float64(byteCount)/float64(config.GetByteQuota(&config.Members[voter])))
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // setCostQuota converts each debt to the time in which costQuota covers it.
@@ -112,7 +117,7 @@ func (q *Quota) HandleApplied(now time.Time, output *replica.Output) {
 	for _, event := range output.Agent {
 		var debt time.Duration
 		if created, isCreated := event.(agentlog.BatchCreated); isCreated {
-			debt = getAccrualTime(&output.Progress, q.model.ComputeCost(created.Batch.Body))
+			debt = getAccrualTime(&output.Progress, q.model.ComputeCost(created.Batch.Body), created.Batch.GetAttachedBytes())
 		}
 		q.mutex.Lock()
 		switch event := event.(type) {
@@ -155,10 +160,7 @@ func (q *Quota) GetDebt(now time.Time, progress *replica.Progress) (debt time.Du
 	config := progress.Keyring.Config
 	member := config.GetActiveMember(progress.Company)
 	if q.getAgentQuota != nil && member != nil && config.HasRuleVersion(consortium.RuleVersion2) {
-		var isByteQuotaBinding bool
-		if debt, isByteQuotaBinding = q.getAgentQuota(config.Epoch); isByteQuotaBinding {
-			debt = max(debt, time.Duration(progress.OutboxBytes)*time.Second/time.Duration(config.GetByteQuota(member)))
-		}
+		debt = q.getAgentQuota(config.Epoch)
 	}
 	if q.restoredTerms == GetQuotaTerms(progress) {
 		debt = max(debt, q.restoredPaidTime.Sub(now))
@@ -183,7 +185,7 @@ func (q *Quota) AdmitWrite(now time.Time, progress *replica.Progress, transactio
 	}
 	err := QuotaDebt.CheckDuration(max(debt, max(q.paidTime.Sub(now), 0)+q.admittedDebt))
 	if err == nil {
-		q.admittedDebt += getAccrualTime(progress, cost)
+		q.admittedDebt += getAccrualTime(progress, cost, ledger.CountPayloadBytes(transactions))
 	}
 	return err
 }

@@ -149,11 +149,11 @@ func (p *Pipeline) passRetries(messageID uint64, records []byte) []byte {
 }
 
 // getQuotaStatus implements service.Options.GetQuotaStatus.
-func (p *Pipeline) getQuotaStatus(epoch uint64) (debt time.Duration, isByteQuotaBinding bool) {
+func (p *Pipeline) getQuotaStatus(epoch uint64) time.Duration {
 	if current := p.options.GetAgent(); current != nil {
 		if status := current.GetStatus(); status.Epoch == epoch {
-			return status.QuotaDebt, status.IsByteQuotaBinding
+			return status.QuotaDebt
 		}
 	}
-	return 0, false
+	return 0
 }
