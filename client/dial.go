@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net"
+	"net/http"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 )
 
 // flowControlWindowBytes is static because gRPC's adaptive window sends a ping after most
@@ -54,7 +57,7 @@ func (s countingSocket) Read(buffer []byte) (int, error) {
 
 func dialNode(company string, node Node, source *credentialSource, sockets *socketState) (*grpc.ClientConn, error) {
 	secured := credentials.NewTLS(source.tlsConfig.Get())
-	return grpc.NewClient("passthrough:///"+node.GRPCAddress,
+	return grpc.NewClient("passthrough:///"+node.GRPCAddress, getDialerOption(node.GRPCAddress),
 		grpc.WithTransportCredentials(transportCredentials{secured, source, sockets}),
 		grpc.WithPerRPCCredentials(callCredentials{token: source.token, company: company}),
 		grpc.WithReadBufferSize(0), // TLS buffers already.
@@ -65,6 +68,17 @@ func dialNode(company string, node Node, source *credentialSource, sockets *sock
 			grpc.MaxCallRecvMsgSize(nerovav1.MaxResponseBytes),
 		),
 	)
+}
+
+// getDialerOption keeps the lookups of host names across connections. gRPC would not use a proxy with another dialer.
+func getDialerOption(address string) grpc.DialOption {
+	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
+	if proxy != nil || err != nil {
+		return grpc.EmptyDialOption{}
+	}
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	})
 }
 
 // transportCredentials loads the TLS configuration for each handshake, because a gRPC connection

@@ -3,13 +3,13 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 )
 
 // journal/client-placement.md has the measurements behind these values.
@@ -210,7 +210,7 @@ func (s *search) rankNodes(ctx context.Context) (indexes []int, nearCount int) {
 		return s.nodeIndexes, len(s.nodeIndexes)
 	}
 	known := getTopology(s.profile.Nodes)
-	isNear := known.findNearNodes(ctx, new(net.Dialer).DialContext)
+	isNear := known.findNearNodes(ctx, dialer.DialContext)
 	var leader, distant []int
 	for _, offset := range rand.Perm(len(s.nodeIndexes)) {
 		if index := s.nodeIndexes[offset]; isNear[index] && known.isLeader(index) {

@@ -8,6 +8,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/logoutput"
 	"github.com/nerova-freight/ledger/internal/platform/release"
 	"github.com/nerova-freight/ledger/internal/platform/tuning"
 )
@@ -27,6 +28,8 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 		float64(progress.OutboxBytes))
 	sink.AddGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's TLS certificate.",
 		float64(credentials.GetExpiry().Unix()))
+	sink.AddCounter("dropped_log_lines", "Log lines that a blocked or failed standard error has not taken.",
+		logoutput.Stderr.GetDroppedCount())
 	sink.AddFlag("tokens_file_invalid", "Whether the tokens file cannot be read or parsed.", tokens.Err() != nil)
 	for name, scope := range map[string]contract.Scope{"private": contract.Private, "shared": contract.Shared} {
 		scopeSink := sink.WithLabel("scope", name)

@@ -31,6 +31,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/logoutput"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/ledger"
@@ -105,6 +106,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	defer logoutput.Stderr.Flush()
 	redirectGRPCLog(loaded.Logger)
 	var faults injection.Faults
 	if options.EnableFaultInjection {

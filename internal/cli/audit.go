@@ -15,6 +15,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/node"
 )
@@ -85,7 +86,9 @@ func (f *globalFlags) findAuditSource(ctx context.Context, nodeName string) (aud
 	if err := errors.Join(tlsErr, tokenErr); err != nil {
 		return nil, "", err
 	}
-	transport := &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: audit.MaxConnectionCount}
+	transport := &http.Transport{
+		DialContext: dialer.DialContext, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: audit.MaxConnectionCount,
+	}
 	httpClient := &http.Client{Transport: transport, Timeout: auditRequestTimeout}
 	failures := []error{errors.New("no node of the profile can be audited")}
 	var busySource audit.Source

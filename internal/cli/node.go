@@ -35,7 +35,8 @@ func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// Service managers send SIGHUP to ask for a reload, and a node rereads its files unasked.
-			signal.Ignore(syscall.SIGHUP)
+			// SIGPIPE follows a log line after the reader of standard error has gone.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			release, err := configfile.AcquireProcessLock(options.ConfigFile)
 			if err != nil {
 				return err

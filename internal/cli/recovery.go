@@ -83,6 +83,7 @@ func fetchLocalConfig(company *founding.Company, epoch uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	resolveNodeAddresses(context.Background(), profile)
 	connection, err := client.New(profile, client.Options{RequestTimeout: configFetchTimeout})
 	if err != nil {
 		return nil, err

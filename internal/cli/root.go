@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nerova-freight/ledger/internal/platform/logoutput"
 	"github.com/nerova-freight/ledger/node"
 )
 
@@ -24,7 +25,9 @@ func Run(arguments []string, extensions node.Extensions) int {
 
 	root := NewRootCommand(extensions)
 	root.SetArgs(arguments)
-	if err := root.ExecuteContext(ctx); err != nil {
+	err := root.ExecuteContext(ctx)
+	logoutput.Stderr.Flush()
+	if err != nil {
 		if _, isLogged := errors.AsType[loggedError](err); !isLogged {
 			fmt.Fprintln(os.Stderr, "Error:", err)
 		}

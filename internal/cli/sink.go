@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/platform/logoutput"
 	"github.com/nerova-freight/ledger/internal/sink"
 )
 
@@ -22,7 +25,10 @@ func setSinkRun(
 	flags *globalFlags, command *cobra.Command, run func(context.Context, *clientCall, *slog.Logger) error,
 ) {
 	setClientRun(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
-		if err := run(ctx, call, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))); ctx.Err() == nil {
+		signal.Ignore(syscall.SIGPIPE)
+		output := logoutput.New(command.ErrOrStderr())
+		defer output.Flush()
+		if err := run(ctx, call, slog.New(slog.NewTextHandler(output, nil))); ctx.Err() == nil {
 			return err
 		}
 		return nil

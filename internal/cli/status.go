@@ -19,6 +19,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 )
 
 const nodeStatusTimeout = 3 * time.Second
@@ -59,7 +60,17 @@ func (f *globalFlags) fetchCompanyStatus(ctx context.Context) (*companyStatus, e
 	return fetchProfileStatus(ctx, profile)
 }
 
+// resolveNodeAddresses precedes calls whose timeout is shorter than that of a nameserver. They report any failure.
+func resolveNodeAddresses(ctx context.Context, profile *client.Profile) {
+	var group sync.WaitGroup
+	for _, node := range profile.Nodes {
+		group.Go(func() { _, _ = dialer.DefaultResolver.ResolveAddress(ctx, node.GRPCAddress) })
+	}
+	group.Wait()
+}
+
 func fetchProfileStatus(ctx context.Context, profile *client.Profile) (*companyStatus, error) {
+	resolveNodeAddresses(ctx, profile)
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	company := &companyStatus{profile: profile, answers: make([]nodeAnswer, len(profile.Nodes))}

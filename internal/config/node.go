@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/logoutput"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
@@ -199,9 +199,9 @@ func (n *Node) Validate() error {
 	return errors.Join(problems...)
 }
 
-// NewLogger returns the logger that writes the node's JSON lines to standard error.
+// NewLogger returns the logger that writes the node's JSON lines to standard error, in the background.
 func (n *Node) NewLogger() *slog.Logger {
-	return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: n.LogLevel})).
+	return slog.New(slog.NewJSONHandler(logoutput.Stderr, &slog.HandlerOptions{Level: n.LogLevel})).
 		With("company", n.Company, "node", n.Name)
 }
 

@@ -60,6 +60,9 @@ const CompanyHeader = "nerova-company-bin"
 // HTTPCompanyHeader is the HTTP header with the meaning of CompanyHeader.
 const HTTPCompanyHeader = "nerova-company"
 
+// ProgressHeader asks, with the value "true" in an HTTP/1.1 request, for a 100 Continue every 15 s until the response.
+const ProgressHeader = "nerova-progress"
+
 // The values of Link.Relation.
 const (
 	RelationPrevious  = "previous"

@@ -45,8 +45,10 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// idleTimeout closes a connection with no call, and ends a gRPC call whose client sends nothing.
 	idleTimeout = 2 * time.Minute
-	// keepaliveTimeout closes a gRPC connection with a ping or other data that is unacknowledged.
+	// keepaliveTimeout closes a gRPC connection with a ping or other data that TCP has not acknowledged.
 	keepaliveTimeout = 20 * time.Second
+	// pingTimeout allows for a ping that waits behind a large response on a slow link.
+	pingTimeout = 65 * time.Second
 	// consistencyTimeout bounds a read's wait for its minimum position or read index.
 	consistencyTimeout = 5 * time.Second
 	// httpTransferTimeout bounds the upload of a request, and each write of a response.
@@ -179,7 +181,7 @@ func New(options Options) (*Server, error) {
 		grpc.StaticConnWindowSize(2*flowControlWindowBytes),
 		grpc.ReadBufferSize(0), // TLS buffers already, and connection.openStream depends on this.
 		grpc.KeepaliveParams(keepalive.ServerParameters{
-			Time: time.Minute, Timeout: keepaliveTimeout, MaxConnectionIdle: idleTimeout,
+			Time: progressInterval, Timeout: pingTimeout, MaxConnectionIdle: idleTimeout,
 		}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
@@ -247,7 +249,8 @@ func (s *Server) newTLSConfig() *tls.Config {
 // Serve serves both listeners until ctx ends or one fails, then closes them and all connections.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
 	httpServer := &http.Server{
-		Handler:        s.admitRequest(http.HandlerFunc(s.serveHTTP)),
+		Handler:        s.admitRequest(sendProgress(http.HandlerFunc(s.serveHTTP))),
+		HTTP2:          &http.HTTP2Config{SendPingTimeout: progressInterval, PingTimeout: 2 * httpTransferTimeout},
 		TLSConfig:      s.newTLSConfig(),
 		ConnContext:    addConnectionToContext,
 		ReadTimeout:    handshakeTimeout, // limitMemory extends it for an authenticated client.

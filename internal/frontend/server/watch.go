@@ -30,7 +30,7 @@ const (
 	// maxJoinedPageBytes limits a concatenation of pages.
 	maxJoinedPageBytes = 512 << 10
 	// watchHeartbeatInterval is the time between the empty pages of an idle watch.
-	watchHeartbeatInterval = 15 * time.Second
+	watchHeartbeatInterval = progressInterval
 	// watchLeaderlessTimeout ends a watch that has caught up on a node that may be cut off from its company.
 	watchLeaderlessTimeout = 3 * time.Second
 	// maxWatchFilterBytes limits each filter, which a watch keeps without a charge and parses for each page.

@@ -2,19 +2,17 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
 	minRedialDelay = 20 * time.Millisecond
 	maxRedialDelay = time.Second
-	// nextAddressDelay is how long dialAny waits for one address before it tries the next as well.
-	nextAddressDelay = 300 * time.Millisecond
 )
 
 // waitToRedial waits for a random time between half of delay and delay. It returns false if ctx has ended.
@@ -28,40 +26,11 @@ func increaseRedialDelay(delay time.Duration) time.Duration {
 
 // dialAny returns the first connection to own.target that one of addresses gives.
 func (e *endpoint) dialAny(ctx context.Context, addresses []string, protocol string, own hello) (*connection, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	connections, failures := make(chan *connection), make(chan error, len(addresses))
-	dialAddress := func(address string) {
-		c, err := e.dial(ctx, address, protocol, own)
-		if err != nil {
-			failures <- err
-			return
-		}
-		select {
-		case connections <- c:
-		case <-ctx.Done():
-			_ = c.socket.Close()
-			failures <- ctx.Err()
-		}
-	}
-	var errs []error
-	for startedCount := 0; len(errs) < len(addresses); {
-		var nextAttempt <-chan time.Time
-		if startedCount < len(addresses) {
-			go dialAddress(addresses[startedCount])
-			startedCount++
-			nextAttempt = time.After(nextAddressDelay)
-		}
-		select {
-		case c := <-connections:
-			return c, nil
-		case err := <-failures:
-			errs = append(errs, err)
-		case <-nextAttempt:
-		}
-	}
-	if len(errs) == 0 {
+	if len(addresses) == 0 {
 		return nil, fmt.Errorf("%q has no known address", own.target)
 	}
-	return nil, errors.Join(errs...)
+	dial := func(ctx context.Context, address string) (*connection, error) {
+		return e.dial(ctx, address, protocol, own)
+	}
+	return dialer.DialAny(ctx, addresses, dial, func(c *connection) error { return c.socket.Close() })
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -40,7 +41,7 @@ type Options struct {
 	ListSigningKeys func() []ed25519.PublicKey
 	// CongestionControl names the TCP algorithm of a Link. If it is empty, long links use BBR where it is allowed.
 	CongestionControl string
-	// Dial replaces net.Dialer.DialContext.
+	// Dial replaces that of package dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Faults is nil unless fault injection is enabled.
 	Faults Faults
@@ -56,6 +57,7 @@ type endpoint struct {
 	identity       identity.Identity
 	startTime      time.Time
 	rejectionLog   rate.Sometimes
+	lookupLog      rate.Sometimes
 	streamHandlers map[string]func(peer string, stream net.Conn)
 	// bandwidthLimiters maps a pki.Identity to the *rate.Limiter of an injected fault.
 	bandwidthLimiters sync.Map
@@ -87,7 +89,7 @@ func newEndpoint(options Options, own identity.Identity, role endpointRole) *end
 	options.baseLogger = cmp.Or(options.baseLogger, options.Logger)
 	options.Logger = options.baseLogger.With("transport", role.protocol)
 	if options.Dial == nil {
-		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		options.Dial = dialer.DefaultResolver.WrapDialer(&net.Dialer{KeepAlive: -1})
 	}
 	versions := identity.Versions{protocolName: protocolVersions}
 	maps.Copy(versions, options.Versions)
@@ -95,6 +97,7 @@ func newEndpoint(options Options, own identity.Identity, role endpointRole) *end
 	return &endpoint{
 		Options: options, endpointRole: role, identity: own, startTime: time.Now(),
 		rejectionLog:   rate.Sometimes{Interval: 10 * time.Second},
+		lookupLog:      rate.Sometimes{Interval: time.Minute},
 		handshakes:     handshakeLimiter{limit: getHandshakeLimit()},
 		refusals:       map[string]refusal{},
 		streamHandlers: map[string]func(string, net.Conn){},

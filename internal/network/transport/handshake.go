@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -79,6 +80,9 @@ func (e *endpoint) dial(ctx context.Context, address, protocol string, own hello
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	tcp, err := e.Dial(ctx, "tcp", address)
+	if _, isLookupFailure := errors.AsType[*net.DNSError](err); isLookupFailure && !errors.Is(err, context.Canceled) {
+		e.lookupLog.Do(func() { e.Logger.Warn("a peer's host name is not resolved", "peer", own.target, "error", err) })
+	}
 	if err != nil {
 		return nil, err
 	}

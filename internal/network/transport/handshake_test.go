@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/virtualtime"
 )
@@ -164,7 +165,7 @@ func TestMeshReachesANodeAtItsConfiguredAddress(t *testing.T) {
 		stream, err := first.mesh.DialStream(t.Context(), "node2", "echo")
 		require.NoError(t, err)
 		require.NoError(t, stream.Close())
-		require.Less(t, time.Since(startTime), 2*nextAddressDelay)
+		require.Less(t, time.Since(startTime), 2*dialer.NextAddressDelay)
 	})
 }
 

@@ -83,6 +83,7 @@ func (e *endpoint) serveStream(ctx context.Context, c *connection, maxCount int)
 	disconnect := func(error) { served.cancel() }
 	go e.watchTrust(served.ctx, c, disconnect)
 	go e.watchExpiry(served.ctx, c, disconnect)
+	go served.sendKeepalives(served.ctx, func() bool { return !served.isDetached.Load() && !c.getCondition().DropsSend })
 	handler(e.getPeerName(c.peer), served)
 }
 
@@ -130,7 +131,7 @@ func (e *endpoint) watchExpiry(ctx context.Context, c *connection, disconnect fu
 
 // stream fails while an injected fault blocks its direction, and obeys an injected bandwidth limit.
 type stream struct {
-	net.Conn
+	*framedConn
 	connection *connection
 	// The socket is closed when ctx ends.
 	ctx    context.Context
@@ -141,7 +142,7 @@ type stream struct {
 
 func newStream(ctx context.Context, c *connection) *stream {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &stream{Conn: c.tls, connection: c, ctx: ctx, cancel: cancel}
+	s := &stream{framedConn: &framedConn{Conn: c.tls, isDialer: c.isDialer}, connection: c, ctx: ctx, cancel: cancel}
 	context.AfterFunc(ctx, func() {
 		if !s.isDetached.Load() {
 			_ = c.socket.Close()
@@ -155,14 +156,14 @@ func (s *stream) Close() error {
 	if s.isDetached.Load() {
 		return nil
 	}
-	return s.Conn.Close()
+	return s.framedConn.Close()
 }
 
 func (s *stream) Read(buffer []byte) (int, error) {
 	if s.connection.getCondition().DropsReceive {
 		return 0, errPartitioned
 	}
-	return s.Conn.Read(buffer)
+	return s.framedConn.Read(buffer)
 }
 
 func (s *stream) Write(data []byte) (writtenCount int, err error) {
@@ -173,7 +174,7 @@ func (s *stream) Write(data []byte) (writtenCount int, err error) {
 		var count int
 		count, err = s.connection.waitForBandwidth(s.ctx, len(data)-writtenCount)
 		if err == nil {
-			count, err = s.Conn.Write(data[writtenCount : writtenCount+count])
+			count, err = s.framedConn.Write(data[writtenCount : writtenCount+count])
 			writtenCount += count
 		}
 	}

@@ -4,6 +4,8 @@ package httpclient
 import (
 	"net/http"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 )
 
 // pingTimeout is both the silence of an HTTP/2 connection before a ping, and the wait for its answer.
@@ -15,6 +17,7 @@ var transport = newTransport()
 
 func newTransport() *http.Transport {
 	created := http.DefaultTransport.(*http.Transport).Clone()
+	created.DialContext = dialer.DialContext
 	created.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
 	return created
 }

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -124,6 +125,7 @@ func (s *HTTPSource) getResource(ctx context.Context, resource string) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(nerovav1.ProgressHeader, "true")
 	if s.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.Token)
 	}
