@@ -34,6 +34,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 ## Inside a company
 
 - [One write pipeline, and forwarding without a resend timer](write-pipeline.md)
+- [Log output, nameservers and proxies](ordinary-infrastructure.md)
 - [Admission under overload](admission.md)
 - [Where the backlog of an overload forms](overload.md)
 - [Refusals that pass through the log](final-refusals.md)
