@@ -41,6 +41,7 @@ func (n *node) startAgent(term uint64) {
 			CostModel:        contract.NewCostModel(n.Extensions.ListContracts()...), GetLinkStatus: n.getLinkStatus,
 			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findServedCheckpoint,
 			GetCheckedSlot: n.generation.GetSlotReader(), IsReplayPaused: n.skipper.isReplayPaused,
+			Stages: n.pipeline.GetStages(),
 		},
 		Propose:          n.pipeline.AddAgentRecord,
 		HandleCertified:  n.pipeline.AnnounceCertificate,

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
@@ -65,7 +67,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	n.collectBackupMetrics(sink)
 	n.collectLinkMetrics(sink)
 	if logStatus.Role == companylog.RoleLeader {
-		collectMemberMetrics(sink, logStatus)
+		n.collectMemberMetrics(sink, logStatus)
 	}
 	if runner := n.agent.Load(); runner != nil {
 		collectAgentMetrics(sink, runner.GetStatus())
@@ -89,6 +91,15 @@ func (n *node) collectLoadMetrics(sink monitor.Sink) {
 		sink.AddGauge("merge_backlog_runs", "Sorted runs of the state whose merge is due or running.",
 			float64(backlog.UnmergedRunCount))
 	}
+	if times, err := tuning.ReadProcessorTimes(); err == nil {
+		for state, duration := range map[string]time.Duration{
+			"user": times.User, "system": times.System, "runnable": times.Runnable,
+		} {
+			sink.WithLabel("state", state).AddCounter("thread_microseconds_total",
+				"Time that the node's threads ran in user or system mode, or waited for a processor.",
+				uint64(duration.Microseconds()))
+		}
+	}
 	if stolenTime, err := tuning.ReadStolenTime(); err == nil {
 		sink.AddCounter("machine_stolen_microseconds_total", "Processor time that the hypervisor withheld.",
 			uint64(stolenTime.Microseconds()))
@@ -105,12 +116,14 @@ func (n *node) collectStallMetrics(sink monitor.Sink, logStatus companylog.Statu
 	sink.AddFlag("shared_stalled", "Whether shared writes are stalled.", isSharedStalled)
 }
 
-func collectMemberMetrics(sink monitor.Sink, logStatus companylog.Status) {
+func (n *node) collectMemberMetrics(sink monitor.Sink, logStatus companylog.Status) {
 	for _, member := range logStatus.Members {
 		memberSink := sink.WithLabel("member", member.Name)
 		memberSink.AddFlag("member_serving", "Whether a node of the company serves, as a voter or a read replica.",
 			member.Role == companylog.RoleLeader || member.Role == companylog.RoleFollower ||
 				member.Role == companylog.RoleReplica)
+		memberSink.AddGauge("member_min_round_trip_seconds", "Least recent round trip to a node of the company.",
+			n.log.GetRoundTrip(member.Name).Seconds())
 		memberSink.AddGauge("member_lag_entries", "Committed company log entries that a node has not applied.",
 			float64(getLag(logStatus.CommitIndex, member.AppliedIndex)))
 	}

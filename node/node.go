@@ -29,6 +29,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
+	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/logoutput"
@@ -69,6 +70,7 @@ type node struct {
 	stalls       stallMonitor
 	replica      *replica.Replica
 	pipeline     *pipeline.Pipeline
+	stageMetrics *monitor.StageMetrics
 	service      *service.Service
 	server       *server.Server
 	accessLog    *accesslog.Log

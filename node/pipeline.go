@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/pipeline"
+	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // newPipeline returns a pipeline that runs on this node's goroutines, company log and mesh.
 func (n *node) newPipeline() *pipeline.Pipeline {
+	n.stageMetrics = monitor.NewStageMetrics()
 	return pipeline.New(pipeline.Options{
 		NodeName: n.Config.Name, Contracts: n.Contracts, RequestWindow: time.Duration(n.Config.RequestIDWindow),
 		MinCommitInterval: time.Duration(n.Config.MinCommitInterval), Logger: n.Logger,
@@ -22,6 +24,7 @@ func (n *node) newPipeline() *pipeline.Pipeline {
 		WakeSharedLane: func() { n.stateMachine.wakeSharedLane() },
 		StartAgent:     n.startAgent, StopAgent: n.stopAgent, GetAgent: n.getAgent,
 		FindCommonRules: n.findCommonRules, CheckWritable: n.checkDiskSpace, DescribeStaleness: n.describeStaleness,
+		StageObserver: n.stageMetrics,
 	})
 }
 

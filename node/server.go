@@ -36,7 +36,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	n.mesh.HandleStream(idleSlotService, n.serveIdleSlot)
 	n.mesh.HandleStream(statusService, reporter.serveReport)
 	n.mesh.HandleStream(foundedService, n.serveFounded)
-	metrics := monitor.NewMetrics(func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
+	metrics := monitor.NewMetrics(n.stageMetrics, func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.Config.Company, NodeName: n.Config.Name, Tokens: tokens,
 		TLSConfig:     credentials.NewClientListenerConfig(),

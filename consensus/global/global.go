@@ -62,6 +62,16 @@ type Factory struct {
 	// New starts or restarts an engine. A restarted engine sends its unsettled
 	// messages again on Resend, and may repeat decisions.
 	New func(Config) (Engine, error)
+	// DescribeVote, unless nil, recognizes the proposals and votes among the engine's messages, which may be malformed.
+	// The host uses it only to measure the rounds of a slot and the delay of each member.
+	DescribeVote func(message []byte) (vote VoteInfo, isVote bool)
+}
+
+// VoteInfo describes a proposal or a vote. Its first transmission must be a Broadcast.
+type VoteInfo struct {
+	Slot uint64
+	// IsProposal marks the proposer's vote of the first round.
+	IsProposal, IsSecondRound bool
 }
 
 // CheckConfig returns an error unless both the protocol and the rule version of config allow its n and f.

@@ -49,6 +49,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -91,7 +92,8 @@ type Options struct {
 	GetProposedCost func() int64
 	// Interceptor is nil except on a node with fault injection.
 	Interceptor Interceptor
-	// Logger may be nil.
+	// Stages and Logger may be nil. Neither affects an output.
+	Stages *stage.Tracker
 	Logger *slog.Logger
 }
 

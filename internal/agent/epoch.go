@@ -143,6 +143,7 @@ func (e *epoch) startEngine(snapshot agentlog.Snapshot) (err error) {
 	if factoryIndex < 0 {
 		return fmt.Errorf("global_engine %q is not built into this node", e.config.GlobalEngine)
 	}
+	e.group.votes = voteTimer{e.options.Stages, e.options.Engines[factoryIndex].DescribeVote}
 	config := global.Config{
 		Keyring: e.keyring, Signer: e.signer, Self: e.group.self, Window: Window,
 		Certified: convertCertificate(snapshot.Certificate), Host: e.host,
@@ -210,6 +211,7 @@ func (e *epoch) step() {
 // decided a block or changed its view.
 func (e *epoch) drainEngine() bool {
 	output := e.engine.TakeOutput()
+	e.group.votes.observeOutput(&output)
 	previous := e.view
 	e.view = e.engine.GetStatus()
 	blocks, err := e.host.takeUnstored(output.Blocks)
@@ -399,6 +401,7 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 	case wire.KindOutlineRequest:
 		return e.batches.blocks.receiveOutlineRequest(sender, message.Body)
 	case wire.KindEngine:
+		e.group.votes.observeReceived(sender, message.Body)
 		return e.engine.Receive(sender.index, message.Body)
 	case wire.KindShare:
 		return e.certifier.receiveShare(sender, message.Body)

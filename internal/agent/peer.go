@@ -102,6 +102,7 @@ type peerGroup struct {
 	latency       latencyEstimate
 	getLinkStatus func(company string) link.Status
 	logger        *slog.Logger
+	votes         voteTimer
 }
 
 func newPeerGroup(core *Core, config *consortium.Config) *peerGroup {
@@ -207,6 +208,7 @@ func (g *peerGroup) broadcastWithNextFrame(kind wire.Kind, body []byte) {
 }
 
 func (g *peerGroup) sendEngineMessage(message global.Message) {
+	g.votes.observeSent(message)
 	if message.To == global.Broadcast {
 		g.broadcast(wire.KindEngine, message.Data)
 	} else if recipient := g.members[message.To]; recipient != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 )
 
 // proposeBlock proposes the next batches of every origin, if it is this
@@ -30,6 +31,9 @@ func (e *epoch) proposeBlock() {
 	}
 	block := newHeldBlock(e.now, slot, e.getBlockTime(), batches)
 	e.batches.blocks.addBlock(block)
+	for _, batch := range batches {
+		e.options.Stages.ObserveStep(stage.BlockPacing, e.now-batch.arrivedAt)
+	}
 	if err := e.engine.Propose(block.Digest); err != nil {
 		e.options.Logger.Error("global engine refused a proposal", "error", err)
 	}

@@ -164,7 +164,11 @@ func (f *benchFlags) run(command *cobra.Command) error {
 	if report == nil {
 		return err
 	}
-	return errors.Join(err, f.printResult(command, report, report.WriteText), report.CheckViolations())
+	writeText := func(output io.Writer) {
+		report.WriteStages(output)
+		report.WriteText(output)
+	}
+	return errors.Join(err, f.printResult(command, report, writeText), report.CheckViolations())
 }
 
 // completeOptions derives f.options from the flags that do not map to a field, and validates the load.

@@ -31,7 +31,9 @@ import (
 )
 
 // Factory creates fastbft engines.
-var Factory = global.Factory{Name: consortium.EngineFastBFT, CheckBound: checkBound, New: newEngine}
+var Factory = global.Factory{
+	Name: consortium.EngineFastBFT, CheckBound: checkBound, New: newEngine, DescribeVote: bft.DescribeVote,
+}
 
 func checkBound(memberCount, faultCount int) error {
 	if faultCount < 0 || memberCount < max(5*faultCount-1, 3*faultCount+1) {

@@ -19,7 +19,7 @@ import (
 )
 
 // Factory creates pbft engines.
-var Factory = global.Factory{Name: "pbft", CheckBound: checkBound, New: newEngine}
+var Factory = global.Factory{Name: "pbft", CheckBound: checkBound, New: newEngine, DescribeVote: bft.DescribeVote}
 
 func checkBound(memberCount, faultCount int) error {
 	if faultCount < 0 || memberCount < 3*faultCount+1 {

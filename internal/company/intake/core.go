@@ -14,6 +14,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 )
 
 const (
@@ -133,6 +134,7 @@ type proposedEntry struct {
 	hasFragment, followsFragment bool
 	hasOrdinaryBatch             bool
 	batchCost                    int64
+	messageIDs                   []uint64
 }
 
 // Proposal is a log entry that is not encoded yet.
@@ -214,10 +216,10 @@ func (c *Core) AddLaneRecords(records [][]byte) {
 	}
 }
 
-// HandleApplied reports that an entry with records is about to be applied.
-func (c *Core) HandleApplied(now time.Time) {
+// HandleApplied reports that an entry with records is about to be applied, and describes this node's proposal of it.
+func (c *Core) HandleApplied(now time.Time) stage.Entry {
 	if len(c.inFlight) == 0 {
-		return
+		return stage.Entry{}
 	}
 	oldest := c.inFlight[0]
 	c.gate.isApplyingBatch, c.applyingCost = oldest.hasOrdinaryBatch, oldest.batchCost
@@ -230,6 +232,7 @@ func (c *Core) HandleApplied(now time.Time) {
 	if len(c.inFlight) == 0 && !c.hasRequests() && c.MinInterval == 0 {
 		c.entryPacer.restartInterval(now, 0)
 	}
+	return stage.Entry{MessageIDs: oldest.messageIDs, ProposeTime: oldest.time, CommitTime: now}
 }
 
 func (c *Core) isFragmentInFlight() bool {
@@ -330,6 +333,7 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 		records = c.private.take(records, maxPrivateBytes)
 		entry.privateBytes = queuedBytes - c.private.byteCount
 	}
+	entry.messageIDs = c.listProposedMessages()
 	c.inFlight = append(c.inFlight, entry)
 	c.load.proposedBytes += entry.privateBytes + entry.sharedBytes
 	return records

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -130,11 +131,12 @@ func (i *Intake) AddLaneRecords(records [][]byte) {
 }
 
 // HandleApplied reports that an entry with records is about to be applied.
-func (i *Intake) HandleApplied() {
+func (i *Intake) HandleApplied() stage.Entry {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.core.HandleApplied(i.options.Scheduler.GetTime())
+	proposed := i.core.HandleApplied(i.options.Scheduler.GetTime())
 	i.armTimer() // The caller has the entry to apply.
+	return proposed
 }
 
 // FinishApply reports that the entry of the last HandleApplied is applied.

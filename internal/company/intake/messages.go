@@ -23,6 +23,19 @@ func (c *Core) forgetProposedMessages() {
 	}
 }
 
+// listProposedMessages returns the messages whose last record has left its queue since forgetProposedMessages.
+func (c *Core) listProposedMessages() (ids []uint64) {
+	for _, q := range c.listQueues() {
+		for _, mark := range q.marks {
+			if mark.endCount > q.takenCount {
+				break
+			}
+			ids = append(ids, mark.messageID)
+		}
+	}
+	return ids
+}
+
 // MarkLaneMessages reports messages whose requests were passed to AddLaneRecords, unless the replica has dropped them.
 func (i *Intake) MarkLaneMessages(ids []uint64) {
 	i.mutex.Lock()

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 )
 
 // PrepareEntries implements companylog.Options.OnAppend.
@@ -13,10 +14,11 @@ func (p *Pipeline) Apply(entries []companylog.Entry) error {
 	startTime := p.options.Scheduler.GetTime()
 	p.PrepareEntries(entries[1:])
 	for index := range entries {
+		var proposed stage.Entry
 		if len(entries[index].Data) > 0 {
-			p.intake.HandleApplied()
+			proposed = p.intake.HandleApplied()
 		}
-		err := p.applyEntry(&entries[index])
+		err := p.applyEntry(&entries[index], proposed)
 		p.intake.FinishApply()
 		if err != nil {
 			return err
@@ -29,7 +31,7 @@ func (p *Pipeline) Apply(entries []companylog.Entry) error {
 	return p.flushIfDueLocked(demand)
 }
 
-func (p *Pipeline) applyEntry(entry *companylog.Entry) (err error) {
+func (p *Pipeline) applyEntry(entry *companylog.Entry, proposed stage.Entry) (err error) {
 	prepared := p.preparer.takeEntry(*entry)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -41,6 +43,7 @@ func (p *Pipeline) applyEntry(entry *companylog.Entry) (err error) {
 	}
 	entry.StateDigest = p.replica.GetStateDigest()
 	if err == nil {
+		p.trackOutput(proposed, &output)
 		p.deliverOutputLocked(*entry, output)
 	}
 	return err
@@ -49,6 +52,7 @@ func (p *Pipeline) applyEntry(entry *companylog.Entry) (err error) {
 // finishStepLocked takes the results of a call of the replica that applies no log entry, and returns err.
 func (p *Pipeline) finishStepLocked(output replica.Output, err error) error {
 	if err == nil {
+		p.trackOutput(stage.Entry{}, &output)
 		p.deliverOutputLocked(companylog.Entry{}, output)
 	}
 	return err

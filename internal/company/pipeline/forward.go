@@ -7,6 +7,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 )
 
 // A message between the pipelines of a company starts with one of these bytes.
@@ -21,13 +22,19 @@ const (
 	messageReceipt
 	// messageOfferResponse is followed by the arguments of service.Core.HandleOfferResponse.
 	messageOfferResponse
+	// messageTracedRequests is messageRequests for a message that is traced.
+	messageTracedRequests
+	// messageStageReports is followed by the argument of stage.Tracker.HandleReports.
+	messageStageReports
 )
 
 // Receive takes a message of another node's Options.Send, and keeps it. It ignores a malformed one.
 func (p *Pipeline) Receive(from string, message []byte) {
-	switch reader := codec.NewReader(message); reader.ReadUint8() {
-	case messageRequests:
+	reader := codec.NewReader(message)
+	switch kind := reader.ReadUint8(); kind {
+	case messageRequests, messageTracedRequests:
 		if requests := readRequests(reader); reader.Err() == nil {
+			requests.IsTraced = kind == messageTracedRequests
 			p.options.Log.NotifyClientActivity(from)
 			p.service.HandleForwarded(from, requests.Records)
 			p.receiveRequests(from, requests)
@@ -45,6 +52,8 @@ func (p *Pipeline) Receive(from string, message []byte) {
 		if id, isKnown := reader.ReadUint(), reader.ReadBool(); reader.Finish() == nil {
 			p.service.HandleOfferResponse(id, isKnown)
 		}
+	case messageStageReports:
+		p.stages.HandleReports(reader.ReadRest())
 	case messageCertified:
 		p.service.HandleCertified(reader.ReadUint())
 	}
@@ -55,6 +64,7 @@ func (p *Pipeline) HandleConnected(peer string) { p.service.HandleConnected(peer
 
 // AnnounceCertificate passes the agent's certified size to the services whose clients wait for it.
 func (p *Pipeline) AnnounceCertificate(sharedSize uint64) {
+	p.stages.HandleProgress(stage.Progress{CertifiedSize: sharedSize})
 	for _, peer := range p.service.HandleCertified(sharedSize) {
 		p.options.Send(peer, codec.AppendUint([]byte{messageCertified}, sharedSize), nil)
 	}
@@ -66,6 +76,9 @@ func readMessageIDs(reader *codec.Reader) []uint64 {
 
 func encodeRequestsHeader(message service.Message) []byte {
 	header := codec.AppendBool(codec.AppendUint([]byte{messageRequests}, message.ID), message.MayJoin)
+	if message.IsTraced {
+		header[0] = messageTracedRequests
+	}
 	return codec.AppendList(header, message.Fingerprints, func(buffer []byte, fingerprint service.Fingerprint) []byte {
 		return append(codec.AppendString(buffer, string(fingerprint.Key)), fingerprint.Digest[:]...)
 	})
@@ -117,6 +130,9 @@ func (p *Pipeline) receiveRequests(from string, message service.Message) {
 	}
 	if isJoined || message.IsOffer() {
 		return
+	}
+	if message.IsTraced {
+		p.stages.HandleMessage(from, message.ID, replica.IsSharedRecord(message.Records))
 	}
 	var isAdded bool
 	if replica.IsUnresolvedRecord(message.Records) {

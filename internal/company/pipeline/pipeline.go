@@ -23,6 +23,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -80,6 +81,8 @@ type Options struct {
 	CheckWritable func() error
 	// DescribeStaleness is that of service.Options.
 	DescribeStaleness func() string
+	// StageObserver, unless nil, receives the times of the stages of a sample of the writes.
+	StageObserver stage.Observer
 	// ObserveOutput, unless nil, receives each output of the replica before the other stages do. entry is the zero
 	// value unless output is that of a log entry.
 	ObserveOutput func(entry companylog.Entry, output replica.Output)
@@ -100,6 +103,7 @@ type Pipeline struct {
 	unresolved unresolvedMessages
 
 	largeRequests largeRequests
+	stages        *stage.Tracker
 
 	// mutex serializes the calls of the replica, and guards the next fields. Nobody waits for a flush or a SharedTask
 	// while holding it.
@@ -113,12 +117,15 @@ type Pipeline struct {
 func New(options Options) *Pipeline {
 	p := &Pipeline{options: options, flusher: newFlusher(options.Scheduler.GetTime(), options.Random.Float64())}
 	p.unresolved.isHeld = map[uint64]bool{}
+	if options.StageObserver != nil {
+		p.stages = stage.NewTracker(options.StageObserver, options.Scheduler.GetTime)
+	}
 	p.service = service.New(service.Options{
 		NodeName: options.NodeName, Contracts: options.Contracts, RequestWindow: options.RequestWindow,
 		Scheduler: options.Scheduler, Send: p.sendRequests, ReadIndex: options.Log.ReadIndex,
 		SendInquiry: p.sendInquiry, BaseMessageID: options.Random.Uint64() >> 1,
 		CheckWritable: options.CheckWritable, GetQuotaStatus: p.getQuotaStatus,
-		DescribeStaleness: options.DescribeStaleness,
+		DescribeStaleness: options.DescribeStaleness, Stages: p.stages,
 	})
 	p.intake = intake.New(intake.Options{
 		Propose: options.Log.Propose, GetExcessDebt: p.service.GetExcessDebt, Scheduler: options.Scheduler,
@@ -148,6 +155,7 @@ func (p *Pipeline) HandleStatus(status companylog.Status) {
 		p.options.StopAgent()
 		p.intake.SetLeader(isLeader)
 		p.largeRequests.clearEntries()
+		p.stages.HandleLeaderChange()
 		if isLeader {
 			p.options.StartAgent(status.Term)
 		}
@@ -193,6 +201,7 @@ func (p *Pipeline) GetQuotaExceededTime() time.Duration {
 // Tick performs the periodic duties. checkSharedContract fails if a call of a shared contract hangs.
 func (p *Pipeline) Tick(checkSharedContract func() error) error {
 	p.proposeActivation()
+	p.finishTraces()
 	if p.service.Quota.GetDebt(p.options.Scheduler.GetTime(), p.service.GetProgress()) > quotaBurst {
 		p.quotaExceededTickCount.Add(1)
 	}

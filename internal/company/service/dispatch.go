@@ -28,6 +28,8 @@ type Message struct {
 	Fingerprints []Fingerprint
 	// MayJoin lets the leader drop the message, which has one request, if it has received that in this term.
 	MayJoin bool
+	// IsTraced asks the leader to report the stages of the message.
+	IsTraced bool
 }
 
 // IsOffer reports whether the message omits its record. The leader responds through HandleOfferResponse.
@@ -50,6 +52,7 @@ type formingMessage struct {
 	byteCount    int
 	fingerprints []Fingerprint
 	mayJoin      bool
+	isTraced     bool
 }
 
 // findMessage returns the last message of the kind of call if that has room for it, and otherwise nil.
@@ -69,6 +72,7 @@ func (d Dispatch) findMessage(call *Call) *formingMessage {
 func (d Dispatch) EncodeMessages() (messages []Message) {
 	for _, message := range d.messages {
 		encoded := Message{ID: message.delivery.messageID, Fingerprints: message.fingerprints, MayJoin: message.mayJoin}
+		encoded.IsTraced = message.isTraced
 		if len(message.records) > 0 {
 			encoded.Records = d.joinRecords(message.records)
 		}
@@ -189,6 +193,9 @@ func (c *Core) assignCall(message *formingMessage, call *Call) {
 	}
 	c.dispatcher.setDelivery(call, message.delivery)
 	call.copyCount++
+	if trace := call.trace; trace != nil {
+		message.isTraced, trace.MessageID, trace.DispatchTime = true, message.delivery.messageID, message.delivery.sendTime
+	}
 }
 
 // resendCalls adds the selected calls to the queue, which keeps the order of submission.

@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -33,6 +34,8 @@ type Request struct {
 	// SentBytes, unless 0, is the size of the transactions in the client's encoding. Their payloads can be larger, since
 	// they have the bounds of each increment, and repeat the key of a conditional write.
 	SentBytes int
+	// ReceiveTime is when a client's request reached the node. It is zero for a request of the node itself.
+	ReceiveTime time.Time
 	// HasBases means that Prepared is a result of records.AttachBases.
 	HasBases bool
 	// Credential names the sender in the company's ledger. It is empty for a request of the node itself.
@@ -81,6 +84,8 @@ type Call struct {
 	isUrgent, isAnchorOnly, needsSharedRows bool
 	survivesRecovery                        bool
 	startTime, deadline                     time.Time
+	// trace is nil unless the stages of the call are measured.
+	trace *stage.Call
 	// dropCount is the number of its copies that the leader has dropped.
 	dropCount int
 	// remainingTime is the time from event to deadline.

@@ -19,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -64,6 +65,8 @@ type Options struct {
 	CheckWritable func() error
 	// DescribeStaleness, unless nil, says why the company's log may lack an acknowledged shared request, or returns "".
 	DescribeStaleness func() string
+	// Stages may be nil.
+	Stages *stage.Tracker
 	// GetQuotaStatus may be nil.
 	GetQuotaStatus admission.AgentQuotaFunc
 }

@@ -47,6 +47,7 @@ func (s *Service) admitCall(call *Call, request *Request, timeout time.Duration)
 	if err := s.checkQuota(call, request); err != nil {
 		return err
 	}
+	call.trace = s.options.Stages.StartCall(call.scope == contract.Shared, request.ReceiveTime)
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
 	now := s.getTime()
@@ -172,6 +173,9 @@ func (s *Service) unlockAndAnswer() {
 		if answer.needsOutcomes {
 			s.deliverInBackground(answer)
 		} else {
+			if answer.err == nil && !answer.response.IsPending {
+				s.options.Stages.FinishCall(answer.call.trace)
+			}
 			answer.Deliver(s.replica)
 		}
 	}

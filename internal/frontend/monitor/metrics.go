@@ -38,11 +38,8 @@ type scopeMetrics struct {
 
 // NewMetrics returns the metrics of a node. collect is called for each scrape, so state that the node holds anyway
 // costs nothing between scrapes.
-func NewMetrics(collect func(Sink)) *Metrics {
-	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Namespace: namespace, Name: "request_duration_seconds", Help: "Time to answer a write request.",
-		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10},
-	}, []string{"scope"})
+func NewMetrics(stages *StageMetrics, collect func(Sink)) *Metrics {
+	latency := newLatencyHistogram("request_duration_seconds", "Time to answer a write request.", "scope")
 	transactions := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Namespace: namespace, Name: "transactions_total", Help: "Transactions that this node answered with a final status.",
 	}, []string{"scope", "status"})
@@ -55,12 +52,17 @@ func NewMetrics(collect func(Sink)) *Metrics {
 		Namespace: namespace, Name: "overload_refusals_total", Help: "Write requests that a limit of this node refused.",
 	}, []string{"limit"})
 	metrics.registry.MustRegister(latency, transactions, pending, metrics.refusals, scrapeCollector(collect),
+		stages.stages, stages.steps, stages.voteDelays,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for scope, name := range map[contract.Scope]string{contract.Private: "private", contract.Shared: "shared"} {
 		metrics.scopes[scope] = &scopeMetrics{
 			latency: latency.WithLabelValues(name), pending: pending.WithLabelValues(name),
 			committed: transactions.WithLabelValues(name, "committed"), rejected: transactions.WithLabelValues(name, "rejected"),
 		}
+	}
+	// The common limits start at 0, so that a rate shows their first refusals.
+	for _, limit := range []admission.Limit{admission.QuotaDebt, admission.PrivateDelay, admission.SharedDelay} {
+		metrics.getRefusalCounter(limit)
 	}
 	return metrics
 }
@@ -79,8 +81,12 @@ func (m *Metrics) ObserveRequest(scope contract.Scope, response *nerovav1.Submit
 // ObserveRefusal records one write request that ended with err.
 func (m *Metrics) ObserveRefusal(err error) {
 	if overload, isOverload := errors.AsType[admission.OverloadError](err); isOverload {
-		m.refusals.WithLabelValues(fmt.Sprint(overload.Limit.Max, " ", overload.Limit.Resource)).Inc()
+		m.getRefusalCounter(overload.Limit).Inc()
 	}
+}
+
+func (m *Metrics) getRefusalCounter(limit admission.Limit) prometheus.Counter {
+	return m.refusals.WithLabelValues(fmt.Sprint(limit.Max, " ", limit.Resource))
 }
 
 // NewHandler returns the handler of MetricsPath.

@@ -153,6 +153,7 @@ func (a *ledgerAPI) startSubmission(
 	}
 	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
 	submitted.HasLinkedWrites, submitted.NeedsFinalRefusal = admitted.hasLinkedWrites, request.FinalRefusal
+	submitted.ReceiveTime = started.startTime
 	if len(payloads) > service.MaxPrivateRequestBytes/2 { // A smaller request is within the limit by either measure.
 		submitted.SentBytes = list.countEncodedBytes()
 	}

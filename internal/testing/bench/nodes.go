@@ -38,6 +38,14 @@ type NodeSample struct {
 	RequestTime, Time time.Time
 	// The counters restart with the node or its machine.
 	CompanySentBytes, ConsortiumSentBytes, StolenSeconds float64
+	UserSeconds, SystemSeconds, RunnableSeconds          float64
+	Histograms                                           map[HistogramKey]Durations
+	// ProcessStartSeconds changes with a restart.
+	ProcessStartSeconds float64
+	IsLeader            bool
+	ThreadLimit         float64
+	// Only a leader has round trips: to each other node of its company, and to each other company.
+	LocalRoundTripSeconds, ConsortiumRoundTripSeconds []float64
 	// Backlogs is keyed by the kind of work, and lacks those that the node does not do.
 	Backlogs map[string]float64
 	// LimitCounters is keyed by the name of a limit. A value grows while that limit refuses or delays writes.
@@ -62,6 +70,7 @@ type NodeFigures struct {
 	ConsortiumSentBytesPerSecond float64            `json:"consortium_sent_bytes_per_second"`
 	StolenCPUCores               float64            `json:"stolen_cpu_cores"`
 	Backlogs                     map[string]Backlog `json:"backlog"`
+	NodeTimes
 }
 
 // Backlog is the amount of one kind of unfinished background work.
@@ -101,6 +110,7 @@ func (r *Report) addNodes(rounds [][]NodeSample) {
 		return
 	}
 	r.Backlogs = map[string]Backlog{}
+	stages := newStageTable()
 	for index, first := range rounds[0] {
 		node := NodeReport{Company: first.Company, Node: first.Node, Error: "its first response came after the last request"}
 		var samples []NodeSample
@@ -117,10 +127,12 @@ func (r *Report) addNodes(rounds [][]NodeSample) {
 			if !slices.Contains(r.Config.FaultyCompanies, node.Company) {
 				r.includeBacklogs(node.Backlogs)
 				r.includeReachedLimits(samples)
+				stages.addNode(samples)
 			}
 		}
 		r.Nodes = append(r.Nodes, node)
 	}
+	r.addStages(stages)
 }
 
 func (r *Report) includeBacklogs(backlogs map[string]Backlog) {
@@ -146,6 +158,7 @@ func summarizeNode(samples []NodeSample) *NodeFigures {
 	figures.CompanySentBytesPerSecond = roundFigure(figures.CompanySentBytes / seconds)
 	figures.ConsortiumSentBytesPerSecond = roundFigure(figures.ConsortiumSentBytes / seconds)
 	figures.StolenCPUCores = roundFigure(stolenSeconds / seconds)
+	figures.NodeTimes = computeNodeTimes(samples, seconds)
 	for _, kind := range backlogKinds {
 		var values []float64
 		for _, sample := range samples {

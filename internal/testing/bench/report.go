@@ -56,6 +56,10 @@ type Report struct {
 	// Participants, unless nil, holds their latencies and usage, which the fields above then omit.
 	Participants *ParticipantReport `json:"participants,omitempty"`
 
+	// Stages holds the rows of WriteStages, which come from the nodes' metrics.
+	Stages   []StageReport `json:"stages"`
+	Hardware Hardware      `json:"hardware"`
+
 	Companies []CompanyReport `json:"companies"`
 	Nodes     []NodeReport    `json:"nodes"`
 	Windows   []WindowReport  `json:"windows"`
@@ -71,6 +75,7 @@ type Pauses struct {
 // Latency summarises a latency distribution.
 type Latency struct {
 	Count  int64   `json:"count"`
+	MeanMs float64 `json:"mean_ms"`
 	P50Ms  float64 `json:"p50_ms"`
 	P99Ms  float64 `json:"p99_ms"`
 	P999Ms float64 `json:"p999_ms"`
@@ -110,7 +115,7 @@ func toMilliseconds(duration time.Duration) float64 { return float64(duration.Mi
 func summarizeLatency(h histogram) Latency {
 	return Latency{
 		Count: h.getCount(), P50Ms: h.getPercentileMs(50), P99Ms: h.getPercentileMs(99), P999Ms: h.getPercentileMs(99.9),
-		MaxMs: h.getPercentileMs(100),
+		MaxMs: h.getPercentileMs(100), MeanMs: h.getMeanMs(),
 	}
 }
 

@@ -55,6 +55,13 @@ func (h histogram) getCount() int64 {
 	return h.counts.TotalCount()
 }
 
+func (h histogram) getMeanMs() float64 {
+	if h.getCount() == 0 {
+		return 0
+	}
+	return roundFigure(h.counts.Mean() / 1000)
+}
+
 func (h histogram) getPercentileMs(percentile float64) float64 {
 	if h.getCount() == 0 {
 		return 0

@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
@@ -89,6 +90,8 @@ func (e metricsEndpoint) fetchSample(ctx context.Context) (sample bench.NodeSamp
 	if err != nil {
 		return sample, err
 	}
+	// Only this format has the native histograms.
+	request.Header.Set("Accept", string(expfmt.NewFormat(expfmt.TypeProtoDelim)))
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -100,12 +103,17 @@ func (e metricsEndpoint) fetchSample(ctx context.Context) (sample bench.NodeSamp
 	if response.StatusCode != http.StatusOK {
 		return sample, fmt.Errorf("GET %s: %s", url, response.Status)
 	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil {
-		return sample, fmt.Errorf("GET %s: %w", url, err)
+	decoder := expfmt.NewDecoder(response.Body, expfmt.ResponseFormat(response.Header))
+	families := map[string]*dto.MetricFamily{}
+	for {
+		family := new(dto.MetricFamily)
+		if err := decoder.Decode(family); errors.Is(err, io.EOF) {
+			return convertMetrics(families)
+		} else if err != nil {
+			return sample, fmt.Errorf("GET %s: %w", url, err)
+		}
+		families[family.GetName()] = family
 	}
-	return convertMetrics(families)
 }
 
 func convertMetrics(families map[string]*dto.MetricFamily) (bench.NodeSample, error) {
@@ -125,6 +133,7 @@ func convertMetrics(families map[string]*dto.MetricFamily) (bench.NodeSample, er
 	for _, metric := range families["nerova_machine_stolen_microseconds_total"].GetMetric() {
 		sample.StolenSeconds = metric.GetCounter().GetValue() / 1e6
 	}
+	addTimes(&sample, families)
 	for _, metric := range families["nerova_overload_refusals_total"].GetMetric() {
 		sample.LimitCounters[getLabel(metric, "limit")] = metric.GetCounter().GetValue()
 	}
@@ -142,6 +151,30 @@ func convertMetrics(families map[string]*dto.MetricFamily) (bench.NodeSample, er
 		}
 	}
 	return sample, nil
+}
+
+// addTimes sets the fields of sample that show where the time goes.
+func addTimes(sample *bench.NodeSample, families map[string]*dto.MetricFamily) {
+	sample.Histograms = convertHistograms(families)
+	secondsByState := map[string]float64{}
+	for _, metric := range families["nerova_thread_microseconds_total"].GetMetric() {
+		secondsByState[getLabel(metric, "state")] = metric.GetCounter().GetValue() / 1e6
+	}
+	sample.UserSeconds, sample.SystemSeconds = secondsByState["user"], secondsByState["system"]
+	sample.RunnableSeconds = secondsByState["runnable"]
+	listPositiveGauges := func(name string) (values []float64) {
+		for _, metric := range families[name].GetMetric() {
+			if value := metric.GetGauge().GetValue(); value > 0 {
+				values = append(values, value)
+			}
+		}
+		return values
+	}
+	sample.IsLeader = len(listPositiveGauges("nerova_leader")) > 0
+	sample.ProcessStartSeconds = slices.Max(append(listPositiveGauges("process_start_time_seconds"), 0))
+	sample.ThreadLimit = slices.Max(append(listPositiveGauges("go_sched_gomaxprocs_threads"), 0))
+	sample.LocalRoundTripSeconds = listPositiveGauges("nerova_member_min_round_trip_seconds")
+	sample.ConsortiumRoundTripSeconds = listPositiveGauges("nerova_link_min_round_trip_seconds")
 }
 
 // getLabel returns the value of the label called name, or "".
