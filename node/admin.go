@@ -2,9 +2,8 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,7 +12,10 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/config"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/membership"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
+	"github.com/nerova-freight/ledger/internal/proof/recovery"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // adminTimeout bounds a change that waits for a leader or a majority.
@@ -22,8 +24,8 @@ const adminTimeout = 30 * time.Second
 // adminAPI implements the Admin service.
 type adminAPI struct {
 	nerovav1.UnsafeAdminServer
-	node          *node
-	removalChecks removalChecks
+	node     *node
+	removals *membership.Removals
 }
 
 func (a *adminAPI) AddNode(ctx context.Context, request *nerovav1.AddNodeRequest) (*nerovav1.AdminResponse, error) {
@@ -59,35 +61,9 @@ func (a *adminAPI) RemoveNode(
 	if err := config.CheckName(request.GetName()); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "name %.200v", err)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if request.GetName() != a.node.Config.Name {
-		go a.cancelAtOwnRemoval(ctx, cancel)
-	}
 	return a.runChange(ctx, "remove node", request.GetName(), func(ctx context.Context) error {
-		var keptName string
-		if !request.GetAcceptLostSegments() {
-			var err error
-			if keptName, err = a.removalChecks.waitForProof(ctx, a.node, request.GetName()); err != nil {
-				return err
-			}
-		}
-		err := a.node.log.RemoveNode(ctx, request.GetName(), keptName)
-		if errors.Is(err, companylog.ErrKeptNodeIsLeaving) { // The next call checks the other nodes.
-			return fmt.Errorf("%w (node %s %w)", errCheckIsRunning, keptName, companylog.ErrKeptNodeIsLeaving)
-		}
-		return err
+		return a.removals.RemoveNode(ctx, request.GetName(), request.GetAcceptLostSegments())
 	})
-}
-
-// cancelAtOwnRemoval ends a call whose result this node may never learn, so that the caller repeats it at another node.
-func (a *adminAPI) cancelAtOwnRemoval(ctx context.Context, cancel context.CancelFunc) {
-	defer cancel()
-	isStaying := func(member companylog.MemberStatus) bool {
-		return member.Name == a.node.Config.Name && !member.IsLeaving
-	}
-	for slices.ContainsFunc(a.node.log.Status().Members, isStaying) && timing.Sleep(ctx, supervisionInterval) {
-	}
 }
 
 func (a *adminAPI) TransferLeadership(
@@ -115,11 +91,47 @@ func (a *adminAPI) runChange(
 	switch {
 	case err == nil:
 		return &nerovav1.AdminResponse{}, nil
-	case errors.Is(err, errCheckIsRunning):
+	case errors.Is(err, membership.ErrCheckIsRunning):
 		return nil, status.Errorf(codes.Aborted, "%s: %v", action, err)
-	case ctx.Err() != nil || errors.Is(err, companylog.ErrStopped):
+	case ctx.Err() != nil || errors.Is(err, companylog.ErrStopped) || errors.Is(err, membership.ErrOutcomeUnknown):
 		return nil, status.Errorf(codes.DeadlineExceeded, "%s has not completed and may still take effect: %v", action, err)
 	default:
 		return nil, status.Errorf(codes.FailedPrecondition, "%s: %v", action, err)
 	}
+}
+
+func (a *adminAPI) GetRecoveryLedger(
+	ctx context.Context, _ *nerovav1.GetRecoveryLedgerRequest,
+) (*nerovav1.RecoveryLedger, error) {
+	own, err := a.node.recovery.DescribeStoppedLedger(ctx)
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	document, err := json.Marshal(own)
+	return &nerovav1.RecoveryLedger{Document: document}, err
+}
+
+func (a *adminAPI) AcceptRecoveryPlan(
+	ctx context.Context, request *nerovav1.AcceptRecoveryPlanRequest,
+) (*nerovav1.AdminResponse, error) {
+	var plan recovery.Plan
+	if err := strict.DecodeRequestJSON(request.GetPlan(), &plan); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "plan: %v", err)
+	}
+	return a.runChange(ctx, "accept recovery plan", a.node.Config.Company, func(ctx context.Context) error {
+		return a.node.recovery.AcceptPlan(ctx, &plan)
+	})
+}
+
+func (a *adminAPI) ApplyRecovery(
+	ctx context.Context, request *nerovav1.ApplyRecoveryRequest,
+) (*nerovav1.AdminResponse, error) {
+	var plan recovery.Plan
+	certificate, err := ledger.DecodeCertificate(request.GetCertificate())
+	if err := errors.Join(err, strict.DecodeRequestJSON(request.GetPlan(), &plan)); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "plan or certificate: %v", err)
+	}
+	return a.runChange(ctx, "apply recovery", a.node.Config.Company, func(ctx context.Context) error {
+		return a.node.recovery.ApplyPlan(ctx, &plan, certificate)
+	})
 }

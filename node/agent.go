@@ -3,24 +3,24 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
-	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/service"
-	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/internal/leadership"
 )
 
-const (
-	evidenceTimeout       = time.Minute
-	evidenceRetryInterval = time.Second
-)
+// openLeadership follows openRouter.
+func (n *node) openLeadership() {
+	n.blockClock = &leadership.BlockClock{NodeName: n.Config.Name, Service: n.service, GetAgent: n.agent.Load}
+	n.blockClock.GetTime() // Steps are measured from the first reading.
+	n.leadership = leadership.NewMonitor(leadership.MonitorOptions{
+		Config: n.Config, Service: n.service, Log: n.log, Mesh: n.mesh, Link: n.link, GetAgent: n.agent.Load,
+		ListConnectedRelays: n.router.ListConnectedRelays, RecordUtilization: n.pipeline.RecordUtilization,
+		IsDiskFull: func() bool { return n.disks.ownError.Load() != nil }, Logger: n.Logger,
+	})
+}
 
 // startAgent makes this node speak for its company until stopAgent.
 func (n *node) startAgent(term uint64) {
@@ -32,29 +32,33 @@ func (n *node) startAgent(term uint64) {
 	runner := agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
 			ID: n.Genesis.ComputeID(), Company: n.Config.Company,
-			GetKeys: func(config *consortium.Config) []ed25519.PrivateKey { return n.waitForEpochKeys(ctx, config) },
+			GetKeys: func(config *consortium.Config) []ed25519.PrivateKey { return n.keys.WaitForEpochKeys(ctx, config) },
 			Engines: n.Extensions.ListGlobalEngines(),
 			Nonce:   systemRandom{}.Uint64(), Interceptor: interceptor, Logger: n.Logger,
 			GetEntryInterval: n.pipeline.GetPacingInterval,
 			GetSaturation:    n.pipeline.GetSaturation,
 			GetProposedCost:  n.pipeline.GetProposedCost,
-			CostModel:        contract.NewCostModel(n.Extensions.ListContracts()...), GetLinkStatus: n.getLinkStatus,
-			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findServedCheckpoint,
-			GetCheckedSlot: n.generation.GetSlotReader(), IsReplayPaused: n.skipper.isReplayPaused,
+			CostModel:        contract.NewCostModel(n.Extensions.ListContracts()...), GetLinkStatus: n.router.GetLinkStatus,
+			GetWallTime: n.blockClock.GetTime, FindLastCheckpoint: n.router.FindServedCheckpoint,
+			GetCheckedSlot: n.generation.GetSlotReader(), IsReplayPaused: n.skipper.IsReplayPaused,
 			Stages: n.pipeline.GetStages(),
 		},
 		Propose:          n.pipeline.AddAgentRecord,
 		HandleCertified:  n.pipeline.AnnounceCertificate,
-		Send:             n.sendToCompany,
+		Send:             n.router.Send,
 		SetBatchInterval: n.pipeline.SetMinBatchInterval,
-		SetMembers:       n.setLinkMembers,
-		SubmitEvidence:   func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
-		Chain:            replica.SharedChain{Replica: n.replica},
+		SetMembers:       n.contacts.SetMembers,
+		SubmitEvidence: func(proof consortium.Evidence) {
+			n.Logger.Warn("a company signed conflicting statements", "accused", proof.Company)
+			go leadership.SubmitEvidence(ctx, n.service, proof)
+		},
+		Chain: replica.SharedChain{Replica: n.replica},
 	})
 	n.agent.Store(runner)
-	n.activateConnections(term, runner)
+	n.router.Activate(term, runner)
+	n.skipper.BeginTerm(ctx, runner)
 	stopped := make(chan struct{})
-	n.leadership.stopAgent = func() {
+	n.cancelAgent = func() {
 		cancel()
 		<-stopped
 	}
@@ -69,37 +73,7 @@ func (n *node) startAgent(term uint64) {
 
 func (n *node) stopAgent() {
 	if n.agent.Swap(nil) != nil {
-		n.deactivateConnections()
-		n.leadership.stopAgent()
-	}
-}
-
-// submitEvidence commits proof to the shared chain, unless the chain holds
-// evidence against that key already. It retries until ctx ends.
-func (n *node) submitEvidence(ctx context.Context, proof consortium.Evidence) {
-	n.Logger.Warn("a company signed conflicting statements", "accused", proof.Company)
-	request := service.Request{
-		ID:           uuid.NewString(),
-		Transactions: []ledger.Transaction{{Contract: evidence.Name, Payload: proof.Encode()}},
-	}
-	for {
-		isSettled := false
-		err := n.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
-			isSettled = evidence.IsRecorded(query.GetState(evidence.Name), query.GetProgress().Keyring.Config, proof.Company)
-			return nil
-		})
-		if err == nil && !isSettled {
-			var response service.Response
-			response, err = n.service.SubmitAndWait(ctx, request, evidenceTimeout)
-			isSettled = err == nil && !response.IsPending
-		}
-		if isSettled || errors.Is(err, service.ErrInvalid) {
-			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(evidenceRetryInterval):
-		}
+		n.router.Deactivate()
+		n.cancelAgent()
 	}
 }

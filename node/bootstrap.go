@@ -6,36 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
-	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/config"
-	"github.com/nerova-freight/ledger/internal/network/transport"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
-)
-
-const (
-	// foundedService is the mesh service on which a node answers with one byte, answerNew or
-	// answerFounded. Only a node that is being bootstrapped calls it.
-	foundedService = "founded"
-	// joinedService replaces it under FromSnapshot, so that nodes which disagree on that never confirm each other.
-	joinedService        = "joined"
-	foundedTimeout       = 3 * time.Second
-	foundedRetryInterval = 200 * time.Millisecond
-
-	answerNew     byte = 0 // The node's company log has had no election.
-	answerFounded byte = 1
+	"github.com/nerova-freight/ledger/internal/membership"
 )
 
 const restoreAdvice = `if it has lost every node, empty their data directories and run "nerova backup restore" on ` +
@@ -43,9 +23,7 @@ const restoreAdvice = `if it has lost every node, empty their data directories a
 
 // ErrCompanyRunning means that Bootstrap created no log, because a peer has one
 // that is in use. The node can be started, and then copies its peers.
-var ErrCompanyRunning = errors.New("the company is running already")
-
-var errFounderRefused = errors.New("nothing was created, because the founding nodes differ")
+var ErrCompanyRunning = membership.ErrCompanyRunning
 
 // BootstrapOptions configure Bootstrap.
 type BootstrapOptions struct {
@@ -198,124 +176,8 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 			return err
 		}
 	}
-	survey := newFounderSurvey(s.Config.Name, s.Config.GetPeerAddresses(), meshOptions)
-	if options.FromSnapshot {
-		survey.service = joinedService
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	var server, queries sync.WaitGroup
-	defer server.Wait()
-	defer cancel(nil)
-	if !options.AssumeNew {
-		server.Go(func() { cancel(survey.serveQueries(ctx, meshOptions)) })
-	}
-	for _, peer := range survey.listUnconfirmedPeers() {
-		queries.Go(func() {
-			for isFirstQuery := true; slices.Contains(survey.listUnconfirmedPeers(), peer); isFirstQuery = false {
-				err := survey.queryPeer(ctx, peer)
-				if errors.Is(err, ErrCompanyRunning) {
-					cancel(err)
-				}
-				if refusal := survey.dialer.GetRefusal(peer); refusal != nil {
-					cancel(fmt.Errorf("%w: %w", errFounderRefused, refusal))
-				}
-				if err == nil || ctx.Err() != nil || options.AssumeNew {
-					return
-				}
-				if isFirstQuery && options.OnWait != nil {
-					options.OnWait(peer, err)
-				}
-				timing.Sleep(ctx, foundedRetryInterval)
-			}
-		})
-	}
-	queries.Wait()
-	if err := context.Cause(ctx); err == nil || errors.Is(err, ErrCompanyRunning) || errors.Is(err, errFounderRefused) {
-		return err
-	}
-	return fmt.Errorf("nothing was created, because the company may exist on nodes that did not answer (%s): %w",
-		strings.Join(survey.listUnconfirmedPeers(), ", "), context.Cause(ctx))
-}
-
-// founderSurvey tracks which peers have yet to confirm that they are new.
-type founderSurvey struct {
-	dialer  *transport.Mesh
-	service string
-
-	mutex            sync.Mutex
-	unconfirmedPeers map[string]string
-}
-
-func newFounderSurvey(nodeName string, addresses map[string]string, meshOptions transport.Options) *founderSurvey {
-	survey := &founderSurvey{
-		dialer: transport.NewMesh(meshOptions), service: foundedService, unconfirmedPeers: maps.Clone(addresses),
-	}
-	survey.dialer.SetPeers(addresses)
-	survey.confirmPeer(nodeName)
-	return survey
-}
-
-func (s *founderSurvey) listUnconfirmedPeers() []string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Sorted(maps.Keys(s.unconfirmedPeers))
-}
-
-func (s *founderSurvey) confirmPeer(peer string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.unconfirmedPeers, peer)
-}
-
-// serveQueries answers the other founders until ctx ends. A query confirms its sender as well, and
-// does so before the sender sees the end of the answer. Either of two founders can therefore exit
-// after one exchange without leaving the other waiting.
-func (s *founderSurvey) serveQueries(ctx context.Context, meshOptions transport.Options) error {
-	mesh := transport.NewMesh(meshOptions)
-	mesh.HandleStream(s.service, func(peer string, stream net.Conn) {
-		if writeFoundedAnswer(stream, answerNew) == nil {
-			s.confirmPeer(peer)
-		}
+	return membership.CheckPeersAreNew(ctx, membership.SurveyOptions{
+		NodeName: s.Config.Name, Addresses: s.Config.GetPeerAddresses(), Mesh: meshOptions,
+		FromSnapshot: options.FromSnapshot, AssumeNew: options.AssumeNew, OnWait: options.OnWait,
 	})
-	return mesh.Run(ctx)
-}
-
-// queryPeer confirms peer, or returns ErrCompanyRunning or the reason why peer did not answer.
-func (s *founderSurvey) queryPeer(ctx context.Context, peer string) error {
-	deadline := time.Now().Add(foundedTimeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	stream, err := s.dialer.DialStream(ctx, peer, s.service)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	if err := stream.SetDeadline(deadline); err != nil {
-		return err
-	}
-	answer, err := io.ReadAll(io.LimitReader(stream, 2))
-	switch {
-	case len(answer) != 1:
-		return errors.Join(fmt.Errorf("the answer of node %q has %d bytes, expected 1", peer, len(answer)), err)
-	case answer[0] != answerNew:
-		return ErrCompanyRunning
-	}
-	s.confirmPeer(peer)
-	return nil
-}
-
-func writeFoundedAnswer(stream net.Conn, answer byte) error {
-	if err := stream.SetDeadline(time.Now().Add(foundedTimeout)); err != nil {
-		return err
-	}
-	_, err := stream.Write([]byte{answer})
-	return err
-}
-
-func (n *node) serveFounded(_ string, stream net.Conn) {
-	answer := answerNew
-	if n.log.Status().Term > 0 {
-		answer = answerFounded
-	}
-	_ = writeFoundedAnswer(stream, answer) // The peer repeats its query after a failure.
 }

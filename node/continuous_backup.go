@@ -34,7 +34,7 @@ func (n *node) openContinuousBackup() {
 			Repository: continuous.NewRepository(n.Archives, n.Secret), Source: n.stateMachine, Logger: n.Logger,
 			BaseInterval: archive.GetBaseBackupInterval(), Retention: archive.GetBackupRetention(),
 			FS: n.FS, ProgressFile: filepath.Join(n.GetLogDirectory(), "backup-progress.json"),
-			EncodeRevocations: func() []byte { return n.getRevocations(n.log.Status()).Encode() },
+			EncodeRevocations: n.revocations.Encode,
 		}
 		n.maintenance.uploader.Repository.LogAccess = n.logLedgerCopy
 	}

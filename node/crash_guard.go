@@ -2,13 +2,10 @@ package node
 
 import (
 	"bytes"
-	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -17,6 +14,7 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/network/peercall"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -151,7 +149,10 @@ func (g *crashGuard) deferRepair(cause error) error {
 // log's marker of that slot is no proof, because an earlier executable of any node can have written it.
 func (m *stateMachine) waitForDeferredRepair() error {
 	guard := m.monitors[contract.Shared].guard
-	hasExecuted := func(peer string) bool { return m.queryExecutedSlot(peer) >= guard.interrupted.Slot }
+	hasExecuted := func(peer string) bool {
+		slot, err := executedSlotService.Call(m.ctx, m.mesh, peer, peercall.None{})
+		return err == nil && slot >= guard.interrupted.Slot
+	}
 	for guard != nil && guard.interrupted.Corruption != "" && timing.Sleep(m.ctx, executedSlotInterval) {
 		if m.service.GetProgress().Applied.Slot >= guard.interrupted.Slot &&
 			slices.ContainsFunc(m.listRepairSources(), hasExecuted) {
@@ -162,26 +163,10 @@ func (m *stateMachine) waitForDeferredRepair() error {
 	return nil
 }
 
-const (
-	// executedSlotService responds with the last slot that the node's shared lane has executed. A node of release 0.4.0
-	// closes its stream.
-	executedSlotService  = "executed-slot"
-	executedSlotInterval = 500 * time.Millisecond
-	executedSlotTimeout  = 3 * time.Second
-)
+const executedSlotInterval = 500 * time.Millisecond
 
-// queryExecutedSlot returns 0 if peer does not respond.
-func (n *node) queryExecutedSlot(peer string) (slot uint64) {
-	ctx, cancel := context.WithTimeout(n.ctx, executedSlotTimeout)
-	defer cancel()
-	_ = n.callPeer(ctx, peer, executedSlotService, nil, &slot) // An error leaves slot unchanged.
-	return slot
-}
-
-func (n *node) serveExecutedSlot(_ string, stream net.Conn) {
-	_ = stream.SetDeadline(time.Now().Add(executedSlotTimeout))                       // The write reports a closed stream.
-	_ = binary.Write(stream, binary.BigEndian, n.service.GetProgress().Executed.Slot) // The caller repeats its query.
-}
+// executedSlotService responds with the last slot that the node's shared lane has executed.
+var executedSlotService = peercall.Service[peercall.None, uint64]{Name: "executed-slot", Timeout: 3 * time.Second}
 
 func (g *crashGuard) close() error {
 	if g == nil {

@@ -1,21 +1,18 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/snapshot"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // maxDivergedCount keeps a node that diverges again and again from filling its disk.
 const maxDivergedCount = 3
-
-// errWrongState is the storage.ErrDamaged of a state that differs from the certified one.
-var errWrongState = fmt.Errorf("%w", storage.ErrDamaged)
 
 func isDivergence(err error) bool {
 	return errors.Is(err, storage.ErrDiverged) ||
@@ -32,10 +29,8 @@ func (s *settings) moveLedgerAside(cause error) error {
 	directory := s.GetStorageDirectory()
 	if !isDivergence(cause) {
 		s.Logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", cause)
-		if errors.Is(cause, errWrongState) {
-			evidence, _ := errors.AsType[wrongStateEvidence](cause)
-			encoded, _ := json.Marshal(evidence) // It has only numbers and strings.
-			return storage.DiscardAsWrong(s.FS, directory, encoded)
+		if errors.Is(cause, snapshot.ErrWrongState) {
+			return snapshot.DiscardWrongState(s.FS, directory, cause)
 		}
 		if _, isReported := errors.AsType[contract.CorruptStateError](cause); isReported {
 			s.hasContractReportedDamage = true

@@ -10,11 +10,14 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/snapshot"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 func TestOnlyAWrongStateIsMarkedWhenItIsDiscarded(t *testing.T) {
-	for cause, expectedNames := range map[error][]string{errWrongState: {"wrong-state"}, storage.ErrDamaged: nil} {
+	for cause, expectedNames := range map[error][]string{
+		snapshot.ErrWrongState: {"wrong-state"}, storage.ErrDamaged: nil,
+	} {
 		s := &settings{Settings: &assembly.Settings{
 			Config: &config.Node{DataDirectory: "data"}, FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler),
 		}}

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"net"
 	"slices"
 	"sync"
 
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/network/peercall"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -45,10 +47,9 @@ func (n *node) openMaintenance() storage.Options {
 	}
 	server.LogAccess = n.logLedgerCopy
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
-	n.mesh.HandleStream(intactStateService, n.serveIntactState)
-	n.mesh.HandleStream(executedSlotService, n.serveExecutedSlot)
-	n.mesh.HandleStream(ledgerCheckService, n.serveLedgerCheck)
-	n.mesh.HandleStream(localRangesService, n.serveLocalRanges)
+	executedSlotService.Handle(n.mesh, func(context.Context, string, peercall.None) (uint64, error) {
+		return n.service.GetProgress().Executed.Slot, nil
+	})
 	n.maintenance.archiver = &archive.Archiver{
 		Archives: n.Archives, LocalBytes: int64(n.Config.Archive.GetLocalSize()),
 		UseStorage: n.stateMachine.UseStorage, Logger: n.Logger,
@@ -59,7 +60,7 @@ func (n *node) openMaintenance() storage.Options {
 }
 
 func (n *node) startMaintenance() {
-	n.maintenance.repairer.OtherCompanies = n.NewJoinSources(n.dialCompanyStream, n.getConsortiumConfig)
+	n.maintenance.repairer.OtherCompanies = n.newCompanySources()
 	n.maintenance.repairer.SealSegment = n.proposeSeal
 	n.group.Go(func() error {
 		return n.maintenance.repairer.Run(n.ctx, n.stateMachine, n.maintenance.client, n.listRepairSources)
@@ -76,7 +77,6 @@ func (n *node) startMaintenance() {
 		return nil
 	})
 	n.group.Go(n.monitorDisk)
-	n.group.Go(n.reportCondition)
 	n.startContinuousBackup()
 	if n.Config.Archive.URL != "" {
 		n.group.Go(func() error {

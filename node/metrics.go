@@ -76,8 +76,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 
 // collectLoadMetrics adds the samples that nerova bench reads.
 func (n *node) collectLoadMetrics(sink monitor.Sink) {
-	sentBytes := map[string]uint64{"company": n.mesh.GetSentBytes(), "consortium": n.link.GetSentBytes()}
-	sentBytes["consortium"] += n.participation.listener.GetSentBytes() + n.participation.dialer.GetSentBytes()
+	sentBytes := map[string]uint64{"company": n.mesh.GetSentBytes(), "consortium": n.router.GetSentBytes()}
 	for network, byteCount := range sentBytes {
 		sink.WithLabel("network", network).AddCounter("sent_bytes_total",
 			"TCP payload sent to the company's nodes, or to other companies.", byteCount)

@@ -1,81 +1,69 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/leadership"
+	"github.com/nerova-freight/ledger/internal/membership"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/transport"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/participant"
 )
 
 // sharedRulesName names the rule versions of the consortium in a handshake.
 const sharedRulesName = "rules"
 
-// epochCheckInterval is how soon a follower's link follows a new configuration of the consortium.
-const epochCheckInterval = 250 * time.Millisecond
-
-// openNetwork creates the mesh and the link. They use the log and the replica only once they run.
-func (n *node) openNetwork(credentials *pki.Credentials) {
+// openNetwork creates the mesh and the link, and returns the link's options. They use the other parts only once they
+// run.
+func (n *node) openNetwork(credentials *pki.Credentials) transport.Options {
 	options := n.GetTransportOptions(credentials)
 	options.Faults = n.faults
-	options.GetRestoreID = n.getRestoreID
+	options.GetRestoreID = func() consortium.RestoreID { return n.generation.GetRestoreID() }
 
 	meshOptions := options
 	meshOptions.Listener = n.listeners.company
-	meshOptions.Versions = n.listCompanyVersions()
-	meshOptions.CheckRevocation = n.checkRevocation
+	meshOptions.Versions = n.addPrivateVersions(listConsortiumVersions())
+	meshOptions.CheckRevocation = func(name string, issueTime time.Time, isStream bool) error {
+		return n.revocations.CheckCertificate(name, issueTime, isStream)
+	}
 	n.mesh = transport.NewMesh(meshOptions)
 	n.mesh.SetConfiguredPeers(n.Config.GetPeerAddresses())
 
 	linkOptions := options
 	linkOptions.Listener = n.listeners.consortium
-	linkOptions.Versions = n.listConsortiumVersions()
-	linkOptions.ListSigningKeys = n.listPublicSigningKeys
+	linkOptions.Versions = listConsortiumVersions()
+	linkOptions.ListSigningKeys = func() []ed25519.PublicKey { return n.keys.ListPublicKeys() }
 	linkOptions.CongestionControl = n.Config.LinkCongestionControl
 	n.link = transport.NewLink(linkOptions)
-	n.openParticipation(linkOptions)
-	n.link.HandleRecoveryQueries(n.encodeRecoveries)
-	n.loadRevocations()
-}
-
-func (n *node) startNetwork() {
-	n.startParticipation()
-	n.group.Go(func() error { return n.mesh.Run(n.ctx) })
-	n.group.Go(func() error { return n.link.Run(n.ctx) })
-	n.group.Go(n.followEpochs)
-	n.group.Go(n.followFormerMembers)
-	n.group.Go(n.followContacts)
-	n.group.Go(n.detectMissedRecovery)
-	n.group.Go(n.maintainRevocations)
+	return linkOptions
 }
 
 // listConsortiumVersions returns what the other companies are told. It must name nothing private.
-func (n *node) listConsortiumVersions() identity.Versions {
+func listConsortiumVersions() identity.Versions {
 	return identity.Versions{sharedRulesName: {Min: consortium.RuleVersion1, Max: consortium.LatestRuleVersion}}
 }
 
-// listCompanyVersions returns what the company's other nodes are told.
-func (n *node) listCompanyVersions() identity.Versions {
-	return n.addPrivateVersions(n.listConsortiumVersions())
-}
-
-// followEpochs tells a follower's link the current members, which it probes and serves. On a leader, the agent does.
-func (n *node) followEpochs() error {
-	var followed *consortium.Config
-	var wasParticipant bool
-	for {
-		config := n.service.GetProgress().Keyring.Config
-		isParticipant := agent.IsParticipant(config, n.Config.Company)
-		if n.agent.Load() == nil && (followed == nil || followed.Epoch != config.Epoch) || isParticipant != wasParticipant {
-			n.setLinkMembers(config.ListAllMembers())
-			followed, wasParticipant = config, isParticipant
-		}
-		n.participation.listener.CloseConnectionsIfUnavailable()
-		if !timing.WaitForTick(n.ctx, epochCheckInterval) {
-			return nil
-		}
+// openRouter creates what carries the messages between the company's agent and the other companies.
+func (n *node) openRouter(linkOptions transport.Options) {
+	n.agentProxy = leadership.NewAgentProxy(leadership.ProxyOptions{
+		NodeName: n.Config.Name, Service: n.service, Mesh: n.mesh, GetAgent: n.agent.Load,
+		SendAttachment: func(leader string, attachment []byte) { n.mesh.Send(leader, channelAttachment, attachment) },
+	})
+	n.mesh.Handle(channelAttachment, func(_ string, attachment []byte) { n.agentProxy.AddAttachment(attachment) })
+	n.formerMembers = &membership.FormerMembers{
+		Service: n.service, Replica: n.replica, SetFormerMembers: n.link.SetFormerMembers, Logger: n.Logger,
 	}
+	options := participant.Options{
+		Company: n.Config.Company, Service: n.service, Chain: replica.SharedChain{Replica: n.replica},
+		Link: n.link, LinkOptions: linkOptions, Agent: n.agentProxy, FindLastCheckpoint: n.formerMembers.FindLastCheckpoint,
+		Logger: n.Logger,
+	}
+	if n.faults != nil {
+		options.WrapSession = n.faults.WrapSession
+	}
+	n.router = participant.NewRouter(n.ctx, options)
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,25 +16,25 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/grpclog"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
-	"github.com/nerova-freight/ledger/internal/company/generation"
 	"github.com/nerova-freight/ledger/internal/company/injection"
 	"github.com/nerova-freight/ledger/internal/company/pipeline"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/revocation"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
+	"github.com/nerova-freight/ledger/internal/leadership"
+	"github.com/nerova-freight/ledger/internal/membership"
 	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/participant"
 	"github.com/nerova-freight/ledger/internal/platform/logoutput"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/snapshot"
 	"github.com/nerova-freight/ledger/internal/snapshot/join"
-	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/internal/snapshot/skip"
 )
 
 // minimumRepairInterval stops a node whose disk keeps damaging its storage.
@@ -75,30 +74,26 @@ type node struct {
 	server       *server.Server
 	accessLog    *accesslog.Log
 
-	readiness  *attest.Readiness
-	committer  *attest.Committer
-	history    *join.History
-	skipper    *skipper
-	blockClock blockClock
+	history      *join.History
+	committer    *snapshot.Committer
+	stateChecker *snapshot.Checker
+	skipper      *skip.Skipper
 
-	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
-	revocations atomic.Pointer[revocation.List]
-	// certificateTimes has the issue time of the last certificate of each peer name.
-	certificateTimes sync.Map
-	generation       *generation.Core
-	// storedRestoreID is the result of config.ReadRestoreID.
-	storedRestoreID atomic.Uint64
-	// storedMinimumEpoch is the value in getMinimumEpochFile.
-	storedMinimumEpoch uint64
-	// lastCheckpoints holds the end of each removed company's last epoch.
-	lastCheckpoints atomic.Pointer[map[string]ledger.Checkpoint]
+	revocations   *membership.Revocations
+	keys          *membership.Keys
+	generation    *membership.Generation
+	contacts      *membership.Contacts
+	formerMembers *membership.FormerMembers
+	readiness     *membership.Readiness
+	recovery      *membership.Recovery
 
-	leadership    leadership
-	participation participation
-	// agent is nil unless this node leads.
-	agent atomic.Pointer[agent.Runner]
-	// plannedConfig is that of the last recovery plan which the company has signed at this node since its start.
-	plannedConfig atomic.Pointer[consortium.Config]
+	router     *participant.Router
+	leadership *leadership.Monitor
+	agentProxy *leadership.AgentProxy
+	blockClock *leadership.BlockClock
+	// agent is nil unless this node leads. cancelAgent ends it, and waits for it.
+	agent       atomic.Pointer[agent.Runner]
+	cancelAgent func()
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. It returns an
@@ -154,17 +149,16 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err := n.open(); err != nil {
 		return err
 	}
-	n.startNetwork()
-	n.group.Go(func() error { return n.log.Run(n.ctx) })
+	n.startTasks(n.mesh.Run, n.link.Run, n.router.Run, n.log.Run, n.leadership.Run, n.revocations.Run, n.generation.Run,
+		n.contacts.Run, n.formerMembers.Run, n.recovery.Run, n.stateChecker.Run, n.skipper.Run, n.backfillHistory)
+	if n.Config.CacheSize == 0 {
+		limiter := &participant.MemoryLimiter{Service: n.service, Log: n.log, Replica: n.replica, Pipeline: n.pipeline}
+		n.startTasks(limiter.Run)
+	}
 	n.group.Go(n.stateMachine.runSharedLane)
 	n.group.Go(n.stateMachine.superviseReplica)
-	n.group.Go(n.stateMachine.runGeneration)
-	n.group.Go(n.reportRollbackCheck)
 	n.group.Go(n.stateMachine.waitForDeferredRepair)
 	n.startMaintenance()
-	n.startCommitter()
-	n.group.Go(n.backfillHistory)
-	n.group.Go(n.skipper.runSkips)
 	n.group.Go(n.monitorStalls)
 	n.group.Go(n.server.RunReplication)
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
@@ -172,7 +166,10 @@ func (n *node) run(ctx context.Context) (err error) {
 
 	select {
 	case <-ctx.Done():
-		n.drain()
+		n.leadership.MarkStopping()
+		n.server.DrainLists(n.ctx)
+		n.leadership.Drain(n.ctx)
+		n.uploadLastEntries()
 	case <-n.ctx.Done():
 	}
 	n.service.Stop("it is stopping")
@@ -185,6 +182,13 @@ func (n *node) run(ctx context.Context) (err error) {
 		return n.stateMachine.monitors[contract.Shared].guard.deferRepair(err)
 	}
 	return n.pipeline.FlushAndWait()
+}
+
+// startTasks runs each task until the node stops. The first error stops it.
+func (n *node) startTasks(tasks ...func(context.Context) error) {
+	for _, task := range tasks {
+		n.group.Go(func() error { return task(n.ctx) })
+	}
 }
 
 // hungContractStopTimeout is how long a stopping node waits for a call of a private contract.
@@ -225,21 +229,20 @@ func (n *node) open() error {
 	if _, err := n.Config.LoadSigningKeys(); err != nil {
 		return err
 	}
-	n.openNetwork(credentials)
+	linkOptions := n.openNetwork(credentials)
 	if err := n.openLedger(); err != nil {
 		return err
 	}
-	n.generation = generation.NewCore(n.service.GetProgress())
-	n.loadMinimumEpoch()
-	n.getBlockTime() // Steps are measured from the first reading.
 	n.loadQuotaDebt()
-	n.openReadiness(credentials)
 	if err := n.openCompanyLog(); err != nil {
 		return err
 	}
-	if err := n.loadRestoreID(); err != nil {
+	n.openRouter(linkOptions)
+	n.openLeadership()
+	if err := n.openMembership(credentials); err != nil {
 		return err
 	}
+	n.openSkipper()
 	return n.openServer(credentials)
 }
 
@@ -285,6 +288,7 @@ func (s *settings) openListener(ctx context.Context, field, address string) (net
 func (n *node) openLedger() (err error) {
 	n.pipeline = n.newPipeline()
 	n.service = n.pipeline.GetService()
+	n.openRevocations()
 	if n.replica, err = n.openDrivenReplica(n.openMaintenance()); err != nil {
 		return err
 	}

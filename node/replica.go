@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -53,19 +52,15 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	}
 	private, shared := n.stateMachine.monitors[contract.Private], n.stateMachine.monitors[contract.Shared]
 	shared.guard = guard
-	n.history, n.skipper = n.newHistory(), n.newSkipper()
+	n.openSnapshots()
 	storageOptions.SharedPrefix = n.history
 	options := n.GetReplicaOptions(n.GetStorageDirectory(), storageOptions)
 	options.IsAwaited = n.service.IsAwaited
 	options.BeginSlot = func(slot uint64) error { return errors.Join(n.rulesGuard.beginSlot(slot), guard.beginSlot(slot)) }
-	snapshotFiles := n.newSnapshotFiles()
-	n.committer = attest.NewCommitter(snapshotFiles, n.Logger)
 	options.HandleCapture = n.committer.AddCapture
 	options.RetryEntryRead = n.retryEntryRead
 	options.PrivateObserver, options.SharedObserver = private, shared
-	opened, err := replica.Open(options)
-	n.serveJoiningCompanies(opened, snapshotFiles)
-	return opened, err
+	return replica.Open(options)
 }
 
 // retryEntryRead implements replica.Options.RetryEntryRead. A failed read starts the repair of its segment, also if

@@ -33,9 +33,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	tokens.StartReloading(n.ctx)
 	credentials.StartReloading(n.ctx)
 	reporter := &statusReporter{node: n, tokens: tokens}
-	n.mesh.HandleStream(idleSlotService, n.serveIdleSlot)
-	n.mesh.HandleStream(statusService, reporter.serveReport)
-	n.mesh.HandleStream(foundedService, n.serveFounded)
+	statusService.Handle(n.mesh, reporter.encodeReport)
 	metrics := monitor.NewMetrics(n.stageMetrics, func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.Config.Company, NodeName: n.Config.Name, Tokens: tokens,
@@ -44,10 +42,10 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
 		ObserveRefusal: metrics.ObserveRefusal,
 		Logger:         n.Logger, AccessLog: n.accessLog,
-		WaitForCatchUp:    n.waitForCatchUp,
-		DescribeStaleness: n.describeStaleness,
+		WaitForCatchUp:    n.generation.WaitForCatchUp,
+		DescribeStaleness: n.generation.DescribeStaleness,
 		GetCommittedTable: n.committer.GetTable, ReservePointRequest: n.committer.ReservePointRequest,
-		ListSigningKeys: n.listPublicSigningKeys,
+		ListSigningKeys: n.keys.ListPublicKeys,
 		Genesis:         n.Genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 		ContainerIndexDirectory: filepath.Join(n.Config.DataDirectory, "container-index"),
 		ContainerIndexBytes:     int64(n.Config.Storage.GetContainerIndexMemory()),
@@ -56,8 +54,8 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		return err
 	}
 	n.mesh.HandleStream(server.PageService, n.server.ServePage)
-	n.server.RegisterService(&nerovav1.Admin_ServiceDesc, &adminAPI{node: n}, token.LevelAdmin)
-	n.server.HandleFeed(n.waitForProposedBlocks)
+	n.server.RegisterService(&nerovav1.Admin_ServiceDesc, &adminAPI{node: n, removals: n.newRemovals()}, token.LevelAdmin)
+	n.server.HandleFeed(n.agentProxy.WaitForProposedBlocks)
 	n.server.Handle("GET "+monitor.HealthPath, 0, http.HandlerFunc(monitor.ServeHealth))
 	n.server.Handle("GET "+monitor.ReadinessPath, 0, monitor.NewReadinessHandler(reporter.getReadiness))
 	n.server.HandleOperation("GET "+monitor.MetricsPath, token.LevelRead, token.ReadStatus, metrics.NewHandler())

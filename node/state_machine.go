@@ -65,9 +65,11 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 	if m.flushUpTo(flushContext, m.pipeline.GetAppliedIndex()) == nil && m.pipeline.GetAppliedIndex() >= minimumIndex {
 		return nil
 	}
-	sourceNodes, err := m.selectIntactSources(sourceNodes)
-	if err != nil {
-		return err
+	if m.pipeline.GetAppliedIndex() == 0 {
+		var err error
+		if sourceNodes, err = m.stateChecker.SelectIntactSources(m.ctx, sourceNodes); err != nil {
+			return err
+		}
 	}
 	target := catchup.Target{
 		MinimumIndex: minimumIndex, Sources: sourceNodes, IgnoresDiscarded: m.hasContractReportedDamage,

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -21,18 +19,18 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
+	"github.com/nerova-freight/ledger/internal/network/peercall"
 	"github.com/nerova-freight/ledger/internal/platform/release"
 )
 
 const (
-	// statusService is the mesh service on which a node sends its report: one Protobuf NodeStatus.
-	statusService  = "status"
-	reportTimeout  = time.Second
 	reportLifetime = 500 * time.Millisecond
-	maxReportBytes = 1 << 20
 	// laggingSlotCount is how far behind another company must be for its status to say so.
 	laggingSlotCount = 1000
 )
+
+// statusService responds with the node's report, a NodeStatus in Protobuf.
+var statusService = peercall.Service[peercall.None, []byte]{Name: "status", Timeout: time.Second, MaxBytes: 2 << 20}
 
 // statusReporter describes the company and the consortium. Only the leader knows the state of the other nodes and
 // companies, so a follower fetches the leader's report on demand.
@@ -57,7 +55,7 @@ func (n *node) getReadiness() monitor.Readiness {
 // describeUnreadiness adds a stop and full disks to describeLocalStall. It gives no size, because readiness needs no
 // credential.
 func (n *node) describeUnreadiness(logStatus companylog.Status) string {
-	if n.leadership.isStopping.Load() {
+	if n.leadership.IsStopping() {
 		return "the node is stopping"
 	}
 	stall := n.describeLocalStall(logStatus)
@@ -114,9 +112,9 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	if err := r.tokens.Err(); err != nil {
 		status.TokensFileError = err.Error()
 	}
-	status.Warnings = append(status.Warnings, r.node.listClockWarnings()...)
-	status.Warnings = append(status.Warnings, r.node.listKeyWarnings()...)
-	status.Warnings = append(status.Warnings, r.node.listLeadershipWarnings(logStatus)...)
+	status.Warnings = append(status.Warnings, r.node.blockClock.ListWarnings()...)
+	status.Warnings = append(status.Warnings, r.node.keys.ListWarnings()...)
+	status.Warnings = append(status.Warnings, r.node.leadership.ListWarnings(logStatus)...)
 	if index := logStatus.DiscardedIndex; index != 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s has discarded a damaged log tail up to index %d at "+
 			"its start; check its disk; an acknowledged write is lost only if every copy was damaged",
@@ -134,7 +132,7 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	status.Release = release.GetVersion()
 	status.NonVoting = !config.IsActiveMember(status.Company) && config.GetAnyMember(status.Company) != nil
 	status.Participant = config.GetParticipant(status.Company) != nil
-	r.node.describeRestore(status)
+	r.node.generation.DescribeRestore(status)
 	status.Members, status.Proposer, status.View = report.GetMembers(), report.GetProposer(), report.GetView()
 	status.RemovedNodes = report.GetRemovedNodes()
 	for _, company := range status.GetCompanies() {
@@ -165,7 +163,7 @@ func (r *statusReporter) selectReport(
 func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 	report := &nerovav1.NodeStatus{}
 	report.RemovedNodes = slices.DeleteFunc(slices.Sorted(maps.Keys(logStatus.RemovalTimes)),
-		func(name string) bool { return isMember(logStatus, name) })
+		func(name string) bool { return logStatus.HasMember(name) })
 	for _, member := range logStatus.Members {
 		memberStatus := &nerovav1.MemberStatus{
 			Name: member.Name, Address: member.Address, Voter: member.IsVoter, Role: string(member.Role),
@@ -190,8 +188,7 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 		for _, company := range agentStatus.Companies {
 			problem := describeProblem(company, agentStatus.CertifiedSlot)
 			if !company.IsReachable {
-				problem = appendRefusal(problem,
-					cmp.Or(n.link.GetRefusal(company.Name), n.participation.dialer.GetRefusal(company.Name)))
+				problem = appendRefusal(problem, n.router.GetRefusal(company.Name))
 			}
 			report.Companies = append(report.Companies, &nerovav1.CompanyStatus{
 				Name: company.Name, Connected: new(company.IsReachable), Problem: problem,
@@ -232,13 +229,6 @@ func describeProblem(company agent.CompanyStatus, certifiedSlot uint64) string {
 	return ""
 }
 
-func (r *statusReporter) serveReport(_ string, stream net.Conn) {
-	data, err := proto.Marshal(r.node.buildReport(r.node.log.Status()))
-	if err == nil && stream.SetDeadline(time.Now().Add(reportTimeout)) == nil {
-		_, _ = stream.Write(data) // The follower reports a failure.
-	}
-}
-
 // getLeaderReport returns an immutable report. The cache bounds the load that status requests put on the leader.
 func (r *statusReporter) getLeaderReport(ctx context.Context, leader string) (*nerovav1.NodeStatus, error) {
 	r.mutex.Lock()
@@ -250,19 +240,12 @@ func (r *statusReporter) getLeaderReport(ctx context.Context, leader string) (*n
 	return r.report, r.err
 }
 
+func (r *statusReporter) encodeReport(context.Context, string, peercall.None) ([]byte, error) {
+	return proto.Marshal(r.node.buildReport(r.node.log.Status()))
+}
+
 func (r *statusReporter) fetchReport(ctx context.Context, leader string) (*nerovav1.NodeStatus, error) {
-	deadline := time.Now().Add(reportTimeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	stream, err := r.node.mesh.DialStream(ctx, leader, statusService)
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close()
-	if err := stream.SetDeadline(deadline); err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(io.LimitReader(stream, maxReportBytes))
+	data, err := statusService.Call(ctx, r.node.mesh, leader, peercall.None{})
 	if err != nil {
 		return nil, err
 	}

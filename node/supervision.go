@@ -20,7 +20,7 @@ func (m *stateMachine) superviseReplica() error {
 		progress := m.service.GetProgress()
 		m.logChanges(previous, progress)
 		previous = progress
-		m.readBlockClock() // A follower must see each step of the clock too, because it may lead next.
+		m.blockClock.GetTime() // A follower must see each step of the clock too.
 		quotaDebt = m.storeQuotaDebt(quotaDebt)
 		if err := m.pipeline.Tick(m.monitors[contract.Shared].checkProgress); err != nil {
 			return err

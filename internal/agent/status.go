@@ -253,3 +253,13 @@ func (e *epoch) listMembersWithout(batch *pooledBatch) string {
 	}
 	return strings.Join(names, ", ")
 }
+
+// CountUnreachableCompanies counts the Companies that are not reachable.
+func (s Status) CountUnreachableCompanies() (count int) {
+	for _, company := range s.Companies {
+		if !company.IsReachable {
+			count++
+		}
+	}
+	return count
+}

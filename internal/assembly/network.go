@@ -42,25 +42,6 @@ func (s *Settings) NewCatchupClient(mesh *transport.Mesh, directory string, opti
 	})
 }
 
-// NewJoinSources returns the other members of the configuration that getConfig returns, as sources.
-func (s *Settings) NewJoinSources(
-	dialStream func(ctx context.Context, company, service string) (net.Conn, error), getConfig func() *consortium.Config,
-) join.Sources {
-	return join.Sources{
-		ListCompanies: func() (names []string) {
-			for _, member := range getConfig().Members {
-				if member.Name != s.Config.Company {
-					names = append(names, member.Name)
-				}
-			}
-			return names
-		},
-		DialCompany: func(ctx context.Context, company string) (net.Conn, error) {
-			return dialStream(ctx, company, join.Service)
-		},
-	}
-}
-
 // NewDialOnlySources returns the members of config as sources for a command that runs no link.
 func (s *Settings) NewDialOnlySources(config *consortium.Config) (join.Sources, error) {
 	credentials, err := s.Config.LoadCredentials(s.Logger)
@@ -80,5 +61,5 @@ func (s *Settings) NewDialOnlySources(config *consortium.Config) (join.Sources, 
 		}
 		return link.DialStream(ctx, company, "", service)
 	}
-	return s.NewJoinSources(dialStream, func() *consortium.Config { return config }), nil
+	return join.NewMemberSources(s.Config.Company, dialStream, func() *consortium.Config { return config }), nil
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -19,20 +18,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/network/peercall"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
-const (
-	// FileName holds a List, in a node's storage directory and in a backup.
-	FileName = "revocations.json"
-	// Service is the mesh service on which a node answers with a Response.
-	Service = "revocations"
-	// Timeout limits one exchange on Service.
-	Timeout          = 5 * time.Second
-	maxResponseBytes = 16 << 20
-)
+// FileName holds a List, in a node's storage directory and in a backup.
+const FileName = "revocations.json"
+
+// Service is served on the mesh.
+var Service = peercall.Service[peercall.None, Response]{Name: "revocations", MaxBytes: 16 << 20}
 
 // List is what must outlast the company log, which a restore replaces. Copies can be merged in any order.
 // It is immutable.
@@ -51,7 +46,7 @@ type Response struct {
 	List
 	// Members holds the address of each node in the membership.
 	Members map[string]string `json:"members,omitempty"`
-	// LogGeneration is that of the node's log. It is 0 if the node has no data, or runs an earlier release.
+	// LogGeneration is that of the node's log. It is 0 if the node has no data.
 	LogGeneration uint64 `json:"log_generation,omitempty"`
 	// IsSuperseded reports that governance has approved another restore of the company.
 	IsSuperseded bool `json:"superseded,omitempty"`
@@ -141,23 +136,13 @@ func WriteList(fs vfs.FS, directory string, list List) error {
 }
 
 // FetchResponses asks the named nodes, and returns the answers of those that have answered.
-func FetchResponses(ctx context.Context, mesh *transport.Mesh, names []string) map[string]Response {
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
-	defer cancel()
-	deadline, _ := ctx.Deadline()
+func FetchResponses(ctx context.Context, mesh peercall.Dialer, names []string) map[string]Response {
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
 	answers := map[string]Response{}
 	for _, name := range names {
 		calls.Go(func() {
-			stream, err := mesh.DialStream(ctx, name, Service)
-			if err != nil {
-				return
-			}
-			defer stream.Close()
-			_ = stream.SetDeadline(deadline) // The read reports a closed stream.
-			var answer Response
-			if json.NewDecoder(io.LimitReader(stream, maxResponseBytes)).Decode(&answer) == nil {
+			if answer, err := Service.Call(ctx, mesh, name, peercall.None{}); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				answers[name] = answer

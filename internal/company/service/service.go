@@ -84,8 +84,8 @@ type Service struct {
 	// view is a copy of the core's, for readers that take no lock.
 	view atomic.Pointer[View]
 
-	changeMutex sync.Mutex
-	changed     chan struct{}
+	// changed follows the progress and the view, and keyringChanged only the progress's keyring.
+	changed, keyringChanged changeSignal
 
 	mutex sync.Mutex
 	core  *Core
@@ -128,7 +128,7 @@ func (s *Service) updateView(update func()) {
 	defer s.unlockAndAnswer()
 	update()
 	s.view.Store(new(s.core.View))
-	s.notifyChange()
+	s.changed.notifyWaiters()
 	s.sendDispatch(s.getTime())
 }
 
@@ -166,8 +166,7 @@ func (s *Service) GetReadProgress() *replica.Progress {
 func (s *Service) HandleApplied(output replica.Output) {
 	s.Quota.HandleApplied(s.getTime(), &output)
 	progress := output.Progress
-	s.progress.Store(&progress)
-	s.notifyChange()
+	s.publishProgress(&progress)
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
 	s.core.backlogs[contract.Private].RecordAgentBytes(s.getTime(), output.AgentBytes)
@@ -214,30 +213,11 @@ func (s *Service) HandleReload() error {
 	if err != nil {
 		return err
 	}
-	s.progress.Store(&progress)
-	s.notifyChange()
+	s.publishProgress(&progress)
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
 	s.core.HandleReload(&progress)
 	return nil
-}
-
-func (s *Service) notifyChange() {
-	s.changeMutex.Lock()
-	defer s.changeMutex.Unlock()
-	if s.changed != nil {
-		close(s.changed)
-		s.changed = nil
-	}
-}
-
-func (s *Service) getChangeChannel() <-chan struct{} {
-	s.changeMutex.Lock()
-	defer s.changeMutex.Unlock()
-	if s.changed == nil {
-		s.changed = make(chan struct{})
-	}
-	return s.changed
 }
 
 // WaitForProgress returns the first progress that satisfies isReached. It fails
@@ -254,7 +234,7 @@ func (s *Service) waitForProgress(
 	isReached func(*replica.Progress) bool,
 	check func() error,
 ) (*replica.Progress, error) {
-	for changed := (<-chan struct{})(nil); ; changed = s.getChangeChannel() {
+	for changed := (<-chan struct{})(nil); ; changed = s.changed.getChannel() {
 		if err := check(); err != nil {
 			return nil, err
 		}

@@ -15,12 +15,12 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/preparation"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
+	"github.com/nerova-freight/ledger/internal/snapshot"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 )
@@ -61,7 +61,7 @@ type historyProver struct {
 
 // getHistoryReceipt asks the consortium to certify the container table, unless a recent one includes the container's
 // latest entry. For a credential of level read, a table of any age suffices, and it requests a point only if the writes
-// open none within attest.IdlePointInterval.
+// open none within snapshot.IdlePointInterval.
 func (a *ledgerAPI) getHistoryReceipt(
 	ctx context.Context, request *nerovav1.GetReceiptRequest,
 ) (*nerovav1.Receipt, error) {
@@ -72,7 +72,7 @@ func (a *ledgerAPI) getHistoryReceipt(
 	}
 	timeout := commitmentTimeout
 	if !history.canWrite {
-		timeout += attest.IdlePointInterval
+		timeout += snapshot.IdlePointInterval
 	}
 	prove := func(query *replica.Query) (*receipt.Receipt, error) { return history.prove(ctx, query) }
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
@@ -88,7 +88,7 @@ func (a *ledgerAPI) getHistoryReceipt(
 				return nil, convertError(err)
 			}
 		}
-		if history.canWrite || isActive && a.options.ReservePointRequest(attest.IdlePointInterval) {
+		if history.canWrite || isActive && a.options.ReservePointRequest(snapshot.IdlePointInterval) {
 			a.pointRequests.request(a.lifetime, a.preparer)
 		}
 		select {

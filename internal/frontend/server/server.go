@@ -73,7 +73,7 @@ type Options struct {
 	// ContainerIndexDirectory and ContainerIndexBytes are the Directory and MemoryBytes of containerindex.Options.
 	ContainerIndexDirectory string
 	ContainerIndexBytes     int64
-	// ReservePointRequest is attest.Committer.ReservePointRequest.
+	// ReservePointRequest is snapshot.Committer.ReservePointRequest.
 	ReservePointRequest func(interval time.Duration) bool
 	// ListSigningKeys returns the signing keys that the node may use. It may be nil.
 	ListSigningKeys func() []ed25519.PublicKey

@@ -14,9 +14,9 @@ import (
 
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/snapshot"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
@@ -31,9 +31,9 @@ const (
 // Server answers the requests of other companies.
 type Server struct {
 	Replica *replica.Replica
-	Files   *attest.SnapshotFiles
+	Files   *snapshot.Files
 	// Downloads, unless nil, holds the snapshots that the node has downloaded for a skip.
-	Downloads *attest.SnapshotFiles
+	Downloads *snapshot.Files
 	// LogAccess, unless nil, is called before each response is sent.
 	LogAccess func(catchup.Access)
 
@@ -123,7 +123,7 @@ func (s *Server) readRequested(ctx context.Context, company string, message []by
 }
 
 // selectFiles returns the directory that can hold the snapshot at size.
-func (s *Server) selectFiles(size uint64) *attest.SnapshotFiles {
+func (s *Server) selectFiles(size uint64) *snapshot.Files {
 	if s.Downloads != nil && s.Downloads.HasSnapshot(size) {
 		return s.Downloads
 	}

@@ -13,9 +13,9 @@ import (
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
-	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/snapshot"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
@@ -64,7 +64,7 @@ func TestReplicaThatIsBeingReloadedRefusesEachRequest(t *testing.T) {
 }
 
 func TestCompanyWithAbandonedEntriesOffersNoSnapshot(t *testing.T) {
-	files := &attest.SnapshotFiles{FS: vfs.NewMem(), Directory: "snapshots"}
+	files := &snapshot.Files{FS: vfs.NewMem(), Directory: "snapshots"}
 	server := &Server{Replica: newFixture(t, 0, 0).openReplica(nil), Files: files}
 	message := request{kind: requestManifest}.encode()
 	_, err := server.readRequested(t.Context(), "joining", message)

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/contract/commitment"
-	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/snapshot"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -73,7 +73,7 @@ type Download struct {
 
 // DownloadSnapshot completes the snapshot of a certified claim in files. It needs no source if that is complete.
 func (s Sources) DownloadSnapshot(
-	ctx context.Context, files *attest.SnapshotFiles, claim commitment.Claim,
+	ctx context.Context, files *snapshot.Files, claim commitment.Claim,
 ) (*Download, error) {
 	digests, err := files.ReadDigests(claim.Size)
 	if err != nil || sha256.Sum256(digests) != claim.Digest {

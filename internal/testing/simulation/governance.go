@@ -86,7 +86,7 @@ type readinessKey struct {
 	epoch   uint64
 }
 
-// submitReadiness stands in for attest.Readiness: all companies relay the statement of each leader that has applied
+// submitReadiness stands in for membership.Readiness: all companies relay the statement of each leader that has applied
 // an approved proposal.
 func (w *world) submitReadiness(signed map[readinessKey]bool) {
 	for _, signer := range w.companies {

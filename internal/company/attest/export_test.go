@@ -1,6 +1,0 @@
-package attest
-
-var (
-	WriteSnapshot   = (*SnapshotFiles).writeSnapshot
-	RemoveSnapshots = (*SnapshotFiles).removeSnapshots
-)

@@ -1,0 +1,6 @@
+package snapshot
+
+var (
+	WriteSnapshot   = (*Files).writeSnapshot
+	RemoveSnapshots = (*Files).removeSnapshots
+)
