@@ -13,7 +13,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/assembly/assemblytest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
-	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 
@@ -66,13 +65,10 @@ func TestUpgradeNeedsAQuorumThatIsReachableAndCouldVote(t *testing.T) {
 
 func TestUpgradeNeedsTheNextRuleVersionOnEachConnectedNode(t *testing.T) {
 	s := assemblytest.CreateSettings(t, "node1")
-	opened, err := s.OpenReplicaIn(t.TempDir(), s.GetStorageOptions(), nil)
-	require.NoError(t, err)
-	defer opened.Close()
+	source, _ := assemblytest.OpenService(t, s)
 	credentials, err := s.Config.LoadCredentials(s.Logger)
 	require.NoError(t, err)
-	source, members := service.New(service.Options{}), make([]companylog.MemberStatus, 2)
-	require.NoError(t, source.Attach(opened))
+	members := make([]companylog.MemberStatus, 2)
 	members[0].Name, members[1].Name = "disconnected", "outdated"
 	supported := identity.Range{Min: 1, Max: uint64(s.Genesis.Version)}
 	readiness := &Readiness{ReadinessOptions: ReadinessOptions{

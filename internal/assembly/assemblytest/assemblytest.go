@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/global"
@@ -13,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/assembly"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -54,4 +56,25 @@ func CreateLedger(t *testing.T, s *assembly.Settings) string {
 	require.Greater(t, progress.WovenSlot, progress.Executed.Slot)
 	require.NoError(t, opened.Close())
 	return directory
+}
+
+// OpenService returns a service without a company log, and its replica, which has the genesis of s in memory.
+func OpenService(t *testing.T, s *assembly.Settings) (*service.Service, *replica.Replica) {
+	inMemory := *s
+	inMemory.FS = vfs.NewMem()
+	opened, err := inMemory.OpenReplicaIn("ledger", s.GetStorageOptions(), nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	created := service.New(service.Options{NodeName: s.Config.Name, Contracts: s.Contracts})
+	require.NoError(t, created.Attach(opened))
+	return created, opened
+}
+
+// SetConfig makes target report that its replica has reached config.
+func SetConfig(t *testing.T, target *service.Service, config *consortium.Config) {
+	progress := *target.GetProgress()
+	keyring, err := consortium.NewKeyring(progress.Keyring.ID, config)
+	require.NoError(t, err)
+	progress.Keyring = keyring
+	target.HandleApplied(replica.Output{Progress: progress})
 }
