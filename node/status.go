@@ -120,8 +120,8 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 			"its start; check its disk; an acknowledged write is lost only if every copy was damaged",
 			r.node.Config.Name, index))
 	}
-	if obstacle := r.node.readiness.GetObstacle(); obstacle != "" {
-		status.Warnings = append(status.Warnings, obstacle)
+	if cause := r.node.readiness.DescribeUnreadiness(); cause != "" {
+		status.Warnings = append(status.Warnings, cause)
 	}
 	status.StorageProblems, status.Backup = r.node.listStorageProblems(), r.node.getBackupStatus()
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader

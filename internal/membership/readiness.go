@@ -63,24 +63,24 @@ type ReadinessOptions struct {
 // Readiness signs the company's readiness statements, and submits those of companies that cannot do so themselves.
 type Readiness struct {
 	ReadinessOptions
-	obstacle atomic.Pointer[string]
+	unreadiness atomic.Pointer[string]
 	// relayCount rotates the members that are asked to relay.
 	relayCount int
 	// relayedCompanies holds the companies whose statement this node is submitting.
 	relayedCompanies sync.Map
 }
 
-// GetObstacle says why the company is not ready for an approved proposal, or returns "".
-func (r *Readiness) GetObstacle() string {
-	if obstacle := r.obstacle.Load(); obstacle != nil {
-		return *obstacle
+// DescribeUnreadiness says why the company is not ready for an approved proposal, or returns "".
+func (r *Readiness) DescribeUnreadiness() string {
+	if cause := r.unreadiness.Load(); cause != nil {
+		return *cause
 	}
 	return ""
 }
 
 // Run signs statements until ctx ends. The company's leader calls it.
 func (r *Readiness) Run(ctx context.Context) {
-	defer r.obstacle.Store(nil)
+	defer r.unreadiness.Store(nil)
 	// approvalTimes holds when this leader first saw each change that AwaitsLeases approved.
 	approvalTimes := map[governance.ProposalID]time.Time{}
 	for delay := proposalPollInterval; timing.WaitForTick(ctx, delay); {
@@ -89,7 +89,7 @@ func (r *Readiness) Run(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		var obstacles []string
+		var causes []string
 		for index := range proposals {
 			proposal := &proposals[index]
 			if company := r.getCompany(); proposal.ApprovalIndex != 0 && keyring.Config.GetParticipant(company) != nil &&
@@ -107,16 +107,16 @@ func (r *Readiness) Run(ctx context.Context) {
 				}
 			}
 			if err := r.declareReady(ctx, keyring, proposal); err != nil {
-				obstacles = append(obstacles,
+				causes = append(causes,
 					fmt.Sprintf("not ready for the approved proposal %s: %v", proposal.ID, err))
 				delay = retryInterval
 			}
 		}
-		obstacle := strings.Join(obstacles, "; ")
-		if obstacle != "" && obstacle != r.GetObstacle() && ctx.Err() == nil {
-			r.Logger.Warn("the company is not ready for a change", "cause", obstacle)
+		cause := strings.Join(causes, "; ")
+		if cause != "" && cause != r.DescribeUnreadiness() && ctx.Err() == nil {
+			r.Logger.Warn("the company is not ready for a change", "cause", cause)
 		}
-		r.obstacle.Store(&obstacle)
+		r.unreadiness.Store(&cause)
 	}
 }
 

@@ -112,8 +112,11 @@ func (r *Router) Run(ctx context.Context) error {
 // followProgress reports each new certificate to the relay.Server, and each change of the rows to the listener.
 func (r *Router) followProgress(ctx context.Context) {
 	for followed := r.Service.GetProgress(); ; {
-		if config := followed.Keyring.Config; config.Participants == nil || !config.IsVoter(r.Company) {
-			timing.Sleep(ctx, availabilityCheckInterval) // A node without participants is not woken for each log entry.
+		// A node without participants is not woken for each log entry. A demoted voter serves only those that lag.
+		if config := followed.Keyring.Config; config.Participants == nil {
+			r.Service.WaitForKeyringChange(ctx, followed.Keyring, 0)
+		} else if !config.IsVoter(r.Company) {
+			timing.Sleep(ctx, availabilityCheckInterval)
 		}
 		progress, err := r.Service.WaitForReplica(ctx, func(progress *replica.Progress) bool {
 			return (progress.Certificate.Size != followed.Certificate.Size || progress.Keyring != followed.Keyring) &&

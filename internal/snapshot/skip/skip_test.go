@@ -23,8 +23,10 @@ func TestSkipCrossesNoRemovalChangeOfRoleOrRecovery(t *testing.T) {
 	}{
 		"another company's removal": {func(c *consortium.Config) { c.Members = c.Members[:3] }, true},
 		"removal":                   {func(c *consortium.Config) { c.Members = c.Members[1:] }, false},
-		"demotion":                  {func(c *consortium.Config) { c.Members, c.NonVotingMembers = c.Members[1:], c.Members[:1] }, false},
-		"recovery":                  {func(c *consortium.Config) { c.Recoveries = []consortium.Recovery{{}} }, false},
+		"demotion": {
+			func(c *consortium.Config) { c.Members, c.NonVotingMembers = c.Members[1:], c.Members[:1] }, false,
+		},
+		"recovery": {func(c *consortium.Config) { c.Recoveries = []consortium.Recovery{{}} }, false},
 	} {
 		target := current.Clone()
 		test.change(target)
