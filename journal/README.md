@@ -58,6 +58,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Detecting stalled writes](stall-detection.md)
 - [Transport between nodes and companies](transport.md)
 - [Operations](operations.md)
+- [Reducing `node` to assembly, and protocol 5](node-assembly.md)
 
 ## Storage and repair
 
