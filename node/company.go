@@ -31,7 +31,7 @@ func (n *node) openCompanyLog() (err error) {
 		IsConfiguredAlone: func() bool { return leadership.IsConfiguredAlone(n.Config) },
 		OnAppend:          n.pipeline.PrepareEntries, GetCertificateTime: n.revocations.GetLastCertificateTime,
 		StateDirectory: n.GetStorageDirectory(), GetRetention: n.getLogRetention,
-		UsesSingleSync: n.Config.Storage.SingleSync, CopyIndex: n.entryWait.copyIndex,
+		UsesTwoSyncs: n.Config.Storage.TwoSyncs, CopyIndex: n.entryWait.copyIndex,
 	})
 	if err != nil {
 		return err

@@ -116,9 +116,9 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	status.Warnings = append(status.Warnings, r.node.keys.ListWarnings()...)
 	status.Warnings = append(status.Warnings, r.node.leadership.ListWarnings(logStatus)...)
 	if index := logStatus.DiscardedIndex; index != 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s has discarded a damaged log tail up to index %d at "+
+		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s has discarded a damaged log tail up to %s at "+
 			"its start; check its disk; an acknowledged write is lost only if every copy was damaged",
-			r.node.Config.Name, index))
+			r.node.Config.Name, companylog.DescribeTailEnd(index)))
 	}
 	if cause := r.node.readiness.DescribeUnreadiness(); cause != "" {
 		status.Warnings = append(status.Warnings, cause)

@@ -44,11 +44,11 @@ type Storage struct {
 	DiskReserve ByteSize `toml:"disk_reserve,omitempty"`
 	// MinSkippedEntries is the least number of shared entries that the company skips by loading a certified snapshot.
 	MinSkippedEntries uint64 `toml:"min_skipped_entries,omitempty"`
-	// SingleSync lets a company of three or more voters acknowledge a write after one sync of the log instead of two.
-	// It is off because a write of the last 100 ms before a power loss then passes as torn, and is discarded, if it is
-	// damaged on every voter. Set it if the disks' latency matters more
-	// (journal/bugs/bug-damaged-last-write-discarded.md).
-	SingleSync bool `toml:"single_sync,omitempty"`
+	// TwoSyncs acknowledges a write after its frame and then the end marker, instead of the frame and a concurrent copy.
+	// No power loss can then make a node wait for its peers or an operator. It is off because a commit takes two syncs in
+	// sequence. Set it if a power loss can turn a sector that the disk is writing into other bytes than its old or its new
+	// ones (journal/stamped-copy.md).
+	TwoSyncs bool `toml:"two_syncs,omitempty"`
 }
 
 // defaultMinSkippedEntries have about the bytes of a snapshot of 50 million containers.

@@ -5,6 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -16,47 +20,74 @@ const (
 	frameHeaderBytes   = 84
 	numberOffset       = 16
 	payloadBytesOffset = 40
+	sectorBytes        = 512
+	copySlotBytes      = 4 * blockBytes
+	copyFileName       = "frame-copies"
 )
 
-// damageEndMarker zeroes the first block of the end marker that covers the frame number.
-func (n *testNode) damageEndMarker(number uint64) {
-	t, path := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory, "end-marker")
-	file, err := n.disk.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+func listSegments(t *testing.T, fileSystem vfs.FS) []string {
+	names, err := fileSystem.List(fileSystem.PathJoin(logDirectory, currentDirectory))
 	require.NoError(t, err)
-	contents, err := io.ReadAll(file)
-	require.NoError(t, err)
-	offset := 0
-	for offset+blockBytes < len(contents) && binary.LittleEndian.Uint64(contents[offset+numberOffset:]) != number {
-		offset += blockBytes
-	}
-	require.Equal(t, number, binary.LittleEndian.Uint64(contents[offset+numberOffset:]))
-	_, err = file.WriteAt(make([]byte, blockBytes), int64(offset))
-	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") })
 }
 
-// damageFramesAfter damages the payload and the parity of each frame after number, in a log of one segment whose frames
-// have two blocks. The headers stay intact.
-func (n *testNode) damageFramesAfter(number uint64) {
-	t, path := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory, "00000001.wal")
-	file, err := n.disk.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+// editLogFile lets edit change the contents of a file of the current log, if that exists.
+func editLogFile(t *testing.T, fileSystem vfs.FS, name string, edit func(contents []byte)) {
+	path := fileSystem.PathJoin(logDirectory, currentDirectory, name)
+	if _, err := fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	contents, err := io.ReadAll(file)
 	require.NoError(t, err)
-	for start := int(number) * 2 * blockBytes; start < len(contents); start += 2 * blockBytes {
-		require.EqualValues(t, start/(2*blockBytes)+1, binary.LittleEndian.Uint64(contents[start+numberOffset:]))
-		contents[start+frameHeaderBytes+10] ^= 1
-		contents[start+blockBytes+frameHeaderBytes+20] ^= 1
-	}
+	edit(contents)
 	_, err = file.WriteAt(contents, 0)
 	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
-// damageBlocksOfFrame passes each block of the frame that holds record to damageBlock, and stores the result.
+// damageCopies zeroes the first sector of each copy of a frame, so that none restores its frame.
+func damageCopies(t *testing.T, fileSystem vfs.FS) {
+	editLogFile(t, fileSystem, copyFileName, func(ring []byte) {
+		for slot := range slices.Chunk(ring, copySlotBytes) {
+			clear(slot[:sectorBytes])
+		}
+	})
+}
+
+// damageEndMarker zeroes the first block of the end marker that covers the frame number.
+func (n *testNode) damageEndMarker(number uint64) {
+	editLogFile(n.cluster.t, n.disk.fs, "end-marker", func(contents []byte) {
+		offset := 0
+		for offset+blockBytes < len(contents) && binary.LittleEndian.Uint64(contents[offset+numberOffset:]) != number {
+			offset += blockBytes
+		}
+		require.Equal(n.cluster.t, number, binary.LittleEndian.Uint64(contents[offset+numberOffset:]))
+		clear(contents[offset:][:blockBytes])
+	})
+}
+
+// damageFramesAfter damages the payload, the parity and the copy of each frame after number, in a log of one segment
+// whose frames have two blocks. The headers stay intact.
+func (n *testNode) damageFramesAfter(number uint64) {
+	t := n.cluster.t
+	editLogFile(t, n.disk.fs, "00000001.wal", func(contents []byte) {
+		for start := int(number) * 2 * blockBytes; start < len(contents); start += 2 * blockBytes {
+			require.EqualValues(t, start/(2*blockBytes)+1, binary.LittleEndian.Uint64(contents[start+numberOffset:]))
+			contents[start+frameHeaderBytes+10] ^= 1
+			contents[start+blockBytes+frameHeaderBytes+20] ^= 1
+		}
+	})
+	damageCopies(t, n.disk.fs)
+}
+
+// damageBlocksOfFrame passes each block of the frame that holds record to damageBlock, and stores the result. It
+// also damages the copies.
 func (n *testNode) damageBlocksOfFrame(record string, damageBlock func(blockIndex int, block []byte)) {
 	t, directory := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory)
-	names, err := n.disk.fs.List(directory)
-	require.NoError(t, err)
-	for _, name := range names {
+	damageCopies(t, n.disk.fs)
+	for _, name := range listSegments(t, n.disk.fs) {
 		file, err := n.disk.fs.OpenReadWrite(n.disk.fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		contents, err := io.ReadAll(file)

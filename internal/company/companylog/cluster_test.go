@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +42,19 @@ func runOnEachEngine(t *testing.T, test func(t *testing.T, engine local.Factory)
 	}
 }
 
+// twoSyncsTestName is the subtest whose clusters use two syncs.
+const twoSyncsTestName = "two-syncs"
+
+func runInEachSyncMode(t *testing.T, test func(t *testing.T, engine local.Factory)) {
+	t.Run("copies", func(t *testing.T) { runOnEachEngine(t, test) })
+	runWithTwoSyncs(t, test)
+}
+
+func runWithTwoSyncs(t *testing.T, test func(t *testing.T, engine local.Factory)) {
+	t.Parallel()
+	t.Run(twoSyncsTestName, func(t *testing.T) { runOnEachEngine(t, test) })
+}
+
 // cluster runs cores on one goroutine with a simulated clock, network and disks.
 // It checks at every step that all nodes apply the same record at each index and
 // that no term has two leaders.
@@ -68,7 +82,8 @@ type cluster struct {
 	maxRetainedBytes int64
 	segmentBytes     int64
 	recordCount      int
-	usesSingleSync   bool
+	usesTwoSyncs     bool
+	tornWriteModel   tornwrite.Model
 }
 
 type packet struct {
@@ -91,8 +106,8 @@ type testNode struct {
 	records []string
 
 	isPaused, isDiskStalled, isApplyStalled, isRestoreStalled, isFlushDisabled bool
-	// syncDuration and markerDuration are the least times to write a frame and the end marker.
-	syncDuration, markerDuration time.Duration
+	// These are the least times to write a frame, its copy and the end marker.
+	syncDuration, copyDuration, markerDuration time.Duration
 
 	clockOffset       time.Duration
 	isConfiguredAlone bool
@@ -116,6 +131,7 @@ func newCluster(t *testing.T, engine local.Factory, nodeCount int, seed uint64) 
 	c := &cluster{
 		t: t, engine: engine, now: time.Unix(1_800_000_000, 0), random: rand.New(rand.NewPCG(seed, 1)),
 		leaders: map[uint64]string{}, maxRetainedBytes: 512 << 10, segmentBytes: 64 << 10,
+		usesTwoSyncs: strings.Contains(t.Name(), twoSyncsTestName),
 	}
 	var members []Member
 	for range nodeCount {
@@ -236,8 +252,10 @@ func (n *testNode) start() {
 		GetCertificateTime: func() time.Time { return c.certificateTime },
 		IsConfiguredAlone:  func() bool { return n.isConfiguredAlone },
 		MaxRetainedBytes:   c.maxRetainedBytes,
-		UsesSingleSync:     c.usesSingleSync,
-		WAL:                wal.Options{SegmentBytes: c.segmentBytes, CacheBytes: 1 << 10, MaxFreeBytes: 128 << 10},
+		UsesTwoSyncs:       c.usesTwoSyncs,
+		WAL: wal.Options{
+			SegmentBytes: c.segmentBytes, CacheBytes: 1 << 10, MaxFreeBytes: 128 << 10, MaxCopyBytes: copySlotBytes,
+		},
 	}
 	if n.wrapFS != nil {
 		options.FS = n.wrapFS(options.FS)
@@ -284,7 +302,7 @@ func (n *testNode) tearWrites() {
 		write.Execute()
 	}
 	directory := torn.fs.PathJoin(logDirectory, currentDirectory)
-	require.NoError(n.cluster.t, tornwrite.ApplyPartially(torn.fs, n.disk.fs, directory, n.cluster.random))
+	require.NoError(n.cluster.t, n.cluster.tornWriteModel.ApplyPartially(torn.fs, n.disk.fs, directory, n.cluster.random))
 	n.disk = torn
 	n.kill()
 }
@@ -313,7 +331,8 @@ func (n *testNode) advanceWrite() bool {
 	for i, write := range n.writes {
 		elapsed := n.cluster.now.Sub(write.startTime)
 		if !n.isDiskStalled && (write.frame == nil || elapsed >= n.syncDuration) &&
-			(write.markerNumber == 0 || elapsed >= n.markerDuration) {
+			(write.frameCopy == nil || elapsed >= n.copyDuration) &&
+			(write.marker.Number == 0 || elapsed >= n.markerDuration) {
 			dueIndexes = append(dueIndexes, i)
 		}
 	}

@@ -155,6 +155,7 @@ type Status struct {
 
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
 	// DiscardedIndex, unless zero, is the last entry of a tail that this process found torn or damaged after a reboot.
+	// It and LostIndex can be wal.UnknownEnd.Index.
 	DiscardedIndex uint64
 	// LostIndex, unless zero, is the last entry of a damaged tail that this node has acknowledged, and must get again.
 	LostIndex uint64
@@ -232,8 +233,12 @@ type Options struct {
 	// CopyIndex, if the state has not applied it, starts the log with one attempt to restore a state that has. It is
 	// for an entry that this node cannot apply.
 	CopyIndex uint64
-	// UsesSingleSync lets three or more voters reply before the end marker covers a frame; see config.Storage.SingleSync.
-	UsesSingleSync bool
+	// UsesTwoSyncs makes every reply wait for the end marker, and not for a copy of its frame; see
+	// config.Storage.TwoSyncs.
+	UsesTwoSyncs bool
+	// ObserveSync, unless nil, is called for each frame with the time from the start of its write to its replies. It
+	// must not block or call the log.
+	ObserveSync func(time.Duration)
 	// WAL configures the write-ahead log. CacheBytes defaults to 8 MiB.
 	WAL wal.Options
 }
@@ -272,6 +277,8 @@ func (o Options) applyDefaults() Options {
 	if o.WAL.CacheBytes == 0 {
 		o.WAL.CacheBytes = maxInflightBytes
 	}
-	o.WAL.IsEndMarkerAwaited = !o.UsesSingleSync
+	if o.ObserveSync == nil {
+		o.ObserveSync = func(time.Duration) {}
+	}
 	return o
 }

@@ -40,6 +40,10 @@ type Core struct {
 	diskState     diskState
 	// markedConfigurationID, unless zero, is the configuration that an unverified log had according to its end marker.
 	markedConfigurationID configurationID
+	// configurationID caches that of saved.configuration for describeLog.
+	configurationID configurationID
+	// discardedIndex is Status.DiscardedIndex.
+	discardedIndex uint64
 	// isLossVouched reports that an operator has accepted a loss of this log, and that no leader was heard since.
 	isLossVouched bool
 	// isLogAccepted reports that a leader has heard this incarnation, and has found no conflict with its log.

@@ -25,7 +25,7 @@ func (c *cluster) commitAndCutPower(damageLog func(node *testNode, record string
 }
 
 func TestDamageToAWriteAfterASealAndToItsEndMarkerIsDetected(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		record := c.commitAndCutPower(func(node *testNode, record string, markerNumber uint64) {
 			require.True(t, damageFrame(t, node.disk.fs, []byte(record), 0))
@@ -38,7 +38,7 @@ func TestDamageToAWriteAfterASealAndToItsEndMarkerIsDetected(t *testing.T) {
 }
 
 func TestTornEndMarkerAndTornNextFrameAreNoLoss(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runWithTwoSyncs(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		c.runFor(time.Second)
 		leader := c.findLeader()
@@ -55,7 +55,7 @@ func TestTornEndMarkerAndTornNextFrameAreNoLoss(t *testing.T) {
 }
 
 func TestWriteThatIsErasedWithAnyBlockOfTheEndMarkerOnEveryNodeIsDetected(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		for blockIndex := range int64(3) {
 			c := startCluster(t, engine, 3)
 			record := c.commitAndCutPower(func(node *testNode, record string, _ uint64) {
@@ -73,7 +73,7 @@ func TestWriteThatIsErasedWithAnyBlockOfTheEndMarkerOnEveryNodeIsDetected(t *tes
 }
 
 func TestWriteThatIsErasedWithBothCopiesOfItsEndMarkerIsDetected(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runWithTwoSyncs(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		record := c.commitAndCutPower(func(node *testNode, record string, markerNumber uint64) {
 			node.damageBlocksOfFrame(record, func(_ int, block []byte) { clear(block) })

@@ -26,7 +26,7 @@ func TestDamagedLastFrameAndAnOldDiskCannotElect(t *testing.T) {
 
 func TestCompanyRestartsAfterAPowerLossWithOneDamagedLastFrame(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startSingleSyncCluster(t, engine, 5)
+		c := startClusterWithOneSegment(t, engine, 5)
 		damaged := c.listFollowers()[0]
 		record := c.commitBeforeTheEndMarker()
 		index := c.findLeader().core.commitIndex
@@ -44,16 +44,18 @@ func TestCompanyRestartsAfterAPowerLossWithOneDamagedLastFrame(t *testing.T) {
 
 func TestEndMarkerCoversAFrameAfterItsDelay(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startSingleSyncCluster(t, engine, 5)
+		c := startClusterWithOneSegment(t, engine, 5)
 		damaged := c.findLeader()
-		path := logDirectory + "/current/00000001.wal"
 		c.runFor(time.Second)
 		earlier := damaged.copyDisk()
 		c.proposeRecord(damaged)
 		index := damaged.core.log.GetLastIndex()
 		c.runFor(endMarkerDelay + stepDuration)
 		damaged.cutPower()
-		require.NoError(t, vfs.CopyAcrossFS(earlier.fs, path, damaged.disk.fs, path)) // No header of the frame remains.
+		for _, name := range []string{"00000001.wal", copyFileName} { // Nothing remains of the frame or of its copy.
+			path := earlier.fs.PathJoin(logDirectory, currentDirectory, name)
+			require.NoError(t, vfs.CopyAcrossFS(earlier.fs, path, damaged.disk.fs, path))
+		}
 		damaged.start()
 		require.Equal(t, index, damaged.core.GetStatus().LostIndex)
 		c.waitUntilHealthy()

@@ -229,7 +229,7 @@ func (h engineHost) Append(entries []local.Entry) {
 		c.requestSync(len(entry.Data))
 		if entry.Kind == local.EntryMembership {
 			c.recordConfigurationEntry(entry.Index, entry.Data)
-			c.syncs.marker.state = markedState{}
+			c.syncs.requireMarker()
 		}
 	}
 	c.fail(c.log.Append(stored))

@@ -3,7 +3,6 @@ package companylog
 import (
 	"bytes"
 	"io"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -15,19 +14,20 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local"
 )
 
-// damageFrame is flipBits in two blocks, which is more than parity repairs.
+// damageFrame is flipBits in two blocks, which is more than parity repairs, and damageCopies.
 func damageFrame(t *testing.T, fileSystem vfs.FS, pattern []byte, offset int) bool {
-	return flipBits(t, fileSystem, pattern, offset, offset+4096)
+	isFound := flipBits(t, fileSystem, pattern, offset, offset+4096)
+	if isFound {
+		damageCopies(t, fileSystem)
+	}
+	return isFound
 }
 
 // flipBits flips a bit at each offset from the first copy of pattern in the current
-// log's files, and reports whether there was one.
+// log's segments, and reports whether there was one.
 func flipBits(t *testing.T, fileSystem vfs.FS, pattern []byte, offsets ...int) bool {
 	directory := fileSystem.PathJoin(logDirectory, currentDirectory)
-	names, err := fileSystem.List(directory)
-	require.NoError(t, err)
-	slices.Sort(names)
-	for _, name := range names {
+	for _, name := range listSegments(t, fileSystem) {
 		file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		contents, err := io.ReadAll(file)

@@ -137,22 +137,24 @@ func TestOnlyCurrentLedgerAnswersNoClientIfItIsWrong(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, wrong.core.isReady()) })
 }
 
-// With one sync, the leader cannot tell its torn entry from an acknowledged one that the fifth node holds.
-func TestFourOfFiveSingleSyncNodesElectALeaderAfterATornWrite(t *testing.T) {
+// The leader cannot tell its torn entry from an acknowledged one that has been damaged since.
+func TestCompanyElectsALeaderAfterAPowerLossHasGarbledAFrameAndItsCopy(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startSingleSyncCluster(t, engine, 5)
-		leader, followers := c.findLeader(), c.listFollowers()
-		record := c.commitBeforeTheEndMarker(followers...)
+		c := startClusterWithOneSegment(t, engine, 3)
+		leader := c.findLeader()
+		record := c.commitBeforeTheEndMarker(c.listFollowers()...)
 		require.False(t, c.isCommitted(record))
 		for _, node := range c.nodes {
 			node.cutPower()
 		}
 		require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
 		c.heal()
-		for _, node := range append(followers[1:], leader) {
+		for _, node := range c.nodes {
 			node.start()
 		}
 		c.runFor(10 * time.Second)
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, c.findLeader()) })
+		require.NoError(t, leader.core.Vouch())
+		c.commitRecords(1)
 	})
 }

@@ -106,7 +106,9 @@ func (l *Log) sealLog() error {
 	if err := log.Sync(); err != nil {
 		return err
 	}
-	err := log.SyncDescribedEndMarker(l.core.buildEndMarker(log.GetSyncCount()))
+	description := l.core.describeLog()
+	description.allowsCopies = false
+	err := log.SyncDescribedEndMarker(description.buildEndMarker(log.GetSyncCount()))
 	l.core.saveState()
 	if _, sealErr := log.PrepareSeal(); sealErr != nil {
 		return errors.Join(err, sealErr)

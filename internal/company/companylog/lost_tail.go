@@ -4,8 +4,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
-// A lost tail consists of damaged last frames that the end marker covers, so the node may have acknowledged their
-// entries. The log keeps its replica id, and takes its term and vote from the marker. The node votes as if it still had
+// A lost tail consists of damaged last frames that the end marker covers or whose copies are damaged, so the node may
+// have acknowledged their entries. The log keeps its replica id, and takes its term and vote from the marker. The node votes as if it still had
 // those entries and the marker's configuration, and copies them from any member, which can be a read replica. If no
 // member has them, only Vouch or a leader that was elected without this node ends the wait.
 
@@ -51,12 +51,12 @@ func isBehindTail(logPosition position, commitIndex uint64, tail wal.LogEnd) boo
 	return commitIndex < tail.Index && logPosition.isBefore(position{tail.Term, tail.Index})
 }
 
-// getCopyableTail is getMissingTail while no leader sends the entries, and a copy can be verified.
+// getCopyableTail is getMissingTail while no leader sends the entries. Without its digest, only Vouch uses a copy.
 func (c *Core) getCopyableTail() wal.LogEnd {
 	if c.diskState != diskUnverified || c.leadership != nil || c.election.leader != "" {
 		return wal.LogEnd{}
 	}
-	if tail := c.getMissingTail(); tail.Digest != 0 && c.log.GetLastIndex() <= tail.Index {
+	if tail := c.getMissingTail(); c.log.GetLastIndex() <= tail.Index {
 		return tail
 	}
 	return wal.LogEnd{}

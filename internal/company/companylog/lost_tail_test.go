@@ -32,7 +32,7 @@ func (c *cluster) requireUnchangedReplicaIDs(voterCount int) {
 }
 
 func TestWriteThatIsDamagedOnEveryNodeWaitsForAnOperator(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		for _, nodeCount := range []int{1, 3, 5} {
 			for _, isZeroed := range []bool{false, true} {
 				c := startCluster(t, engine, nodeCount)
@@ -67,7 +67,7 @@ func TestWriteThatIsDamagedOnEveryNodeWaitsForAnOperator(t *testing.T) {
 }
 
 func TestDamageToAWriteAndToItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		c.commitOnAllNodes()
 		leader := c.findLeader()
@@ -86,7 +86,7 @@ func TestDamageToAWriteAndToItsEndMarkerOnEveryNodeIsDetected(t *testing.T) {
 }
 
 func TestDamagedLastWriteIsCopiedFromAReadReplicaThatStartsLater(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		for _, voterCount := range []int{1, 3} {
 			for _, stopNode := range []func(*testNode){(*testNode).cutPower, (*testNode).kill} {
 				c := startCluster(t, engine, voterCount)
@@ -109,9 +109,9 @@ func TestDamagedLastWriteIsCopiedFromAReadReplicaThatStartsLater(t *testing.T) {
 }
 
 func TestVouchKeepsThePartOfALostTailThatARunningNodeHolds(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		for _, isHolderAReplica := range []bool{false, true} {
-			c := startClusterWithOneSegment(t, engine, 3, false)
+			c := startClusterWithOneSegment(t, engine, 3)
 			holder := c.listFollowers()[0]
 			if isHolderAReplica {
 				holder = c.addReadReplica()
@@ -150,8 +150,8 @@ func TestVouchKeepsThePartOfALostTailThatARunningNodeHolds(t *testing.T) {
 
 // The deposed leader comes first among the members, and its uncommitted tail is the longest.
 func TestVouchPrefersAReplicasRecordToTheTailOfADeposedLeader(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 3, false)
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
+		c := startClusterWithOneSegment(t, engine, 3)
 		deposed, damaged, replica := c.findLeader(), c.listFollowers(), c.addReadReplica()
 		c.runFor(time.Second)
 		syncCounts := []uint64{damaged[0].core.log.GetSyncCount(), damaged[1].core.log.GetSyncCount()}
@@ -188,19 +188,19 @@ func TestVouchPrefersAReplicasRecordToTheTailOfADeposedLeader(t *testing.T) {
 }
 
 func TestFourOfFiveNodesElectALeaderAfterATornEntry(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		for _, isFifthWiped := range []bool{false, true} {
-			c := startClusterWithOneSegment(t, engine, 5, false)
+			c := startClusterWithOneSegment(t, engine, 5)
 			leader, followers := c.findLeader(), c.listFollowers()
 			c.runFor(time.Second)
-			leader.markerDuration = time.Hour
-			record := c.commitBeforeTheEndMarker(followers...)
+			leader.copyDuration, leader.markerDuration = time.Hour, time.Hour
+			record := c.commitWithout(followers...)
 			require.False(t, c.isCommitted(record))
 			for _, node := range c.nodes {
 				node.cutPower()
 			}
 			require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
-			leader.markerDuration = 0
+			leader.copyDuration, leader.markerDuration = 0, 0
 			c.heal()
 			if isFifthWiped {
 				followers[0].wipe()
@@ -219,7 +219,7 @@ func TestFourOfFiveNodesElectALeaderAfterATornEntry(t *testing.T) {
 // Each node loses any subset of the blocks of a recent write, and one node, which may be a read replica, at most one.
 // The cluster checks every applied record.
 func TestRandomBlockDamageLosesNoWriteThatOneNodeHolds(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 3))

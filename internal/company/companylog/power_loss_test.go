@@ -1,6 +1,8 @@
 package companylog
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
 var powerLossProfiles = []faultProfile{
@@ -49,54 +52,47 @@ func (r *randomRun) injectPowerLoss(node *testNode) {
 	}
 }
 
-// vouchForUncertainTails vouches for the intact logs if isWaitingForLostVoter holds before and after waitTimeout.
-func (r *randomRun) vouchForUncertainTails() {
-	if !r.isWaitingForLostVoter() {
+// vouchForLostTails lets an operator end the wait after a random block has made a torn frame look like a damaged one.
+// That wait has a lost tail which no node covers, on a node without other damage.
+func (r *randomRun) vouchForLostTails() {
+	isUncovered := func(node *testNode) bool {
+		tail := node.core.getMissingTail()
+		return !slices.Contains(r.lostDisks, node) && tail.Index != 0 && (tail.Digest == 0 ||
+			!slices.ContainsFunc(r.nodes, func(other *testNode) bool {
+				return other.core.diskState != diskEmpty && other.core.getLogPoint(min(tail.Index, other.core.log.GetLastIndex())).digest == tail.Digest
+			}))
+	}
+	if r.findLeader() != nil || !slices.ContainsFunc(r.nodes, isUncovered) {
 		return
 	}
-	if r.runFor(waitTimeout); !r.isWaitingForLostVoter() {
-		require.NotNil(r.t, r.findLeader(), "no leader after waitTimeout, although no uncertain tail prevents an election")
+	if r.runFor(waitTimeout); r.findLeader() != nil {
 		return
 	}
-	r.t.Logf("vouching for the intact logs, profile %+v", r.profile)
+	r.t.Logf("vouching for the torn logs, profile %+v", r.profile)
 	for _, node := range r.nodes {
-		if node.core.diskState == diskUnverified && !slices.Contains(r.lostDisks, node) {
+		if isUncovered(node) {
 			require.NoError(r.t, node.core.Vouch())
 		}
 	}
 }
 
-// isWaitingForLostVoter reports the wait after a torn entry under storage.single_sync: a voter's log is lost,
-// and the others would be a majority plus one without the uncertain tails that no node holds.
-// Only usesSingleSync excuses it. All nodes must be running.
-func (c *cluster) isWaitingForLostVoter() bool {
-	newest := c.nodes[0].core
-	for _, node := range c.nodes {
-		if newest.getLogPosition().isBefore(node.core.getLogPosition()) {
-			newest = node.core
+// cutPowerOfEarlierRelease is cutPower for a node that has replied after its frames alone, as release 0.4.0 does. It
+// removes the copies, and the end marker's mention of them.
+func (n *testNode) cutPowerOfEarlierRelease() {
+	const earlierPayloadBytes, payloadChecksumOffset, prefixBytes = 90, 48, 52
+	n.cutPower()
+	t, table := n.cluster.t, crc32.MakeTable(crc32.Castagnoli)
+	editLogFile(t, n.disk.fs, "end-marker", func(contents []byte) {
+		for block := range slices.Chunk(contents, blockBytes) {
+			payload := block[frameHeaderBytes:][:earlierPayloadBytes]
+			payload[earlierPayloadBytes-1] = 0 // The marker is not awaited.
+			binary.LittleEndian.PutUint64(block[payloadBytesOffset:], earlierPayloadBytes)
+			binary.LittleEndian.PutUint32(block[payloadChecksumOffset:], crc32.Checksum(payload, table))
+			binary.LittleEndian.PutUint32(block, crc32.Checksum(block[4:prefixBytes], table))
+			binary.LittleEndian.PutUint32(block[frameHeaderBytes-4:], crc32.Checksum(block[4:frameHeaderBytes-4], table))
 		}
-	}
-	isBlocked := func(voters []local.ReplicaID) bool {
-		var logCount, verifiedCount, uncertainCount int
-		for _, node := range c.nodes {
-			isLogLost := node.core.diskState == diskEmpty || node.core.hasUncommittedDamage()
-			if isLogLost || !slices.Contains(voters, node.core.saved.replicaID) {
-				continue
-			}
-			logCount++
-			tail := getUncertainTail(node.core.log)
-			if node.core.diskState == diskVerified {
-				verifiedCount++
-			} else if !slices.ContainsFunc(c.nodes, func(other *testNode) bool { return !other.core.lacksEntry(tail) }) {
-				uncertainCount++
-			}
-		}
-		majority := len(voters)/2 + 1
-		return logCount < len(voters) && verifiedCount < majority &&
-			logCount > majority && logCount-uncertainCount <= majority
-	}
-	return c.usesSingleSync && c.findLeader() == nil &&
-		(isBlocked(newest.membership.Voters) || isBlocked(newest.membership.OutgoingVoters))
+	})
+	require.NoError(t, n.disk.fs.Remove(n.disk.fs.PathJoin(logDirectory, currentDirectory, copyFileName)))
 }
 
 // commitBeforeTheEndMarker is commitWithout for a record that starts no segment and that no end marker covers.
@@ -111,13 +107,9 @@ func (c *cluster) commitBeforeTheEndMarker(excluded ...*testNode) string {
 	return record
 }
 
-func startSingleSyncCluster(t *testing.T, engine local.Factory, nodeCount int) *cluster {
-	return startClusterWithOneSegment(t, engine, nodeCount, true)
-}
-
-func startClusterWithOneSegment(t *testing.T, engine local.Factory, nodeCount int, usesSingleSync bool) *cluster {
+func startClusterWithOneSegment(t *testing.T, engine local.Factory, nodeCount int) *cluster {
 	c := newCluster(t, engine, nodeCount, 1)
-	c.segmentBytes, c.usesSingleSync = 16<<20, usesSingleSync
+	c.segmentBytes = 16 << 20
 	for _, node := range c.nodes {
 		node.kill()
 		node.start()
@@ -130,13 +122,13 @@ func startClusterWithOneSegment(t *testing.T, engine local.Factory, nodeCount in
 func TestUncertainTailsWaitForTheVoterThatHoldsTheEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for _, test := range []struct{ nodeCount, oldDiskCount int }{{3, 0}, {5, 0}, {5, 1}, {6, 1}, {7, 0}, {7, 1}} {
-			c := startSingleSyncCluster(t, engine, test.nodeCount)
+			c := startClusterWithOneSegment(t, engine, test.nodeCount)
 			leader, followers := c.findLeader(), c.listFollowers()
 			oldDisk := followers[0].copyDisk()
 			record := c.commitBeforeTheEndMarker(followers[test.nodeCount/2:]...)
 			index := leader.core.commitIndex
 			for _, node := range c.nodes {
-				node.cutPower()
+				node.cutPowerOfEarlierRelease()
 			}
 			if test.oldDiskCount > 0 {
 				followers[0].disk = oldDisk
@@ -167,11 +159,11 @@ func TestUncertainTailsWaitForTheVoterThatHoldsTheEntry(t *testing.T) {
 
 func TestUncertainTailThatTheCandidateHoldsDelaysNoElection(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startSingleSyncCluster(t, engine, 5)
+		c := startClusterWithOneSegment(t, engine, 5)
 		followers := c.listFollowers()
 		record := c.commitBeforeTheEndMarker(followers[2:]...)
 		for _, node := range c.nodes {
-			node.cutPower()
+			node.cutPowerOfEarlierRelease()
 		}
 		require.True(t, damageFrame(t, followers[0].disk.fs, []byte(record), 0))
 		c.heal()
@@ -184,12 +176,12 @@ func TestUncertainTailThatTheCandidateHoldsDelaysNoElection(t *testing.T) {
 
 func TestUncertainTailThatNoRunningNodeHoldsWaitsForAVouch(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startSingleSyncCluster(t, engine, 5)
+		c := startClusterWithOneSegment(t, engine, 5)
 		leader, followers := c.findLeader(), c.listFollowers()
 		record := c.commitBeforeTheEndMarker(followers...)
 		require.False(t, c.isCommitted(record))
 		for _, node := range c.nodes {
-			node.cutPower()
+			node.cutPowerOfEarlierRelease()
 		}
 		require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
 		followers[0].wipe()
@@ -199,9 +191,7 @@ func TestUncertainTailThatNoRunningNodeHoldsWaitsForAVouch(t *testing.T) {
 		}
 		c.requireNoLeader(c.nodes...)
 
-		require.True(t, c.isWaitingForLostVoter())
 		require.NoError(t, leader.core.Vouch())
-		require.False(t, c.isWaitingForLostVoter())
 		c.commitRecords(1)
 		c.waitUntilHealthy()
 	})
@@ -229,23 +219,23 @@ func TestOneDamagedBlockOnEveryNodeLosesNothing(t *testing.T) {
 
 func TestRepliesLeaveInOrderAfterOneSync(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startSingleSyncCluster(t, engine, 3)
+		c := startClusterWithOneSegment(t, engine, 3)
 		leader, followers := c.findLeader(), c.listFollowers()
 		followers[1].kill()
 		c.commitSealedRecords(1)
 		node, commitIndex := followers[0], leader.core.commitIndex
 		node.isDiskStalled = true
-		for range maxFramesInFlight + 1 {
+		for range wal.MaxFramesInFlight + 1 {
 			c.proposeRecord(leader)
 			c.runStep()
 		}
-		require.Len(t, node.writes, maxFramesInFlight)
-		for i := maxFramesInFlight - 1; i >= 0; i-- {
+		require.Len(t, node.writes, 2*wal.MaxFramesInFlight)
+		for i := len(node.writes) - 1; i >= 0; i-- {
 			require.Equal(t, commitIndex, leader.core.commitIndex)
 			node.finishWrite(i)
 			c.settle()
 		}
-		require.Equal(t, commitIndex+maxFramesInFlight, leader.core.commitIndex)
+		require.Equal(t, commitIndex+wal.MaxFramesInFlight, leader.core.commitIndex)
 	})
 }
 
@@ -266,7 +256,7 @@ func requireMarkerBeforeReply(c *cluster, node *testNode, kind local.MessageKind
 
 func TestVotesAndMembershipEntriesWaitForTheEndMarker(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startSingleSyncCluster(t, engine, 3)
+		c := startClusterWithOneSegment(t, engine, 3)
 		leader, followers := c.findLeader(), c.listFollowers()
 		requestChange := func(kind ChangeKind, name string) {
 			_, err := leader.core.RequestChange(Change{kind, Member{Name: name}})
@@ -284,11 +274,11 @@ func TestVotesAndMembershipEntriesWaitForTheEndMarker(t *testing.T) {
 
 func TestReplayReportsAnUncertainTail(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startSingleSyncCluster(t, engine, 3)
+		c := startClusterWithOneSegment(t, engine, 3)
 		leader := c.findLeader()
 		appliedIndex := leader.core.commitIndex
 		record := c.commitBeforeTheEndMarker(c.listFollowers()[0])
-		leader.cutPower()
+		leader.cutPowerOfEarlierRelease()
 		require.True(t, damageFrame(t, leader.disk.fs, []byte(record), 0))
 		_, err := leader.replayLog(appliedIndex)
 		require.ErrorIs(t, err, ErrIncompleteReplay)

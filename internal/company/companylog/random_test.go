@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/platform/durable/tornwrite"
 )
 
 var (
@@ -17,7 +18,8 @@ var (
 	seedCount = flag.Uint64("seed-count", 100, "number of seeds of TestRandomFaults")
 )
 
-// faultProfile bounds the faults to those from which a company recovers unaided. Only usesSingleSync may need a vouch.
+// faultProfile bounds the faults to those from which a company recovers unaided. Only the combination of copies and
+// tornwrite.RandomBlocks may need a vouch.
 type faultProfile struct {
 	nodeCount int
 	// maxLostDisks limits the wiped or restored disks that are not yet repaired.
@@ -29,13 +31,14 @@ type faultProfile struct {
 	allowsPowerLosses bool
 	// allowsReadReplicas also adds the spare nodes as read replicas, and promotes them.
 	allowsReadReplicas bool
-	usesSingleSync     bool
+	// tornWriteModel applies to allowsPowerLosses.
+	tornWriteModel tornwrite.Model
 }
 
-func listSingleSyncProfiles(profiles []faultProfile) []faultProfile {
+func listProfilesWithRandomBlocks(profiles []faultProfile) []faultProfile {
 	profiles = slices.Clone(profiles)
 	for i := range profiles {
-		profiles[i].usesSingleSync = true
+		profiles[i].tornWriteModel = tornwrite.RandomBlocks
 	}
 	return profiles
 }
@@ -86,9 +89,10 @@ func TestRandomFaults(t *testing.T) {
 				}
 				if seed%3 == 1 {
 					runRandomFaults(t, engine, powerLossProfiles, seed)
-				}
-				if seed%6 == 2 {
-					runRandomFaults(t, engine, listSingleSyncProfiles(powerLossProfiles), seed)
+					runRandomFaults(t, engine, listProfilesWithRandomBlocks(powerLossProfiles), seed)
+					t.Run(twoSyncsTestName, func(t *testing.T) {
+						runRandomFaults(t, engine, listProfilesWithRandomBlocks(powerLossProfiles), seed)
+					})
 				}
 			})
 		}
@@ -111,12 +115,7 @@ func runRandomFaults(t *testing.T, engine local.Factory, profiles []faultProfile
 		acknowledged: map[local.ReplicaID]uint64{},
 	}
 	r.maxRetainedBytes = 1 << (r.random.IntN(2) * 20) // applies from a node's next start
-	if r.usesSingleSync = profile.usesSingleSync; r.usesSingleSync {
-		for _, node := range r.nodes {
-			node.kill()
-			node.start()
-		}
-	}
+	r.tornWriteModel = profile.tornWriteModel
 	r.waitUntilHealthy()
 	for _, node := range r.nodes {
 		r.backups[node] = []diskImage{node.copyDisk()}
@@ -136,8 +135,8 @@ func runRandomFaults(t *testing.T, engine local.Factory, profiles []faultProfile
 	r.clearFaults()
 	r.packets = append(r.packets, r.delayed...)
 	r.runFor(3 * time.Second)
-	if profile.usesSingleSync {
-		r.vouchForUncertainTails()
+	if profile.tornWriteModel == tornwrite.RandomBlocks && !r.usesTwoSyncs {
+		r.vouchForLostTails()
 	}
 	r.waitUntilHealthy()
 	r.commitRecords(1)
@@ -366,7 +365,7 @@ func (r *randomRun) isRepaired(node *testNode) bool {
 	}
 	return !slices.ContainsFunc(node.core.saved.configuration.members, func(member memberRecord) bool {
 		other := r.getNode(member.Name).core
-		return other == nil || other.syncs.isNeeded || len(other.syncs.writes) > 0 || other.diskState != diskEmpty &&
+		return other == nil || other.syncs.isNeeded || len(other.syncs.pending) > 0 || other.diskState != diskEmpty &&
 			(other.membership.IsJoint() || !other.membership.IsVoter(node.core.saved.replicaID))
 	})
 }

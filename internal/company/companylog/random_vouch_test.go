@@ -42,7 +42,7 @@ func (c *cluster) runRandomLeaderChanges(random *rand.Rand, voters []*testNode) 
 
 // Two voters lose all recent frames. The cluster checks every applied record.
 func TestVouchKeepsEveryRecordThatAReadReplicaHasApplied(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { vouchAfterRandomHistory(t, engine, seed) })
 		}
@@ -51,7 +51,7 @@ func TestVouchKeepsEveryRecordThatAReadReplicaHasApplied(t *testing.T) {
 
 func vouchAfterRandomHistory(t *testing.T, engine local.Factory, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 4))
-	c := startClusterWithOneSegment(t, engine, 3, false)
+	c := startClusterWithOneSegment(t, engine, 3)
 	voters, replica := c.nodes[:3:3], c.addReadReplica()
 	c.runFor(time.Second)
 	syncCounts := map[*testNode]uint64{}

@@ -97,7 +97,7 @@ func TestVouchForADamagedCommittedEntryNamesTheRestore(t *testing.T) {
 
 // damageTermChangeOnTwoNodes cuts the power of three nodes, and damages two logs from before a change of leader on.
 func damageTermChangeOnTwoNodes(t *testing.T, engine local.Factory, damage func(*testNode, uint64)) *cluster {
-	c := startClusterWithOneSegment(t, engine, 3, false)
+	c := startClusterWithOneSegment(t, engine, 3)
 	c.runFor(time.Second)
 	var syncCounts []uint64
 	for _, node := range c.nodes {

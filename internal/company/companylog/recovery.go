@@ -63,6 +63,7 @@ func (c *Core) resetLogState() {
 	c.saved = savedState{replicaID: local.ReplicaID(c.generateNonce())}
 	c.membership, c.diskState = local.Membership{}, diskEmpty
 	c.markedConfigurationID, c.isLossVouched, c.isLogAccepted = configurationID{}, false, false
+	c.configurationID, c.discardedIndex = configurationID{}, 0
 	c.engine, c.leadership = nil, nil
 	c.commitIndex, c.uncommittedConfigurations = 0, nil
 	c.loopback, c.sender = nil, messageSender{}

@@ -96,7 +96,7 @@ func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap, isCurrent bool) error {
 	}
 	if tail := getUncertainTail(log); log.GetLostTail().Index > r.AppliedIndex ||
 		tail.index > r.AppliedIndex && !needsMarkerForEachFrame(saved.configuration.buildMembership()) {
-		return fmt.Errorf("%w: its tail up to index %d is torn or damaged", ErrIncompleteReplay, tail.index)
+		return fmt.Errorf("%w: its tail up to %s is torn or damaged", ErrIncompleteReplay, DescribeTailEnd(tail.index))
 	}
 	if lastIndex := log.GetLastIndex(); r.hasLaterWrite(log, gaps) {
 		return fmt.Errorf("%w: entries %d to %d are not known to be committed",

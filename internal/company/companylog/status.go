@@ -91,8 +91,9 @@ func (c *Core) getReason() string {
 	case c.getLeaderName() == "" && c.saved.configuration.conflictsWith(c.conflicting):
 		return c.describeConflict()
 	case c.getLeaderName() == "" && c.getMissingTail().Index != 0:
-		return fmt.Sprintf("log entries up to index %d, which may hold acknowledged writes, are damaged; waiting for a "+
-			"node that has a copy, or for an operator to accept their loss by vouching for the log", c.getMissingTail().Index)
+		return fmt.Sprintf("log entries up to %s, which may hold acknowledged writes, are damaged; waiting for a node "+
+			"that has a copy, or for an operator to accept their loss by vouching for the log",
+			DescribeTailEnd(c.getMissingTail().Index))
 	case c.getLeaderName() == "" && c.lacksMarkedConfiguration():
 		return fmt.Sprintf("the log has lost membership version %d; waiting for a node that has it, or for an operator "+
 			"to accept its loss by vouching for the log", c.markedConfigurationID.version)
@@ -128,7 +129,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		Role: c.getRole(), IsReady: c.isReady(), IsRestoring: c.isRestoring(), Leader: c.getLeaderName(),
 		Reason: c.getReason(), Term: c.saved.Term, ReplicaID: c.saved.replicaID,
-		CommitIndex: c.commitIndex, AppliedIndex: c.applies.appliedIndex, DiscardedIndex: c.syncs.discardedIndex,
+		CommitIndex: c.commitIndex, AppliedIndex: c.applies.appliedIndex, DiscardedIndex: c.discardedIndex,
 		Generation: c.getGeneration(), RemovalTimes: map[string]time.Time{}, IsLagging: c.applies.isLagging,
 	}
 	for _, removed := range c.saved.configuration.removals {

@@ -96,7 +96,7 @@ func (c *Core) matchesTail(entries []local.Entry, tail wal.LogEnd) bool {
 		digest = computeDigest(digest, entry)
 	}
 	last := entries[len(entries)-1]
-	return digest == tail.Digest && last.Index == tail.Index && last.Term == tail.Term &&
+	return digest != 0 && digest == tail.Digest && last.Index == tail.Index && last.Term == tail.Term &&
 		!slices.ContainsFunc(entries, func(entry local.Entry) bool { return entry.Term > tail.Term })
 }
 

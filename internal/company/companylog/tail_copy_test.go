@@ -24,7 +24,7 @@ type lostTailScenario struct {
 }
 
 func startLostTailScenario(t *testing.T, engine local.Factory) *lostTailScenario {
-	c := startClusterWithOneSegment(t, engine, 3, false)
+	c := startClusterWithOneSegment(t, engine, 3)
 	s := &lostTailScenario{cluster: c, lagging: c.nodes[0], damaged: c.nodes[1:3:3], replica: c.addReadReplica()}
 	require.NoError(t, c.applyChange(s.damaged[0], Change{ChangeTransferLeadership, Member{Name: s.damaged[0].name}}))
 	c.runFor(time.Second)

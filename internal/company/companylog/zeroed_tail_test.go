@@ -1,15 +1,12 @@
 package companylog
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
@@ -17,18 +14,12 @@ import (
 
 // zeroFramesAfter is damageFramesAfter for damage that leaves no header.
 func (n *testNode) zeroFramesAfter(number uint64) {
-	t, path := n.cluster.t, n.disk.fs.PathJoin(logDirectory, currentDirectory, "00000001.wal")
-	file, err := n.disk.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	contents, err := io.ReadAll(file)
-	require.NoError(t, err)
-	clear(contents[int(number)*2*blockBytes:])
-	_, err = file.WriteAt(contents, 0)
-	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	editLogFile(n.cluster.t, n.disk.fs, "00000001.wal", func(contents []byte) { clear(contents[number*2*blockBytes:]) })
+	damageCopies(n.cluster.t, n.disk.fs)
 }
 
 func TestVouchRefusesAZeroedLogThatEndsBeforeItsLedger(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		c := damageTermChangeOnTwoNodes(t, engine, (*testNode).zeroFramesAfter)
 		c.partition(c.nodes[0])
 		c.requireNoLeader(c.nodes...)
@@ -66,7 +57,7 @@ func retireTwoLogs(
 }
 
 func TestVouchReinstatesNoLogThatEndsBeforeItsLedger(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		c, intact, _ := retireTwoLogs(t, engine, true)
 		retired := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == intact })
 		for _, node := range retired {
@@ -87,7 +78,7 @@ func TestVouchReinstatesNoLogThatEndsBeforeItsLedger(t *testing.T) {
 }
 
 func TestReinstatedLogsElectNoLeaderThatLacksTheRecordsOfARunningNode(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		c, intact, record := retireTwoLogs(t, engine, false)
 		intact.start()
 		c.runFor(10 * time.Second)
@@ -101,8 +92,8 @@ func TestReinstatedLogsElectNoLeaderThatLacksTheRecordsOfARunningNode(t *testing
 }
 
 func TestZeroedLogKeepsItsVoteAcrossReboots(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 3, false)
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
+		c := startClusterWithOneSegment(t, engine, 3)
 		elector, successor := c.listFollowers()[0], c.listFollowers()[1]
 		syncCount := elector.core.log.GetSyncCount()
 		c.findLeader().kill()
@@ -122,8 +113,8 @@ func TestZeroedLogKeepsItsVoteAcrossReboots(t *testing.T) {
 
 // The only voter has lost the frames in which the company grew, and its configuration file names no peer.
 func TestZeroedLogLeadsNoOutdatedMembership(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startClusterWithOneSegment(t, engine, 1, false)
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
+		c := startClusterWithOneSegment(t, engine, 1)
 		founder := c.nodes[0]
 		syncCount := founder.core.log.GetSyncCount()
 		founder.isConfiguredAlone = false
@@ -148,11 +139,11 @@ func TestZeroedLogLeadsNoOutdatedMembership(t *testing.T) {
 // All logs but one lose their frames from a random point of a history with changes of leader and membership, and
 // restarts. The cluster checks every applied record.
 func TestRandomZeroedTailsLoseNoWriteThatOneNodeHolds(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+	runInEachSyncMode(t, func(t *testing.T, engine local.Factory) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
 			t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 4))
-				c := startClusterWithOneSegment(t, engine, 3+2*random.IntN(2), false)
+				c := startClusterWithOneSegment(t, engine, 3+2*random.IntN(2))
 				voters := slices.Clone(c.nodes)
 				syncCounts := map[*testNode][]uint64{}
 				for range 4 {

@@ -18,8 +18,9 @@ import (
 // number is a durable frame, firstLiveNumber is the number of its file or zero, highest is the uncertain tail, and
 // firstIndex counts the earlier writes of the marker. A missing or invalid marker proves nothing.
 //
-// A markerPayload follows the header, with its size and checksum in payloadBytes and payloadChecksum. Release 0.4.0
-// writes no payload, and one of the first two blocks. Version 2 has one block, and sets only number.
+// A markerPayload follows the header, with its size and checksum in payloadBytes and payloadChecksum. That of release
+// 0.5.0 ends before CopySlotBytes. Release 0.4.0 writes no payload, and one of the first two blocks.
+// Version 2 has one block, and sets only number.
 const (
 	endMarkerFileName   = "end-marker"
 	endMarkerCopyCount  = 2
@@ -37,6 +38,9 @@ type EndMarker struct {
 	End LogEnd
 	// Summary is returned by GetMarkedSummary after the next Open.
 	Summary Summary
+	// AllowsCopies lets the caller rely on the FrameCopy of a later frame. Otherwise it promises to rely on no later frame
+	// until another marker covers it, and the next Open takes an invalid one for torn.
+	AllowsCopies bool
 }
 
 // Summary is the part of the hard state that must outlast the loss of its frames. It is opaque to this package.
@@ -48,8 +52,10 @@ type markerPayload struct {
 	Summary       Summary
 	// IsDescribed reports that End and Summary are those of the frame. Otherwise Summary is that of an earlier one.
 	IsDescribed bool
-	// IsAwaited is Options.IsEndMarkerAwaited.
-	IsAwaited bool
+	// IsAwaited reports that no reply depends on a later frame. CopySlotBytes, unless zero, reports that such a reply
+	// depends on a copy too. Earlier releases can set neither.
+	IsAwaited     bool
+	CopySlotBytes uint32
 }
 
 type storedMarker struct {
@@ -58,6 +64,11 @@ type storedMarker struct {
 	// mayHaveSuccessor reports that all blocks of the next write are invalid, and may have held a later marker.
 	mayHaveSuccessor bool
 }
+
+func (m *storedMarker) isCertainlyLast() bool { return m.number != 0 && !m.mayHaveSuccessor }
+
+// hasSecondWrites reports that no reply has depended on a later frame alone.
+func (m *storedMarker) hasSecondWrites() bool { return m.IsAwaited || m.CopySlotBytes != 0 }
 
 type endMarkerWriter struct {
 	// mutex guards the other fields, and is acquired before Log.mutex.
@@ -72,11 +83,15 @@ type endMarkerWriter struct {
 // SyncDescribedEndMarker durably records marker outside the segments. After it returns, the loss of any frame up to
 // marker.Number is distinguishable from a torn write. It delays no frame. A failure stops the log.
 func (l *Log) SyncDescribedEndMarker(marker EndMarker) error {
-	return l.runWrite(func() error { return l.writeEndMarker(marker, true) })
+	payload := markerPayload{End: marker.End, Summary: marker.Summary, IsDescribed: true, IsAwaited: !marker.AllowsCopies}
+	if marker.AllowsCopies {
+		payload.CopySlotBytes = uint32(l.copySlotBytes)
+	}
+	return l.runWrite(func() error { return l.writeEndMarker(marker.Number, payload) })
 }
 
-// GetEndMarker returns the number of the last end marker before Open, or 0 if that is unknown. If it exceeds
-// GetSyncCount, the log has lost frames that were durable.
+// GetEndMarker returns the number of the last end marker before Open, or of a later frame that GetLostTail describes by
+// its copy. It is 0 if that is unknown. If it exceeds GetSyncCount, the log has lost frames that were durable.
 func (l *Log) GetEndMarker() uint64 { return l.endMarkerAtOpen }
 
 // GetRequiredNumber returns GetEndMarker if that marker has no description, and otherwise 0. If it exceeds
@@ -86,11 +101,15 @@ func (l *Log) GetRequiredNumber() uint64 { return l.requiredNumberAtOpen }
 // GetMarkedSummary returns the Summary of the last described marker before Open, or zero.
 func (l *Log) GetMarkedSummary() Summary { return l.summaryAtOpen }
 
-func (l *Log) writeEndMarker(described EndMarker, isDescribed bool) error {
-	syncCount := described.Number
+func (l *Log) writeEndMarker(syncCount uint64, payload markerPayload) error {
 	marker := &l.endMarker
 	marker.mutex.Lock()
 	defer marker.mutex.Unlock()
+	if payload.CopySlotBytes != 0 {
+		if err := l.formatRing(); err != nil {
+			return err
+		}
+	}
 	isFirstWrite := marker.file == nil
 	if isFirstWrite {
 		if err := marker.openFile(l.fs, l.fs.PathJoin(l.directory, endMarkerFileName)); err != nil {
@@ -99,12 +118,10 @@ func (l *Log) writeEndMarker(described EndMarker, isDescribed bool) error {
 		marker.buffer = allocateAligned(endMarkerCopyCount * blockBytes)
 	}
 	header := frameHeader{version: formatVersion, logID: l.logID, number: syncCount, firstIndex: marker.writeCount}
-	if isDescribed {
-		marker.summary = described.Summary
+	if payload.IsDescribed {
+		marker.summary = payload.Summary
 	}
-	payload := markerPayload{
-		End: described.End, Summary: marker.summary, IsDescribed: isDescribed, IsAwaited: l.options.IsEndMarkerAwaited,
-	}
+	payload.Summary = marker.summary
 	l.mutex.Lock()
 	if l.resolvedNumber == 0 || syncCount < l.resolvedNumber {
 		header.highest, payload.LostTail = l.uncertainTail, l.lostTail
@@ -128,21 +145,30 @@ func (l *Log) writeEndMarker(described EndMarker, isDescribed bool) error {
 	return durable.SyncDirectory(l.fs, l.directory)
 }
 
-// readEndMarker returns the last valid marker, or a zero one.
-func (r *recovery) readEndMarker() (last storedMarker, err error) {
-	path := r.fs.PathJoin(r.directory, endMarkerFileName)
+// readWholeFile returns up to maxBytes of a file that is no segment, or nil if it does not exist.
+func (r *recovery) readWholeFile(name string, maxBytes int64) ([]byte, error) {
+	path := r.fs.PathJoin(r.directory, name)
 	file, err := r.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return last, nil
+		return nil, nil
 	}
 	if err != nil {
-		return last, err
+		return nil, err
 	}
-	data, err := io.ReadAll(io.NewSectionReader(file, 0, endMarkerBlockCount*blockBytes))
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, maxBytes))
 	if err := errors.Join(err, file.Close()); err != nil {
 		if err = fmt.Errorf("read %s: %w", path, err); isMediumError(err) {
 			err = fmt.Errorf("%w: %w", ErrUnreadable, err)
 		}
+		return nil, err
+	}
+	return data, nil
+}
+
+// readEndMarker returns the last valid marker, or a zero one.
+func (r *recovery) readEndMarker() (last storedMarker, err error) {
+	data, err := r.readWholeFile(endMarkerFileName, endMarkerBlockCount*blockBytes)
+	if err != nil {
 		return last, err
 	}
 	var isInvalid [endMarkerBlockCount]bool
@@ -163,6 +189,7 @@ func decodeEndMarker(block []byte) (marker storedMarker, isValid bool) {
 	}
 	payload := block[marker.getHeaderBytes():]
 	payload = payload[:min(marker.payloadBytes, uint64(len(payload)))]
-	_, err := binary.Decode(payload, binary.LittleEndian, &marker.markerPayload)
+	padded := slices.Concat(payload, make([]byte, binary.Size(marker.CopySlotBytes)))
+	_, err := binary.Decode(padded, binary.LittleEndian, &marker.markerPayload)
 	return marker, err == nil && crc32.Checksum(payload, checksumTable) == marker.payloadChecksum
 }

@@ -11,7 +11,7 @@ import (
 
 // SyncEndMarker writes a marker without a description for syncCount, or GetSyncCount if that is lower, as 0.4.0 does.
 func (l *Log) SyncEndMarker(syncCount uint64) error {
-	return l.runWrite(func() error { return l.writeEndMarker(EndMarker{Number: min(syncCount, l.GetSyncCount())}, false) })
+	return l.runWrite(func() error { return l.writeEndMarker(min(syncCount, l.GetSyncCount()), markerPayload{}) })
 }
 
 func readSyncCounts(t *testing.T, fs vfs.FS) (syncCount, endMarker uint64) {

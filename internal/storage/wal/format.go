@@ -83,6 +83,7 @@ type frame struct {
 	// encoded is what decodeFrame has read. repairedBlock, unless nil, is the index of a block restored from parity.
 	encoded       []byte
 	repairedBlock *int64
+	isFromCopy    bool
 }
 
 func getRecordBytes(entry Entry) int64 {

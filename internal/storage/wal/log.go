@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,8 @@ const MaxDataBytes = 256 << 20
 const (
 	defaultSegmentBytes = 16 << 20
 	defaultMaxFreeBytes = 512 << 20
+	// defaultMaxCopyBytes take a cloud disk about as long as the sync of an end marker (journal/stamped-copy.md).
+	defaultMaxCopyBytes = 256 << 10
 )
 
 var (
@@ -54,9 +57,8 @@ type Options struct {
 	// CacheBytes is the size of the most recent synced entries that ReadEntries serves from memory.
 	// The default is 0. Unsynced entries are always served from memory.
 	CacheBytes int64
-	// IsEndMarkerAwaited promises that the caller relies on no frame until an end marker covers it. The next Open then
-	// takes the frames after an intact marker for torn, and not for uncertain.
-	IsEndMarkerAwaited bool
+	// MaxCopyBytes limits a FrameCopy, and is an eighth of the ring that holds them. The default is 256 KiB.
+	MaxCopyBytes int64
 	// testPreallocationBytes, unless 0, replaces preallocationBytes, and applies without direct I/O too.
 	testPreallocationBytes int64
 }
@@ -78,9 +80,11 @@ type Log struct {
 	directory     string
 	options       Options
 	directoryLock io.Closer
-	// The next six fields are immutable after Open.
+	// The fields up to skippedFiles are immutable after Open.
 	logID                uint64
+	copySlotBytes        int64
 	repairedBlockCount   int
+	restoredFrameCount   int
 	endMarkerAtOpen      uint64
 	requiredNumberAtOpen uint64
 	summaryAtOpen        Summary
@@ -96,6 +100,7 @@ type Log struct {
 	mutex  sync.Mutex
 	err    error
 	writer writer
+	ring   copyRing
 	// uncertainTail and lostTail are stored in each end marker below resolvedNumber, or in all while that is zero.
 	uncertainTail  Position
 	lostTail       LogEnd
@@ -317,7 +322,7 @@ func (l *Log) Close() error {
 	l.mutex.Lock()
 	wasClosed := errors.Is(l.err, ErrClosed)
 	l.err = ErrClosed
-	outputs := l.writer.idleOutputs
+	outputs := slices.Concat(l.writer.idleOutputs, l.ring.idleOutputs)
 	l.mutex.Unlock()
 	if wasClosed {
 		return nil

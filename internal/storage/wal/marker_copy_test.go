@@ -11,7 +11,6 @@ import (
 func TestEndMarkerOutlastsAnyOneDamagedBlock(t *testing.T) {
 	for offset := int64(0); offset < endMarkerBlockCount*blockBytes; offset += blockBytes {
 		memory, options := vfs.NewCrashableMem(), testOptions
-		options.IsEndMarkerAwaited = true
 		log := openLog(t, memory, testDirectory, options)
 		var end LogEnd
 		for number := uint64(1); number <= 3; number++ {

@@ -19,7 +19,8 @@ import (
 
 const lockFileName = "LOCK"
 
-// Open opens the log in directory, or creates an empty one. It repairs each frame whose damage lies within one block.
+// Open opens the log in directory, or creates an empty one. It repairs each frame whose damage lies within one block,
+// or which has a complete copy.
 // The log ends before the first other invalid frame, unless a later header or the end marker proves that this frame was
 // durable. If such a frame has a successor, the error wraps ErrDamaged, and the segment files are left unchanged.
 //
@@ -30,7 +31,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 }
 
 func (r *recovery) openLog(fs vfs.FS, directory string, options Options, skipped []unreadableFile) (*Log, error) {
-	if options.SegmentBytes < 0 || options.MaxFreeBytes < 0 || options.CacheBytes < 0 {
+	if options.SegmentBytes < 0 || options.MaxFreeBytes < 0 || options.CacheBytes < 0 || options.MaxCopyBytes < 0 {
 		return nil, fmt.Errorf("write-ahead log options %+v contain a negative size", options)
 	}
 	options.SegmentBytes = roundUpToBlock(cmp.Or(options.SegmentBytes, defaultSegmentBytes))
@@ -44,7 +45,8 @@ func (r *recovery) openLog(fs vfs.FS, directory string, options Options, skipped
 	}
 	r.Log = &Log{
 		fs: fs, directory: directory, options: options, directoryLock: directoryLock, replacements: map[uint64]Entry{},
-		skippedFiles: skipped,
+		skippedFiles:  skipped,
+		copySlotBytes: max(minCopyBytes, roundUpToBlock(cmp.Or(options.MaxCopyBytes, defaultMaxCopyBytes))),
 	}
 	if err := r.recoverLog(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open write-ahead log %s: %w", directory, err), r.Close())
@@ -68,6 +70,7 @@ type recovery struct {
 	durableNumber, highestNumber uint64
 	// lateHeaders include all headers of the frames that can be in the tail.
 	lateHeaders []lateHeader
+	copies      storedCopies
 	// sealNumbers lists the valid seals among the last frames.
 	sealNumbers []uint64
 	// isTailTorn reports that the headers of the tail add nothing to the end marker.
@@ -104,6 +107,9 @@ func (r *recovery) recoverLog() error {
 		r.requiredNumberAtOpen = marker.number
 	}
 	r.uncertainTail, r.lostTail = marker.highest, marker.LostTail
+	if r.copies, err = r.readCopies(marker); err != nil {
+		return err
+	}
 	lastHeader, err := r.findLastFrame()
 	if err != nil {
 		return err
@@ -192,12 +198,18 @@ func (r *recovery) scanSegment(
 	}
 	data := contents
 	scanned.usedBytes = 0
+	var previous frameHeader
 	for number := scanned.start; number < endNumber; number++ {
 		frame, skippedBytes, isFound := r.findNextFrame(data, number)
+		if (!isFound || frame.number > number) && number > scanned.start {
+			if copied, isCopied := r.copies.findSuccessor(previous); isCopied {
+				frame, skippedBytes, isFound = copied, 0, true
+			}
+		}
 		if !isFound || frame.number >= endNumber {
 			break
 		}
-		number = frame.number
+		number, previous = frame.number, frame.frameHeader
 		scanned.usedBytes += skippedBytes
 		data = data[skippedBytes:]
 		if err := visit(frame, scanned.usedBytes); err != nil {
@@ -302,19 +314,23 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 	return nil
 }
 
-// planRewrite keeps a repaired block, or a whole frame that is not known to be durable: the caller may now acknowledge
-// it. A sync alone does not suffice: after a failed one, Linux keeps the unwritten pages readable and marks them clean.
+// planRewrite keeps a repaired block, a restored frame, or a frame that is not known to be durable: the caller may now
+// acknowledge it. A sync alone does not suffice: after a failed one, Linux keeps the unwritten pages readable and marks
+// them clean.
 func (r *recovery) planRewrite(frame frame, fileNumber uint64, offset int64) {
-	if frame.repairedBlock != nil {
+	switch {
+	case frame.isFromCopy:
+		r.restoredFrameCount++
+	case frame.repairedBlock != nil:
 		r.repairedBlockCount++
-	} else if frame.number <= r.durableNumber {
+	case frame.number <= r.durableNumber:
 		return
 	}
 	data := allocateAligned(frame.getFrameBytes())
 	if copy(data, frame.encoded); frame.hasParity() {
 		frame.addRedundancy(data)
 	}
-	if frame.number <= r.durableNumber {
+	if frame.number <= r.durableNumber && !frame.isFromCopy {
 		start := *frame.repairedBlock * blockBytes
 		offset, data = offset+start, data[start:start+blockBytes]
 	}
@@ -350,5 +366,5 @@ func (r *recovery) rewriteEndMarker() error {
 	if r.syncCount < max(r.requiredNumberAtOpen, 1) {
 		return nil
 	}
-	return r.writeEndMarker(EndMarker{Number: r.syncCount}, false)
+	return r.writeEndMarker(r.syncCount, markerPayload{IsAwaited: true})
 }

@@ -15,6 +15,9 @@ var invertedZeros = bytes.Repeat([]byte{0xff}, blockBytes)
 // GetRepairedBlockCount returns the number of blocks that Open has restored from parity.
 func (l *Log) GetRepairedBlockCount() int { return l.repairedBlockCount }
 
+// GetRestoredFrameCount returns the number of frames that Open has restored from their copies.
+func (l *Log) GetRestoredFrameCount() int { return l.restoredFrameCount }
+
 func computeParity(parity, blocks []byte) {
 	copy(parity, invertedZeros)
 	for block := range slices.Chunk(blocks, blockBytes) {

@@ -53,10 +53,11 @@ type writePlan struct {
 
 // PreparedSync is a frame whose contents and file offset are fixed.
 type PreparedSync struct {
-	log          *Log
-	frame        frame
-	plan         writePlan
-	segmentStart uint64
+	log   *Log
+	frame frame
+	plan  writePlan
+	// copy is nil unless PrepareCopy has returned it.
+	copy *FrameCopy
 	// previous is the preceding frame, or nil if that was durable.
 	previous                *PreparedSync
 	encodeOnce, executeOnce sync.Once
@@ -81,7 +82,6 @@ func (l *Log) prepareFrame(hardStateKind uint8) (*PreparedSync, error) {
 	}
 	prepared := &PreparedSync{log: l, frame: l.buildFrameLocked(hardStateKind)}
 	prepared.plan = l.planFrameLocked(&prepared.frame)
-	prepared.segmentStart = l.segments[len(l.segments)-1].start
 	if count := len(l.writer.prepared); count > 0 {
 		prepared.previous = l.writer.prepared[count-1]
 	}
@@ -107,10 +107,6 @@ func (l *Log) Sync() error {
 
 // GetNumber returns the sync count from which on the frame's changes are durable.
 func (p *PreparedSync) GetNumber() uint64 { return p.frame.number }
-
-// GetSegmentStart returns the number of the first frame in the same file. The loss of that file is detected only once
-// the end marker has reached this number.
-func (p *PreparedSync) GetSegmentStart() uint64 { return p.segmentStart }
 
 // Execute writes the frame, whose changes are durable once all earlier frames are written too. After a failure the
 // contents of the disk are unknown, so every later call of the log returns that error.
@@ -221,7 +217,9 @@ func (p *PreparedSync) encodeFrame() {
 		if int64(len(p.buffer)) < p.plan.byteCount {
 			p.buffer = allocateAligned(max(p.plan.byteCount, min(2*p.plan.byteCount, maxRetainedBufferBytes)))
 		}
-		p.frame.encode(p.buffer[:p.plan.byteCount])
+		if p.frame.encode(p.buffer[:p.plan.byteCount]); p.copy != nil {
+			p.copy.encodeCopy()
+		}
 	})
 }
 

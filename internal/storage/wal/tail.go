@@ -10,7 +10,8 @@ import (
 )
 
 // The tail is what follows the last frame that Open keeps. Its first frame is invalid. The part that the end marker
-// covers is lost. The rest is torn, or uncertain if the caller may have relied on it before it was damaged.
+// covers, or whose copies are not provably incomplete, is lost. The rest is torn. It is uncertain instead if the marker
+// is damaged, or comes from a release that replied after the frame alone.
 
 // Position identifies an entry.
 type Position struct{ Term, Index uint64 }
@@ -25,7 +26,7 @@ func mergePositions(a, b Position) Position {
 	return Position{Term: max(a.Term, b.Term), Index: max(a.Index, b.Index)}
 }
 
-// GetLostTail returns the EndMarker.End of the marked frames that Open has found missing since the last
+// GetLostTail returns the end of the marked or copied frames that Open has found missing since the last
 // ResolveUncertainTail, or zero. GetUncertainTail includes it. Digest is zero if no single loss covers the others.
 func (l *Log) GetLostTail() LogEnd {
 	l.mutex.Lock()
@@ -128,10 +129,16 @@ func (r *recovery) classifyTail(marker storedMarker) error {
 	count, _ := findSegment(r.candidates, r.syncCount+1)
 	r.candidates, r.tornSegments = r.candidates[:count], append(r.tornSegments, r.candidates[count:]...)
 	r.lateHeaders = slices.DeleteFunc(r.lateHeaders, func(header lateHeader) bool { return header.number <= r.syncCount })
-	if isDescribed && marker.number > r.syncCount {
+	copiedNumber, copiedEnd := r.findLostCopies(marker)
+	r.endMarkerAtOpen = max(r.endMarkerAtOpen, copiedNumber)
+	// A digest comes from a stamp, which describes the whole log.
+	if isDescribed && marker.number > r.syncCount && copiedEnd.Digest == 0 {
 		r.recordLostTail(marker.End)
 	}
-	if r.isTailTorn = marker.IsAwaited && !marker.mayHaveSuccessor; r.isTailTorn {
+	if copiedEnd.Index != 0 {
+		r.recordLostTail(copiedEnd)
+	}
+	if r.isTailTorn = marker.hasSecondWrites() && marker.isCertainlyLast(); r.isTailTorn {
 		return nil
 	}
 	var unmarked Position
@@ -144,7 +151,7 @@ func (r *recovery) classifyTail(marker storedMarker) error {
 	for slices.Contains(r.sealNumbers, nextNumber) {
 		nextNumber++
 	}
-	if marker.IsAwaited && marker.IsDescribed && nextNumber == r.syncCount+1 && unmarked.Index != 0 {
+	if marker.hasSecondWrites() && marker.IsDescribed && nextNumber == r.syncCount+1 && unmarked.Index != 0 {
 		r.recordLostTail(LogEnd{Position: unmarked})
 	}
 	r.uncertainTail = mergePositions(r.uncertainTail, unmarked)

@@ -95,7 +95,7 @@ func TestUncertainTailSurvivesEachCrashUntilItsResolutionIsDurable(t *testing.T)
 	checkCrashImages := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		for i := 0; i < 20 && !isResolving && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite; i++ {
 			image := memory.CrashClone(vfs.CrashCloneCfg{})
-			require.NoError(t, tornwrite.ApplyPartially(image, memory, testDirectory, random))
+			require.NoError(t, tornwrite.RandomBlocks.ApplyPartially(image, memory, testDirectory, random))
 			require.Equal(t, Position{Term: 1, Index: 3}, openLog(t, image, testDirectory, testOptions).GetUncertainTail())
 		}
 		return nil
@@ -114,6 +114,7 @@ func TestUncertainTailsOfSeveralTermsAreMerged(t *testing.T) {
 	for term := uint64(2); term <= 3; term++ {
 		flipBitAndParity(t, memory, log.getSegmentPath(1), smallFrameBytes+frameHeaderBytes)
 		log = openLog(t, memory, testDirectory, testOptions)
+		require.NoError(t, log.SyncEndMarker(allFrames))
 		require.NoError(t, errors.Join(log.Append([]Entry{{Index: 2, Term: term}}), log.Sync(), log.Close()))
 	}
 	require.Equal(t, Position{Term: 2, Index: 3}, log.GetUncertainTail())
@@ -160,7 +161,7 @@ func TestPowerLossWithSeveralFramesInFlight(t *testing.T) {
 				require.NoError(t, step.Execute())
 			}
 			if random.IntN(2) == 0 {
-				require.NoError(t, tornwrite.ApplyPartially(torn, memory, testDirectory, random))
+				require.NoError(t, tornwrite.RandomBlocks.ApplyPartially(torn, memory, testDirectory, random))
 				memory, log = torn, openLog(t, torn, testDirectory, options)
 				require.GreaterOrEqual(t, log.GetSyncCount(), durableCount, "seed %d, round %d", seed, round)
 				require.True(t, states[log.GetSyncCount()-syncCount].isEqual(readContents(t, log)),

@@ -13,7 +13,6 @@ import (
 
 func TestPowerLossDuringOpenTurnsNoTornFrameIntoALostOne(t *testing.T) {
 	memory, options := vfs.NewCrashableMem(), testOptions
-	options.IsEndMarkerAwaited = true
 	log := openLog(t, memory, testDirectory, options)
 	for number := uint64(1); number <= 2; number++ {
 		appendAndSync(t, log, 1, 10)
@@ -29,7 +28,7 @@ func TestPowerLossDuringOpenTurnsNoTornFrameIntoALostOne(t *testing.T) {
 	checkCrashImages := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		for i := 0; i < 50 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite; i++ {
 			image := memory.CrashClone(vfs.CrashCloneCfg{})
-			require.NoError(t, tornwrite.ApplyPartially(image, memory, testDirectory, random))
+			require.NoError(t, tornwrite.RandomBlocks.ApplyPartially(image, memory, testDirectory, random))
 			require.Zero(t, openLog(t, image, testDirectory, options).GetLostTail())
 		}
 		return nil

@@ -190,12 +190,23 @@ func (n *node) cutPower() {
 		for _, write := range p.writes {
 			write.Execute()
 		}
-		err := tornwrite.ApplyPartially(torn, n.disk, logDirectory+"/current", n.world.forkRandom())
+		err := n.world.getTornWriteModel().ApplyPartially(torn, n.disk, logDirectory+"/current", n.world.forkRandom())
 		n.world.requireSuccess(err, "tear the writes of "+n.name)
 		n.disk = torn
 	}
 	n.crashProcess(vfs.CrashCloneCfg{})
 	n.counter, n.hadSyncCounter = new(companylog.MemorySyncCounter), false
+}
+
+// usesTwoSyncs selects a quarter of the seeds. Seed%8 selects the engines and the activation of rules.
+func (w *world) usesTwoSyncs() bool { return w.Seed/8%4 == 3 }
+
+// getTornWriteModel returns the worst power loss after which the logs need no operator.
+func (w *world) getTornWriteModel() tornwrite.Model {
+	if w.usesTwoSyncs() {
+		return tornwrite.RandomBlocks
+	}
+	return tornwrite.AtomicSectors
 }
 
 func (n *node) crashProcess(survival vfs.CrashCloneCfg) {

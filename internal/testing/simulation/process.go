@@ -85,8 +85,8 @@ func (n *node) startProcess() {
 		StateMachine: stateMachine{p.pipeline, p},
 		GetWallTime:  n.getWallTime, IsConfiguredAlone: func() bool { return len(n.company.nodes) == 1 },
 		SyncCounter: n.counter, Now: w.getTime, Random: w.forkRandom(),
-		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10,
-		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10},
+		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10, UsesTwoSyncs: w.usesTwoSyncs(),
+		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10, MaxCopyBytes: 8 << 10},
 	})
 	w.requireSuccess(err, "open the log of "+n.name)
 	p.schedule(0, p.tickPipeline)

@@ -19,10 +19,20 @@ const (
 	sectorBytes = 512
 )
 
+// Model says what a power loss can leave of a block in flight.
+type Model uint8
+
+const (
+	// AtomicSectors leaves each sector old or new, as NVMe promises.
+	AtomicSectors Model = iota
+	// RandomBlocks can also turn a block into random bytes.
+	RandomBlocks
+)
+
 // ApplyPartially copies a random part of the changes in a directory of completed to target, which holds that directory
-// before the writes. Each changed block independently stays old, becomes new, mixes old and new sectors, or becomes
-// random bytes. A new file can be absent. The result depends only on the files and on random.
-func ApplyPartially(target, completed vfs.FS, directory string, random *rand.Rand) error {
+// before the writes. Each changed block independently stays old, becomes new, or is torn. A new file can be absent. The
+// result depends only on the files and on random.
+func (m Model) ApplyPartially(target, completed vfs.FS, directory string, random *rand.Rand) error {
 	names, err := completed.List(directory)
 	if err != nil {
 		return err
@@ -47,7 +57,7 @@ func ApplyPartially(target, completed vfs.FS, directory string, random *rand.Ran
 			if bytes.HasPrefix(newBlock, block) || random.IntN(100) < completedPercent {
 				copy(block, newBlock)
 			} else {
-				tearBlock(block, newBlock, random)
+				m.tearBlock(block, newBlock, random)
 			}
 		}
 		if err := durable.WriteBytes(target, path, data); err != nil {
@@ -57,15 +67,15 @@ func ApplyPartially(target, completed vfs.FS, directory string, random *rand.Ran
 	return nil
 }
 
-func tearBlock(block, newBlock []byte, random *rand.Rand) {
-	switch random.IntN(3) {
-	case 0:
+func (m Model) tearBlock(block, newBlock []byte, random *rand.Rand) {
+	switch outcome := random.IntN(3); {
+	case outcome == 0, outcome == 1 && m == AtomicSectors:
 		for start := 0; start < len(block); start += sectorBytes {
 			if random.IntN(2) == 0 {
 				copy(block[start:min(start+sectorBytes, len(block))], newBlock[start:])
 			}
 		}
-	case 1:
+	case outcome == 1:
 		for i := range block {
 			block[i] = byte(random.Uint32())
 		}
