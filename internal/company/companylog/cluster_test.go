@@ -97,6 +97,8 @@ type testNode struct {
 	name    string
 	disk    diskImage
 	counter *MemorySyncCounter
+	// fileCounter, unless nil, replaces counter.
+	fileCounter *fileSyncCounter
 	// wrapFS injects faults at the next start.
 	wrapFS func(vfs.FS) vfs.FS
 	// core is nil while the node is down.
@@ -256,6 +258,9 @@ func (n *testNode) start() {
 		WAL: wal.Options{
 			SegmentBytes: c.segmentBytes, CacheBytes: 1 << 10, MaxFreeBytes: 128 << 10, MaxCopyBytes: copySlotBytes,
 		},
+	}
+	if n.fileCounter != nil {
+		options.SyncCounter = n.fileCounter
 	}
 	if n.wrapFS != nil {
 		options.FS = n.wrapFS(options.FS)

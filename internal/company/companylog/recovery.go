@@ -147,6 +147,9 @@ func (c *Core) loadUncommittedConfigurations() {
 
 // checkSyncCounter applies rule 1. It also retires a log that lacks a frame which its end marker requires.
 func (c *Core) checkSyncCounter(isVouched bool) {
+	if counter, isFile := c.options.SyncCounter.(*fileSyncCounter); isFile {
+		c.fail(counter.adoptUnnamedCounter(c.saved.historyID))
+	}
 	historyID, syncCount := c.options.SyncCounter.Load()
 	markedHistoryID := decodeMarkerSummary(c.log.GetMarkedSummary()).historyID
 	switch {

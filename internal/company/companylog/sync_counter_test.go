@@ -1,8 +1,11 @@
 package companylog
 
 import (
+	"encoding/binary"
+	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 
 // Each path to a log has its own sync counter.
@@ -80,4 +84,67 @@ func TestSyncCounterThatCannotBeOpenedIsRemoved(t *testing.T) {
 	require.IsType(t, new(MemorySyncCounter), openDefaultSyncCounter(options))
 	_, err := os.Lstat(path)
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+// startWithSharedCounterFile restarts the nodes with counters in one file, as in containers that share /dev/shm.
+func (c *cluster) startWithSharedCounterFile(path string) {
+	for _, node := range c.nodes {
+		if node.core != nil {
+			node.kill()
+		}
+		counter, err := openFileSyncCounter(path, computeNodeKey(identity.Identity{}, node.name))
+		require.NoError(c.t, err)
+		c.t.Cleanup(func() { require.NoError(c.t, counter.Close()) })
+		node.fileCounter = counter
+		node.start()
+	}
+}
+
+func TestNodesWithOneCounterFileKeepTheirOwnCounters(t *testing.T) {
+	c, path := startCluster(t, engines[0], 3), filepath.Join(t.TempDir(), "counters")
+	c.startWithSharedCounterFile(path)
+	c.commitRecords(1)
+	oldDisk := c.nodes[0].copyDisk()
+	c.commitRecords(3)
+	c.runFor(time.Second)
+	c.nodes[0].kill()
+	c.nodes[0].disk = oldDisk
+	c.startWithSharedCounterFile(path)
+	require.True(t, c.nodes[0].core.hasRetiredLog)
+	for _, node := range c.nodes[1:] {
+		require.Equal(t, diskVerified, node.core.diskState)
+	}
+	c.commitRecords(1)
+}
+
+func TestCounterOfRelease5ServesOnlyTheNodeThatStoredIt(t *testing.T) {
+	for _, isDiskOld := range []bool{false, true} {
+		c, path := startCluster(t, engines[0], 3), filepath.Join(t.TempDir(), "counters")
+		owner := c.nodes[1]
+		oldDisk := owner.copyDisk()
+		c.commitRecords(3)
+		c.runFor(time.Second)
+		contents, err := binary.Append(nil, binary.NativeEndian,
+			[]uint64{1, owner.counter.historyID, owner.counter.syncCount})
+		require.NoError(t, errors.Join(err, os.WriteFile(path, contents, 0o600)))
+		if owner.kill(); isDiskOld {
+			owner.disk = oldDisk
+		}
+		for range 2 { // The first process stores no count.
+			c.startWithSharedCounterFile(path)
+			for _, node := range c.nodes {
+				require.Equal(t, node == owner && isDiskOld, node.core.hasRetiredLog)
+				require.Equal(t, node == owner && !isDiskOld, node.core.diskState == diskVerified)
+			}
+		}
+	}
+}
+
+func TestNodeKeysDifferBetweenCompaniesAndOutlastARestore(t *testing.T) {
+	carrier := identity.Identity{Company: "carrier1"}
+	key := computeNodeKey(carrier, "node1")
+	require.Equal(t, key, computeNodeKey(carrier.WithRestoreID(2), "node1"))
+	require.NotEqual(t, key, computeNodeKey(identity.Identity{Company: "carrier2"}, "node1"))
+	carrier.Consortium[0] = 1
+	require.NotEqual(t, key, computeNodeKey(carrier, "node1"))
 }
