@@ -239,6 +239,9 @@ type Options struct {
 	// ObserveSync, unless nil, is called for each frame with the time from the start of its write to its replies. It
 	// must not block or call the log.
 	ObserveSync func(time.Duration)
+	// ObserveDiskWrite, unless nil, is called by Log with the duration of each write of a frame, a copy or an end marker,
+	// on any goroutine.
+	ObserveDiskWrite func(time.Duration)
 	// WAL configures the write-ahead log. CacheBytes defaults to 8 MiB.
 	WAL wal.Options
 }

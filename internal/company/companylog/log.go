@@ -19,10 +19,11 @@ const changePollInterval = 10 * time.Millisecond
 // handled on the caller's goroutine; Run adds goroutines for syncs, one for
 // the state machine and one for status changes.
 type Log struct {
-	network        Network
-	onStatusChange func(Status)
-	confirmedIndex atomic.Uint64
-	slowNodes      atomic.Pointer[[]string]
+	network          Network
+	onStatusChange   func(Status)
+	observeDiskWrite func(time.Duration)
+	confirmedIndex   atomic.Uint64
+	slowNodes        atomic.Pointer[[]string]
 	// Each signal has capacity 1.
 	writeSignal, applySignal, statusSignal chan struct{}
 	// stopped is closed when the core has failed or was closed.
@@ -59,7 +60,8 @@ func Open(options Options) (*Log, error) {
 	}
 	return &Log{
 		core: core, network: options.Network, onStatusChange: options.OnStatusChange, stopped: make(chan struct{}),
-		writeSignal: make(chan struct{}, 1), applySignal: make(chan struct{}, 1), statusSignal: make(chan struct{}, 1),
+		observeDiskWrite: options.ObserveDiskWrite,
+		writeSignal:      make(chan struct{}, 1), applySignal: make(chan struct{}, 1), statusSignal: make(chan struct{}, 1),
 	}, nil
 }
 
@@ -416,7 +418,10 @@ func (l *Log) executeWrites() {
 	l.isWriteSignaled = false
 	for write := l.core.TakeWrite(); write != nil; write = l.core.TakeWrite() {
 		l.unlockAfterStep()
-		write.Execute()
+		startTime := time.Now()
+		if write.Execute(); l.observeDiskWrite != nil && write.isCommitWrite() {
+			l.observeDiskWrite(time.Since(startTime))
+		}
 		l.mutex.Lock()
 		l.core.FinishWrite(write)
 	}

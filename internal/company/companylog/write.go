@@ -41,6 +41,11 @@ func (w *Write) Execute() {
 	}
 }
 
+// isCommitWrite reports a frame, a copy or an end marker.
+func (w *Write) isCommitWrite() bool {
+	return w.frame != nil || w.frameCopy != nil || w.marker.Number != 0
+}
+
 // sendAfterSync sends m once every earlier change of the log is durable.
 func (c *Core) sendAfterSync(node string, m message) {
 	// A leader's acknowledgement to itself is never retransmitted, and
