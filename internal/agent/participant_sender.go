@@ -51,6 +51,8 @@ type participantSender struct {
 	// waitingSince is when the first signed batch became the first, or last timed out.
 	waitingSince time.Duration
 	timeoutCount int
+	// furtherRelays are the indexes of the relays other than the primary that got the last retransmission.
+	furtherRelays []int
 }
 
 func newParticipantSender(p *participant, config *consortium.Config, outbox []ledger.Batch) *participantSender {
@@ -79,7 +81,7 @@ func (s *participantSender) markApplied(number uint64) {
 		s.debt.Charge(1, s.outbox[0].cost)
 		s.outbox[0] = outgoingBatch{}
 		s.outbox, s.signedCount, s.sentCount = s.outbox[1:], max(0, s.signedCount-1), max(0, s.sentCount-1)
-		s.waitingSince, s.timeoutCount = now, 0
+		s.waitingSince, s.timeoutCount, s.furtherRelays = now, 0, nil
 	}
 }
 
@@ -117,6 +119,11 @@ func (s *participantSender) sendBatches() {
 	}
 	if s.peers.now >= s.getTimeoutAt() {
 		s.waitingSince, s.timeoutCount = s.peers.now, s.timeoutCount+1
+		// A relay that stayed preferred would restart each rotation, which then never reaches the voter before it.
+		for _, index := range s.furtherRelays {
+			s.relays.avoidRelay(index)
+		}
+		s.furtherRelays = nil
 		s.relays.reportTimeout("a batch timed out")
 		alternates, relayCount := s.relays.listAlternates(), 1<<min(s.timeoutCount, maxResendExponent)
 		if s.isFirstOversized() {
@@ -126,6 +133,7 @@ func (s *participantSender) sendBatches() {
 			for _, batch := range s.outbox[:s.signedCount] {
 				s.peers.send(s.relays.getPrimary(), wire.KindBatch, batch.encoded)
 			}
+			s.furtherRelays = append(s.furtherRelays, s.relays.primaryIndex)
 			s.relays.primaryIndex = index // The next timeout continues after the relays of this one.
 		}
 		s.recipient = nil

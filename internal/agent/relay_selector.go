@@ -81,10 +81,14 @@ func (s *relaySelector) replaceUnusablePrimary() {
 
 // reportTimeout replaces the primary, and avoids it.
 func (s *relaySelector) reportTimeout(reason string) {
-	primary := &s.order[s.primaryIndex]
-	primary.timeoutCount++
-	primary.avoidedUntil = s.peers.now + min(time.Duration(primary.timeoutCount)*relayPenalty, maxRelayPenalty)
+	s.avoidRelay(s.primaryIndex)
 	s.replacePrimary(reason)
+}
+
+func (s *relaySelector) avoidRelay(index int) {
+	relay := &s.order[index]
+	relay.timeoutCount++
+	relay.avoidedUntil = s.peers.now + min(time.Duration(relay.timeoutCount)*relayPenalty, maxRelayPenalty)
 }
 
 // getExpectedLatency returns the time from sending a batch to applying it that distance and commits explain.
