@@ -28,6 +28,11 @@ const (
 	sectorBytes     = 512
 	sectorDataStart = checksumBytes + 48
 	sectorDataBytes = sectorBytes - sectorDataStart
+
+	// While frames average more than maxLightFrameBytes, the disk's bandwidth limits the log, and a copy above
+	// maxHeavyCopyBytes costs more than the sync that it saves (journal/stamped-copy.md).
+	maxLightFrameBytes = 32 << 10
+	maxHeavyCopyBytes  = 64 << 10
 )
 
 // sectorStamp is stored in little endian, without padding. A formatted sector has only LogID.
@@ -83,8 +88,12 @@ func (p *PreparedSync) PrepareCopy(end LogEnd) *FrameCopy {
 	l, byteCount := p.log, getCopyBytes(frameHeaderBytes+int64(p.frame.payloadBytes))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	maxBytes := l.copySlotBytes
+	if l.writer.meanFrameBytes > maxLightFrameBytes {
+		maxBytes = min(maxBytes, maxHeavyCopyBytes)
+	}
 	// Only a marker reveals the loss of a whole file, or stores that the uncertain tail is resolved.
-	if l.ring.isFormatted && byteCount <= l.copySlotBytes && p.plan.offset > 0 && p.frame.number != l.resolvedNumber {
+	if l.ring.isFormatted && byteCount <= maxBytes && p.plan.offset > 0 && p.frame.number != l.resolvedNumber {
 		p.copy = &FrameCopy{frame: p, end: end, byteCount: byteCount}
 	}
 	return p.copy

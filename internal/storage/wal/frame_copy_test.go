@@ -293,6 +293,21 @@ func TestConcurrentCopiesOnARealDisk(t *testing.T) {
 	require.Equal(t, contents, readContents(t, log))
 }
 
+func TestLargeFramesAreCopiedOnlyWhileTheyAreRare(t *testing.T) {
+	log := openLog(t, vfs.NewMem(), testDirectory, Options{})
+	commitEntry(t, log, 10, true)
+	isCopied := func(dataBytes int) bool {
+		frameCopy := prepareEntry(t, log, dataBytes).PrepareCopy(LogEnd{})
+		require.NoError(t, log.Sync())
+		return frameCopy != nil
+	}
+	require.True(t, isCopied(100<<10))
+	require.False(t, isCopied(defaultMaxCopyBytes))
+	appendAndSync(t, log, frameAverageWeight, 100<<10)
+	require.False(t, isCopied(100<<10))
+	require.True(t, isCopied(50<<10))
+}
+
 func TestStampKeepsItsFormat(t *testing.T) {
 	memory, _ := loadFixture(t, formatVersion) // It fixes the id of the log.
 	log := openLog(t, memory, testDirectory, copyOptions)
