@@ -1,6 +1,7 @@
 # One sync for each commit
 
-This is now the setting `storage.single_sync`, which is off: [a damaged last write passed as torn](bugs/bug-damaged-last-write-discarded.md).
+This was the design of 0.4.0, and the setting `storage.single_sync` of 0.5.0. [A damaged last write passed as torn](bugs/bug-damaged-last-write-discarded.md),
+and [the stamped copy](stamped-copy.md) has replaced it.
 
 ## Problem
 

@@ -5,9 +5,9 @@ import (
 )
 
 // A lost tail consists of damaged last frames that the end marker covers or whose copies are damaged, so the node may
-// have acknowledged their entries. The log keeps its replica id, and takes its term and vote from the marker. The node votes as if it still had
-// those entries and the marker's configuration, and copies them from any member, which can be a read replica. If no
-// member has them, only Vouch or a leader that was elected without this node ends the wait.
+// have acknowledged their entries. The log keeps its replica id, and takes its term and vote from the marker. The node
+// votes as if it still had those entries and the marker's configuration, and copies them from any member, which can be
+// a read replica. If no member has them, only Vouch or a leader that was elected without this node ends the wait.
 
 // restoreMarkedState advances the saved state to the summary of the end marker, which an intact log has reached.
 func (c *Core) restoreMarkedState() {

@@ -57,10 +57,11 @@ func (r *randomRun) injectPowerLoss(node *testNode) {
 func (r *randomRun) vouchForLostTails() {
 	isUncovered := func(node *testNode) bool {
 		tail := node.core.getMissingTail()
-		return !slices.Contains(r.lostDisks, node) && tail.Index != 0 && (tail.Digest == 0 ||
-			!slices.ContainsFunc(r.nodes, func(other *testNode) bool {
-				return other.core.diskState != diskEmpty && other.core.getLogPoint(min(tail.Index, other.core.log.GetLastIndex())).digest == tail.Digest
-			}))
+		holdsTail := func(other *testNode) bool {
+			digest, _ := other.core.log.GetDigest(tail.Index)
+			return digest != 0 && digest == tail.Digest
+		}
+		return !slices.Contains(r.lostDisks, node) && tail.Index != 0 && !slices.ContainsFunc(r.nodes, holdsTail)
 	}
 	if r.findLeader() != nil || !slices.ContainsFunc(r.nodes, isUncovered) {
 		return

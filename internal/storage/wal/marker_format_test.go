@@ -13,7 +13,7 @@ import (
 
 // The blocks of the marker after two writes, without their trailing zeros.
 const (
-	markerHexOfRelease5 = "ecde5aae4e574c039b71a7ba37adc5d22900000000000000030000000000000028000000000000005a00000000000000" +
+	release5Hex = "ecde5aae4e574c039b71a7ba37adc5d22900000000000000030000000000000028000000000000005a00000000000000" +
 		"22fc40540000000000000000000000000000000000000000000000000000000067a5c562010000000000000029000000" +
 		"000000000700000000000000000000000000000000000000000000000000000000000000010000000000000002000000" +
 		"000000000300000000000000040000000000000005000000000000000101"
@@ -28,7 +28,7 @@ const (
 )
 
 func TestEndMarkerOfRelease5IsRead(t *testing.T) {
-	encoded, err := hex.DecodeString(markerHexOfRelease5)
+	encoded, err := hex.DecodeString(release5Hex)
 	require.NoError(t, err)
 	marker, isValid := decodeEndMarker(slices.Concat(encoded, slices.Repeat([]byte{0xff}, 100)))
 	require.True(t, isValid)
