@@ -64,6 +64,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 
 - [The write-ahead log](write-ahead-log.md)
 - [One sync for each commit](one-sync.md)
+- [One sync for each commit, with a stamped copy](stamped-copy.md)
 - [Failed syncs](failed-syncs.md)
 - [The chain's segment format](chain-format.md)
 - [Compressing a private value once](precompressed-blocks.md)
