@@ -18,7 +18,7 @@ func (n *node) openLeadership() {
 	n.leadership = leadership.NewMonitor(leadership.MonitorOptions{
 		Config: n.Config, Service: n.service, Log: n.log, Mesh: n.mesh, Link: n.link, GetAgent: n.agent.Load,
 		ListConnectedRelays: n.router.ListConnectedRelays, RecordUtilization: n.pipeline.RecordUtilization,
-		IsDiskFull: func() bool { return n.disks.ownError.Load() != nil }, Logger: n.Logger,
+		IsDiskFull: n.disks.IsOwnDiskFull, Logger: n.Logger,
 	})
 }
 

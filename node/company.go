@@ -30,7 +30,7 @@ func (n *node) openCompanyLog() (err error) {
 		Identity:          identity.New(n.Genesis.ComputeID(), n.Config.Company, n.Secret),
 		IsConfiguredAlone: func() bool { return leadership.IsConfiguredAlone(n.Config) },
 		OnAppend:          n.pipeline.PrepareEntries, GetCertificateTime: n.revocations.GetLastCertificateTime,
-		StateDirectory: n.GetStorageDirectory(), GetRetention: n.getLogRetention,
+		StateDirectory: n.GetStorageDirectory(), GetRetention: n.backup.getLogRetention,
 		UsesTwoSyncs: n.Config.Storage.TwoSyncs, CopyIndex: n.entryWait.copyIndex,
 	})
 	if err != nil {
@@ -38,7 +38,6 @@ func (n *node) openCompanyLog() (err error) {
 	}
 	n.mesh.Handle(channelLog, n.log.Receive)
 	n.mesh.Handle(channelPipeline, n.pipeline.Receive)
-	n.mesh.Handle(channelDiskFull, n.disks.handleReport)
 	n.mesh.HandleProgress(n.log.NotifyPartialMessage)
 	n.mesh.HandleConnectionChange(func(peer string, isConnected bool) {
 		if !isConnected {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -27,57 +28,35 @@ const (
 	lastUploadTimeout = 2 * time.Second
 )
 
+// continuousBackup runs the uploader, and reports on it.
+type continuousBackup struct {
+	// uploader is nil without a continuous backup.
+	uploader *continuous.Uploader
+	// getSpareBytes returns the disk's free space above its reserve.
+	getSpareBytes func() int64
+}
+
 // openContinuousBackup must be called before the company log is opened.
 func (n *node) openContinuousBackup() {
+	n.backup.getSpareBytes = n.disks.GetSpareBytes
 	if archive := &n.Config.Archive; archive.URL != "" && !archive.DisableBackup {
-		n.maintenance.uploader = &continuous.Uploader{
+		n.backup.uploader = &continuous.Uploader{
 			Repository: continuous.NewRepository(n.Archives, n.Secret), Source: n.stateMachine, Logger: n.Logger,
 			BaseInterval: archive.GetBaseBackupInterval(), Retention: archive.GetBackupRetention(),
 			FS: n.FS, ProgressFile: filepath.Join(n.GetLogDirectory(), "backup-progress.json"),
 			EncodeRevocations: n.revocations.Encode,
 		}
-		n.maintenance.uploader.Repository.LogAccess = n.logLedgerCopy
+		n.backup.uploader.Repository.LogAccess = n.logLedgerCopy
 	}
-}
-
-func (n *node) startContinuousBackup() {
-	if uploader := n.maintenance.uploader; uploader != nil {
-		uploader.Log = n.log
-		n.group.Go(func() error {
-			uploader.Run(n.ctx)
-			return nil
-		})
-	}
-}
-
-func (n *node) uploadLastEntries() {
-	if uploader := n.maintenance.uploader; uploader != nil {
-		ctx, cancel := context.WithTimeout(n.ctx, lastUploadTimeout)
-		defer cancel()
-		uploader.UploadLastEntries(ctx)
-	}
-}
-
-// getLogRetention implements companylog.Options.GetRetention. Followers retain the log too, since each may lead next.
-// The retained log never exceeds the remaining space above the disk's reserve, so it makes no node refuse writes.
-func (n *node) getLogRetention() companylog.Retention {
-	if n.maintenance.uploader == nil {
-		return companylog.Retention{Index: math.MaxUint64}
-	}
-	retention := companylog.Retention{Index: n.maintenance.uploader.GetArchivedIndex(), MaxBytes: maxUnarchivedLogBytes}
-	if spareBytes := n.disks.spareBytes.Load(); spareBytes != nil {
-		retention.MaxBytes = min(retention.MaxBytes, *spareBytes)
-	}
-	return retention
 }
 
 // newStateRebuilder returns the catchup.Target.RebuildState of the node.
 func (n *node) newStateRebuilder() storage.RebuildFunc {
 	options := n.GetReplicaOptions("", storage.Options{})
-	if n.maintenance.uploader == nil {
+	if n.backup.uploader == nil {
 		return options.RebuildState
 	}
-	rebuilder := &continuous.Rebuilder{Repository: n.maintenance.uploader.Repository, Destination: continuous.Destination{
+	rebuilder := &continuous.Rebuilder{Repository: n.backup.uploader.Repository, Destination: continuous.Destination{
 		FS: n.FS, Directory: filepath.Join(n.Config.DataDirectory, "archive-replay"+durable.TemporarySuffix),
 		Storage: n.GetStorageOptions(), Replica: options, Logger: n.Logger,
 	}}
@@ -85,11 +64,40 @@ func (n *node) newStateRebuilder() storage.RebuildFunc {
 	return rebuilder.RebuildState
 }
 
-func (n *node) getBackupStatus() *nerovav1.BackupStatus {
-	if n.maintenance.uploader == nil {
+func (b *continuousBackup) startUploader(ctx context.Context, group *errgroup.Group, log *companylog.Log) {
+	if b.uploader != nil {
+		b.uploader.Log = log
+		group.Go(func() error {
+			b.uploader.Run(ctx)
+			return nil
+		})
+	}
+}
+
+func (b *continuousBackup) uploadLastEntries(ctx context.Context) {
+	if b.uploader != nil {
+		ctx, cancel := context.WithTimeout(ctx, lastUploadTimeout)
+		defer cancel()
+		b.uploader.UploadLastEntries(ctx)
+	}
+}
+
+// getLogRetention implements companylog.Options.GetRetention. Followers retain the log too, since each may lead next.
+// The retained log never exceeds the remaining space above the disk's reserve, so it makes no node refuse writes.
+func (b *continuousBackup) getLogRetention() companylog.Retention {
+	if b.uploader == nil {
+		return companylog.Retention{Index: math.MaxUint64}
+	}
+	return companylog.Retention{
+		Index: b.uploader.GetArchivedIndex(), MaxBytes: min(maxUnarchivedLogBytes, b.getSpareBytes()),
+	}
+}
+
+func (b *continuousBackup) getStatus() *nerovav1.BackupStatus {
+	if b.uploader == nil {
 		return nil
 	}
-	current := n.maintenance.uploader.GetStatus()
+	current := b.uploader.GetStatus()
 	status := &nerovav1.BackupStatus{LagSeconds: current.Lag.Round(time.Millisecond).Seconds()}
 	if !current.BaseTime.IsZero() {
 		status.BaseTime = timestamppb.New(current.BaseTime)
@@ -97,11 +105,11 @@ func (n *node) getBackupStatus() *nerovav1.BackupStatus {
 	return status
 }
 
-func (n *node) listBackupProblems() []string {
-	if n.maintenance.uploader == nil {
+func (b *continuousBackup) listProblems() []string {
+	if b.uploader == nil {
 		return nil
 	}
-	current := n.maintenance.uploader.GetStatus()
+	current := b.uploader.GetStatus()
 	problem := fmt.Sprintf("continuous backup: the archive lags by %s", current.Lag.Round(time.Second))
 	switch {
 	case current.Err != nil:
@@ -112,12 +120,12 @@ func (n *node) listBackupProblems() []string {
 	return nil
 }
 
-func (n *node) collectBackupMetrics(sink monitor.Sink) {
+func (b *continuousBackup) collectMetrics(sink monitor.Sink) {
 	var current continuous.Status
-	if n.maintenance.uploader != nil {
-		current = n.maintenance.uploader.GetStatus()
+	if b.uploader != nil {
+		current = b.uploader.GetStatus()
 	}
-	sink.AddFlag("backup_enabled", "Whether the node has a continuous backup.", n.maintenance.uploader != nil)
+	sink.AddFlag("backup_enabled", "Whether the node has a continuous backup.", b.uploader != nil)
 	sink.AddGauge("backup_lag_seconds", "Age of the oldest committed write that a restore from the archive would lack.",
 		current.Lag.Seconds())
 	sink.AddFlag("backup_failing", "Whether the last log upload, base backup or deletion of expired backups failed.",

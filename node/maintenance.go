@@ -6,8 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/diskspace"
 	"github.com/nerova-freight/ledger/internal/network/peercall"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
@@ -22,9 +23,7 @@ type maintenance struct {
 	client   *catchup.Client
 	repairer *catchup.Repairer
 	// archiver runs only if an archive is configured.
-	archiver *archive.Archiver
-	// uploader is nil without a continuous backup.
-	uploader     *continuous.Uploader
+	archiver     *archive.Archiver
 	rebuildState storage.RebuildFunc
 	users        storageUsers
 	// bindMutex serializes the calls of bindStorage.
@@ -59,6 +58,16 @@ func (n *node) openMaintenance() storage.Options {
 	return options
 }
 
+func (n *node) openDiskMonitor() {
+	n.disks = &diskspace.Monitor{Options: diskspace.Options{
+		NodeName: n.Config.Name, FS: n.FS, Directory: n.Config.DataDirectory, Logger: n.Logger,
+		ReserveBytes: uint64(n.Config.Storage.GetDiskReserve()), IsConnected: n.mesh.IsConnected,
+		ListMembers: func() []companylog.MemberStatus { return n.log.Status().Members },
+		SendReport:  func(peer string) { n.mesh.Send(peer, channelDiskFull, nil) },
+	}}
+	n.mesh.Handle(channelDiskFull, func(from string, _ []byte) { n.disks.HandleReport(from) })
+}
+
 func (n *node) startMaintenance() {
 	n.maintenance.repairer.OtherCompanies = n.newCompanySources()
 	n.maintenance.repairer.SealSegment = n.proposeSeal
@@ -76,8 +85,8 @@ func (n *node) startMaintenance() {
 		catchup.RunChainScrubber(n.ctx, n.history.GetChain, n.Logger)
 		return nil
 	})
-	n.group.Go(n.monitorDisk)
-	n.startContinuousBackup()
+	n.startTasks(n.disks.Run)
+	n.backup.startUploader(n.ctx, n.group, n.log)
 	if n.Config.Archive.URL != "" {
 		n.group.Go(func() error {
 			n.maintenance.archiver.Run(n.ctx)

@@ -43,7 +43,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 		sink.AddGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(usage.AvailBytes))
 		sink.AddGauge("disk_size_bytes", "Size of the data directory's file system.", float64(usage.TotalBytes))
 	}
-	sink.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", n.checkDiskSpace() != nil)
+	sink.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", n.disks.CheckSpace() != nil)
 	sink.AddGauge("damaged_segments", "Segment files that await repair from another node.",
 		float64(n.countDamagedSegments()))
 	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment failed.",
@@ -64,7 +64,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	sink.AddGauge("pending_disclosure_age_seconds", "How long the node has seen the oldest of them pending.",
 		disclosures.OldestAge.Seconds())
 	n.collectLoadMetrics(sink)
-	n.collectBackupMetrics(sink)
+	n.backup.collectMetrics(sink)
 	n.collectLinkMetrics(sink)
 	if logStatus.Role == companylog.RoleLeader {
 		n.collectMemberMetrics(sink, logStatus)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/diskspace"
 	"github.com/nerova-freight/ledger/internal/company/injection"
 	"github.com/nerova-freight/ledger/internal/company/pipeline"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -65,7 +67,9 @@ type node struct {
 	log          *companylog.Log
 	stateMachine *stateMachine
 	maintenance  maintenance
-	disks        diskMonitor
+	disks        *diskspace.Monitor
+	backup       continuousBackup
+	quotaDebt    quotaDebtFile
 	stalls       stallMonitor
 	replica      *replica.Replica
 	pipeline     *pipeline.Pipeline
@@ -169,7 +173,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		n.leadership.MarkStopping()
 		n.server.DrainLists(n.ctx)
 		n.leadership.Drain(n.ctx)
-		n.uploadLastEntries()
+		n.backup.uploadLastEntries(n.ctx)
 	case <-n.ctx.Done():
 	}
 	n.service.Stop("it is stopping")
@@ -233,7 +237,8 @@ func (n *node) open() error {
 	if err := n.openLedger(); err != nil {
 		return err
 	}
-	n.loadQuotaDebt()
+	n.quotaDebt = quotaDebtFile{path: filepath.Join(n.Config.DataDirectory, "quota-debt.json"), service: n.service}
+	n.quotaDebt.loadDebt()
 	if err := n.openCompanyLog(); err != nil {
 		return err
 	}
@@ -286,6 +291,7 @@ func (s *settings) openListener(ctx context.Context, field, address string) (net
 
 // openLedger creates the replica and what feeds and serves it.
 func (n *node) openLedger() (err error) {
+	n.openDiskMonitor()
 	n.pipeline = n.newPipeline()
 	n.service = n.pipeline.GetService()
 	n.openRevocations()

@@ -23,7 +23,7 @@ func (n *node) newPipeline() *pipeline.Pipeline {
 		StartFlush:     func(commit func() error) { n.group.Go(commit) },
 		WakeSharedLane: func() { n.stateMachine.wakeSharedLane() },
 		StartAgent:     n.startAgent, StopAgent: n.stopAgent, GetAgent: n.getAgent,
-		FindCommonRules: n.findCommonRules, CheckWritable: n.checkDiskSpace,
+		FindCommonRules: n.findCommonRules, CheckWritable: n.disks.CheckSpace,
 		DescribeStaleness: func() string { return n.generation.DescribeStaleness() },
 		StageObserver:     n.stageMetrics,
 	})

@@ -3,10 +3,10 @@ package node
 import (
 	"encoding/json"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/admission"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
@@ -25,34 +25,36 @@ func (s storedQuotaDebt) getRemainder() time.Duration {
 	return max(s.Debt-max(time.Since(s.Time), 0), 0)
 }
 
-func (n *node) getQuotaDebtFile() string {
-	return filepath.Join(n.Config.DataDirectory, "quota-debt.json")
+// quotaDebtFile stores a storedQuotaDebt.
+type quotaDebtFile struct {
+	path    string
+	service *service.Service
+	// written is the last value that storeDebt has tried to write.
+	written storedQuotaDebt
 }
 
-// loadQuotaDebt ignores a missing or damaged file, because the debt is only an estimate.
-func (n *node) loadQuotaDebt() {
+// loadDebt ignores a missing or damaged file, because the debt is only an estimate.
+func (f *quotaDebtFile) loadDebt() {
 	var stored storedQuotaDebt
-	if data, err := os.ReadFile(n.getQuotaDebtFile()); err == nil && json.Unmarshal(data, &stored) == nil {
-		n.service.Quota.RestoreDebt(stored.QuotaTerms, time.Now().Add(stored.getRemainder()))
+	if data, err := os.ReadFile(f.path); err == nil && json.Unmarshal(data, &stored) == nil {
+		f.service.Quota.RestoreDebt(stored.QuotaTerms, time.Now().Add(stored.getRemainder()))
 	}
 }
 
-// storeQuotaDebt writes the debt if it has outgrown previous, and returns the argument of the next call.
-func (n *node) storeQuotaDebt(previous storedQuotaDebt) storedQuotaDebt {
+// storeDebt writes the debt if it has outgrown the last written one.
+func (f *quotaDebtFile) storeDebt() error {
 	now := time.Now()
-	current := storedQuotaDebt{admission.GetQuotaTerms(n.service.GetProgress()), now, n.service.Quota.GetOrderedDebt(now)}
-	if current.QuotaTerms != previous.QuotaTerms {
-		previous = storedQuotaDebt{}
+	current := storedQuotaDebt{admission.GetQuotaTerms(f.service.GetProgress()), now, f.service.Quota.GetOrderedDebt(now)}
+	if current.QuotaTerms != f.written.QuotaTerms {
+		f.written = storedQuotaDebt{}
 	}
-	if current.Debt <= previous.getRemainder()+quotaDebtResolution {
-		return previous
+	if current.Debt <= f.written.getRemainder()+quotaDebtResolution {
+		return nil
 	}
+	f.written = current
 	data, err := json.Marshal(current)
-	if err == nil {
-		err = configfile.Write(n.getQuotaDebtFile(), data, 0o600)
-	}
 	if err != nil {
-		n.Logger.Warn("cannot store the quota debt", "error", err)
+		return err
 	}
-	return current
+	return configfile.Write(f.path, data, 0o600)
 }

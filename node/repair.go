@@ -29,7 +29,7 @@ func (n *node) listStorageProblems() (problems []string) {
 	if err := n.maintenance.archiver.Err(); err != nil {
 		problems = append(problems, "archiving fails: "+err.Error())
 	}
-	problems = append(problems, n.listBackupProblems()...)
+	problems = append(problems, n.backup.listProblems()...)
 	for _, path := range n.listDivergedLedgers() {
 		problems = append(problems, path+" holds a diverged ledger; inspect it, then delete it")
 	}

@@ -24,7 +24,7 @@ func (s *settings) newSnapshotFiles(directoryName string) *snapshot.Files {
 func (n *node) openSnapshots() {
 	n.history = join.NewHistory(join.HistoryOptions{
 		FS: n.FS, Directory: filepath.Join(n.Config.DataDirectory, assembly.HistoryDirectoryName),
-		Archive: n.GetHistoryArchive(), Logger: n.Logger, CheckDiskSpace: n.checkDiskSpace,
+		Archive: n.GetHistoryArchive(), Logger: n.Logger, CheckDiskSpace: n.disks.CheckSpace,
 		Sources:       n.newCompanySources().AddOwnNodes(n.listRepairSources, n.mesh),
 		GetFirstIndex: func() (uint64, bool) { return assembly.GetFirstSkippedIndex(n.replica) },
 		ListPeerCopies: func(ctx context.Context, number uint64) []chain.OpenCopyFunc {

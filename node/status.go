@@ -59,7 +59,7 @@ func (n *node) describeUnreadiness(logStatus companylog.Status) string {
 		return "the node is stopping"
 	}
 	stall := n.describeLocalStall(logStatus)
-	if stall == "" && n.checkDiskSpace() != nil {
+	if stall == "" && n.disks.CheckSpace() != nil {
 		return monitor.DiskFullDetail
 	}
 	return stall
@@ -98,7 +98,7 @@ func describeTransfer(progress catchup.Progress) string {
 
 // describeDiskStall says why this node's disk refuses writes, or returns "".
 func (n *node) describeDiskStall() string {
-	if err := n.checkDiskSpace(); err != nil {
+	if err := n.disks.CheckSpace(); err != nil {
 		return fmt.Sprintf("node %s: %v", n.Config.Name, err)
 	}
 	return ""
@@ -123,7 +123,7 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	if cause := r.node.readiness.DescribeUnreadiness(); cause != "" {
 		status.Warnings = append(status.Warnings, cause)
 	}
-	status.StorageProblems, status.Backup = r.node.listStorageProblems(), r.node.getBackupStatus()
+	status.StorageProblems, status.Backup = r.node.listStorageProblems(), r.node.backup.getStatus()
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.stateMachine.describeLaneStall(), r.node.describeLocalStall(logStatus),
 		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason(),

@@ -15,13 +15,14 @@ const supervisionInterval = pipeline.TickInterval
 // superviseReplica performs the periodic duties of the replica's driver.
 func (m *stateMachine) superviseReplica() error {
 	previous := &replica.Progress{}
-	var quotaDebt storedQuotaDebt
 	for interval := time.Duration(0); timing.WaitForTick(m.ctx, interval); interval = supervisionInterval {
 		progress := m.service.GetProgress()
 		m.logChanges(previous, progress)
 		previous = progress
 		m.blockClock.GetTime() // A follower must see each step of the clock too.
-		quotaDebt = m.storeQuotaDebt(quotaDebt)
+		if err := m.quotaDebt.storeDebt(); err != nil {
+			m.Logger.Warn("cannot store the quota debt", "error", err)
+		}
 		if err := m.pipeline.Tick(m.monitors[contract.Shared].checkProgress); err != nil {
 			return err
 		}

@@ -27,8 +27,7 @@ const (
 	maxTimerDelay                    = 2 * time.Second
 	// wakeUpsPerSample is the number of timer delays that a round trip or a sync is assumed to include.
 	wakeUpsPerSample = 4
-	// missingLinkDelay is the Report.LeaderProcessorDelay of a node with a missing link. No measurement reaches it, and
-	// it keeps a leader of 0.4.0 from preferring that node too.
+	// missingLinkDelay is the Report.LeaderProcessorDelay of a node with a missing link. No measurement reaches it.
 	missingLinkDelay = time.Hour
 )
 
