@@ -29,6 +29,9 @@ func (s *settings) addPrivateVersions(versions identity.Versions) identity.Versi
 // findCommonRules returns the latest apply rules, which the protocol version implies, and the newest version of each
 // private contract that every member of the company supports. A member that is not connected supports none.
 func (n *node) findCommonRules() replica.Rules {
+	if n.faults != nil && n.faults.SkipsActivation() {
+		return replica.Rules{}
+	}
 	common := replica.Rules{Version: replica.LatestRuleVersion, Contracts: map[string]int{}}
 	for name, supported := range n.addPrivateVersions(identity.Versions{}) {
 		for _, member := range n.log.Status().Members {

@@ -14,12 +14,13 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/api/requestid"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-// startWithoutRequestJournal starts four nodes of a company of five. It stays under apply rules 5, as during an
-// upgrade, so its private chain gets no request ids.
+// startWithoutRequestJournal starts four nodes of a company of five. It stays under apply rules 5, those of
+// release 0.4.0, so its private chain gets no request ids.
 func startWithoutRequestJournal(t *testing.T) *testCluster {
 	c := &testCluster{Cluster: clustertest.New(t), t: t, clients: map[*cluster.Company]*client.Client{}}
 	require.NoError(t, c.Create(c.newContext(), cluster.Spec{CompanyCount: 1, NodeCount: 5}))
@@ -30,6 +31,8 @@ func startWithoutRequestJournal(t *testing.T) *testCluster {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(member.ConfigFile, []byte(useSmallSegments(member, string(data))), 0o600))
 	}
+	require.NoError(t, c.UpdateFaults(c.newContext(), company.Nodes,
+		func(_ *cluster.Node, state *fault.State) { state.SkipsActivation = true }))
 	require.NoError(t, c.Up(c.newContext()))
 	c.clients[company] = c.connect(company.Profile)
 	return c

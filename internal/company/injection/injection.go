@@ -20,6 +20,8 @@ type Faults interface {
 	WrapFS(fs vfs.FS) vfs.FS
 	// NewInterceptor returns the interceptor for the agent of one leadership term.
 	NewInterceptor() agent.Interceptor
+	// SkipsActivation reports that the node must propose no activation record.
+	SkipsActivation() bool
 	// WrapSession returns what handles the frames of a connection of participant in place of session.
 	WrapSession(participant string, session transport.ParticipantSession) transport.ParticipantSession
 }

@@ -47,6 +47,8 @@ type State struct {
 	Bandwidths map[string]int64 `json:"bytes_per_second,omitempty"`
 	// DiskDelay is added to each sync and each positional write.
 	DiskDelay time.Duration `json:"disk_delay_ns,omitempty"`
+	// SkipsActivation keeps a leader from activating apply rules, so that a new company writes data as 0.4.0 did.
+	SkipsActivation bool `json:"skips_activation,omitempty"`
 	// SyncDelay is added to each sync and each write with O_DSYNC. It models a cloud disk, so it is never cleared.
 	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
 	// IsDiskFull makes writes fail with ENOSPC.
@@ -138,3 +140,6 @@ func IsApplied(configFile string, sequence uint64) bool {
 	applied, _ := strconv.ParseUint(string(text), 10, 64)
 	return err == nil && applied >= sequence
 }
+
+// SkipsActivation implements injection.Faults.
+func (i *Injector) SkipsActivation() bool { return i.current.Load().SkipsActivation }
