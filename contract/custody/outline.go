@@ -33,7 +33,45 @@ type outlineRow struct {
 	payloadBytes          uint32
 	action                Action
 	kind                  Kind
+	departure             departureFields
 }
+
+// departureFields holds the public fields of an event, or of its correction, that can make it a departure.
+type departureFields uint8
+
+const (
+	setsType departureFields = 1 << iota
+	hasDepartureType
+	setsOutsideParty
+	isWithOutsideParty
+)
+
+func (o *Operation) getDepartureFields() (fields departureFields) {
+	if isDepartureType(o.Event.Type) {
+		fields = setsType | hasDepartureType
+	} else if o.Event.Type != "" {
+		fields = setsType
+	}
+	if o.HasOutsideParty() {
+		fields |= setsOutsideParty | isWithOutsideParty
+	} else if o.ClearedFields&FieldOutsideParty != 0 {
+		fields |= setsOutsideParty
+	}
+	return fields
+}
+
+// completeWith adds the fields of an earlier version of the event that f does not set.
+func (f departureFields) completeWith(earlier departureFields) departureFields {
+	if f&setsType == 0 {
+		f |= earlier & (setsType | hasDepartureType)
+	}
+	if f&setsOutsideParty == 0 {
+		f |= earlier & (setsOutsideParty | isWithOutsideParty)
+	}
+	return f
+}
+
+func (f departureFields) isDeparture() bool { return f&(hasDepartureType|isWithOutsideParty) != 0 }
 
 // GetRowCount returns the size of the outline in rows of 40 bytes.
 func (o *Outline) GetRowCount() int {
@@ -52,6 +90,7 @@ func (r *HistoryReader) readOutlineRows(
 		row := outlineRow{
 			index: entry.Index, reference: entry.Output.Reference, commitTime: entry.Time, action: entry.Output.Action,
 			eventTime: entry.Operation.Event.Time.UnixMilli, payloadBytes: uint32(meter.lastBytes), kind: entry.Operation.Kind,
+			departure: entry.Operation.getDepartureFields(),
 		}
 		if row.kind == KindMovement {
 			row.reference = entry.GetEndingTransferIndex()

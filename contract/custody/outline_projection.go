@@ -152,17 +152,28 @@ func (r *HistoryReader) projectOutlinedCustody(
 	if err = cmp.Or(err, walkErr); err != nil {
 		return nil, err
 	}
+	selector.selectArrivals(moveOrder{})
 	projection, _, err := r.projectSelection(number, rows, selector.isSelected)
+	if err != nil || len(projection.tenures) == 0 {
+		return projection, err
+	}
+	// Only the projection shows which groups form the last tenure, and thus which departure is its last.
+	departure, _ := findLastDeparture(projection.listTimedMoves(&projection.tenures[len(projection.tenures)-1]))
+	if selector.selectArrivals(departure) {
+		projection, _, err = r.projectSelection(number, rows, selector.isSelected)
+	}
 	return projection, err
 }
 
-// movementSelector finds the movements that Projection.findLatestMove and tenure.findFirstMovement can return. It gets
-// the rows newest first. The movements between two holder changes that have one ending transfer belong to one tenure,
-// and a reversal or an annulment withdraws all of them or none.
+// movementSelector finds the movements that decide Projection.findLatestMove, Projection.findYardEntryTime and
+// tenure.findFirstMovement. It gets the rows newest first. The movements between two holder changes that have one
+// ending transfer belong to one tenure, and a reversal or an annulment withdraws all of them or none.
 type movementSelector struct {
 	isSelected map[uint64]bool
 	amendments map[uint64]movementAmendment
 	groups     []movementGroup
+	// completeGroups holds the movements of each group whose holder change has been added.
+	completeGroups [][]timedMove
 }
 
 // movementAmendment is what the later entries have made of a movement.
@@ -172,6 +183,7 @@ type movementAmendment struct {
 	// an earlier entry has stated it too. hasOtherTime excludes that.
 	eventTime, commitTime int64
 	hasOtherTime          bool
+	departure             departureFields
 }
 
 func (a *movementAmendment) addEarlierTime(row *outlineRow) {
@@ -185,19 +197,23 @@ type movementGroup struct {
 	endingTransfer, latestIndex, firstIndex uint64
 	latestSecond                            uint32
 	firstTime                               int64
+	movements                               []timedMove
 }
 
 func (s *movementSelector) addOtherEntry(row *outlineRow) {
 	switch {
 	case row.action == ActionRetracted:
 		s.amendments[row.reference] = movementAmendment{isRetracted: true}
-	case row.action == ActionCorrected && row.kind == KindCorrect && row.eventTime != 0:
+	case row.action == ActionCorrected && row.kind == KindCorrect:
 		amendment := s.amendments[row.reference]
-		amendment.addEarlierTime(row)
+		if amendment.departure = amendment.departure.completeWith(row.departure); row.eventTime != 0 {
+			amendment.addEarlierTime(row)
+		}
 		s.amendments[row.reference] = amendment
 	case row.action.IsHolderChange():
 		for _, group := range s.groups {
 			s.isSelected[group.latestIndex], s.isSelected[cmp.Or(group.firstIndex, group.latestIndex)] = true, true
+			s.completeGroups = append(s.completeGroups, group.movements)
 		}
 		s.groups = s.groups[:0]
 	}
@@ -209,17 +225,38 @@ func (s *movementSelector) addMovement(row *outlineRow) {
 		return
 	}
 	movement.addEarlierTime(row)
-	second := convertToSecond(getEffectiveTime(movement.eventTime, movement.commitTime))
+	moveTime := getEffectiveTime(movement.eventTime, movement.commitTime)
+	second := convertToSecond(moveTime)
 	position := slices.IndexFunc(s.groups, func(group movementGroup) bool { return group.endingTransfer == row.reference })
 	if position < 0 {
 		position = len(s.groups)
-		s.groups = append(s.groups, movementGroup{row.reference, row.index, 0, second, math.MaxInt64})
+		s.groups = append(s.groups, movementGroup{row.reference, row.index, 0, second, math.MaxInt64, nil})
 	}
 	group := &s.groups[position]
+	isDeparture := movement.departure.completeWith(row.departure).isDeparture()
+	group.movements = append(group.movements, timedMove{moveOrder{second, row.index}, moveTime, isDeparture})
 	if second > group.latestSecond {
 		group.latestIndex, group.latestSecond = row.index, second
 	}
 	if movement.eventTime != 0 && movement.eventTime <= group.firstTime {
 		group.firstIndex, group.firstTime = row.index, movement.eventTime
 	}
+}
+
+// selectArrivals selects each group's last departure, and its first movement after both that and minDeparture. It
+// reports whether one of them was not selected before.
+func (s *movementSelector) selectArrivals(minDeparture moveOrder) (hasAdded bool) {
+	for _, movements := range s.completeGroups {
+		departure, _ := findLastDeparture(movements)
+		if departure.index != 0 {
+			s.isSelected[departure.index] = true
+		}
+		if minDeparture.isAfter(departure) {
+			departure = minDeparture
+		}
+		if arrival := findFirstMoveAfter(movements, departure); arrival.index != 0 && !s.isSelected[arrival.index] {
+			s.isSelected[arrival.index], hasAdded = true, true
+		}
+	}
+	return hasAdded
 }

@@ -17,7 +17,10 @@ import (
 func (s scenario) executeMovementStep(random *rand.Rand) {
 	s.Time += int64(random.IntN(3)) * 700
 	records := s.readProjection().Records
-	record, event := &records[random.IntN(len(records))], Event{Type: "INSP"}
+	record, event := &records[random.IntN(len(records))], Event{Type: []string{"INSP", "GTIN", "GTOT", ""}[random.IntN(4)]}
+	if random.IntN(8) == 0 {
+		event.OutsideParty = "Depot"
+	}
 	if random.IntN(4) > 0 {
 		event.Time = s.getTimeBefore(time.Duration(random.IntN(8)-2) * time.Second)
 	}
@@ -29,7 +32,11 @@ func (s scenario) executeMovementStep(random *rand.Rand) {
 	case choice == 0:
 		s.execute(record.Origin, s.newRetraction(record.Index))
 	case choice < 3:
-		s.execute(record.Origin, s.newCorrection(record.Index, event))
+		correction := s.newCorrection(record.Index, event)
+		if event.OutsideParty == "" && random.IntN(2) == 0 {
+			correction.ClearedFields = FieldOutsideParty
+		}
+		s.execute(record.Origin, correction)
 	default:
 		s.execute(holder, newMovement(event))
 	}

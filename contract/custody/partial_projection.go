@@ -38,7 +38,8 @@ func (r *HistoryReader) addEarlierWithdrawals(
 		output := &entry.Output
 		mayWithdraw := output.Action == ActionAnnulled ||
 			(output.Action == ActionReversed && isEndingTransfer[output.Reference])
-		if mayWithdraw && projection.FindRecord(entry.Index) == nil {
+		// For a feed, HolderIndex can follow LastIndex.
+		if mayWithdraw && entry.Index <= container.LastIndex && projection.FindRecord(entry.Index) == nil {
 			openErr = r.openEntry(&entry)
 			entries = append(entries, entry)
 		}

@@ -50,9 +50,13 @@ func newScenarioFromVersion4(t *testing.T) scenario {
 	return newScenarioWithVersion(t, max(scenarioRuleVersion, consortium.RuleVersion4))
 }
 
-// forEachRuleVersion runs test on a new scenario of each rule version.
+// forEachRuleVersion runs test on a new scenario of each rule version, once over all runs of TestMain.
 func forEachRuleVersion(t *testing.T, test func(*testing.T, scenario)) {
-	for version := consortium.RuleVersion1; version <= consortium.LatestRuleVersion; version++ {
+	versions := []int{scenarioRuleVersion}
+	if scenarioRuleVersion == consortium.RuleVersion2 {
+		versions = []int{consortium.RuleVersion1, consortium.RuleVersion2}
+	}
+	for _, version := range versions {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) { test(t, newScenarioWithVersion(t, version)) })
 	}
 }

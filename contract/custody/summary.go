@@ -31,6 +31,9 @@ type Summary struct {
 	Giver string
 	// HeldSince is the earliest event time, in Unix milliseconds, for which FindCustody returns this custody.
 	HeldSince int64
+	// InYardSince is the event time from which on this custody has had LocationInYard without interruption: that of the
+	// first move after the last departure, or else HeldSince. It is 0 in any other LocationState.
+	InYardSince int64
 	// MoveIndex, EventTime and Access are those of Custody.LatestMove.
 	MoveIndex uint64
 	EventTime EventTime
@@ -120,11 +123,16 @@ func (s *Summary) ApplyEntry(entry *HistoryEntry, clock Clock) bool {
 		}
 		s.Giver, _ = entry.GetParties()
 		s.Holder, s.HeldSince, s.LatestSecond, s.IsDated = entry.Output.Holder, moveTime, 0, event.Time.UnixMilli != 0
+		s.InYardSince = 0
 	case ActionMoved:
+		isLatest := convertToSecond(moveTime) >= s.LatestSecond
+		if !isLatest && !s.keepsYardEntryTime(moveTime, entry.Operation.getPublicEvent().isDeparture()) {
+			return false
+		}
 		if !s.IsDated {
 			s.HeldSince = min(s.HeldSince, moveTime)
 		}
-		if convertToSecond(moveTime) < s.LatestSecond {
+		if !isLatest {
 			return true
 		}
 		s.LatestSecond = convertToSecond(moveTime)
@@ -136,6 +144,7 @@ func (s *Summary) ApplyEntry(entry *HistoryEntry, clock Clock) bool {
 		outsideParty = entry.getOutsideParty()
 	}
 	s.setMove(entry.Index, event, entry.Access, outsideParty)
+	s.advanceYardEntryTime(moveTime)
 	return true
 }
 
@@ -149,6 +158,7 @@ func (p *Projection) GetSummary() Summary {
 	hasFalseTime := func(record Record) bool { return record.correctedTime != record.Time }
 	summary := Summary{
 		Holder: current.holderChange.Output.Holder, HeldSince: current.start, LatestSecond: latestSecond,
+		InYardSince:    p.findYardEntryTime(current),
 		IsDated:        p.getClaimedTime(current.holderChange) != 0,
 		DependsOnClock: len(p.config.TimeCorrections) > 0 && slices.ContainsFunc(p.Records, hasFalseTime),
 	}

@@ -85,6 +85,7 @@ func TestIncrementalAndPartialSummariesAgreeWithTheWholeHistory(t *testing.T) {
 				before, _ := whole.FindCustody(expected.HeldSince - 1)
 				require.Equal(t, expected.Holder, since.Holder)
 				require.NotSame(t, since.HolderChange, before.HolderChange)
+				requireYardEntryTime(t, whole, expected)
 			}
 		}
 	})

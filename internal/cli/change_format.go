@@ -26,6 +26,9 @@ func summarizeRowChange(change *nerovav1.RowChange) string {
 		parts = appendLabeled([]string{"by " + hold.Issuer}, "reason: ", cmp.Or(hold.Reason, accessNotes[hold.DetailsAccess]))
 	case summary != nil:
 		parts = appendLabeled(appendLabeled([]string{"holder " + summary.Holder}, "", summary.State), "in ", summary.Location)
+		if summary.InYardSince != nil {
+			parts[1] += " since " + apijson.FormatTime(summary.InYardSince)
+		}
 		if summary.HeldSince != nil {
 			parts[0] += " since " + apijson.FormatTime(summary.HeldSince)
 		}

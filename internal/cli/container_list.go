@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
@@ -18,7 +19,7 @@ import (
 
 var containerColumns = []string{
 	"container", "holder", "owner", "state", "held_since", "location", "facility", "vessel", "voyage", "load",
-	"last_event", "last_event_time", "last_event_position", "details_access", "version", "notes",
+	"last_event", "last_event_time", "last_event_position", "details_access", "version", "notes", "in_yard_since",
 }
 
 func newContainerListCommand(flags *globalFlags) *cobra.Command {
@@ -26,13 +27,13 @@ func newContainerListCommand(flags *globalFlags) *cobra.Command {
 	var request nerovav1.ListContainersRequest
 	var isAll bool
 	command := newReadCommand(flags, &cobra.Command{
-		Use: "list", Short: "List containers by owner, holder, location, voyage or time held", Args: cobra.NoArgs,
+		Use: "list", Short: "List containers by owner, holder, location, voyage or dwell time", Args: cobra.NoArgs,
 		Long: `List containers with their last events, after all corrections. The filters combine.
 
 The list has this company's containers, unless you pass --all, --holder, --owner, --on-hold, --location, --facility,
 --vessel or --voyage. Standard error says how many containers have details that this company cannot read.`,
 		Example: `  nerova container list --state in-yard
-  nerova container list --owner carrier1 --state in-yard --held-longer-than 5d --format csv
+  nerova container list --owner carrier1 --in-yard-longer-than 5d --format csv
   nerova container list --vessel 9811000 --voyage 042W`,
 	}, func(ctx context.Context, call *clientCall, _ []string) (err error) {
 		var emptyNotice string
@@ -40,7 +41,7 @@ The list has this company's containers, unless you pass --all, --holder, --owner
 		if scope == "" && !isAll && !request.OnHold {
 			request.Holder, err = call.getCompany(ctx)
 			emptyNotice = request.Holder + " holds no container; --all lists those of every company."
-			if request.State != "" || request.HeldLongerThan != "" {
+			if cmp.Or(request.State, request.HeldLongerThan, request.InYardLongerThan) != "" {
 				emptyNotice = request.Holder + " holds no such container; --all lists those of every company."
 			}
 		}
@@ -61,8 +62,11 @@ The list has this company's containers, unless you pass --all, --holder, --owner
 	set.StringVar(&request.Voyage, "voyage", "", "only those whose last event has this `VOYAGE`")
 	set.StringVar(&request.HeldLongerThan, "held-longer-than", "",
 		"only those that have been with their holder for longer than this `DURATION`, such as 5d or 36h")
+	set.StringVar(&request.InYardLongerThan, "in-yard-longer-than", "",
+		"only those that have been in their holder's yard, without leaving it, for longer than this `DURATION`")
 	command.MarkFlagsMutuallyExclusive("holder", "all")
-	refuseEmptyFlags(command, "owner", "state", "location", "facility", "vessel", "voyage", "held-longer-than")
+	refuseEmptyFlags(command, "owner", "state", "location", "facility", "vessel", "voyage", "held-longer-than",
+		"in-yard-longer-than")
 	return listing.register(command)
 }
 
@@ -139,20 +143,22 @@ func (f *containerListFlags) printContainers(
 	return err
 }
 
-func formatHeldSince(container *nerovav1.Container) string {
-	if container.HeldSince == nil {
+func formatOptionalTime(value *timestamppb.Timestamp) string {
+	if value == nil {
 		return ""
 	}
-	return apijson.FormatTime(container.HeldSince)
+	return apijson.FormatTime(value)
 }
 
 func printContainerTable(output io.Writer, list *nerovav1.ListContainersResponse) {
 	joinCell := func(first, second string) string { return escapeText(strings.TrimSpace(first + " " + second)) }
-	fmt.Fprintln(output, "CONTAINER\tHOLDER\tVERSION\tSTATE\tHELD SINCE\tLOCATION\tVOYAGE\tLAST EVENT\tNOTES")
+	fmt.Fprintln(output,
+		"CONTAINER\tHOLDER\tVERSION\tSTATE\tHELD SINCE\tIN YARD SINCE\tLOCATION\tVOYAGE\tLAST EVENT\tNOTES")
 	for _, container := range list.Containers {
 		event := container.LastEvent
-		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", container.Container, container.Holder, container.Version,
-			container.GetState(), formatHeldSince(container),
+		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", container.Container, container.Holder,
+			container.Version, container.GetState(), formatOptionalTime(container.HeldSince),
+			formatOptionalTime(container.InYardSince),
 			cmp.Or(accessNotes[event.GetDetailsAccess()], joinCell(container.GetLocation(), container.GetFacility())),
 			joinCell(container.GetVessel(), container.GetVoyage()), joinCell(event.GetEventType(), event.GetEventTime()),
 			strings.Join(listContainerNotes(container), "; "))
@@ -168,10 +174,11 @@ func writeContainerCSV(output io.Writer, containers []*nerovav1.Container) error
 			detailsAccess = access.String()
 		}
 		rows = append(rows, escapeFormulas([]string{
-			container.Container, container.Holder, container.GetOwner(), container.GetState(), formatHeldSince(container),
-			container.GetLocation(), container.GetFacility(), container.GetVessel(), container.GetVoyage(),
-			container.GetLoad(), event.GetEventType(), event.GetEventTime(), event.GetPosition(), detailsAccess,
-			strconv.FormatUint(container.Version, 10), strings.Join(listContainerNotes(container), "; "),
+			container.Container, container.Holder, container.GetOwner(), container.GetState(),
+			formatOptionalTime(container.HeldSince), container.GetLocation(), container.GetFacility(), container.GetVessel(),
+			container.GetVoyage(), container.GetLoad(), event.GetEventType(), event.GetEventTime(), event.GetPosition(),
+			detailsAccess, strconv.FormatUint(container.Version, 10), strings.Join(listContainerNotes(container), "; "),
+			formatOptionalTime(container.InYardSince),
 		}))
 	}
 	return csv.NewWriter(output).WriteAll(rows)

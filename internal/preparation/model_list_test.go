@@ -28,12 +28,13 @@ func (r *modelRun) describeExpectedRow(company string) string {
 	if row.Holder == "" {
 		return ""
 	}
-	return fmt.Sprintln(row.Holder, row.Owner, row.State, row.HeldSince, r.describeExpectedMove(company, row.LastMove))
+	return fmt.Sprintln(row.Holder, row.Owner, row.State, row.HeldSince, row.InYardSince,
+		r.describeExpectedMove(company, row.LastMove))
 }
 
 func describeSummary(row *nerovav1.ContainerSummary) string {
 	event := row.LastEvent
-	return fmt.Sprintln(row.Holder, row.Owner, row.State, row.HeldSince.AsTime(),
+	return fmt.Sprintln(row.Holder, row.Owner, row.State, row.HeldSince.AsTime(), row.InYardSince.AsTime(),
 		fmt.Sprintln(event.Position, event.EventType, event.EventTime, row.Voyage))
 }
 
@@ -46,7 +47,7 @@ func (r *modelRun) findListedRow(company string, request *nerovav1.ListContainer
 			if row.Container == r.number {
 				return describeSummary(&nerovav1.ContainerSummary{
 					Holder: row.Holder, Owner: row.GetOwner(), State: row.GetState(), HeldSince: row.HeldSince,
-					Voyage: row.GetVoyage(), LastEvent: row.LastEvent,
+					InYardSince: row.InYardSince, Voyage: row.GetVoyage(), LastEvent: row.LastEvent,
 				})
 			}
 		}
@@ -77,6 +78,8 @@ func (r *modelRun) checkLists(company string) {
 	cutoff := lastChanged.Time.Add(-30 * time.Minute)
 	checkList(row.Owner == carrier && row.HeldSince.Before(cutoff),
 		&nerovav1.ListContainersRequest{Owner: carrier, HeldLongerThan: time.Since(cutoff).String()})
+	checkList(row.State == "in-yard" && row.InYardSince.Before(cutoff),
+		&nerovav1.ListContainersRequest{InYardLongerThan: time.Since(cutoff).String()})
 }
 
 // checkChanges applies the view EVENTS to the copy of company, and compares that with the model.

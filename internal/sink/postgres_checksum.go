@@ -142,7 +142,7 @@ func (s *postgresSession) verifyChecksum(ctx context.Context) error {
 		}
 		query := "SELECT coalesce((SELECT checksum <> " + s.tables.formatChecksum(s.stream) + " FROM " + cursors +
 			condition + "), false)"
-		return s.queryRow(ctx, &hasDifference, query, s.stream, s.source, schemaVersion)
+		return s.queryRow(ctx, &hasDifference, query, s.stream, s.source, schemaVersions[s.stream])
 	})
 	if err != nil || !hasDifference {
 		return err
@@ -151,7 +151,7 @@ func (s *postgresSession) verifyChecksum(ctx context.Context) error {
 		"tables", streamTables[s.stream])
 	return s.runTransaction(ctx, func() error {
 		return s.sendBatch(ctx, func(batch *pgx.Batch) {
-			batch.Queue("UPDATE "+cursors+" SET cursor = ''"+condition, s.stream, s.source, schemaVersion)
+			batch.Queue("UPDATE "+cursors+" SET cursor = ''"+condition, s.stream, s.source, schemaVersions[s.stream])
 		})
 	})
 }

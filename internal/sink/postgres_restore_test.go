@@ -58,7 +58,20 @@ func TestSinkCopiesTheCustodyRowsOfSchemaVersion1Again(t *testing.T) {
 	tables.executeStatements("UPDATE cursors SET schema_version = 1; UPDATE containers SET state = 'outdated'")
 	tables.startSink()
 	tables.waitUntilEqualToAPI(3)
-	require.Equal(t, []string{"2"}, tables.queryRows("SELECT schema_version::text FROM cursors WHERE stream = 'custody'"))
+	require.Equal(t, []string{"3"}, tables.queryRows("SELECT schema_version::text FROM cursors WHERE stream = 'custody'"))
+}
+
+func TestSinkAddsInYardSinceToSchemaVersion2AndKeepsItsRecords(t *testing.T) {
+	tables, stopSink := startFilledSink(t)
+	stopSink()
+	const recordVersionsQuery = "SELECT xmin::text FROM records ORDER BY key"
+	recordVersions := tables.queryRows(recordVersionsQuery)
+	tables.executeStatements("ALTER TABLE containers DROP in_yard_since, ADD note text DEFAULT 'new'; " +
+		"UPDATE containers SET note = 'kept'; UPDATE cursors SET schema_version = 2")
+	tables.startSink()
+	tables.waitUntilEqualToAPI(3)
+	require.Equal(t, []string{"kept"}, tables.queryRows("SELECT note FROM containers WHERE in_yard_since = held_since"))
+	require.Equal(t, recordVersions, tables.queryRows(recordVersionsQuery))
 }
 
 func TestSinkCopiesAPageThatTakesLongerThanItsTimeout(t *testing.T) {
@@ -88,7 +101,7 @@ const (
 		"VALUES ('shared:1', 'CSQU3054383', 'customs1', 'all');"
 	// downgradeStatements give the tables of release 0.4.0.
 	downgradeStatements = "ALTER TABLE cursors DROP IF EXISTS checksum, DROP IF EXISTS is_staged; " +
-		"UPDATE cursors SET schema_version = 1;"
+		"ALTER TABLE containers DROP IF EXISTS in_yard_since; UPDATE cursors SET schema_version = 1;"
 )
 
 func TestSinkRemovesAHoldThatARestoreAddsWithDisabledTriggers(t *testing.T) {

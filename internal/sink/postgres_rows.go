@@ -61,7 +61,7 @@ func newSQLTables(schema, prefix string) sqlTables {
 	return sqlTables{
 		"containers": newSQLTable(schema, prefix+"containers", "container", `holder owner state held_since
 			location facility vessel voyage load with_outside_party outside_party
-			last_event last_event_time last_event_position details_access`),
+			last_event last_event_time last_event_position details_access in_yard_since`),
 		"events": newSQLTable(schema, prefix+"events", "position", `entry_index container action origin holder giver
 			receiver commit_time event_type event_time event_time_text location facility vessel voyage load seals remark
 			with_outside_party outside_party details_access corrected_by`),
@@ -148,7 +148,7 @@ func (t sqlTables) queueChanges(batch *pgx.Batch, entries []*nerovav1.Entry, tab
 			row, last := change.Summary, change.Summary.LastEvent
 			batch.Queue(table.upsert, convertArguments(change.Key, row.Holder, row.Owner, row.State, row.HeldSince,
 				row.Location, row.Facility, row.Vessel, row.Voyage, row.Load, row.WithOutsideParty, row.OutsideParty,
-				last.EventType, eventTime(last.EventTime), last.Position, last.DetailsAccess)...)
+				last.EventType, eventTime(last.EventTime), last.Position, last.DetailsAccess, row.InYardSince)...)
 		}
 	}
 }

@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// schemaVersion identifies the tables of schema.sql, and the meaning of their rows. Version 1 has no checksums,
-	// and its nodes derived other custody rows from the same entries.
-	schemaVersion = 2
 	// A running sink leaves missing tables to a restore for that long, in the same database and in a new one.
 	droppedSchemaDelay = time.Second
 	newDatabaseDelay   = time.Minute
@@ -24,6 +21,10 @@ var schemaStatements string
 
 // streamTables lists the tables that each stream fills.
 var streamTables = map[string][]string{custodyStream: {"containers", "events", "holds"}, recordsStream: {"records"}}
+
+// schemaVersions identifies each stream's tables in schema.sql, and the meaning of their rows. Version 1 has no
+// checksums, and its nodes derived other custody rows from the same entries. Version 2 has no in_yard_since.
+var schemaVersions = map[string]int{custodyStream: 3, recordsStream: 2}
 
 // loadCursor runs in a transaction. It creates the tables unless the schema has cursors, and fails if any other exists.
 func (s *postgresSession) loadCursor(ctx context.Context) error {
@@ -45,7 +46,11 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 		err = s.checkPrimaryKeys(ctx)
 	}
 	if err == nil {
-		err = s.addChecksumColumns(ctx)
+		err = s.addMissingColumns(ctx, "cursors", "checksum bigint NOT NULL DEFAULT 0",
+			"is_staged boolean NOT NULL DEFAULT false")
+	}
+	if err == nil && s.stream == custodyStream {
+		err = s.addMissingColumns(ctx, "containers", "in_yard_since timestamptz")
 	}
 	if err == nil {
 		err = s.loadWriteOrder(ctx)
@@ -60,6 +65,7 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	schemaVersion := schemaVersions[s.stream]
 	if source != s.source || version > schemaVersion {
 		return permanentError{fmt.Errorf("schema %q has version %d and the data of %s, expected version %d and %s",
 			s.Schema, version, source, schemaVersion, s.source)}
@@ -103,19 +109,20 @@ func (s *postgresSession) createTables(ctx context.Context, hasSchema bool) erro
 		return err
 	}
 	_, err := s.connection.Exec(ctx, "INSERT INTO "+s.quoteTable("cursors")+" (stream, source, schema_version) "+
-		"VALUES ($1, $3, $4), ($2, $3, $4)", custodyStream, recordsStream, s.source, schemaVersion)
+		"VALUES ($1, $3, $4), ($2, $3, $5)", custodyStream, recordsStream, s.source,
+		schemaVersions[custodyStream], schemaVersions[recordsStream])
 	return err
 }
 
-// addChecksumColumns adds the columns of cursors that version 1 lacks.
-func (s *postgresSession) addChecksumColumns(ctx context.Context) error {
-	const query = "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = 'checksum')"
+// addMissingColumns adds the columns with the given definitions to table, unless it has the first.
+func (s *postgresSession) addMissingColumns(ctx context.Context, table string, definitions ...string) error {
+	const query = "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = $2)"
 	var hasColumns bool
-	if err := s.connection.QueryRow(ctx, query, s.quoteTable("cursors")).Scan(&hasColumns); err != nil || hasColumns {
+	err := s.connection.QueryRow(ctx, query, s.quoteTable(table), strings.Fields(definitions[0])[0]).Scan(&hasColumns)
+	if err != nil || hasColumns {
 		return err
 	}
-	statement := "ALTER TABLE " + s.quoteTable("cursors") +
-		" ADD checksum bigint NOT NULL DEFAULT 0, ADD is_staged boolean NOT NULL DEFAULT false"
+	statement := "ALTER TABLE " + s.quoteTable(table) + " ADD " + strings.Join(definitions, ", ADD ")
 	if _, err := s.connection.Exec(ctx, statement); err != nil {
 		return fmt.Errorf("the upgrade needs `%s`: %w", statement, err)
 	}

@@ -75,8 +75,9 @@ func (d *database) queryRows(query string) []string {
 }
 
 const allRowsQuery = `
-	SELECT format('%s|%s|%s|%s|%s|%s|%s', container, holder, owner, state, voyage, last_event_position,
-		(extract(epoch FROM held_since) * 1000)::bigint) FROM containers
+	SELECT format('%s|%s|%s|%s|%s|%s|%s|%s', container, holder, owner, state, voyage, last_event_position,
+		(extract(epoch FROM held_since) * 1000)::bigint,
+		coalesce(extract(epoch FROM in_yard_since) * 1000, 0)::bigint) FROM containers
 	UNION ALL SELECT format('%s|%s|%s|%s|%s', position, container, event_type, event_time_text, voyage) FROM events
 	UNION ALL SELECT format('%s|%s|%s', position, container, reason) FROM holds
 	UNION ALL SELECT format('%s|%s|%s', encode(coalesce(nullif(raw_key, ''), convert_to(key, 'UTF8')), 'hex'),
@@ -88,8 +89,8 @@ func (d *database) listExpectedRows() (rows []string) {
 	containers, err := reader.ListContainers(ctx, &nerovav1.ListContainersRequest{})
 	require.NoError(d.t, err)
 	for _, row := range containers.Containers {
-		rows = append(rows, fmt.Sprintf("%s|%s|%s|%s|%s|%s|%d", row.Container, row.Holder, row.GetOwner(), row.GetState(),
-			row.GetVoyage(), row.LastEvent.Position, row.HeldSince.AsTime().UnixMilli()))
+		rows = append(rows, fmt.Sprintf("%s|%s|%s|%s|%s|%s|%d|%d", row.Container, row.Holder, row.GetOwner(), row.GetState(),
+			row.GetVoyage(), row.LastEvent.Position, row.HeldSince.AsTime().UnixMilli(), row.InYardSince.AsTime().UnixMilli()))
 		for _, hold := range row.Holds {
 			rows = append(rows, fmt.Sprintf("%s|%s|%s", hold.Position, row.Container, hold.Reason))
 		}

@@ -26,7 +26,8 @@ CREATE TABLE containers (
     last_event text,
     last_event_time timestamptz,
     last_event_position text COLLATE "C",
-    details_access text
+    details_access text,
+    in_yard_since timestamptz
 );
 
 CREATE TABLE events (

@@ -496,6 +496,7 @@ type Container struct {
 	Voyage        string                 `protobuf:"bytes,19,opt,name=voyage,proto3" json:"voyage,omitempty"`
 	Load          string                 `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	LastEvent     *LastEvent             `protobuf:"bytes,21,opt,name=last_event,json=lastEvent,proto3" json:"last_event,omitempty"`
+	InYardSince   *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=in_yard_since,json=inYardSince,proto3" json:"in_yard_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +678,13 @@ func (x *Container) GetLastEvent() *LastEvent {
 	return nil
 }
 
+func (x *Container) GetInYardSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.InYardSince
+	}
+	return nil
+}
+
 // ContainerSummary says where a container is, after all corrections.
 type ContainerSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -697,8 +705,11 @@ type ContainerSummary struct {
 	WithOutsideParty bool       `protobuf:"varint,10,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
 	OutsideParty     string     `protobuf:"bytes,11,opt,name=outside_party,json=outsideParty,proto3" json:"outside_party,omitempty"`
 	LastEvent        *LastEvent `protobuf:"bytes,12,opt,name=last_event,json=lastEvent,proto3" json:"last_event,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The event time from which the holder has had it "in-yard" without interruption: that of the first move after the last
+	// departure, or else held_since. Absent in any other state.
+	InYardSince   *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=in_yard_since,json=inYardSince,proto3" json:"in_yard_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContainerSummary) Reset() {
@@ -811,6 +822,13 @@ func (x *ContainerSummary) GetOutsideParty() string {
 func (x *ContainerSummary) GetLastEvent() *LastEvent {
 	if x != nil {
 		return x.LastEvent
+	}
+	return nil
+}
+
+func (x *ContainerSummary) GetInYardSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.InYardSince
 	}
 	return nil
 }
@@ -1620,6 +1638,8 @@ type ListContainersRequest struct {
 	Voyage   string `protobuf:"bytes,10,opt,name=voyage,proto3" json:"voyage,omitempty"`
 	// A duration, such as "5d" or "36h", that the time from held_since to the first page must exceed.
 	HeldLongerThan string `protobuf:"bytes,11,opt,name=held_longer_than,json=heldLongerThan,proto3" json:"held_longer_than,omitempty"`
+	// The same for in_yard_since. It selects only containers that are "in-yard".
+	InYardLongerThan string `protobuf:"bytes,16,opt,name=in_yard_longer_than,json=inYardLongerThan,proto3" json:"in_yard_longer_than,omitempty"`
 	// Default 100, at most 10,000.
 	PageSize        uint32 `protobuf:"varint,12,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken       string `protobuf:"bytes,13,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -1732,6 +1752,13 @@ func (x *ListContainersRequest) GetVoyage() string {
 func (x *ListContainersRequest) GetHeldLongerThan() string {
 	if x != nil {
 		return x.HeldLongerThan
+	}
+	return ""
+}
+
+func (x *ListContainersRequest) GetInYardLongerThan() string {
+	if x != nil {
+		return x.InYardLongerThan
 	}
 	return ""
 }
@@ -2148,7 +2175,7 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x05event\x18\x04 \x01(\v2\x1b.nerova.v1.CustodyOperationR\x05event\x12\x1c\n" +
 	"\teffective\x18\x05 \x01(\bR\teffective\x12?\n" +
 	"\x0edetails_access\x18\x06 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12,\n" +
-	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\xf0\x05\n" +
+	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\xb0\x06\n" +
 	"\tContainer\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -2173,7 +2200,8 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x06voyage\x18\x13 \x01(\tR\x06voyage\x12\x12\n" +
 	"\x04load\x18\x14 \x01(\tR\x04load\x123\n" +
 	"\n" +
-	"last_event\x18\x15 \x01(\v2\x14.nerova.v1.LastEventR\tlastEvent\"\x95\x03\n" +
+	"last_event\x18\x15 \x01(\v2\x14.nerova.v1.LastEventR\tlastEvent\x12>\n" +
+	"\rin_yard_since\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\vinYardSince\"\xd5\x03\n" +
 	"\x10ContainerSummary\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
@@ -2189,7 +2217,8 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	" \x01(\bR\x10withOutsideParty\x12#\n" +
 	"\routside_party\x18\v \x01(\tR\foutsideParty\x123\n" +
 	"\n" +
-	"last_event\x18\f \x01(\v2\x14.nerova.v1.LastEventR\tlastEvent\"\xa6\x01\n" +
+	"last_event\x18\f \x01(\v2\x14.nerova.v1.LastEventR\tlastEvent\x12>\n" +
+	"\rin_yard_since\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\vinYardSince\"\xa6\x01\n" +
 	"\tLastEvent\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1d\n" +
 	"\n" +
@@ -2260,7 +2289,7 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x13GetContainerRequest\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xce\x03\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xfd\x03\n" +
 	"\x15ListContainersRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1d\n" +
 	"\n" +
@@ -2274,7 +2303,8 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x06vessel\x18\t \x01(\tR\x06vessel\x12\x16\n" +
 	"\x06voyage\x18\n" +
 	" \x01(\tR\x06voyage\x12(\n" +
-	"\x10held_longer_than\x18\v \x01(\tR\x0eheldLongerThan\x12\x1b\n" +
+	"\x10held_longer_than\x18\v \x01(\tR\x0eheldLongerThan\x12-\n" +
+	"\x13in_yard_longer_than\x18\x10 \x01(\tR\x10inYardLongerThan\x12\x1b\n" +
 	"\tpage_size\x18\f \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\r \x01(\tR\tpageToken\x12)\n" +
@@ -2363,27 +2393,29 @@ var file_nerova_v1_custody_proto_depIdxs = []int32{
 	8,  // 7: nerova.v1.Container.requests:type_name -> nerova.v1.TransferRequest
 	20, // 8: nerova.v1.Container.held_since:type_name -> google.protobuf.Timestamp
 	5,  // 9: nerova.v1.Container.last_event:type_name -> nerova.v1.LastEvent
-	20, // 10: nerova.v1.ContainerSummary.held_since:type_name -> google.protobuf.Timestamp
-	5,  // 11: nerova.v1.ContainerSummary.last_event:type_name -> nerova.v1.LastEvent
-	0,  // 12: nerova.v1.LastEvent.details_access:type_name -> nerova.v1.DetailsAccess
-	20, // 13: nerova.v1.Event.commit_time:type_name -> google.protobuf.Timestamp
-	0,  // 14: nerova.v1.Event.details_access:type_name -> nerova.v1.DetailsAccess
-	6,  // 15: nerova.v1.RowChange.event:type_name -> nerova.v1.Event
-	10, // 16: nerova.v1.RowChange.hold:type_name -> nerova.v1.Hold
-	4,  // 17: nerova.v1.RowChange.summary:type_name -> nerova.v1.ContainerSummary
-	20, // 18: nerova.v1.TransferRequest.expiry:type_name -> google.protobuf.Timestamp
-	20, // 19: nerova.v1.Offer.expiry:type_name -> google.protobuf.Timestamp
-	0,  // 20: nerova.v1.Hold.details_access:type_name -> nerova.v1.DetailsAccess
-	20, // 21: nerova.v1.Correction.expiry:type_name -> google.protobuf.Timestamp
-	3,  // 22: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
-	11, // 23: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
-	12, // 24: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
-	12, // 25: nerova.v1.ListAgreementsResponse.report_agreements:type_name -> nerova.v1.Agreement
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 10: nerova.v1.Container.in_yard_since:type_name -> google.protobuf.Timestamp
+	20, // 11: nerova.v1.ContainerSummary.held_since:type_name -> google.protobuf.Timestamp
+	5,  // 12: nerova.v1.ContainerSummary.last_event:type_name -> nerova.v1.LastEvent
+	20, // 13: nerova.v1.ContainerSummary.in_yard_since:type_name -> google.protobuf.Timestamp
+	0,  // 14: nerova.v1.LastEvent.details_access:type_name -> nerova.v1.DetailsAccess
+	20, // 15: nerova.v1.Event.commit_time:type_name -> google.protobuf.Timestamp
+	0,  // 16: nerova.v1.Event.details_access:type_name -> nerova.v1.DetailsAccess
+	6,  // 17: nerova.v1.RowChange.event:type_name -> nerova.v1.Event
+	10, // 18: nerova.v1.RowChange.hold:type_name -> nerova.v1.Hold
+	4,  // 19: nerova.v1.RowChange.summary:type_name -> nerova.v1.ContainerSummary
+	20, // 20: nerova.v1.TransferRequest.expiry:type_name -> google.protobuf.Timestamp
+	20, // 21: nerova.v1.Offer.expiry:type_name -> google.protobuf.Timestamp
+	0,  // 22: nerova.v1.Hold.details_access:type_name -> nerova.v1.DetailsAccess
+	20, // 23: nerova.v1.Correction.expiry:type_name -> google.protobuf.Timestamp
+	3,  // 24: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
+	11, // 25: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
+	12, // 26: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
+	12, // 27: nerova.v1.ListAgreementsResponse.report_agreements:type_name -> nerova.v1.Agreement
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_custody_proto_init() }

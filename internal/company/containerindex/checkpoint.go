@@ -22,7 +22,7 @@ import (
 // an empty block. Raise checkpointVersion when the layout or the meaning of a custody.Summary changes. A node then
 // rebuilds its index.
 const (
-	checkpointVersion  = 2
+	checkpointVersion  = 3
 	checkpointFileName = "checkpoint"
 	maxBlockBytes      = 16 << 20
 )
@@ -96,7 +96,7 @@ func appendRow(block []byte, key rowKey, values *rowValues) []byte {
 		block = codec.AppendUint(block, number)
 	}
 	block = codec.AppendInt(codec.AppendInt(block, summary.HeldSince), summary.EventTime.UnixMilli)
-	block = codec.AppendInt(block, int64(summary.EventTime.OffsetMinutes))
+	block = codec.AppendInt(codec.AppendInt(block, int64(summary.EventTime.OffsetMinutes)), summary.InYardSince)
 	for _, text := range values.listTexts() {
 		block = codec.AppendString(block, *text)
 	}
@@ -117,6 +117,7 @@ func readRow(reader *codec.Reader, values *rowValues) rowKey {
 	summary.MoveIndex, summary.LatestSecond = reader.ReadUint(), uint32(reader.ReadUint())
 	summary.HeldSince = reader.ReadInt()
 	summary.EventTime = custody.EventTime{UnixMilli: reader.ReadInt(), OffsetMinutes: int(reader.ReadInt())}
+	summary.InYardSince = reader.ReadInt()
 	for _, text := range values.listTexts() {
 		*text = reader.ReadString()
 	}

@@ -22,7 +22,7 @@ type chunk struct {
 	pendingCount int
 	// lastChangeIndex is the greatest changeIndex of the rows.
 	lastChangeIndex uint64
-	// removalCount is the number of replaced rows that labelFilter and minHeldSince may still include.
+	// removalCount is the number of replaced rows that labelFilter and minTimes may still include.
 	removalCount int
 	// labelFilter is a Bloom filter of the rows' label hashes.
 	labelFilter [labelFilterBits / 64]uint64
@@ -30,8 +30,8 @@ type chunk struct {
 
 type rowGroup struct {
 	rowClass
-	rowCount     int16
-	minHeldSince int64
+	rowCount int16
+	minTimes startTimes
 }
 
 // searchRow returns the offset of the first row whose key is at least key.
@@ -68,11 +68,12 @@ func (c *chunk) countRow(row *packedRow, delta int, names *dictionary) {
 	}
 	index := slices.IndexFunc(c.groups, func(group rowGroup) bool { return group.rowClass == row.rowClass })
 	if index < 0 {
-		index, c.groups = len(c.groups), append(c.groups, rowGroup{rowClass: row.rowClass, minHeldSince: row.heldSince})
+		index, c.groups = len(c.groups), append(c.groups, rowGroup{rowClass: row.rowClass, minTimes: row.startTimes})
 	}
 	group := &c.groups[index]
-	group.rowCount, group.minHeldSince = group.rowCount+int16(delta), min(group.minHeldSince, row.heldSince)
-	if group.rowCount == 0 {
+	group.minTimes.heldSince = min(group.minTimes.heldSince, row.heldSince)
+	group.minTimes.inYardSince = min(group.minTimes.inYardSince, row.inYardSince)
+	if group.rowCount += int16(delta); group.rowCount == 0 {
 		c.groups = slices.Delete(c.groups, index, index+1)
 	}
 	if delta < 0 {

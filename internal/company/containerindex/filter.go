@@ -17,6 +17,17 @@ type Filter struct {
 	Location, Facility, Vessel, Voyage string
 	// HeldBefore, unless 0, selects the containers whose custody.Summary.HeldSince is earlier.
 	HeldBefore int64
+	// InYardBefore, unless 0, selects those that have a custody.Summary.InYardSince, and an earlier one.
+	InYardBefore int64
+}
+
+// HasTimeLimit reports whether HeldBefore or InYardBefore is set.
+func (f *Filter) HasTimeLimit() bool { return f.HeldBefore != 0 || f.InYardBefore != 0 }
+
+// excludes applies State and the time limits.
+func (f *Filter) excludes(state custody.LocationState, times startTimes) bool {
+	return (f.State != 0 && f.State != state) || (f.HeldBefore != 0 && times.heldSince >= f.HeldBefore) ||
+		(f.InYardBefore != 0 && (state != custody.LocationInYard || times.inYardSince >= f.InYardBefore))
 }
 
 // Row is one container of a list.
@@ -92,7 +103,7 @@ func newMatcher(filter *Filter) *matcher {
 	return &matcher{filter, selected, selected != labels{}}
 }
 
-func (m *matcher) needsSummary() bool { return m.hasLabels || m.State != 0 || m.HeldBefore != 0 }
+func (m *matcher) needsSummary() bool { return m.hasLabels || m.State != 0 || m.HasTimeLimit() }
 
 func matchesCompany(selected, actual string) bool { return selected == "" || selected == actual }
 
@@ -101,7 +112,7 @@ func (m *matcher) matchSummary(summary *custody.Summary) verdict {
 	switch {
 	case summary.Holder == "" && m.needsSummary():
 		return verdictUnreadable
-	case m.State != 0 && m.State != summary.GetLocationState(), m.HeldBefore != 0 && summary.HeldSince >= m.HeldBefore:
+	case m.excludes(summary.GetLocationState(), getStartTimes(summary)):
 		return verdictExcluded
 	case !m.hasLabels:
 		return verdictSelected

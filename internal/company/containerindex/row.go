@@ -64,13 +64,21 @@ type rowClass struct {
 	access custody.Access
 }
 
+// startTimes holds custody.Summary.HeldSince and InYardSince.
+type startTimes struct{ heldSince, inYardSince int64 }
+
+func getStartTimes(summary *custody.Summary) startTimes {
+	return startTimes{summary.HeldSince, summary.InYardSince}
+}
+
 // packedRow is one version of a container's owner and custody.Summary.
 type packedRow struct {
 	key rowKey
 	// changeIndex is the shared entry from which on this version applies.
 	changeIndex, moveIndex uint64
-	heldSince, eventTime   int64
-	latestSecond, moveID   uint32
+	startTimes
+	eventTime            int64
+	latestSecond, moveID uint32
 	// undoSlot is where table.undoLog has the previous version, unless that has been overwritten.
 	undoSlot uint32
 	rowClass
@@ -102,7 +110,7 @@ func newRowValues(holder, owner string, summary *custody.Summary) rowValues {
 func (d *dictionary) packRow(key rowKey, values *rowValues) packedRow {
 	summary := &values.summary
 	row := packedRow{
-		key: key, moveIndex: summary.MoveIndex, heldSince: summary.HeldSince, latestSecond: summary.LatestSecond,
+		key: key, moveIndex: summary.MoveIndex, startTimes: getStartTimes(summary), latestSecond: summary.LatestSecond,
 		eventTime: summary.EventTime.UnixMilli, offsetMinutes: int16(summary.EventTime.OffsetMinutes),
 		moveID: d.retainMove(&summary.MoveDetails), giver: d.internCompany(summary.Giver), flags: values.flags,
 		rowClass: rowClass{
@@ -121,6 +129,7 @@ func (d *dictionary) unpackRow(row *packedRow) rowValues {
 		holder: d.companies[row.holder], owner: d.companies[row.owner], flags: row.flags & (flagUnresolved | flagRetry),
 		summary: custody.Summary{
 			Giver: d.companies[row.giver], HeldSince: row.heldSince, MoveIndex: row.moveIndex, Access: row.access,
+			InYardSince: row.inYardSince,
 			EventTime:   custody.EventTime{UnixMilli: row.eventTime, OffsetMinutes: int(row.offsetMinutes)},
 			MoveDetails: d.moves[row.moveID].MoveDetails, LatestSecond: row.latestSecond, IsDated: row.flags&flagDated != 0,
 		},

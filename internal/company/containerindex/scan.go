@@ -62,14 +62,14 @@ func (t *table) scanRows(
 }
 
 // matchClass is matcher.matchSummary with the holder and the owner. It assumes that readable labels match.
-func (s *tableScan) matchClass(class *rowClass, heldSince int64) verdict {
+func (s *tableScan) matchClass(class *rowClass, times startTimes) verdict {
 	filter := s.filter
 	switch {
 	case class.holder == 0, s.holder != 0 && class.holder != s.holder, s.owner != 0 && class.owner != s.owner:
 		return verdictExcluded
 	case class.state == 0 && filter.needsSummary():
 		return verdictUnreadable
-	case filter.State != 0 && class.state != filter.State, filter.HeldBefore != 0 && heldSince >= filter.HeldBefore:
+	case filter.excludes(class.state, times):
 		return verdictExcluded
 	case filter.hasLabels && !class.access.IsReadable():
 		return verdictUnreadable
@@ -81,7 +81,7 @@ func (s *tableScan) matchRow(row *packedRow) verdict {
 	if row.flags&flagUnresolved != 0 {
 		return verdictSelected
 	}
-	result := s.matchClass(&row.rowClass, row.heldSince)
+	result := s.matchClass(&row.rowClass, row.startTimes)
 	if result == verdictSelected && s.filter.hasLabels && (!containsLabels(s.moveHashes[row.moveID][:], s.hashes[:]) ||
 		!containsLabels(s.moves[row.moveID].labels[:], s.filter.labels[:])) {
 		return verdictExcluded
@@ -96,9 +96,9 @@ func (s *tableScan) checkChunk(current *chunk) (unreadableCount int, canSkip boo
 	}
 	mayContainLabels := !s.filter.hasLabels || current.mayContainLabels(&s.hashes)
 	for index := range current.groups {
-		switch group := &current.groups[index]; s.matchClass(&group.rowClass, group.minHeldSince) {
+		switch group := &current.groups[index]; s.matchClass(&group.rowClass, group.minTimes) {
 		case verdictUnreadable:
-			if s.filter.HeldBefore != 0 {
+			if s.filter.HasTimeLimit() {
 				return 0, false
 			}
 			unreadableCount += int(group.rowCount)

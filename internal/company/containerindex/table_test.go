@@ -38,6 +38,9 @@ func drawValues(random *rand.Rand, index uint64) rowValues {
 		summary.OutsideParty = drawItem(random, custody.OutsideParty{},
 			custody.OutsideParty{IsPresent: true, Name: "Acme", Access: custody.AccessDecrypted})
 	}
+	if summary.GetLocationState() == custody.LocationInYard {
+		summary.InYardSince = summary.HeldSince + drawItem(random, 0, random.Int64N(5000))
+	}
 	return newRowValues(holder, drawItem(random, "carrier1", "carrier2"), &summary)
 }
 
@@ -47,6 +50,7 @@ func drawFilter(random *rand.Rand) *matcher {
 		Facility: drawItem(random, "", "", "", " T1"), Vessel: drawItem(random, "", "", "", "imo9811000"),
 		Voyage: drawItem(random, "", fmt.Sprint(random.IntN(1500), "W")), HeldBefore: drawItem[int64](random, 0, 0, 4, 900),
 	}
+	filter.InYardBefore = drawItem[int64](random, 0, 0, 0, 9, 2000)
 	filter.Holder = drawItem(random, "", "", "port1", fmt.Sprint("depot", random.IntN(500)))
 	return newMatcher(filter)
 }

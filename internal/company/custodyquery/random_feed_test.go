@@ -175,7 +175,7 @@ func (r *randomRun) checkWatch(filter feedFilter) {
 }
 
 func formatSummary(row *nerovav1.ContainerSummary) string {
-	return fmt.Sprintln(row.Holder, row.Owner, row.State, row.Voyage, row.HeldSince.AsTime(),
+	return fmt.Sprintln(row.Holder, row.Owner, row.State, row.Voyage, row.HeldSince.AsTime(), row.InYardSince.AsTime(),
 		string(apijson.Marshal(row.LastEvent)))
 }
 
@@ -188,7 +188,7 @@ func (r *randomRun) listContainers(filter feedFilter) *feedCopy {
 		if filter.container == "" || filter.container == row.Container {
 			listed.rows[row.Container] = formatSummary(&nerovav1.ContainerSummary{
 				Holder: row.Holder, Owner: row.Owner, State: row.State, Voyage: row.Voyage, HeldSince: row.HeldSince,
-				LastEvent: row.LastEvent,
+				InYardSince: row.InYardSince, LastEvent: row.LastEvent,
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,10 @@ func TestContainerListFiltersByKeyboardAndKeepsItsPosition(t *testing.T) {
 	tab.pressKeys("x" + kb.Enter)
 	tab.waitForText("#inventory [role=alert]", `held_longer_than: "22x" is not a duration`)
 	tab.pressKeys(kb.Backspace + kb.Backspace + kb.Backspace)
+	tab.focusByTab("[name=in_yard_longer_than]")
+	tab.pressKeys("9999" + kb.Enter)
+	tab.waitForText("#inventory", "None.")
+	tab.pressKeys(strings.Repeat(kb.Backspace, 4))
 	tab.focusByTab("[name=vessel]")
 	tab.pressKeys(vessel + kb.Enter)
 	waitForRowCount(1)

@@ -70,6 +70,7 @@ interface Container {
   owner?: string;
   state?: string;
   held_since?: string;
+  in_yard_since?: string;
   location?: string;
   facility?: string;
   vessel?: string;

@@ -31,7 +31,7 @@ var resourceFields = []protoreflect.Name{
 // containerFilterFields are the fields of a ListContainersRequest that select containers.
 var containerFilterFields = []protoreflect.Name{
 	"holder", "offered_to", "requested", "on_hold", "owner", "state", "location", "facility", "vessel", "voyage",
-	"held_longer_than",
+	"held_longer_than", "in_yard_longer_than",
 }
 
 // callAccess is what the access log records of a call.

@@ -20,7 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
-// listTimeSeparator joins a container number and the time of the first page, in the cursor of held_longer_than.
+// listTimeSeparator joins a container number and the time of the first page, in the cursor of a duration filter.
 const listTimeSeparator = "@"
 
 func (a *ledgerAPI) newContainerIndex() *containerindex.Index {
@@ -81,7 +81,7 @@ func (a *ledgerAPI) listContainers(
 		if page.IndexedSize > 0 {
 			response.IndexPosition = formatSharedPosition(config, page.IndexedSize-1)
 		}
-		if page.Next != "" && filter.HeldBefore != 0 {
+		if page.Next != "" && filter.HasTimeLimit() {
 			page.Next += listTimeSeparator + strconv.FormatInt(listTime, 10)
 		}
 		response.NextPageToken, response.UnreadableCount = formatPageToken(request, page.Next), uint32(page.UnreadableCount)
@@ -104,7 +104,7 @@ func checkCompanyName(config *consortium.Config, field, company string) error {
 	return nil
 }
 
-// parseContainerFilter counts held_longer_than back from listTime, in Unix milliseconds.
+// parseContainerFilter counts the durations back from listTime, in Unix milliseconds.
 func parseContainerFilter(request *nerovav1.ListContainersRequest, listTime int64) (*containerindex.Filter, error) {
 	filter := &containerindex.Filter{
 		Filter: custody.Filter{
@@ -131,14 +131,23 @@ func parseContainerFilter(request *nerovav1.ListContainersRequest, listTime int6
 		return nil, newInvalidArgument("state",
 			fmt.Errorf("%.40q is not one of %s", request.State, strings.Join(custody.LocationStateNames[1:], ", ")))
 	}
-	if request.HeldLongerThan != "" {
-		duration, err := timetext.ParseDuration(strings.Join(strings.Fields(strings.ToLower(request.HeldLongerThan)), ""))
-		if filter.HeldBefore = cmp.Or(listTime-duration.Milliseconds(), -1); err != nil || duration < 0 {
-			return nil, newInvalidArgument("held_longer_than",
-				fmt.Errorf("%.40q is not a duration such as 5d or 36h", request.HeldLongerThan))
-		}
+	if filter.HeldBefore, err = parseTimeLimit("held_longer_than", request.HeldLongerThan, listTime); err != nil {
+		return nil, err
 	}
-	return filter, nil
+	filter.InYardBefore, err = parseTimeLimit("in_yard_longer_than", request.InYardLongerThan, listTime)
+	return filter, err
+}
+
+// parseTimeLimit returns listTime minus the duration in text, the value of field. It returns 0 only if text is empty.
+func parseTimeLimit(field, text string, listTime int64) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	duration, err := timetext.ParseDuration(strings.Join(strings.Fields(strings.ToLower(text)), ""))
+	if err != nil || duration < 0 {
+		return 0, newInvalidArgument(field, fmt.Errorf("%.40q is not a duration such as 5d or 36h", text))
+	}
+	return cmp.Or(listTime-duration.Milliseconds(), -1), nil
 }
 
 func checkLabel(field, label string) error {
@@ -167,7 +176,8 @@ func describeContainerRow(source *custodyquery.Source, row *containerindex.Row) 
 	described.Owner, described.State, described.Load = summary.Owner, summary.State, summary.Load
 	described.Location, described.Facility = summary.Location, summary.Facility
 	described.Vessel, described.Voyage = summary.Vessel, summary.Voyage
-	described.HeldSince, described.LastEvent = summary.HeldSince, summary.LastEvent
+	described.HeldSince, described.InYardSince = summary.HeldSince, summary.InYardSince
+	described.LastEvent = summary.LastEvent
 	return described, nil
 }
 
@@ -178,6 +188,7 @@ func describeSummary(
 		Holder: holder, Owner: owner, State: custody.LocationStateNames[summary.GetLocationState()],
 		Location: summary.Location, Facility: summary.Facility, Vessel: summary.Vessel, Voyage: summary.Voyage,
 		Load: loadNames[summary.Load], HeldSince: newTimestamp(summary.HeldSince),
+		InYardSince:      newTimestamp(summary.InYardSince),
 		WithOutsideParty: summary.OutsideParty.IsPresent, OutsideParty: summary.OutsideParty.Name,
 		LastEvent: &nerovav1.LastEvent{
 			EventType: summary.EventType, EventTime: formatEventTime(summary.EventTime),

@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterator, Sequence
 from datetime import datetime, timedelta
 from time import sleep
-from typing import Literal, Protocol, Self, TypedDict, TypeGuard, TypeVar, Unpack
+from typing import Any, Literal, Protocol, Self, TypedDict, TypeGuard, TypeVar, Unpack
 from urllib.parse import quote
 
 from nerova import messages
@@ -50,8 +50,9 @@ class ContainerFilter(Consistency, total=False):
     facility: str
     vessel: str
     voyage: str
-    # A timedelta, or a text such as "5d".
+    # Each is a timedelta, or a text such as "5d".
     held_longer_than: timedelta | str
+    in_yard_longer_than: timedelta | str
 
 
 class _Page(Protocol):
@@ -288,9 +289,11 @@ class Client:
 
     def list_container_pages(self, **filters: Unpack[ContainerFilter]) -> Iterator[messages.ListContainersResponse]:
         """Yield the pages of list_containers, which also have its position and an unreadable_count."""
-        if isinstance(duration := filters.get("held_longer_than"), timedelta):
-            filters["held_longer_than"] = f"{duration // timedelta(milliseconds=1)}ms"
-        return self._read_pages(messages.ListContainersResponse, "containers", **filters)
+        parameters: dict[str, Any] = {
+            name: f"{value // timedelta(milliseconds=1)}ms" if isinstance(value, timedelta) else value
+            for name, value in filters.items()
+        }
+        return self._read_pages(messages.ListContainersResponse, "containers", **parameters)
 
     def list_corrections(self, company: str = "", **consistency: Unpack[Consistency]) -> Iterator[messages.Correction]:
         for page in self._read_pages(messages.ListCorrectionsResponse, "corrections", company=company, **consistency):

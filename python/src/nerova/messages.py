@@ -632,6 +632,7 @@ class Container:
     voyage: str = ""
     load: str = ""
     last_event: LastEvent | None = None
+    in_yard_since: datetime | None = None
 
 
 # Batch is one company's numbered list of shared transactions in a slot.
@@ -781,6 +782,9 @@ class ContainerSummary:
     with_outside_party: bool = False
     outside_party: str = ""
     last_event: LastEvent | None = None
+    # The event time from which the holder has had it "in-yard" without interruption: that of the first move after the last
+    # departure, or else held_since. Absent in any other state.
+    in_yard_since: datetime | None = None
 
 
 # RowChange is an upsert or a deletion in the view EVENTS. An upsert has one of event, hold and summary.

@@ -5,7 +5,8 @@ import { createElement, createFieldList, getElement } from "./dom.js";
 import { describeAccess, formatTime } from "./format.js";
 import { showListPanels } from "./list-panel.js";
 
-const FILTER_NAMES = ["holder", "owner", "state", "location", "facility", "vessel", "voyage", "held_longer_than"];
+const DURATION_NAMES = ["held_longer_than", "in_yard_longer_than"];
+const FILTER_NAMES = ["holder", "owner", "state", "location", "facility", "vessel", "voyage", ...DURATION_NAMES];
 
 /**
  * Returns the query in the spelling of the form. A company that the user has entered replaces that of the scope.
@@ -30,8 +31,8 @@ function getInventoryFilter(query, company) {
   if (scope !== "all") {
     filter[scope] = company;
   }
-  if (filter.held_longer_than && /^\d+$/.test(filter.held_longer_than)) {
-    filter.held_longer_than += "d";
+  for (const name of DURATION_NAMES.filter((duration) => /^\d+$/.test(filter[duration] ?? ""))) {
+    filter[name] += "d";
   }
   return filter;
 }
@@ -67,6 +68,7 @@ function createInventoryRow(container) {
   row.append(createFieldList([
     ["State", container.state?.replace("-", " ")],
     ["Held since", container.held_since && formatTime(container.held_since)],
+    ["In yard since", container.in_yard_since && formatTime(container.in_yard_since)],
     ["Location", container.location],
     ["Facility", container.facility],
     ["Vessel", container.vessel],
