@@ -63,13 +63,18 @@ type replayer struct {
 }
 
 func newReplayer(t *testing.T, genesis *consortium.Config) *replayer {
-	registry, err := execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{},
+	r := newReplayerWithCustody(t, genesis, custody.Contract{})
+	r.executor.SetBatchContract(&custody.BatchContract{}) // Only executeBlock adds payloads to it.
+	return r
+}
+
+func newReplayerWithCustody(t *testing.T, genesis *consortium.Config, custodyContract contract.Contract) *replayer {
+	registry, err := execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custodyContract,
 		governance.Contract{}, evidence.Contract{}, commitment.Contract{}, storingContract{})
 	require.NoError(t, err)
 	rows := rowMap{}
 	r := &replayer{t: t, rows: rows, id: genesis.ComputeID(), custodyState: registry.NewReader(rows, custody.Name)}
 	r.executor = execution.NewExecutor(registry, rows, func(*consortium.Config) error { return nil })
-	r.executor.SetBatchContract(&custody.BatchContract{}) // Only executeBlock adds payloads to it.
 	r.startEpoch(genesis)
 	return r
 }
@@ -172,38 +177,73 @@ func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for position, path := range slices.Repeat(paths, 2) {
-		var r *replayer
-		entries, usesBlocks := readFixture(t, path), position >= len(paths)
-		for index, data := range entries {
-			stored, err := ledger.DecodeEntry(data)
+		replayFixture(t, path, position >= len(paths), newReplayer)
+	}
+}
+
+// version6Custody runs the transactions of rule version 5 under version 6. Only the reason for a malformed payload can
+// differ, since that version knows more kinds and fields.
+type version6Custody struct {
+	custody.Contract
+	runCount *int
+}
+
+func (c version6Custody) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
+	if ctx.Config.Version != consortium.RuleVersion5 {
+		return c.Contract.Apply(ctx, payload)
+	}
+	upgraded, config := *ctx, *ctx.Config
+	config.Version, upgraded.Config = consortium.RuleVersion6, &config
+	*c.runCount++
+	outcome := c.Contract.Apply(&upgraded, payload)
+	if outcome.Code == contract.CodeMalformed {
+		outcome.Reason = c.Contract.Apply(ctx, payload).Reason
+	}
+	return outcome
+}
+
+func TestCustodyOfRuleVersion6ReproducesTheOutcomesOfVersion5(t *testing.T) {
+	runCount := 0
+	replayFixture(t, "testdata/outcomes-rules-5.gz", false, func(t *testing.T, genesis *consortium.Config) *replayer {
+		return newReplayerWithCustody(t, genesis, version6Custody{runCount: &runCount})
+	})
+	t.Logf("%d custody transactions", runCount)
+	require.Greater(t, runCount, 1000)
+}
+
+// replayFixture requires that the replayer from create writes the entries of the fixture at path.
+func replayFixture(t *testing.T, path string, usesBlocks bool, create func(*testing.T, *consortium.Config) *replayer) {
+	var r *replayer
+	entries := readFixture(t, path)
+	for index, data := range entries {
+		stored, err := ledger.DecodeEntry(data)
+		require.NoError(t, err)
+		switch {
+		case index == 0:
+			genesis, err := consortium.ParseConfig(stored.Config)
 			require.NoError(t, err)
-			switch {
-			case index == 0:
-				genesis, err := consortium.ParseConfig(stored.Config)
-				require.NoError(t, err)
-				r = newReplayer(t, genesis)
-			case stored.Kind == ledger.KindConfiguration:
-				next, err := consortium.ParseConfig(stored.Config)
-				require.NoError(t, err)
-				if recovery, found := next.GetStartingRecovery(); found {
-					r.startRecoveredEpoch(recovery)
-					break
-				}
-				require.NotNil(t, r.executor.GetNextConfig(), "%s, entry %d", path, index)
-				r.startEpoch(r.executor.GetNextConfig())
-			case stored.Kind == ledger.KindSlotHeader:
-				r.startSlot(stored.Time, stored.ClockLag)
-			case stored.Kind == ledger.KindWeave:
-				r.appendStateDigest()
-			case index < len(r.entries):
-			case r.executor.IsAtomic([]byte(stored.Transaction.Contract), stored.Transaction.Payload):
-				r.executeBatch(r.decodeSharedEntries(entries[index:])) // The generator gives it a slot of its own.
-			case stored.Kind == ledger.KindShared && usesBlocks:
-				r.executeBlock(entries[index:])
-			default:
-				r.execute(stored)
+			r = create(t, genesis)
+		case stored.Kind == ledger.KindConfiguration:
+			next, err := consortium.ParseConfig(stored.Config)
+			require.NoError(t, err)
+			if recovery, found := next.GetStartingRecovery(); found {
+				r.startRecoveredEpoch(recovery)
+				break
 			}
-			require.Equal(t, string(data), string(r.entries[index]), "%s, entry %d", path, index)
+			require.NotNil(t, r.executor.GetNextConfig(), "%s, entry %d", path, index)
+			r.startEpoch(r.executor.GetNextConfig())
+		case stored.Kind == ledger.KindSlotHeader:
+			r.startSlot(stored.Time, stored.ClockLag)
+		case stored.Kind == ledger.KindWeave:
+			r.appendStateDigest()
+		case index < len(r.entries):
+		case r.executor.IsAtomic([]byte(stored.Transaction.Contract), stored.Transaction.Payload):
+			r.executeBatch(r.decodeSharedEntries(entries[index:])) // The generator gives it a slot of its own.
+		case stored.Kind == ledger.KindShared && usesBlocks:
+			r.executeBlock(entries[index:])
+		default:
+			r.execute(stored)
 		}
+		require.Equal(t, string(data), string(r.entries[index]), "%s, entry %d", path, index)
 	}
 }

@@ -14,6 +14,8 @@ const (
 	maxPrefixLength = 4
 	// maxCachedPrefixCount limits BatchContract.prefixOwners. Past it, the cache is cleared.
 	maxCachedPrefixCount = 8192
+	// maxCachedAgreementCount limits the pairs in BatchContract.agreedReceivers in the same way, to about 20 MiB.
+	maxCachedAgreementCount = 1 << 18
 
 	// SparsePrefix starts keys that each transfer reads, and that are nearly always absent.
 	SparsePrefix = allowancePrefix
@@ -35,7 +37,11 @@ type BatchContract struct {
 	agreedReceivers map[string]map[string]consortium.MemberID
 	senderReceivers map[string]consortium.MemberID
 	sender          string
-	reportFilters   reportFilters
+	// agreementCount is the number of pairs in agreedReceivers.
+	agreementCount int
+	reportFilters  reportFilters
+	// checkedHolders, unless nil, caches the result of loadCheckedHolders.
+	checkedHolders []byte
 }
 
 type decodedPayload struct {
@@ -121,7 +127,7 @@ func (b *BatchContract) declareKeys(next *decodedPayload, origin string, declare
 // Apply is Contract.Apply. It does not decode payload again if that is the same slice as the next added one.
 func (b *BatchContract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	next := b.takeDecoded(ctx.Config, payload)
-	if next == nil || next.operation.Container == "" { // It may set an agreement.
+	if next == nil || next.operation.Container == "" { // It may change a cached row.
 		b.InvalidateCachedRows()
 		return b.Contract.Apply(ctx, payload)
 	}
@@ -154,7 +160,7 @@ func (b *BatchContract) takeDecoded(config *consortium.Config, payload []byte) *
 
 // InvalidateCachedRows must be called when the host discards the writes of a transaction that Apply has committed.
 func (b *BatchContract) InvalidateCachedRows() {
-	b.agreedReceivers, b.senderReceivers, b.reportFilters.firstIndex = nil, nil, 0
+	b.agreedReceivers, b.senderReceivers, b.reportFilters.firstIndex, b.checkedHolders = nil, nil, 0, nil
 }
 
 // selectSender returns the element of agreedReceivers for sender, which may be nil.
@@ -173,9 +179,10 @@ func (e *execution) loadCachedAgreement(receiver string) bool {
 
 // cacheAgreement sets execution.agreedReceiverID for the later handoffs of the selected sender to receiver.
 func (b *BatchContract) cacheAgreement(receiver string) {
-	if b.agreedReceivers == nil {
-		b.agreedReceivers = map[string]map[string]consortium.MemberID{}
+	if b.agreedReceivers == nil || b.agreementCount == maxCachedAgreementCount {
+		b.agreedReceivers, b.senderReceivers, b.agreementCount = map[string]map[string]consortium.MemberID{}, nil, 0
 	}
+	b.agreementCount++
 	if b.senderReceivers == nil {
 		b.senderReceivers = map[string]consortium.MemberID{}
 		b.agreedReceivers[strings.Clone(b.sender)] = b.senderReceivers

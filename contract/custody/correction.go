@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/extension"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -189,8 +190,15 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 	correction.event.isUnknown = !e.isVersion2
 	e.storeCorrection(&correction)
 	e.queueForExpiry()
-	e.output.Counterparty = counterparty
-	return e.commit(ActionCorrectionProposed)
+	e.output.Counterparty, e.output.Action = counterparty, ActionCorrectionProposed
+	move := extension.Move{
+		Cause: extension.CauseCorrection, IsProposal: true, Reference: corrected.index, Site: corrected.giver,
+		IsDeparture: correction.event.isDeparture() || operation.MayRestoreDeparture,
+	}
+	if operation.Reverse {
+		move.Cause, move.Site, move.IsDeparture = extension.CauseReversal, corrected.receiver, true
+	}
+	return e.checkDeparture(correction.event, move)
 }
 
 // isReversible reports whether the transfer is the latest that stands. After a reversal the row does not name that
@@ -237,9 +245,9 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 	event := operation.getPublicEvent()
 	// A new time, or the retraction of a return, can make an earlier departure the current movement again.
 	canRestoreDeparture := event.time != 0
-	action := ActionCorrected
+	action, cause := ActionCorrected, extension.CauseCorrection
 	if isRetraction {
-		event, action = publicEvent{}, ActionRetracted
+		event, action, cause = publicEvent{}, ActionRetracted, extension.CauseRetraction
 		canRestoreDeparture = !corrected.isDeparture || e.wasDepartureCorrected(corrected.index)
 		e.State.Put(encodeIndexKey(withdrawnPrefix, corrected.index), markerRow)
 	} else if isMovement {
@@ -263,6 +271,13 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 		if outcome := e.amendCustody(moveIndex, event, isDeparture); !outcome.IsCommitted() {
 			return outcome
 		}
+		move := extension.Move{Cause: cause, Reference: corrected.index, Site: e.Origin, IsDeparture: isDeparture}
+		if outcome := e.checkDeparture(event, move); !outcome.IsCommitted() {
+			return outcome
+		}
+	} else if operation.ExtensionData != "" {
+		return contract.Reject(contract.CodeMalformed, "%s is a remark, so its %s takes no extension data",
+			e.getPosition(corrected.index), operation.Kind)
 	}
 	if !isRetraction {
 		e.addEdits(corrected.index, entryEdits{correctionCount: 1})
@@ -347,6 +362,15 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 	if outcome := e.amendCustody(index, event, isDeparture); !outcome.IsCommitted() {
 		return outcome
 	}
+	move := extension.Move{
+		Cause: extension.CauseCorrection, ProposalIndex: correction.Index, Reference: index, IsDeparture: isDeparture,
+	}
+	if index == e.container.TransferIndex {
+		move.Site = e.container.PreviousHolder
+	}
+	if outcome := e.checkDeparture(event, move); !outcome.IsCommitted() {
+		return outcome
+	}
 	if e.isVersion2 && (e.Origin == e.container.Holder || correction.Proposer == e.container.Holder) {
 		e.renewAllowance(correction.Proposer)
 	}
@@ -376,6 +400,13 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	// The container returns to an outside party that only the history shows.
 	event := publicEvent{isUnknown: true}
 	if outcome := e.checkTransferable(event); !outcome.IsCommitted() {
+		return outcome
+	}
+	move := extension.Move{
+		Cause: extension.CauseReversal, ProposalIndex: correction.Index, Reference: correction.HandoffIndex,
+		Site: container.Holder, IsDeparture: true,
+	}
+	if outcome := e.checkDeparture(event, move); !outcome.IsCommitted() {
 		return outcome
 	}
 	// The proposer's node states the earliest time, but cannot make it later than that of the reversed custody.

@@ -33,8 +33,8 @@ type execution struct {
 	agreedReceiverID consortium.MemberID
 	// ids are those of the container's holders, once it is in the table.
 	ids holderIDs
-	// isVersion2 to isVersion5 report that the rules have at least that version.
-	isVersion2, isVersion3, isVersion4, isVersion5 bool
+	// isVersion2 to isVersion6 report that the rules have at least that version.
+	isVersion2, isVersion3, isVersion4, isVersion5, isVersion6 bool
 	// isOutsideHistory keeps the entry out of the container's lists.
 	isOutsideHistory bool
 	// isReceiverNameStored saves a handoff the lookup of storeMemberName.
@@ -67,11 +67,15 @@ func (e *execution) setContext(ctx *contract.Context) {
 	e.isVersion3 = ctx.Config.HasRuleVersion(consortium.RuleVersion3)
 	e.isVersion4 = ctx.Config.HasRuleVersion(consortium.RuleVersion4)
 	e.isVersion5 = ctx.Config.HasRuleVersion(consortium.RuleVersion5)
+	e.isVersion6 = ctx.Config.HasRuleVersion(consortium.RuleVersion6)
 }
 
 // executeOperation executes e.operation. Its arguments are the results of packNumber for the container.
 func (e *execution) executeOperation(packedNumber uint64, isStandard bool) contract.Outcome {
 	if e.operation.Container == "" {
+		if e.operation.Kind == KindExtension {
+			return e.applyMemberExtension()
+		}
 		return e.setAgreement()
 	}
 	e.loadContainer(packedNumber, isStandard)
@@ -182,6 +186,8 @@ func (e *execution) dispatch() contract.Outcome {
 		return e.commit(ActionCarriedOver)
 	case KindDisclose:
 		return e.disclose()
+	case KindExtension:
+		return e.applyExtension()
 	default:
 		e.output.IsExcessRemark = !e.useRemarkAllowance()
 		return e.commit(ActionRemarked)

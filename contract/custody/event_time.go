@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/extension"
 )
 
 // MaxClockSkew is how far an event time may lie after the commit time, or before the holder received the container.
@@ -135,6 +136,12 @@ func (e *execution) recordMovement() contract.Outcome {
 	}
 	if e.isVersion2 {
 		if outcome := e.checkHolds(event.isDeparture()); !outcome.IsCommitted() {
+			return outcome
+		}
+	}
+	if e.isMoveChecked() {
+		move := extension.Move{Cause: extension.CauseMovement, Site: e.Origin, IsDeparture: event.isDeparture()}
+		if outcome := e.checkDeparture(event, move); !outcome.IsCommitted() {
 			return outcome
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/extension"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -101,7 +102,10 @@ func (e *execution) recordLateMovement() contract.Outcome {
 		return outcome
 	}
 	e.State.Put(key, markerRow)
-	return e.commit(ActionMoved)
+	e.output.Action = ActionMoved
+	return e.checkDeparture(event, extension.Move{
+		Cause: extension.CauseLateMovement, Reference: index, Site: e.Origin, IsDeparture: event.isDeparture(),
+	})
 }
 
 // EndedCustody is a custody that a transfer has ended. A TransferIndex of 0 means none.

@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/extension"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -72,6 +73,9 @@ const (
 	// KindDisclose is sent by a reader of the entry at Reference, and lets Company read its details. It needs rule
 	// version 4.
 	KindDisclose
+	// KindExtension is the operation of the extensions that Subtype selects. It needs rule version 6. ExtensionData,
+	// Company, Proof, and with a Container also ExpectedVersion, Deadline, Reference and Event.
+	KindExtension
 )
 
 // Presence bits of an encoded Operation.
@@ -107,12 +111,16 @@ const (
 	hasDepartureChecked
 	hasPrefixOwner
 	hasAtomicPosition
-	// The remaining bits need rule version 5.
+	// The next bits need rule version 5.
 	hasGiver
 	hasHolderIndex
 	hasEditLimits
 	hasRemovedSender
+	// The remaining bits need rule version 6.
+	hasSubtype
+	hasExtensionData
 
+	version6Bits = hasSubtype | hasExtensionData
 	version5Bits = hasGiver | hasHolderIndex | hasEditLimits | hasRemovedSender
 	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
 		hasPrefixOwner | hasAtomicPosition
@@ -127,6 +135,7 @@ var fieldNames = []string{
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
 	"departure checked", "prefix owner", "atomic position", "giver", "holder index", "edit limits", "removed sender",
+	"subtype", "extension data",
 }
 
 const (
@@ -161,6 +170,9 @@ var kindSpecs = [...]struct {
 	KindRetract:           {"retract", hasContainer | hasReference, hasEvent, hasProof},
 	KindCarryOver:         {"carry_over", hasContainer, 0, 0},
 	KindDisclose:          {"disclose", hasContainer | hasCompany | hasReference, 0, 0},
+	KindExtension: {
+		"extension", hasSubtype, hasContainer | hasCompany | versionedEvent | hasDeadline | hasReference, hasProof,
+	},
 }
 
 // GetFirstRuleVersion returns the rule version that introduced the kind.
@@ -170,8 +182,10 @@ func (k Kind) GetFirstRuleVersion() int {
 		return consortium.RuleVersion1
 	case k <= KindCarryOver:
 		return consortium.RuleVersion2
+	case k == KindDisclose:
+		return consortium.RuleVersion4
 	}
-	return consortium.RuleVersion4
+	return consortium.RuleVersion6
 }
 
 func (k Kind) isValid() bool { return k >= KindRegister && int(k) < len(kindSpecs) }
@@ -274,7 +288,7 @@ type Operation struct {
 	// Atomic is zero unless the operation is part of an atomic request. The host enforces it.
 	Atomic contract.AtomicPosition
 
-	// The remaining fields need rule version 5.
+	// The next fields need rule version 5.
 
 	// GiverID is the company for which the node encrypted a movement as the holder's giver, or the sender if there is
 	// none. The contract rejects the movement in a custody with another giver.
@@ -285,6 +299,12 @@ type Operation struct {
 	EditLimits  []EditLimit
 	// RemovedSenderID, unless 0, is the removed company whose PendingDisclosure the ReaderRole selects.
 	RemovedSenderID consortium.MemberID
+
+	// The remaining fields need rule version 6. The sender sets them, and only the extensions interpret them.
+
+	Subtype uint8
+	// ExtensionData is any bytes, which are public. A move, or a change of one, can have it too.
+	ExtensionData string
 }
 
 // HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
@@ -393,7 +413,8 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(len(o.DisclosedKeys) > 0, hasDisclosedKeys) | selectBit(o.IsDepartureChecked, hasDepartureChecked) |
 		selectBit(o.PrefixOwnerID != 0, hasPrefixOwner) | selectBit(o.GiverID != 0, hasGiver) |
 		selectBit(o.HolderIndex != 0, hasHolderIndex) | selectBit(len(o.EditLimits) > 0, hasEditLimits) |
-		selectBit(o.RemovedSenderID != 0, hasRemovedSender) |
+		selectBit(o.RemovedSenderID != 0, hasRemovedSender) | selectBit(o.Subtype != 0, hasSubtype) |
+		selectBit(o.ExtensionData != "", hasExtensionData) |
 		selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
@@ -463,7 +484,16 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 		allowed |= hasEditLimits | hasRemovedSender
 	default:
 	}
+	if ruleVersion >= consortium.RuleVersion6 && k.takesExtensionData() {
+		allowed |= hasExtensionData
+	}
 	return allowed | hasRejectionExpected
+}
+
+func (k Kind) takesExtensionData() bool {
+	const kinds = 1<<KindHandoff | 1<<KindAccept | 1<<KindReceive | 1<<KindMovement | 1<<KindCorrect |
+		1<<KindConfirmCorrection | 1<<KindRetract | 1<<KindExtension
+	return kinds&(uint32(1)<<k) != 0
 }
 
 // validate checks everything that does not depend on the state. Payload format 1 has the fields of ruleVersion 1.
@@ -492,6 +522,10 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 			o.Atomic.Count)
 	case len(o.EditLimits) > MaxEditLimitCount:
 		return fmt.Errorf("edit limits has %d elements, limit is %d", len(o.EditLimits), MaxEditLimitCount)
+	case len(o.ExtensionData) > extension.MaxDataBytes:
+		return fmt.Errorf("extension data has %d bytes, limit is %d", len(o.ExtensionData), extension.MaxDataBytes)
+	case o.Kind == KindExtension && o.Container == "" && bits&(versionedEvent|hasDeadline|hasReference) != 0:
+		return errors.New("extension takes an expected version, an event, a deadline or a reference only with a container")
 	case o.HoldScope > HoldAll || o.Visibility > VisibilityPublic:
 		return fmt.Errorf("hold scope %d or visibility %d is unknown", o.HoldScope, o.Visibility)
 	case len(o.Readers) > consortium.MaxMemberCount:

@@ -87,6 +87,9 @@ func (s *fixedState) Get(key []byte) ([]byte, bool) {
 	if key[0] == agreementPrefix[0] {
 		return agreedRow, true
 	}
+	if key[0] == checkedHoldersKey[0] {
+		return nil, false
+	}
 	if key[0] == liveReportsPrefix[0] {
 		return liveReportsRow, true
 	}
@@ -134,13 +137,14 @@ func BenchmarkHandoff(b *testing.B) {
 // FuzzApply checks that no payload panics, and that no payload of a third
 // company takes a container or changes its version.
 func FuzzApply(f *testing.F) {
-	for kind := KindRegister; kind <= KindDisclose; kind++ {
+	for kind := KindRegister; kind <= KindExtension; kind++ {
 		for _, operation := range []Operation{
 			{Container: number, Event: fullEvent}, {Container: number, Company: port}, {Company: port},
 			{Container: number, Reference: 2}, {Container: "BOX1", Event: Event{Vessel: "9811000"},
 				Readers: []string{port}},
 			{Container: number, Reference: 1, Proof: []byte{1, 0, 0, 2}},
 			{Container: number, Reference: 1, Company: port, DisclosedKeys: []DisclosedKey{{Index: 1}}},
+			{Container: number, Subtype: 1, ExtensionData: "data"}, {Subtype: 1},
 		} {
 			operation.Kind = kind
 			if payload, err := operation.Encode(); err == nil {
@@ -158,8 +162,12 @@ func FuzzApply(f *testing.F) {
 		_, outcome := s.Execute(insurer, Name, payload)
 		s.requireHolder(port, 2)
 		operation, err := DecodeOperation(payload)
-		isUnknownKind := operation.Kind.GetFirstRuleVersion() > scenarioRuleVersion
-		require.Equal(t, err != nil || isUnknownKind, outcome.Code == contract.CodeMalformed)
+		if operation.Subtype != 0 || operation.ExtensionData != "" { // No extension is built in.
+			require.False(t, outcome.IsCommitted())
+		} else {
+			isUnknownKind := operation.Kind.GetFirstRuleVersion() > scenarioRuleVersion
+			require.Equal(t, err != nil || isUnknownKind, outcome.Code == contract.CodeMalformed)
+		}
 		if outcome.IsCommitted() {
 			_, err = DecodeOutput(outcome.Output)
 			require.NoError(t, err)

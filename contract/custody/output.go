@@ -42,6 +42,8 @@ const (
 	ActionCarriedOver
 	// ActionDisclosed has no PreviousIndex if it is not in the container's history.
 	ActionDisclosed
+	// ActionExtended is that of every KindExtension.
+	ActionExtended
 )
 
 // Flags in the action byte of an encoded Output, for IsExcessRemark, HasExplicitExpiry and IsHolderRemoved.
@@ -54,7 +56,7 @@ const (
 var actionNames = []string{
 	"registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
 	"released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
-	"annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed",
+	"annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed", "extended",
 }
 
 func (a Action) isValid() bool { return a >= 1 && int(a) <= len(actionNames) }
@@ -110,11 +112,13 @@ type Output struct {
 	// IsHolderRemoved marks, from rule version 4 on, an annulment whose Counterparty was no member. The epoch's
 	// configuration does not show that of a participant.
 	IsHolderRemoved bool
+	// ExtensionData is, from rule version 6 on, the output of the extensions.
+	ExtensionData string
 }
 
 // appendOutput appends the action byte, Version, PreviousIndex and Holder,
 // then Counterparty and Reference, then PreviousIndex - PreviousHolderIndex of a
-// holder change, then PreviousIndex - SkipIndex. Each of the last three parts
+// holder change, then PreviousIndex - SkipIndex, then ExtensionData. Each of the last four parts
 // is left out if all from it on is zero.
 func appendOutput(buffer []byte, output *Output) []byte {
 	actionByte := byte(output.Action)
@@ -129,7 +133,7 @@ func appendOutput(buffer []byte, output *Output) []byte {
 	}
 	buffer = codec.AppendUint(append(buffer, actionByte), output.Version)
 	buffer = codec.AppendString(codec.AppendUint(buffer, output.PreviousIndex), output.Holder)
-	hasSkipLink := output.SkipIndex != 0
+	hasSkipLink := output.SkipIndex != 0 || output.ExtensionData != ""
 	hasHolderLink := output.Action.IsHolderChange() &&
 		(hasSkipLink || output.PreviousHolderIndex != output.PreviousIndex)
 	if hasSkipLink || hasHolderLink || output.Counterparty != "" || output.Reference != 0 {
@@ -140,6 +144,9 @@ func appendOutput(buffer []byte, output *Output) []byte {
 	}
 	if hasSkipLink {
 		buffer = codec.AppendUint(buffer, output.PreviousIndex-output.SkipIndex)
+	}
+	if output.ExtensionData != "" {
+		buffer = codec.AppendString(buffer, output.ExtensionData)
 	}
 	return buffer
 }
@@ -165,6 +172,9 @@ func DecodeOutput(data []byte) (Output, error) {
 	}
 	if reader.Len() > 0 {
 		output.SkipIndex = output.PreviousIndex - reader.ReadUint()
+	}
+	if reader.Len() > 0 {
+		output.ExtensionData = readText(reader)
 	}
 	if !output.Action.isValid() {
 		reader.Fail("custody output has unknown action %d", uint8(output.Action))

@@ -140,6 +140,12 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasRemovedSender != 0 {
 		buffer = codec.AppendUint(buffer, uint64(o.RemovedSenderID))
 	}
+	if bits&hasSubtype != 0 {
+		buffer = append(buffer, o.Subtype)
+	}
+	if bits&hasExtensionData != 0 {
+		buffer = codec.AppendString(buffer, o.ExtensionData)
+	}
 	return buffer
 }
 
@@ -156,6 +162,9 @@ func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int)
 	}
 	if ruleVersion < consortium.RuleVersion5 {
 		knownBits &^= version5Bits
+	}
+	if ruleVersion < consortium.RuleVersion6 {
+		knownBits &^= version6Bits
 	}
 	eventBits := o.readLeadingFields(reader, knownBits)
 	o.readArguments(reader, knownBits, numberBuffer)
@@ -259,6 +268,12 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	}
 	if bits&hasRemovedSender != 0 {
 		o.RemovedSenderID = readMemberID(reader)
+	}
+	if bits&hasSubtype != 0 {
+		o.Subtype = reader.ReadUint8()
+	}
+	if bits&hasExtensionData != 0 {
+		o.ExtensionData = readText(reader)
 	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0

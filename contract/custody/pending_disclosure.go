@@ -21,7 +21,8 @@ type ReaderRole uint8
 const (
 	// RoleParty is the holder or, for the holder's own remark, the company that handed it the container.
 	RoleParty ReaderRole = iota + 1
-	// RolePrefixOwner is the member for which the container's prefix is reserved.
+	// RolePrefixOwner is the member for which the container's prefix is reserved or, from rule version 6 on, the result
+	// of GetOperator.
 	RolePrefixOwner
 )
 
@@ -41,7 +42,7 @@ type PendingDisclosure struct {
 // IsDisclosedAfterCommit reports whether, from rule version 4 on, an operation of this kind gets the readers that its
 // sender does not name by a PendingDisclosure.
 func (k Kind) IsDisclosedAfterCommit() bool {
-	return k == KindHold || k == KindRelease || k == KindRemark || k == KindAnnul
+	return k == KindHold || k == KindRelease || k == KindRemark || k == KindAnnul || k == KindExtension
 }
 
 // queueDisclosures stores the pending disclosures of the committed operation. holder had the container before it.
@@ -62,7 +63,7 @@ func (e *execution) queueDisclosures(holder string) {
 			e.storePendingDisclosure(RoleParty, party)
 		}
 	}
-	owner := FindPrefixOwner(e.Config, container.Number)
+	owner := e.findOperator()
 	if operation.DisclosesToInvolved && owner != "" && owner != party && owner != e.Origin {
 		e.storePendingDisclosure(RolePrefixOwner, owner)
 	}
@@ -74,7 +75,7 @@ func (e *execution) queueOwnerDisclosure() {
 	if !operation.DisclosesToInvolved {
 		return
 	}
-	owner := e.findPrefixOwner()
+	owner := e.findOperator()
 	if operation.isThirdParty(owner, e.Origin) && e.Config.GetMemberID(owner) != operation.PrefixOwnerID {
 		e.storePendingDisclosure(RolePrefixOwner, owner)
 	}

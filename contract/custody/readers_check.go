@@ -20,12 +20,12 @@ func (e *execution) checkReaders() contract.Outcome {
 		expectedOwner = e.Config.GetMemberName(operation.PrefixOwnerID)
 		omitsOwner = omitsOwner || expectedOwner == e.Origin
 	}
-	if expectedOwner != e.Origin && expectedOwner != e.findPrefixOwner() {
+	if expectedOwner != e.Origin && expectedOwner != e.findOperator() {
 		return contract.Reject(CodeReadersChanged,
 			"the prefix of %s was released after the sender's node had chosen the readers; send a new request",
 			operation.Container)
 	}
-	if omitsOwner && operation.isThirdParty(e.findPrefixOwner(), e.Origin) {
+	if omitsOwner && operation.isThirdParty(e.findOperator(), e.Origin) {
 		return contract.Reject(CodeReadersChanged,
 			"the prefix of %s was reserved after the sender's node had chosen the readers; send a new request",
 			operation.Container)

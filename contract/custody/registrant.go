@@ -27,9 +27,9 @@ func (r *HistoryReader) FindRegistrant(state contract.Reader, container *Contain
 	return registrant, err
 }
 
-// FindOwner returns the company that has reserved the prefix of container, or else its registrant.
+// FindOwner returns the result of GetOperator, or else the registrant of container.
 func (r *HistoryReader) FindOwner(state contract.Reader, container *Container) (string, error) {
-	if owner := FindPrefixOwner(r.Clock.Config, container.Number); owner != "" {
+	if owner := GetOperator(state, r.Clock.Config, container); owner != "" {
 		return owner, nil
 	}
 	return r.FindRegistrant(state, container)

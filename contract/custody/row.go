@@ -20,7 +20,8 @@ const (
 	versionOffset        = previousHolderOffset + 2
 	earliestOffset       = versionOffset + indexBytes
 	latestOffset         = earliestOffset + 4
-	movementOffset       = latestOffset + 4
+	// movementOffset starts the three extensionFlags, and then the result of packMovementIndex.
+	movementOffset = latestOffset + 4
 	// skipOffset starts SkipIndex plus any loggedReportTag.
 	skipOffset = movementOffset + indexBytes
 	// headsOffset starts LastIndex, and HolderIndex plus any excessRemarksTag.
@@ -34,6 +35,10 @@ const (
 	excessRemarksTag = 1 << (8*indexBytes - 1)
 	loggedReportTag  = 1 << (8*indexBytes - 1)
 	markedKeyTag     = 1 << (8*TableKeyBytes - 1)
+
+	movementIndexBits = 8*indexBytes - 3
+	// firstPackedForecastIndex stands for firstForecastIndex in the movement column, which has too few bits for that.
+	firstPackedForecastIndex = 1<<movementIndexBits - 1<<24
 )
 
 // rowFlags is the flags column. Three flags announce values outside the table, so that most operations read none.
@@ -56,6 +61,16 @@ const (
 	// flagLoggedReport means that the report log has a record for HolderIndex, and that no liveReport is after
 	// latestSecond. The row stores it as loggedReportTag.
 	flagLoggedReport
+	// flagOperatorIsHolder and flagOperatorIsPrevious name the assigned operator. Neither means that there is none, and
+	// both that only extension.Rules.GetOperator names it.
+	flagOperatorIsHolder
+	flagOperatorIsPrevious
+	// flagExtensionRow is extension.Context.HasRow.
+	flagExtensionRow
+
+	operatorFlags = flagOperatorIsHolder | flagOperatorIsPrevious
+	// extensionFlags need rule version 6.
+	extensionFlags = operatorFlags | flagExtensionRow
 )
 
 func (f *rowFlags) set(flags rowFlags, isSet bool) {
@@ -81,7 +96,9 @@ func appendRow(buffer []byte, container *Container, ids holderIDs) []byte {
 	buffer = appendBigEndian(buffer, container.Version, indexBytes)
 	buffer = binary.BigEndian.AppendUint32(buffer, container.earliestSecond)
 	buffer = binary.BigEndian.AppendUint32(buffer, container.latestSecond)
-	buffer = appendBigEndian(buffer, container.movementIndex, indexBytes)
+	movementColumn := uint64(flags&extensionFlags/flagOperatorIsHolder)<<movementIndexBits |
+		packMovementIndex(container.movementIndex)
+	buffer = appendBigEndian(buffer, movementColumn, indexBytes)
 	skipColumn := container.SkipIndex
 	if flags.has(flagLoggedReport) {
 		skipColumn |= loggedReportTag
@@ -103,7 +120,9 @@ func decodeRow(row *[TableRowBytes]byte, container *Container) holderIDs {
 	container.Version = decodeIndex(row[versionOffset:])
 	container.earliestSecond = binary.BigEndian.Uint32(row[earliestOffset:])
 	container.latestSecond = binary.BigEndian.Uint32(row[latestOffset:])
-	container.movementIndex = decodeIndex(row[movementOffset:])
+	movementColumn := decodeIndex(row[movementOffset:])
+	container.movementIndex = unpackMovementIndex(movementColumn & (1<<movementIndexBits - 1))
+	container.flags |= rowFlags(movementColumn>>movementIndexBits) * flagOperatorIsHolder
 	skipColumn := decodeIndex(row[skipOffset:])
 	container.SkipIndex = skipColumn &^ loggedReportTag
 	container.flags.set(flagLoggedReport, skipColumn >= loggedReportTag)
@@ -115,6 +134,20 @@ func decodeRow(row *[TableRowBytes]byte, container *Container) holderIDs {
 		holder:   consortium.MemberID(binary.BigEndian.Uint16(row[holderOffset:])),
 		previous: consortium.MemberID(binary.BigEndian.Uint16(row[previousHolderOffset:])),
 	}
+}
+
+func packMovementIndex(index uint64) uint64 {
+	if IsForecastIndex(index) {
+		return index - firstForecastIndex + firstPackedForecastIndex
+	}
+	return index
+}
+
+func unpackMovementIndex(packed uint64) uint64 {
+	if packed >= firstPackedForecastIndex {
+		return packed - firstPackedForecastIndex + firstForecastIndex
+	}
+	return packed
 }
 
 func decodeHeads(heads []byte, container *Container) {

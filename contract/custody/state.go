@@ -74,6 +74,11 @@ const (
 
 	// editsPrefix + index + number: from rule version 5 on, the entryEdits of an entry that was corrected or disclosed.
 	editsPrefix = "E"
+
+	// extensionPrefix + any bytes: from rule version 6 on, the state of the extensions.
+	extensionPrefix = "X"
+	// checkedHoldersKey: from rule version 6 on, a bitmap of the member IDs with extension.Context.ChecksOrigin.
+	checkedHoldersKey = "C"
 )
 
 // Each value outside the container table starts with its format, which is the rule version that introduced it.

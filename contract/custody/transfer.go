@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/extension"
 )
 
 // DefaultOfferLifetime applies to an offer or a request with no OfferExpiry.
@@ -54,6 +55,9 @@ func (e *execution) handOff() contract.Outcome {
 	if outcome := e.checkNotRepeated(receiver); !outcome.IsCommitted() {
 		return outcome
 	}
+	if outcome := e.checkTransfer(event, !isAgreed); !outcome.IsCommitted() {
+		return outcome
+	}
 	if isAgreed {
 		e.recordLiveReports(receiver, publicEvent{})
 		e.changeHolder(receiver, event)
@@ -89,6 +93,9 @@ func (e *execution) receive() contract.Outcome {
 	e.output.Counterparty = container.Holder
 	isAgreed := isAgreedAt(e.State, appendPairKey(e.scratch, reportAgreementPrefix, container.Holder, e.Origin))
 	if outcome := e.checkNotRepeated(e.Origin); !outcome.IsCommitted() {
+		return outcome
+	}
+	if outcome := e.checkTransfer(event, !isAgreed); !outcome.IsCommitted() {
 		return outcome
 	}
 	if isAgreed {
@@ -214,12 +221,25 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 	if outcome := e.checkNotStale(event.time); !outcome.IsCommitted() {
 		return outcome
 	}
-	if outcome := e.checkHolds(!event.isArrival() || offer.event.isDeparture()); !outcome.IsCommitted() {
+	isDeparture := !event.isArrival() || offer.event.isDeparture()
+	if outcome := e.checkHolds(isDeparture); !outcome.IsCommitted() {
 		return outcome
 	}
 	// The offer has passed the check for its own time, possibly by an ExpectedVersion.
 	if event.time != offer.event.time {
 		if outcome := e.checkNotRepeated(offer.Receiver); !outcome.IsCommitted() {
+			return outcome
+		}
+	}
+	if e.isMoveChecked() {
+		giverEvent := event
+		if offer.Receiver == e.Origin && areSeparateEvents(offer.event.eventType, event.eventType) {
+			giverEvent = offer.event
+		}
+		move := extension.Move{
+			Cause: extension.CauseTransfer, ProposalIndex: offer.Index, Site: e.container.Holder, IsDeparture: isDeparture,
+		}
+		if outcome := e.checkDeparture(giverEvent, move); !outcome.IsCommitted() {
 			return outcome
 		}
 	}
@@ -239,7 +259,7 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 
 // changeHolder moves custody to receiver. The caller has checked the consent of both parties.
 func (e *execution) changeHolder(receiver string, event publicEvent) {
-	container := &e.container
+	container, operator := &e.container, e.endCustody()
 	e.clearOffer()
 	if container.flags.has(flagRequests) {
 		e.storeRequests(nil)
@@ -268,6 +288,7 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 	container.OutsideParty = e.operation.Event.OutsideParty
 	container.PreviousHolder = container.Holder
 	container.Holder = receiver
+	container.setAssignedOperator(operator)
 	e.output.PreviousHolderIndex = container.HolderIndex
 	container.HolderIndex, container.TransferIndex = e.Index, e.Index
 	container.movementIndex = e.Index

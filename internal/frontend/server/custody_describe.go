@@ -42,7 +42,7 @@ func (d *describer) describeEntry(
 	}
 	// A malformed payload, and an operation that the API does not offer, stay a ContractCall.
 	decoded, err := custody.DecodeEntry(index, entry)
-	if err != nil || decoded.Operation.Kind == custody.KindCarryOver {
+	if err != nil || decoded.Operation.Kind == custody.KindCarryOver || decoded.Operation.Kind == custody.KindExtension {
 		return described, nil
 	}
 	if decoded.Access == custody.AccessConfidential {

@@ -1,0 +1,232 @@
+package custody
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/extension"
+)
+
+// This file holds every call of the rules that extend the contract from rule version 6 on. See
+// journal/custody-extension.md.
+
+// extensionRules is the one set of rules for execution, forecasts and queries. Only tests replace it.
+var extensionRules extension.Rules = extension.None{}
+
+// extensionReader and extensionState give the rules the keys under extensionPrefix.
+type (
+	extensionReader struct{ base contract.Reader }
+	extensionState  struct {
+		extensionReader
+		base contract.State
+	}
+)
+
+func encodeExtensionKey(key []byte) []byte { return append([]byte(extensionPrefix), key...) }
+
+func (r extensionReader) Get(key []byte) ([]byte, bool) { return r.base.Get(encodeExtensionKey(key)) }
+func (s extensionState) Put(key, value []byte)          { s.base.Put(encodeExtensionKey(key), value) }
+func (s extensionState) Delete(key []byte)              { s.base.Delete(encodeExtensionKey(key)) }
+
+// GetExtensionState returns the keys that the extensions have stored in state, for their queries.
+func GetExtensionState(state contract.Reader) contract.Reader { return extensionReader{state} }
+
+// GetOperator returns the company that has been assigned to operate container, or else the owner of its prefix, or "".
+func GetOperator(state contract.Reader, config *consortium.Config, container *Container) string {
+	return cmp.Or(container.findAssignedOperator(state), FindPrefixOwner(config, container.Number))
+}
+
+// findAssignedOperator returns "" for the default. It reads state only for an operator that the row does not name.
+func (c *Container) findAssignedOperator(state contract.Reader) string {
+	switch c.flags & operatorFlags {
+	case 0:
+		return ""
+	case flagOperatorIsHolder:
+		return c.Holder
+	case flagOperatorIsPrevious:
+		return c.PreviousHolder
+	}
+	return strings.Clone(extensionRules.GetOperator(extensionReader{state}, c.Number).Name)
+}
+
+// setAssignedOperator must follow each change of the operator or the holders.
+func (c *Container) setAssignedOperator(operator string) {
+	c.flags &^= operatorFlags
+	switch operator {
+	case "":
+	case c.Holder:
+		c.flags |= flagOperatorIsHolder
+	case c.PreviousHolder:
+		c.flags |= flagOperatorIsPrevious
+	default:
+		c.flags |= operatorFlags
+	}
+}
+
+// findOperator is GetOperator for the operation's container. It returns "" if the operation concerns an entry from
+// before that operator's time.
+func (e *execution) findOperator() string {
+	kind := e.operation.Kind
+	if e.isVersion6 && (kind == KindCorrect || kind == KindRetract || kind == KindDeclineCorrection ||
+		e.operation.IsLateMovement()) {
+		startIndex := extensionRules.GetOperator(extensionReader{e.State}, e.container.Number).StartIndex
+		if cmp.Or(e.output.Reference, e.operation.Reference) < startIndex {
+			return ""
+		}
+	}
+	if e.container.flags&operatorFlags != 0 {
+		return e.container.findAssignedOperator(e.State)
+	}
+	return e.findPrefixOwner()
+}
+
+// runHook calls hook with a Context, and keeps its changes of that, and its output.
+func (e *execution) runHook(hook func(*extension.Context) contract.Outcome) (*extension.Context, contract.Outcome) {
+	container := &e.container
+	ctx := &extension.Context{
+		Context: *e.Context, Number: container.Number, Holder: container.Holder, HolderIndex: container.HolderIndex,
+		Operator: container.findAssignedOperator(e.State), HasRow: container.flags.has(flagExtensionRow),
+	}
+	ctx.State, ctx.Scratch = extensionState{extensionReader{e.State}, e.State}, nil
+	if ctx.Number == "" {
+		ctx.ChecksOrigin = e.isCheckedHolder(e.Config.GetMemberID(e.Origin))
+	} else {
+		ctx.PrefixOwner = e.findPrefixOwner()
+	}
+	outcome := hook(ctx)
+	container.flags.set(flagExtensionRow, ctx.HasRow)
+	container.setAssignedOperator(ctx.Operator)
+	e.output.ExtensionData += string(outcome.Output)
+	outcome.Output = nil
+	return ctx, outcome
+}
+
+// applyExtension executes KindExtension, with or without a container.
+func (e *execution) applyExtension() contract.Outcome {
+	operation := extension.Operation{
+		Subtype: e.operation.Subtype, Data: e.operation.ExtensionData, Company: e.operation.Company,
+		Reference: e.operation.Reference, Proof: e.operation.Proof, Registrant: e.getRegistrant(),
+		DepartureHold: e.checkHolds(true),
+	}
+	ctx, outcome := e.runHook(func(ctx *extension.Context) contract.Outcome {
+		return extensionRules.ApplyOperation(ctx, operation)
+	})
+	e.output.Action = ActionExtended
+	switch {
+	case !outcome.IsCommitted():
+	case ctx.Number == "":
+		e.storeCheckedHolder(ctx.ChecksOrigin)
+	case ctx.UsesAllowance:
+		return e.useProposalAllowance()
+	}
+	return outcome
+}
+
+// applyMemberExtension executes KindExtension without a container.
+func (e *execution) applyMemberExtension() contract.Outcome {
+	if outcome := e.applyExtension(); !outcome.IsCommitted() {
+		return outcome
+	}
+	if e.operation.IsRejectionExpected {
+		return e.rejectChangedReaders()
+	}
+	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
+}
+
+// isMoveChecked reports whether a movement or a transfer in the present custody needs checkDeparture.
+func (e *execution) isMoveChecked() bool {
+	if !e.isVersion6 {
+		return false
+	}
+	holderID := e.ids.holder
+	if !e.container.isInTable {
+		holderID = e.Config.GetMemberID(e.container.Holder)
+	}
+	return e.container.flags.has(flagExtensionRow) || e.operation.ExtensionData != "" || e.isCheckedHolder(holderID)
+}
+
+// checkTransfer is checkDeparture for a transfer with one event, or for its offer or request.
+func (e *execution) checkTransfer(event publicEvent, isProposal bool) contract.Outcome {
+	if !e.isMoveChecked() {
+		return contract.Outcome{}
+	}
+	return e.checkDeparture(event, extension.Move{
+		Cause: extension.CauseTransfer, IsProposal: isProposal, Site: e.container.Holder, IsDeparture: !event.isArrival(),
+	})
+}
+
+// checkDeparture completes move with event, and passes it to the extensions.
+func (e *execution) checkDeparture(event publicEvent, move extension.Move) contract.Outcome {
+	if !e.isVersion6 {
+		return contract.Outcome{}
+	}
+	move.EventType, move.EventTime, move.HasOutsideParty = event.eventType, event.time, event.hasOutsideParty
+	move.IsArrival, move.Data = event.isArrival(), e.operation.ExtensionData
+	_, outcome := e.runHook(func(ctx *extension.Context) contract.Outcome {
+		return extensionRules.CheckDeparture(ctx, move)
+	})
+	return outcome
+}
+
+// endCustody runs before the holder changes. It returns the assigned operator for Container.setAssignedOperator.
+func (e *execution) endCustody() (operator string) {
+	container := &e.container
+	if !e.isVersion6 || (container.flags&extensionFlags == 0 && e.operation.Kind != KindAnnul) {
+		return ""
+	}
+	cause := extension.CauseTransfer
+	switch e.operation.Kind {
+	case KindAnnul:
+		cause = extension.CauseAnnulment
+	case KindConfirmCorrection:
+		cause = extension.CauseReversal
+	default:
+	}
+	if container.flags.has(flagExtensionRow) || cause == extension.CauseAnnulment {
+		e.runHook(func(ctx *extension.Context) contract.Outcome {
+			extensionRules.EndCustody(ctx, cause)
+			return contract.Outcome{}
+		})
+	}
+	if cause == extension.CauseAnnulment {
+		container.flags &^= extensionFlags
+	}
+	return container.findAssignedOperator(e.State)
+}
+
+// isCheckedHolder returns extension.Context.ChecksOrigin of the member with id.
+func (e *execution) isCheckedHolder(id consortium.MemberID) bool {
+	bitmap := e.loadCheckedHolders()
+	return int(id/8) < len(bitmap) && bitmap[id/8]&(1<<(id%8)) != 0
+}
+
+// loadCheckedHolders returns the bitmap under checkedHoldersKey, which must not be modified.
+func (e *execution) loadCheckedHolders() []byte {
+	if e.batch != nil && e.batch.checkedHolders != nil {
+		return e.batch.checkedHolders
+	}
+	value, _ := e.State.Get(append(e.scratch, checkedHoldersKey...))
+	bitmap := value[min(1, len(value)):]
+	if e.batch != nil {
+		e.batch.checkedHolders = append([]byte{}, bitmap...)
+	}
+	return bitmap
+}
+
+func (e *execution) storeCheckedHolder(isChecked bool) {
+	id := e.Config.GetMemberID(e.Origin)
+	if e.isCheckedHolder(id) == isChecked {
+		return
+	}
+	bitmap := bytes.Clone(e.loadCheckedHolders())
+	bitmap = append(bitmap, make([]byte, max(0, int(id/8)+1-len(bitmap)))...)
+	bitmap[id/8] ^= 1 << (id % 8)
+	if bitmap = bytes.TrimRight(bitmap, "\x00"); len(bitmap) == 0 {
+		e.State.Delete([]byte(checkedHoldersKey))
+	} else {
+		e.State.Put([]byte(checkedHoldersKey), append([]byte{rowFormat2}, bitmap...))
+	}
+}
