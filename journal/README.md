@@ -90,6 +90,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 ## Custody, import and clients
 
 - [Custody's second rule version](custody-rules.md)
+- [The hooks with which rule version 6 extends custody](custody-extension.md)
 - [Confidential details](confidential-details.md)
 - [Disclosures](disclosures.md)
 - [Handoffs in one round](one-round-handoffs.md)
@@ -106,6 +107,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Which node a client uses](client-placement.md)
 - [The Python client](python-client.md)
 - [Lists of containers, and their index](container-lists.md)
+- [The time in the yard](time-in-the-yard.md)
 - [The feed of effective events, and the sinks](event-feed.md)
 - [The console's states and refreshes](console.md)
 
