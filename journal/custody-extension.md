@@ -3,7 +3,7 @@
 **Problem.** An import release needs an operator, requirements, clearances and a pickup right. Each must be checked in the same transaction as a move,
 and appear in the container's history. `contract/custody` is large already, and an ordinary handoff must not pay for rules that it does not use.
 
-**Design.** New rules import only [`contract/custody/extension`](../contract/custody/extension/extension.go). `custody/extension.go` holds the one value
+**Design.** New rules are packages below `contract/custody`, since contracts do not import each other. They import only [`contract/custody/extension`](../contract/custody/extension/extension.go). `custody/extension.go` holds the one value
 that implements them, so execution, forecasts and queries cannot run different rules. It is `extension.None` until the first rule exists.
 
 | Choice | Why |

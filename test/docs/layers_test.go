@@ -61,10 +61,13 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 	})
 }
 
+// A contract may import the packages below its own directory, which may not import it.
 func TestContractsDoNotImportEachOther(t *testing.T) {
 	forEachFile(t, ".go", func(_ fs.FS, name, text string) {
 		if strings.HasPrefix(name, "contract/") && !strings.HasSuffix(name, "_test.go") {
-			assert.NotContains(t, text, `"`+modulePrefix+"contract/", name)
+			prefix := `"` + modulePrefix + "contract/"
+			text = strings.ReplaceAll(text, prefix+strings.Split(name, "/")[1]+"/", "")
+			assert.False(t, strings.Contains(text, prefix), "%s imports another contract", name)
 		}
 	})
 }
