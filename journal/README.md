@@ -37,6 +37,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Log output, nameservers and proxies](ordinary-infrastructure.md)
 - [Admission under overload](admission.md)
 - [Where the backlog of an overload forms](overload.md)
+- [The queue of custody requests](preparation-queue.md)
 - [Refusals that pass through the log](final-refusals.md)
 - [The memory of requests and responses](request-memory.md)
 - [The audit, the export and the Python batcher](other-interfaces.md)

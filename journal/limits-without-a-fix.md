@@ -258,7 +258,6 @@ inbound rate, and a way back to voting.
 | Each registration takes about 53 bytes of every node's memory for good (`TestFlushedRowsTakeNoMemory`). | No fix was attempted. The [row table](row-table.md) is resident by design, because lookups in the disk store took two thirds of the execution time at 12 million containers. Its files are incremental, and its index is not stored, so eviction needs a new file format. `registration_limit` bounds each company, by default at 10 million rows or about 530 MB. |
 | An approval waits for logged batches that a connected company does not acknowledge (`TestApprovalOvertakesABatchThatAConnectedVoterDoesNotAcknowledge`), and for the backlog of an outage (`TestApprovalOvertakesTheBacklogOfAnOutage`). | Governance needs [its own sequence of batches](bugs/bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
 | A leader with connected but useless links keeps leading (`TestLinkEndsSoonIfOnlyItsSmallPacketsArrive`). | An independent model dropped packets above 1,420 bytes, and the links ended after 30 s; above 4,000 bytes, handshakes pass and the leader stays. A shorter timeout for one silent connection would end sessions on lossy links, and would not help in the second case. The nodes would have to compare the delivery rates of their links, which only the leader's carry. That was not built. |
-| A container's pending requests drain at about one for each round (`TestPendingRequestsOfOneContainerShareTheirRoundsAfterAnOutage`). | This explains the reports of up to 33 s without an acknowledgement or a `stall_reason`, which included their outages. With 20 ms on each link, entries committed at 20 to 35 a second throughout, so the status rightly named no stall. A request's readers depend on the outcome of the one before it, and a wrong guess leaks its details. We first suspected that the status ignores deferred requests, but each queues an empty batch, whose stall it names. |
 | A restore across a skip needs another company (`TestRestoreAcrossASkipNeedsNoOtherCompany`). | The log has only the skip's record, and the restore gets the entries only from other companies. The refusal to sign a recovery is right, because the company lacks entries that it has acknowledged. The fix is to restore them from the archive, or to take a base backup after each skip, which only shortens the exposure. Neither was built. |
 | Two hostile companies raise the others' private p99 up to sixteenfold. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. Blocks no longer fill the entries in flight, but they share the log with private writes (`TestLargeBlocksOfTwoCompaniesRaiseThePrivateLatencyByAtMostAFifth`). Storing batches elsewhere changes a stored format. |
 

@@ -4,27 +4,31 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
-	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
 
+// A request that cannot be submitted at once takes a turn in the requestQueue. It has no goroutine, and passes through
+// these steps, each of which serves all the turns that wait for it:
+//
+//  1. lookUpTurns answers the repetition of a final request.
+//  2. The turn waits until its predecessors have left.
+//  3. routeTurn sends it to checkExclusiveCustody or to a confirmation, as often as it needs one.
+//  4. A worker of the workerPool prepares and submits it, together with the turns that only it has blocked.
+//
+// While the consortium cannot be reached, the request is deferred and answered as pending. It cannot enter the outbox
+// yet, because its readers and their keys are not known.
+
 const (
-	// retryInterval separates the attempts to submit a request that has been answered as pending.
+	// retryInterval separates the attempts to prepare a request that has been answered as pending.
 	retryInterval = 500 * time.Millisecond
 	// maxReadRetryDuration ends those attempts if the reads keep failing, because later requests wait behind them.
 	maxReadRetryDuration = 30 * time.Second
 	// minDeliveryTimeout is how long the service keeps sending a prepared request to the leader.
 	minDeliveryTimeout = time.Minute
-)
-
-var (
-	errNoOutcome   = errors.New("the request has no outcome yet")
-	errNotDeferred = errors.New("the adopted request is no longer deferred")
 )
 
 // backgroundRequest is a request that waits for earlier ones, for a confirmation or for a read.
@@ -35,21 +39,24 @@ type backgroundRequest struct {
 	arrivalTime time.Time
 	timeout     time.Duration
 	*responder
+	timers timerSet
 	// isAdopted means that the request comes from the company log, and has no client on this node.
 	isAdopted bool
+	// hasExclusiveCustody means that its holder's moves may need no confirmation.
+	hasExclusiveCustody bool
+	// groupTime is zero until routeTurn has asked for a confirmation that also serves the request's successors.
+	groupTime time.Time
 	// limitCheck is nil unless the request may be an SDK's batch.
 	limitCheck *limitCheck
 	// firstReadFailureTime is zero until a read has failed for another cause than a missing certificate.
 	firstReadFailureTime time.Time
-	// hasReadFailed reports such a failure in the latest attempt.
-	hasReadFailed bool
 }
 
-// responder answers one client. What outlasts the request's turn refers only to it, and so keeps no payload.
-type responder struct {
-	done       func(service.Response, error)
-	isAnswered atomic.Bool
-	deferral   deferral
+// waitLists holds the turns that have no predecessor and wait for neither a confirmation nor a worker.
+type waitLists struct {
+	lookups, custodyChecks waitList
+	// adoptions holds the adopted turns of a follower, and retries those whose preparation has failed.
+	adoptions, retries waitList
 }
 
 func (r *backgroundRequest) getRemainingTime() time.Duration {
@@ -63,209 +70,215 @@ func (r *backgroundRequest) getReadTimeout() time.Duration {
 	return min(max(r.timeout, minReadTimeout), maxReadTimeout)
 }
 
-// answer passes the first answer to the client, and drops the later ones.
-func (r *responder) answer(response service.Response, err error) {
-	if !r.isAnswered.Swap(true) {
-		r.deliverAnswer(response, err)
+// isBacklog reports whether the request can no longer be refused for an overload.
+func (r *backgroundRequest) isBacklog() bool { return r.isAnswered.Load() || r.deferral.hasBeenSent() }
+
+// isSettled reports whether the request, whose id has state, needs no preparation any more. The leader and the node
+// that has received a deferred request both prepare it.
+func (r *backgroundRequest) isSettled(state replica.RequestState) bool {
+	if r.isAdopted {
+		return state.Phase != replica.PhaseDeferred
 	}
+	return isAdmitted(state) && r.isAnswered.Load() && state.Digest == r.request.ComputeDigest()
 }
 
-// deliverAnswer calls done. Another node may have submitted a deferred request, whose id can have expired since. An
-// error is then true only if the log has refused the request, or holds other contents under its id.
-func (r *responder) deliverAnswer(response service.Response, err error) {
-	isLogged := errors.Is(err, service.ErrInvalid) || errors.Is(err, service.ErrRequestConflict)
-	if err != nil && !isLogged && r.deferral.hasBeenSent() {
-		response, err = service.Response{IsPending: true}, nil
-	}
-	r.done(response, err)
-}
-
-// answerAtTimeout answers r as pending at its timeout, unless ctx ends before.
-func (r *backgroundRequest) answerAtTimeout(ctx context.Context, reason string) {
-	if timing.Sleep(ctx, r.getRemainingTime()) {
-		r.answer(service.Response{IsPending: true, PendingReason: reason}, nil)
-	}
-}
-
-// runInBackground prepares and submits the request of entered. While the consortium cannot be reached, it is deferred
-// and answered as pending. It cannot enter the outbox yet, because its readers and their keys are not known.
-func (p *Preparer) runInBackground(entered *turn) {
-	timing.GrowStack()
-	if isRefusedEarly := p.runTurn(entered); isRefusedEarly {
-		p.deferred.leaveRefused(entered)
-	} else {
-		p.deferred.leave(entered)
-	}
-}
-
-// runTurn returns once the request of entered is submitted or refused. isRefusedEarly means that it has not waited for
-// the predecessors.
-func (p *Preparer) runTurn(entered *turn) (isRefusedEarly bool) {
+// startTurn starts the timers and the first step of the node's own request.
+func (p *Preparer) startTurn(entered *turn) {
 	r := entered.backgroundRequest
 	if r.limitCheck != nil {
-		defer p.scheduleLimitCheck(r).Stop()
+		p.scheduleLimitCheck(entered)
 	}
-	isFinal := false
-	if !r.isAdopted {
-		if !r.needsRuleVersion {
-			defer p.answerWhileWaiting(r)()
-		}
-		isFinal = p.answerIfFinal(r)
+	if r.needsRuleVersion {
+		r.timers.startTimer(r.getReadTimeout(), func() { p.refuseEarly(entered, convertTimeout(context.DeadlineExceeded)) })
+	} else {
+		p.startAnswerTimer(r, minReadTimeout)
 	}
-	if !isFinal && r.needsRuleVersion { // The predecessors can have longer timeouts.
-		if err := convertTimeout(p.confirmRuleVersion(r)); err != nil {
-			p.deferred.releaseID(entered)
-			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
-			return true
-		}
-	}
-	for _, predecessor := range entered.predecessors {
-		if isFinal {
-			break
-		}
-		err := r.limitCheck.waitUnlessRefused(context.Background(), predecessor.submitted)
-		if err != nil && !p.handleFailure(r, err) {
-			return true
-		}
-	}
-	changeTime := p.deferred.waitForPredecessors(entered)
-	for !isFinal {
-		err := convertTimeout(p.prepareAndSubmit(r, changeTime))
-		isFinal = err == nil || errors.Is(err, errNotDeferred) || !p.handleFailure(r, err)
-	}
-	return false
+	p.lists.lookups.addTurn(entered, nil, p.lookUpTurns)
 }
 
-// confirmRuleVersion returns once the node knows the rule version at the arrival of r, or at the timeout of r.
-func (p *Preparer) confirmRuleVersion(r *backgroundRequest) error {
-	ctx, cancel := context.WithDeadline(p.Lifetime, r.arrivalTime.Add(r.getReadTimeout()))
-	defer cancel()
-	return p.ConfirmState(ctx, r.arrivalTime)
-}
-
-// handleFailure ends r, whose submission has failed with err, or reports that it is time for another attempt.
-func (p *Preparer) handleFailure(r *backgroundRequest, err error) (isRetried bool) {
-	isInvalid := errors.Is(err, service.ErrInvalid)
-	// A refusal means that nothing was written, so that of a deferred or pending request must pass through the log.
-	isRefusable := !r.isAnswered.Load() && r.deferral.closeUnlessSent()
-	if isRefusable || (isInvalid && p.discardRequest(r, err)) {
-		if !r.isAnswered.Swap(true) {
-			refused := r.request
-			refused.NeedsFinalRefusal = refused.NeedsFinalRefusal || !isRefusable
-			p.Service.AnswerRefused(refused, err, r.getRemainingTime(), r.deliverAnswer)
-		}
-		return false
-	}
-	isExhausted := r.hasReadFailed && time.Since(r.firstReadFailureTime) > maxReadRetryDuration
-	if isExhausted && p.Service.IsLeader() {
-		p.discardRequest(r, err)
-	}
-	if isRetried = !isExhausted && timing.Sleep(p.Lifetime, retryInterval); !isRetried {
-		r.answer(service.Response{IsPending: true}, nil)
-	}
-	return isRetried
-}
-
-// answerIfFinal answers r with the outcome of an earlier attempt, or with a conflict, and reports whether it has.
-func (p *Preparer) answerIfFinal(r *backgroundRequest) bool {
-	state, _ := p.findState(r) // After a failure, the log still recognises the repetition.
-	if state.Phase == 0 {
-		return false
-	}
-	if state.Phase == replica.PhaseDeferred && state.Digest != r.request.ComputeDigest() {
-		r.answer(service.Response{}, service.ErrRequestConflict)
-		return true
-	}
-	isFinal := make(chan bool, 1)
-	p.Service.AnswerRefused(r.request, errNoOutcome, r.getRemainingTime(), func(response service.Response, err error) {
-		if err == nil {
-			r.answer(response, nil)
-		}
-		isFinal <- err == nil
-	})
-	return <-isFinal
-}
-
-// answerWhileWaiting answers r with the outcome of an earlier attempt, or else as pending, until stop is called.
-func (p *Preparer) answerWhileWaiting(r *backgroundRequest) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	timer := time.AfterFunc(minReadTimeout, func() {
-		p.Service.AnswerRefused(r.request, errNoOutcome, 0, func(response service.Response, err error) {
-			if err == nil {
-				r.answer(response, nil)
+// lookUpTurns takes turns that are still claimed.
+func (p *Preparer) lookUpTurns(turns []*turn) {
+	for _, next := range turns {
+		p.lookUpRequest(next.backgroundRequest, func(isFinal bool) {
+			if isFinal {
+				p.routeTurns(p.finishTurn(next))
 			} else {
-				r.answerAtTimeout(ctx, p.waitForDeferral(ctx, r))
+				p.routeTurns([]*turn{next})
 			}
 		})
-	})
-	return func() {
-		timer.Stop()
-		cancel()
 	}
 }
 
-// prepareAndSubmit submits r. changeTime is when the node submitted the last earlier request that r depends on.
-func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) error {
-	r.hasReadFailed = false
-	if r.isAdopted {
-		if err := p.waitForLeadership(r); err != nil {
-			return err
+// routeTurns passes on the claimed turns, and those that they unblock.
+func (p *Preparer) routeTurns(turns []*turn) {
+	for position := 0; position < len(turns); position++ {
+		turns = append(turns, p.routeTurn(turns[position])...)
+	}
+}
+
+// resumeTurns is routeTurns for parked turns.
+func (p *Preparer) resumeTurns(parked []*turn) {
+	for _, next := range parked {
+		if p.queue.claim(next) {
+			p.routeTurns([]*turn{next})
 		}
 	}
-	if !p.hasRuleVersion2() {
-		return p.submitPrepared(false, r, r.items)
+}
+
+// routeTurn adds claimed to the list of its next step, or ends it.
+func (p *Preparer) routeTurn(claimed *turn) (unblocked []*turn) {
+	if isReleased, refusal := p.queue.release(claimed); refusal != nil {
+		return p.failTurn(claimed, refusal, false)
+	} else if isReleased {
+		return nil
 	}
-	if r.hasHolderMoves && !r.needsPresentState && !r.needsPresentKeys && !r.isAdopted {
-		if items, isPrepared := p.prepareWithoutConfirmation(r); isPrepared {
-			return p.submitPrepared(true, r, items)
+	r, confirmedTime := claimed.backgroundRequest, p.confirmations.getConfirmedTime()
+	// The confirmation saves the polling of an adopted request during an outage.
+	if r.isAdopted && confirmedTime.After(r.arrivalTime) {
+		switch state, err := p.findState(r.request.ID); {
+		case p.Lifetime.Err() != nil, err == nil && r.isSettled(state):
+			return p.finishTurn(claimed)
+		case err != nil || !p.Service.IsLeader():
+			return p.parkTurn(claimed, func() { p.lists.adoptions.addTurn(claimed, p.sleepForPoll, p.resumeTurns) })
 		}
 	}
-	r.needsPresentState = r.needsPresentState || r.hasHolderMoves
+	since := p.findConfirmationTime(claimed)
+	mayBeExclusive := r.hasHolderMoves && !r.needsPresentState && !r.needsPresentKeys && !r.isAdopted
+	switch {
+	case !since.IsZero() && confirmedTime.After(since):
+		r.needsPresentState = r.needsPresentState || r.hasHolderMoves
+		fallthrough
+	case since.IsZero():
+		return p.queueForWorker(claimed)
+	case mayBeExclusive:
+		return p.parkTurn(claimed, func() { p.lists.custodyChecks.addTurn(claimed, nil, p.checkExclusiveCustody) })
+	}
+	return p.parkTurn(claimed, func() { p.confirmations.addWaiter(since, claimed, p) })
+}
+
+// findConfirmationTime returns the time after which the confirmation for claimed must be sent, or zero for none.
+func (p *Preparer) findConfirmationTime(claimed *turn) time.Time {
+	r := claimed.backgroundRequest
+	if !r.needsConfirmation() {
+		return time.Time{}
+	}
 	since := r.arrivalTime
-	if r.needsPresentState && changeTime.After(since) {
-		since = changeTime
+	if r.needsPresentState || r.hasHolderMoves {
+		since = getLaterTime(since, p.queue.getChangeTime(claimed))
 	}
-	if r.needsPresentState || r.needsPresentKeys {
-		joined := p.confirmations.joinConfirmation(since, p)
-		if err := r.limitCheck.waitUnlessRefused(p.Lifetime, joined.done); err != nil {
-			return err
-		}
-		if joined.err != nil {
-			return joined.err
-		}
+	// The confirmations of an outage precede the later requests, which would then need a round of their own.
+	if r.groupTime.IsZero() && r.isBacklog() && p.confirmations.getConfirmedTime().After(since) {
+		r.groupTime = p.queue.getLastArrivalTime(claimed)
 	}
-	held := p.acquireSlot()
-	defer held.Unlock()
-	if startTime := time.Now(); r.deferral.hasBeenSent() {
-		defer func() { p.paceDeferredRequest(time.Since(startTime)) }()
-	}
-	ctx, cancel := context.WithTimeout(p.Lifetime, r.getReadTimeout())
-	defer cancel()
-	items, err := p.readState(ctx, r, held)
-	if err == nil {
-		return p.submitPrepared(true, r, items)
-	}
-	if !errors.Is(err, prover.ErrNotCertified) {
-		r.firstReadFailureTime, r.hasReadFailed = cmp.Or(r.firstReadFailureTime, time.Now()), true
-	}
-	return err
+	return getLaterTime(since, r.groupTime)
 }
 
-// submitPrepared passes r to the service. That sends a request again only until its timeout, of which the wait may
-// have left nothing, so the client's timeout gets a timer of its own.
-func (p *Preparer) submitPrepared(hasVersion2 bool, r *backgroundRequest, items []item) error {
-	deliveryTimeout, answer := max(r.getRemainingTime(), minDeliveryTimeout), r.answer
-	timer := time.AfterFunc(deliveryTimeout, func() { answer(service.Response{IsPending: true}, nil) })
-	request := r.request
-	request.SurvivesRecovery, request.IsDeferred = true, r.deferral.hasBeenSent()
-	err := p.submitUnderVersion(hasVersion2, request, items, deliveryTimeout, func(response service.Response, err error) {
-		timer.Stop()
-		answer(response, err)
-	})
-	if timer.Stop() && err == nil {
-		timer.Reset(r.getRemainingTime())
+func (r *backgroundRequest) needsConfirmation() bool {
+	return r.needsPresentState || r.needsPresentKeys || r.hasHolderMoves || r.needsRuleVersion || r.isAdopted
+}
+
+func (p *Preparer) sleepForPoll()  { timing.Sleep(p.Lifetime, pollInterval) }
+func (p *Preparer) sleepForRetry() { timing.Sleep(p.Lifetime, retryInterval) }
+
+func (p *Preparer) queueForWorker(claimed *turn) (unblocked []*turn) {
+	isBacklog := claimed.isBacklog()
+	return p.parkTurn(claimed, func() { p.workers.addTurn(claimed, isBacklog, p) })
+}
+
+// parkTurn calls addToList, which must not read the request, unless claimed has been refused.
+func (p *Preparer) parkTurn(claimed *turn, addToList func()) (unblocked []*turn) {
+	if refusal := p.queue.park(claimed); refusal != nil {
+		return p.failTurn(claimed, refusal, false)
 	}
-	return err
+	addToList()
+	return nil
+}
+
+// handleConfirmation implements confirmationSender.
+func (p *Preparer) handleConfirmation(parked []*turn, err error) {
+	if err == nil {
+		p.resumeTurns(parked)
+		return
+	}
+	for _, next := range parked {
+		if p.queue.claim(next) {
+			p.routeTurns(p.failTurn(next, convertTimeout(err), false))
+		}
+	}
+}
+
+// refuseEarly ends the request of entered, wherever that waits. Its deferral must be closed.
+func (p *Preparer) refuseEarly(entered *turn, refusal error) {
+	if p.queue.claimForRefusal(entered, refusal) {
+		p.routeTurns(p.failTurn(entered, refusal, false))
+	}
+}
+
+// failTurn ends claimed, whose preparation has failed with err, or queues it for another attempt.
+func (p *Preparer) failTurn(claimed *turn, err error, isReadFailure bool) (unblocked []*turn) {
+	r := claimed.backgroundRequest
+	if isReadFailure {
+		r.firstReadFailureTime = cmp.Or(r.firstReadFailureTime, time.Now())
+	}
+	// A refusal means that nothing was written, so that of a deferred or pending request must pass through the log.
+	isRefusable := !r.isAnswered.Load() && r.deferral.closeUnlessSent()
+	isInvalid := errors.Is(err, service.ErrInvalid)
+	isExhausted := isReadFailure && time.Since(r.firstReadFailureTime) > maxReadRetryDuration
+	switch {
+	case isRefusable:
+		return p.refuseTurn(claimed, err, r.request.NeedsFinalRefusal)
+	case p.Lifetime.Err() != nil, !isInvalid && isExhausted && !p.Service.IsLeader():
+		r.answer(service.Response{IsPending: true}, nil)
+		return p.finishTurn(claimed)
+	case !isInvalid && !isExhausted:
+		return p.parkTurn(claimed, func() { p.lists.retries.addTurn(claimed, p.sleepForRetry, p.resumeTurns) })
+	}
+	go func() {
+		if p.discardRequest(r, err) && isInvalid {
+			p.routeTurns(p.refuseTurn(claimed, err, true))
+			return
+		}
+		r.answer(service.Response{IsPending: true}, nil)
+		p.routeTurns(p.finishTurn(claimed))
+	}()
+	return nil
+}
+
+// refuseTurn makes the id of claimed unknown, and then answers its client with refusal.
+func (p *Preparer) refuseTurn(claimed *turn, refusal error, needsFinalRefusal bool) (unblocked []*turn) {
+	r := claimed.backgroundRequest
+	wasAnswered := r.isAnswered.Swap(true)
+	if unblocked = p.finishTurn(claimed); !wasAnswered {
+		refused := r.request
+		refused.NeedsFinalRefusal = needsFinalRefusal
+		p.Service.AnswerRefused(refused, refusal, r.getRemainingTime(), r.deliverAnswer)
+	}
+	return unblocked
+}
+
+// finishTurn removes claimed, which is submitted, refused or final.
+func (p *Preparer) finishTurn(claimed *turn) (unblocked []*turn) {
+	r := claimed.backgroundRequest
+	r.timers.stopTimers()
+	unblocked, repetitions := p.queue.leave(claimed)
+	for _, repetition := range repetitions {
+		if repetition.timers.stopTimers(); !repetition.isAnswered.Load() {
+			p.submitAgain(repetition)
+		}
+	}
+	// The node that received the request may have stopped, so the leader follows it like a pending one of its own.
+	if r.isAdopted && p.Service.IsLeader() {
+		ignoreAnswer := func(service.Response, error) {}
+		p.addMissedDisclosures(r.request.ID, r.items, time.Now(), ignoreAnswer)(service.Response{IsPending: true}, nil)
+	}
+	return unblocked
+}
+
+// submitAgain is Submit for r, which has waited without a turn.
+func (p *Preparer) submitAgain(r *backgroundRequest) {
+	if err := p.Submit(r.request, r.getRemainingTime(), r.answer); err != nil {
+		p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
+	}
 }
 
 // submitIfReadersExist submits r, which names a reader that the node does not know, if a confirmation shows that
@@ -273,30 +286,9 @@ func (p *Preparer) submitPrepared(hasVersion2 bool, r *backgroundRequest, items 
 func (p *Preparer) submitIfReadersExist(r *backgroundRequest) {
 	ctx, cancel := context.WithTimeout(p.Lifetime, r.getReadTimeout())
 	defer cancel()
-	err := cmp.Or(convertTimeout(p.ConfirmState(ctx, r.arrivalTime)), p.checkReaders(r.items))
-	if err == nil {
-		err = p.Submit(r.request, r.getRemainingTime(), r.answer)
-	}
-	if err != nil {
+	if err := cmp.Or(convertTimeout(p.ConfirmState(ctx, r.arrivalTime)), p.checkReaders(r.items)); err != nil {
 		p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
-	}
-}
-
-// followFirstAttempt submits r, which repeats the request of first, once that has ended. It takes no turn of its own,
-// so a client's retries do not pile up during an outage.
-func (p *Preparer) followFirstAttempt(r *backgroundRequest, first *turn) {
-	timer := time.NewTimer(max(r.timeout, minReadTimeout))
-	defer timer.Stop()
-	defer p.answerWhileWaiting(r)()
-	if p.answerIfFinal(r) {
 		return
 	}
-	select {
-	case <-timer.C:
-		r.answer(service.Response{IsPending: true, PendingReason: p.waitForDeferral(p.Lifetime, r)}, nil)
-	case <-first.released:
-		if err := p.Submit(r.request, r.getRemainingTime(), r.answer); err != nil {
-			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
-		}
-	}
+	p.submitAgain(r)
 }

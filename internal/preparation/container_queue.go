@@ -2,22 +2,34 @@ package preparation
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
-// containerQueue describes the deferred requests for one container. A request needs a confirmation that follows those
+// containerQueue holds the turns for one container. A request needs a confirmation that follows those
 // earlier operations which can change its preparation, and shares one with the others.
 type containerQueue struct {
-	// firstNumber is the number of the turn that has created the queue.
-	firstNumber uint64
-	last        *turn
+	number string
+	// turns is never empty.
+	turns []*turn
 	// submitTime is when the last operation left the queue, nonMovementTime the last one other than a movement, and
 	// nonReportTime the last one for which isReport is false.
 	submitTime, nonMovementTime, nonReportTime time.Time
 	// latestMovementTime is the highest event time of those movements. An undated one counts as later than any.
 	latestMovementTime int64
+}
+
+// removeTurn reports whether finished was the first.
+func (q *containerQueue) removeTurn(finished *turn) (wasFirst bool) {
+	position := slices.Index(q.turns, finished)
+	if position == 0 {
+		q.turns[0], q.turns = nil, q.turns[1:]
+	} else {
+		q.turns = slices.Delete(q.turns, position, position+1)
+	}
+	return position == 0
 }
 
 // isReport reports whether operation is of a kind whose preparation does not depend on other such operations.

@@ -7,9 +7,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // Each round of consensus that the backlog needs delays the container's new requests.
@@ -35,5 +39,46 @@ func TestPendingRequestsOfOneContainerShareTheirRoundsAfterAnOutage(t *testing.T
 		}
 	}
 	require.Positive(t, roundCount)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, roundCount, 2) })
+	require.LessOrEqual(t, roundCount, 2)
+}
+
+func TestPendingRequestsOfOneContainerSeeTheEffectsOfEachOther(t *testing.T) {
+	t.Parallel()
+	s := startConsortium(t, consortium.DefaultRuleVersion)(t)
+	s.startAtPort()
+	gateIn := s.commit(port, newMovement("GTIN", 2))
+	sender := s.getCompany(port)
+	require.NoError(t, s.Partition(t.Context(), sender.Nodes, s.ListOtherNodes(sender.Nodes)))
+	steps := []struct {
+		transaction  *nerovav1.Transaction
+		expectedCode string
+		readers      []string
+	}{
+		{newSealCorrection(gateIn.Position), "", []string{port, carrier}},
+		{newReport(rival, formatDay(3), "S3"), "", []string{port, rival}}, // It becomes an offer.
+		{client.Cancel(&client.Custody{Remark: "x"}), "", []string{port, rival}},
+		{client.Cancel(&client.Custody{Remark: "x"}), custody.CodeNoOffer, []string{port}},
+		{newReport(customs, formatDay(5), "S5"), "", []string{port, customs}},
+		// These two refer to the handoff before them, and so need its index.
+		{newMovement("INSP", 4), "", []string{port, carrier}},
+		{newSealCorrection(""), "", []string{port, customs}},
+		{newMovement("GTOT", 6), custody.CodeNotHolder, []string{port}},
+	}
+	for index, step := range steps {
+		_, arguments := step.transaction.GetCustody()
+		arguments.Container = s.number
+		body, err := protojson.Marshal(&nerovav1.SubmitRequest{
+			RequestId: fmt.Sprint("step", index), TimeoutMs: 100, Transactions: []*nerovav1.Transaction{step.transaction},
+		})
+		require.NoError(t, err)
+		pending := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/submit", string(body))
+		require.Equal(t, http.StatusAccepted, pending.StatusCode, pending.Body)
+	}
+	require.NoError(t, s.ClearFaults(t.Context(), s.ListNodes()...))
+	for index, step := range steps {
+		response, err := s.clients[port].SubmitWithID(t.Context(), fmt.Sprint("step", index), step.transaction)
+		require.NoError(t, err)
+		require.Equal(t, step.expectedCode, response.Results[0].Code, "step %d: %v", index, response.Results[0])
+		s.requireReaders(response.Results[0], step.readers...)
+	}
 }

@@ -22,6 +22,8 @@ const (
 // confirmationSender sends an empty batch, and returns once the node has applied it.
 type confirmationSender interface {
 	sendConfirmation() (hasStableReaders bool, err error)
+	// handleConfirmation takes the turns that have waited for a confirmation, and its result.
+	handleConfirmation(parked []*turn, err error)
 }
 
 // epochConfirmations lets concurrent requests share the empty batches that show the consortium's current state.
@@ -32,6 +34,8 @@ type epochConfirmations struct {
 	next, last *confirmation
 	// inFlight holds the confirmations that are sent and not done, oldest first.
 	inFlight []*confirmation
+	// confirmedTime is the latest sendTime of a confirmation that has succeeded.
+	confirmedTime time.Time
 	// leaseStart is the latest sendTime of a confirmation that showed no imminent change of readers or keys.
 	leaseStart atomic.Pointer[time.Time]
 	// clockLead is nil until the shared time has stayed behind this node's clock.
@@ -43,12 +47,38 @@ type confirmation struct {
 	// done is closed once err is set.
 	done chan struct{}
 	err  error
+	// waiters is guarded by the mutex of the epochConfirmations.
+	waiters []*turn
+}
+
+func (c *epochConfirmations) getConfirmedTime() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.confirmedTime
+}
+
+// addWaiter passes parked to handleConfirmation after a confirmation that is sent after since.
+func (c *epochConfirmations) addWaiter(since time.Time, parked *turn, sender confirmationSender) {
+	c.mutex.Lock()
+	isConfirmed := c.confirmedTime.After(since)
+	if !isConfirmed {
+		joined := c.joinLocked(since, sender)
+		joined.waiters = append(joined.waiters, parked)
+	}
+	c.mutex.Unlock()
+	if isConfirmed {
+		sender.handleConfirmation([]*turn{parked}, nil)
+	}
 }
 
 // joinConfirmation returns a confirmation that is sent after since.
 func (c *epochConfirmations) joinConfirmation(since time.Time, sender confirmationSender) *confirmation {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.joinLocked(since, sender)
+}
+
+func (c *epochConfirmations) joinLocked(since time.Time, sender confirmationSender) *confirmation {
 	if c.last != nil && c.last.sendTime.After(since) {
 		return c.last
 	}
@@ -78,7 +108,6 @@ func (c *epochConfirmations) runConfirmation(next *confirmation, earlier []*conf
 	hasStableReaders, err := sender.sendConfirmation()
 
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.inFlight = slices.DeleteFunc(c.inFlight, func(sent *confirmation) bool { return sent == next })
 	if next.err = err; err != nil && c.last == next {
 		c.last = nil
@@ -86,7 +115,14 @@ func (c *epochConfirmations) runConfirmation(next *confirmation, earlier []*conf
 	if start := c.leaseStart.Load(); hasStableReaders && (start == nil || start.Before(next.sendTime)) {
 		c.leaseStart.Store(&next.sendTime)
 	}
+	if err == nil {
+		c.confirmedTime = getLaterTime(c.confirmedTime, next.sendTime)
+	}
+	waiters := next.waiters
+	next.waiters = nil
 	close(next.done)
+	c.mutex.Unlock()
+	sender.handleConfirmation(waiters, err)
 }
 
 // useLease reports whether the lease is valid at now, and renews an old one in the background.

@@ -23,6 +23,8 @@ func (s *delayedSender) sendConfirmation() (hasStableReaders bool, err error) {
 	return true, nil
 }
 
+func (*delayedSender) handleConfirmation([]*turn, error) {}
+
 // countRequestsWithoutLease starts a request each 10 ms for duration.
 func countRequestsWithoutLease(c *epochConfirmations, sender confirmationSender, duration time.Duration) (count int) {
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {

@@ -20,49 +20,27 @@ var errEarlyRefusal = fmt.Errorf("%w", service.ErrInvalid)
 // limitCheck prepares a waiting request in the node's own state, only to check its limits. An SDK divides a refused
 // batch until the cause fails alone, but the refusal of a deferred one waits for the consortium. So the check precedes
 // the deferral.
-type limitCheck struct {
-	isDone atomic.Bool
-	// refusal receives at most one error, for the goroutine of the request's turn.
-	refusal chan error
-}
-
-// waitUnlessRefused returns nil once done is closed, unless the check refuses its request or ctx ends. c may be nil.
-func (c *limitCheck) waitUnlessRefused(ctx context.Context, done <-chan struct{}) error {
-	var refusal <-chan error
-	if c != nil {
-		refusal = c.refusal
-	}
-	select {
-	case <-done:
-		return nil
-	case err := <-refusal:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+type limitCheck struct{ isDone atomic.Bool }
 
 // scheduleLimitCheck runs the limitCheck of r once r, or a confirmation, has waited for the delay of a deferral. So the
 // parts of a batch that arrive during an outage are checked at once.
-func (p *Preparer) scheduleLimitCheck(r *backgroundRequest) *time.Timer {
-	// The goroutine of the turn changes the requirements of r.
-	copied := &backgroundRequest{
-		requirements: r.requirements, request: r.request, items: r.items, arrivalTime: r.arrivalTime,
-	}
+func (p *Preparer) scheduleLimitCheck(entered *turn) {
+	r := entered.backgroundRequest
+	input := r.getPassInput() // The owner of the turn changes the requirements of r.
 	delay := min(r.getReadTimeout()/2, time.Until(p.confirmations.getWaitStart().Add(maxDeferralDelay)))
-	return time.AfterFunc(delay, func() {
+	r.timers.startTimer(delay, func() {
 		defer r.limitCheck.isDone.Store(true)
 		// Once r is pending, only the preparation in the confirmed state may refuse it.
-		if err := p.checkLimits(copied); err != nil && !r.isAnswered.Load() && r.deferral.closeUnlessSent() {
-			r.limitCheck.refusal <- err
+		if err := p.checkLimits(r.request, input); err != nil && !r.isAnswered.Load() && r.deferral.closeUnlessSent() {
+			p.refuseEarly(entered, err)
 		}
 	})
 }
 
-// checkLimits returns service.ErrInvalid if r exceeds a limit when it is prepared in the node's present state, and a
-// service.UnavailableTransactionsError if only a part of r needs an unreachable archive. It ignores any other failure,
-// which the confirmed state need not repeat.
-func (p *Preparer) checkLimits(r *backgroundRequest) error {
+// checkLimits returns service.ErrInvalid if request exceeds a limit when it is prepared in the node's present state,
+// and a service.UnavailableTransactionsError if only a part of it needs an unreachable archive. It ignores any other
+// failure, which the confirmed state need not repeat.
+func (p *Preparer) checkLimits(request service.Request, input passInput) error {
 	ctx, cancel := context.WithTimeout(p.Lifetime, limitCheckTimeout)
 	defer cancel()
 	var items []item
@@ -70,17 +48,16 @@ func (p *Preparer) checkLimits(r *backgroundRequest) error {
 	if err == nil {
 		held := &slot{queue: p.Queue, release: release}
 		defer held.Unlock()
-		items, _, err = p.runPassOnce(ctx, r, held)
+		items, _, err = p.runPassOnce(ctx, input, held)
 	}
 	unreadable, isUnreadable := errors.AsType[*service.UnavailableTransactionsError](err)
 	if errors.Is(err, errEarlyRefusal) ||
-		isUnreadable && errors.Is(err, chain.ErrArchiveUnavailable) && len(unreadable.Indexes) < len(r.request.Transactions) {
+		isUnreadable && errors.Is(err, chain.ErrArchiveUnavailable) && len(unreadable.Indexes) < len(request.Transactions) {
 		return err
 	}
 	if err != nil {
 		return nil //nolint:nilerr // The preparation in the confirmed state reports it.
 	}
-	request := r.request
 	if _, err := p.sealRequest(&request, items, true); err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package preparation
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// maxSearchedOutboxBytes bounds the time for which one request searches the outbox.
+// maxSearchedOutboxBytes bounds the time for which one check searches the outbox.
 const maxSearchedOutboxBytes = 512 << 10
 
 // submittedContainers counts the operations that this node has submitted and not seen committed, by the hash of their
@@ -41,10 +43,10 @@ func (s *submittedContainers) addCounts(hashes []uint64, delta int) {
 	}
 }
 
-func (s *submittedContainers) containsAny(numbers map[string]bool) bool {
+func (s *submittedContainers) containsAny(numbers []string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for number := range numbers {
+	for _, number := range numbers {
 		if s.counts[hashContainer(number)] > 0 {
 			return true
 		}
@@ -103,36 +105,83 @@ func hasDependentMovement(items []item) bool {
 	return false
 }
 
-// prepareWithoutConfirmation returns the completed items of r, if no entry that the node has not seen can make one of
-// its holder's moves stale or a repetition or change its readers, and the known ones make none stale.
-func (p *Preparer) prepareWithoutConfirmation(r *backgroundRequest) (items []item, isPrepared bool) {
-	ctx, cancel := context.WithTimeout(p.Lifetime, minReadTimeout)
-	defer cancel()
-	// An agreement has no container, and can let another company move any of them.
-	numbers := map[string]bool{"": true}
+// listExclusiveNumbers returns the containers that no unseen operation of the company may concern.
+func (r *backgroundRequest) listExclusiveNumbers() []string {
+	numbers := []string{""} // An agreement has no container, and can let another company move any of them.
 	for index := range r.items {
 		if r.items[index].isHolderMove {
-			numbers[r.items[index].operation.Container] = true
+			numbers = append(numbers, r.items[index].operation.Container)
 		}
 	}
+	return numbers
+}
+
+// checkExclusiveCustody queues each of the parked turns for a worker if no entry that the node has not seen can make
+// one of its holder's moves stale or a repetition, or change its readers. The others need a confirmation.
+func (p *Preparer) checkExclusiveCustody(parked []*turn) {
+	turns := slices.DeleteFunc(parked, func(next *turn) bool { return !p.queue.claim(next) })
 	// An operation passes from p.submitted through the outbox to the state, so the checks have that order.
-	if !p.useLease(time.Now()) || p.submitted.containsAny(numbers) || hasDependentMovement(r.items) {
-		return nil, false
-	}
-	err := p.Service.Query(ctx, service.Consistency{IsLinearizable: true}, func(query *replica.Query) (err error) {
-		if !mayOutboxContain(query, numbers) {
-			isPrepared, err = p.hasExclusiveCustody(query, r)
+	hasLease, candidates := p.useLease(time.Now()), map[*turn][]string{}
+	for _, next := range turns {
+		numbers := next.listExclusiveNumbers()
+		if hasLease && !p.submitted.containsAny(numbers) && !hasDependentMovement(next.items) {
+			candidates[next] = numbers
 		}
-		return err
-	})
-	if err != nil || !isPrepared {
-		return nil, false
 	}
-	held := p.acquireSlot()
-	defer held.Unlock()
-	items, err = p.readState(ctx, r, held)
+	isExclusive := p.findExclusiveTurns(candidates)
+	for _, next := range turns {
+		if next.hasExclusiveCustody = isExclusive[next]; next.hasExclusiveCustody {
+			p.routeTurns(p.queueForWorker(next))
+		} else {
+			next.needsPresentState = true
+			p.routeTurns([]*turn{next})
+		}
+	}
+}
+
+// findExclusiveTurns takes the listExclusiveNumbers of each candidate. It finds none after a failure.
+func (p *Preparer) findExclusiveTurns(candidates map[*turn][]string) map[*turn]bool {
+	if len(candidates) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(p.Lifetime, minReadTimeout)
+	defer cancel()
+	isExclusive, isInOutbox := map[*turn]bool{}, map[string]bool{}
+	for _, numbers := range candidates {
+		for _, number := range numbers {
+			isInOutbox[number] = false
+		}
+	}
+	err := p.Service.Query(ctx, service.Consistency{IsLinearizable: true}, func(query *replica.Query) error {
+		if !searchOutbox(query, isInOutbox) {
+			return nil
+		}
+		state, company := query.GetState(custody.Name), p.Opener.Company
+		proposals, hasAgreement, err := p.loadCustodyExceptions(query)
+		if err != nil || hasAgreement {
+			return err
+		}
+		for next, numbers := range candidates {
+			isHeld := !slices.ContainsFunc(numbers, func(number string) bool { return isInOutbox[number] })
+			for index := 0; isHeld && index < len(next.items); index++ {
+				if move := &next.items[index]; move.isHolderMove {
+					query.GroupReads(func() { isHeld = custody.HasExclusiveCustody(state, company, proposals, &move.operation) })
+				}
+			}
+			isExclusive[next] = isHeld
+		}
+		return nil
+	})
+	if err != nil {
+		return nil
+	}
+	return isExclusive
+}
+
+// needsConfirmedState reports whether exclusive custody and a lease do not settle one of the completed items.
+func (p *Preparer) needsConfirmedState(items []item) bool {
 	config := p.Service.GetProgress().Keyring.Config
-	return items, err == nil && !slices.ContainsFunc(items, func(next item) bool { return next.needsConfirmation(config) })
+	return slices.ContainsFunc(items, func(next item) bool { return next.needsConfirmation(config) })
 }
 
 // needsConfirmation reports whether exclusive custody and a lease do not settle the completed item.
@@ -146,36 +195,33 @@ func (i *item) needsConfirmation(config *consortium.Config) bool {
 	return namesInactiveCompany(&custody.Operation{Readers: i.readers}, config)
 }
 
-// mayOutboxContain is false if no operation in the company's outbox has one of numbers as its container.
-func mayOutboxContain(query *replica.Query, numbers map[string]bool) bool {
+// searchOutbox sets each element of isInOutbox that is the container of an operation in the company's outbox. It returns
+// false if the outbox is too large for that.
+func searchOutbox(query *replica.Query, isInOutbox map[string]bool) (isSearched bool) {
 	bodies, isListed := query.ListOutboxBodies(maxSearchedOutboxBytes)
 	numberBuffer := make([]byte, 0, custody.NumberLength)
 	for _, body := range bodies {
 		for reader := codec.NewReader(body); reader.Len() > 0; {
-			name, payload := ledger.ReadTransaction(reader)
-			if string(name) == custody.Name && numbers[custody.PeekContainer(payload, numberBuffer)] {
-				return true
+			if name, payload := ledger.ReadTransaction(reader); string(name) == custody.Name {
+				number := custody.PeekContainer(payload, numberBuffer)
+				if _, isSought := isInOutbox[number]; isSought {
+					isInOutbox[strings.Clone(number)] = true
+				}
 			}
 		}
 	}
-	return !isListed
+	return isListed
 }
 
-// hasExclusiveCustody reports whether custody.HasExclusiveCustody is true for each holder's move of r.
-func (p *Preparer) hasExclusiveCustody(query *replica.Query, r *backgroundRequest) (bool, error) {
+// loadCustodyExceptions returns the company's open proposals, and whether another company may report its transfers.
+func (p *Preparer) loadCustodyExceptions(query *replica.Query) (_ *custody.OwnProposals, hasAgreement bool, _ error) {
 	state, company := query.GetState(custody.Name), p.Opener.Company
 	proposals, err := custody.LoadOwnProposals(state, query.GetScan(custody.Name), company, p.ownProposals.Load())
 	agreements := p.reportAgreements.Load().Refresh(state, query.GetProgress().Keyring.Config, company)
-	if err != nil || query.Err() != nil {
-		return false, err
+	if err = cmp.Or(err, query.Err()); err != nil {
+		return nil, false, err
 	}
 	p.ownProposals.Store(proposals)
 	p.reportAgreements.Store(agreements)
-	isExclusive := !agreements.HasAgreement
-	for index := 0; isExclusive && index < len(r.items); index++ {
-		if next := &r.items[index]; next.isHolderMove {
-			query.GroupReads(func() { isExclusive = custody.HasExclusiveCustody(state, company, proposals, &next.operation) })
-		}
-	}
-	return isExclusive, nil
+	return proposals, agreements.HasAgreement, nil
 }

@@ -5,6 +5,7 @@ package preparation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -47,9 +48,10 @@ type Preparer struct {
 	HasHistoryBeforeVersion3 bool
 
 	sealer        groupkey.Sealer
-	deferred      deferredRequests
+	queue         requestQueue
+	lists         waitLists
+	workers       workerPool
 	confirmations epochConfirmations
-	owedIdleTime  atomic.Int64
 	adoption      adoption
 	recentReports recentReports
 	submitted     submittedContainers
@@ -111,7 +113,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 			responder: &responder{done: done},
 		}
 		if hasVersion2 && len(request.Transactions) > 1 && !request.HasLinkedWrites && !items[0].operation.Atomic.IsValid() {
-			r.limitCheck = &limitCheck{refusal: make(chan error, 1)}
+			r.limitCheck = &limitCheck{}
 		}
 		// A request that needsRuleVersion is refused instead of answered as pending.
 		r.deferral.isClosed = required.needsRuleVersion
@@ -119,27 +121,34 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		return r
 	}
 	p.adoptNewRequests()
-	if first := p.deferred.findTurn(request.ID); first != nil {
-		go p.followFirstAttempt(newBackgroundRequest(), first)
-		return nil
+	if p.queue.hasTurn(request.ID) {
+		if r := newBackgroundRequest(); p.queue.addRepetition(r) {
+			r.timers.startTimer(0, func() { p.lookUpRequest(r, func(bool) { p.startAnswerTimer(r, minReadTimeout) }) })
+			return nil
+		}
 	}
 	if (required.needsPresentKeys || required.needsPresentState) && p.checkReaders(items) != nil {
 		go p.submitIfReadersExist(newBackgroundRequest())
 		return nil
 	}
-	turn, err := p.deferred.enter(items, required != requirements{}, p.Service.CheckSharedDelay, newBackgroundRequest)
+	entered, err := p.queue.enter(items, required != requirements{}, p.checkDelay, newBackgroundRequest)
 	if err != nil {
 		return err
 	}
-	if turn == nil {
+	if entered == nil {
 		return p.submitUnderVersion(hasVersion2, request, items, timeout, done)
 	}
-	go p.runInBackground(turn)
+	p.startTurn(entered)
 	return nil
 }
 
+// checkDelay refuses a request that would wait behind waitingBytes of others, if those are an overload.
+func (p *Preparer) checkDelay(waitingBytes int) error {
+	return cmp.Or(p.workers.checkDelay(), p.Service.CheckSharedDelay(waitingBytes))
+}
+
 // IsPreparing reports whether the request with id waits on this node to be submitted.
-func (p *Preparer) IsPreparing(id string) bool { return p.deferred.findTurn(id) != nil }
+func (p *Preparer) IsPreparing(id string) bool { return p.queue.hasTurn(id) }
 
 // listItems decodes the operations that need preparation. It leaves malformed payloads for the contract to reject.
 func listItems(transactions []ledger.Transaction) (items []item) {

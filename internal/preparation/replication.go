@@ -1,9 +1,7 @@
 package preparation
 
 import (
-	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,28 +57,6 @@ type adoption struct {
 	mutex sync.Mutex
 	// lastNumber is the Progress.DeferralCount that the turns include.
 	lastNumber atomic.Uint64
-
-	waiterMutex sync.Mutex
-	waiters     []adoptionWaiter
-}
-
-// adoptionWaiter is a call of waitForLeadership. RunReplication polls for all of them, on one goroutine.
-type adoptionWaiter struct {
-	request *backgroundRequest
-	result  chan error
-}
-
-func (a *adoption) addWaiters(waiters ...adoptionWaiter) {
-	a.waiterMutex.Lock()
-	defer a.waiterMutex.Unlock()
-	a.waiters = append(a.waiters, waiters...)
-}
-
-func (a *adoption) takeWaiters() (waiters []adoptionWaiter) {
-	a.waiterMutex.Lock()
-	defer a.waiterMutex.Unlock()
-	waiters, a.waiters = a.waiters, nil
-	return waiters
 }
 
 // RunReplication defers the requests that wait, and adopts those in the company log, until Lifetime ends.
@@ -90,9 +66,8 @@ func (p *Preparer) RunReplication() {
 		if p.Service.CheckAvailable() != nil {
 			continue
 		}
-		p.adoption.addWaiters(slices.DeleteFunc(p.adoption.takeWaiters(), p.wakeIfDecided)...)
 		now := time.Now()
-		for _, r := range p.deferred.listDueRequests(now) {
+		for _, r := range p.queue.listDueRequests(now) {
 			if !p.deferRequest(r, now) {
 				break // A later request must not overtake r.
 			}
@@ -105,10 +80,10 @@ func (p *Preparer) RunReplication() {
 	}
 }
 
-// findState returns the zero state if the id of r is unknown.
-func (p *Preparer) findState(r *backgroundRequest) (state replica.RequestState, err error) {
+// findState returns the zero state if id is unknown.
+func (p *Preparer) findState(id string) (state replica.RequestState, err error) {
 	err = p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) error {
-		state, _ = query.FindRequestOrDeferral(replica.NewRequestKey(r.request.ID))
+		state, _ = query.FindRequestOrDeferral(replica.NewRequestKey(id))
 		return nil
 	})
 	return state, err
@@ -120,7 +95,7 @@ func (p *Preparer) deferRequest(r *backgroundRequest, now time.Time) bool {
 	if r.limitCheck != nil && !r.limitCheck.isDone.Load() {
 		return false
 	}
-	state, err := p.findState(r)
+	state, err := p.findState(r.request.ID)
 	d := &r.deferral
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -139,22 +114,6 @@ func (p *Preparer) deferRequest(r *backgroundRequest, now time.Time) bool {
 	return true
 }
 
-// waitForDeferral waits until the log has r, but past the timeout of r only while the company has a leader. It
-// returns unloggedReason if the log still lacks r, and "" otherwise.
-func (p *Preparer) waitForDeferral(ctx context.Context, r *backgroundRequest) (reason string) {
-	ctx, cancel := context.WithDeadline(ctx, r.arrivalTime.Add(max(r.timeout, maxDeferralWait)))
-	defer cancel()
-	for {
-		if state, err := p.findState(r); err == nil && state.Phase != 0 {
-			return ""
-		}
-		isOverdue := p.Service.GetView().Leader == "" && r.getRemainingTime() <= 0
-		if isOverdue || !timing.Sleep(ctx, pollInterval) {
-			return unloggedReason
-		}
-	}
-}
-
 // discardRequest replaces the deferred request r with its refusal, and reports whether the node has seen that.
 func (p *Preparer) discardRequest(r *backgroundRequest, cause error) bool {
 	r.deferral.mutex.Lock()
@@ -165,7 +124,8 @@ func (p *Preparer) discardRequest(r *backgroundRequest, cause error) bool {
 		if !timing.Sleep(p.Lifetime, pollInterval) {
 			return false
 		}
-		if state, err := p.findState(r); err == nil && (state.Phase != replica.PhaseDeferred || state.Digest != digest) {
+		state, err := p.findState(r.request.ID)
+		if err == nil && (state.Phase != replica.PhaseDeferred || state.Digest != digest) {
 			return true
 		}
 	}
@@ -180,6 +140,8 @@ func (p *Preparer) adoptNewRequests() {
 
 // adoptRequests gives a turn to each deferred request that has none, and a Number above afterNumber.
 func (p *Preparer) adoptRequests(afterNumber uint64) {
+	var adopted []*turn
+	defer func() { p.routeTurns(adopted) }() // That can submit a repetition, and so needs the mutex.
 	p.adoption.mutex.Lock()
 	defer p.adoption.mutex.Unlock()
 	var listed []*replica.DeferredRequest
@@ -192,16 +154,16 @@ func (p *Preparer) adoptRequests(afterNumber uint64) {
 	}
 	for _, logged := range listed {
 		if id := logged.Key.GetID(); !p.IsPreparing(id) {
-			p.adoptRequest(service.Request{
+			adopted = append(adopted, p.adoptRequest(service.Request{
 				ID: id, Credential: logged.Credential, Transactions: logged.ListTransactions(),
 				HasLinkedWrites: logged.HasLinkedWrites,
-			})
+			}))
 		}
 	}
 	p.adoption.lastNumber.Store(lastNumber)
 }
 
-func (p *Preparer) adoptRequest(request service.Request) {
+func (p *Preparer) adoptRequest(request service.Request) *turn {
 	r := &backgroundRequest{
 		request: request, items: listItems(request.Transactions), arrivalTime: time.Now(), isAdopted: true,
 		responder: &responder{deferral: deferral{isClosed: true}},
@@ -209,45 +171,5 @@ func (p *Preparer) adoptRequest(request service.Request) {
 	r.deferral.isSent.Store(true)
 	r.requirements = p.findRequirements(request.ID, r.items, r.arrivalTime)
 	r.isAnswered.Store(true)
-	entered := p.deferred.enterAdopted(r)
-	go func() {
-		p.runInBackground(entered)
-		// The node that received the request may have stopped, so the leader follows it like a pending one of its own.
-		if p.Service.IsLeader() {
-			ignoreAnswer := func(service.Response, error) {}
-			p.addMissedDisclosures(request.ID, r.items, time.Now(), ignoreAnswer)(service.Response{IsPending: true}, nil)
-		}
-	}()
-}
-
-// waitForLeadership returns nil once this node leads, or errNotDeferred once the adopted request r needs no
-// preparation. The confirmation saves the polling during an outage.
-func (p *Preparer) waitForLeadership(r *backgroundRequest) error {
-	if err := p.ConfirmState(p.Lifetime, r.arrivalTime); err != nil {
-		return err
-	}
-	waiter, held := adoptionWaiter{r, make(chan error, 1)}, p.acquireSlot()
-	if !p.wakeIfDecided(waiter) {
-		p.adoption.addWaiters(waiter)
-	}
-	held.Unlock()
-	select {
-	case err := <-waiter.result:
-		return err
-	case <-p.Lifetime.Done():
-		return p.Lifetime.Err()
-	}
-}
-
-// wakeIfDecided sends the result of waitForLeadership to waiter, and reports whether there is one.
-func (p *Preparer) wakeIfDecided(waiter adoptionWaiter) bool {
-	switch state, err := p.findState(waiter.request); {
-	case err == nil && state.Phase != replica.PhaseDeferred:
-		waiter.result <- errNotDeferred
-	case err == nil && p.Service.IsLeader():
-		waiter.result <- nil
-	default:
-		return false
-	}
-	return true
+	return p.queue.enterAdopted(r)
 }

@@ -39,18 +39,3 @@ func TestConcurrencyLimitBoundsPreparationsAndExpiresBlockedOnes(t *testing.T) {
 		require.Zero(t, time.Since(startTime), "a released slot is free at once")
 	})
 }
-
-func TestDeferredRequestsLeaveTheirSlotMostlyIdle(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		const requestCount, workTime = 1000, 100 * time.Microsecond
-		preparer, startTime := &Preparer{}, time.Now()
-		for range requestCount {
-			preparer.paceDeferredRequest(workTime)
-		}
-		require.InDelta(t, deferredIdleFactor*requestCount*workTime, time.Since(startTime), float64(minIdleTime))
-
-		startTime = time.Now()
-		preparer.paceDeferredRequest(time.Minute)
-		require.LessOrEqual(t, time.Since(startTime), (deferredIdleFactor+1)*minIdleTime, "a long wait is no work")
-	})
-}

@@ -35,7 +35,7 @@ type requirements struct {
 	needsPresentKeys, needsPresentState bool
 	// needsKnownState asks only for a read of the state that the node has.
 	needsKnownState bool
-	// hasHolderMoves counts as needsPresentState unless prepareWithoutConfirmation succeeds.
+	// hasHolderMoves counts as needsPresentState unless checkExclusiveCustody succeeds.
 	hasHolderMoves bool
 	// hasPredecessors means that the request took its turn behind another one for its containers.
 	hasPredecessors bool
@@ -114,11 +114,23 @@ func mayBeStale(next *item, now time.Time) bool {
 	}
 }
 
+// passInput is what a pass needs of one request, or of a group.
+type passInput struct {
+	items       []item
+	arrivalTime time.Time
+	// isConfirmed means that a confirmation of the state precedes the pass.
+	isConfirmed bool
+}
+
+func (r *backgroundRequest) getPassInput() passInput {
+	return passInput{r.items, r.arrivalTime, r.needsPresentState}
+}
+
 // readState returns the completed items of r. A pinned version must include the movements of its predecessors,
 // which the confirmation of a request of reports need not cover.
 func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
 	readTime := time.Now()
-	items, err := p.runPass(ctx, r, held)
+	items, err := p.runPass(ctx, r.getPassInput(), held)
 	hasPinnedVersion := func(next item) bool { return next.hasPinnedVersion }
 	if err != nil || !r.hasPredecessors || !slices.ContainsFunc(items, hasPinnedVersion) {
 		return items, err
@@ -129,13 +141,13 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *sl
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, prover.ErrNotCertified)
 	}
-	return p.runPass(ctx, r, held)
+	return p.runPass(ctx, r.getPassInput(), held)
 }
 
-// runPass completes a copy of the items of r. If a proof lacks a certificate, it obtains one and starts again.
-func (p *Preparer) runPass(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
+// runPass completes a copy of the items of input. If a proof lacks a certificate, it obtains one and starts again.
+func (p *Preparer) runPass(ctx context.Context, input passInput, held *slot) ([]item, error) {
 	for {
-		items, requiredSize, err := p.runPassOnce(ctx, r, held)
+		items, requiredSize, err := p.runPassOnce(ctx, input, held)
 		switch {
 		case errors.Is(err, prover.ErrNotCertified):
 			if err = p.waitForCertificate(ctx, requiredSize); err != nil {
@@ -152,11 +164,11 @@ func (p *Preparer) runPass(ctx context.Context, r *backgroundRequest, held *slot
 	}
 }
 
-// runPassOnce completes a copy of the items of r in the node's present state, whose shared chain has chainSize entries.
+// runPassOnce completes a copy of the items in the node's present state, whose shared chain has chainSize entries.
 func (p *Preparer) runPassOnce(
-	ctx context.Context, r *backgroundRequest, held *slot,
+	ctx context.Context, input passInput, held *slot,
 ) (items []item, chainSize uint64, err error) {
-	items = slices.Clone(r.items)
+	items = slices.Clone(input.items)
 	err = p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
 		query.ReleaseDuringWaits(held)
 		source := custodyquery.NewSource(query, p.Opener)
@@ -164,11 +176,11 @@ func (p *Preparer) runPassOnce(
 		if !p.HasVersion1History {
 			forecast.EventTimes = &p.eventTimes
 		}
-		if r.needsPresentState {
+		if input.isConfirmed {
 			// The confirmation has just shown the shared time, which the node's own clock may miss.
 			forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
 		}
-		now := advanceTime(r.arrivalTime, p.Service.GetProgress().GetPresentSharedTime())
+		now := advanceTime(input.arrivalTime, p.Service.GetProgress().GetPresentSharedTime())
 		started := &pass{p, query, source, forecast, now, items, map[uint64][]uint64{}, nil, false}
 		err := started.completeItems(ctx)
 		if chainSize = query.GetProgress().Applied.Size; started.unreadable != nil {

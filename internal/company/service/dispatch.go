@@ -98,7 +98,7 @@ type dispatcher struct {
 	// queue is in the order of submission.
 	queue   []*Call
 	inquiry []uint64
-	// blockedCount is the length of the prefix of queue that waits for the response to an offer.
+	// blockedCount is the length of the prefix of queue that waits for the response to an offer, or for its group.
 	blockedCount int
 	// inFlightCount is the number of calls that have a delivery.
 	inFlightCount int
@@ -143,6 +143,8 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 	var isBlocked [contract.Shared + 1]bool
 	d.queue = slices.DeleteFunc(d.queue, func(call *Call) bool {
 		switch {
+		case call.group.isHeld():
+			return false
 		case call.isOffered:
 		case !call.isQueued || call.isAnswered || call.isRepeated && c.joinDelivery(call):
 			call.isQueued = false

@@ -53,6 +53,8 @@ type Request struct {
 	IsDeferred bool
 	// NeedsFinalRefusal makes AnswerRefused report ErrInvalid only once no earlier attempt can take effect.
 	NeedsFinalRefusal bool
+	// Group may be nil.
+	Group *RequestGroup
 }
 
 // Response is the state of a request.
@@ -86,6 +88,7 @@ type Call struct {
 	startTime, deadline                     time.Time
 	// trace is nil unless the stages of the call are measured.
 	trace *stage.Call
+	group *RequestGroup
 	// dropCount is the number of its copies that the leader has dropped.
 	dropCount int
 	// remainingTime is the time from event to deadline.
@@ -112,7 +115,7 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope}
 	call.isAnchorOnly = request.IsAnchorOnly
 	call.isUrgent = scope == contract.Shared && isUrgent(request.Transactions)
-	call.survivesRecovery = request.SurvivesRecovery
+	call.survivesRecovery, call.group = request.SurvivesRecovery, request.Group
 	header := replica.Request{
 		Scope: scope, Key: call.key, ExpiryBucket: progress.OpenExpiryBucket, Credential: request.Credential,
 	}

@@ -1,0 +1,61 @@
+# The queue of custody requests
+
+## Problem
+
+After 2 s without a quorum, 4,000 single handoffs a second with past event times fell to about 1,000 and stayed there.
+
+Each request that needed the shared state had a goroutine. One that had waited 1 s was deferred, and a deferred one slept for three times its work
+while it held the preparation slot ([the end of an outage](overload.md#the-end-of-an-outage-again)). Below 8 processors a node has one slot. New requests
+queued behind the sleeps, waited 1 s, and were deferred too. The pacing thus cut the capacity to a quarter exactly when the load had doubled.
+
+The goroutines did further harm. Each polled the log every 100 ms, a refused one prepared itself again every 500 ms, and the collector's headroom grows with their number.
+
+## Options
+
+| Option | Result |
+|---|---|
+| No sleep | The handoffs recover, but the private p99 during a long backlog was 66 ms instead of 26, and nothing bounds the runnable goroutines |
+| One queue in the order of arrival | Not built. New requests wait for the whole backlog and are deferred too, and the quota's debt rises to its limit of 3 s |
+| The leader leaves adopted requests to their node while that makes progress | Not built. It saves the duplicate work, but requests that alternate between two nodes would advance by one for each round |
+| **A queue of data, with the backlog and the new requests taking turns** | Below |
+
+A waiting request is an element of a list, and has at most two timers. One goroutine serves each list: the lookups of ids, the checks of exclusive custody with one
+linearizable read for all, the waiters of a confirmation, and the retries. One worker runs for each slot, and a spare one takes over after the slot's lease if a read blocks.
+
+The backlog pauses without a slot, so a pause never delays a new request:
+
+| While | The backlog pauses for | Reason |
+|---|---|---|
+| The node's oldest write has waited 25 ms for the company log | 3 times its work | The backlog's own requests pass through that log, so they show the delay of private writes also on a leader that has no private client |
+| The quota's debt exceeds 500 ms | 9 times its work | A proposer orders up to 1 s of debt at once. The rest is left to new requests, whose latency stays normal while the backlog takes the remaining quota |
+| The service refuses it | At least 50 ms | One attempt stands for all |
+
+No pause is conditional on its cause ending, so a slow disk or a company that uses its whole quota cannot stop the backlog.
+
+A node whose preparation is the bottleneck refused nothing until 64 MiB were waiting, and deferred everything before that. It now refuses new requests once
+1,000 of them wait and the oldest has waited 400 ms for a worker.
+
+## One container's requests
+
+A request's readers depend on the outcome of the one before it, so each used to wait for a confirmation after its predecessor. We had kept that because a wrong guess leaks details.
+But the operations of one request have always been completed by such a forecast, and from rule version 5 on the contract checks each of its assumptions. So one pass now completes
+a request together with those that only it blocks, up to 1,000 operations, and the service sends them in one message. A group ends:
+
+- At an atomic request, because a forecast does not undo an abort.
+- At a request that needs the index of an earlier one's transfer, such as a late movement or a correction of that transfer. Two requests need not have adjacent entries.
+- After a request that the log has admitted meanwhile. The leader and the receiving node both prepare a deferred request, so the state may already include it, and the forecast would apply it twice.
+
+The confirmations that an outage has queued precede most of its requests. The first request of a container therefore waits for one more, and the ten requests of
+`TestPendingRequestsOfOneContainerShareTheirRoundsAfterAnOutage` need at most two slots.
+
+## Other queues on the write path
+
+We read the others for work or delay that grows with their own backlog.
+
+| Queue | Finding |
+|---|---|
+| A client's repetition of a pending request | It waited as a goroutine, and after the first attempt it was prepared again. It is now data. Once answered, it is dropped, or not prepared if the log has its digest |
+| The search of the outbox before a past handoff | Each request scanned up to 512 KiB, so the cost of a request grew with the backlog. One scan now serves all that wait |
+| Forwarding to the leader | A request is sent again only after a receipt, a new term or a new connection, never after a timeout |
+| Admission | Each limit is a function of the present delay or debt, and a refusal adds no state |
+| The SDKs | A pending request is repeated once for each timeout, refused ones after a pause of at most 1 s, and the Go SDK's window ends once responses are prompt |
