@@ -123,7 +123,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.Float64Var(&f.rate, "rate", 44_000, "writes a second, over all companies; with --search, the first rate to try")
-	flags.DurationVar(&f.search.Duration, "duration", time.Minute, "measured time")
+	flags.DurationVar(&f.search.Duration, "duration", time.Minute, "measured time; with --faults, one interval for each")
 	f.consortium.register(command)
 	registerByzantineFlag(flags, &f.byzantine)
 	flags.StringSliceVar(&f.options.ExcludedCompanies, "exclude", nil,
@@ -132,6 +132,14 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	flags.DurationVar(&f.search.ProbeDuration, "probe-duration", 10*time.Second,
 		"measured time of each step of a search but the last")
 	flags.Float64Var(&f.search.Precision, "precision", 0.05, "relative precision of a search")
+	flags.StringSliceVar(&f.options.Faults, "faults", nil, "inject a schedule, drawn by --seed, of all or these `KINDS`: "+
+		strings.Join(ledgerbench.ListFaultKinds(), ", "))
+	flags.DurationVar(&f.options.Config.FaultDuration, "fault-duration", f.options.Config.FaultDuration,
+		"how long each of --faults lasts")
+	flags.DurationVar(&f.options.Config.FaultInterval, "fault-interval", f.options.Config.FaultInterval,
+		"time from the start of one of --faults to the next")
+	command.MarkFlagsMutuallyExclusive("faults", "search")
+	flags.BoolVar(&f.options.IsUnbatched, "unbatched", false, "send one transaction in each request")
 	flags.IntVar(&f.options.ConnectionCount, "connections", 0,
 		"open this many connections and send one transaction in each request; 0 uses the SDK's batching")
 	flags.DurationVar(&f.options.Client.BatchInterval, "batch-interval", client.DefaultBatchInterval,
@@ -166,6 +174,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 	}
 	writeText := func(output io.Writer) {
 		report.WriteStages(output)
+		report.WriteFaults(output)
 		report.WriteText(output)
 	}
 	return errors.Join(err, f.printResult(command, report, writeText), report.CheckViolations())
@@ -189,6 +198,17 @@ func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 	}
 	if f.options.Log = command.ErrOrStderr(); f.isQuiet {
 		f.options.Log = io.Discard
+	}
+	if len(f.options.Faults) > 0 {
+		if f.options.Faults, err = ledgerbench.ExpandFaults(f.options.Faults); err != nil {
+			return err
+		}
+		if !command.Flags().Changed("duration") {
+			f.search.Duration = time.Duration(len(f.options.Faults)) * f.options.Config.FaultInterval
+		}
+		if err := f.options.Config.CheckFaults(f.search.Duration); err != nil {
+			return err
+		}
 	}
 	return f.options.Config.CheckLoad(f.rate, f.search.Duration)
 }

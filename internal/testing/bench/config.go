@@ -51,6 +51,9 @@ type Config struct {
 	// HasRandomRequestIDs selects UUIDv4 instead of UUIDv7 for requests of one transaction.
 	HasRandomRequestIDs bool `json:"random_request_ids"`
 
+	// IsEveryHandoffLate gives each container the report delay that a quarter have in the aged mix.
+	IsEveryHandoffLate bool `json:"late"`
+
 	// HandoffFraction is the fraction of the writes that are handoffs.
 	HandoffFraction float64 `json:"handoff_fraction"`
 	ReadsPerHandoff float64 `json:"reads_per_handoff"`
@@ -78,6 +81,10 @@ type Config struct {
 	BurstSize     int           `json:"burst_size"`
 	BurstInterval time.Duration `json:"burst_interval_ns"`
 
+	// Each fault of Runner.StartFault lasts FaultDuration, and the next one starts FaultInterval after it did.
+	FaultDuration time.Duration `json:"fault_duration_ns"`
+	FaultInterval time.Duration `json:"fault_interval_ns"`
+
 	// Warmup is the time under load before the first window.
 	Warmup time.Duration `json:"warmup_ns"`
 	Window time.Duration `json:"window_ns"`
@@ -96,8 +103,8 @@ func NewConfig() Config {
 		HandoffFraction: 1.0 / 11, ReadsPerHandoff: 1, LargestShare: 0.25, SmallestShare: 0.03,
 		KeyCount: 1_000_000, KeySkew: 0.99, ContainerCount: 1_000_000, ContainerSkew: 0.99, ValueBytes: 200,
 		ConditionalFraction: 0.1, StaleFraction: 0.005, RetryFraction: 0.002, RaceFraction: 0.01,
-		BurstInterval: 10 * time.Second,
-		Warmup:        2 * time.Second, Window: 10 * time.Second, PrivateLimit: 50 * time.Millisecond,
+		BurstInterval: 10 * time.Second, FaultDuration: 5 * time.Second, FaultInterval: 15 * time.Second,
+		Warmup: 2 * time.Second, Window: 10 * time.Second, PrivateLimit: 50 * time.Millisecond,
 		SharedLimit: 250 * time.Millisecond, ParticipantLimit: 350 * time.Millisecond,
 	}
 }
@@ -111,6 +118,9 @@ func (c *Config) NewRequestID() string {
 }
 
 func (c *Config) isAged() bool { return c.Workload == WorkloadAged }
+
+// hasLateHandoffs also means that event times have milliseconds, since a late handoff must follow the previous one.
+func (c *Config) hasLateHandoffs() bool { return c.isAged() || c.IsEveryHandoffLate }
 
 // listSenders returns the indexes of the companies that are not faulty.
 func (c *Config) listSenders() (senders []int) {
@@ -173,4 +183,10 @@ func (c *Config) Validate() error {
 func (c *Config) CheckLoad(rate float64, duration time.Duration) error {
 	return errors.Join(checkRange("rate", rate, 0.001, MaxRate),
 		checkRange("duration", duration, time.Millisecond, maxWindowCount*c.Window))
+}
+
+// CheckFaults returns an error unless a run of duration has time for a fault and the recovery from it.
+func (c *Config) CheckFaults(duration time.Duration) error {
+	return errors.Join(checkRange("fault interval", c.FaultInterval, 2*time.Second, duration),
+		checkRange("fault duration", c.FaultDuration, time.Millisecond, c.FaultInterval-time.Second))
 }

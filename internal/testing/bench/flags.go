@@ -65,6 +65,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.BurstSize, "burst-size", c.BurstSize,
 		"extra handoffs that one company sends at once in each --burst-interval")
 	flags.DurationVar(&c.BurstInterval, "burst-interval", c.BurstInterval, "time between bursts")
+	flags.BoolVar(&c.IsEveryHandoffLate, "late", c.IsEveryHandoffLate,
+		"date every handoff 2 to 15 minutes back; use a namespace that no run without this flag has used")
 	flags.IntVar(&c.Namespace, "namespace", c.Namespace,
 		"selects the keys and containers; concurrent generators need different ones")
 	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the workload")

@@ -17,12 +17,12 @@ const (
 
 // getReportDelay returns the age of the event time in each handoff of the container with rank.
 func (d *dataset) getReportDelay(rank int32) time.Duration {
-	if !d.config.isAged() {
+	if !d.config.hasLateHandoffs() {
 		return 0
 	}
 	// The sum makes lateness independent of the prefix.
 	identifier := d.scatterRank(rank, d.config.ContainerCount)
-	if (identifier/2+identifier/ownerCodesPerNamespace)%lateInterval != 0 {
+	if (identifier/2+identifier/ownerCodesPerNamespace)%lateInterval != 0 && !d.config.IsEveryHandoffLate {
 		return 0
 	}
 	return minReportDelay + time.Duration(identifier*scatterMultiplier%uint64(maxReportDelay-minReportDelay))
@@ -30,7 +30,7 @@ func (d *dataset) getReportDelay(rank int32) time.Duration {
 
 // getEventTime returns the Request.Time of a handoff of the container with rank that is sent now.
 func (d *dataset) getEventTime(rank int32) int64 {
-	if !d.config.isAged() {
+	if !d.config.hasLateHandoffs() {
 		return time.Now().Truncate(time.Second).UnixMilli()
 	}
 	return time.Now().Add(-d.getReportDelay(rank)).UnixMilli()

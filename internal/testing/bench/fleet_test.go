@@ -47,3 +47,17 @@ func TestHandoffSharesAreLimitedToOneHalf(t *testing.T) {
 	standard := computeShares(9, 0.25, 0.03)
 	require.Equal(t, standard, computeHandoffShares(standard))
 }
+
+func TestLateOptionDelaysEveryHandoff(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		target, config := newMemoryTarget(), newTestConfig()
+		config.IsEveryHandoffLate = true
+		runner, _ := loadRunner(t, config, target)
+		startIndex := len(target.chains[NoCompany])
+		require.Empty(t, runAndVerify(t, runner).Violations)
+		require.Greater(t, len(target.chains[NoCompany]), startIndex+1000)
+		for _, entry := range target.chains[NoCompany][startIndex:] {
+			require.GreaterOrEqual(t, time.Since(time.UnixMilli(entry.request.Time)), minReportDelay)
+		}
+	})
+}

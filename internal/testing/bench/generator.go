@@ -154,7 +154,7 @@ func (g *generator) sendHandoff(series series, intendedTime time.Duration) {
 	if g.drawBool(g.config.RaceFraction) {
 		rivalReceiver = drawWeighted(g.random, g.receiverWeights, handoff.Company)
 	}
-	isLate := g.config.isAged() && g.drawBool(1.0/lateInterval)
+	isLate := g.config.IsEveryHandoffLate || g.config.isAged() && g.drawBool(1.0/lateInterval)
 	g.containers.startHandoff(handoff, rivalReceiver, isLate, g.random)
 	handoff.Key = g.data.formatContainer(handoff.rank)
 	if g.drawBool(g.config.ConditionalFraction) {

@@ -270,7 +270,7 @@ type transferKey struct {
 // setEventTimeLocked dates handoff by the present time, because its intended time could precede the container's
 // return. A second handoff between the same companies in one second states the version, or it would be a repetition.
 func (m *containerModel) setEventTimeLocked(handoff *Operation, rivalReceiver int) {
-	if handoff.Time = m.data.getEventTime(handoff.rank); m.data.config.isAged() {
+	if handoff.Time = m.data.getEventTime(handoff.rank); m.data.config.hasLateHandoffs() {
 		return // No container returns within a millisecond.
 	}
 	if handoff.Time != m.eventTime {

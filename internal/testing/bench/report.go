@@ -60,6 +60,8 @@ type Report struct {
 	Stages   []StageReport `json:"stages"`
 	Hardware Hardware      `json:"hardware"`
 
+	Faults []FaultReport `json:"faults,omitempty"`
+
 	Companies []CompanyReport `json:"companies"`
 	Nodes     []NodeReport    `json:"nodes"`
 	Windows   []WindowReport  `json:"windows"`

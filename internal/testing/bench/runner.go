@@ -18,6 +18,8 @@ type Runner struct {
 	GetNodeUsage func() (Usage, error)
 	// SampleNodes, unless nil, returns a sample for each node, always in the same order. It needs its own timeout.
 	SampleNodes func(context.Context) []NodeSample
+	// StartFault, unless nil, is called at the start of each Config.FaultInterval of the windows.
+	StartFault func(context.Context) (Fault, error)
 	// OwnsProcess lets Run adjust the Go runtime to the rate, until it returns.
 	OwnsProcess bool
 	// ConnectionCount is the number of the target's connections, if it has many. Each needs processor time.
@@ -110,6 +112,11 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 	if err := r.config.CheckLoad(rate, duration); err != nil {
 		return nil, err
 	}
+	if r.StartFault != nil {
+		if err := r.config.CheckFaults(duration); err != nil {
+			return nil, err
+		}
+	}
 	r.runCount++
 	r.sharedLog.reset()
 	var generators []*generator
@@ -122,6 +129,10 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 			g.statistics = participants
 		} else {
 			statistics = append(statistics, g.statistics)
+		}
+		if r.StartFault != nil {
+			g.statistics.series[seriesPrivate].timeline.allocate(&r.config, duration, r.config.PrivateLimit)
+			g.statistics.series[seriesShared].timeline.allocate(&r.config, duration, r.config.SharedLimit)
 		}
 		generators, r.statisticsByCompany[company] = append(generators, g), g.statistics
 	}
@@ -141,6 +152,11 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 	if r.SampleNodes != nil {
 		running.Go(func() { nodeSamples = r.collectSamples(ctx, startTime.Add(r.config.Warmup), duration) })
 	}
+	var faults []FaultReport
+	var faultErr error
+	if r.StartFault != nil {
+		running.Go(func() { faults, faultErr = r.injectFaults(ctx, startTime.Add(r.config.Warmup), duration) })
+	}
 	r.waitUntil(ctx, startTime, r.config.Warmup, append(statistics, participants))
 	startSample := r.sampleUsage()
 	r.waitUntil(ctx, startTime, r.config.Warmup+duration, append(statistics, participants))
@@ -153,9 +169,10 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 	report := buildReport(&r.config, rate, measuredTime, statistics)
 	report.addParticipants(measuredTime, participants)
 	report.addNodes(nodeSamples)
+	report.addFaults(faults, statistics)
 	report.setUsage(startSample, endSample)
 	r.violations.moveTo(report)
-	return report, nil
+	return report, faultErr
 }
 
 // waitUntil reports progress at each whole second after startTime, until endTime or the end of ctx.

@@ -102,24 +102,32 @@ type seriesStatistics struct {
 	// recent holds the latencies since the last progress report.
 	recent         histogram
 	lastAnswerTime time.Duration
-	longestPause   time.Duration
+	pauseMeter
+	// timeline is empty unless the run has faults.
+	timeline faultTimeline
+}
+
+// pauseMeter finds the longest pause of a series.
+type pauseMeter struct {
+	longestPause time.Duration
 	// gapStart and gapEnd bound the latest gap between answers that exceeded longestPause.
 	gapStart, gapEnd time.Duration
 }
 
 // measurePause counts as a pause the part of a gap between answers in which an
 // operation was due. The oldest such operation need not be answered first.
-func (s *seriesStatistics) measurePause(intendedTime, now time.Duration) {
-	if now-s.lastAnswerTime > s.longestPause {
-		s.gapStart, s.gapEnd = s.lastAnswerTime, now
+func (m *pauseMeter) measurePause(lastAnswerTime, intendedTime, now time.Duration) {
+	if now-lastAnswerTime > m.longestPause {
+		m.gapStart, m.gapEnd = lastAnswerTime, now
 	}
-	s.longestPause = max(s.longestPause, s.gapEnd-max(s.gapStart, intendedTime))
+	m.longestPause = max(m.longestPause, m.gapEnd-max(m.gapStart, intendedTime))
 }
 
 // companyStatistics collects one company's measurements. Times count from the run's start.
 type companyStatistics struct {
 	name                       string
 	startTime, endTime, window time.Duration
+	config                     *Config
 
 	mutex   sync.Mutex
 	series  [seriesCount]seriesStatistics
@@ -136,7 +144,7 @@ func newCompanyStatistics(name string, config *Config, duration time.Duration) *
 	windowCount := (duration + config.Window - 1) / config.Window
 	s := &companyStatistics{
 		name: name, startTime: config.Warmup, endTime: config.Warmup + duration, window: config.Window,
-		committedCounts: make([]int64, windowCount),
+		config: config, committedCounts: make([]int64, windowCount),
 	}
 	for index := range s.series {
 		s.series[index].windows = make([]histogram, windowCount)
@@ -154,7 +162,11 @@ func (s *companyStatistics) recordAnswer(operation *Operation, now time.Duration
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	series, latency := &s.series[operation.series], now-operation.intendedTime
-	series.measurePause(operation.intendedTime, now)
+	series.measurePause(series.lastAnswerTime, operation.intendedTime, now)
+	if pauses := series.timeline.pauses; len(pauses) > 0 && now >= s.startTime {
+		pauses[min(int((now-s.startTime)/s.config.FaultInterval), len(pauses)-1)].
+			measurePause(series.lastAnswerTime, operation.intendedTime, now)
+	}
 	if status := operation.result.Status; status.isFinal() {
 		series.lastAnswerTime = max(series.lastAnswerTime, now)
 	} else {
@@ -170,6 +182,9 @@ func (s *companyStatistics) recordAnswer(operation *Operation, now time.Duration
 	series.recent.record(latency)
 	if operation.intendedTime >= s.startTime {
 		series.windows[(operation.intendedTime-s.startTime)/s.window].record(latency)
+		if series.timeline.bins != nil {
+			series.timeline.recordLatency(operation.intendedTime-s.startTime, latency)
+		}
 	}
 	if isCommitted && operation.series <= seriesShared {
 		s.recentCommittedCount++

@@ -47,7 +47,10 @@ type Options struct {
 	ExcludedCompanies []string
 	// ByzantineModes maps the companies of Cluster that misbehave to their modes.
 	ByzantineModes map[string][]string
-	// ConnectionCount, unless 0, opens that many connections and sends one transaction in each request.
+	// Faults lists the kinds from which a schedule is drawn for Cluster, by Config.Seed.
+	Faults []string
+	// IsUnbatched sends one transaction in each request. ConnectionCount, unless 0, does so on that many connections.
+	IsUnbatched     bool
 	ConnectionCount int
 	Client          client.Options
 	// OwnsProcess sets bench.Runner.OwnsProcess.
@@ -87,6 +90,7 @@ func Open(ctx context.Context, options Options) (*Session, error) {
 	if s.target, err = connect(ctx, profiles, options.ConnectionCount, options.Client); err != nil {
 		return nil, err
 	}
+	s.target.isUnbatched = options.IsUnbatched || options.ConnectionCount > 0
 	s.target.newRequestID = options.Config.NewRequestID
 	if err := s.prepare(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -97,6 +101,9 @@ func Open(ctx context.Context, options Options) (*Session, error) {
 func (o *Options) validate() error {
 	if o.ConnectionCount < 0 || o.ConnectionCount > MaxConnectionCount {
 		return fmt.Errorf("connection count is %d, expected 0 to %d", o.ConnectionCount, MaxConnectionCount)
+	}
+	if o.Cluster == nil && len(o.Faults) > 0 {
+		return errors.New("only a local cluster can be given a schedule of faults")
 	}
 	for _, modes := range o.ByzantineModes {
 		if o.Cluster == nil && slices.ContainsFunc(modes, func(mode string) bool { return !IsLoadMode(mode) }) {
@@ -152,6 +159,13 @@ func (s *Session) prepare(ctx context.Context) error {
 	if s.options.Cluster != nil {
 		s.runner.GetNodeUsage = s.getNodeUsage
 		s.changedLimits.addNodeSettings(s.options.Cluster)
+	}
+	if len(s.options.Faults) > 0 {
+		schedule, err := newFaultSchedule(s, current.FaultCount)
+		if err != nil {
+			return err
+		}
+		s.runner.StartFault = schedule.startFault
 	}
 	fmt.Fprintf(s.options.Log, "Loading %d containers and %d records...\n", config.ContainerCount, config.RecordCount)
 	startTime := time.Now()

@@ -52,10 +52,7 @@ type formattedTime struct {
 func connect(
 	ctx context.Context, profiles []*client.Profile, connectionCount int, options client.Options,
 ) (*target, error) {
-	t := &target{
-		indexByName: map[string]int{}, clients: make([][]*client.Client, len(profiles)),
-		isUnbatched: connectionCount > 0,
-	}
+	t := &target{indexByName: map[string]int{}, clients: make([][]*client.Client, len(profiles))}
 	for company, profile := range profiles {
 		if _, isRepeated := t.indexByName[profile.Company]; isRepeated || profile.Company == "" {
 			return nil, fmt.Errorf("profile %d has the company %q, expected a distinct name", company+1, profile.Company)
