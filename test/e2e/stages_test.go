@@ -38,10 +38,11 @@ func TestStagesShowInjectedDelays(t *testing.T) {
 	for name, minimumMs := range map[string]float64{
 		"private commit": syncDelayMs, "shared commit": syncDelayMs, "shared proposal": roundTripMs,
 		"shared vote_commit": syncDelayMs, "shared second_vote_commit": syncDelayMs, "shared weave_commit": syncDelayMs,
-		"step proposal_commit": syncDelayMs, "vote delay": roundTripMs / 2,
+		"step proposal_commit": syncDelayMs, "step log_sync": syncDelayMs, "vote delay": roundTripMs / 2,
 	} {
 		require.GreaterOrEqual(t, tailsMs[name], 0.9*minimumMs, name)
 	}
+	require.GreaterOrEqual(t, report.Hardware.DiskWriteMs, 0.9*syncDelayMs)
 	require.Positive(t, report.Hardware.ConsortiumRoundTripMs)
 	require.Positive(t, report.Hardware.LocalRoundTripMs)
 }

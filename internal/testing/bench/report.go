@@ -258,8 +258,8 @@ func writeLatency(output io.Writer, name string, latency Latency, suffix string)
 
 // String returns one line for a terminal.
 func (p Progress) String() string {
-	line := fmt.Sprintf("%4.0f s  %8.0f writes/s   p99: private %6.1f ms, handoff %6.1f ms", p.Elapsed.Seconds(),
-		p.CommittedPerSecond, p.PrivateP99Ms, p.SharedP99Ms)
+	line := fmt.Sprintf("%4.0f s  %8.0f writes/s   p99: private %6.1f ms, handoff %6.1f ms, generator lag %5.1f ms",
+		p.Elapsed.Seconds(), p.CommittedPerSecond, p.PrivateP99Ms, p.SharedP99Ms, p.GeneratorLagP99Ms)
 	if p.FailedCount > 0 {
 		line += fmt.Sprintf("   %d failed so far", p.FailedCount)
 	}

@@ -65,7 +65,9 @@ type Progress struct {
 	CommittedPerSecond float64
 	PrivateP99Ms       float64
 	SharedP99Ms        float64
-	FailedCount        int64
+	// GeneratorLagP99Ms is part of both latencies.
+	GeneratorLagP99Ms float64
+	FailedCount       int64
 }
 
 // NewRunner returns a Runner that drives target with the workload config.

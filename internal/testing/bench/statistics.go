@@ -129,9 +129,9 @@ type companyStatistics struct {
 	startTime, endTime, window time.Duration
 	config                     *Config
 
-	mutex   sync.Mutex
-	series  [seriesCount]seriesStatistics
-	sendLag histogram
+	mutex                  sync.Mutex
+	series                 [seriesCount]seriesStatistics
+	sendLag, recentSendLag histogram
 	// committedCounts is indexed by the window of the answer's time.
 	committedCounts            []int64
 	refusedCount, unknownCount int64
@@ -156,6 +156,7 @@ func (s *companyStatistics) recordSendLag(lag time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sendLag.record(lag)
+	s.recentSendLag.record(lag)
 }
 
 func (s *companyStatistics) recordAnswer(operation *Operation, now time.Duration, isCommitted bool) {
@@ -198,6 +199,7 @@ func (s *companyStatistics) recordAnswer(operation *Operation, now time.Duration
 func takeProgress(now time.Duration, companies []*companyStatistics) Progress {
 	progress := Progress{Elapsed: now}
 	var recent [seriesCount]histogram
+	var sendLag histogram
 	for _, s := range companies {
 		var taken [seriesCount]histogram
 		s.mutex.Lock()
@@ -206,12 +208,15 @@ func takeProgress(now time.Duration, companies []*companyStatistics) Progress {
 		}
 		progress.CommittedPerSecond += float64(s.recentCommittedCount) / (now - s.lastProgressTime).Seconds()
 		progress.FailedCount += s.refusedCount + s.unknownCount
-		s.recentCommittedCount, s.lastProgressTime = 0, now
+		takenLag := s.recentSendLag
+		s.recentCommittedCount, s.lastProgressTime, s.recentSendLag = 0, now, histogram{}
 		s.mutex.Unlock()
+		sendLag.merge(takenLag)
 		for index := range taken {
 			recent[index].merge(taken[index])
 		}
 	}
+	progress.GeneratorLagP99Ms = sendLag.getPercentileMs(99)
 	progress.PrivateP99Ms, progress.SharedP99Ms = recent[seriesPrivate].getPercentileMs(99),
 		recent[seriesShared].getPercentileMs(99)
 	return progress

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/platform/tuning"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
@@ -24,19 +25,19 @@ func (c *changedLimits) addLimit(name string, value, defaultValue int) {
 	}
 }
 
-func (c *changedLimits) addConsortiumLimits(config *consortium.Config) {
-	c.addLimit("link_mbit_per_second", config.Limits.LinkMbitPerSecond, consortium.DefaultLinkMbitPerSecond)
-	c.addLimit("quota", config.Limits.Quota, consortium.DefaultStandardQuota)
-	c.addLimit("registration_limit", config.Limits.RegistrationLimit, consortium.DefaultRegistrationLimit)
-	for _, member := range config.Members {
+func (c *changedLimits) addConsortiumLimits(current *consortium.Config) {
+	c.addLimit("link_mbit_per_second", current.Limits.LinkMbitPerSecond, consortium.DefaultLinkMbitPerSecond)
+	c.addLimit("quota", current.Limits.Quota, consortium.DefaultStandardQuota)
+	c.addLimit("registration_limit", current.Limits.RegistrationLimit, consortium.DefaultRegistrationLimit)
+	for _, member := range current.Members {
 		plain := member
 		plain.Quota, plain.ByteQuota, plain.RegistrationLimit = 0, 0, 0
-		c.addLimit("quota of "+member.Name, member.Quota, config.GetQuota(&plain))
-		c.addLimit("byte_quota of "+member.Name, member.ByteQuota, int(config.GetByteQuota(&plain)))
-		c.addLimit("registration_limit of "+member.Name, member.RegistrationLimit, config.GetRegistrationLimit(&plain))
+		c.addLimit("quota of "+member.Name, member.Quota, current.GetQuota(&plain))
+		c.addLimit("byte_quota of "+member.Name, member.ByteQuota, int(current.GetByteQuota(&plain)))
+		c.addLimit("registration_limit of "+member.Name, member.RegistrationLimit, current.GetRegistrationLimit(&plain))
 	}
 	var maxQuota, maxRegistrationLimit int
-	for _, participant := range config.ListParticipants() {
+	for _, participant := range current.ListParticipants() {
 		maxQuota = max(maxQuota, participant.Quota)
 		maxRegistrationLimit = max(maxRegistrationLimit, participant.RegistrationLimit)
 	}
@@ -45,13 +46,22 @@ func (c *changedLimits) addConsortiumLimits(config *consortium.Config) {
 		consortium.DefaultParticipantRegistrationLimit)
 }
 
-// addNodeSettings adds what the sandbox sets on the nodes of the founders.
-func (c *changedLimits) addNodeSettings(sandbox *cluster.Cluster) {
-	c.addLimit("cache_size in MiB", int(sandbox.Spec.CacheSize>>20), storage.DefaultCacheBytes>>20)
-	c.addLimit("min_commit_interval in µs", int(sandbox.Spec.MinCommitInterval/time.Microsecond), 0)
+// addNodeSettings adds the settings of the sandbox's first node.
+func (c *changedLimits) addNodeSettings(sandbox *cluster.Cluster) error {
+	node := sandbox.Companies[0].Nodes[0]
+	settings, err := config.Load(node.ConfigFile)
+	if err != nil {
+		return err
+	}
+	c.addLimit("cache_size in MiB", int(settings.CacheSize>>20), storage.DefaultCacheBytes>>20)
+	c.addLimit("min_commit_interval in µs", int(time.Duration(settings.MinCommitInterval).Microseconds()), 0)
+	if settings.Storage.TwoSyncs {
+		*c = append(*c, bench.ChangedLimit{Name: "storage.two_syncs", Value: "true", Default: "false"})
+	}
 	c.addLimit("timer slack in µs", int(tuning.ColocatedTimerSlack/time.Microsecond), unitTimerSlackMicroseconds)
-	threadCount := sandbox.GetThreadCount(sandbox.Companies[0].Nodes[0])
+	threadCount := sandbox.GetThreadCount(node)
 	*c = append(*c, bench.ChangedLimit{Name: "GOMAXPROCS", Value: fmt.Sprint(threadCount), Default: "all processors"})
+	return nil
 }
 
 // unitTimerSlackMicroseconds is TimerSlackNSec of the systemd unit.
@@ -85,9 +95,9 @@ func (s *Session) loadWorkload(ctx context.Context, current *consortium.Config) 
 }
 
 func (t *target) setLimits(ctx context.Context, limits consortium.Limits) error {
-	config, err := fetchConfig(ctx, t.clients[0][0], 0)
-	if err != nil || config.Limits == limits {
+	current, err := fetchConfig(ctx, t.clients[0][0], 0)
+	if err != nil || current.Limits == limits {
 		return err
 	}
-	return t.changeConfig(ctx, config, &governance.Change{Limits: &limits})
+	return t.changeConfig(ctx, current, &governance.Change{Limits: &limits})
 }

@@ -158,7 +158,9 @@ func (s *Session) prepare(ctx context.Context) error {
 	s.runner.SampleNodes = s.metrics.sampleNodes
 	if s.options.Cluster != nil {
 		s.runner.GetNodeUsage = s.getNodeUsage
-		s.changedLimits.addNodeSettings(s.options.Cluster)
+		if err := s.changedLimits.addNodeSettings(s.options.Cluster); err != nil {
+			return err
+		}
 	}
 	if len(s.options.Faults) > 0 {
 		schedule, err := newFaultSchedule(s, current.FaultCount)
