@@ -53,5 +53,5 @@ func (c *Client) addImportCount(delta int) {
 // isNodeRefusal reports whether code comes from a node, and not from a failed connection.
 func isNodeRefusal(code codes.Code) bool {
 	return code == codes.InvalidArgument || code == codes.PermissionDenied || code == codes.Unauthenticated ||
-		code == codes.Unimplemented
+		code == codes.Unimplemented || code == codes.FailedPrecondition
 }

@@ -68,7 +68,7 @@ func (f *custodyFixture) testPartlyCommittedRequest(t *testing.T, number string)
 
 	file := "container\n" + clustertest.FormatContainerNumber(102) + "\n" + clustertest.FormatContainerNumber(103) +
 		"\nCSQU3054384\n"
-	imported, err := sender.Import(t.Context(), &nerovav1.ImportRequest{File: []byte(file)})
+	imported, err := sender.Import(t.Context(), &nerovav1.ImportRequest{File: []byte(file), Mode: "register"})
 	require.NoError(t, err)
 	require.Equal(t, nerovav1.Status_REJECTED, imported.Status)
 	require.Equal(t, []uint32{2, 1}, []uint32{imported.CommittedCount, imported.RejectedCount})

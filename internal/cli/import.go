@@ -29,14 +29,18 @@ func newImportCommand(flags *globalFlags) *cobra.Command {
 		Long: `Record the moves in a CSV file, or in EDIFACT CODECO and COARRI messages.
 
 A CSV file needs the column container, and may have to, event_type, event_time, location and seal. With
-to it hands off. With event_type or event_time but no to, it records movements. Any other file registers.
+to it hands off. With event_type or event_time but no to, it records movements. Any other file needs --mode.
 The other columns and EDIFACT's references stay in this company's private records, under import/CONTAINER/.
 
 Importing a file again moves nothing twice, and a changed row corrects its move. The exit code is 0 only
 if every move of the file is reconciled. A row that the sender's --identity rule cannot assign to a move
-is WAITING, with its cause and the command that decides it.`,
+is WAITING, with its cause and the command that decides it.
+
+Copies of another company's reports need --kind copy, and are then only compared with the ledger.`,
 		Example: `  nerova import gate-out.csv --event-type GTOT --column 'container=Container No' --dry-run
   nerova import discharge.edi --identity document --timezone Europe/Amsterdam --party MSK=carrier1
+  nerova import from-terminal.edi --kind copy --identity document --timezone Europe/Amsterdam
+  nerova import fleet.csv --mode register
   nerova import --waiting`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if request.Waiting {
@@ -58,7 +62,7 @@ is WAITING, with its cause and the command that decides it.`,
 	set.StringArrayVar(&request.LocationCode, "location-code", nil,
 		"the place for a sender's own location code, as `CODE=UN/LOCODE`")
 	set.StringVar(&request.Timezone, "timezone", "",
-		"the `ZONE` of event times without an offset, such as Europe/Amsterdam or +02:00")
+		"the `ZONE` of times without an offset, such as Europe/Amsterdam or +02:00")
 	set.StringVar(&request.DateOrder, "date-order", "",
 		"the `ORDER` in dates such as 01/07/2026 or 27-Jan-05: dmy, mdy or ymd")
 	set.StringVar(&request.Mode, "mode", "", "the `MODE` of a CSV file: register, handoff or movement")
@@ -71,6 +75,8 @@ is WAITING, with its cause and the command that decides it.`,
 		"treat rows without a time of day as new moves, even if they equal rows imported under another `NAME`")
 	set.StringVar(&request.Source, "source", "",
 		"use and extend the stored options of the source `NAME` (default: an EDIFACT file's UNB sender)")
+	set.StringVar(&request.Kind, "kind", "",
+		"the `KIND` of the source: copy, for another company's reports, which are only compared, or own")
 	set.StringVar(&request.Identity, "identity", "",
 		"the `RULE` that identifies the source's moves: document, event, reference:QUALIFIER or column:HEADER")
 	set.StringVar(&request.RevisionColumn, "revision-column", "",

@@ -55,8 +55,8 @@ func newImportSourceCommand(flags *globalFlags) *cobra.Command {
 		Short: "Store a sender's options from a TOML file",
 		Long: `Store the options of the source NAME, which is a UNB sender or a value of --source.
 
-FILE may have identity, revision_column, timezone, date_order, private_columns and ignore_rows, and the
-tables parties, location_codes, columns and patterns. A change of a stored source prints the operations
+FILE may have kind, identity, revision_column, timezone, date_order, private_columns and ignore_rows, and
+the tables parties, location_codes, columns and patterns. A change of a stored source prints the operations
 that result from it, and needs --apply. "nerova record list import-source/" lists the sources.`,
 		Args: cobra.ExactArgs(2),
 	}

@@ -108,7 +108,7 @@ func importPart(
 		return response, nil
 	case errors.Is(err, client.ErrPending):
 	case request.DryRun || code == codes.InvalidArgument || code == codes.PermissionDenied ||
-		code == codes.Unauthenticated || code == codes.Unimplemented:
+		code == codes.Unauthenticated || code == codes.Unimplemented || code == codes.FailedPrecondition:
 		return failRows(request, reconciler.StatusFailed, err.Error()), err
 	}
 	return failRows(request, reconciler.StatusPending, err.Error()), err

@@ -33,7 +33,8 @@ func formatForContainers(format string, firstSerial, count int) string {
 func TestImportKeepsAContainersRowsInOneRequest(t *testing.T) {
 	const containerCount = 3000
 	carrier := companyCLI{clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0].ProfileFile}
-	carrier.requireSuccess(t, "import", writeInputFile(t, "container\n"+formatForContainers("%s\n", 0, containerCount)))
+	carrier.requireSuccess(t, "import", "--mode", "register",
+		writeInputFile(t, "container\n"+formatForContainers("%s\n", 0, containerCount)))
 	rows := formatForContainers("%s,GTOT,2026-07-01 14:00Z\n", 0, containerCount)
 	output := carrier.requireSuccess(t, "import",
 		writeInputFile(t, "container,event_type,event_time\n"+rows+strings.ToLower(rows)))
@@ -121,7 +122,7 @@ func BenchmarkImportVesselCall(b *testing.B) {
 	durations := map[string]time.Duration{}
 	for firstSerial := 0; b.Loop(); firstSerial += moveCount {
 		fleet := writeInputFile(b, "container\n"+formatForContainers("%s\n", firstSerial, moveCount))
-		durations["register-s"] += runAs("carrier1", "import", fleet)
+		durations["register-s"] += runAs("carrier1", "import", fleet, "--mode", "register")
 		moves := formatForContainers("EQD+CN+%s+45G1+++5'RFF+BN:B%[1]s'DTM+203:202607011405:203'SEL+S%[1]s'\n",
 			firstSerial, moveCount)
 		message := writeInputFile(b, fmt.Sprintf(

@@ -8,7 +8,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -22,7 +21,7 @@ func (r *trip) removeRestatedFlags() {
 }
 
 func TestAddedRevisionColumnOrdersTheFactsOfRelease040(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "revision 1 follows revision 2", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "revision 1 follows revision 2", func(r *trip) {
 		importRow := func(cells, revisionColumn string) {
 			importText(r.t, r.port, "container,event_type,event_time,seal,id,rev\n"+r.number+","+cells,
 				&options{Source: "tos", Identity: "column:id", RevisionColumn: revisionColumn})
@@ -38,7 +37,7 @@ func TestAddedRevisionColumnOrdersTheFactsOfRelease040(t *testing.T) {
 
 func TestAddedPartyAppliesToALoadOfRelease040(t *testing.T) {
 	for name, isFromRelease040 := range map[string]bool{"present release": false, "release 0.4.0": true} {
-		startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, name, func(r *trip) {
+		startMembers(t).runTripAtPort(t, name, func(r *trip) {
 			r.requireImportWith(r.port, formatLoad(2, "L1+9", "1", "MSC"), &options{To: "carrier1"}, "COMMITTED")
 			if isFromRelease040 {
 				r.removeRestatedFlags()

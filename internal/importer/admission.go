@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/importer/importfile"
 	"github.com/nerova-freight/ledger/internal/importer/reconciler"
@@ -100,7 +99,7 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 	if formatLabelRule(fact, source) != "" {
 		setLabels(fact, source, next.PrivateCells)
 	}
-	if next.result = checkRow(ledger, source, next, earlierRows); next.result != nil {
+	if next.result = checkRow(source, next, earlierRows); next.result != nil {
 		return nil
 	}
 	entry, identity := cmp.Or(c.index.findEntry(fact.ID), c.adoptWaitingReports(next)), fact.Options.Identity
@@ -135,6 +134,13 @@ func (c *containerImport) admitRow(ledger reader, next *row, earlierRows []*row)
 		other.Options.RevisionColumn = fact.Options.RevisionColumn
 		other.Options.DateOrder = cmp.Or(other.Options.DateOrder, fact.Options.DateOrder)
 	}); err != nil {
+		return err
+	}
+	// So does the kind of a sender that has a name.
+	if err := c.updateFacts(func(other *resolver.Fact) bool {
+		return fact.Options.Kind != "" && source.Kind+other.Options.Kind == "" && fact.Source != "" &&
+			mayUpdateFact(fact, other)
+	}, func(other *resolver.Fact) { other.Options.Kind = fact.Options.Kind }); err != nil {
 		return err
 	}
 	if entry == nil {
@@ -200,12 +206,8 @@ func (c *containerImport) findEqualMessage(ledger reader, next *row) (*reconcile
 }
 
 // checkRow returns the result of a row that must not become a fact, or nil.
-func checkRow(ledger reader, source *importfile.Source, next *row, earlierRows []*row) *nerovav1.ImportResult {
+func checkRow(source *importfile.Source, next *row, earlierRows []*row) *nerovav1.ImportResult {
 	fact := &next.fact
-	if next.Report != nil && !ledger.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
-		return reconciler.NewResult(reconciler.StatusRejected, reconciler.CodeRuleVersion,
-			"EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
-	}
 	keyName, revisionName := getLabelRule(fact, source)
 	if _, err := importfile.ParseKey(keyName, importfile.FindCell(next.PrivateCells, keyName)); err != nil {
 		return reconciler.NewResult(reconciler.StatusInvalid, "", "%v", err)
@@ -272,6 +274,7 @@ func updateOptions(stored, imported *resolver.Fact, source *importfile.Source) {
 			*option = ""
 		}
 	}
+	chooseOption(&options.Kind, flags.Kind, source.Kind)
 	chooseOption(&options.Identity, flags.Identity, source.Identity)
 	chooseOption(&options.RevisionColumn, flags.RevisionColumn, source.RevisionColumn)
 	chooseOption(&options.Timezone, flags.Timezone, source.Timezone)
@@ -280,6 +283,7 @@ func updateOptions(stored, imported *resolver.Fact, source *importfile.Source) {
 	chooseOption(&options.Batch, flags.Batch, "")
 	chooseOption(&stored.Values.Location, imported.Values.Location, "")
 	chooseOption(&stored.Values.Facility, imported.Values.Facility, "")
+	chooseOption(&stored.Values.Remark, imported.Values.Remark, "")
 	options.AsMarked = options.AsMarked || flags.AsMarked
 }
 
@@ -295,7 +299,7 @@ func hasOtherReading(stored resolver.Fact, imported *resolver.Fact, source *impo
 func (c *containerImport) updateReading(stored, imported *resolver.Fact, source *importfile.Source) {
 	options, formerZone := &stored.Options, stored.Options.Timezone
 	updateOptions(stored, imported, source)
-	stored.Operations = imported.Operations
+	stored.Operations, stored.Sender = imported.Operations, imported.Sender
 	if imported.HasPrivateTrucker() && stored.Values.OutsideParty == imported.Values.OutsideParty {
 		stored.ClearedFields = imported.ClearedFields
 	}

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
@@ -58,11 +56,7 @@ func (r *trip) listGateOuts() (gateOuts []string) {
 }
 
 func TestAmendmentsFollowTheirDocumentNumbers(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testAmendmentsFollowTheirDocumentNumbers)
-}
-
-func testAmendmentsFollowTheirDocumentNumbers(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	for history, expected := range map[string][]string{
 		"O1@8:A | O4@9:A | C2@9:A X3@9:A":                             {"09[4]"},
 		"O1@8:A X2@8:A C4@9:A X5@9:A | O3@7:A":                        nil,
@@ -87,11 +81,7 @@ func testAmendmentsFollowTheirDocumentNumbers(t *testing.T, ruleVersion int) {
 
 // TestSecondCancellationWithTheBytesOfTheFirstRuns has a cancellation that equals a repeated message.
 func TestSecondCancellationWithTheBytesOfTheFirstRuns(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testSecondCancellationWithTheBytesOfTheFirstRuns)
-}
-
-func testSecondCancellationWithTheBytesOfTheFirstRuns(t *testing.T, ruleVersion int) {
-	startMembers(t, ruleVersion).runTripAtPort(t, "a gate-out", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "a gate-out", func(r *trip) {
 		r.importAll(r.formatFiles("O1@8:A | X2@8:A | O2@8:A")...)
 		require.Equal(t, []string{"08[2]"}, r.listGateOuts())
 		r.importAll(r.formatFiles("X2@8:A")...)

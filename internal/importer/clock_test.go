@@ -24,11 +24,7 @@ func (r *trip) requireImportInZone(sender *client.Client, text, timezone, expect
 
 // TestAmbiguousClockTimesAreNotGuessed has second files whose clock times do not identify their instants.
 func TestAmbiguousClockTimesAreNotGuessed(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testAmbiguousClockTimesAreNotGuessed)
-}
-
-func testAmbiguousClockTimesAreNotGuessed(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	m.runTrip(t, "a cancellation at 03:00 without an offset follows an original at 10:00+08:00", func(r *trip) {
 		r.requireImport(r.carrier, addIssueTime(gateOut, "1000?+08:303"), "COMMITTED")
 		r.requireImport(r.carrier, addIssueTime(gateOutCancellation, "0300:203"), "COMMITTED")
@@ -77,22 +73,18 @@ func removeEnvelope(interchange string) string {
 }
 
 func TestCarriersCopyInAnotherTimezoneTakesNoCustody(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testCarriersCopyInAnotherTimezoneTakesNoCustody)
-}
-
-func testCarriersCopyInAnotherTimezoneTakesNoCustody(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
-	for _, text := range []string{
-		formatMovements("GTIN,2026-07-02 08:00,"),
-		removeEnvelope(formatInterchange(1, "34+N1", "020800", "NAD+CF+CARRIER1")),
+	for expected, text := range map[string]string{
+		"WAITING conflict":        formatMovements("GTIN,2026-07-02 08:00,"),
+		"WAITING kind_undeclared": removeEnvelope(formatInterchange(1, "34+N1", "020800", "NAD+CF+CARRIER1")),
 	} {
 		m.runTrip(t, text[:3], func(r *trip) {
 			r.commit(r.carrier, client.Handoff,
 				&client.Custody{To: "port1", EventType: "DISC", EventTime: "2026-07-01T14:00Z"})
 			r.requireImportInZone(r.port, text, "+02:00", "COMMITTED")
-			r.requireImport(r.carrier, text, "WAITING conflict")
-			require.Equal(r.t, "port1", r.getContainer().Holder)
+			r.requireUnsentImport(text, &options{}, expected)
+			r.requireUnsentImport(text, &options{Kind: "copy"}, "WAITING missing_move")
 			r.requireImportInZone(r.carrier, text, "+02:00", "SKIPPED")
 		})
 	}

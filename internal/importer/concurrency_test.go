@@ -36,12 +36,8 @@ func importAndCheck(ctx context.Context, sender *client.Client, text, expectedSt
 // TestConcurrentAttemptsSendEachTransactionOnce imports each file three times at once, as a client does that is cut off
 // from a node and retries on another.
 func TestConcurrentAttemptsSendEachTransactionOnce(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testConcurrentAttemptsSendEachTransactionOnce)
-}
-
-func testConcurrentAttemptsSendEachTransactionOnce(t *testing.T, ruleVersion int) {
 	const containerCount, attemptCount = 100, 3
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	senders := make([]*client.Client, attemptCount)
 	for index := range senders {
 		senders[index] = clustertest.NewClient(t, m.Companies[0])
@@ -81,12 +77,8 @@ func testConcurrentAttemptsSendEachTransactionOnce(t *testing.T, ruleVersion int
 
 // TestConcurrentFilesKeepEachOthersWaitingChanges imports two changes at once, before their original.
 func TestConcurrentFilesKeepEachOthersWaitingChanges(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testConcurrentFilesKeepEachOthersWaitingChanges)
-}
-
-func testConcurrentFilesKeepEachOthersWaitingChanges(t *testing.T, ruleVersion int) {
 	const containerCount = 100
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	requireOutcomes(t, m.carrier, string(formatTable("container", "", containerCount)),
 		slices.Repeat([]string{"COMMITTED"}, containerCount)...)
 	var attempts errgroup.Group

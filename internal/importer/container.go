@@ -196,7 +196,11 @@ func (c *containerImport) resolveFacts(source reader) error {
 		}
 		facts[index] = fact
 	}
-	moves, err := resolver.ResolveMoves(source.ctx, facts, source.sources, rejectedIDs...)
+	config := source.Clock.Config
+	parties := resolver.Parties{
+		Company: c.company, PrefixOwner: custody.FindPrefixOwner(config, c.number), IsMember: config.IsActiveMember,
+	}
+	moves, err := parties.ResolveKinds(source.ctx, facts, source.sources, rejectedIDs...)
 	if err != nil {
 		return err
 	}

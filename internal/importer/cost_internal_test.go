@@ -25,7 +25,7 @@ func TestIndexPageRefusesFurtherEntriesWithoutDecodingThem(t *testing.T) {
 		value := []byte(`{"format":1,"entries":[` + strings.Repeat("{},", entryCount-1) + "{}]}")
 		var page indexPage
 		byteCount := countAllocatedBytes(func() {
-			require.Equal(t, isValid, decodeRecord("page", value, &page, &page.Format, indexFormat) == nil)
+			require.Equal(t, isValid, decodeRecord("page", value, &page, &page.Format, firstIndexFormat) == nil)
 		})
 		require.Less(t, byteCount, 4<<20)
 	}

@@ -1,28 +1,22 @@
 package importer_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 const datedHandoff = "container,to,event_type,event_time,seal\n#,port1,DISC,2026-07-01 14:00,007\n"
 
 func TestSuccessMeansThatTheLedgerAgrees(t *testing.T) {
-	for ruleVersion := 1; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
-		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
-			m := startMembers(t, ruleVersion)
-			testHandoffFiles(t, m)
-			testOffers(t, m)
-			testMovementFiles(t, m, ruleVersion)
-		})
-	}
+	m := startMembers(t)
+	testHandoffFiles(t, m)
+	testOffers(t, m)
+	testMovementFiles(t, m)
 }
 
 func testHandoffFiles(t *testing.T, m *members) {
@@ -96,7 +90,7 @@ func testOffers(t *testing.T, m *members) {
 	}
 }
 
-func testMovementFiles(t *testing.T, m *members, ruleVersion int) {
+func testMovementFiles(t *testing.T, m *members) {
 	newOptions := func() *options { return &options{Column: []string{"outside_party=trucker"}} }
 	m.runTrip(t, "a gate-out file records movements and claims nothing", func(r *trip) {
 		const text = "container,event_type,event_time,trucker\n#,GTOT,2026-07-02 08:00,Janssen\n"
@@ -107,10 +101,6 @@ func testMovementFiles(t *testing.T, m *members, ruleVersion int) {
 		require.Equal(r.t, "Janssen", r.getContainer().OutsideParty)
 		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN"})
 		corrected := strings.Replace(text, "Janssen", "Jansen", 1)
-		if ruleVersion == 1 {
-			r.requireImportWith(r.port, corrected, newOptions(), "REJECTED not_correctable")
-			return
-		}
 		r.requireImportWith(r.port, corrected, newOptions(), "COMMITTED")
 		require.Equal(r.t, "Jansen", r.listEvents()[1].OutsideParty)
 	})

@@ -14,7 +14,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -33,11 +32,7 @@ func (r *trip) writeFile(text string) string {
 }
 
 func TestSourcesAndDecisions(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testSourcesAndDecisions)
-}
-
-func testSourcesAndDecisions(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	testDecisions(t, m)
 	testSources(t, m)
 	testRowKeys(t, m)
@@ -92,8 +87,8 @@ func testDecisions(t *testing.T, m *members) {
 			"expected CONTAINER/DIGEST":   {Resolve: "7", Apply: true},
 			"a decision needs its fact":   {Waiting: true, Apply: true},
 			"expected document, event":    {File: []byte(gateOut), Identity: "nearest"},
-			"does not apply to a CSV":     {File: []byte("container\n" + r.number), Identity: "document"},
-			`in a private column "id"`:    {File: []byte("container\n" + r.number), Identity: "column:id"},
+			"does not apply to a CSV":     {File: []byte("container,to\n" + r.number + ",a"), Identity: "document"},
+			`in a private column "id"`:    {File: []byte("container,to\n" + r.number + ",a"), Identity: "column:id"},
 			"which is no member":          {SetSource: true, Source: "a", File: []byte(`parties.MSK = "carier1"`)},
 			"Mars/Base":                   {SetSource: true, Source: "a", File: []byte(`timezone = "Mars/Base"`)},
 			"identty":                     {SetSource: true, Source: "a", File: []byte(`identty = "event"`)},

@@ -13,7 +13,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/importer"
 	"github.com/nerova-freight/ledger/internal/importer/reconciler"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -202,7 +201,7 @@ func (i *tripImport) runPhase(trips []*disturbedTrip, phase int) {
 func TestDisturbedImportsEqualTheTruth(t *testing.T) {
 	for seed := range max(*seedCount/2, 1) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			testDisturbedTrips(t, tripGenerator{rand.New(rand.NewPCG(uint64(seed), 1)), consortium.LatestRuleVersion})
+			testDisturbedTrips(t, tripGenerator{rand.New(rand.NewPCG(uint64(seed), 1))})
 		})
 	}
 }
@@ -210,7 +209,7 @@ func TestDisturbedImportsEqualTheTruth(t *testing.T) {
 func testDisturbedTrips(t *testing.T, generator tripGenerator) {
 	const tripCount = 300
 	disturbances := []string{"restore", "upgrade", "repetition", "second sender", "new flag"}
-	m := startMembers(t, generator.ruleVersion)
+	m := startMembers(t)
 	for _, carrier := range []*client.Client{m.carrier, m.rival} {
 		clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	}

@@ -37,11 +37,7 @@ func listPermutations(texts []string) (permutations [][]string) {
 }
 
 func TestTerminalReports(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testTerminalReports)
-}
-
-func testTerminalReports(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	m.runTrip(t, "without an agreement a discharge is a request", func(r *trip) {
 		r.requireImport(r.port, gateOut+discharge, "WAITING not_holder, WAITING")
 		r.requireWaitingCount(2)
@@ -77,7 +73,7 @@ func testReportedMoves(t *testing.T, m *members) {
 		r.requireWaitingRun("COMMITTED")
 		r.requireWaitingCount(0)
 		r.requireImport(r.port, discharge+gateOut, "SKIPPED, SKIPPED")
-		r.requireImport(r.carrier, discharge+gateOut, "SKIPPED, SKIPPED")
+		r.requireCopy(discharge+gateOut, "SKIPPED, SKIPPED")
 		require.Len(r.t, r.listEvents(), 2)
 	})
 	m.runTrip(t, "a load goes to its operator", func(r *trip) {
@@ -171,7 +167,8 @@ func testChangedOperators(t *testing.T, m *members) {
 		require.Empty(r.t, open.Corrections)
 	})
 	m.runTrip(t, "a changed operator needs a member, and replaces a movement at once", func(r *trip) {
-		r.requireImport(r.port, discharge+formatInterchange(2, "46+L1", "030900", "NAD+CF+PORT1"), "COMMITTED, COMMITTED")
+		r.requireImportWith(r.port, discharge+formatInterchange(2, "46+L1", "030900", "NAD+CF+PORT1"),
+			&options{Kind: "own"}, "COMMITTED, COMMITTED")
 		unknown := formatInterchange(3, "46+L1+4", "030900", "NAD+CF+XYZ")
 		r.requireImport(r.port, unknown, "REJECTED unknown_company")
 		r.requireImportWith(r.port, unknown, &options{Party: []string{"XYZ=carrier2"}}, "COMMITTED")

@@ -31,7 +31,7 @@ func TestImportThroughCrashesMovesEachContainerOnce(t *testing.T) {
 	started := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
 	sender := clustertest.NewClient(t, started.Companies[0])
 	importFile := func(file []byte) error {
-		response, err := sender.Import(t.Context(), &options{File: file})
+		response, err := sender.Import(t.Context(), &options{File: file, Mode: chooseMode(string(file))})
 		if err == nil && response.Status != nerovav1.Status_COMMITTED {
 			err = fmt.Errorf("the import is %s, and its first row is %v", response.Status, response.Rows[0])
 		}
@@ -75,7 +75,7 @@ func TestImportThroughCrashesMovesEachContainerOnce(t *testing.T) {
 // TestRecordsOfFormat1MoveNothingTwice has the keys that release 0.1.0 gave to the rows of text.
 func TestRecordsOfFormat1MoveNothingTwice(t *testing.T) {
 	const text = "container,to,event_time,seal\nNRVU0000002,port1,2026-07-01 14:00,007\nNRVU0000018,port1,,007\n"
-	m := startMembers(t, 1)
+	m := startMembers(t)
 	for _, stored := range []struct{ number, eventTime, identity, fingerprint, route string }{
 		{
 			"NRVU0000002", "2026-07-01T14:00:00Z",

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
@@ -21,7 +20,7 @@ func (r *trip) importWithForgedPosition(text string, replacements ...string) {
 }
 
 func TestForgedPositionInAMoveRecordRedirectsNoCorrection(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	inspection, changedInspection := formatMovements("INSP,2026-07-03 08:00,"), formatMovements("INSP,2026-07-03 08:00,77")
 	m.runTripAtPort(t, "an inspection names a gate-out", func(r *trip) {
 		r.importWithForgedPosition(inspection)
@@ -52,7 +51,7 @@ func TestForgedPositionInAMoveRecordRedirectsNoCorrection(t *testing.T) {
 
 // The record has the bytes of an import of G2 with the time of the first gate-out, whose cancellation must commit.
 func TestForgedRecordWithTheTimeOfItsEntryRedirectsNoAmendment(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "a cancellation without a time", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "a cancellation without a time", func(r *trip) {
 		r.importWithForgedPosition(formatInterchange(1, "36+G2+9", "030900"), "07-03T09", "07-02T08")
 		r.importAll(removeMoveTime(formatInterchange(2, "36+G2+1", "030900")))
 		gateOuts := r.listGateOuts()
@@ -61,7 +60,7 @@ func TestForgedRecordWithTheTimeOfItsEntryRedirectsNoAmendment(t *testing.T) {
 }
 
 func TestConvertedRowGetsItsTimeOfDayFromALaterColumn(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "a gate-out", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "a gate-out", func(r *trip) {
 		const text = "container,event_type,event_time,Clock\n#,GTOT,2026-07-02,10:00\n"
 		r.importAll(text)
 		key, fingerprint := r.downgradeRecords(text)

@@ -3,6 +3,7 @@ package importer_test
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,12 +18,26 @@ import (
 
 type options = nerovav1.ImportRequest
 
+// fleetPattern matches a CSV file whose header has the container, and no column that states a move.
+var fleetPattern = regexp.MustCompile(`^container(,(id|location|seal|remark|booking))*\n`)
+
+// chooseMode returns the mode with which the tests import text, or "" if its columns decide.
+func chooseMode(text string) string {
+	if fleetPattern.MatchString(text) {
+		return "register"
+	}
+	return ""
+}
+
 // completeRequest adds the file text to request, declares the identity of EDIFACT, and accepts any free text in CSV.
 func completeRequest(text string, request *options) *options {
 	if request.File = []byte(text); strings.Contains(text, "UNH+") {
 		request.Identity = cmp.Or(request.Identity, "document")
 	} else {
 		request.Pattern = []string{"outside_party=any", "remark=any", "seal=any"}
+	}
+	if request.To+request.EventType == "" {
+		request.Mode = cmp.Or(request.Mode, chooseMode(text))
 	}
 	return request
 }
@@ -48,8 +63,8 @@ type members struct {
 	containerCount                int
 }
 
-func startMembers(t *testing.T, ruleVersion int) *members {
-	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
+func startMembers(t *testing.T) *members {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	connect := func(index int) *client.Client { return clustertest.NewClient(t, started.Companies[index]) }
 	return &members{Cluster: started, carrier: connect(0), rival: connect(1), port: connect(2), customs: connect(3)}
 }

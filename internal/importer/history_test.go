@@ -10,8 +10,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 // formatLaterGateOut returns a report about the gate-out G1 at 09:00.
@@ -38,11 +36,7 @@ func (r *trip) requireNoNewEntry(files ...string) {
 }
 
 func TestHistoriesGiveTheSendersMovesOrAHold(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testHistoriesGiveTheSendersMovesOrAHold)
-}
-
-func testHistoriesGiveTheSendersMovesOrAHold(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	testNumberedHistories(t, m)
 	testPartialChanges(t, m)
 }

@@ -13,9 +13,11 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
@@ -103,10 +105,22 @@ func Run(
 	return response, err
 }
 
+// checkRuleVersion refuses an import under a rule version whose entries can reach the wrong readers.
+func checkRuleVersion(source *custodyquery.Source) error {
+	if source.Clock.Config.HasRuleVersion(consortium.RuleVersion5) {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "an import needs rule version %d, but the consortium has an earlier "+
+		`one; its voters must run "nerova governance upgrade-rules"`, consortium.RuleVersion5)
+}
+
 // prepareRequest stores the sources that the request declares, and returns its rows.
 func (r *runner) prepareRequest(ctx context.Context, response *nerovav1.ImportResponse) (rows []*row, err error) {
 	if r.flags, err = parseRequestSource(ctx, r.request); err != nil {
 		return nil, cmp.Or(ctx.Err(), newInvalidArgument(err))
+	}
+	if err := r.node.Query(ctx, checkRuleVersion); err != nil {
+		return nil, err
 	}
 	switch {
 	case r.request.SetSource:

@@ -17,10 +17,9 @@ import (
 )
 
 const (
-	indexFormat = 1
-	// truckerIndexFormat is that of a page with a private trucker. Release 0.4.0 refuses it, since it would drop that
-	// field and share the trucker of the move's next row.
-	truckerIndexFormat = 2
+	// A page of firstIndexFormat has a subset of the fields of indexFormat.
+	firstIndexFormat = 1
+	indexFormat      = 2
 	// pageEntryCount is the number of entries on each page of an index but the last.
 	pageEntryCount = 16
 	// maxFactCount is the number of facts above which a container takes no further file, because each import reads and
@@ -66,12 +65,8 @@ func (p *pageEntries) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// encodePage returns the record of page, in the oldest format that has all its fields.
 func encodePage(page indexPage) []byte {
 	page.Format = indexFormat
-	if slices.ContainsFunc(page.Entries, func(entry *reconciler.Entry) bool { return entry.Fact.HasPrivateTrucker() }) {
-		page.Format = truckerIndexFormat
-	}
 	return encodeJSON(&page)
 }
 
@@ -103,7 +98,7 @@ func (r reader) readIndex(number string) (*containerIndex, error) {
 	readPage := func(pageNumber int) (page indexPage, record records.Record, err error) {
 		record, err = r.Query.GetRecord(getPageKey(number, pageNumber))
 		if err == nil && (record.Version != 0 || pageNumber > 0) {
-			err = decodeRecord(record.Key, record.Value, &page, &page.Format, indexFormat, truckerIndexFormat)
+			err = decodeRecord(record.Key, record.Value, &page, &page.Format, firstIndexFormat, indexFormat)
 		}
 		if err == nil && record.Version != 0 {
 			err = r.checkPageOrigin(number, record, &page)

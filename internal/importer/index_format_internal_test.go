@@ -12,9 +12,7 @@ func TestIndexPageKeepsItsStoredFormat(t *testing.T) {
 	stored, err := os.ReadFile("testdata/index-0.5.0.json")
 	require.NoError(t, err)
 	var page indexPage
-	require.NoError(t, decodeRecord("page", stored, &page, &page.Format, truckerIndexFormat))
+	require.NoError(t, decodeRecord("page", stored, &page, &page.Format, indexFormat))
 	require.JSONEq(t, string(stored), string(encodePage(page)))
 	require.True(t, page.Entries[0].Fact.HasPrivateTrucker())
-	page.Entries = page.Entries[1:]
-	require.NoError(t, decodeRecord("page", encodePage(page), &page, &page.Format, indexFormat), "0.4.0 reads only that")
 }

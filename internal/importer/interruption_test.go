@@ -12,13 +12,12 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 func TestInterruptedImportsSendNothingUnexpected(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	m.runTripAtPort(t, "a correction that an outage has kept from being sent is discarded", func(r *trip) {
 		const header = "container,event_type,event_time,remark\n"
 		other, note := clustertest.FormatContainerNumber(1000), r.number+",GTOT,2026-07-02 08:00,owes 12000\n"

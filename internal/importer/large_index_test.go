@@ -25,7 +25,7 @@ func (r *trip) countOutcomes(request *options) map[string]int {
 func TestOptionsChangeForAnIndexThatExceedsOneTransaction(t *testing.T) {
 	const rowCount = importer.MaxContainerRowCount
 	// JSON escapes each character of padding with 6 bytes, so rowCount entries exceed the 2 MiB of a transaction.
-	m, padding := startMembers(t, 4), strings.Repeat("<", 250)
+	m, padding := startMembers(t), strings.Repeat("<", 250)
 	formatTime := func(index int) string { return fmt.Sprintf("02%02d%02d", 1+index/60, index%60) }
 	importRows := func(r *trip, text, expected string, formatRow func(index int) string) {
 		for index := range rowCount {

@@ -24,11 +24,7 @@ func (r *trip) requireCustodyAt(day int, expected string) {
 }
 
 func TestGateInThatArrivesAfterItsLoad(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testGateInThatArrivesAfterItsLoad)
-}
-
-func testGateInThatArrivesAfterItsLoad(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	importVisit := func(r *trip) {
 		load := formatInterchange(4, "46+N4", "050900", "NAD+CF+CARRIER2")

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 // formatTicketRow returns a revision of the gate-out with the ticket T1.
@@ -18,7 +17,7 @@ func formatTicketRow(hour, seal string, revision int) string {
 }
 
 func TestUnknownKeysAndOrdersDecideNothing(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	testLaterIdentities(t, m)
 	testLaterRevisionColumns(t, m)
 	testRemovedIdentities(t, m)

@@ -8,7 +8,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -28,18 +27,20 @@ func (r *trip) formatHistory(reader *client.Client) string {
 }
 
 func TestLoadsLeaveTheRightHolderOrAHold(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
-	testCarriersCopiesOfLoads(t, m)
+	m := startMembers(t)
+	testLoadsThatBothPartiesReport(t, m)
 	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	testLoadsInTwoFormats(t, m)
 	testCancelledLoads(t, m)
 	testDeniedValues(t, m)
 }
 
-func testCarriersCopiesOfLoads(t *testing.T, m *members) {
+func testLoadsThatBothPartiesReport(t *testing.T, m *members) {
+	_, err := m.carrier.Import(t.Context(), &options{SetSource: true, Source: "DELTA", File: []byte("kind = 'own'")})
+	require.NoError(t, err)
 	load, change := formatLoad(2, "L1+9", "1", "CARRIER1"), formatLoad(3, "L1+4", "2", "CARRIER1")
 	for _, isPortFirst := range []bool{true, false} {
-		m.runTripAtPort(t, "the copy of a change is no second load", func(r *trip) {
+		m.runTripAtPort(t, "the change of both is no second load", func(r *trip) {
 			r.requireImport(r.port, load, "COMMITTED")
 			r.requireImport(r.carrier, load, "SKIPPED")
 			first, second := r.port, r.carrier
@@ -56,7 +57,7 @@ func testCarriersCopiesOfLoads(t *testing.T, m *members) {
 			require.Len(r.t, r.listEvents(), 2)
 		})
 	}
-	m.runTrip(t, "the copy of a load waits for the answer to the discharge", func(r *trip) {
+	m.runTrip(t, "the carrier's load waits for the answer to the discharge", func(r *trip) {
 		r.requireImport(r.port, discharge, "WAITING")
 		r.requireImport(r.carrier, discharge+load, "WAITING, WAITING missing_move")
 	})

@@ -2,12 +2,10 @@ package importer_test
 
 import (
 	"testing"
-
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 func TestDiscardedRowExplainsNoLostMoveWithAnotherTime(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	r := &trip{members: m, t: t}
 	m.runTripAtPort(t, "before the backup", func(started *trip) { r.number = started.number })
 	discarded, lost := formatMovements("GTOT,2026-07-02 08:00,1"), formatMovements("GTOT,2026-07-04 08:00,2")
@@ -19,7 +17,7 @@ func TestDiscardedRowExplainsNoLostMoveWithAnotherTime(t *testing.T) {
 }
 
 func TestRepeatedMessagesAreOrderedByTheInstantsOfTheirIssueTimes(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	r := &trip{members: m, t: t}
 	m.runTripAtPort(t, "before the backup", func(started *trip) { r.number = started.number })
 	formatIssuedMessage := func(function, issueTime, seal string) string {

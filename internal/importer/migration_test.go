@@ -53,7 +53,7 @@ func TestFilesOfEarlierReleasesWriteNoSharedEntry(t *testing.T) {
 		require.NoError(t, err)
 		var imports map[string]releasedImport
 		require.NoError(t, json.Unmarshal(data, &imports))
-		m := startMembers(t, 3)
+		m := startMembers(t)
 		for name, released := range imports {
 			t.Run(version+" "+name, func(t *testing.T) {
 				r := &trip{m, t, released.Container}
@@ -100,7 +100,7 @@ func (r *trip) downgradeRecords(lastFile string, replacements ...string) (key, f
 }
 
 func TestRecordWithOnlyItsLatestReport(t *testing.T) {
-	m := startMembers(t, 3)
+	m := startMembers(t)
 	original, cancellation := formatGateOut(1, "9", "SEL+1"), formatGateOut(2, "1")
 	remark := formatGateOut(4, "4", "FTX+DAR+++DENT")
 	for name, files := range map[string][]string{
@@ -140,7 +140,7 @@ func TestRecordWithOnlyItsLatestReport(t *testing.T) {
 }
 
 func TestConversionOfRecordsThatExceedOneTransaction(t *testing.T) {
-	m := startMembers(t, 3)
+	m := startMembers(t)
 	formatTime := func(index int) string {
 		return time.Date(2026, 6, 1, 0, 2*index+1, 0, 0, time.UTC).Format(time.RFC3339)
 	}

@@ -7,13 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestRowAdoptsNoEarlierTripAcrossAnUndatedMove(t *testing.T) {
-	m, row := startMembers(t, consortium.LatestRuleVersion), formatMovements("GTOT,2026-07-20 08:00,")
+	m, row := startMembers(t), formatMovements("GTOT,2026-07-20 08:00,")
 	m.runTripAtPort(t, "an undated gate-in", func(r *trip) {
 		r.commitMisdatedGateOut()
 		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN"})
@@ -32,7 +30,7 @@ func TestRowAdoptsNoEarlierTripAcrossAnUndatedMove(t *testing.T) {
 }
 
 func TestLoadThatIsCorrectedToBeforeAnArrivalIsHeld(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	load, change := formatCarrierReport(1, "46+L1+9", "060800"), formatCarrierReport(2, "46+L1+4", "020800")
 	gateIn := formatCarrierReport(3, "34+G1+9", "040800")
@@ -54,16 +52,29 @@ func TestLoadThatIsCorrectedToBeforeAnArrivalIsHeld(t *testing.T) {
 	})
 }
 
-// The sender's clocks go back between the two changes, which are issued at 02:50 and 02:10.
+// The sender's clocks can have gone back between the two changes, which are issued at 02:50 and 02:10.
 func TestChangesOfTheRepeatedHourAreNotMisorderedWithoutAZone(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "one offset", func(r *trip) {
-		for index, issueTime := range []string{"0100", "0250", "0210"} {
-			text := formatGateOut(0, []string{"9", "4", "4"}[index], "SEL+"+issueTime)
-			importText(r.t, r.port, strings.NewReplacer("#", r.number, ":203", "?+02:303", "260801:1000",
-				"261025:"+issueTime).Replace(text), &options{})
-		}
-		isHeld, gateOuts := len(r.listWaitingRows(true)) > 0, r.listGateOuts()
-		require.Len(r.t, gateOuts, 1)
-		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.True(t, isHeld || gateOuts[0] == "08[0210]") })
-	})
+	m := startMembers(t)
+	for zone, expected := range map[string]string{
+		"Europe/Amsterdam": "WAITING unordered", "+02:00": "SKIPPED superseded",
+	} {
+		m.runTripAtPort(t, zone, func(r *trip) {
+			var text string
+			var outcomes []string
+			for index, issueTime := range []string{"0100", "0250", "0210"} {
+				text = removeSender(formatGateOut(0, []string{"9", "4", "4"}[index], "SEL+"+issueTime))
+				text = strings.NewReplacer("#", r.number, ":203", "?+02:303", "260801:1000", "261025:"+issueTime).Replace(text)
+				outcomes = append(outcomes, importText(r.t, r.port, text, &options{})...)
+			}
+			require.Equal(r.t, []string{"COMMITTED", "COMMITTED", "WAITING unordered"}, outcomes)
+			response, err := r.port.Import(r.t.Context(), completeRequest(text, &options{}))
+			require.NoError(r.t, err)
+			require.Contains(r.t, response.Rows[0].Reason, "--timezone")
+			r.requireImportInZone(r.port, text, zone, expected)
+			require.Equal(r.t, []string{"08[0250]"}, r.listGateOuts())
+		})
+	}
 }
+
+// removeSender returns interchange without a source, which would store its zone.
+func removeSender(interchange string) string { return strings.Replace(interchange, "DELTA", "", 1) }

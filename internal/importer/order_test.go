@@ -1,7 +1,6 @@
 package importer_test
 
 import (
-	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -24,19 +22,15 @@ func (r *trip) importAll(texts ...string) {
 }
 
 func TestReportsInAnyOrder(t *testing.T) {
-	for ruleVersion := 2; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
-		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
-			m := startMembers(t, ruleVersion)
-			testUnansweredTransfers(t, m)
-			testRetriesWithoutAnAgreement(t, m)
-			clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
-			testMissingLoad(t, m)
-			testMovementsOutsideTheirCustody(t, m)
-			testRestoredMovements(t, m)
-			testCombinedReports(t, m)
-			testCancellationTargets(t, m)
-		})
-	}
+	m := startMembers(t)
+	testUnansweredTransfers(t, m)
+	testRetriesWithoutAnAgreement(t, m)
+	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
+	testMissingLoad(t, m)
+	testMovementsOutsideTheirCustody(t, m)
+	testRestoredMovements(t, m)
+	testCombinedReports(t, m)
+	testCancellationTargets(t, m)
 }
 
 // requirePlan imports text at the port, checks that its row is held as transfer_order, and returns the positions that
@@ -366,11 +360,7 @@ func testCancellationTargets(t *testing.T, m *members) {
 }
 
 func TestMoveThatAPlanRecordsAgainKeepsItsManualCorrection(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testMoveThatAPlanRecordsAgainKeepsItsManualCorrection)
-}
-
-func testMoveThatAPlanRecordsAgainKeepsItsManualCorrection(t *testing.T, ruleVersion int) {
-	startMembers(t, ruleVersion).runTripAtPort(t, "a gate-in", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "a gate-in", func(r *trip) {
 		agreement := client.Agree(&client.Custody{Company: "port1", ReceiverReports: true})
 		waitForEntry(r.t, r.port, clustertest.Commit(r.t, r.carrier, agreement).Position)
 		gateIn := formatInterchange(3, "34+N3", "100800")

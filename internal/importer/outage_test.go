@@ -68,11 +68,7 @@ func (r *trip) importDuringOutage(texts ...string) {
 
 // TestFilesThatFollowAnOperationInFlight imports files while an outage delays the first one's transaction.
 func TestFilesThatFollowAnOperationInFlight(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testFilesThatFollowAnOperationInFlight)
-}
-
-func testFilesThatFollowAnOperationInFlight(t *testing.T, ruleVersion int) {
-	m := startMembers(t, ruleVersion)
+	m := startMembers(t)
 	for _, test := range []struct {
 		committed, files string
 		expected         []string

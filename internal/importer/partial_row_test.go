@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 var moveTimePattern = regexp.MustCompile(`DTM\+7:\d+:203`)
@@ -18,7 +17,7 @@ var moveTimePattern = regexp.MustCompile(`DTM\+7:\d+:203`)
 func removeMoveTime(text string) string { return moveTimePattern.ReplaceAllString(text, "MEA+AAE") }
 
 func TestChangeWithoutATimeCorrectsTheFieldsThatItHas(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	original, change := formatGateOut(1, "9", "SEL+1"), removeMoveTime(formatGateOut(2, "4", "SEL+2"))
 	m.runTripAtPort(t, "in order", func(r *trip) {
 		r.requireImport(r.port, original, "COMMITTED")
@@ -41,7 +40,7 @@ func TestChangeWithoutATimeCorrectsTheFieldsThatItHas(t *testing.T) {
 
 // Without --timezone, only the offset of an event time gives the zone of a message's issue time.
 func TestAmendmentWithoutATimeIsOrderedInTheZoneOfItsMove(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	for _, offset := range []string{"?+02", "-05"} {
 		for _, functions := range [][2]string{{"1", "9"}, {"4", "4"}} {
 			m.runTripAtPort(t, fmt.Sprint(offset, functions), func(r *trip) {
@@ -59,7 +58,7 @@ func TestAmendmentWithoutATimeIsOrderedInTheZoneOfItsMove(t *testing.T) {
 }
 
 func TestRowIsHeldIfOnlyAMissingEventTypeTellsItFromAManualMovement(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	for manualType, rowType := range map[string]string{"GTIN": "", "": "GTOT"} {
 		m.runTripAtPort(t, manualType+" and "+rowType, func(r *trip) {
 			r.commit(r.port, client.Movement, &client.Custody{EventType: manualType, EventTime: "2026-07-05T08:00:00Z"})

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 // importTruckerRow imports cells, which are an event type, a time and a trucker, as a version of one move.
@@ -21,7 +20,7 @@ func (r *trip) importTruckerRow(cells string) {
 }
 
 func TestTruckerOfAnArrivalIsNotShared(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	for _, eventType := range []string{"GTIN", "DROP", "DISC", "GTOT"} {
 		for _, header := range []string{"Trucker", "Haulier", "Depot"} {
 			m.runTripAtPort(t, eventType+" "+header, func(r *trip) {
@@ -42,7 +41,7 @@ func TestTruckerOfAnArrivalIsNotShared(t *testing.T) {
 }
 
 func TestTruckerThatARowWithoutAnEventTypeAddsToAnArrivalIsNotShared(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "the arrival has no trucker", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "the arrival has no trucker", func(r *trip) {
 		r.importTruckerRow("GTIN,2026-07-05 08:00,")
 		r.importTruckerRow(",2026-07-05 09:00,Smit")
 		event := r.listEvents()[0]
@@ -51,7 +50,7 @@ func TestTruckerThatARowWithoutAnEventTypeAddsToAnArrivalIsNotShared(t *testing.
 }
 
 func TestRowWithoutAnEventTypeSharesAnyOutsidePartyButTheTruckerOfAnArrival(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	m.runTripAtPort(t, "the depot of an arrival with a private trucker", func(r *trip) {
 		r.importTruckerRow("GTIN,2026-07-05 08:00,Jansen")
 		r.requireImportWith(r.port, "container,event_type,event_time,Depot,ticket\n#,,2026-07-05 09:00,Waalhaven,T1",
@@ -70,7 +69,7 @@ func TestRowWithoutAnEventTypeSharesAnyOutsidePartyButTheTruckerOfAnArrival(t *t
 }
 
 func TestDiscardingAnArrivalSharesNoTruckerOfItsRowWithoutAnEventType(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "a gate-in", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "a gate-in", func(r *trip) {
 		response, err := r.port.Import(r.t.Context(), &options{
 			File:     []byte("container,event_type,event_time,ticket\n" + r.number + ",GTIN,2026-07-05T08:00Z,T1"),
 			Identity: "column:ticket",
@@ -98,7 +97,7 @@ func (r *trip) importDecidedRow(cells string) {
 
 // Each step has an event type and a trucker. "decided" needs --same-as, and "manual" is an operator's correction.
 func TestTruckerFollowsThePresentEventTypeOfItsMove(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	for steps, expected := range map[string]string{
 		"row GTIN, | decided GTOT,Jansen | row ,Smit": "GTOT,Smit",
 		"row GTOT, | decided GTIN, | row ,Smit":       "GTIN,",
@@ -136,7 +135,7 @@ func TestTruckerFollowsThePresentEventTypeOfItsMove(t *testing.T) {
 
 func TestDepartureRowAddsNoTruckerToAManuallyCorrectedArrival(t *testing.T) {
 	const row = "container,event_type,event_time,Trucker,ticket\n#,GTOT,2026-07-05 09:00,Smit,T1"
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	for expected, decision := range map[string]*options{"GTOT,Smit": {Apply: true}, "GTIN,": {Discard: true}} {
 		m.runTripAtPort(t, expected, func(r *trip) {
 			r.importTruckerRow("GTOT,2026-07-05 08:00,")

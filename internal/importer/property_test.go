@@ -14,7 +14,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/importer"
 	"github.com/nerova-freight/ledger/internal/importer/reconciler"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -49,12 +48,9 @@ type fileLine struct {
 }
 
 // tripGenerator makes the trips and the files of one seed.
-type tripGenerator struct {
-	*rand.Rand
-	ruleVersion int
-}
+type tripGenerator struct{ *rand.Rand }
 
-// generateMoves returns moves that are days apart. Under rule version 1 the port keeps its own container.
+// generateMoves returns moves that are days apart.
 func (g tripGenerator) generateMoves() (moves []trueMove) {
 	next := trueMove{carrier: "carrier1", holder: "carrier1", time: time.Date(2026, time.March, 1, 0, 0, 0, 0, time.UTC)}
 	for index := range 2 + g.IntN(6) {
@@ -62,9 +58,7 @@ func (g tripGenerator) generateMoves() (moves []trueMove) {
 			"": {"DISC", "GTIN"}, "LOAD": {"DISC", "GTIN"}, "GTOT": {"GTIN"},
 			"DISC": {"GTOT", "LOAD"}, "GTIN": {"GTOT", "LOAD"},
 		}[next.eventType]
-		if next.eventType = choices[g.IntN(len(choices))]; g.ruleVersion == 1 {
-			next.eventType = []string{"GTIN", "GTOT"}[index%2]
-		}
+		next.eventType = choices[g.IntN(len(choices))]
 		next.time = next.time.Truncate(24*time.Hour).AddDate(0, 0, 3).Add(time.Duration(3600+g.IntN(72000)) * time.Second)
 		next.holder, next.trucker, next.remark, next.seal = "port1", "", "", fmt.Sprint("S", 100+g.IntN(900), index)
 		switch next.eventType {
@@ -170,7 +164,7 @@ func (g tripGenerator) addRows(generated *generatedTrip) {
 			cells := []string{generated.number, move.eventType, move.time.Format(layout), seal, party}
 			generated.reports = append(generated.reports, fileLine{header, strings.Join(cells, ";") + "\r\n", isEdit})
 		}
-		if g.ruleVersion > 1 && g.IntN(4) == 0 {
+		if g.IntN(4) == 0 {
 			addRow(time.DateTime, "X1", false)
 		} else {
 			addRow(time.DateTime, move.seal, false)
@@ -308,16 +302,14 @@ func (i *tripImport) checkSettledTrips() (settledCount int) {
 // TestImportedTripsEqualTheTruth imports true trips in files that are split, shuffled, repeated and saved again. A
 // container without a failed or a waiting row must have exactly its true moves.
 func TestImportedTripsEqualTheTruth(t *testing.T) {
-	for ruleVersion := 1; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
-		m := startMembers(t, ruleVersion)
-		for _, carrier := range []*client.Client{m.carrier, m.rival} {
-			clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: ruleVersion > 1}))
-		}
-		for seed := range *seedCount {
-			t.Run(fmt.Sprint("rule version ", ruleVersion, " seed ", seed), func(t *testing.T) {
-				testGeneratedTrips(t, m, tripGenerator{rand.New(rand.NewPCG(uint64(seed), 0)), ruleVersion})
-			})
-		}
+	m := startMembers(t)
+	for _, carrier := range []*client.Client{m.carrier, m.rival} {
+		clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
+	}
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			testGeneratedTrips(t, m, tripGenerator{rand.New(rand.NewPCG(uint64(seed), 0))})
+		})
 	}
 }
 
@@ -330,7 +322,7 @@ func testGeneratedTrips(t *testing.T, m *members, generator tripGenerator) {
 	for index := range tripCount {
 		m.containerCount++
 		generated := &generatedTrip{number: clustertest.FormatContainerNumber(m.containerCount)}
-		if generated.moves = generator.generateMoves(); generator.ruleVersion == 1 || index%3 == 0 {
+		if generated.moves = generator.generateMoves(); index%3 == 0 {
 			generator.addRows(generated)
 		} else {
 			generator.addMessages(generated)
@@ -343,11 +335,7 @@ func testGeneratedTrips(t *testing.T, m *members, generator tripGenerator) {
 		trips, running.trips[generated.number] = append(trips, generated), generated
 		registrations = append(registrations, client.Register(&client.Custody{Container: generated.number}))
 	}
-	owner := m.carrier
-	if generator.ruleVersion == 1 {
-		owner = m.port
-	}
-	waitForEntry(t, m.port, clustertest.Commit(t, owner, registrations...).Position)
+	waitForEntry(t, m.port, clustertest.Commit(t, m.carrier, registrations...).Position)
 	for _, text := range generator.listFiles(trips) {
 		running.importFile(text)
 		if generator.IntN(3) == 0 {

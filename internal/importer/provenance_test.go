@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -100,7 +99,7 @@ func TestDecisionAboutAFactWithoutARecord(t *testing.T) {
 		clustertest.Commit(r.t, r.port, client.Delete(importer.FactPrefix+fact))
 		return fact
 	}
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	m.runTripAtPort(t, "--discard withdraws nothing", func(r *trip) {
 		r.requireImportWith(r.port, "", &options{Resolve: importWithoutRecord(r), Discard: true}, "SKIPPED discarded")
 		require.Equal(r.t, []string{"08[1]"}, r.listGateOuts())

@@ -23,7 +23,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// failingNode is a read-only node. Each query after the first returns queryErr, as it does after a failed state read.
+// failingNode is a read-only node. Each query that plans containers returns queryErr, as after a failed state read.
 type failingNode struct {
 	importer.Node
 	replica    *replica.Replica
@@ -33,7 +33,7 @@ type failingNode struct {
 
 func (n *failingNode) Query(ctx context.Context, read func(*custodyquery.Source) error) error {
 	err := n.replica.Query(ctx, func(query *replica.Query) error { return read(custodyquery.NewSource(query, nil)) })
-	if n.queryCount++; n.queryCount == 1 {
+	if n.queryCount++; n.queryCount <= 2 {
 		return err
 	}
 	return cmp.Or(n.queryErr, err)

@@ -7,11 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 func TestChangeCorrectsThePunctuationOfATransport(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	m.runTripAtPort(t, "the letters and digits stay", func(r *trip) {
 		r.requireImport(r.port, formatInterchange(1, "36+A+9", "020800", "TDT+20+1-12+1", "TDT+1++3+++++B-AB 1"), "COMMITTED")
 		r.requireImport(r.port, formatInterchange(2, "36+A+4", "020800", "TDT+20+11-2+1", "TDT+1++3+++++BA-B 1"), "COMMITTED")
@@ -21,7 +20,7 @@ func TestChangeCorrectsThePunctuationOfATransport(t *testing.T) {
 }
 
 func TestRepeatedFileChangesNoOtherMove(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	m.runTripAtPort(t, "a held row has the value of the file's id column", func(r *trip) {
 		const header = "container,event_type,event_time,No\n"
 		r.requireImportWith(r.port, header+"#,GTOT,2026-07-02 08:00,1", &options{Identity: "column:No"}, "COMMITTED")

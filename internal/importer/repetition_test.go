@@ -211,7 +211,7 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 			for range 3 {
 				sender := clustertest.NewClient(t, testCluster.Companies[0])
 				imports.Go(func() error {
-					_, err := sender.Import(t.Context(), &options{File: []byte(text)})
+					_, err := sender.Import(t.Context(), &options{File: []byte(text), Mode: chooseMode(text)})
 					return err
 				})
 			}

@@ -13,7 +13,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -206,7 +205,7 @@ func TestRepeatedRandomFilesChangeNoMove(t *testing.T) {
 
 func testRandomReplay(t *testing.T, seed uint64) {
 	const containerCount, roundCount = 420, 9
-	r := &replayRun{members: startMembers(t, consortium.LatestRuleVersion), t: t, random: rand.New(rand.NewPCG(seed, 2))}
+	r := &replayRun{members: startMembers(t), t: t, random: rand.New(rand.NewPCG(seed, 2))}
 	r.containers = map[string]*editedContainer{}
 	clustertest.Commit(t, r.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	waitForEntry(t, r.port, clustertest.Commit(t, r.rival, client.Revoke(&client.Custody{Company: "port1"})).Position)

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/history"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -209,7 +208,7 @@ func TestRepeatedFilesChangeNoEntryOfTheLostPeriod(t *testing.T) {
 					r.requireImport(r.port, file, []string{"SKIPPED", "SKIPPED, COMMITTED", "COMMITTED", "COMMITTED"}[index])
 				}
 			}})
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	numbers := make([]string, len(cases))
 	for index, test := range cases {
 		m.runTripAtPort(t, "before the backup", func(r *trip) {

@@ -5,14 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // TestCorrectionCommitsAfterARestoreThatLostItsArrival has a new row that nothing tells from an older one which was
 // rejected before the arrival.
 func TestCorrectionCommitsAfterARestoreThatLostItsArrival(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	r, lostRow := &trip{members: m, t: t}, formatMovements("GTOT,2026-07-02 08:00,1")
 	m.runTripAtPort(t, "before the backup", func(started *trip) { r.number = started.number })
 	m.restorePort(t, func() {
@@ -26,7 +25,7 @@ func TestCorrectionCommitsAfterARestoreThatLostItsArrival(t *testing.T) {
 
 // The ledger and the first two files are the same if the second is new, and must then commit.
 func TestRepeatedChangeThatWasNeverSentWritesNoEntry(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	r := &trip{members: m, t: t}
 	m.runTripAtPort(t, "before the backup", func(started *trip) { r.number = started.number })
 	files := r.formatFiles("O1@8:A:1 | C2@8:A:2 | C3@8:A:1")

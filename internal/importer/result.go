@@ -226,7 +226,11 @@ func (c *containerImport) updateMoveRecord(
 	newFacts := slices.DeleteFunc(slices.Clone(move.Facts), func(fact *resolver.Fact) bool {
 		return entries[fact.ID].Progress == reconciler.ProgressDone || fact.Decision.IsDiscarded
 	})
-	if anchor.Binding.Position == "" || move.Hold != nil || (len(newFacts) == 0 && c.request.Resolve == "") {
+	position := anchor.Binding.Position
+	if move.IsCopy {
+		position = result.Position
+	}
+	if position == "" || move.Hold != nil || (len(newFacts) == 0 && c.request.Resolve == "") {
 		return nil
 	}
 	stored, err := source.Query.GetRecord(KeyPrefix + anchor.Fact.ID)
@@ -251,7 +255,7 @@ func (c *containerImport) updateMoveRecord(
 	maps.Copy(columns, previous.Columns)
 	addCells(move.Latest)
 	record := newMoveRecord(c.number, move, entries[move.Latest.ID], result)
-	record.Position, record.Columns = anchor.Binding.Position, columns
+	record.Position, record.Columns = position, columns
 	value := encodeJSON(record)
 	if len(value) > records.MaxValueBytes {
 		return containerError{fmt.Errorf("record %s has %d bytes, limit %d", stored.Key, len(value), records.MaxValueBytes)}

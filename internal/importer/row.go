@@ -74,8 +74,11 @@ func (r *runner) newRow(source *nerovav1.ImportRow) (*row, error) {
 	fact.Operations = strings.Join(r.node.GetAllowedOperations(), " ")
 	fact.Options.Identity, fact.Options.RevisionColumn = r.flags.Identity, r.flags.RevisionColumn
 	fact.Options.Timezone, fact.Options.Batch = r.flags.Timezone, r.request.Batch
-	if report == nil {
+	if fact.Options.Kind = r.flags.Kind; report == nil {
 		fact.Options.DateOrder = r.flags.DateOrder
+	} else {
+		fact.Sender = cmp.Or(r.flags.Parties[strings.ToUpper(report.Sender)], report.Sender)
+		fact.Options.Operator = cmp.Or(fact.Options.Operator, r.flags.Parties[strings.ToUpper(report.OperatorCode)])
 	}
 	if source.HasLocalTime && !parsed.eventTime.IsZero() {
 		fact.Values.EventTime = parsed.eventTime.ToTime().Format(resolver.LocalTimeLayout)

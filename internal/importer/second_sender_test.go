@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 // runWithoutCustody calls run while the port has lent its container to the carrier.
@@ -18,7 +17,7 @@ func (r *trip) runWithoutCustody(run func()) {
 }
 
 func TestReportsOfTwoSendersKeepEveryValue(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	const row = "container,event_type,event_time,trucker\n#,GTOT,2026-07-02 08:00,Smit"
 	message := formatGateOut(1, "9", "SEL+1")
 	importRow := func(r *trip, expected string) {
@@ -66,7 +65,7 @@ func TestReportsOfTwoSendersKeepEveryValue(t *testing.T) {
 }
 
 func TestDiscardPublishesNoUnsentValue(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	const header = "container,event_type,event_time,notes\n#,GTOT,2026-07-02 08:00,"
 	importRejectedNote := func(r *trip) {
 		r.runWithoutCustody(func() {

@@ -111,10 +111,11 @@ func (r *runner) updateSource(
 	return status.Errorf(codes.Aborted, "other imports keep changing the source %s", name)
 }
 
-// declareSources checks the request's flags against the sources of rows. With --source or --identity it adds them to
-// those sources, unless the credential is limited: other credentials' imports would use them too.
+// declareSources checks the request's flags against the sources of rows. With --source, --identity or --kind it adds
+// them to those sources, unless the credential is limited: other credentials' imports would use them too.
 func (r *runner) declareSources(ctx context.Context, rows []*row) error {
-	isDeclaration := r.request.Source+r.request.Identity != "" && !r.request.DryRun && r.checkFullScope() == nil
+	request := r.request
+	isDeclaration := request.Source+request.Identity+request.Kind != "" && !request.DryRun && r.checkFullScope() == nil
 	rowsBySource := map[string][]*row{}
 	for _, next := range rows {
 		if next.result == nil {

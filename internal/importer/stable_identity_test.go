@@ -8,11 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 )
 
 func TestPrivateTruckerIdentifiesAnUndatedGateIn(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	m.runTripAtPort(t, "two truckers bring the container", func(r *trip) {
 		const text = "container,event_type,trucker\n#,GTIN,Jansen\n#,GTOT,Bakker\n#,GTIN,Smit"
 		for _, expected := range []string{"COMMITTED, COMMITTED, COMMITTED", "SKIPPED, SKIPPED, SKIPPED"} {
@@ -34,7 +33,7 @@ func formatLoadHandoff(receiver string) string {
 }
 
 func TestLoadIgnoresRejectedAndDiscardedReports(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	load := formatLoad(2, "L1+9", "1", "CARRIER1")
 	for _, operator := range []string{"MSC", "CARRIER1"} {
 		m.runTripAtPort(t, "a rejected row names another receiver than "+operator, func(r *trip) {
@@ -80,7 +79,7 @@ func TestLoadIgnoresRejectedAndDiscardedReports(t *testing.T) {
 
 // TestLaterFilesContinueTheFactsOfRelease040 has containers whose rows the present release sends with other values.
 func TestLaterFilesContinueTheFactsOfRelease040(t *testing.T) {
-	m, imports := startMembers(t, consortium.LatestRuleVersion), readFlaggedImports(t, "testdata/continued-0.4.0.json")
+	m, imports := startMembers(t), readFlaggedImports(t, "testdata/continued-0.4.0.json")
 	runReleased := func(name string, test func(r *trip, files []string)) {
 		t.Run(name, func(t *testing.T) {
 			r := &trip{m, t, imports[name].Container}

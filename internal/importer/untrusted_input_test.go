@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -45,21 +44,21 @@ func (r *trip) importAfterForgery(suffix string) (eventTypes []string) {
 }
 
 func TestImportIgnoresARecordThatAScopedCredentialCanWrite(t *testing.T) {
-	startMembers(t, 4).runTripAtPort(t, "cancellation", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "cancellation", func(r *trip) {
 		require.Contains(r.t, r.importAfterForgery("/forged"), "GTIN")
 	})
 }
 
 // Up to 0.4.0, a credential with the operation put, and without retract, could store this record.
 func TestRecordThatWasForgedBeforeTheUpgradeRetractsNothing(t *testing.T) {
-	startMembers(t, 4).runTripAtPort(t, "cancellation", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "cancellation", func(r *trip) {
 		eventTypes := r.importAfterForgery("/0123456789abcdef01234567")
 		require.Contains(r.t, eventTypes, "GTIN")
 	})
 }
 
 func TestUnfinishedAmendmentInARecordOfFormat2RunsOnlyIfItIsImportedAgain(t *testing.T) {
-	m, original := startMembers(t, consortium.LatestRuleVersion), formatGateOut(1, "9", "SEL+1")
+	m, original := startMembers(t), formatGateOut(1, "9", "SEL+1")
 	for name, test := range map[string]struct {
 		amendment, function string
 		expected            []string
@@ -82,7 +81,7 @@ func TestUnfinishedAmendmentInARecordOfFormat2RunsOnlyIfItIsImportedAgain(t *tes
 
 // The index has the bytes that an unscoped import of release 0.4.0 stores before it sends a retraction.
 func TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "cancellation", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "cancellation", func(r *trip) {
 		r.importAll(formatGateOut(1, "9", "SEL+1"))
 		r.removeRestatedFlags()
 		head := r.readIndexHead()
@@ -97,7 +96,7 @@ func TestIndexThatWasForgedBeforeTheUpgradeRetractsNothing(t *testing.T) {
 
 // The index has the bytes that an import of release 0.4.0 stores after it has read one that was forged under 0.3.0.
 func TestForgedIndexThatRelease040HasRewrittenCorrectsNothing(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "converted record", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "converted record", func(r *trip) {
 		const gateOutTime, inspectionTime = "2026-07-02T08:00:00Z", "2026-07-03T08:00:00Z"
 		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTOT", EventTime: gateOutTime})
 		head := fmt.Appendf(nil, `{"format":1,"sequence":2,"entries":[{"fact":{"id":"%s/1","sequence":1,"legacy":"state",`+

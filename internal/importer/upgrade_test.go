@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -46,7 +45,7 @@ func (r *trip) requireUnrelatedImport() {
 // TestFactsOfRelease040WriteNoSharedEntry has the facts of containers that the present release would read, group or
 // order differently.
 func TestFactsOfRelease040WriteNoSharedEntry(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	for name, released := range readFlaggedImports(t, "testdata/facts-0.4.0.json") {
 		t.Run(name, func(t *testing.T) {
 			r := &trip{m, t, released.Container}
@@ -68,7 +67,7 @@ func TestFactsOfRelease040WriteNoSharedEntry(t *testing.T) {
 }
 
 func TestUnsettledRecordsOfRelease030(t *testing.T) {
-	m, imports := startMembers(t, 3), readFlaggedImports(t, "testdata/unsettled-0.3.0.json")
+	m, imports := startMembers(t), readFlaggedImports(t, "testdata/unsettled-0.3.0.json")
 	t.Run("a move that was cancelled before its entry does not retract the reissue", func(t *testing.T) {
 		released := imports["cancelled before its entry"]
 		r := &trip{m, t, released.Container}

@@ -107,7 +107,10 @@ def test_invalid_input_names_its_cause(carrier: Client) -> None:
 
 
 def test_shared_reads(consortium: Sandbox, carrier: Client) -> None:
-    imported = carrier.import_file(ImportRequest(file=f"Box\n{CONTAINER}\n".encode(), column=["container=Box"]))
+    fleet = ImportRequest(file=f"Box\n{CONTAINER}\n".encode(), column=["container=Box"], mode="register")
+    imported = carrier.import_file(fleet)
+    copy = ImportRequest(file=f"container,event_type\n{CONTAINER},GTOT\n".encode(), kind="copy", dry_run=True)
+    assert carrier.import_file(copy).rows[0].code == "missing_move"
     assert carrier.import_file(ImportRequest(file=b"timezone = 'UTC'", source="gate", set_source=True)).source_stored
     decided = carrier.import_file(ImportRequest(resolve=imported.rows[0].fact, new_move=True, dry_run=True))
     assert decided.rows[0].line == 2

@@ -99,7 +99,8 @@ def test_refusal_closes_the_connection_so_that_a_load_balancer_picks_another_nod
 def test_import_leaves_a_paused_node(company: Sandbox) -> None:
     company.run_cluster_command("fault", "pause", "carrier1-node1")
     with open_ordered_client(company, 1, 2, 3) as client:
-        assert client.import_file(ImportRequest(file=f"container\n{CONTAINER}\n".encode())).status == "COMMITTED"
+        request = ImportRequest(file=f"container\n{CONTAINER}\n".encode(), mode="register")
+        assert client.import_file(request).status == "COMMITTED"
 
 
 def test_abandoned_import_does_not_undo_a_later_one(company: Sandbox) -> None:
@@ -107,7 +108,7 @@ def test_abandoned_import_does_not_undo_a_later_one(company: Sandbox) -> None:
         client.get_status()
         company.run_cluster_command("fault", "pause", "carrier1-node1")
         for booking in ("FIRST", "SECOND"):
-            request = ImportRequest(file=f"container,booking\n{CONTAINER},{booking}\n".encode())
+            request = ImportRequest(file=f"container,booking\n{CONTAINER},{booking}\n".encode(), mode="register")
             assert client.import_file(request).status == "COMMITTED"
         company.run_cluster_command("fault", "resume", "carrier1-node1")
         wait_until(lambda: all(thread.name != "nerova-request" for thread in threading.enumerate()))

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -110,7 +111,7 @@ func (c *testCluster) writeFixtureLedger() {
 	c.commit(sender, registrations...)
 	importFile := filepath.Join(c.Directory, importFileName)
 	require.NoError(c.t, os.WriteFile(importFile, []byte("container,booking\nNRVU0000044,BK-1\n"), 0o600))
-	c.runAs(company, "import", importFile)
+	c.runAs(company, "import", importFile, "--mode", "register")
 	c.runAs(company, "governance", "set", company.Name, "--prefixes", "CSQU")
 	c.commit(sender,
 		client.Register(&client.Custody{Container: provedContainer, Location: "NLRTM", Seals: []string{"0047"}}))
@@ -159,7 +160,13 @@ func TestFixturesOfEveryVersionOpen(t *testing.T) {
 			}
 
 			company := c.Companies[0]
-			require.Contains(t, c.runAs(company, "import", filepath.Join(fixture.Directory, importFileName)), "1 skipped")
+			output, err := c.RunCommand(c.newContext(), "import", filepath.Join(fixture.Directory, importFileName),
+				"--mode", "register", "--profile", company.ProfileFile)
+			if strings.Contains(c.runAs(company, "governance", "show"), "Rule version 5") {
+				require.Contains(t, string(output), "1 skipped", err)
+			} else {
+				require.ErrorContains(t, err, "governance upgrade-rules")
+			}
 			c.putBookings(company, bookingCount, 2*bookingCount)
 			c.commit(c.clients[company], client.Remark(&client.Custody{Container: provedContainer, Remark: "after the upgrade"}))
 			require.EqualValues(t, 1, c.auditNode(company.Nodes[0]).Epoch)

@@ -50,7 +50,8 @@ type ImportRequest struct {
 	Encoding string `protobuf:"bytes,13,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	// Accept markings that are not valid ISO 6346 or ILU numbers.
 	AsMarked bool `protobuf:"varint,14,opt,name=as_marked,json=asMarked,proto3" json:"as_marked,omitempty"`
-	// What the rows of a CSV file do: "register", "handoff" or "movement". By default its columns decide.
+	// What the rows of a CSV file do: "register", "handoff" or "movement". By default its columns choose one of the last
+	// two.
 	Mode string `protobuf:"bytes,15,opt,name=mode,proto3" json:"mode,omitempty"`
 	// The event type of CSV rows without one.
 	EventType string `protobuf:"bytes,16,opt,name=event_type,json=eventType,proto3" json:"event_type,omitempty"`
@@ -70,6 +71,9 @@ type ImportRequest struct {
 	Identity string `protobuf:"bytes,26,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The header of a private CSV column with an integer or a time that orders the versions of a row.
 	RevisionColumn string `protobuf:"bytes,27,opt,name=revision_column,json=revisionColumn,proto3" json:"revision_column,omitempty"`
+	// Whose reports the file has: "copy" for another company's, which are only compared with the ledger, or "own" for
+	// those that this company records. Without it, a message that appears to be another company's is held.
+	Kind string `protobuf:"bytes,35,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Store file, which is TOML, as the options of source. A change of a stored source needs apply.
 	SetSource bool `protobuf:"varint,28,opt,name=set_source,json=setSource,proto3" json:"set_source,omitempty"`
 	// The fact about which to store a decision, which is one of the following five fields.
@@ -275,6 +279,13 @@ func (x *ImportRequest) GetIdentity() string {
 func (x *ImportRequest) GetRevisionColumn() string {
 	if x != nil {
 		return x.RevisionColumn
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
 	}
 	return ""
 }
@@ -927,7 +938,7 @@ var File_nerova_v1_import_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_import_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/import.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xee\x06\n" +
+	"\x16nerova/v1/import.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\x82\a\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12(\n" +
 	"\x04rows\x18\x02 \x03(\v2\x14.nerova.v1.ImportRowR\x04rows\x12\x18\n" +
@@ -955,7 +966,8 @@ const file_nerova_v1_import_proto_rawDesc = "" +
 	"\rlocation_code\x18\x15 \x03(\tR\flocationCode\x12\x16\n" +
 	"\x06source\x18\x19 \x01(\tR\x06source\x12\x1a\n" +
 	"\bidentity\x18\x1a \x01(\tR\bidentity\x12'\n" +
-	"\x0frevision_column\x18\x1b \x01(\tR\x0erevisionColumn\x12\x1d\n" +
+	"\x0frevision_column\x18\x1b \x01(\tR\x0erevisionColumn\x12\x12\n" +
+	"\x04kind\x18# \x01(\tR\x04kind\x12\x1d\n" +
 	"\n" +
 	"set_source\x18\x1c \x01(\bR\tsetSource\x12\x18\n" +
 	"\aresolve\x18\x1d \x01(\tR\aresolve\x12\x17\n" +

@@ -85,7 +85,7 @@ func TestAccessLogHasEachCallOfEachInterface(t *testing.T) {
 	for _, request := range [][2]string{
 		{"/v1/records/booking/4"}, {"/metrics"}, {dcsa.PathPrefix + "unknown"},
 		{"/v1/submit", `{"transactions":[{"put":{"key":"booking/2","value":"passport","expected_version":0}}]}`},
-		{"/v1/submit", `{"passport"`}, {"/v1/import?file_name=fleet.csv", "container\n" + container},
+		{"/v1/submit", `{"passport"`}, {"/v1/import?file_name=fleet.csv&mode=register", "container\n" + container},
 	} {
 		clustertest.RequestHTTP(t, node, adminToken, request[0], request[1])
 	}

@@ -32,7 +32,7 @@ func TestImportBoundsAStoredIndex(t *testing.T) {
 			clustertest.Commit(t, carrier, part...)
 		}
 		response, err := carrier.Import(t.Context(),
-			&nerovav1.ImportRequest{File: []byte("container\n" + container), DryRun: true})
+			&nerovav1.ImportRequest{File: []byte("container\n" + container), Mode: "register", DryRun: true})
 		require.NoError(t, err)
 		return response
 	}

@@ -16,9 +16,6 @@ import (
 var (
 	// numberPattern matches what a spreadsheet makes of a code that it takes for a number.
 	numberPattern = regexp.MustCompile(`^(\d([.,]\d+)?[eE]\+\d+|\d[.,]\d+[eE]\d+|\d+[.,]00?|\d{1,3}([,.]\d{3})+)$`)
-	// moveHeaderPattern matches a header that suggests a list of moves rather than of a fleet.
-	moveHeaderPattern = regexp.MustCompile(
-		`(?i)(^|[^a-z])((in|out)?gate|truck|haul|driver|plate|discharg|vessel|voyage|move|event|date|time)`)
 	// truckerHeaderPattern matches the header of a column that names who brings a container, as well as who takes it.
 	truckerHeaderPattern = regexp.MustCompile(`(?i)truck|haul|driver|plate|transport`)
 	// yearOrClockPattern matches a day and a month before four digits that can be a time of day, which are its group.
@@ -27,6 +24,10 @@ var (
 	// yearPattern matches this century's years, and those that spreadsheets and databases give to a missing date.
 	yearPattern = regexp.MustCompile(`^(20..|000[01]|0100|1601|1753|1800|190[014])$`)
 )
+
+var errNoMoveMapped = errors.New("the file maps no event type, time or party; " +
+	"for moves, name those, as in --event-type GTOT, --column event_type=HEADER or --column to=HEADER, " +
+	"or claim the containers with --mode register")
 
 // csvParser converts the records of one table.
 type csvParser struct {
@@ -56,9 +57,6 @@ func parseCSV(text []byte, options *parsedOptions) (*File, error) {
 		p.isDecided[index] = !truckerHeaderPattern.MatchString(p.header.cells[index]) && p.hasArrivalWithValue(index)
 	}
 	file := p.parseRows()
-	if p.mode == ModeRegister && len(file.Layout.PrivateColumns) > 0 {
-		file.Layout.Notes = append(file.Layout.Notes, "If a column names the receiver, add --column to=HEADER.")
-	}
 	if p.hasEventType() && !p.hasField(fieldLoad) {
 		file.Layout.Notes = append(file.Layout.Notes,
 			"The DCSA feed omits events without laden or empty; share that with --column load=HEADER.")
@@ -162,7 +160,7 @@ func (p *csvParser) checkPatternsDeclared() error {
 		"value out of the shared entries; to share any text, add %s", strings.Join(flags, " "))
 }
 
-// chooseMode never takes a file that may list moves for a registration, which only n - f companies can undo.
+// chooseMode registers only on request, because only n - f companies can undo a registration.
 func (p *csvParser) chooseMode() error {
 	p.mode = strings.ToLower(p.request.Mode)
 	switch {
@@ -177,13 +175,10 @@ func (p *csvParser) chooseMode() error {
 		p.mode = ModeHandoff
 	case p.hasEventType() || p.hasField(fieldEventTime) || p.hasField(fieldOutsideParty):
 		p.mode = ModeMovement
+	case len(p.rows) == 0:
+		p.mode = ModeMovement
 	default:
-		p.mode = ModeRegister
-		if index := slices.IndexFunc(p.header.cells, moveHeaderPattern.MatchString); index >= 0 && len(p.rows) > 0 {
-			return fmt.Errorf("the file has no to or event_type column, but %.40q suggests that it lists moves; "+
-				"name their type, as in --event-type GTOT or --column event_type=HEADER, "+
-				"or claim the containers with --mode register", p.header.cells[index])
-		}
+		return errNoMoveMapped
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package importfile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
@@ -21,9 +23,20 @@ type options = nerovav1.ImportRequest
 
 func readEmptySource(string) (*Source, error) { return &Source{}, nil }
 
+func parseRequest(request *options) (*File, error) {
+	return Parse(context.Background(), request, readEmptySource, func(int) error { return nil })
+}
+
+// tryParseText reads a file that maps no move as a list of registrations.
 func tryParseText(text string, request *options) (*File, error) {
 	request.File = []byte(text)
-	return Parse(context.Background(), request, readEmptySource, func(int) error { return nil })
+	file, err := parseRequest(request)
+	if errors.Is(err, errNoMoveMapped) {
+		registration := proto.CloneOf(request)
+		registration.Mode = ModeRegister
+		return parseRequest(registration)
+	}
+	return file, err
 }
 
 func parseText(t *testing.T, text string, request *options) *File {
@@ -174,10 +187,10 @@ func TestPrivateColumnsNeedTheUsersDecision(t *testing.T) {
 	require.Equal(t, "empty", parseText(t, text, &options{Column: []string{"load=load"}}).Rows[0].Shared.Load)
 }
 
-func TestListOfMovesIsNoRegistration(t *testing.T) {
-	for _, header := range []string{"container,Gate Out", "container,Date", "container,Trucker"} {
-		text := header + "\nCSQU3054383,2027-01-05\n"
-		_, err := tryParseText(text, &options{})
+func TestFileWithoutAnEventIsRegisteredOnlyOnRequest(t *testing.T) {
+	for _, header := range []string{"Gate Out", "Date", "Ausfahrt", "出场", ""} {
+		text := "container," + header + "\nCSQU3054383,2027-01-05\n"
+		_, err := parseRequest(&options{File: []byte(text)})
 		require.ErrorContains(t, err, "--mode register", header)
 		require.Equal(t, ModeMovement, parseText(t, text, &options{EventType: "GTOT"}).Layout.Mode)
 		require.Equal(t, ModeRegister, parseText(t, text, &options{Mode: "register"}).Layout.Mode)
@@ -213,7 +226,7 @@ func TestMemoryEstimateCoversWhatRowsRepeat(t *testing.T) {
 	const rowCount, headerBytes = 1000, 8000
 	value := strings.Repeat("9", headerBytes)
 	for _, text := range []string{
-		"container," + value + "\n" + strings.Repeat("CSQU3054383,1\n", rowCount),
+		"container,to," + value + "\n" + strings.Repeat("CSQU3054383,a,1\n", rowCount),
 		fmt.Sprintf("UNH+1+CODECO'BGM+34'DTM+7:202607011400:203'RFF+BN:%s'%sUNT+%d+1'", value,
 			strings.Repeat("EQD+CN+CSQU3054383'", rowCount), rowCount+5),
 	} {

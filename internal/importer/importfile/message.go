@@ -231,7 +231,7 @@ func (p *messageParser) parseHeader(message edifact.Message, segments group) (*m
 			return nil, segment.WrapError(fmt.Errorf("%s has no such segment here", messageType))
 		}
 	}
-	if remark, _ := segments.describeDamage(); remark != "" || segments.listSeals() != nil {
+	if remark, _ := segments.describeCondition(); remark != "" || segments.listSeals() != nil {
 		return nil, start.WrapError(errors.New("a seal or a damage precedes the first EQD, so it has no container"))
 	}
 	var err error

@@ -41,8 +41,11 @@ var (
 		{"NAD", "CF", 2, 0},
 	}
 	referenceNames = map[string]string{"BN": "booking", "BM": "bill_of_lading"}
-	// landModePattern matches rail and road in data element 8067, whose second digit only refines the mode.
+	// These match values of data element 8067, whose second digit only refines the mode: rail and road; sea; and sea,
+	// inland water or none.
 	landModePattern  = regexp.MustCompile(`^[23]\d?$`)
+	seaModePattern   = regexp.MustCompile(`^1\d?$`)
+	waterModePattern = regexp.MustCompile(`^([18]\d?)?$`)
 	imoNumberPattern = regexp.MustCompile(`^\d{7}$`)
 )
 
@@ -137,10 +140,13 @@ func (g group) readValues(eventType string, locations locationCodes) (groupValue
 	readLocation := locations.readLocation
 	mainCarriage, inland := g.findSegment("TDT", "20"), g.findSegment("TDT", "1", "30", "10")
 	mainCarrierCode := mainCarriage.GetValue(5, 0)
-	if landModePattern.MatchString(mainCarriage.GetValue(3, 0)) {
-		if inland.Number == 0 {
-			inland = mainCarriage
-		}
+	if inland.GetValue(1, 0) != "1" && seaModePattern.MatchString(inland.GetValue(3, 0)) {
+		inland = edifact.Segment{} // A feeder's line does not take the container through the gate.
+	}
+	if inland.Number == 0 && landModePattern.MatchString(mainCarriage.GetValue(3, 0)) {
+		inland = mainCarriage
+	}
+	if !waterModePattern.MatchString(mainCarriage.GetValue(3, 0)) {
 		mainCarriage = edifact.Segment{}
 	}
 	roadCarrier := g.findSegment("NAD", "GA")
@@ -279,34 +285,6 @@ func (g group) listSeals() (seals []string) {
 	return seals
 }
 
-// describeDamage returns a remark from the group's DAM and FTX+DAR segments, or "". isStated means that they have a
-// finding, if only OK.
-func (g group) describeDamage() (remark string, isStated bool) {
-	var findings []string
-	addFinding := func(parts ...string) {
-		text := strings.Join(strings.Fields(strings.Join(parts, " ")), " ")
-		isStated = isStated || text != ""
-		if text != "" && !strings.EqualFold(text, "OK") {
-			findings = append(findings, text)
-		}
-	}
-	for _, segment := range g {
-		getValue := segment.GetValue
-		switch tag := segment.GetTag(); {
-		case tag == "DAM": // The type, the area and the severity each have a code and a text.
-			addFinding(cmp.Or(getValue(2, 3), getValue(2, 0)), cmp.Or(getValue(3, 3), getValue(3, 0)),
-				cmp.Or(getValue(4, 3), getValue(4, 0)))
-		case tag == "FTX" && getValue(1, 0) == "DAR":
-			addFinding(cmp.Or(getValue(4, 0), getValue(3, 0)), getValue(4, 1), getValue(4, 2), getValue(4, 3),
-				getValue(4, 4))
-		}
-	}
-	if findings == nil {
-		return "", isStated
-	}
-	return "Damage: " + strings.Join(findings, "; "), true
-}
-
 // parseMove converts an equipment group. An error refuses its whole message.
 func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nerovav1.ImportRow, error) {
 	values, err := equipment.readValues(header.eventType, p.locations)
@@ -329,9 +307,9 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	row.PrivateCells = slices.Concat(defaults.references, values.references)
 	shared := row.Shared
 	shared.EventType, shared.Load = header.eventType, load
-	remark, isDamageStated := equipment.describeDamage()
+	remark, isConditionStated := equipment.describeCondition()
 	shared.Seals, shared.Remark = equipment.listSeals(), remark
-	if isDamageStated && remark == "" && header.function == FunctionChange {
+	if isConditionStated && remark == "" && header.function == FunctionChange {
 		shared.ClearFields = []string{fieldRemark}
 	}
 	shared.Vessel, shared.Voyage = cmp.Or(defaults.vessel, values.vessel), defaults.voyage

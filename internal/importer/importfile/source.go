@@ -23,6 +23,14 @@ const (
 	maxOptionBytes = 256
 )
 
+// The values of Source.Kind.
+const (
+	// KindOwn declares reports that the company records, although they can appear to be another company's.
+	KindOwn = "own"
+	// KindCopy declares copies of another company's reports, which are only compared with the ledger.
+	KindCopy = "copy"
+)
+
 // The patterns omit these limits, because compiling a counted repetition would delay each start of the program by 5 ms.
 const (
 	maxSourceNameLength = 64
@@ -37,6 +45,7 @@ var (
 // Source holds the options that are declared for a sender. Its JSON is a stored format.
 type Source struct {
 	Format         int               `json:"format" toml:"-"`
+	Kind           string            `json:"kind,omitempty" toml:"kind"`
 	Identity       string            `json:"identity,omitempty" toml:"identity"`
 	RevisionColumn string            `json:"revision_column,omitempty" toml:"revision_column"`
 	Timezone       string            `json:"timezone,omitempty" toml:"timezone"`
@@ -60,7 +69,7 @@ func NewSource(request *nerovav1.ImportRequest) *Source {
 		return parsed
 	}
 	return Source{
-		Identity: request.Identity, RevisionColumn: request.RevisionColumn,
+		Kind: request.Kind, Identity: request.Identity, RevisionColumn: request.RevisionColumn,
 		Timezone: request.Timezone, DateOrder: request.DateOrder,
 		Parties: parseMappings(request.Party), LocationCodes: parseMappings(request.LocationCode),
 		Columns: parseMappings(request.Column), Patterns: parseMappings(request.Pattern),
@@ -81,7 +90,7 @@ func (s Source) NormalizeOptions() *Source {
 	if offset, hasSpace := strings.CutPrefix(s.Timezone, " "); hasSpace {
 		s.Timezone = "+" + offset
 	}
-	s.Format, s.DateOrder = SourceFormat, strings.ToLower(s.DateOrder)
+	s.Format, s.Kind, s.DateOrder = SourceFormat, strings.ToLower(s.Kind), strings.ToLower(s.DateOrder)
 	s.Parties, s.LocationCodes = capitalizeKeys(s.Parties), capitalizeKeys(s.LocationCodes)
 	return &s
 }
@@ -108,6 +117,7 @@ func (s *Source) AddFlags(name string, flags *Source) (merged *Source, err error
 	}
 	merged = &Source{
 		Format: SourceFormat, Identity: mergeValue("--identity ", s.Identity, flags.Identity),
+		Kind:           mergeValue("--kind ", s.Kind, flags.Kind),
 		RevisionColumn: mergeValue("--revision-column ", s.RevisionColumn, flags.RevisionColumn),
 		Timezone:       mergeValue("--timezone ", s.Timezone, flags.Timezone),
 		DateOrder:      mergeValue("--date-order ", s.DateOrder, flags.DateOrder),
@@ -165,6 +175,8 @@ func checkPlainOptions(request *nerovav1.ImportRequest, source *Source) error {
 	case !identityPattern.MatchString(source.Identity) || utf8.RuneCountInString(source.Identity) > maxIdentityLength:
 		return fmt.Errorf("--identity is %.80q, expected document, event, reference:QUALIFIER or column:HEADER",
 			source.Identity)
+	case source.Kind != "" && source.Kind != KindOwn && source.Kind != KindCopy:
+		return fmt.Errorf("--kind is %.40q, expected own or copy", source.Kind)
 	case len(source.RevisionColumn) > 128:
 		return errors.New("--revision-column has more than 128 bytes")
 	case max(len(request.To), len(request.EventType)) > maxOptionBytes:

@@ -1,6 +1,7 @@
 package importfile
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -98,19 +99,12 @@ type IssueTime struct {
 	// Uncertainty is the distance to the second instant of a clock time that occurs twice, or 0.
 	Uncertainty time.Duration
 	HasSeconds  bool
-	// IsZoneGuessed means that neither the text nor the source has a zone, so only the clock time is known.
-	IsZoneGuessed bool
-	hasOffset     bool
+	// LacksZone means that neither the text nor the source has a zone. Time is then the clock time, as if in UTC.
+	LacksZone bool
+	hasOffset bool
 }
 
-// GuessIssueTime is ParseIssueTime for a source without a zone. location is the likeliest one.
-func GuessIssueTime(text string, location *time.Location) IssueTime {
-	parsed := ParseIssueTime(text, location)
-	parsed.IsZoneGuessed = !parsed.hasOffset && !parsed.Time.IsZero()
-	return parsed
-}
-
-// ParseIssueTime reads text, which is in location unless it has an offset.
+// ParseIssueTime reads text, which is in location unless it has an offset. location can be nil.
 func ParseIssueTime(text string, location *time.Location) IssueTime {
 	offset := strings.TrimLeft(text, digits)
 	parsed := IssueTime{HasSeconds: len(text)-len(offset) > len(issueTimeLayout), hasOffset: offset != ""}
@@ -121,8 +115,9 @@ func ParseIssueTime(text string, location *time.Location) IssueTime {
 	if parsed.hasOffset {
 		layout += "-0700"
 	}
-	parsed.Time, _ = time.ParseInLocation(layout, text, location) // An unreadable time orders nothing.
-	if wallClock, err := time.Parse(layout, text); err == nil && !parsed.hasOffset {
+	parsed.Time, _ = time.ParseInLocation(layout, text, cmp.Or(location, time.UTC)) // An unreadable time orders nothing.
+	parsed.LacksZone = location == nil && !parsed.hasOffset && !parsed.Time.IsZero()
+	if wallClock, err := time.Parse(layout, text); err == nil && !parsed.hasOffset && location != nil {
 		if instants := timetext.ListInstants(wallClock, location); len(instants) == 2 {
 			parsed.Time, parsed.Uncertainty = instants[0], instants[1].Sub(instants[0])
 		}
@@ -130,10 +125,25 @@ func ParseIssueTime(text string, location *time.Location) IssueTime {
 	return parsed
 }
 
+// GetUncertainty returns how much later than Time the message can have been issued, on the sender's clock. Each zone
+// that sets its clocks back repeats an hour between 21:00 and 04:00, and the dates differ by country and year.
+func (t IssueTime) GetUncertainty() time.Duration {
+	if hour := t.Time.Hour(); t.LacksZone && (hour >= 21 || hour < 4) {
+		return time.Hour
+	}
+	return t.Uncertainty
+}
+
+// NeedsZoneToCompare reports whether Compare can have the wrong order because neither time has a zone.
+func (t IssueTime) NeedsZoneToCompare(other IssueTime) bool {
+	return t.LacksZone && other.LacksZone && t.Compare(other) != 0 &&
+		t.Time.Sub(other.Time).Abs() < min(t.GetUncertainty(), other.GetUncertainty())
+}
+
 // Compare returns -1 if t is before other, 1 if it is after, and 0 if their precision cannot tell.
 func (t IssueTime) Compare(other IssueTime) int {
 	// Earlier releases stored a time without its offset, and most senders write all their times in one zone.
-	if (t.hasOffset != other.hasOffset || t.IsZoneGuessed || other.IsZoneGuessed) && !t.Time.IsZero() {
+	if (t.hasOffset != other.hasOffset || t.LacksZone || other.LacksZone) && !t.Time.IsZero() {
 		_, leftOffset := t.Time.Zone()
 		_, rightOffset := other.Time.Zone()
 		t.Time = t.Time.Add(time.Duration(leftOffset-rightOffset) * time.Second)

@@ -100,25 +100,20 @@ func (t *task) findAdoptableRecord() *custody.Record {
 	}
 	record := t.findRecord(func(record *custody.Record) bool {
 		return isStanding(record) && t.isSameMove(record) && (t.isOwn(record) || !t.IsCancelled) &&
-			!t.hasUnknownOperatorOtherThan(t.owners[record.Index]) && !t.hasOnlyDoubtfulTime(record)
+			!t.hasUnknownOperatorOtherThan(t.owners[record.Index]) && !t.hasOnlyAmbiguousTime(record)
 	})
-	if record == nil && !t.IsCancelled {
-		record = t.findRecord(func(record *custody.Record) bool {
-			return isStanding(record) && t.isCopyOf(record) && !t.hasOnlyDoubtfulTime(record)
-		})
-	}
 	if record == nil && t.record == nil {
 		record = cmp.Or(t.findRecordWithoutFact(), t.findRecord(func(record *custody.Record) bool {
 			return t.owners[record.Index] == nil && t.isOwn(record) && t.isSameMove(record) &&
-				!t.hasOnlyDoubtfulTime(record)
+				!t.hasOnlyAmbiguousTime(record)
 		}))
 	}
 	return record
 }
 
-// hasOnlyDoubtfulTime reports whether record stands, and the move's time can have been a mistake in it and belong to
+// hasOnlyAmbiguousTime reports whether record stands, and the move's time can have been a mistake in it and belong to
 // another trip. That is so unless it is the present time, or the first one with no other move between those two.
-func (t *task) hasOnlyDoubtfulTime(record *custody.Record) bool {
+func (t *task) hasOnlyAmbiguousTime(record *custody.Record) bool {
 	isOwnTime := func(stated custody.EventTime) bool {
 		return slices.ContainsFunc(t.Times, func(own custody.EventTime) bool { return resolver.IsSameReading(own, stated) })
 	}
@@ -268,13 +263,13 @@ func (t *task) findRecord(isMatch func(*custody.Record) bool) (found *custody.Re
 func (t *task) canBeMove(record *custody.Record) bool {
 	switch mode := t.Creator.Mode; record.Output.Action {
 	case custody.ActionRegistered:
-		return mode != importfile.ModeHandoff && record.Origin == t.Company
+		return mode != importfile.ModeHandoff && (record.Origin == t.Company || t.IsCopy)
 	case custody.ActionMoved:
 		return mode == importfile.ModeMovement
 	case custody.ActionTransferred, custody.ActionReceived, custody.ActionAccepted, custody.ActionOffered,
 		custody.ActionRequested:
 		giver, receiver := record.GetParties()
-		return mode == importfile.ModeMovement || (giver == t.Company && receiver == t.Receiver)
+		return mode == importfile.ModeMovement || ((giver == t.Company || t.IsCopy) && receiver == t.Receiver)
 	default:
 		return false
 	}
@@ -329,9 +324,7 @@ func (input *Input) findBase(desired *resolver.Values, record *custody.Record) r
 	}
 	for _, field := range desired.ListDifferences(&present) {
 		hasValue := func(values resolver.Values) bool { return values.HasEqualField(desired, field) }
-		isCopiedTime := field == resolver.FieldEventTime && !input.isOwn(record) &&
-			resolver.IsSameInstant(resolver.ParseTime(desired.EventTime), record.Event.Time)
-		if base.GetField(field) != "" && !isCopiedTime && !slices.ContainsFunc(versions, hasValue) {
+		if base.GetField(field) != "" && !slices.ContainsFunc(versions, hasValue) {
 			base.SetField(field, first.GetField(field))
 		}
 	}

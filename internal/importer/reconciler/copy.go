@@ -1,226 +1,133 @@
 package reconciler
 
 import (
+	"cmp"
 	"slices"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/importer/importfile"
 	"github.com/nerova-freight/ledger/internal/importer/resolver"
 )
 
-// A carrier gets copies of a terminal's reports. Importing the copy of an arrival must not take the container from the
-// terminal, and an edited copy of a CSV row must not record its move again.
+// A carrier gets copies of a terminal's reports. A copy can be older or newer than the terminal's entry, and no entry
+// shows which. It is therefore only compared: it sends no operation, and is bound to no entry.
 
-// matchesOtherReport reports whether record is another company's report with the move's type and time, of which the
-// company can have a copy. A movement of the operator that the row names is itself at most a copy of the move.
-func (t *task) matchesOtherReport(record *custody.Record) bool {
-	giver, receiver := record.GetParties()
-	return !t.isOwn(record) && !t.IsNewMove && record.Event.Type == t.event.Type && resolver.HasTimeOfDay(t.Time) &&
-		t.hasTime(record, resolver.IsSameInstant) &&
-		(record.Output.Action != custody.ActionMoved || t.findOperator() != record.Origin) &&
-		(!t.event.IsArrival() || giver == t.Company || receiver == t.Company || t.isCarrierOf(record))
-}
-
-// isCopyOf reports whether the move is known to be a copy of another company's report of record. A movement from before
-// the custody that the company had at the move's time is no such report.
-func (t *task) isCopyOf(record *custody.Record) bool {
-	actual, _ := t.DryRun.Projection.FindCustody(t.Time.UnixMilli)
-	return t.matchesOtherReport(record) && (record.Output.Action != custody.ActionMoved ||
-		actual.Holder != t.Company || record.Index >= actual.HolderChange.Index)
-}
-
-// hasDelivered reports whether the sender of record received the container from the company, with an arrival.
-// A discharge after another kind of arrival follows a voyage, and so can be at any terminal.
-func (t *task) hasDelivered(record *custody.Record) bool {
-	transfer := t.FindNewest(func(next *custody.Record) bool {
-		return next.Index < record.Index && next.Output.Action.IsTransfer() && next.Output.Holder == record.Origin &&
-			next.Output.Action != custody.ActionReversed && !next.IsWithdrawn()
-	})
-	if transfer == nil {
-		return false
-	}
-	giver, _ := transfer.GetParties()
-	return giver == t.Company && transfer.Event.IsArrival() &&
-		(record.Event.Type != "DISC" || transfer.Event.Type == "DISC")
-}
-
-// isCarrierOf reports whether the company is known to get copies of the terminal's report of record. A delivery
-// to the container's operator or prefix owner does not show that.
-func (t *task) isCarrierOf(record *custody.Record) bool {
-	carriers := []string{t.findOperator(), custody.FindPrefixOwner(t.Config, t.DryRun.Container.Number)}
-	return slices.Contains(carriers, t.Company) || (record.Output.Action == custody.ActionMoved &&
-		!slices.Contains(carriers, record.Origin) && t.hasDelivered(record))
-}
-
-// checkSimilarEntries holds a new move if an entry with its type and clock time may or may not be that move.
-func (t *task) checkSimilarEntries() {
-	takesContainer := t.event.IsArrival() && t.DryRun.Container.Holder != t.Company
-	similar := t.findRecord(func(record *custody.Record) bool {
-		giver, _ := record.GetParties()
-		isMovement := record.Output.Action == custody.ActionMoved
-		switch {
-		case t.owners[record.Index] != nil || !t.hasTime(record, resolver.IsSameReading):
-			return false
-		case record.Event.Type != t.event.Type:
-			return t.mayBeUntypedVersionOf(record)
-		case t.isDoubtfulMatch(record):
-			return true
-		case !isStanding(record) && !isMovement && t.isReportOfOtherCompany(record):
-			return (record.State == custody.StateReversed || isRefused(record)) && t.isCarrierOf(record)
-		case t.isOwn(record) || (isStanding(record) && giver == t.Company):
-			return isStanding(record)
-		case !isMovement && resolver.HasTimeOfDay(t.Time):
-			return takesContainer
-		}
-		// A move of the operator that the row names is no terminal's report.
-		return t.isCarrierOf(record) || (takesContainer && t.findOperator() != record.Origin)
-	})
-	switch {
-	case similar == nil:
-	case !isStanding(similar):
-		t.rejectWithdrawnMove(similar, string(similar.State))
-	default:
-		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s of %s has the row's clock time and no "+
-			"other event type; if the row is another move, run %s, or else use --discard", t.formatPosition(similar.Index),
-			similar.Origin, resolver.FormatCommand(t.Creator, "--new-move"))
-	}
-}
-
-// isDoubtfulMatch reports whether record can be the move, or the report of which it is a copy, only by a time that can
-// have been a mistake. Such a time does not show whose custody the move is in.
-func (t *task) isDoubtfulMatch(record *custody.Record) bool {
-	return t.owners[record.Index] == nil && (t.isSameMove(record) || t.matchesOtherReport(record)) &&
-		t.hasOnlyDoubtfulTime(record)
-}
-
-// checkDoubtfulCancellation holds the cancellation of a move without an entry if the company may have that entry.
-func (t *task) checkDoubtfulCancellation() {
-	record := t.findRecord(func(record *custody.Record) bool { return t.isOwn(record) && t.isDoubtfulMatch(record) })
-	if record != nil && !t.isForced() && !t.IsNewMove && !t.Latest.Decision.IsDiscarded {
-		t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s has had the cancelled move's time; "+
-			"retract or reverse it, or if it is another move, run %s", t.formatPosition(record.Index),
-			resolver.FormatCommand(t.Latest, "--apply"))
-	}
-}
-
-// isReportOfOtherCompany reports whether another company has sent record, or the offer or request that it accepts.
-func (t *task) isReportOfOtherCompany(record *custody.Record) bool {
-	return !t.isOwn(record) || (record.Output.Action == custody.ActionAccepted && record.Origin == t.Company)
-}
-
-// mayBeUntypedVersionOf reports whether record, which has the move's clock time, is the company's own report, and only
-// one of the two has an event type. An untyped handoff or registration is no version of a movement.
-func (t *task) mayBeUntypedVersionOf(record *custody.Record) bool {
-	return t.Creator.Mode == importfile.ModeMovement && resolver.HasTimeOfDay(t.Time) && t.isOwn(record) &&
-		isStanding(record) &&
-		(t.event.Type == "" || (record.Event.Type == "" && record.Output.Action == custody.ActionMoved))
-}
-
-// checkRecordedInstants holds a new move if another move's entry has its type and instant. The resolver has merged
-// the moves whose facts have equal times, but a correction can have set the entry's, one time can lack its seconds, or
-// the other move can be held.
-func (t *task) checkRecordedInstants() {
-	for _, other := range t.tasks {
-		record := other.record
-		if !isStanding(record) || other.IsCancelled || record.Event.Type != t.event.Type || !t.canBeMove(record) ||
-			!resolver.HasTimeOfDay(t.Time) || !resolver.IsSameInstant(record.Event.Time, t.Time) {
-			continue
-		}
-		appliedTime := resolver.ParseTime(other.anchor.Binding.Applied.EventTime)
-		isStatedSeparately := t.sharesFileWith(other) && appliedTime == record.Event.Time
-		// The arrival can be a copy of the receiver's report of the handoff, and would take the container back.
-		isDelivered := other.Creator.Mode == importfile.ModeHandoff && t.Creator.Mode == importfile.ModeMovement &&
-			t.event.IsArrival() && t.DryRun.Container.Holder != t.Company
-		if isDelivered {
-			t.holdUntilApplied(resolver.CodeConflict, "the handoff %s has the row's event type and time; if the row is that "+
-				"move, run %s", t.formatPosition(record.Index), resolver.FormatCommand(t.Latest, "--discard"))
-		} else if other.Hold != nil || (appliedTime.UnixMilli != t.Time.UnixMilli && !isStatedSeparately) {
-			t.result = NewResult(StatusWaiting, resolver.CodeConflict, "the entry %s has the row's event type and time; "+
-				"if the row is that move, run %s, or else use --new-move", t.formatPosition(record.Index),
-				resolver.FormatCommand(t.Creator, "--same-as "+other.Latest.ID))
-		}
-	}
-}
-
-// sharesFileWith reports whether the request's file states both moves, so that neither is an edited copy of the other.
-func (t *task) sharesFileWith(other *task) bool { return t.isRequested && other.isRequested }
-
-// checkRepeatedEvent holds a CSV row that may be an imported row with an edited time or location. A key rules that out,
-// unless a restore has lost the fact with that key. A message can likewise precede a lost change of its time.
-func (t *task) checkRepeatedEvent() {
-	if t.Creator.IsMessage() && t.MayLackFact == nil {
+// checkReporter holds an undeclared message about a transfer that is the other party's to report. An arrival is the
+// receiver's report, and any other event the giver's.
+func (t *task) checkReporter() {
+	if t.record == nil || t.IsOwn || !t.Latest.IsMessage() || t.Latest.Decision.IsDiscarded || t.Latest.Legacy != "" {
 		return
 	}
-	for _, record := range t.listPossibleOriginals() {
-		switch owner := t.owners[record.Index]; {
-		case !t.isOwn(record) || !t.canBeMove(record):
-		case owner != nil && !t.sharesFileWith(owner) && t.MayBeCopyOf(owner.Move):
-			t.setHold(resolver.NewCopyHold(t.Move, owner.Latest, "because the container cannot make that move twice in a row"))
-		case owner == nil && !t.Time.IsZero() && t.mayLackFact(record):
-			t.holdUntilApplied(resolver.CodeRepeatedEvent, "the row may be another version of the move %s, whose fact a "+
-				"restore may have lost; import the files that followed the backup again", t.formatPosition(record.Index))
+	reporter, receiver := t.record.GetParties()
+	if t.event.IsArrival() {
+		reporter, receiver = receiver, reporter
+	}
+	if reporter != "" && receiver == t.Company {
+		t.setHold(resolver.NewKindHold("it describes the part of " + reporter + " in " + t.formatPosition(t.record.Index)))
+	}
+}
+
+// compareCopies sets the results of the active copies. A cancelled one does not concern the entry of a live one, which
+// can be its reissue.
+func (p *planner) compareCopies() {
+	isStated := map[uint64]bool{}
+	hasCancellation := slices.ContainsFunc(p.copies, func(t *task) bool { return t.isActive && t.IsCancelled })
+	for _, t := range p.copies {
+		if t.Hold == nil && !t.IsCancelled && (t.isActive || hasCancellation) {
+			if t.record = t.findCopiedRecord(nil); t.record != nil {
+				isStated[t.record.Index] = true
+			}
+		}
+	}
+	for _, t := range p.copies {
+		switch {
+		case !t.isActive:
+		case t.Hold != nil:
+			t.setHold(t.Hold)
+		case t.IsCancelled:
+			t.result = NewResult(StatusSkipped, "", "the ledger does not have the cancelled move")
+			if record := t.findCopiedRecord(isStated); isStanding(record) {
+				t.result = NewResult(StatusWaiting, CodeDiffers, "the copy is cancelled, but the entry %s of %s stands",
+					t.formatPosition(record.Index), record.Origin)
+			}
+		default:
+			t.compareCopy()
 		}
 	}
 }
 
-// listPossibleOriginals returns the entries of the move's type that no other move separates from it.
-func (t *task) listPossibleOriginals() (records []*custody.Record) {
-	isHandoff := t.Creator.Mode == importfile.ModeHandoff
-	if !isHandoff && !t.event.IsArrival() && !t.event.IsDeparture() && !t.Time.IsZero() {
+// findCopiedRecord returns an entry that has or has had the copy's event type and time, or nil. It prefers a standing
+// one, then one with the copy's values, and then the newest.
+func (t *task) findCopiedRecord(isExcluded map[uint64]bool) (found *custody.Record) {
+	candidates := t.listRecords()
+	if t.Time.IsZero() {
+		records := t.DryRun.Projection.Records
+		for index := range records {
+			record := &records[index]
+			if record.Event.Time.IsZero() && t.FollowAcceptance(record) == record && t.canBeMove(record) {
+				candidates = append(candidates, record)
+			}
+		}
+	}
+	maxRank := 0
+	for _, record := range candidates {
+		if isExcluded[record.Index] || cmp.Or(t.event.Type, record.Event.Type) != record.Event.Type ||
+			(!t.Time.IsZero() && !t.hasTime(record, resolver.IsSameInstant)) {
+			continue
+		}
+		rank := 0
+		if isStanding(record) {
+			rank += 2
+		}
+		if t.listCopyDifferences(resolver.NewValues(&record.Event)) == nil {
+			rank++
+		}
+		if rank >= maxRank {
+			found, maxRank = record, rank
+		}
+	}
+	return found
+}
+
+// listCopyDifferences returns the fields that the copy states, and that have another value in actual.
+func (t *task) listCopyDifferences(actual resolver.Values) []resolver.Field {
+	fields := slices.DeleteFunc(t.Values.ListDifferences(&actual), func(field resolver.Field) bool {
+		return t.Values.GetField(field) == "" ||
+			(field == resolver.FieldEventTime && resolver.IsSameInstant(t.Time, resolver.ParseTime(actual.EventTime)))
+	})
+	if len(fields) == 0 {
 		return nil
 	}
-	repeatsFile := slices.ContainsFunc(t.tasks, func(other *task) bool {
-		return other.isRequested && other.Creator.Sequence < t.Creator.Sequence
-	})
-	var previous, next *custody.Record
-	latest := t.getCustody().LatestMove
-	for index := range t.DryRun.Projection.Records {
-		record := &t.DryRun.Projection.Records[index]
-		switch unixMilli := record.Event.Time.UnixMilli; {
-		case !record.IsEffective || record.Output.Action == custody.ActionRemarked:
-		case record.Event.Time.IsZero():
-			// A file that repeats the container's other rows and lacks this one has it in edited form.
-			if record.Output.Action == custody.ActionMoved && (record == latest || (repeatsFile && t.Time.IsZero())) {
-				records = append(records, record)
-			}
-			previous = nil
-		// A handoff at the time of the container's return need not follow that return.
-		case t.Time.IsZero() || (isHandoff && unixMilli == t.Time.UnixMilli):
-		case unixMilli <= t.Time.UnixMilli && (previous == nil || unixMilli >= previous.Event.Time.UnixMilli):
-			previous = record
-		case unixMilli > t.Time.UnixMilli && (next == nil || unixMilli < next.Event.Time.UnixMilli):
-			next = record
-		}
-	}
-	// A later row of the same file is not recorded yet.
-	if next != nil && slices.ContainsFunc(t.tasks, func(other *task) bool {
-		return other.isRequested && other.Time.UnixMilli > t.Time.UnixMilli &&
-			other.Time.UnixMilli < next.Event.Time.UnixMilli
-	}) {
-		next = nil
-	}
-	return slices.DeleteFunc(append(records, next, previous), func(record *custody.Record) bool {
-		return record == nil || record.Event.Type != t.event.Type
-	})
+	return fields
 }
 
-// mayBeNextMove reports whether a row without a key or a time of day can be a second move like record, such as the
-// next voyage, as well as record itself. Only a container's last row in a file says where it is now.
-func (t *task) mayBeNextMove() bool {
-	if !t.IsFile || !t.isRequested || t.HasKey || t.Latest.IsMessage() || resolver.HasTimeOfDay(t.Time) ||
-		t.Creator.Mode == importfile.ModeRegister || !t.canRunNow() {
-		return false
+// compareCopy sets the result of a live copy.
+func (t *task) compareCopy() {
+	record := t.record
+	if record == nil {
+		t.result = NewResult(StatusWaiting, CodeMissingMove, "no entry has the copy's event type and time; it is compared "+
+			"again once its reporter has recorded the move")
+		return
 	}
-	lastID := t.Requested[len(t.Requested)-1]
-	return slices.ContainsFunc(t.Facts, func(fact *resolver.Fact) bool { return fact.ID == lastID }) && t.hasMovedSince()
-}
-
-// hasMovedSince reports whether the container has moved after record, within the move's date if it has one.
-func (t *task) hasMovedSince() bool {
-	latest := t.getCustody().LatestMove
-	if t.Creator.Mode == importfile.ModeHandoff {
-		latest = t.getCustody().HolderChange
+	position, fields := t.formatPosition(record.Index), t.listCopyDifferences(resolver.NewValues(&record.Event))
+	_, receiver := record.GetParties()
+	isFormerVersion := func(version resolver.Values) bool { return t.listCopyDifferences(version) == nil }
+	isConfirmed := func(correction *custody.Record) bool { return slices.Contains(record.CorrectedBy, correction.Index) }
+	switch {
+	case !isStanding(record):
+		t.result = NewResult(StatusWaiting, string(record.State), "the copy's entry %s is %s", position, record.State)
+	case receiver != "" && cmp.Or(t.findReceiver(), receiver) != receiver:
+		t.result = NewResult(StatusWaiting, CodeDiffers, "%s has the receiver %s, unlike the copy", position, receiver)
+	case fields != nil && !record.EventAccess.IsReadable():
+		t.rejectUnreadableRecord()
+	case fields != nil && slices.ContainsFunc(t.listVersionsWith(record, isConfirmed), isFormerVersion):
+		t.result = NewResult(StatusSkipped, CodeSuperseded, "%s from a later correction", t.describeFields(fields))
+		t.result.Action, t.result.Position = record.Output.Action.String(), position
+	case fields != nil:
+		t.result = NewResult(StatusWaiting, CodeDiffers, "%s, unlike the copy", t.describeFields(fields))
+	case isOpenEntry(record):
+		t.awaitAnswer(record)
+	default:
+		t.result = &nerovav1.ImportResult{Status: StatusSkipped, Action: record.Output.Action.String(), Position: position}
 	}
-	return latest.Index > t.findCorrectionTarget(t.record).Index &&
-		(t.Time.IsZero() || latest.GetEffectiveTime() < t.Time.ToTime().AddDate(0, 0, 1).UnixMilli())
 }

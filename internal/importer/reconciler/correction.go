@@ -41,7 +41,7 @@ func (t *task) planWithdrawal() {
 		t.checkReceiver()
 	case t.IsCancelled && t.record == nil:
 		t.result = NewResult(StatusSkipped, "", "the ledger does not have the cancelled move")
-		t.checkDoubtfulCancellation()
+		t.checkAmbiguousCancellation()
 	case t.IsCancelled:
 		t.anchor.Binding.IsWithdrawn, t.anchor.Binding.ApplySequence = true, t.ApplySequence
 		position := t.formatPosition(t.record.Index)
@@ -181,9 +181,7 @@ func (t *task) planCorrection() {
 		// The holder's own findings, such as damage at a discharge, become a movement, which needs no consent. The report of
 		// a load is the terminal's, and so has none.
 	case !record.EventAccess.IsReadable():
-		t.result = NewResult(StatusRejected, CodeDiffers, "this company cannot read the details of %s to compare them",
-			t.formatPosition(record.Index))
-		t.isFinal = true
+		t.rejectUnreadableRecord()
 	case conflicting != nil:
 		t.holdUntilApplied(CodeLedgerChanged, "%s from a correction outside the import, which %s keeps",
 			t.describeFields(conflicting), resolver.FormatCommand(t.Latest, "--discard"))
@@ -194,6 +192,12 @@ func (t *task) planCorrection() {
 			t.correctFields(changed)
 		}
 	}
+}
+
+func (t *task) rejectUnreadableRecord() {
+	t.result = NewResult(StatusRejected, CodeDiffers, "this company cannot read the details of %s to compare them",
+		t.formatPosition(t.record.Index))
+	t.isFinal = true
 }
 
 // beginsPresentCustody reports whether record is the transfer by which the company now holds the container.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/importer/importfile"
 	"github.com/nerova-freight/ledger/internal/importer/resolver"
@@ -195,7 +194,7 @@ func (t *task) isAnswerTo(open *custody.Record) bool {
 // findLaterTransfer returns the transfer that ended the company's custody after the move, if that is a movement.
 func (t *task) findLaterTransfer() *custody.Record {
 	if t.Creator.Mode != importfile.ModeMovement || (t.isReportOf("LOAD") && t.findOperator() != t.Company) ||
-		(!t.Creator.IsMessage() && !resolver.HasTimeOfDay(t.Time)) || !t.Config.HasRuleVersion(consortium.RuleVersion2) {
+		(!t.Creator.IsMessage() && !resolver.HasTimeOfDay(t.Time)) {
 		return nil
 	}
 	projection := t.DryRun.Projection

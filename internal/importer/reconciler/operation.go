@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/importer/resolver"
 )
@@ -119,10 +118,6 @@ func (t *task) planOperation(entry *Entry, purpose string, kind custody.Kind, ar
 	payload, err := t.EncodeOperation(kind, arguments)
 	if err != nil {
 		t.result = NewResult(StatusInvalid, "", "%v", err)
-		return
-	}
-	if custody.NeedsRuleVersion2(payload) && !t.Config.HasRuleVersion(consortium.RuleVersion2) {
-		t.result = NewResult(StatusRejected, CodeRuleVersion, "the row needs a %s that rule version 1 cannot express", kind)
 		return
 	}
 	if err := t.AuthorizeWrite(nerovav1.NewCustodyTransaction(kind.String(), arguments)); err != nil {

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/importer/importfile"
 	"github.com/nerova-freight/ledger/internal/importer/resolver"
@@ -48,7 +47,7 @@ func (t *task) awaitEntry(open *custody.Record) {
 		t.formatPosition(open.Index))
 }
 
-// checkEarliestTime holds a move that is dated before the present custody. Rule version 1 would accept it.
+// checkEarliestTime holds a move that is dated before the present custody.
 func (t *task) checkEarliestTime() {
 	container := &t.DryRun.Container
 	if t.Creator.Mode == importfile.ModeRegister || t.Time.IsZero() || t.Time.UnixMilli >= t.DryRun.GetEarliestTime() {
@@ -141,8 +140,7 @@ func (t *task) isOwnMovement(record *custody.Record) bool {
 
 // findEarlierLoad returns a load that has ended the custody of the move's entry before the move's time, or nil.
 func (t *task) findEarlierLoad() *custody.Record {
-	if t.DryRun.Container.HolderIndex < t.record.Index || !t.isOwnMovement(t.record) ||
-		!t.Config.HasRuleVersion(consortium.RuleVersion2) {
+	if t.DryRun.Container.HolderIndex < t.record.Index || !t.isOwnMovement(t.record) {
 		return nil
 	}
 	for index := range t.DryRun.Projection.Records {
@@ -185,8 +183,7 @@ func (t *task) checkOvertakenArrivals() {
 // checkLaterMovements holds a load before any of the company's movements, and any other handoff before an arrival,
 // since the container would end with the wrong holder.
 func (t *task) checkLaterMovements() {
-	// Rule version 1 has no retraction.
-	isLoad := t.event.Type == "LOAD" && t.Config.HasRuleVersion(consortium.RuleVersion2)
+	isLoad := t.event.Type == "LOAD"
 	if t.event.IsArrival() || t.DryRun.Container.Holder != t.Company || (t.isForced() && !isLoad) {
 		return
 	}

@@ -37,7 +37,6 @@ const (
 	CodeDiffers       = "differs"
 	CodeLedgerChanged = "ledger_changed"
 	CodeMissingMove   = "missing_move"
-	CodeRuleVersion   = "needs_rule_version_2"
 	CodeStaleRow      = "stale_row"
 	CodeSuperseded    = "superseded"
 	CodeTransferOrder = "transfer_order"
@@ -157,7 +156,8 @@ type task struct {
 
 type planner struct {
 	*Input
-	tasks []*task
+	// tasks has the moves that the company records, and copies those that it only compares.
+	tasks, copies []*task
 	// owners maps the index of each bound shared entry to its move.
 	owners map[uint64]*task
 	// recordsByMinute indexes the history for findRecord.
@@ -184,7 +184,9 @@ func (input *Input) newPlanner() *planner {
 	}
 	for _, entry := range input.Entries {
 		t := tasks[entry.Fact.ID]
-		if t.entries = append(t.entries, entry); len(t.entries) == 1 {
+		if t.entries = append(t.entries, entry); len(t.entries) == 1 && t.IsCopy {
+			p.copies = append(p.copies, t)
+		} else if len(t.entries) == 1 {
 			p.tasks = append(p.tasks, t)
 		}
 		t.result = cmp.Or(t.result, input.failures[entry.Fact.ID])
@@ -194,6 +196,11 @@ func (input *Input) newPlanner() *planner {
 		t.omitUnrepeatedRows()
 		t.keepAppliedCells()
 		t.isActive = t.isRequested || t.needsPlan()
+	}
+	for _, t := range p.copies {
+		t.anchor = t.chooseAnchor()
+		t.setValues(t.Values)
+		t.isActive = t.isRequested || slices.ContainsFunc(t.entries, (*Entry).isUnfinished)
 	}
 	return p
 }
@@ -291,6 +298,8 @@ func (t *task) setValues(values resolver.Values) {
 	t.event = custody.Event{Type: values.EventType, Time: t.Time, OutsideParty: values.OutsideParty}
 }
 
+func (e *Entry) isUnfinished() bool { return e.Progress == "" || e.Progress == ProgressWaiting }
+
 func (e *Entry) isBound() bool { return e.Binding.Position != "" && !e.Binding.IsWithdrawn }
 
 // replaceBinding keeps the position of a withdrawn entry, so that no other move takes it for an operator's retraction.
@@ -304,8 +313,7 @@ func (e *Entry) replaceBinding(binding Binding) {
 // needsPlan reports whether a move that the request does not state must be compared with the ledger.
 func (t *task) needsPlan() bool {
 	for _, entry := range t.entries {
-		if entry.Progress == "" || entry.Progress == ProgressWaiting ||
-			(entry != t.anchor && entry.isBound() && !t.hasOwnMovement(entry)) ||
+		if entry.isUnfinished() || (entry != t.anchor && entry.isBound() && !t.hasOwnMovement(entry)) ||
 			(t.Pending != nil && t.Pending.Fact == entry.Fact.ID) {
 			return true
 		}
@@ -333,10 +341,8 @@ func (input *Input) FindHistoryStart() func(*custody.HistoryEntry) bool {
 		minIndex = input.Pending.LastIndex
 	}
 	var positions []string
-	for _, t := range input.newPlanner().tasks {
-		if !t.isActive {
-			continue
-		}
+	p := input.newPlanner()
+	for _, t := range listActiveTasks(slices.Concat(p.tasks, p.copies)) {
 		for _, entry := range t.entries {
 			positions = append(append(positions, entry.Binding.Position), strings.Fields(entry.WithdrawnPositions)...)
 		}
@@ -361,9 +367,10 @@ func (input *Input) PlanNextOperation() (*Operation, []Outcome, error) {
 	}
 	p := input.newPlanner()
 	p.bindRecords()
-	active := slices.DeleteFunc(slices.Clone(p.tasks), func(t *task) bool { return !t.isActive })
+	active, activeCopies := listActiveTasks(p.tasks), listActiveTasks(p.copies)
 	for _, t := range active {
 		t.decideUntypedTrucker()
+		t.checkReporter()
 	}
 	sortTasks(active)
 	newestFirst := slices.SortedStableFunc(slices.Values(active), func(left, right *task) int {
@@ -378,18 +385,27 @@ func (input *Input) PlanNextOperation() (*Operation, []Outcome, error) {
 				phase.planTask(t)
 			}
 			if p.operation != nil || p.err != nil {
-				if input.Pending = p.operation; p.err == nil && len(active) == 1 && p.operation.Purpose == purposeCreate {
+				if input.Pending = p.operation; p.err == nil && len(active)+len(activeCopies) == 1 &&
+					p.operation.Purpose == purposeCreate {
 					input.onlyTask = &Outcome{Move: t.Move, Anchor: t.anchor}
 				}
 				return p.operation, nil, p.err
 			}
 		}
 	}
+	if len(activeCopies) > 0 {
+		p.compareCopies()
+		active = append(active, activeCopies...)
+	}
 	outcomes := make([]Outcome, len(active))
 	for index, t := range active {
 		outcomes[index] = Outcome{Move: t.Move, Anchor: t.anchor, Result: t.result, IsFinal: t.isFinal}
 	}
 	return nil, outcomes, nil
+}
+
+func listActiveTasks(tasks []*task) []*task {
+	return slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return !t.isActive })
 }
 
 // DeriveOutcomes returns the outcomes after the last planned operation has had its effect with action, or nil if only

@@ -55,7 +55,7 @@ func (t *task) findLostRecord() (found *custody.Record) {
 	}
 	for _, record := range t.listRecords() {
 		if t.owners[record.Index] == nil && t.isSameMove(record) && t.mayLackFact(record) &&
-			(t.mayBeSentByLostImport(record) || !t.hasOnlyDoubtfulTime(record)) &&
+			(t.mayBeSentByLostImport(record) || !t.hasOnlyAmbiguousTime(record)) &&
 			(isStanding(record) || (isWithdrawnOrRefused(record) && !t.isForced())) &&
 			(found == nil || (t.canHaveCaused(record) && !t.canHaveCaused(found))) {
 			found = record

@@ -133,7 +133,7 @@ func hasSameDocument(fact, alias *node) bool {
 // precedesFact reports whether fact is known to be newer than the recorded state.
 func (b *baseline) precedesFact(fact *node) bool {
 	return !fact.IsMessage() || !b.state.IsMessage() || fact.Decision.Sequence != 0 ||
-		fact.issueTime.Compare(b.state.issueTime) > 0
+		(fact.issueTime.Compare(b.state.issueTime) > 0 && !fact.issueTime.NeedsZoneToCompare(b.state.issueTime))
 }
 
 // includesFact reports whether the recorded state includes the effect of fact.
@@ -147,6 +147,8 @@ func (b *baseline) includesFact(fact *node) bool {
 		return false
 	case b.hasAlias(fact, isSameReport):
 		return true
+	case fact.issueTime.NeedsZoneToCompare(b.state.issueTime):
+		return false
 	case fact.issueTime.Compare(b.state.issueTime) < 0 && b.state.Function != importfile.FunctionChange:
 		return true
 	}

@@ -35,6 +35,7 @@ const (
 	CodeConflict           = "conflict"
 	CodeRepeatedEvent      = "repeated_event"
 	CodeLegacyConflict     = "legacy_conflict"
+	CodeKindUndeclared     = "kind_undeclared"
 )
 
 // The values of Fact.Legacy.
@@ -62,6 +63,8 @@ type Fact struct {
 	PreviousDocument string `json:"previous_document,omitempty"`
 	IssueTime        string `json:"issue_time,omitempty"`
 	OperatorCode     string `json:"operator_code,omitempty"`
+	// Sender is that in UNB, or the member that a flag has named for it. Release 0.5.0 has not stored it.
+	Sender string `json:"sender,omitempty"`
 	// Receiver is that of a row in handoff mode.
 	Receiver string `json:"receiver,omitempty"`
 	Values   Values `json:"values"`
@@ -79,6 +82,7 @@ type Fact struct {
 
 // Options holds the flags of a fact's import that no stored source has.
 type Options struct {
+	Kind           string `json:"kind,omitempty"`
 	Identity       string `json:"identity,omitempty"`
 	RevisionColumn string `json:"revision_column,omitempty"`
 	Timezone       string `json:"timezone,omitempty"`
@@ -274,11 +278,6 @@ func newNode(fact *Fact, source *importfile.Source) *node {
 		n.hold = newHold(CodeInvalidTime, `event_time %s %v; give the source its timezone with "nerova import source set"`,
 			fact.Values.EventTime, err)
 	}
-	n.location = location
-	if location != nil {
-		n.issueTime = importfile.ParseIssueTime(fact.IssueTime, location)
-	} else {
-		n.issueTime = importfile.GuessIssueTime(fact.IssueTime, n.time.ToTime().Location())
-	}
+	n.location, n.issueTime = location, importfile.ParseIssueTime(fact.IssueTime, location)
 	return n
 }

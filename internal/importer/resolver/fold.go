@@ -216,15 +216,23 @@ func describeTie(ctx context.Context, ties [][]*node, predecessors precedence) *
 				}
 				if !predecessors.hasPath(earlier, later) && !predecessors.hasPath(later, earlier) &&
 					!slices.ContainsFunc(predecessors[later], isLost) {
-					return newHold(CodeUnordered, "nothing orders %s and %s, and the result depends on their order; run %s, "+
-						"swap the two, or use --new-move or --discard", earlier.ID, later.ID,
-						FormatCommand(later.Fact, "--after "+earlier.ID))
+					return describeUnorderedPair(earlier, later)
 				}
 			}
 		}
 	}
 	return newHold(CodeUnordered, "too many facts of the move have one rank; run %s, or use --new-move",
 		FormatCommand(ties[0][0].Fact, "--discard"))
+}
+
+func describeUnorderedPair(earlier, later *node) *Hold {
+	hold := newHold(CodeUnordered, "nothing orders %s and %s, and the result depends on their order; run %s, "+
+		"swap the two, or use --new-move or --discard", earlier.ID, later.ID,
+		FormatCommand(later.Fact, "--after "+earlier.ID))
+	if (earlier.issueTime.LacksZone || later.issueTime.LacksZone) && earlier.IssueTime != later.IssueTime {
+		hold.Reason += "; their issue times need a zone, so importing the file again with --timezone can order them"
+	}
+	return hold
 }
 
 func getFunctionRank(fact *node) int {

@@ -112,9 +112,9 @@ func (t timeIndex) addTimes(times []custody.EventTime, moveIndex int) {
 	}
 }
 
-// absorbMove adds the facts of moves[index] to the first move of its kind that has had its instant and for which
+// mergeIntoMatch adds the facts of moves[index] to the first move of its kind that has had its instant and for which
 // isMatch is true, and replaces it with nil. It returns that move, or nil.
-func (t timeIndex) absorbMove(moves []*Move, index int, isMatch func(*Move) bool) *Move {
+func (t timeIndex) mergeIntoMatch(moves []*Move, index int, isMatch func(*Move) bool) *Move {
 	move := moves[index]
 	for _, otherIndex := range t[move.Time.UnixMilli] {
 		if other := moves[otherIndex]; other != nil && other.hasKindOf(move) && isMatch(other) {
@@ -127,7 +127,7 @@ func (t timeIndex) absorbMove(moves []*Move, index int, isMatch func(*Move) bool
 	return nil
 }
 
-func removeAbsorbedMoves(moves []*Move) []*Move {
+func removeMergedMoves(moves []*Move) []*Move {
 	return slices.DeleteFunc(moves, func(move *Move) bool { return move == nil })
 }
 
@@ -142,11 +142,11 @@ func holdDivergedMoves(moves []*Move) []*Move {
 		if !move.canMerge() && (!move.isContradictory || move.IsNewMove || !HasTimeOfDay(move.Time)) {
 			continue
 		}
-		amended := times.absorbMove(moves, index, func(other *Move) bool {
+		amended := times.mergeIntoMatch(moves, index, func(other *Move) bool {
 			return (other.IsCancelled || other.Time.UnixMilli != move.Time.UnixMilli) &&
 				(other.Hold == nil || other.Hold.Code == CodeConflict) && !other.IsNewMove && other.Latest.Legacy == "" &&
 				(!move.Latest.IsMessage() || !other.Latest.IsMessage() || move.issueTime.Compare(other.issueTime) < 0 ||
-					move.Creator.Function == importfile.FunctionDuplicate)
+					move.issueTime.NeedsZoneToCompare(other.issueTime) || move.Creator.Function == importfile.FunctionDuplicate)
 		})
 		if amended == nil {
 			continue
@@ -156,7 +156,7 @@ func holdDivergedMoves(moves []*Move) []*Move {
 			FormatCommand(move.Creator, "--discard"))
 		amended.isContradictory = amended.isContradictory || move.isContradictory
 	}
-	return removeAbsorbedMoves(moves)
+	return removeMergedMoves(moves)
 }
 
 // holdReportsOfHeldMoves joins a move to a held one that may have its type and instant. Alone, it would be recorded
@@ -170,10 +170,10 @@ func holdReportsOfHeldMoves(moves []*Move) []*Move {
 	}
 	for index, move := range moves {
 		if move.canMerge() {
-			heldTimes.absorbMove(moves, index, func(*Move) bool { return true })
+			heldTimes.mergeIntoMatch(moves, index, func(*Move) bool { return true })
 		}
 	}
-	return removeAbsorbedMoves(moves)
+	return removeMergedMoves(moves)
 }
 
 // hasKindOf reports whether m and other can be one move if they have one instant.

@@ -13,6 +13,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
+// maxOffset is the greatest UTC offset of any zone.
+const maxOffset = 14 * time.Hour
+
 // precedence maps a fact to its earlier readings, and to those that a decision or an RFF+ACW puts before it. It has no
 // cycle.
 type precedence map[*node][]*node
@@ -158,34 +161,23 @@ func rankIntervals(intervals map[*node]interval) map[*node]int64 {
 	return ranks
 }
 
-// unifyIssueZones reads the issue times of group that have no zone in one: that of another message, or else the offset
-// of the event times. If those are an hour apart, an issue time at night can be in the hour that repeats.
-func unifyIssueZones(group []*node) {
+// shareIssueZone reads the issue times of group that have no zone in that which another of its messages was given.
+func shareIssueZone(group []*node) {
 	var location *time.Location
-	minOffset, maxOffset := math.MaxInt, math.MinInt
 	for _, next := range group {
-		if location = cmp.Or(location, next.location); !next.time.IsZero() {
-			minOffset, maxOffset = min(minOffset, next.time.OffsetMinutes), max(maxOffset, next.time.OffsetMinutes)
-		}
+		location = cmp.Or(location, next.location)
 	}
 	for _, next := range group {
-		switch {
-		case !next.issueTime.IsZoneGuessed:
-		case location != nil:
-			next.issueTime = importfile.GuessIssueTime(next.IssueTime, location)
-		case minOffset <= maxOffset:
-			next.issueTime = importfile.GuessIssueTime(next.IssueTime, time.FixedZone("", 60*maxOffset))
-			if hour := next.issueTime.Time.Hour(); maxOffset-minOffset == 60 && (hour == 23 || hour <= 3) {
-				next.issueTime.Uncertainty = time.Hour
-			}
+		if next.issueTime.LacksZone && location != nil {
+			next.issueTime = importfile.ParseIssueTime(next.IssueTime, location)
 		}
 	}
 }
 
-// rankMessages orders messages by their issue times, at the precision that all have. One in the hour that repeats in
-// autumn can be either of its instants.
+// rankMessages orders messages by their issue times, at the precision that all have. One in an hour that can repeat has
+// either of its instants. Beside a time with a UTC offset, one without a zone can have any offset.
 func rankMessages(messages []*node) map[*node]int64 {
-	intervals, unitSeconds := map[*node]interval{}, int64(1)
+	intervals, unitSeconds, hasInstant := map[*node]interval{}, int64(1), false
 	for _, next := range messages {
 		if next.issueTime.Time.IsZero() {
 			return nil
@@ -193,10 +185,14 @@ func rankMessages(messages []*node) map[*node]int64 {
 		if !next.issueTime.HasSeconds {
 			unitSeconds = 60
 		}
+		hasInstant = hasInstant || !next.issueTime.LacksZone
 	}
 	for _, next := range messages {
-		start := next.issueTime.Time
-		intervals[next] = interval{start.Unix() / unitSeconds, start.Add(next.issueTime.Uncertainty).Unix() / unitSeconds}
+		start, end := next.issueTime.Time, next.issueTime.Time.Add(next.issueTime.GetUncertainty())
+		if next.issueTime.LacksZone && hasInstant {
+			start, end = start.Add(-maxOffset), start.Add(maxOffset)
+		}
+		intervals[next] = interval{start.Unix() / unitSeconds, end.Unix() / unitSeconds}
 	}
 	return rankIntervals(intervals)
 }
@@ -206,7 +202,6 @@ func (n *node) hasRevision() bool { return n.Labels.Revision != 0 }
 // rankRevisions ranks those of rows that have a revision in the column of the first. A local time is in its row's
 // zone, or else in that of another row. Without any, it is comparable only with other local times.
 func rankRevisions(rows []*node) map[*node]int64 {
-	const maxOffsetMilliseconds = 14 * 60 * minuteMilliseconds
 	var column string
 	var defaultLocation *time.Location
 	var hasInstant bool
@@ -227,7 +222,7 @@ func rankRevisions(rows []*node) map[*node]int64 {
 		case len(instants) > 0:
 			intervals[next] = interval{instants[0].UnixMilli(), instants[len(instants)-1].UnixMilli()}
 		case next.Labels.HasLocalRevision && (hasInstant || location != nil):
-			intervals[next] = interval{revision - maxOffsetMilliseconds, revision + maxOffsetMilliseconds}
+			intervals[next] = interval{revision - maxOffset.Milliseconds(), revision + maxOffset.Milliseconds()}
 		default:
 			intervals[next] = interval{revision, revision}
 		}

@@ -44,6 +44,9 @@ type Move struct {
 	Providers       Providers
 	// IsCancelled means that the ledger must not have the move.
 	IsCancelled bool
+	// IsCopy means that the facts are, or can be, another company's reports, so the move is only compared with the
+	// ledger. IsOwn means that they are known to be the company's.
+	IsCopy, IsOwn bool
 	// Hold, unless nil, means that State is unknown, so nothing may be sent.
 	Hold *Hold
 	// CreationHold, unless nil, only forbids a new entry.
@@ -102,7 +105,7 @@ func ResolveMoves(
 	}
 	if len(moves) > 1 {
 		moves = holdReportsOfHeldMoves(holdDivergedMoves(mergeEqualMoves(moves)))
-		holdPossibleCopies(ctx, moves)
+		holdEditedRows(ctx, moves)
 		holdPossiblyAmendedMoves(moves, nodes)
 	}
 	for _, move := range moves {
@@ -135,7 +138,7 @@ func compareIDs(left, right *Fact) int { return strings.Compare(left.ID, right.I
 
 func resolveGroup(ctx context.Context, group []*node) *Move {
 	move := &Move{State: group[0].state, Creator: group[0].Fact, Latest: group[0].Fact, IsCancelled: true}
-	unifyIssueZones(group)
+	shareIssueZone(group)
 	var effective []*node
 	hasTime := map[custody.EventTime]bool{}
 	for _, member := range group {

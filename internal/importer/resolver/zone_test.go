@@ -11,14 +11,21 @@ import (
 )
 
 // Each case has an original, a change without an event time, and a later change. Their source has no zone.
-func TestLocalIssueTimesOfAMoveAreReadInOneZone(t *testing.T) {
+func TestLocalIssueTimesThatCanBeMisorderedNeedAZone(t *testing.T) {
 	for name, test := range map[string]struct {
 		offsets, issueTimes [3]string
 		isLegacy            bool
 		expected            string
 	}{
 		"the original is issued in UTC": {
-			offsets: [3]string{"+09:00", "", "+09:00"}, issueTimes: [3]string{"1000+0000", "2000", "2100"}, expected: "3",
+			offsets: [3]string{"+09:00", "", "+09:00"}, issueTimes: [3]string{"1000+0000", "2000", "2100"},
+			expected: "unordered",
+		},
+		"the clocks can have gone back, and all events have one offset": {
+			offsets: [3]string{"+02:00", "", "+02:00"}, issueTimes: [3]string{"0030", "0250", "0210"}, expected: "unordered",
+		},
+		"the changes are over an hour apart at night": {
+			offsets: [3]string{"+02:00", "", "+02:00"}, issueTimes: [3]string{"0030", "0050", "0210"}, expected: "3",
 		},
 		"the clocks can have gone back": {
 			offsets: [3]string{"+02:00", "", "+01:00"}, issueTimes: [3]string{"0030", "0250", "0210"}, expected: "unordered",

@@ -148,7 +148,8 @@ class ImportRequest:
     encoding: str = ""
     # Accept markings that are not valid ISO 6346 or ILU numbers.
     as_marked: bool = False
-    # What the rows of a CSV file do: "register", "handoff" or "movement". By default its columns decide.
+    # What the rows of a CSV file do: "register", "handoff" or "movement". By default its columns choose one of the last
+    # two.
     mode: str = ""
     # The event type of CSV rows without one.
     event_type: str = ""
@@ -168,6 +169,9 @@ class ImportRequest:
     identity: str = ""
     # The header of a private CSV column with an integer or a time that orders the versions of a row.
     revision_column: str = ""
+    # Whose reports the file has: "copy" for another company's, which are only compared with the ledger, or "own" for
+    # those that this company records. Without it, a message that appears to be another company's is held.
+    kind: str = ""
     # Store file, which is TOML, as the options of source. A change of a stored source needs apply.
     set_source: bool = False
     # The fact about which to store a decision, which is one of the following five fields.

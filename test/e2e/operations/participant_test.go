@@ -57,7 +57,7 @@ func (o *outage) auditCompany(company *cluster.Company) {
 func TestNewParticipantsStartFromASnapshotAndUseEveryFeature(t *testing.T) {
 	t.Parallel()
 	spec := participantSpec
-	spec.ParticipantCount = 0
+	spec.ParticipantCount, spec.RuleVersion = 0, consortium.RuleVersion5
 	o := &outage{clustertest.Start(t, spec), t, t.TempDir()}
 	ctx, carrier, rival := newTestContext(t), o.Companies[0], o.Companies[1]
 	container, _ := o.registerContainer(carrier)

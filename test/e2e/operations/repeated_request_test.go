@@ -81,7 +81,8 @@ func TestImportWhoseNodeStopsAfterAWriteReturnsItsPartialResult(t *testing.T) {
 		}, clustertest.Timeout, 10*time.Millisecond)
 		assert.NoError(t, testCluster.Stop(ctx, sender.Nodes...))
 	})
-	response := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/import", "container\nCSQU3054383\n")
+	response := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/import?mode=register",
+		"container\nCSQU3054383\n")
 	require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
 	require.Contains(t, response.Body, "stop_reason")
 	require.Equal(t, "1", response.Header.Get(nerovav1.RetryHeader))

@@ -15,7 +15,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -177,10 +176,7 @@ func TestCompanyThatJoinedFromAnAbandonedSnapshotKeepsItsRecords(t *testing.T) {
 
 // The private records of the rows outlast their shared entries.
 func TestImportRepeatsTheRowsWhoseEntriesWereAbandoned(t *testing.T) {
-	runOutageFromRuleVersion3(t, testImportOfAbandonedRows)
-}
-
-func testImportOfAbandonedRows(t *testing.T, o *outage) {
+	o := startWithBackups(t, "")
 	const undatedMovement = "container,event_type\n%s,STUF\n"
 	holder, container := o.Companies[3], generateContainerNumber("TSTU")
 	eventTime := time.Now().UTC().Format(time.RFC3339)
@@ -207,7 +203,7 @@ func testImportOfAbandonedRows(t *testing.T, o *outage) {
 	o.runAs(holder, "backup", "create", "--config", holder.Nodes[0].ConfigFile, o.getPath(holder.Name))
 	o.recoverFromBackups(3)
 	o.rejoinFromBackup(holder)
-	importRows(o.Spec.RuleVersion >= consortium.RuleVersion4)
+	importRows(true)
 }
 
 // rejoinFromBackup restores the stopped company, and has the first three approve its new key.

@@ -156,9 +156,9 @@ func newCopyFinder(moves []*Move) *copyFinder {
 	return f
 }
 
-// holdPossibleCopies holds the CSV rows that have a unique value of a row in an earlier file, from which no key tells
+// holdEditedRows holds the CSV rows that have a unique value of a row in an earlier file, from which no key tells
 // them. It never assigns a row to a move.
-func holdPossibleCopies(ctx context.Context, moves []*Move) {
+func holdEditedRows(ctx context.Context, moves []*Move) {
 	isRow := func(fact *Fact) bool { return !fact.IsMessage() }
 	if !slices.ContainsFunc(moves, func(move *Move) bool { return slices.ContainsFunc(move.Facts, isRow) }) {
 		return

@@ -6,12 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 func TestCopyWithAnyTimeOfAnArrivalDoesNotTakeTheContainer(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
 	for minute, expected := range map[string]string{
 		"40": "SKIPPED superseded", "37": "WAITING conflict", "34": "SKIPPED", "31": "WAITING conflict",
@@ -32,46 +31,46 @@ func TestCopyWithAnyTimeOfAnArrivalDoesNotTakeTheContainer(t *testing.T) {
 }
 
 func TestCopyOfAChangeToAnEarlierCustodyAddsNoMovement(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	m.runTrip(t, "the container is back on its vessel", func(r *trip) {
 		for _, text := range []string{formatInterchange(1, "44+D1+9", "020840"), formatLoad(2, "L1+9", "1", "CARRIER1")} {
 			r.requireImport(r.port, text, "COMMITTED")
-			r.requireImport(r.carrier, text, "SKIPPED")
+			r.requireCopy(text, "SKIPPED")
 		}
-		r.requireImport(r.carrier, formatInterchange(3, "44+D1+4", "020837"), "WAITING")
+		r.requireCopy(formatInterchange(3, "44+D1+4", "020837"), "WAITING differs")
 		require.Len(r.t, r.listEvents(), 2)
 	})
 }
 
 func TestCopyOfARefusedLoadDoesNotTakeTheContainer(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
 	waitForEntry(t, m.port, clustertest.Commit(t, m.carrier, client.Revoke(&client.Custody{Company: "port1"})).Position)
 	load, cancellation := formatLoad(1, "L1+9", "1", "CARRIER1"), formatLoad(2, "L1+1", "1", "CARRIER1")
 	m.runTripAtPort(t, "the terminal has cancelled its offer", func(r *trip) {
 		r.importAll(load, cancellation)
-		r.requireImport(r.carrier, load, "REJECTED cancelled")
-		r.requireImport(r.carrier, cancellation, "SKIPPED")
+		r.requireHeldCopy(load, "WAITING cancelled")
+		r.requireCopy(cancellation, "SKIPPED")
 		require.Equal(r.t, "port1", r.getContainer().Holder)
 	})
 	m.runTripAtPort(t, "the carrier has declined the reissue", func(r *trip) {
 		reissue := formatLoad(3, "L1+9", "2", "CARRIER1")
 		r.importAll(load)
-		r.requireImport(r.carrier, load, "COMMITTED")
+		r.requireHeldCopy(load, "WAITING")
+		r.commit(r.carrier, client.Accept, &client.Custody{})
 		r.importAll(cancellation)
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.requireImport(r.carrier, cancellation, "SKIPPED")
+		r.requireCopy(cancellation, "SKIPPED")
 		r.importAll(reissue)
 		r.commit(r.carrier, client.Decline, &client.Custody{})
-		r.requireImport(r.carrier, reissue, "REJECTED declined")
-		r.requireDecision(r.carrier, reissue, &options{Apply: true}, "COMMITTED")
+		r.requireCopy(reissue, "WAITING declined")
 	})
 }
 
 func TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake(t *testing.T) {
 	const rightTime, wrongTime = "2026-07-02T08:00:00Z", "2026-07-20T08:00:00Z"
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	for name, times := range map[string][]string{
 		"an undone correction": {rightTime, wrongTime, rightTime}, "its first time": {wrongTime, rightTime},
 	} {
@@ -91,7 +90,7 @@ func TestRowIsHeldIfAnEarlierTripHasHadItsTimeByMistake(t *testing.T) {
 }
 
 func TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+	m := startMembers(t)
 	clustertest.Commit(t, m.rival, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
 	m.runTripAtPort(t, "a discharge lies between the two times", func(r *trip) {
 		load := formatInterchange(1, "46+L1+9", "100800", "NAD+CF+CARRIER1")
@@ -99,7 +98,7 @@ func TestCopyOfAMisdatedLoadDoesNotTakeTheContainerFromTheNextHolder(t *testing.
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
 		discharge := &client.Custody{To: "carrier2", EventType: "DISC", EventTime: "2026-07-05T08:00Z"}
 		r.commit(r.carrier, client.Handoff, discharge)
-		r.requireImport(r.carrier, load, "WAITING conflict")
+		r.requireHeldCopy(load, "SKIPPED superseded")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
 	})
 }
@@ -112,8 +111,8 @@ func (r *trip) commitMisdatedGateOut() (position string) {
 	return position
 }
 
-func TestDoubtfulMatchesAreHeldUntilADecision(t *testing.T) {
-	m := startMembers(t, consortium.LatestRuleVersion)
+func TestAmbiguousMatchesAreHeldUntilADecision(t *testing.T) {
+	m := startMembers(t)
 	const gateIn = "GTIN,2026-07-05 08:00,1"
 	formatMessage := func(issueMinute int, function string) string {
 		return formatInterchange(issueMinute, "36+G1+"+function, "200800")
@@ -139,7 +138,7 @@ func TestDoubtfulMatchesAreHeldUntilADecision(t *testing.T) {
 }
 
 func TestSeparatedReissueKeepsItsValuesWhileTheCancellationIsHeld(t *testing.T) {
-	startMembers(t, consortium.LatestRuleVersion).runTripAtPort(t, "both originals are decided to be new", func(r *trip) {
+	startMembers(t).runTripAtPort(t, "both originals are decided to be new", func(r *trip) {
 		original, cancellation := formatGateOut(1, "9", "SEL+1"), formatGateOut(2, "1")
 		reissue := formatGateOut(3, "9", "SEL+2")
 		r.importAll(original)
