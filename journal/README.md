@@ -103,6 +103,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Importing a file at most once](import.md)
 - [Comparing a file with the ledger](import-on-the-node.md)
 - [Import: stored facts instead of stored guesses](import-facts.md)
+- [Import: declared copies, and no invented meanings](import-copies.md)
 - [The structure of a CSV file, and typed shared values](csv-structure.md)
 - [The client API and the SDK's batching](client-api.md)
 - [Which node a client uses](client-placement.md)

@@ -152,11 +152,13 @@ reboot at that moment, and no other company has seen a later anchor. In one run 
 write and is then reverted. Every node reads and receives the same in both, and the first must restart unaided. Only a witness outside the disks could
 tell, and a private write that waits for another company or an archive would break the promise that private writes depend on neither.
 
-**A CSV row whose time is edited past the container's return moves it again** (`TestUnmarkedRowWithAnEditedTimeMovesNothingTwice`).
+**A CSV row whose time is edited past the container's return moves it again** (`TestOnlyAnIDTellsAnEditedTimeFromTheNextVoyage`).
 A carrier imports a handoff of 2 July, and the container returns on 5 July. A row for 6 July is the next voyage in one run, and an edit in
 another. Without a seal or a numbered cell, the ledger and the file hold the same bytes in both. We tried rejecting every handoff that differs
 from a recent one only in its time. That passed this test, and rejected the true next voyages in `TestRepeatedImportsMoveNothingTwice`.
 Every shuttle would need a new `--batch` for each file, which turns the check off again.
+
+The next two limits, and that of issue times without a zone, [have since been fixed](import-copies.md) by asking for a declaration.
 
 **A carrier's copy that matches no entry is recorded again** (`TestCopyThatMatchesNoEntryIsNoSecondEvent`). A carrier imports a gate-in that the ledger lacks. In one run it is from
 a depot that is no member, and must commit. In another a member terminal imports it a minute later. The carrier's ledger and file are equal, since nothing maps a sender to a member.

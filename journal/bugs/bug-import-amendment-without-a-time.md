@@ -13,4 +13,4 @@ If the offsets of its event times are an hour apart, two messages within an hour
 **What failed.** We first gave only the message without a time the zone of any other. A tester showed that the others still had zones of their own, and that converted moves were compared before that step.
 Holding all messages within the difference of the offsets then held those that had only corrected an offset.
 
-**Tests.** `TestChangeWithoutATimeCorrectsTheFieldsThatItHas`, `TestAmendmentWithoutATimeIsOrderedInTheZoneOfItsMove`, `TestLocalIssueTimesOfAMoveAreReadInOneZone`.
+**Tests.** `TestChangeWithoutATimeCorrectsTheFieldsThatItHas`, `TestAmendmentWithoutATimeIsOrderedInTheZoneOfItsMove`, `TestLocalIssueTimesThatCanBeMisorderedNeedAZone`.

@@ -21,4 +21,4 @@ declined itself, accepted an offer with the time that the terminal had corrected
 With the last two rules, the carrier wrote nothing but acceptances in the finders' EDIFACT histories. But each rule changed histories that had been right, so we removed them all.
 A sound fix [needs the sender and the issue time of a report in its entry](../limits-without-a-fix.md), which is a change of the shared format.
 
-**Tests.** `TestOutdatedCopySendsNoReplacedValue` and `TestCopyThatMatchesNoEntryIsNoSecondEvent` are expected to fail. `TestCarriersReportAcceptsAnOffer` keeps three counterexamples.
+**Tests.** `TestOutdatedCopySendsNoReplacedValue` and `TestCopyThatMatchesNoEntryIsNoSecondEvent` pass since [a source declares its copies](../import-copies.md).
