@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,37 @@ import (
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
+
+func getFrameCopiesPath(member *cluster.Node) string {
+	return filepath.Join(member.DataDirectory, "log", "current", "frame-copies")
+}
+
+// damageFrameCopies flips a byte in each slot of the ring, so that no copy restores its frame.
+func damageFrameCopies(t *testing.T, member *cluster.Node) {
+	const slotCount = 8
+	ring, err := os.ReadFile(getFrameCopiesPath(member))
+	require.NoError(t, err)
+	for slot := range slices.Chunk(ring, len(ring)/slotCount) {
+		slot[0] ^= 1
+	}
+	require.NoError(t, os.WriteFile(getFrameCopiesPath(member), ring, 0o600))
+}
+
+func TestNodeWithTwoSyncsCopiesNoFrameBesideNodesThatDo(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, func(member *cluster.Node, text string) string {
+		if member == member.Company.Nodes[0] {
+			return "storage.two_syncs = true\n" + text
+		}
+		return text
+	})
+	company := c.Companies[0]
+	c.putBookings(company, 0, 10)
+	require.NoError(t, c.CutPower(c.newContext(), company.Nodes...))
+	c.startAndWaitUntilVoting(company.Nodes...)
+	c.requireBookings(c.clients[company], 10)
+	require.NoFileExists(t, getFrameCopiesPath(company.Nodes[0]))
+	require.FileExists(t, getFrameCopiesPath(company.Nodes[1]))
+}
 
 // The source's ledger may be wrong, and would answer unopposed once its copy had replaced the other running ledger.
 func TestLogRepairCopiesNoLedgerBeforeAComparison(t *testing.T) {
@@ -35,6 +67,7 @@ func TestLogRepairCopiesNoLedgerBeforeAComparison(t *testing.T) {
 	data[offset] ^= 1
 	data[offset+4096] ^= 1 // Parity would repair one block.
 	require.NoError(t, os.WriteFile(path, data, 0o600))
+	damageFrameCopies(t, damaged)
 
 	require.NoError(t, c.Start(c.newContext(), source, damaged))
 	c.waitForLogMessage(damaged, "compare the ledger with the other nodes")

@@ -1,6 +1,7 @@
 package companylog
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -176,6 +177,37 @@ func TestLeaderVerifiesANodeWhoseCopiesAreErased(t *testing.T) {
 		node.start()
 		require.Zero(t, node.core.GetStatus().LostIndex)
 	})
+}
+
+// Some of the seals start a segment, and so have no copy.
+func TestWriteIsNeverLostWithTheSealBeforeIt(t *testing.T) {
+	c := startCluster(t, engines[0], 3)
+	node, uncopiedSealCount := c.findLeader(), 0
+	for recordCount := range 12 {
+		c.commitRecords(recordCount % 2)
+		c.runFor(time.Second)
+		if node.core.syncs.markedState == (markedState{}) {
+			uncopiedSealCount++
+		}
+		sealNumber, record := node.core.log.GetSyncCount(), c.commitWithout()
+		image := node.copyDisk()
+		for _, name := range listSegments(t, image.fs) {
+			editLogFile(t, image.fs, name, func(contents []byte) {
+				for frame := range slices.Chunk(contents, 2*blockBytes) {
+					if binary.LittleEndian.Uint64(frame[numberOffset:]) >= sealNumber {
+						clear(frame)
+					}
+				}
+			})
+		}
+		damageCopies(t, image.fs)
+		log, _, err := store{image.fs, logDirectory}.salvageLog(wal.Options{})
+		require.NoError(t, err)
+		require.True(t, c.isCommitted(record))
+		require.Equal(t, node.core.log.GetLastIndex(), log.GetLostTail().Index)
+		require.NoError(t, log.Close())
+	}
+	require.NotZero(t, uncopiedSealCount)
 }
 
 func TestSyncIsObservedFromItsStartToItsReplies(t *testing.T) {

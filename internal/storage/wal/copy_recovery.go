@@ -96,7 +96,7 @@ func (r *recovery) findLostCopies(marker storedMarker) (lastNumber uint64, end L
 		case stored.Number == number && !stored.hasOutdatedSector:
 			lastNumber, end = number, stored.End
 		case stored.Number != number && !stored.hasFirstStamp && mayHaveReplied:
-			lastNumber, end = number, LogEnd{Position: mergePositions(end.Position, r.findHighestPosition(number))}
+			lastNumber, end = number, mergeEnds(end, LogEnd{Position: r.findHighestPosition(number)})
 		case marker.isCertainlyLast():
 			return lastNumber, end
 		default:

@@ -158,15 +158,20 @@ func (r *recovery) classifyTail(marker storedMarker) error {
 	return nil
 }
 
-func (r *recovery) recordLostTail(end LogEnd) {
-	switch merged := mergePositions(r.lostTail.Position, end.Position); merged {
-	case end.Position:
-		r.lostTail = end
-	case r.lostTail.Position:
+// mergeEnds keeps the digest of an end that covers the other.
+func mergeEnds(earlier, later LogEnd) LogEnd {
+	switch merged := mergePositions(earlier.Position, later.Position); merged {
+	case later.Position:
+		return later
+	case earlier.Position:
+		return earlier
 	default:
-		r.lostTail = LogEnd{Position: merged}
+		return LogEnd{Position: merged}
 	}
-	r.uncertainTail = mergePositions(r.uncertainTail, end.Position)
+}
+
+func (r *recovery) recordLostTail(end LogEnd) {
+	r.lostTail, r.uncertainTail = mergeEnds(r.lostTail, end), mergePositions(r.uncertainTail, end.Position)
 }
 
 // eraseTail overwrites the tail's headers in the last segment, and removes its other files.

@@ -24,6 +24,13 @@ func TestSyncDelayAppliesToTheLogWithAndWithoutDirectIO(t *testing.T) {
 			require.NoError(t, log.Sync())
 			require.GreaterOrEqual(t, time.Since(startTime), delay)
 		}
+		require.NoError(t, log.SyncDescribedEndMarker(wal.EndMarker{Number: log.GetSyncCount(), AllowsCopies: true}))
+		require.NoError(t, log.SetHardState([]byte("vote")))
+		frame, err := log.PrepareSync()
+		require.NoError(t, err)
+		startTime := time.Now()
+		require.NoError(t, frame.PrepareCopy(wal.LogEnd{}).Execute())
+		require.GreaterOrEqual(t, time.Since(startTime), delay, "the copy of a frame")
 		require.NoError(t, log.Close())
 	}
 }
