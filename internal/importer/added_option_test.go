@@ -2,12 +2,14 @@ package importer_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/importer/importfile"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -47,4 +49,21 @@ func TestAddedPartyAppliesToALoadOfRelease040(t *testing.T) {
 			require.Len(r.t, outcomes, 2)
 		})
 	}
+}
+
+// An earlier release has labelled a grade as a damage, and the ID of its fact covers that remark.
+func TestRepeatedMessageCorrectsTheRemarkOfAnEarlierReading(t *testing.T) {
+	startMembers(t).runTripAtPort(t, "a grade", func(r *trip) {
+		text := formatGateOut(1, "9", "FTX+DAR++OK+FG")
+		request := completeRequest(strings.ReplaceAll(text, "#", r.number), &options{Timezone: "UTC"})
+		file, err := importfile.Parse(r.t.Context(), request,
+			func(string) (*importfile.Source, error) { return &importfile.Source{}, nil }, func(int) error { return nil })
+		require.NoError(r.t, err)
+		request.File, request.Rows, file.Rows[0].Shared.Remark = nil, file.Rows, "Damage: FG"
+		_, err = r.port.Import(r.t.Context(), request)
+		require.NoError(r.t, err)
+		r.requireImport(r.port, text, "COMMITTED")
+		require.Equal(r.t, "Condition: OK; FG", r.listEvents()[0].Remark)
+		require.Len(r.t, r.listGateOuts(), 1)
+	})
 }

@@ -274,7 +274,7 @@ func (t *task) acceptRecord(overridden []resolver.Field) {
 			"ended; retract %[1]s, and run %[3]s",
 			position, t.formatPosition(load.Index), resolver.FormatCommand(t.Latest, "--apply"))
 	} else {
-		t.checkOvertakenArrivals()
+		t.checkArrivalsAfterLoad()
 	}
 }
 

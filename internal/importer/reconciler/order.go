@@ -155,10 +155,10 @@ func (t *task) findEarlierLoad() *custody.Record {
 	return nil
 }
 
-// checkOvertakenArrivals holds a load that a correction has dated before an arrival, which the company has recorded as
+// checkArrivalsAfterLoad holds a load that a correction has dated before an arrival, which the company has recorded as
 // a movement of the custody that the load ended. That arrival should have returned the container, if the load is still
 // its latest move.
-func (t *task) checkOvertakenArrivals() {
+func (t *task) checkArrivalsAfterLoad() {
 	load := t.findCorrectionTarget(t.record)
 	if giver, _ := load.GetParties(); giver != t.Company || t.record.Event.Type != "LOAD" || t.record.CorrectedBy == nil ||
 		t.ApplySequence != 0 || load.Index != t.getCustody().LatestMove.Index {

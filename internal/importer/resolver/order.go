@@ -235,7 +235,7 @@ func rankRevisions(rows []*node) map[*node]int64 {
 func rankRows(rows []*node) map[*node]int64 {
 	const revisionOffset = 1 << 60
 	slices.SortStableFunc(rows, func(left, right *node) int { return left.Sequence - right.Sequence })
-	// An old row that is read with other options does not overtake the rows that have followed it.
+	// An old row that is read with other options does not rank above the rows that have followed it.
 	textSequences, revisions := map[string]int{}, rankRevisions(rows)
 	for _, next := range rows {
 		if text := next.Labels.TextDigest; text != "" {
