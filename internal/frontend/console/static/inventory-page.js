@@ -32,7 +32,7 @@ function getInventoryFilter(query, company) {
     filter[scope] = company;
   }
   for (const name of DURATION_NAMES.filter((duration) => /^\d+$/.test(filter[duration] ?? ""))) {
-    filter[name] += "d";
+    filter[name] = `${filter[name] ?? ""}d`;
   }
   return filter;
 }

@@ -263,7 +263,10 @@ func (t *target) ScanChain(
 				write = bench.Request{
 					Kind: bench.KindHandoff, Company: t.findCompany(entry.Origin), Key: handoff.Container,
 					ExpectedVersion: handoff.GetExpectedVersion(), Receiver: t.findCompany(handoff.To), Seal: uint32(seal),
-					IsSealConfidential: entry.DetailsAccess == nerovav1.DetailsAccess_CONFIDENTIAL, Time: eventTime.UnixMilli(),
+					// A prefix owner cannot read the details until their disclosure has committed.
+					IsSealConfidential: entry.DetailsAccess == nerovav1.DetailsAccess_CONFIDENTIAL ||
+						entry.DetailsAccess == nerovav1.DetailsAccess_UNAVAILABLE,
+					Time: eventTime.UnixMilli(),
 				}
 			} else {
 				continue
