@@ -144,6 +144,9 @@ func advanceProposal(ctx *contract.Context, proposal *Proposal, kind Kind) contr
 		if isEnacted && ctx.Config.HasRuleVersion(consortium.RuleVersion4) {
 			output.PreviousPrefixOwners = listPreviousPrefixOwners(ctx.Config.Participants, next.Participants)
 		}
+		if isEnacted && ctx.Config.HasRuleVersion(consortium.RuleVersion6) {
+			output.PreviousRowVersions = listPreviousRowVersions(ctx.Config.Participants, next.Participants)
+		}
 		proposal.ApprovalIndex = cmp.Or(proposal.ApprovalIndex, ctx.Index)
 		output.IsAwaitingReadiness = !isEnacted
 	}

@@ -147,13 +147,16 @@ type Output struct {
 	// PreviousPrefixOwners maps each prefix that the transaction has given to a participant, or taken from one, to the
 	// participant that had it, or to "". If there are too many, its only key is "".
 	PreviousPrefixOwners map[string]string
+	// PreviousRowVersions maps each participant whose row the transaction has changed to the Version that the row had,
+	// or to 0 for a new one. It is empty before rule version 6.
+	PreviousRowVersions map[string]uint64
 }
 
 // IsEnacted reports whether the transaction enacted the change. That ends the epoch, unless KeepsEpoch is set.
 func (o Output) IsEnacted() bool { return o.ApprovalCount >= o.RequiredCount && !o.IsAwaitingReadiness }
 
-// encode returns the format, ID, the two counts and any PreviousPrefixOwners. extendedFormat stands for
-// IsAwaitingReadiness, and participantFormat for KeepsEpoch.
+// encode returns the format, ID, the two counts, and the two maps up to the last that is not empty. extendedFormat
+// stands for IsAwaitingReadiness, and participantFormat for KeepsEpoch.
 func (o Output) encode() []byte {
 	format := byte(baseFormat)
 	if o.IsAwaitingReadiness {
@@ -162,8 +165,11 @@ func (o Output) encode() []byte {
 		format = participantFormat
 	}
 	data := codec.AppendUint(codec.AppendUint(append([]byte{format}, o.ID[:]...), o.ApprovalCount), o.RequiredCount)
-	if len(o.PreviousPrefixOwners) > 0 {
+	if len(o.PreviousPrefixOwners)+len(o.PreviousRowVersions) > 0 {
 		data = codec.AppendMap(data, o.PreviousPrefixOwners, codec.AppendString)
+	}
+	if len(o.PreviousRowVersions) > 0 {
+		data = codec.AppendMap(data, o.PreviousRowVersions, codec.AppendUint)
 	}
 	return data
 }
@@ -177,6 +183,9 @@ func DecodeOutput(data []byte) (Output, error) {
 	output.ApprovalCount, output.RequiredCount = reader.ReadUint(), reader.ReadUint()
 	if reader.Len() > 0 {
 		output.PreviousPrefixOwners = codec.ReadMap(reader, (*codec.Reader).ReadString)
+	}
+	if reader.Len() > 0 {
+		output.PreviousRowVersions = codec.ReadMap(reader, (*codec.Reader).ReadUint)
 	}
 	return output, reader.Finish()
 }

@@ -28,3 +28,15 @@ func listPreviousPrefixOwners(previous, next *consortium.Participants) map[strin
 	}
 	return owners
 }
+
+// listPreviousRowVersions returns Output.PreviousRowVersions for a change of the table previous to next.
+func listPreviousRowVersions(previous, next *consortium.Participants) map[string]uint64 {
+	versions := map[string]uint64{}
+	for _, row := range next.ListChangedRows(previous) {
+		versions[row.Name] = 0
+		if previousRow := previous.Find(row.Name); previousRow != nil {
+			versions[row.Name] = previousRow.Version
+		}
+	}
+	return versions
+}

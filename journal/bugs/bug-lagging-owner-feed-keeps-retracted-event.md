@@ -10,7 +10,10 @@ Each retraction also read all later transfers of its container, and beyond 100,0
 **Fix.** A deletion reaches every owner from its row's entry until the present, and every feed if the history is too long to tell. The registrations of a long history are cached.
 For a participant, the entry that last changed its row says which prefixes it lost.
 
-**Still open** once that row changes again, because nothing leads to its earlier versions. Passing every deletion from before the last change would post other companies' releases to its webhooks.
+**A second change of that row** hid the loss, because nothing seemed to lead to its earlier versions. A proposal does: it names the version that it expects. But the entry that enacts it is mostly
+an approval or a readiness statement, with only the proposal's id. Under rule version 6 that entry's output names the previous version. Under version 5 the node reads back to the proposal, at most 100,000
+entries for each participant, and caches the result. Past that limit it passes the deletion on, unless one company has had the prefix all that time. The copy is then still right, but a webhook can get
+the deletion of a row that it never had. Doing that without the search would have posted other companies' old releases to every member that joined late.
 
 **Tests.** `TestCopyThatLosesItsPrefixBetweenAnOldEventAndItsRetractionGetsBoth`, `TestEachTransferIsReadOnceForAllDeletionsOfAnOwnersFeed`, `TestRegistrationsBeyondTheScanLimitAreReportedAsUnknown`;
-open: `TestParticipantGetsTheDeletionsOfALostPrefixAfterAnotherChangeOfItsRow`.
+`TestParticipantGetsTheDeletionsOfALostPrefixAfterAnotherChangeOfItsRow`, `TestEveryEarlierVersionOfARowShowsItsLostPrefixes`.

@@ -44,3 +44,20 @@ func (p *epochPrefixes) hadPrefix(
 	}
 	return false, nil
 }
+
+// isReservedSince reports whether the owner of the prefix of number in current is known to have had it ever since the
+// entry at startIndex, which is in firstEpoch.
+func (p *epochPrefixes) isReservedSince(
+	getConfig func(epoch uint64) (*consortium.Config, error), current *consortium.Config, number string,
+	firstEpoch, startIndex uint64,
+) (isReserved bool, err error) {
+	owner := custody.FindPrefixOwner(current, number)
+	if row := current.GetParticipant(owner); row != nil {
+		return row.Version <= startIndex, nil
+	}
+	isReserved = owner != ""
+	for epoch := firstEpoch; isReserved && epoch <= current.Epoch; epoch++ {
+		isReserved, err = p.hadPrefix(getConfig, owner, number, epoch, epoch)
+	}
+	return isReserved, err
+}

@@ -2,10 +2,8 @@ package custodyquery
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/contract/governance"
 )
 
 // A feed selects each upsert by the owner at the time of the read. A copy that lags can thus have a row if its company
@@ -33,31 +31,17 @@ func (s *Source) isFormerOwner(
 	} else if isAnnulment {
 		subjectIndex = registrations[len(registrations)-1].index
 	}
-	if hasLostPrefix, err := s.hasLostPrefixAsParticipant(company, container.Number, subjectIndex); err != nil ||
-		hasLostPrefix {
+	hasLostPrefix, isKnown, err := s.hasLostPrefixAsParticipant(company, container.Number, subjectIndex, cache)
+	if err != nil || hasLostPrefix {
 		return err == nil, err
 	}
 	progress := s.Query.GetProgress()
-	return s.prefixes.hadPrefix(s.Query.GetEpochConfig, company, container.Number,
-		progress.GetEpoch(subjectIndex), progress.Keyring.Config.Epoch)
-}
-
-// hasLostPrefixAsParticipant reports whether the last change of the participant row of company follows startIndex, and
-// has taken the prefix of number from it. No epoch's configuration has those prefixes.
-func (s *Source) hasLostPrefixAsParticipant(company, number string, startIndex uint64) (bool, error) {
-	row := s.Clock.Config.Participants.Find(company)
-	if row == nil || row.Version <= startIndex {
-		return false, nil
+	firstEpoch := progress.GetEpoch(subjectIndex)
+	if !isKnown {
+		isReserved, err := s.prefixes.isReservedSince(s.Query.GetEpochConfig, progress.Keyring.Config, container.Number,
+			firstEpoch, subjectIndex)
+		return err == nil && !isReserved, err
 	}
-	stored, err := s.ReadEntry(row.Version)
-	if err != nil || stored.Transaction.Contract != governance.Name {
-		return false, err
-	}
-	output, err := governance.DecodeOutput(stored.Outcome.Output)
-	for prefix, owner := range output.PreviousPrefixOwners {
-		if prefix == "" || (owner == company && strings.HasPrefix(number, prefix)) {
-			return true, nil
-		}
-	}
-	return false, err
+	return s.prefixes.hadPrefix(s.Query.GetEpochConfig, company, container.Number, firstEpoch,
+		progress.Keyring.Config.Epoch)
 }

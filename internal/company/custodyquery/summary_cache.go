@@ -19,6 +19,7 @@ type SummaryCache struct {
 	slots         map[uint64]cachedSummary
 	histories     outlineCache
 	registrations registrationCache
+	rowHistories  rowHistoryCache
 }
 
 // summaryInputs is what a summary depends on, apart from its history.
