@@ -6,10 +6,6 @@ The [known issues](../docs/known-issues.md) list every open bug; the files in [b
 
 ## Open, and no fix exists
 
-**A removed company's entry that nobody else reads stays undisclosed** (`TestEntryThatOnlyARemovedCompanyReadsReachesItsOtherReaders`). Only that
-company has the key. Giving it to anyone before the commit is the leak that the disclosure prevents, and a removal cannot wait for a company that is down.
-[Other readers send the key](bugs/bug-removed-sender-never-discloses.md) wherever there are any.
-
 **With `fastbft`, a view change can select a block that is dated before an answered poll** (`TestViewChangeSelectsNoBlockThatIsDatedBeforeAnAnsweredPoll`,
 `TestProposerThatWithholdsItsFloorCannotCompleteAnOldBlockAfterAPoll`). A poll must be answered while f voters are down. If they are only cut off, they lack the [time floor](bugs/bug-proposer-dates-block-before-answered-poll.md)
 and vote for a dishonest proposer's old block. Those claims are then the same as in a run in which the block was decided, and a voter that refused the selection for its floor would let one liar stop the view change for good.
@@ -24,6 +20,14 @@ It ended the leak, except for the default correction of a public event. Then 32 
 900 acknowledged movements stayed `UNDECRYPTABLE` for the giver, against none without the change. The chain grew twice as fast, and the prefix owner lost those movements too,
 because the giver could no longer send their keys (`TestOtherReadersSendThePendingDisclosuresOfARemovedCompany`). Losing committed details is worse, so we undid it.
 A [blocked operation](bugs/bug-blocked-operation-reaches-unnamed-readers.md) no longer reaches them.
+
+We looked again once [a removal waited for disclosures](bugs/bug-removed-sender-never-discloses.md#an-entry-that-only-its-sender-reads). That does not help, because the counterexample needs no removal.
+A terminal broadcasts a handoff with its seals, and its site is lost before it sends anything else. The handoff commits in one run, and a hold overtakes it in the other. If the key follows by a disclosure,
+the receiver holds a container in the first run whose seals it can never read, and waiting only tells the voters so. Three variants fail too:
+
+- Acknowledging only after the disclosure hides that from the sender's client, but not from the receiver. It also doubles the latency and the entries of every ordinary handoff, whose receiver is such a reader.
+- Reserving the container first, so that no hold can overtake, is a second round too, and lets a holder keep customs out.
+- Sending the key at once only if the node expects a commit is what the node does. The overtaking entry is the one that it cannot know.
 
 **A copy keeps a summary of 0.4.0 until rule version 5** (`TestFeedReplacesASummaryThatAnEarlierReleaseGave`). In one run a reader has the cursor `shared:N` from a
 node of 0.4.0, and a wrong summary. In another it has that position from an upgraded node's list, as the manual tells it to start, and a right one. The call and the ledger are equal, and the

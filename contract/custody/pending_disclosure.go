@@ -187,3 +187,17 @@ func ListPendingDisclosures(
 	})
 	return page.Items, nextCursor, err
 }
+
+// FindPendingDisclosureAfter returns the first entry after startIndex that sender has yet to disclose, or 0.
+func FindPendingDisclosureAfter(
+	state contract.Reader, scan contract.ScanFunc, sender string, startIndex uint64,
+) (uint64, error) {
+	if GetLastQueuedDisclosure(state, sender) <= startIndex {
+		return 0, nil
+	}
+	pending, _, err := ListPendingDisclosures(scan, sender, string(binary.BigEndian.AppendUint64(nil, startIndex+1)), 1)
+	if len(pending) == 0 {
+		return 0, err
+	}
+	return pending[0].Index, err
+}

@@ -81,7 +81,7 @@ func newApproveCommand(flags *globalFlags) *cobra.Command {
 			return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{Approve: operation}}
 		})
 	addPrivilegeFlags(command, &named)
-	return addAllowDraftFlag(command)
+	return addAbandonDisclosuresFlag(addAllowDraftFlag(command))
 }
 
 func (f *globalFlags) newProposalCommand(
@@ -216,6 +216,12 @@ func haveSameRows(first, second *consortium.Config, change *governance.Change) b
 func (c *clientCall) submitGovernance(
 	ctx context.Context, current *consortium.Config, change *governance.Change, transactions ...*nerovav1.Transaction,
 ) error {
+	abandonsDisclosures, _ := c.command.Flags().GetBool(abandonDisclosuresFlag) // Other commands remove no company.
+	for _, transaction := range transactions {
+		if operation := cmp.Or(transaction.GetPropose(), transaction.GetApprove()); operation != nil {
+			operation.AbandonDisclosures = abandonsDisclosures
+		}
+	}
 	response, err := c.sendRequest(ctx, transactions...)
 	if err != nil {
 		return err

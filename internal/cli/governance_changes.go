@@ -93,10 +93,19 @@ func newDemoteCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newRemoveCompanyCommand(flags *globalFlags) *cobra.Command {
-	return flags.newProposeCommand("remove-company NAME", "Propose to remove a company", 1,
+	return addAbandonDisclosuresFlag(flags.newProposeCommand("remove-company NAME", "Propose to remove a company", 1,
 		func(_ context.Context, request changeRequest) (governance.Change, error) {
 			return governance.Change{Remove: request.arguments}, nil
-		})
+		}))
+}
+
+const abandonDisclosuresFlag = "abandon-disclosures"
+
+// addAbandonDisclosuresFlag adds the flag to a command that can approve a removal.
+func addAbandonDisclosuresFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool(abandonDisclosuresFlag, false,
+		"remove a company even if it has yet to send disclosures, whose recipients may then never read those details")
+	return command
 }
 
 func newUpdateCompanyCommand(flags *globalFlags) *cobra.Command {

@@ -83,6 +83,7 @@ func (r *Readiness) Run(ctx context.Context) {
 	defer r.unreadiness.Store(nil)
 	// approvalTimes holds when this leader first saw each change that AwaitsLeases approved.
 	approvalTimes := map[governance.ProposalID]time.Time{}
+	waits := disclosureWaits{}
 	for delay := proposalPollInterval; timing.WaitForTick(ctx, delay); {
 		delay = proposalPollInterval
 		keyring, proposals, err := r.listProposals(ctx)
@@ -106,7 +107,7 @@ func (r *Readiness) Run(ctx context.Context) {
 					continue
 				}
 			}
-			if err := r.declareReady(ctx, keyring, proposal); err != nil {
+			if err := r.declareReady(ctx, keyring, proposal, waits); err != nil {
 				causes = append(causes,
 					fmt.Sprintf("not ready for the approved proposal %s: %v", proposal.ID, err))
 				delay = retryInterval
@@ -139,7 +140,7 @@ func (r *Readiness) listProposals(ctx context.Context) (*consortium.Keyring, []g
 
 // declareReady puts the company's statement on the chain, or returns the reason why the company is not ready.
 func (r *Readiness) declareReady(
-	ctx context.Context, keyring *consortium.Keyring, proposal *governance.Proposal,
+	ctx context.Context, keyring *consortium.Keyring, proposal *governance.Proposal, waits disclosureWaits,
 ) error {
 	company, current := r.getCompany(), keyring.Config
 	next, err := proposal.Change.BuildConfig(current)
@@ -155,6 +156,9 @@ func (r *Readiness) declareReady(
 		return err
 	}
 	if err := checkOtherVoters(ctx, r, company, proposal, next); err != nil {
+		return err
+	}
+	if err := waits.checkDisclosuresSent(ctx, r.Service, proposal); err != nil {
 		return err
 	}
 	payload, err := proposal.SignReadiness(company, consortium.NewSigner(keyring.ID, key)).Encode()

@@ -1,8 +1,9 @@
 package preparation_test
 
 import (
+	"encoding/json"
 	"os"
-	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,9 +14,9 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/receipt"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // commitAndRemoveParticipant lets a participant, which received the container from carrier and cannot disclose, commit
@@ -27,16 +28,21 @@ func commitAndRemoveParticipant(t *testing.T, transactions ...*nerovav1.Transact
 	return s, results
 }
 
+// moveEncryptionKeys restarts company after it has replaced a suffix of the directory of its encryption keys.
+func (s *scenario) moveEncryptionKeys(company *cluster.Company, oldSuffix, newSuffix string) {
+	directory := company.Files.GetPath("common", config.EncryptionKeyDirectoryName)
+	require.NoError(s.t, s.Kill(s.t.Context(), company.Nodes...))
+	require.NoError(s.t, os.Rename(directory+oldSuffix, directory+newSuffix))
+	require.NoError(s.t, s.StartAndWait(s.t.Context(), company.Nodes...))
+}
+
 func (s *scenario) commitWithoutDisclosures(
 	participant string, transactions ...*nerovav1.Transaction,
 ) []*nerovav1.Result {
 	t := s.t
 	s.commit(carrier, client.Register(&client.Custody{}), newHandoff(participant, 0))
 	s.setPrefix(rival, true)
-	sender := s.Companies[4]
-	require.NoError(t, s.Kill(t.Context(), sender.Nodes...))
-	require.NoError(t, os.RemoveAll(filepath.Join(sender.Files.Directory, "common", config.EncryptionKeyDirectoryName)))
-	require.NoError(t, s.StartAndWait(t.Context(), sender.Nodes...))
+	s.moveEncryptionKeys(s.Companies[4], "", ".removed")
 	var results []*nerovav1.Result
 	for _, transaction := range transactions {
 		_, arguments := transaction.GetCustody()
@@ -49,7 +55,7 @@ func (s *scenario) commitWithoutDisclosures(
 func (s *scenario) removeCompany(name string) {
 	for _, voter := range s.Companies[:3] {
 		clustertest.RunCommand(s.t, s.Cluster,
-			"governance", "remove-company", name, "--wait", "1m", "--profile", voter.ProfileFile)
+			"governance", "remove-company", name, "--abandon-disclosures", "--wait", "1m", "--profile", voter.ProfileFile)
 	}
 }
 
@@ -97,12 +103,92 @@ func TestUpgradeSendsTheDisclosuresOfARemovedCompanyThatRuleVersion4Rejects(t *t
 	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, results[len(results)-1]))
 }
 
-func TestEntryThatOnlyARemovedCompanyReadsReachesItsOtherReaders(t *testing.T) {
+// tryRemoval returns the error of the first voter's approval.
+func (s *scenario) tryRemoval(arguments ...string) error {
+	_, err := s.RunCommand(s.t.Context(),
+		append([]string{"governance", "--profile", s.Companies[0].ProfileFile}, arguments...)...)
+	return err
+}
+
+func TestRemovalWaitsForTheDisclosureOfAnEntryThatOnlyItsSenderReads(t *testing.T) {
+	s, participant := startWithParticipant(t, consortium.DefaultRuleVersion)
+	remark := s.commitWithoutDisclosures(participant, client.Remark(&client.Custody{Remark: "dent"}))[0]
+	_, err := s.clients[carrier].GetEntry(t.Context(),
+		&nerovav1.GetEntryRequest{Position: remark.Position, MinimumPosition: remark.Position})
+	require.NoError(t, err)
+	expected := participant + " has yet to disclose entries, from " + remark.Position
+	require.ErrorContains(t, s.tryRemoval("remove-company", participant), expected)
+
+	// One voter's consent to the loss does not bind the others.
+	var proposed struct {
+		Approvals struct {
+			ProposalID string `json:"proposal_id"`
+		}
+	}
+	require.NoError(t, json.Unmarshal([]byte(clustertest.RunCommand(t, s.Cluster, "governance", "remove-company",
+		participant, "--abandon-disclosures", "--json", "--profile", s.Companies[1].ProfileFile)), &proposed))
+	require.ErrorContains(t, s.tryRemoval("approve", proposed.Approvals.ProposalID), expected)
+
+	s.moveEncryptionKeys(s.Companies[4], ".removed", "")
+	require.Eventually(t, func() bool { return s.tryRemoval("remove-company", participant) == nil },
+		clustertest.Timeout, 10*time.Millisecond)
+	require.Contains(t, clustertest.RunCommand(t, s.Cluster, "governance", "approve", proposed.Approvals.ProposalID,
+		"--wait", "1m", "--profile", s.Companies[2].ProfileFile), "enacted")
+	for _, recipient := range []string{rival, carrier} {
+		require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(recipient, remark))
+	}
+}
+
+func TestApprovedRemovalWaitsForALaterDisclosure(t *testing.T) {
+	s, _ := startWithParticipant(t, consortium.DefaultRuleVersion)
+	s.commit(carrier, client.Register(&client.Custody{}))
+	absent, leaving := s.Companies[1], s.Companies[3]
+	s.moveEncryptionKeys(leaving, "", ".removed")
+	// The next epoch needs all three remaining voters.
+	require.NoError(t, s.Kill(t.Context(), absent.Nodes...))
+	for _, voter := range []*cluster.Company{s.Companies[0], s.Companies[2], leaving} {
+		clustertest.RunCommand(t, s.Cluster, "governance", "remove-company", leaving.Name, "--fault-count", "0",
+			"--wait", "0s", "--timeout", "1m", "--profile", voter.ProfileFile)
+	}
+	remark := clustertest.Commit(t, s.clients[leaving.Name],
+		client.Remark(&client.Custody{Container: s.number, Remark: "dent"}))
+	require.NoError(t, s.StartAndWait(t.Context(), absent.Nodes...))
+	waitForOutput := func(expected string, arguments ...string) {
+		require.Eventually(t, func() bool {
+			output, _ := s.RunCommand(t.Context(), append(arguments, "--profile", s.Companies[0].ProfileFile)...)
+			return strings.Contains(string(output), expected)
+		}, clustertest.Timeout, 50*time.Millisecond)
+	}
+	waitForOutput("for the pending disclosures of "+leaving.Name, "status")
+	s.moveEncryptionKeys(leaving, ".removed", "")
+	waitForOutput("with 3 companies", "governance", "show")
+	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(carrier, remark))
+}
+
+func TestCompanyThatIsStillWritingIsNotRemoved(t *testing.T) {
+	s, participant := startWithParticipant(t, consortium.DefaultRuleVersion)
+	s.commit(carrier, client.Register(&client.Custody{}))
+	sendRemark := func() {
+		clustertest.Commit(t, s.clients[participant], client.Remark(&client.Custody{Container: s.number, Remark: "dent"}))
+	}
+	// A loaded machine can delay the remarks by more than the second that the node waits.
+	for attemptCount := 0; ; attemptCount++ {
+		sendRemark()
+		result := make(chan error, 1)
+		go func() { result <- s.tryRemoval("remove-company", participant) }()
+		for len(result) == 0 {
+			sendRemark()
+		}
+		if err := <-result; err != nil && strings.Contains(err.Error(), "is still sending entries") {
+			return
+		}
+		require.Less(t, attemptCount, 5)
+	}
+}
+
+func TestAbandonedDisclosureIsReportedAsUndecryptable(t *testing.T) {
 	s, results := commitAndRemoveParticipant(t, client.Remark(&client.Custody{Remark: "dent"}))
-	access := s.waitForFinalAccess(rival, results[0])
-	require.Contains(t,
-		[]nerovav1.DetailsAccess{nerovav1.DetailsAccess_UNDECRYPTABLE, nerovav1.DetailsAccess_DECRYPTED}, access)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, access) })
+	require.Equal(t, nerovav1.DetailsAccess_UNDECRYPTABLE, s.waitForFinalAccess(rival, results[0]))
 }
 
 func TestDisclosuresOfARemovedCompanyUseNoAllowance(t *testing.T) {

@@ -136,7 +136,7 @@ def test_both_verifiers_agree_on_random_histories(sandbox: Sandbox) -> None:
         for removed in (REMOVED_PARTICIPANT, REMOVED_VOTER):
             for voter in VOTERS:
                 flags = ["--profile", sandbox.get_profile_file(voter), "--wait=100s"]
-                sandbox.run_command("governance", "remove-company", removed, *flags)
+                sandbox.run_command("governance", "remove-company", removed, "--abandon-disclosures", *flags)
         labels = set()
         for history in histories:
             for voter in VOTERS[:3]:

@@ -36,9 +36,12 @@ type GovernanceOperation struct {
 	// The same for container prefixes.
 	Prefixes []string `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// The same for the limits of added companies, with the values quota:N, byte-quota:N and registration-limit:N.
-	Limits        []string `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limits []string `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
+	// Without it, the node refuses to propose or approve the removal of a company that has yet to send automatic
+	// disclosures, or that queues one within the next second.
+	AbandonDisclosures bool `protobuf:"varint,7,opt,name=abandon_disclosures,json=abandonDisclosures,proto3" json:"abandon_disclosures,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GovernanceOperation) Reset() {
@@ -111,6 +114,13 @@ func (x *GovernanceOperation) GetLimits() []string {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *GovernanceOperation) GetAbandonDisclosures() bool {
+	if x != nil {
+		return x.AbandonDisclosures
+	}
+	return false
 }
 
 // Approvals is the state of a proposal after a governance operation.
@@ -688,7 +698,7 @@ var File_nerova_v1_governance_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1anerova/v1/governance.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x01\n" +
+	"\x1anerova/v1/governance.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xef\x01\n" +
 	"\x13GovernanceOperation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\x06change\x18\x02 \x01(\fH\x00R\x06change\x88\x01\x01\x12\x1f\n" +
@@ -696,7 +706,8 @@ const file_nerova_v1_governance_proto_rawDesc = "" +
 	"proposalId\x12\x14\n" +
 	"\x05roles\x18\x04 \x03(\tR\x05roles\x12\x1a\n" +
 	"\bprefixes\x18\x05 \x03(\tR\bprefixes\x12\x16\n" +
-	"\x06limits\x18\x06 \x03(\tR\x06limitsB\t\n" +
+	"\x06limits\x18\x06 \x03(\tR\x06limits\x12/\n" +
+	"\x13abandon_disclosures\x18\a \x01(\bR\x12abandonDisclosuresB\t\n" +
 	"\a_change\"i\n" +
 	"\tApprovals\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\tR\n" +

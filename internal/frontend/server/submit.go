@@ -174,7 +174,7 @@ func (a *ledgerAPI) startSubmission(
 	}
 	err = cmp.Or(admitted.deferredRefusal, a.checkMissingReference(admitted))
 	if err == nil && admitted.hasControlTransaction {
-		err = a.checkPrivileges(ctx, started.requestID, list, transactions)
+		err = a.checkApprovals(ctx, started.requestID, list, transactions)
 	}
 	if err == nil {
 		err = a.attachBases(ctx, &submitted, timeout, started.memory)

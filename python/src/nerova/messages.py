@@ -264,6 +264,9 @@ class GovernanceOperation:
     prefixes: list[str] = dataclasses.field(default_factory=list)
     # The same for the limits of added companies, with the values quota:N, byte-quota:N and registration-limit:N.
     limits: list[str] = dataclasses.field(default_factory=list)
+    # Without it, the node refuses to propose or approve the removal of a company that has yet to send automatic
+    # disclosures, or that queues one within the next second.
+    abandon_disclosures: bool = False
 
 
 # ContractCall calls any contract that the consortium's nodes run, with a payload in that contract's encoding.
