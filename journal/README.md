@@ -15,6 +15,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Replacing a dead, slow or censoring proposer](proposer-replacement.md)
 - [The order of proposers](proposer-order.md)
 - [Pacing many voters](many-voters.md)
+- [Approvers name what they grant](named-privileges.md)
 - [Participants as rows of the shared state](participant-rows.md)
 - [Relaying for participants](relaying-for-participants.md)
 - [A member with a weak machine](weak-members.md)
