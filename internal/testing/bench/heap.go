@@ -28,6 +28,8 @@ const (
 	maxMemoryFraction = 0.25
 	minGrowthBytes    = 768 << 20
 	touchedChunkBytes = 8 << 20
+	// touchedFraction stays below the 95% of a memory limit from which the runtime releases pages.
+	touchedFraction = 0.94
 )
 
 // fixHeapSize collects, gives the heap a fixed size, and touches as much of it as a run can use.
@@ -46,9 +48,11 @@ func fixHeapSize(rate float64, duration time.Duration, connectionCount int) (res
 	growthBytes, runBytes := planHeapGrowth(rate, duration, connectionCount)
 	growthBytes = min(max(growthBytes, 2*usedBytes), maxBytes)
 	previousPercent := debug.SetGCPercent(-1)
-	touchHeap(min(growthBytes, runBytes))
+	// The limit precedes the collection of touchHeap. The runtime scales the memory that it retains by the ratio of the
+	// heap's goal to that of the last collection, so it would otherwise release pages until the next one.
 	limitBytes := usedBytes + growthBytes
 	previousLimit := debug.SetMemoryLimit(int64(limitBytes))
+	touchHeap(min(uint64(touchedFraction*float64(growthBytes)), runBytes))
 	return startChecks(func() bool { return readMetric("/gc/heap/live:bytes") < limitBytes/2 }, func() {
 		debug.SetGCPercent(previousPercent)
 		debug.SetMemoryLimit(previousLimit)
