@@ -44,6 +44,8 @@ type NodeSample struct {
 	ProcessStartSeconds float64
 	IsLeader            bool
 	ThreadLimit         float64
+	// Term rises with each election.
+	Term float64
 	// Only a leader has round trips: to each other node of its company, and to each other company.
 	LocalRoundTripSeconds, ConsortiumRoundTripSeconds []float64
 	// Backlogs is keyed by the kind of work, and lacks those that the node does not do.
@@ -128,6 +130,9 @@ func (r *Report) addNodes(rounds [][]NodeSample) {
 				r.includeBacklogs(node.Backlogs)
 				r.includeReachedLimits(samples)
 				stages.addNode(samples)
+				if samples[len(samples)-1].Term > samples[0].Term && !slices.Contains(r.CompaniesWithElection, node.Company) {
+					r.CompaniesWithElection = append(r.CompaniesWithElection, node.Company)
+				}
 			}
 		}
 		r.Nodes = append(r.Nodes, node)

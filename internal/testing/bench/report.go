@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -29,6 +30,8 @@ type Report struct {
 	IsBacklogGrowing bool               `json:"backlog_growing"`
 	ChangedLimits    []ChangedLimit     `json:"changed_limits"`
 	ReachedLimits    []ReachedLimit     `json:"reached_limits"`
+	// CompaniesWithElection names the honest voters that elected a leader during the windows.
+	CompaniesWithElection []string `json:"companies_with_election"`
 	// StolenCPUCores is the processor time that the hypervisor withheld from the generator's machine, or nil.
 	StolenCPUCores *float64 `json:"stolen_cpu_cores"`
 	// NodeCPUCores and NodeMemoryMaxBytes are nil unless Runner.GetNodeUsage is set.
@@ -226,6 +229,9 @@ func (r *Report) WriteText(output io.Writer) {
 		r.Config.Seed)
 	if r.StolenCPUCores != nil {
 		fmt.Fprintf(output, "Stolen\t%.1f cores of this machine\n", *r.StolenCPUCores)
+	}
+	if len(r.CompaniesWithElection) > 0 {
+		fmt.Fprintf(output, "Elections\t%s\n", strings.Join(r.CompaniesWithElection, ", "))
 	}
 	r.writeSentBytes(output)
 	r.writeBacklogs(output)

@@ -33,7 +33,7 @@ func TestStagesCoverOnlyTheWindowsAndWeighCompaniesByRate(t *testing.T) {
 		{Name: "restarted", Figures: Figures{CommittedPerSecond: 100}},
 	}}
 	warmup, restarted := newDurations(100, 500), newSample("restarted", newDurations(200, 20))
-	restarted.ProcessStartSeconds = 1
+	restarted.ProcessStartSeconds, restarted.Term = 1, 2
 	report.addNodes([][]NodeSample{
 		{newSample("large", warmup), newSample("restarted", warmup), newSample("faulty", warmup)},
 		{
@@ -43,6 +43,7 @@ func TestStagesCoverOnlyTheWindowsAndWeighCompaniesByRate(t *testing.T) {
 	})
 	require.InDelta(t, 1, report.Hardware.DiskWriteMs, 0.01)
 	require.Equal(t, 2.0, report.Hardware.LocalRoundTripMs)
+	require.Equal(t, []string{"restarted"}, report.CompaniesWithElection)
 	commit, request := report.Stages[1], report.Stages[2]
 	require.Equal(t, []string{"commit", RequestName}, []string{commit.Name, request.Name})
 	require.InDelta(t, 3, commit.LimitMs, 0.01)

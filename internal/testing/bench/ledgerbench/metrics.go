@@ -170,6 +170,9 @@ func addTimes(sample *bench.NodeSample, families map[string]*dto.MetricFamily) {
 		}
 		return values
 	}
+	for _, metric := range families["nerova_log_term"].GetMetric() {
+		sample.Term = metric.GetCounter().GetValue()
+	}
 	sample.IsLeader = len(listPositiveGauges("nerova_leader")) > 0
 	sample.ProcessStartSeconds = slices.Max(append(listPositiveGauges("process_start_time_seconds"), 0))
 	sample.ThreadLimit = slices.Max(append(listPositiveGauges("go_sched_gomaxprocs_threads"), 0))
