@@ -110,7 +110,7 @@ func TestReconcileReportsDetailsThatItCannotRead(t *testing.T) {
 // BenchmarkImportVesselCall times the whole command for a COARRI of 10,000 discharges, on 9 companies of 5 nodes.
 func BenchmarkImportVesselCall(b *testing.B) {
 	const moveCount = 10_000
-	started := clustertest.Start(b, cluster.Spec{CompanyCount: 9, NodeCount: 5})
+	started := clustertest.Start(b, cluster.Spec{CompanyCount: 9, NodeCount: 5, Limits: clustertest.RaisedLimits})
 	runAs := func(name string, arguments ...string) time.Duration {
 		company, err := started.FindCompany(name)
 		require.NoError(b, err)

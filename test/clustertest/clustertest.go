@@ -43,7 +43,6 @@ func New(t testing.TB) *cluster.Cluster {
 	testCluster, err := cluster.New(t.TempDir())
 	require.NoError(t, err)
 	testCluster.Environment, testCluster.IsAttached = []string{commandVariable + "=1"}, true
-	testCluster.Spec.Limits = RaisedLimits
 	t.Cleanup(func() {
 		require.NoError(t, testCluster.CutPower(context.Background(), testCluster.ListNodes()...))
 		for _, node := range testCluster.ListNodes() {

@@ -26,7 +26,8 @@ import (
 // archiveDirectory with the suffix "-unmounted".
 func startWithUnreachableArchive(t *testing.T) (c *testCluster, archiveDirectory, archivedPosition string) {
 	archiveDirectory = createArchiveDirectory(t)
-	c = startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, func(_ *cluster.Node, text string) string {
+	spec := cluster.Spec{CompanyCount: 1, NodeCount: 1, Limits: clustertest.RaisedLimits}
+	c = startTestCluster(t, spec, func(_ *cluster.Node, text string) string {
 		return text + smallSegments + fmt.Sprintf("[archive]\nurl = '%s'\nlocal_size = '16KiB'\n", archiveDirectory)
 	})
 	company := c.Companies[0]

@@ -64,7 +64,7 @@ func loadFleet(b *testing.B, carriers []*client.Client) {
 func BenchmarkContainerList(b *testing.B) {
 	var sandbox *cluster.Cluster
 	if *sandboxDirectory == "" {
-		sandbox = clustertest.Start(b, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+		sandbox = clustertest.Start(b, cluster.Spec{CompanyCount: 4, NodeCount: 1, Limits: clustertest.RaisedLimits})
 	} else {
 		var err error
 		sandbox, err = cluster.Open(*sandboxDirectory)

@@ -135,7 +135,6 @@ func (c *Cluster) Create(ctx context.Context, spec Spec) error {
 	if err := durable.CheckDirectoryIsEmpty(vfs.Default, c.Directory); err != nil {
 		return fmt.Errorf("%w; expected an empty directory, or a cluster with its %s", err, manifestFileName)
 	}
-	spec.Limits = cmp.Or(spec.Limits, c.Spec.Limits)
 	c.Spec = spec
 	names := append(generateCompanyNames(spec.CompanyCount), spec.ListParticipantNames()...)
 	err := c.foundConsortium(ctx, names)

@@ -92,7 +92,8 @@ func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
 
 func testJoinFromASnapshot(t *testing.T, ruleVersion int) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
+	testCluster := clustertest.Start(t,
+		cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion, Limits: clustertest.RaisedLimits})
 	ctx, founders := newTestContext(t), testCluster.Companies
 	container := registerFleet(t, founders[0], 40_000)
 	runAs(t, testCluster, founders[0], "container", "handoff", container, "--to", "carrier2")

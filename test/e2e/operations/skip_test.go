@@ -56,7 +56,7 @@ func runSkipTest(t *testing.T, nodeCount int, test func(*testing.T, *skipTest)) 
 func startSkipTestWithSpec(t *testing.T, spec cluster.Spec) *skipTest {
 	t.Parallel()
 	s := &skipTest{outage: &outage{clustertest.New(t), t, t.TempDir()}}
-	spec.CompanyCount = 4
+	spec.CompanyCount, spec.Limits = 4, clustertest.RaisedLimits
 	if spec.GlobalEngine == "fastbft" {
 		spec.CompanyCount = 5
 	}
