@@ -83,6 +83,8 @@ func (n *node) collectLoadMetrics(sink monitor.Sink) {
 	}
 	sink.AddCounter("quota_exceeded_microseconds_total", "Time in which the company's batches waited for a quota.",
 		uint64(n.pipeline.GetQuotaExceededTime().Microseconds()))
+	sink.AddFlag("flush_pending", "Whether a flush runs, or will start once the node is idle.",
+		n.pipeline.IsFlushPending())
 	sink.AddGauge("flush_backlog", "Work for which no flush has begun, in flushes.", n.pipeline.GetFlushDemand())
 	if backlog, isKnown := n.stateMachine.replica.GetBacklog(); isKnown {
 		sink.AddGauge("history_index_backlog_entries", "Private entries that the index of record histories lacks.",

@@ -24,6 +24,17 @@ const (
 	StartupPeriod = 10 * time.Second
 )
 
+// A node that becomes idle after much work flushes at once. That flush would otherwise delay the commits of the next
+// load; journal/commit-tail.md has the measurements.
+const (
+	// A node is idle after idleTickCount ticks in each of which its lanes have worked for under maxIdleTickTime.
+	idleTickCount   = 3
+	maxIdleTickTime = TickInterval / 100
+	// Much work is at least minIdleFlushDemand by its size, and has taken at least minIdleFlushTime.
+	minIdleFlushDemand = 0.2
+	minIdleFlushTime   = maxReplayTime / 10
+)
+
 // flush is one flush of the replica.
 type flush struct {
 	// commit makes it durable, or waits for the goroutine that has begun to.
@@ -44,6 +55,9 @@ type flusher struct {
 	busyTime time.Duration
 	// startupEndTime is the time before which busyTime makes no flush due.
 	startupEndTime time.Time
+	// tickBusyTime is busyTime at the last tick, and idleCount the number of idle ticks in a row.
+	tickBusyTime time.Duration
+	idleCount    int
 }
 
 func newFlusher(now time.Time, phase float64) flusher {
@@ -59,6 +73,35 @@ func (f *flusher) isDue(now time.Time, demand float64) bool {
 }
 
 func (f *flusher) isRunning() bool { return f.last != nil && !f.last.isDone.Load() }
+
+func (f *flusher) hasMuchWork(sizeDemand float64) bool {
+	return sizeDemand >= minIdleFlushDemand && f.busyTime >= minIdleFlushTime
+}
+
+// recordTick reports whether the node is idle.
+func (f *flusher) recordTick() (isIdle bool) {
+	if f.idleCount++; f.busyTime-f.tickBusyTime >= maxIdleTickTime {
+		f.idleCount = 0
+	}
+	f.tickBusyTime = f.busyTime
+	return f.idleCount >= idleTickCount
+}
+
+// flushIfIdleLocked is called at each tick.
+func (p *Pipeline) flushIfIdleLocked() {
+	f := &p.flusher
+	isIdle := f.recordTick()
+	if _, err := p.replica.GetProgress(); err != nil || p.sharedLane.isSuspended {
+		return
+	}
+	if isIdle && !f.isRunning() && f.hasMuchWork(p.replica.GetSizeDemand()) && p.replica.CanFlushSharedLane() {
+		p.startFlushLocked()
+	}
+	p.publishFlushDemandLocked()
+}
+
+// IsFlushPending reports whether a flush is running, or will start once the node is idle. It never waits for a lane.
+func (p *Pipeline) IsFlushPending() bool { return p.isFlushPending.Load() }
 
 // flushIfDueLocked is called by the goroutine of either lane, with that lane's demand. It waits only if that
 // lane is the one with too much unflushed work.
@@ -82,6 +125,7 @@ func (p *Pipeline) flushIfDueLocked(ownDemand float64) error {
 func (p *Pipeline) publishFlushDemandLocked() {
 	logDemand, sharedDemand := p.replica.GetFlushDemand()
 	p.flushDemandBits.Store(math.Float64bits(max(logDemand, sharedDemand)))
+	p.isFlushPending.Store(p.flusher.isRunning() || p.flusher.hasMuchWork(p.replica.GetSizeDemand()))
 }
 
 // GetFlushDemand returns the work for which no flush has begun, in units of one flush. It never waits for a lane.

@@ -21,3 +21,18 @@ func TestReplayTimeCausesNoFlushInTheStartupPeriod(t *testing.T) {
 	require.True(t, started.isDue(startTime, 1))
 	require.True(t, started.isDue(startTime.Add(2*StartupPeriod), 0))
 }
+
+func TestNodeIsIdleOnlyAfterSeveralTicksWithoutWork(t *testing.T) {
+	var f flusher
+	listIdleTicks := func(workTimes ...time.Duration) (isIdle []bool) {
+		for _, workTime := range workTimes {
+			f.busyTime += workTime
+			isIdle = append(isIdle, f.recordTick())
+		}
+		return isIdle
+	}
+	require.Equal(t, []bool{false, false, false, false, false, false, true, true, false},
+		listIdleTicks(TickInterval, 0, 0, maxIdleTickTime, 0, maxIdleTickTime/2, 0, 0, TickInterval))
+	require.True(t, f.hasMuchWork(minIdleFlushDemand))
+	require.False(t, f.hasMuchWork(minIdleFlushDemand/2))
+}

@@ -92,6 +92,7 @@ type Options struct {
 type Pipeline struct {
 	// flushDemandBits holds the float64 that GetFlushDemand returns.
 	flushDemandBits atomic.Uint64
+	isFlushPending  atomic.Bool
 	// quotaExceededTickCount counts the calls of Tick at which the company's debt exceeded quotaBurst.
 	quotaExceededTickCount atomic.Int64
 
@@ -209,6 +210,7 @@ func (p *Pipeline) Tick(checkSharedContract func() error) error {
 	defer p.mutex.Unlock()
 	p.passResolvedMessagesLocked()
 	p.replica.ExpireFlushBarrier()
+	p.flushIfIdleLocked()
 	p.options.WakeSharedLane()
 	if hang := checkSharedContract(); hang != nil {
 		return p.finishStepLocked(p.replica.ReportHang(hang))

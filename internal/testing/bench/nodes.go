@@ -44,6 +44,8 @@ type NodeSample struct {
 	ProcessStartSeconds float64
 	IsLeader            bool
 	ThreadLimit         float64
+	// IsFlushPending reports work that the node would flush if it were idle.
+	IsFlushPending bool
 	// Term rises with each election.
 	Term float64
 	// Only a leader has round trips: to each other node of its company, and to each other company.

@@ -173,6 +173,7 @@ func addTimes(sample *bench.NodeSample, families map[string]*dto.MetricFamily) {
 	for _, metric := range families["nerova_log_term"].GetMetric() {
 		sample.Term = metric.GetCounter().GetValue()
 	}
+	sample.IsFlushPending = len(listPositiveGauges("nerova_flush_pending")) > 0
 	sample.IsLeader = len(listPositiveGauges("nerova_leader")) > 0
 	sample.ProcessStartSeconds = slices.Max(append(listPositiveGauges("process_start_time_seconds"), 0))
 	sample.ThreadLimit = slices.Max(append(listPositiveGauges("go_sched_gomaxprocs_threads"), 0))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
@@ -32,7 +33,9 @@ const (
 	cleanupTimeout = 30 * time.Second
 	// epochTimeout bounds the wait for an approved governance change.
 	epochTimeout = 2 * time.Minute
-	pollInterval = 20 * time.Millisecond
+	// flushTimeout bounds the wait for the flushes after the load, for which each flushPollInterval scrapes all nodes.
+	flushTimeout, flushPollInterval = 30 * time.Second, 500 * time.Millisecond
+	pollInterval                    = 20 * time.Millisecond
 )
 
 // Options configures a Session.
@@ -176,6 +179,9 @@ func (s *Session) prepare(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(s.options.Log, "Loaded with %d writes in %.1f s.\n", writeCount, time.Since(startTime).Seconds())
+	if writeCount > maxSlowLoadCount {
+		s.waitForFlushes(ctx)
+	}
 	for index, name := range byzantineCompanies {
 		s.byzantineCompanies = append(s.byzantineCompanies, name)
 		behavior := fault.Byzantine{
@@ -188,6 +194,16 @@ func (s *Session) prepare(ctx context.Context) error {
 		fmt.Fprintf(s.options.Log, "%s misbehaves: %v.\n", name, modesByCompany[name])
 	}
 	return nil
+}
+
+// waitForFlushes keeps the disk writes of the load out of the run. Nodes that have other work may never finish.
+func (s *Session) waitForFlushes(ctx context.Context) {
+	startTime := time.Now()
+	isPending := func(sample bench.NodeSample) bool { return sample.IsFlushPending }
+	for slices.ContainsFunc(s.metrics.sampleNodes(ctx), isPending) && time.Since(startTime) < flushTimeout {
+		timing.Sleep(ctx, flushPollInterval)
+	}
+	fmt.Fprintf(s.options.Log, "Waited %.1f s for the nodes to flush.\n", time.Since(startTime).Seconds())
 }
 
 // findParticipants sets Config.Participants. The metrics of the nodes cover only the other companies.
