@@ -16,7 +16,8 @@ that already decides the latest move, so the two fields cannot disagree.
 that is reported out of order and may precede the last return, so it then reads the history, as for a correction. The outline of a long history selects a few
 movements. My first plan took the last departure and the next movement from each run between two holder changes. That is wrong after a reversal, which joins
 two runs: the last departure can be in one, and the next movement in the other. The outline now projects once, and again only if the departure selects
-another movement. The feed's limit of 15 reads for each amendment still holds.
+another movement. The feed's limit of 15 reads for each amendment still holds. Keeping every movement for that second selection made a
+summary of 50,000 movements take 2.4 ms instead of 0.9 ms, so the outline is walked again in that case instead. It now takes 1.0 ms (the best of 100 runs).
 
 **Cost.** A row of the index grows from 72 to 80 bytes, and a node rebuilds its index once. The sink copies its custody tables again, but not `records`.
 

@@ -219,6 +219,16 @@ func TestRequirementAppliesFromTheNextTransactionOfABatch(t *testing.T) {
 	require.Empty(t, s.listExtensionKeys())
 }
 
+func TestMovesOfAContainerWithARowReachTheExtensionUnderAnyHolder(t *testing.T) {
+	rules, s := installReleaseRules(t), newScenario(t)
+	rules.rejectsAll = true
+	s.commit(carrier, newMovement(Event{Type: "GTIN"}))
+	s.commit(carrier, clearance)
+	for _, operation := range []Operation{newMovement(Event{Type: "GTIN"}), newHandoff(port, Event{})} {
+		s.requireRejection(codeNotCleared, carrier, operation)
+	}
+}
+
 func TestEveryKindOfMoveReachesTheExtensionAndCanBeRejected(t *testing.T) {
 	rules, s := installReleaseRules(t), newScenario(t)
 	for _, company := range companies {

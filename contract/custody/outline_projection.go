@@ -126,7 +126,7 @@ func (r *HistoryReader) projectOutlinedChange(container *Container, entry *Histo
 func (r *HistoryReader) projectOutlinedCustody(
 	number string, lastIndex uint64, isOldest func(*HistoryEntry) bool,
 ) (*Projection, error) {
-	selector := movementSelector{isSelected: map[uint64]bool{}, amendments: map[uint64]movementAmendment{}}
+	selector := newMovementSelector(map[uint64]bool{}, moveOrder{})
 	var stub HistoryEntry
 	var walkErr error
 	rowCount, payloadBytes, hasTimeCorrections := 0, 0, len(r.Clock.Config.TimeCorrections) > 0
@@ -152,14 +152,25 @@ func (r *HistoryReader) projectOutlinedCustody(
 	if err = cmp.Or(err, walkErr); err != nil {
 		return nil, err
 	}
-	selector.selectArrivals(moveOrder{})
 	projection, _, err := r.projectSelection(number, rows, selector.isSelected)
 	if err != nil || len(projection.tenures) == 0 {
 		return projection, err
 	}
 	// Only the projection shows which groups form the last tenure, and thus which departure is its last.
 	departure, _ := findLastDeparture(projection.listTimedMoves(&projection.tenures[len(projection.tenures)-1]))
-	if selector.selectArrivals(departure) {
+	if !slices.ContainsFunc(selector.arrivals, func(arrival moveOrder) bool { return !arrival.isAfter(departure) }) {
+		return projection, nil
+	}
+	selectedCount := len(selector.isSelected)
+	selector = newMovementSelector(selector.isSelected, departure)
+	for position := range slices.Backward(rows) {
+		if row := &rows[position]; row.action == ActionMoved {
+			selector.addMovement(row)
+		} else {
+			selector.addOtherEntry(row)
+		}
+	}
+	if len(selector.isSelected) > selectedCount {
 		projection, _, err = r.projectSelection(number, rows, selector.isSelected)
 	}
 	return projection, err
@@ -172,8 +183,16 @@ type movementSelector struct {
 	isSelected map[uint64]bool
 	amendments map[uint64]movementAmendment
 	groups     []movementGroup
-	// completeGroups holds the movements of each group whose holder change has been added.
-	completeGroups [][]timedMove
+	// minDeparture is the departure with which each group starts.
+	minDeparture moveOrder
+	// arrivals holds that of each complete group that has one.
+	arrivals []moveOrder
+}
+
+func newMovementSelector(isSelected map[uint64]bool, minDeparture moveOrder) *movementSelector {
+	return &movementSelector{
+		isSelected: isSelected, amendments: map[uint64]movementAmendment{}, minDeparture: minDeparture,
+	}
 }
 
 // movementAmendment is what the later entries have made of a movement.
@@ -197,7 +216,10 @@ type movementGroup struct {
 	endingTransfer, latestIndex, firstIndex uint64
 	latestSecond                            uint32
 	firstTime                               int64
-	movements                               []timedMove
+	// departure is the last one so far. arrival is the earliest movement that followed departure when it was added. If
+	// it also follows the tenure's last departure, no other movement of the group can be the first to do so.
+	departure moveOrder
+	arrival   timedMove
 }
 
 func (s *movementSelector) addOtherEntry(row *outlineRow) {
@@ -213,7 +235,12 @@ func (s *movementSelector) addOtherEntry(row *outlineRow) {
 	case row.action.IsHolderChange():
 		for _, group := range s.groups {
 			s.isSelected[group.latestIndex], s.isSelected[cmp.Or(group.firstIndex, group.latestIndex)] = true, true
-			s.completeGroups = append(s.completeGroups, group.movements)
+			if group.departure != s.minDeparture {
+				s.isSelected[group.departure.index] = true
+			}
+			if group.arrival.index != 0 {
+				s.isSelected[group.arrival.index], s.arrivals = true, append(s.arrivals, group.arrival.moveOrder)
+			}
 		}
 		s.groups = s.groups[:0]
 	}
@@ -230,33 +257,23 @@ func (s *movementSelector) addMovement(row *outlineRow) {
 	position := slices.IndexFunc(s.groups, func(group movementGroup) bool { return group.endingTransfer == row.reference })
 	if position < 0 {
 		position = len(s.groups)
-		s.groups = append(s.groups, movementGroup{row.reference, row.index, 0, second, math.MaxInt64, nil})
+		s.groups = append(s.groups, movementGroup{
+			endingTransfer: row.reference, latestIndex: row.index, latestSecond: second, firstTime: math.MaxInt64,
+			departure: s.minDeparture,
+		})
 	}
 	group := &s.groups[position]
-	isDeparture := movement.departure.completeWith(row.departure).isDeparture()
-	group.movements = append(group.movements, timedMove{moveOrder{second, row.index}, moveTime, isDeparture})
+	switch order := (moveOrder{second, row.index}); {
+	case !order.isAfter(group.departure):
+	case movement.departure.completeWith(row.departure).isDeparture():
+		group.departure = order
+	case group.arrival.index == 0 || moveTime < group.arrival.time:
+		group.arrival = timedMove{moveOrder: order, time: moveTime}
+	}
 	if second > group.latestSecond {
 		group.latestIndex, group.latestSecond = row.index, second
 	}
 	if movement.eventTime != 0 && movement.eventTime <= group.firstTime {
 		group.firstIndex, group.firstTime = row.index, movement.eventTime
 	}
-}
-
-// selectArrivals selects each group's last departure, and its first movement after both that and minDeparture. It
-// reports whether one of them was not selected before.
-func (s *movementSelector) selectArrivals(minDeparture moveOrder) (hasAdded bool) {
-	for _, movements := range s.completeGroups {
-		departure, _ := findLastDeparture(movements)
-		if departure.index != 0 {
-			s.isSelected[departure.index] = true
-		}
-		if minDeparture.isAfter(departure) {
-			departure = minDeparture
-		}
-		if arrival := findFirstMoveAfter(movements, departure); arrival.index != 0 && !s.isSelected[arrival.index] {
-			s.isSelected[arrival.index], hasAdded = true, true
-		}
-	}
-	return hasAdded
 }

@@ -14,7 +14,7 @@ type moveOrder struct {
 }
 
 func (o moveOrder) isAfter(other moveOrder) bool {
-	return cmp.Or(cmp.Compare(o.second, other.second), cmp.Compare(o.index, other.index)) > 0
+	return o.second > other.second || (o.second == other.second && o.index > other.index)
 }
 
 // timedMove is what a stay depends on of a move.

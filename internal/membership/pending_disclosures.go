@@ -14,15 +14,15 @@ import (
 // maxDisclosureDelay limits how long a company can delay its own removal by not sending its disclosures.
 const maxDisclosureDelay = 30 * time.Second
 
-// disclosureWaits holds when this leader first delayed each approved removal for a disclosure.
-type disclosureWaits map[governance.ProposalID]time.Time
+// disclosureWaits holds when this leader first delayed each removal for a disclosure, by its ApprovalIndex.
+type disclosureWaits map[uint64]time.Time
 
 // checkDisclosuresSent returns an error while a company that proposal removes has yet to disclose an entry from after
 // the last approval. The approvers' nodes have checked the earlier ones.
 func (w disclosureWaits) checkDisclosuresSent(
 	ctx context.Context, source *service.Service, proposal *governance.Proposal,
 ) error {
-	startTime, isWaiting := w[proposal.ID]
+	startTime, isWaiting := w[proposal.ApprovalIndex]
 	if len(proposal.Change.Remove) == 0 || (isWaiting && time.Since(startTime) >= maxDisclosureDelay) {
 		return nil
 	}
@@ -35,7 +35,7 @@ func (w disclosureWaits) checkDisclosuresSent(
 			}
 			if index != 0 {
 				if !isWaiting {
-					w[proposal.ID] = time.Now()
+					w[proposal.ApprovalIndex] = time.Now()
 				}
 				return fmt.Errorf("it waits up to %s for the pending disclosures of %s", maxDisclosureDelay, company)
 			}
