@@ -11,7 +11,7 @@ import (
 type StatementKind uint8
 
 const (
-	// KindBatch signs a batch: Slot is its number, and Epoch is 0. View is 0, or 1 from RuleVersion3 on.
+	// KindBatch signs a batch: Slot is its number, and ledger.Batch.ComputeStatement gives Epoch and View.
 	KindBatch StatementKind = 1
 	// KindReadiness signs that the company can vote under an approved proposal: Slot is the index of the entry that
 	// completed the approvals, and Digest the proposal's ID.

@@ -91,14 +91,14 @@ func ReadTransaction(reader *codec.Reader) (contractName, payload []byte) {
 // keeps it, so that the origin's signature can be checked from the chain alone.
 type BatchHeader struct {
 	Origin string
-	// Number counts the origin's batches from 1, across epochs.
+	// Number counts the origin's batches in one Sequence, across epochs.
 	Number uint64
 	// Anchor commits to the origin's private chain.
 	Anchor           Hash
 	TransactionCount int
 	// AttachmentDigest commits to Batch.Attachments. It is zero if the origin attached none.
 	AttachmentDigest Hash
-	// Predecessor, unless zero, starts the Anchor of the origin's previous batch. It needs rule version 5. Execution
+	// Predecessor, unless zero, starts the Anchor of the batch before Number. It needs rule version 5. Execution
 	// discards the batch if the chain has another one at that number, so the histories of a rollback cannot mix.
 	Predecessor AnchorPrefix
 	// Signature is zero while the batch is in its origin's outbox.
@@ -164,6 +164,7 @@ func (b *Batch) appendSignedFields(buffer []byte) []byte {
 // ComputeStatement returns what the origin signs in an epoch with config. Its View changes at rule versions 3 and 5, so
 // that a pending batch can gain its RequestList and its Predecessor: the earlier signature is then neither valid nor
 // evidence. It also differs for a participant, whose pending batch loses the attachments that it had before a demotion.
+// A batch of the ControlSequence is signed for one epoch, because a demotion gives it another number.
 func (b *Batch) ComputeStatement(config *consortium.Config) consortium.Statement {
 	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: b.Number, Digest: b.ComputeDigest()}
 	if config.HasRuleVersion(consortium.RuleVersion4) && !config.IsVoter(b.Origin) {
@@ -173,6 +174,9 @@ func (b *Batch) ComputeStatement(config *consortium.Config) consortium.Statement
 	}
 	if config.HasRuleVersion(consortium.RuleVersion5) {
 		statement.View += 2
+	}
+	if b.GetSequence() == ControlSequence {
+		statement.Epoch = config.Epoch
 	}
 	return statement
 }
@@ -196,6 +200,10 @@ func (b *Batch) CheckRuleVersion(config *consortium.Config) error {
 	}
 	if b.usesPredecessors() && !config.HasRuleVersion(consortium.RuleVersion5) {
 		return fmt.Errorf("batch %d of %s or an attachment has a predecessor, which needs rule version 5", b.Number, b.Origin)
+	}
+	if !b.GetSequence().IsOpenTo(config, b.Origin) {
+		return fmt.Errorf("batch %d of %s is in the control sequence, which needs a voter and rule version 6",
+			b.Number, b.Origin)
 	}
 	if limit := b.getBodyLimit() + GetEncryptionAllowance(config); len(b.Body) > limit {
 		return fmt.Errorf("batch %d of %s has %d bytes, limit %d", b.Number, b.Origin, len(b.Body), limit)

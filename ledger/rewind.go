@@ -11,7 +11,7 @@ import (
 type Rewind struct {
 	// Start is the private index of the restore's opening entry. Its entries of KindAbandonedState precede End.
 	Start, End uint64
-	// SharedSize is the number of shared entries that were kept, and BatchNumber the company's last batch among them.
+	// SharedSize is the number of shared entries that were kept, and BatchNumber the company's last data batch there.
 	SharedSize, BatchNumber uint64
 }
 
@@ -39,7 +39,7 @@ func (r Rewinds) FindRewind(index, sharedSize uint64) (rewind Rewind, found bool
 	return Rewind{}, false
 }
 
-// IsBatchRemoved reports whether a rewind has removed the batch of the anchor entry at index.
+// IsBatchRemoved reports whether a rewind has removed the data batch of the anchor entry at index.
 func (r Rewinds) IsBatchRemoved(index, batchNumber uint64) bool {
 	for _, rewind := range r {
 		if index < rewind.Start && batchNumber > rewind.BatchNumber {

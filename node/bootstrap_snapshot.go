@@ -72,7 +72,7 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 		return err
 	}
 	// The rollback check stops a participant whose first batch follows the snapshot.
-	if snapshot.State.Position.LastBatchNumbers[s.Config.Company] > 0 {
+	if snapshot.State.Position.LastBatchNumbers.GetNumbers(s.Config.Company).CountBatches() > 0 {
 		return fmt.Errorf("%s has written to the shared chain, so it is not new; %s", s.Config.Company, restoreAdvice)
 	}
 	if err := s.checkPeersAreAMajority(snapshot.State.Position.Config); err != nil {

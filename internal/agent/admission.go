@@ -10,7 +10,8 @@ import (
 // than the quotas allow, or batches that few members hold. It only ever delays a vote.
 type blockAdmission struct {
 	*clock
-	// meters holds, by origin, the quota that the admitted blocks have used.
+	pool *batchPool
+	// meters holds, by stream, the quota that the admitted blocks have used.
 	meters []quotaMeter
 	// earlyByteLimit is the result of getEarlyByteLimit.
 	earlyByteLimit int
@@ -35,22 +36,22 @@ func (a *blockAdmission) admitBlock(block *heldBlock) bool {
 func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 	meters, lastNumbers := slices.Clone(a.meters), make([]uint64, len(a.meters))
 	for _, batch := range block.batches {
-		origin := batch.reference.Origin
+		stream := a.pool.getStreamIndex(batch.reference)
 		isCharged := batch.admittedSlot != 0
 		// A reference is small, so repeating a batch would let a proposer fill every company's log at no cost.
-		if batch.Number <= lastNumbers[origin] ||
+		if batch.Number <= lastNumbers[stream] ||
 			isCharged && batch.admittedReplacement == a.replacementCount && batch.admittedSlot != block.Slot {
 			return false
 		}
-		lastNumbers[origin] = batch.Number
+		lastNumbers[stream] = batch.Number
 		if isCharged {
 			continue
 		}
-		if !a.isAvailable(&meters[origin], batch, block.requestedAt) ||
-			meters[origin].getPaidTime(batch) > a.now+voterCostQuotaBurst {
+		if !a.isAvailable(&meters[stream], batch, block.requestedAt) ||
+			meters[stream].getPaidTime(batch) > a.now+voterCostQuotaBurst {
 			return false
 		}
-		meters[origin].charge(a.now, min(batch.arrivedAt, batch.reachedAt[heldByFew]), batch)
+		meters[stream].charge(a.now, min(batch.arrivedAt, batch.reachedAt[heldByFew]), batch)
 	}
 	a.meters = meters
 	for _, batch := range block.batches {
@@ -93,8 +94,8 @@ func (a *blockAdmission) handleReplacement(replacementCount uint64) {
 
 // forgiveUndecided limits each debt to that of the decided cursor. A replaced proposer's blocks may have held batches
 // that apply skips, which no later proposer charges.
-func (a *blockAdmission) forgiveUndecided(decided []originCursor) {
-	for origin := range decided {
-		a.meters[origin].limitTo(&decided[origin].quotaMeter)
+func (a *blockAdmission) forgiveUndecided(decided []streamCursor) {
+	for stream := range decided {
+		a.meters[stream].limitTo(&decided[stream].quotaMeter)
 	}
 }

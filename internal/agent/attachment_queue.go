@@ -109,7 +109,8 @@ type attachmentQueue struct {
 	costModel contract.CostModel
 	self      int
 
-	appliedNumbers map[string]uint64
+	// appliedNumbers has the name of a participant as the key of its only sequence.
+	appliedNumbers ledger.LastBatchNumbers
 	origins        map[string]*attachmentOrigin
 	// waiting holds each origin that has a queued batch.
 	waiting []*attachmentOrigin
@@ -127,7 +128,7 @@ type attachmentQueue struct {
 func newAttachmentQueue(e *epoch, snapshot agentlog.Snapshot) *attachmentQueue {
 	q := &attachmentQueue{
 		clock: &e.clock, config: e.config.WithParticipants(snapshot.Participants), costModel: e.options.CostModel,
-		self: e.group.self, appliedNumbers: map[string]uint64{}, origins: map[string]*attachmentOrigin{},
+		self: e.group.self, appliedNumbers: ledger.LastBatchNumbers{}, origins: map[string]*attachmentOrigin{},
 		heldBatches: map[string]wire.HeldBatch{}, id: e.options.ID,
 	}
 	maps.Copy(q.appliedNumbers, snapshot.LastBatchNumbers)
@@ -215,7 +216,7 @@ func (q *attachmentQueue) markApplied(event agentlog.SlotApplied) {
 		q.config = q.config.WithParticipants(event.Participants)
 	}
 	for index := range event.Batches {
-		q.appliedNumbers[event.Batches[index].Origin] = event.Batches[index].Number
+		q.appliedNumbers.AddBatch(&event.Batches[index])
 	}
 	for index := range event.Batches {
 		header := &event.Batches[index]
@@ -320,22 +321,23 @@ func (e *epoch) relayAttachments() {
 func (e *epoch) getOwnQuotaDebt() time.Duration {
 	cursor := &e.sequence.getCursors()[e.group.self]
 	paidAt := cursor.ordinaryAt
-	for _, batch := range e.batches.sender.own {
+	for _, batch := range e.batches.sender.getOwnData().signed {
 		switch {
 		case batch.Number <= cursor.number:
-		case batch.Number > e.inheritedNumber || batch.hasReached(heldByQuorum):
+		case !e.inheritedNumbers.Contains(batch.Number) || batch.hasReached(heldByQuorum):
 			// It accrues from its creation, so an outage adds no debt.
 			paidAt = max(paidAt, batch.arrivedAt) + batch.cost.ordinaryTime
-		default:
-			// Its age is unknown, but the earlier leader admitted it only once the batches before it were nearly paid.
+		case !e.config.HasRuleVersion(consortium.RuleVersion6):
+			// Its age is unknown, and governance would wait behind a further batch. But the earlier leader admitted it only
+			// once the batches before it were nearly paid.
 			paidAt = max(paidAt, batch.arrivedAt+batch.cost.ordinaryTime)
 		}
 	}
 	return max(0, paidAt-e.now)
 }
 
-// hasQuotaForAttachments reports whether a carrier would wait no longer than the company's own next request may. Its
-// governance would wait behind either.
+// hasQuotaForAttachments reports whether a carrier would wait no longer than the company's own next request may. Before
+// rule version 6, its governance would wait behind either.
 func (e *epoch) hasQuotaForAttachments() bool {
 	debt := e.getOwnQuotaDebt()
 	if e.options.GetProposedCost != nil {
@@ -343,5 +345,5 @@ func (e *epoch) hasQuotaForAttachments() bool {
 		rate := min(e.config.GetCostQuota(&e.config.Members[e.group.self]), getByteQuota(e.config, e.group.self))
 		debt += getAccrualTime(e.options.GetProposedCost(), rate)
 	}
-	return len(e.batches.outbox) == 0 && debt <= maxRelayDebt
+	return len(e.batches.sender.getOwnData().unsigned) == 0 && debt <= maxRelayDebt
 }

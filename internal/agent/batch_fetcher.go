@@ -60,7 +60,7 @@ type batchFetcher struct {
 	missing     []*missingBatch
 	byReference map[wire.BatchReference]*missingBatch
 	scanAt      time.Duration
-	// sources and prefetchBudgets are indexed by member.
+	// sources is indexed by member, and prefetchBudgets by stream.
 	sources         []batchSource
 	prefetchBudgets []rateBudget
 	hedgeBudget     rateBudget
@@ -70,7 +70,7 @@ func newBatchFetcher(peers *peerGroup, pool *batchPool, blocks *blockStore) *bat
 	return &batchFetcher{
 		clock: peers.clock, peers: peers, pool: pool, blocks: blocks,
 		byReference: map[wire.BatchReference]*missingBatch{}, scanAt: never,
-		sources: make([]batchSource, len(peers.members)), prefetchBudgets: make([]rateBudget, len(peers.members)),
+		sources: make([]batchSource, len(peers.members)), prefetchBudgets: make([]rateBudget, len(pool.streams)),
 	}
 }
 
@@ -172,12 +172,12 @@ func (f *batchFetcher) assignSource(batch *missingBatch, isProposer bool) bool {
 	reference, roundTrip := batch.reference, source.roundTrip.peak.value
 	transferTime := f.getTransferTime(reference)
 	startAt := batch.neededAt + roundTrip/2
-	isPrefetch, budget := f.blocks.awaited[reference] == nil, &f.prefetchBudgets[reference.Origin]
+	isPrefetch, budget := f.blocks.awaited[reference] == nil, &f.prefetchBudgets[f.pool.getStreamIndex(reference)]
 	if isPrefetch {
 		startAt = f.getPrefetchTime(batch, isProposer) + transferTime/2
 	}
 	congestionDelay := f.peers.getCongestionDelay()
-	origin := &f.pool.origins[reference.Origin]
+	origin := f.pool.getStreamPool(reference.Origin, reference.Number)
 	if congestionDelay > 0 && origin.pushedNumber < reference.Number {
 		startAt = max(startAt, min(origin.pushedAt+congestionDelay, startAt+2*congestionDelay))
 	}
@@ -217,7 +217,8 @@ func (f *batchFetcher) getPrefetchTime(batch *missingBatch, isProposer bool) tim
 	if isProposer {
 		mostAt -= delay // Other members may already be timing the proposer.
 	}
-	return min(mostAt, max(batch.neededAt, f.pool.origins[batch.reference.Origin].deliveredAt)) + delay
+	stream := f.pool.getStreamPool(batch.reference.Origin, batch.reference.Number)
+	return min(mostAt, max(batch.neededAt, stream.deliveredAt)) + delay
 }
 
 // estimateResponseTime returns the round trip to source, after the time that its earlier requests take at one byte

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// An origin keeps at most this much signed and unapplied.
+	// An origin keeps at most this much of each sequence signed and unapplied.
 	sendWindowBatchCount = 1024
 	sendWindowBytes      = 8 << 20
 	// A receiver accepts twice that, since it may apply later than the origin.
@@ -78,8 +78,20 @@ type poolEntry struct {
 	quorumAt      time.Duration
 }
 
-// originPool holds one company's unapplied batches.
-type originPool struct {
+// A stream is one ledger.Sequence of one origin. The index of a data stream is the origin's member index, and the
+// control streams follow those.
+
+func countStreams(config *consortium.Config) int {
+	return len(config.Members) * int(ledger.SequenceCount)
+}
+
+// getStream returns the index of the stream that has a batch number. origin may also be the index of that stream.
+func getStream(memberCount, origin int, number uint64) int {
+	return origin%memberCount + memberCount*int(ledger.GetSequence(number))
+}
+
+// streamPool holds one stream's unapplied batches.
+type streamPool struct {
 	entries   map[uint64]*poolEntry
 	byteCount int
 	// The company holds or has applied each batch up to heldNumber. No entry is above highestNumber.
@@ -91,39 +103,65 @@ type originPool struct {
 }
 
 // batchPool holds the batches that wait to be applied, and which members have acknowledged them. The company
-// acknowledges each origin's batches in order, and keeps what it has acknowledged until it is applied.
+// acknowledges each stream's batches in order, and keeps what it has acknowledged until it is applied.
 type batchPool struct {
 	*clock
-	self       int
-	thresholds [availabilityCount]int
-	origins    []originPool
+	self, memberCount int
+	thresholds        [availabilityCount]int
+	streams           []streamPool
 	// unannounced holds the company's acknowledgements that are not yet sent.
 	unannounced []wire.BatchReference
 }
 
-func newBatchPool(clock *clock, config *consortium.Config, self int, appliedNumbers map[string]uint64) *batchPool {
+func newBatchPool(clock *clock, config *consortium.Config, self int, applied ledger.LastBatchNumbers) *batchPool {
 	quorum, faultCount := config.GetQuorum(), config.FaultCount
 	p := &batchPool{
-		clock: clock, self: self,
+		clock: clock, self: self, memberCount: len(config.Members),
 		thresholds: [...]int{min(quorum-2*faultCount, faultCount+1), faultCount + 1, quorum - faultCount, quorum},
 	}
-	for _, member := range config.Members {
-		number := appliedNumbers[member.Name]
-		p.origins = append(p.origins, originPool{
-			entries: map[uint64]*poolEntry{}, appliedNumber: number, heldNumber: number, highestNumber: number,
-		})
+	for sequence := range ledger.SequenceCount {
+		for _, member := range config.Members {
+			number := applied.GetNumber(member.Name, sequence)
+			p.streams = append(p.streams, streamPool{
+				entries: map[uint64]*poolEntry{}, appliedNumber: number, heldNumber: number, highestNumber: number,
+			})
+		}
 	}
 	return p
 }
 
+func (p *batchPool) getStreamIndex(reference wire.BatchReference) int {
+	return getStream(p.memberCount, reference.Origin, reference.Number)
+}
+
+func (p *batchPool) getStreamPool(origin int, number uint64) *streamPool {
+	return &p.streams[getStream(p.memberCount, origin, number)]
+}
+
+// collectNumbers returns the result of getNumber for each stream of origin.
+func (p *batchPool) collectNumbers(origin int, getNumber func(stream int) uint64) (numbers ledger.BatchNumbers) {
+	for sequence := range ledger.SequenceCount {
+		numbers[sequence] = getNumber(getStream(p.memberCount, origin, sequence.GetBase()))
+	}
+	return numbers
+}
+
+func (p *batchPool) getAppliedNumbers(origin int) ledger.BatchNumbers {
+	return p.collectNumbers(origin, func(stream int) uint64 { return p.streams[stream].appliedNumber })
+}
+
+func (p *batchPool) getHeldNumbers(origin int) ledger.BatchNumbers {
+	return p.collectNumbers(origin, func(stream int) uint64 { return p.streams[stream].heldNumber })
+}
+
 func (p *batchPool) isInWindow(origin int, number uint64) bool {
-	appliedNumber := p.origins[origin].appliedNumber
+	appliedNumber := p.getStreamPool(origin, number).appliedNumber
 	return number > appliedNumber && number <= appliedNumber+poolBatchCount
 }
 
 // findEntry returns nil if nothing is known about the batch number.
 func (p *batchPool) findEntry(origin int, number uint64) *poolEntry {
-	return p.origins[origin].entries[number]
+	return p.getStreamPool(origin, number).entries[number]
 }
 
 // findFirstHeld returns nil unless the company holds a variant of the batch number.
@@ -160,7 +198,7 @@ func (e *poolEntry) ensureVariant(reference wire.BatchReference) *pooledBatch {
 	return variant
 }
 
-func (o *originPool) ensureEntry(number uint64) *poolEntry {
+func (o *streamPool) ensureEntry(number uint64) *poolEntry {
 	entry := o.entries[number]
 	if entry == nil {
 		entry = &poolEntry{quorumAt: never}
@@ -179,38 +217,38 @@ func (p *batchPool) isNeeded(reference wire.BatchReference) bool {
 
 // addBatch returns the batch with contents, which it pools if it is a first or needed variant within the limits.
 func (p *batchPool) addBatch(reference wire.BatchReference, contents *batchContents) *pooledBatch {
-	origin := &p.origins[reference.Origin]
+	stream := p.getStreamPool(reference.Origin, reference.Number)
 	isFirst := p.isInWindow(reference.Origin, reference.Number) &&
 		p.findFirstHeld(reference.Origin, reference.Number) == nil
 	// A needed batch is within the limit of an honest member's pool, which bounds their total.
-	if !p.isNeeded(reference) && (!isFirst || !origin.makeRoom(reference)) {
+	if !p.isNeeded(reference) && (!isFirst || !stream.makeRoom(reference)) {
 		batch := newPooledBatch(reference)
 		batch.batchContents = contents
 		return batch
 	}
-	entry := origin.ensureEntry(reference.Number)
+	entry := stream.ensureEntry(reference.Number)
 	batch := entry.ensureVariant(reference)
 	batch.batchContents = contents
-	origin.byteCount += reference.BodyBytes
-	origin.highestNumber = max(origin.highestNumber, reference.Number)
+	stream.byteCount += reference.BodyBytes
+	stream.highestNumber = max(stream.highestNumber, reference.Number)
 	if isFirst {
 		entry.first = batch
-		p.acknowledgeHeldBatches(reference.Origin)
-	} else if reference.Number <= origin.heldNumber {
+		p.acknowledgeHeldBatches(stream)
+	} else if reference.Number <= stream.heldNumber {
 		p.acknowledgeEntry(entry)
 	}
 	return batch
 }
 
 // makeRoom evicts higher batch numbers, which are not acknowledged yet, and reports whether the batch then fits.
-func (o *originPool) makeRoom(reference wire.BatchReference) bool {
+func (o *streamPool) makeRoom(reference wire.BatchReference) bool {
 	for ; o.byteCount+reference.BodyBytes > poolBytes && o.highestNumber > reference.Number; o.highestNumber-- {
 		o.removeEntry(o.highestNumber)
 	}
 	return o.byteCount+reference.BodyBytes <= poolBytes
 }
 
-func (o *originPool) removeEntry(number uint64) {
+func (o *streamPool) removeEntry(number uint64) {
 	entry := o.entries[number]
 	if entry == nil {
 		return
@@ -223,12 +261,15 @@ func (o *originPool) removeEntry(number uint64) {
 	delete(o.entries, number)
 }
 
-func (p *batchPool) acknowledgeHeldBatches(index int) {
-	origin := &p.origins[index]
-	for p.findFirstHeld(index, origin.heldNumber+1) != nil {
-		origin.heldNumber++
-		origin.deliveredAt = p.now
-		p.acknowledgeEntry(origin.entries[origin.heldNumber])
+func (p *batchPool) acknowledgeHeldBatches(stream *streamPool) {
+	for {
+		entry := stream.entries[stream.heldNumber+1]
+		if entry == nil || entry.first == nil {
+			return
+		}
+		stream.heldNumber++
+		stream.deliveredAt = p.now
+		p.acknowledgeEntry(entry)
 	}
 }
 
@@ -247,7 +288,7 @@ func (p *batchPool) addAcknowledgement(member int, reference wire.BatchReference
 	if !p.isInWindow(reference.Origin, reference.Number) {
 		return false
 	}
-	entry := p.origins[reference.Origin].ensureEntry(reference.Number)
+	entry := p.getStreamPool(reference.Origin, reference.Number).ensureEntry(reference.Number)
 	known := entry.findVariant(reference)
 	// Each member can add only one variant, which bounds the memory that it takes.
 	if entry.acknowledgers.contains(member) && (known == nil || known.holders.contains(member)) {
@@ -270,13 +311,13 @@ func (p *batchPool) addAcknowledgement(member int, reference wire.BatchReference
 
 // removeAcknowledgements forgets the batches of a member that has lost them.
 func (p *batchPool) removeAcknowledgements(member int) {
-	for index := range p.origins {
-		for number, entry := range p.origins[index].entries {
+	for index := range p.streams {
+		for number, entry := range p.streams[index].entries {
 			if entry.acknowledgers.contains(member) {
 				p.removeAcknowledgement(entry, member)
 			}
 			if len(entry.variants) == 0 {
-				delete(p.origins[index].entries, number)
+				delete(p.streams[index].entries, number)
 			}
 		}
 	}
@@ -303,8 +344,8 @@ func (p *batchPool) removeAcknowledgement(entry *poolEntry, member int) {
 // listAcknowledged returns all of the company's acknowledgements.
 func (p *batchPool) listAcknowledged() []wire.BatchReference {
 	var references []wire.BatchReference
-	for index := range p.origins {
-		for number := p.origins[index].appliedNumber + 1; number <= p.origins[index].heldNumber; number++ {
+	for index := range p.streams {
+		for number := p.streams[index].appliedNumber + 1; number <= p.streams[index].heldNumber; number++ {
 			for _, variant := range p.findEntry(index, number).variants {
 				if variant.isHeld() {
 					references = append(references, variant.reference)
@@ -317,8 +358,8 @@ func (p *batchPool) listAcknowledged() []wire.BatchReference {
 
 // markUnrelayed lets each batch be relayed to member again.
 func (p *batchPool) markUnrelayed(member int) {
-	for index := range p.origins {
-		for _, entry := range p.origins[index].entries {
+	for index := range p.streams {
+		for _, entry := range p.streams[index].entries {
 			for _, variant := range entry.variants {
 				if variant.isHeld() {
 					variant.relayedTo.remove(member)
@@ -328,11 +369,11 @@ func (p *batchPool) markUnrelayed(member int) {
 	}
 }
 
-// markApplied removes the origin's next batch number.
-func (p *batchPool) markApplied(index int, number uint64) {
-	origin := &p.origins[index]
-	origin.removeEntry(number)
-	origin.appliedNumber = number
-	origin.heldNumber = max(origin.heldNumber, number)
-	p.acknowledgeHeldBatches(index)
+// markApplied removes the next batch number of a stream of origin.
+func (p *batchPool) markApplied(origin int, number uint64) {
+	stream := p.getStreamPool(origin, number)
+	stream.removeEntry(number)
+	stream.appliedNumber = number
+	stream.heldNumber = max(stream.heldNumber, number)
+	p.acknowledgeHeldBatches(stream)
 }

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
@@ -22,6 +21,8 @@ const (
 	maxInlineBytes           = 32 << 10
 	maxInlineRoundTrip       = 2 * time.Millisecond
 	maxInlineLoadedRoundTrip = 50 * time.Millisecond
+	// A control batch up to maxControlBatchBytes passes the other batches on any link, within maxInlineBytes.
+	maxControlBatchBytes = 8 << 10
 	// maxRequestedBatchCount limits one member's requests that wait for its link.
 	maxRequestedBatchCount = 2 * ledger.MaxBlockBatchCount
 )
@@ -33,52 +34,57 @@ type batchSender struct {
 	peers  *peerGroup
 	blocks *blockStore
 
-	// own holds the company's signed and unapplied batches in order, and ownBytes their size.
-	own      []*pooledBatch
-	ownBytes int
-	// sentNumbers and requests hold, by member index, the last own batch that was considered, and the requests.
-	sentNumbers []uint64
-	requests    [][]wire.BatchReference
+	own [ledger.SequenceCount]ownBatches
+	// requests holds the requested batches by member index.
+	requests [][]wire.BatchReference
 	// busyAt holds, by member index, when its link last held payload, or its sent number was last reset.
 	busyAt []time.Duration
 	// queuedAt holds, by member index, when a batch last waited while its link had a queue.
 	queuedAt []time.Duration
-	pacer    releasePacer
+	// pacer releases only the data sequence.
+	pacer releasePacer
 	// freeBytes is reused by releaseBatches.
 	freeBytes []int
 }
 
 func newBatchSender(peers *peerGroup, blocks *blockStore) *batchSender {
-	return &batchSender{
-		clock: peers.clock, peers: peers, blocks: blocks,
-		sentNumbers: make([]uint64, len(peers.members)), requests: make([][]wire.BatchReference, len(peers.members)),
-		busyAt:   make([]time.Duration, len(peers.members)),
-		queuedAt: make([]time.Duration, len(peers.members)),
+	memberCount := len(peers.members)
+	s := &batchSender{
+		clock: peers.clock, peers: peers, blocks: blocks, requests: make([][]wire.BatchReference, memberCount),
+		busyAt: make([]time.Duration, memberCount), queuedAt: make([]time.Duration, memberCount),
 	}
+	for sequence := range s.own {
+		s.own[sequence].sentNumbers = make([]uint64, memberCount)
+	}
+	return s
 }
 
-func (s *batchSender) isWindowFull() bool {
-	return len(s.own) >= sendWindowBatchCount || s.ownBytes >= sendWindowBytes
+func (s *batchSender) getOwnData() *ownBatches { return &s.own[ledger.DataSequence] }
+
+func (s *batchSender) addUnsigned(batch ledger.Batch) {
+	own := &s.own[batch.GetSequence()]
+	own.unsigned = append(own.unsigned, batch)
 }
 
-func (s *batchSender) addOwnBatch(batch *pooledBatch) {
-	s.own = append(s.own, batch)
-	s.ownBytes += batch.GetContentBytes()
+func (s *batchSender) countOwnBatches() (count int) {
+	for _, own := range s.own {
+		count += len(own.signed) + len(own.unsigned)
+	}
+	return count
 }
 
 func (s *batchSender) markApplied(number uint64) {
-	for len(s.own) > 0 && s.own[0].Number <= number {
-		s.queueUnsent(s.own[0])
-		s.ownBytes -= s.own[0].GetContentBytes()
-		s.own[0] = nil
-		s.own = s.own[1:]
+	own := &s.own[ledger.GetSequence(number)]
+	for batch := own.takeApplied(number); batch != nil; batch = own.takeApplied(number) {
+		s.queueUnsent(batch)
 	}
 }
 
 // queueUnsent treats an applied batch as requested by the members whose saturated links have not yet taken it.
 func (s *batchSender) queueUnsent(batch *pooledBatch) {
+	sentNumbers := s.own[batch.GetSequence()].sentNumbers
 	for _, member := range s.peers.others {
-		if s.sentNumbers[member.index] < batch.Number && s.lacksBandwidth(member) && !s.isFarBehind(member) {
+		if sentNumbers[member.index] < batch.Number && s.lacksBandwidth(member) && !s.isFarBehind(member) {
 			s.addRequest(member, batch)
 		}
 	}
@@ -90,27 +96,27 @@ func (s *batchSender) addRequest(member *peer, batch *pooledBatch) {
 	}
 }
 
-// listOwnAfter returns the company's batches above number.
-func (s *batchSender) listOwnAfter(number uint64) []*pooledBatch {
-	return s.own[sort.Search(len(s.own), func(index int) bool { return s.own[index].Number > number }):]
-}
-
 // isBatchLost reports whether member lacks a batch that has left the link before deadline. It is called at each
 // heartbeat.
 func (s *batchSender) isBatchLost(member *peer, deadline time.Duration) bool {
 	if s.peers.getLinkStatus(member.name).Classes[link.Payload].GetUnacknowledgedBytes() > 0 {
 		s.busyAt[member.index] = s.now
 	}
-	lacking := s.listOwnAfter(member.report.HeldBatchNumber)
-	return len(lacking) > 0 && lacking[0].Number <= s.sentNumbers[member.index] &&
-		!lacking[0].holders.contains(member.index) && max(lacking[0].arrivedAt, s.busyAt[member.index]) < deadline
+	for sequence, own := range s.own {
+		lacking := own.listSignedAfter(member.report.HeldBatchNumbers[sequence])
+		if len(lacking) > 0 && lacking[0].Number <= own.sentNumbers[member.index] &&
+			!lacking[0].holders.contains(member.index) && max(lacking[0].arrivedAt, s.busyAt[member.index]) < deadline {
+			return true
+		}
+	}
+	return false
 }
 
 // resendOwnBatches sends member again what it has not acknowledged.
 func (s *batchSender) resendOwnBatches(member int) {
-	s.sentNumbers[member], s.busyAt[member] = 0, s.now
-	for _, batch := range s.own {
-		batch.sentTo.remove(member)
+	s.busyAt[member] = s.now
+	for sequence := range s.own {
+		s.own[sequence].markUnsent(member)
 	}
 }
 
@@ -130,17 +136,18 @@ func needsBatch(recipient *peer, batch *pooledBatch) bool {
 		!batch.holders.contains(recipient.index)
 }
 
-// sendBatches fills each link. Own batches up to settledNumber are certified, so members fetch their entries instead.
-func (s *batchSender) sendBatches(settledNumber uint64) {
-	s.releaseBatches(settledNumber)
+// sendBatches fills each link. Own batches up to settled are certified, so members fetch their entries instead.
+func (s *batchSender) sendBatches(settled ledger.BatchNumbers) {
+	s.releaseBatches(settled[ledger.DataSequence])
 	for _, recipient := range s.peers.others {
 		if !s.isReady(recipient) {
 			continue
 		}
-		unsent := s.listUnsent(recipient, settledNumber)
+		s.sendControlBatches(recipient, settled[ledger.ControlSequence])
+		unsent := s.listUnsent(recipient, settled[ledger.DataSequence])
 		if len(unsent)+len(s.requests[recipient.index]) > 0 {
 			status := s.getQueueStatus(recipient)
-			s.sendOwnBatches(recipient, unsent, &status)
+			s.sendDataBatches(recipient, unsent, &status)
 			s.sendRequestedBatches(recipient, &status)
 		}
 	}
@@ -174,15 +181,16 @@ func (s *batchSender) isFarBehind(recipient *peer) bool {
 	return recipient.report.AppliedSlot+Window < s.blocks.settledSlot
 }
 
-// listUnsent returns the released batches that were not yet considered for recipient.
+// listUnsent returns the released data batches that were not yet considered for recipient.
 func (s *batchSender) listUnsent(recipient *peer, settledNumber uint64) []*pooledBatch {
-	unsent := s.listOwnAfter(max(s.sentNumbers[recipient.index], settledNumber))
-	return unsent[:max(0, len(unsent)-len(s.listOwnAfter(s.pacer.releasedNumber)))]
+	own := s.getOwnData()
+	unsent := own.listSignedAfter(max(own.sentNumbers[recipient.index], settledNumber))
+	return unsent[:max(0, len(unsent)-len(own.listSignedAfter(s.pacer.releasedNumber)))]
 }
 
 // releaseBatches advances the pacer over the batches for which the links' queues have room.
 func (s *batchSender) releaseBatches(settledNumber uint64) {
-	waiting := s.listOwnAfter(s.pacer.releasedNumber)
+	waiting := s.getOwnData().listSignedAfter(s.pacer.releasedNumber)
 	if len(waiting) == 0 {
 		s.pacer.updateCredit(s.now, false, false)
 		return
@@ -225,7 +233,7 @@ func (s *batchSender) releaseBatches(settledNumber uint64) {
 
 // isWaitingForLink reports whether the company's batches wait long, and the link to member has lately been busy.
 func (s *batchSender) isWaitingForLink(member *peer) bool {
-	waiting := s.listOwnAfter(s.sentNumbers[member.index])
+	waiting := s.getOwnData().listSignedAfter(s.getOwnData().sentNumbers[member.index])
 	return len(waiting) > 0 && s.now > waiting[0].arrivedAt+link.SaturationDelay &&
 		s.now < s.queuedAt[member.index]+link.SaturationDelay
 }
@@ -234,23 +242,56 @@ func getQueueLimit(status *link.Status) int {
 	return int(min(max(status.DeliveryRate*maxQueueTime.Seconds(), minQueuedBytes), maxQueuedBytes))
 }
 
-func (s *batchSender) sendOwnBatches(recipient *peer, unsent []*pooledBatch, status *link.Status) {
+// canPool reports whether recipient is near enough to pool batch, which is one of the company's own.
+func canPool(recipient *peer, batch *pooledBatch) bool {
+	heldNumber := recipient.report.HeldBatchNumbers[batch.GetSequence()]
+	return batch.Number <= heldNumber || batch.Number-heldNumber <= poolBatchCount
+}
+
+// markSent notes that one of the company's own batches is considered for recipient, and reports whether that needs it.
+func (s *batchSender) markSent(recipient *peer, batch *pooledBatch) (isNeeded bool) {
+	s.own[batch.GetSequence()].sentNumbers[recipient.index] = batch.Number
+	return !recipient.report.HeldBatchNumbers.Contains(batch.Number) && needsBatch(recipient, batch)
+}
+
+// sendControlBatches sends the control sequence, which neither the pacer nor the queue of data batches holds back.
+func (s *batchSender) sendControlBatches(recipient *peer, settledNumber uint64) {
+	own := &s.own[ledger.ControlSequence]
+	unsent := own.listSignedAfter(max(own.sentNumbers[recipient.index], settledNumber))
+	if len(unsent) == 0 {
+		return
+	}
+	inlineBytes := maxInlineBytes - s.peers.getLinkStatus(recipient.name).Classes[link.Control].GetUnacknowledgedBytes()
+	for _, batch := range unsent {
+		if !canPool(recipient, batch) {
+			return
+		}
+		if !s.markSent(recipient, batch) {
+			continue
+		}
+		class := link.Payload
+		if size := len(batch.encoded); size <= min(inlineBytes, maxControlBatchBytes) {
+			class, inlineBytes = link.Control, inlineBytes-size
+		}
+		s.sendBatch(recipient, class, batch)
+	}
+}
+
+func (s *batchSender) sendDataBatches(recipient *peer, unsent []*pooledBatch, status *link.Status) {
 	queuedBytes, inlineBytes := status.Classes[link.Payload].QueuedBytes, s.getInlineCapacity(recipient, status)
 	// What the recipient has requested is older than these batches, and holds up its slots. One that is far behind will
 	// fetch these too, as entries.
 	isYielding := s.lacksBandwidth(recipient) &&
 		(status.Classes[link.Bulk].QueuedBytes > 0 || s.isFarBehind(recipient))
 	for _, batch := range unsent {
-		heldNumber := recipient.report.HeldBatchNumber
-		if batch.Number > heldNumber && batch.Number-heldNumber > poolBatchCount {
-			return // The recipient is too far behind to pool it.
+		if !canPool(recipient, batch) {
+			return
 		}
 		if isYielding || queuedBytes >= getQueueLimit(status) {
 			s.scheduleStep(s.now + pollInterval)
 			return
 		}
-		s.sentNumbers[recipient.index] = batch.Number
-		if batch.Number <= heldNumber || !needsBatch(recipient, batch) {
+		if !s.markSent(recipient, batch) {
 			continue
 		}
 		inlineBytes -= len(batch.encoded)

@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
@@ -20,8 +18,6 @@ type batchExchange struct {
 	costModel contract.CostModel
 	evidence  *evidenceTable
 
-	// outbox holds the company's batches that are not yet signed.
-	outbox  []ledger.Batch
 	pool    *batchPool
 	blocks  *blockStore
 	fetcher *batchFetcher
@@ -30,20 +26,21 @@ type batchExchange struct {
 	lostNumber uint64
 }
 
-// signBatches moves batches from the outbox to the pool while the send window has room.
+// signBatches signs and pools the company's batches while the send window of their sequence has room.
 func (x *batchExchange) signBatches() {
 	self := x.peers.self
-	for self >= 0 && len(x.outbox) > 0 {
-		if batch := x.outbox[0]; batch.Number > x.pool.origins[self].appliedNumber {
-			if x.signer == nil || x.sender.isWindowFull() {
-				return
+	for sequence := range x.sender.own {
+		for own := &x.sender.own[sequence]; self >= 0 && len(own.unsigned) > 0; own.unsigned = own.unsigned[1:] {
+			if batch := own.unsigned[0]; batch.Number > x.pool.getStreamPool(self, batch.Number).appliedNumber {
+				if x.signer == nil || own.isWindowFull() {
+					break
+				}
+				statement := batch.ComputeStatement(x.peers.config)
+				batch.Signature = x.signer.Sign(statement)
+				own.addSigned(x.holdBatch(self, batch, statement.Digest, nil))
 			}
-			statement := batch.ComputeStatement(x.peers.config)
-			batch.Signature = x.signer.Sign(statement)
-			x.sender.addOwnBatch(x.holdBatch(self, batch, statement.Digest, nil))
+			own.unsigned[0] = ledger.Batch{}
 		}
-		x.outbox[0] = ledger.Batch{}
-		x.outbox = x.outbox[1:]
 	}
 }
 
@@ -105,7 +102,7 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	isEvidence := first != nil && first.signedDigest != statement.Digest &&
 		origin != x.peers.self && !x.evidence.submitted.contains(origin)
 	isFirst := first == nil && origin == sender.index && x.pool.isInWindow(origin, batch.Number) &&
-		x.pool.origins[origin].makeRoom(reference)
+		x.pool.getStreamPool(origin, batch.Number).makeRoom(reference)
 	isLost := origin == x.peers.self && x.lostNumber == 0 && x.isUnknown(&batch)
 	isNeeded := x.fetcher.isNeeded(reference)
 	if origin != sender.index && (isNeeded || x.blocks.findBatch(reference) != nil) {
@@ -128,7 +125,7 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	}
 	if origin == sender.index {
 		x.pool.addAcknowledgement(origin, reference)
-		pushed := &x.pool.origins[origin]
+		pushed := x.pool.getStreamPool(origin, batch.Number)
 		pushed.pushedAt, pushed.pushedNumber = x.peers.now, batch.Number
 	}
 	x.holdBatch(origin, batch, statement.Digest, body)
@@ -137,12 +134,8 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 
 // isUnknown reports whether a batch in the company's name is neither applied nor one that its log has created.
 func (x *batchExchange) isUnknown(batch *ledger.Batch) bool {
-	isEqual := func(own ledger.Batch) bool {
-		return own.Number == batch.Number && own.Anchor == batch.Anchor && bytes.Equal(own.Body, batch.Body) &&
-			own.AttachmentDigest == batch.AttachmentDigest
-	}
-	return batch.Number > x.pool.origins[x.peers.self].appliedNumber && !slices.ContainsFunc(x.outbox, isEqual) &&
-		!slices.ContainsFunc(x.sender.own, func(own *pooledBatch) bool { return isEqual(own.Batch) })
+	return !x.pool.getAppliedNumbers(x.peers.self).Contains(batch.Number) &&
+		!x.sender.own[batch.GetSequence()].containsBatch(batch)
 }
 
 func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error {
@@ -155,7 +148,8 @@ func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error
 			x.fetcher.addMissing(reference)
 		}
 		if reference.Origin == x.peers.self {
-			sender.report.HeldBatchNumber = max(sender.report.HeldBatchNumber, reference.Number)
+			heldNumber := &sender.report.HeldBatchNumbers[ledger.GetSequence(reference.Number)]
+			*heldNumber = max(*heldNumber, reference.Number)
 		}
 	}
 	return nil
@@ -175,15 +169,15 @@ func (x *batchExchange) markApplied(headers []ledger.BatchHeader) {
 }
 
 // transferBatches sends the acknowledgements, requests and batches that are due. The company's own batches up to
-// settledNumber are certified, and nextSlot is the first slot whose block it has not accepted.
-func (x *batchExchange) transferBatches(isProposer bool, settledNumber, nextSlot uint64) {
+// settled are certified, and nextSlot is the first slot whose block it has not accepted.
+func (x *batchExchange) transferBatches(isProposer bool, settled ledger.BatchNumbers, nextSlot uint64) {
 	for _, recipient := range x.peers.others {
 		x.peers.sendAcknowledgements(recipient, x.pool.unannounced)
 	}
 	x.pool.unannounced = x.pool.unannounced[:0]
 	x.blocks.requestOutlines(nextSlot)
 	x.fetcher.requestBatches(isProposer)
-	x.sender.sendBatches(settledNumber)
+	x.sender.sendBatches(settled)
 }
 
 // resendControl repeats the acknowledgements and requests that member may have lost.

@@ -62,17 +62,18 @@ func (a *originAllowance) removeOldest() {
 // blockBuilder selects the batches of the company's blocks.
 type blockBuilder struct {
 	*clock
-	peers      *peerGroup
-	pool       *batchPool
-	sequence   *blockSequence
+	peers    *peerGroup
+	pool     *batchPool
+	sequence *blockSequence
+	// allowances holds that of each data stream. A control batch is never early.
 	allowances []originAllowance
-	// firstOrigin rotates, so that no origin's large batch is always skipped.
-	firstOrigin int
+	// firstStream rotates, so that no stream's large batch is always skipped.
+	firstStream int
 }
 
 func (b *blockBuilder) hasWaitingBatch() bool {
-	for origin, cursors := 0, b.sequence.getCursors(); origin < len(cursors); origin++ {
-		if b.pool.findFirstHeld(origin, cursors[origin].number+1) != nil {
+	for stream, cursors := 0, b.sequence.getCursors(); stream < len(cursors); stream++ {
+		if b.pool.findFirstHeld(stream, cursors[stream].number+1) != nil {
 			return true
 		}
 	}
@@ -134,35 +135,35 @@ func (b *blockBuilder) mayBeFetched(batch *pooledBatch) bool {
 	})
 }
 
-// selectBatches gives each origin its guaranteed share, and then spare capacity to the origins in turn. It also
-// returns the highest open weight that an origin reaches.
+// selectBatches gives each stream its guaranteed share, and then spare capacity to the streams in turn. It also
+// returns the highest open weight that a stream reaches.
 func (b *blockBuilder) selectBatches(openWeightLimit int64) (batches []*pooledBatch, openWeight int64) {
 	var blockBytes int
 	var blockWeight int64
 	cursors := slices.Clone(b.sequence.getCursors())
-	// takeNext adds the next batch of an origin whose open weight is below weightLimit, and reports whether it did.
+	// takeNext adds the next batch of a stream whose open weight is below weightLimit, and reports whether it did.
 	takeNext := func(offset int, weightLimit int64) bool {
-		origin := (b.firstOrigin + offset) % len(cursors)
-		cursor := &cursors[origin]
+		stream := (b.firstStream + offset) % len(cursors)
+		cursor := &cursors[stream]
 		// With half of the limit in each block, one is ordered while the last is executed.
-		addedWeight := cursor.weight - b.sequence.getCursors()[origin].weight
+		addedWeight := cursor.weight - b.sequence.getCursors()[stream].weight
 		maxAddedWeight := max(weightLimit/2, b.sequence.getGuaranteedShare())
-		if b.sequence.getOpenWeight(origin, cursor) >= weightLimit || addedWeight >= maxAddedWeight ||
+		if b.sequence.getOpenWeight(stream, cursor) >= weightLimit || addedWeight >= maxAddedWeight ||
 			len(batches) == ledger.MaxBlockBatchCount {
 			return false
 		}
-		batch, isEarly := b.findReadyBatch(origin, cursor)
+		batch, isEarly := b.findReadyBatch(stream, cursor)
 		if batch == nil || blockBytes+getBatchSize(&batch.Batch) > getBlockLimit(b.peers.config) {
 			return false
 		}
 		if isEarly {
-			b.allowances[origin].addBatch(batch)
+			b.allowances[stream].addBatch(batch)
 		}
 		cursor.advance(b.now, batch)
 		batches = append(batches, batch)
 		blockBytes += getBatchSize(&batch.Batch)
 		blockWeight += batch.cost.weight
-		openWeight = max(openWeight, b.sequence.getOpenWeight(origin, cursor))
+		openWeight = max(openWeight, b.sequence.getOpenWeight(stream, cursor))
 		return true
 	}
 	for offset := 0; offset < len(cursors); {
@@ -176,17 +177,17 @@ func (b *blockBuilder) selectBatches(openWeightLimit int64) (batches []*pooledBa
 			takeNext(offset, openWeightLimit)
 		}
 	}
-	b.firstOrigin++
+	b.firstStream++
 	return batches, openWeight
 }
 
-// findReadyBatch returns the origin's next batch if its quotas and holders allow it. isEarly reports that it has no
+// findReadyBatch returns the stream's next batch if its quotas and holders allow it. isEarly reports that it has no
 // quorum yet.
 //
 // A batch with a deadline is never early. A block keeps its time once it has votes, so one that is proposed during an
 // outage would commit after it with a time from before the deadline.
-func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor) (_ *pooledBatch, isEarly bool) {
-	entry := b.pool.findEntry(origin, cursor.number+1)
+func (b *blockBuilder) findReadyBatch(stream int, cursor *streamCursor) (_ *pooledBatch, isEarly bool) {
+	entry := b.pool.findEntry(stream, cursor.number+1)
 	if entry == nil {
 		return nil, false
 	}
@@ -198,8 +199,8 @@ func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor) (_ *pool
 			(!b.mayBeFetched(batch) || b.pollDeadline(cursor.getFetchedTime(batch, heldByMost, never)-fetchDelayBurst)) {
 			return batch, false
 		}
-		if b.allowances[origin].hasRoom(b.now, batch, getEarlyByteLimit(b.peers.config)) && !b.isQuorumOverdue(batch) &&
-			!batch.hasDeadline && !b.peers.isCongested() && !b.peers.areManyCongested() &&
+		if stream < len(b.allowances) && b.allowances[stream].hasRoom(b.now, batch, getEarlyByteLimit(b.peers.config)) &&
+			!b.isQuorumOverdue(batch) && !batch.hasDeadline && !b.peers.isCongested() && !b.peers.areManyCongested() &&
 			b.pollDeadline(cursor.getFetchedTime(batch, heldByMost, b.now)-fetchDelayBurst) {
 			return batch, true
 		}

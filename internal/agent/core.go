@@ -77,7 +77,7 @@ type Options struct {
 	FindLastCheckpoint func(company string) (last ledger.Checkpoint, found bool)
 	// IsReplayPaused, unless nil, reports that a voter fetches no entries, because the node is getting a snapshot instead.
 	// It is given Status.MissingEntryCount, and the number of the company's last applied batch.
-	IsReplayPaused func(missingEntryCount, appliedBatchNumber uint64) bool
+	IsReplayPaused func(missingEntryCount, appliedBatchCount uint64) bool
 	// Nonce is random for each Core, and never leaves the company.
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it. The default is time.Now.

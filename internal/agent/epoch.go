@@ -46,8 +46,8 @@ type epoch struct {
 	// participant is nil unless the company is one.
 	participant *participant
 
-	// inheritedNumber is the last batch of the snapshot's outbox, or 0.
-	inheritedNumber uint64
+	// inheritedNumbers holds the last batches of the snapshot's outbox.
+	inheritedNumbers ledger.BatchNumbers
 
 	heartbeatAt time.Duration
 	// progressAt is when progressSlot was certified, or when no work last waited for other voters.
@@ -101,11 +101,12 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 	e.evidence = &evidenceTable{peers: e.group, keyring: e.keyring, proofs: make([][]byte, memberCount)}
 	e.batches = &batchExchange{
 		peers: e.group, keyring: e.keyring, signer: e.signer, costModel: e.options.CostModel, evidence: e.evidence,
-		outbox: slices.Clone(snapshot.Outbox), pool: pool, blocks: blocks,
+		pool: pool, blocks: blocks,
 		fetcher: newBatchFetcher(e.group, pool, blocks), sender: newBatchSender(e.group, blocks),
 	}
-	if count := len(snapshot.Outbox); count > 0 {
-		e.inheritedNumber = snapshot.Outbox[count-1].Number
+	for _, batch := range snapshot.Outbox {
+		e.batches.sender.addUnsigned(batch)
+		e.inheritedNumbers[batch.GetSequence()] = batch.Number
 	}
 	e.sequence = newBlockSequence(snapshot.Applied.Slot, pool)
 	e.debts = debtExchange{peers: e.group, sequence: e.sequence}
@@ -121,7 +122,8 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 		keyring: e.keyring, blocks: blocks, monitor: e.monitor, getWallTime: e.options.GetWallTime,
 		getTimeFloor: e.getTimeFloor,
 		admission: blockAdmission{
-			clock: &e.clock, meters: make([]quotaMeter, memberCount), earlyByteLimit: getEarlyByteLimit(e.config),
+			clock: &e.clock, pool: pool, meters: make([]quotaMeter, countStreams(e.config)),
+			earlyByteLimit: getEarlyByteLimit(e.config),
 		},
 	}
 	e.weaver = newWeaver(snapshot)
@@ -200,11 +202,11 @@ func (e *epoch) step() {
 	}
 	e.advanceSequence()
 	e.relayAttachments()
-	var settledNumber uint64
-	if self := e.group.self; self >= 0 {
-		settledNumber = e.sequence.slots[0].cursors[self].number
+	var settled ledger.BatchNumbers
+	if e.group.self >= 0 {
+		settled = e.sequence.getSettledNumbers(e.group.self)
 	}
-	e.batches.transferBatches(e.view.Proposer == e.group.self, settledNumber, e.sequence.getLastSlot()+1)
+	e.batches.transferBatches(e.view.Proposer == e.group.self, settled, e.sequence.getLastSlot()+1)
 }
 
 // drainEngine performs the engine's effects. It reports whether the engine has
@@ -318,7 +320,7 @@ func (e *epoch) handleBatchCreated(batch ledger.Batch) {
 		e.participant.sender.addBatch(batch)
 		return
 	}
-	e.batches.outbox = append(e.batches.outbox, batch)
+	e.batches.sender.addUnsigned(batch)
 	e.attachments.addCarrier(batch)
 }
 

@@ -6,7 +6,7 @@ func (c *Core) CountBufferedItems() int {
 	for _, tally := range c.epoch.certifier.tallies {
 		count += len(tally)
 	}
-	for _, pool := range c.epoch.batches.pool.origins {
+	for _, pool := range c.epoch.batches.pool.streams {
 		count += len(pool.entries)
 	}
 	return count

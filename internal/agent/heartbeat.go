@@ -144,7 +144,7 @@ func (e *epoch) exchangeHeartbeats() {
 func (e *epoch) computeBatchInterval() time.Duration {
 	latency := e.group.latency
 	interval := latency.roundTrip / batchesPerRoundTrip
-	if own := e.batches.sender.own; len(own) > 0 {
+	if own := e.batches.sender.getOwnData().signed; len(own) > 0 {
 		backlog := e.now - own[0].arrivedAt - 2*latency.getDecisionTime() - baseMedianLimit
 		interval = max(interval, backlog/batchesPerBacklog)
 	}
@@ -163,7 +163,7 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 		CommitLatency:    e.log.latency.value, IsCongested: e.group.isCongested(), LacksSigningKey: e.signer == nil,
 	}
 	if !recipient.isObserver {
-		heartbeat.HeldBatchNumber = e.batches.pool.origins[recipient.index].heldNumber
+		heartbeat.HeldBatchNumbers = e.batches.pool.getHeldNumbers(recipient.index)
 	}
 	binary.LittleEndian.PutUint64(heartbeat.Nonce[:], e.random.Uint64())
 	recipient.roundTrip.addProbe(e.now, heartbeat.Nonce)

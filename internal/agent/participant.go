@@ -54,7 +54,7 @@ func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 	p.removal.stored = agentlog.GetRemovalProof(snapshot.Writes)
 	p.sender = newParticipantSender(p, config, snapshot.Outbox)
 	p.subscription = subscriber{epoch: e, relays: p.relays, claims: make([]certificateClaim, len(config.Members))}
-	e.batches.outbox = nil
+	e.batches.sender.getOwnData().unsigned = nil
 	switch {
 	case snapshot.HasUnmarkedBatch:
 		// The marker of a lost generation's batch can move requests between the batches of the outbox.

@@ -30,9 +30,9 @@ const (
 	maxRedundancyPenalty  = 2 * Window * redundantBlockPenalty
 )
 
-// originTimer times one origin's batches.
-type originTimer struct {
-	// shareUsed is true while the origin has its guaranteed share in uncertified slots.
+// streamTimer times one stream's batches.
+type streamTimer struct {
+	// shareUsed is true while the stream has its guaranteed share in uncertified slots.
 	shareUsed conditionTimer
 	// Since periodStartedAt, lateCount of sampleCount turnarounds have exceeded the median's limit.
 	periodStartedAt        time.Duration
@@ -71,7 +71,7 @@ type proposerMonitor struct {
 	isolated conditionTimer
 	// certified is true while every slot is certified. Its end time also moves with each certificate.
 	certified conditionTimer
-	origins   []originTimer
+	streams   []streamTimer
 	// slowUntil is when the last excessive median expires.
 	slowUntil         time.Duration
 	redundancyPenalty int
@@ -86,7 +86,7 @@ func newProposerMonitor(peers *peerGroup, pool *batchPool, sequence *blockSequen
 		clock: peers.clock, peers: peers, pool: pool, sequence: sequence, startedAt: peers.now,
 		certified: conditionTimer{isTrue: true},
 		levels:    newTimeoutLevels(len(peers.members), peers.config.FaultCount),
-		origins:   make([]originTimer, len(peers.members)),
+		streams:   make([]streamTimer, len(pool.streams)),
 	}
 }
 
@@ -133,7 +133,7 @@ func (m *proposerMonitor) observeStatus(previous, current global.Status) {
 		m.levels.recordFailure(m.now, previous.Proposer)
 		m.slowUntil, m.redundancyPenalty = 0, 0
 		m.uncertifiedViewCount++
-		clear(m.origins)
+		clear(m.streams)
 		m.startedAt = m.now
 	}
 	if current.ReplacementCount != previous.ReplacementCount || current.IsActive != previous.IsActive {
@@ -146,21 +146,21 @@ func (m *proposerMonitor) observeStatus(previous, current global.Status) {
 	m.certified.update(m.now, current.HighestSlot <= current.CertifiedSlot)
 }
 
-// getTurnaround returns how long the proposer has owed a batch of origin that was due at dueAt. A full window or a
+// getTurnaround returns how long the proposer has owed a batch of stream that was due at dueAt. A full window or a
 // company that is behind excuses the lack of a block, but not a block that omits the batch.
-func (m *proposerMonitor) getTurnaround(origin int, dueAt time.Duration) time.Duration {
-	owedAt := max(dueAt, m.startedAt, m.origins[origin].shareUsed.getEndTime())
+func (m *proposerMonitor) getTurnaround(stream int, dueAt time.Duration) time.Duration {
+	owedAt := max(dueAt, m.startedAt, m.streams[stream].shareUsed.getEndTime())
 	return max(m.sequence.proposedAt-owedAt, m.now-max(owedAt, m.blocked.getEndTime()))
 }
 
 // observeBatch takes the end of a turnaround.
-func (m *proposerMonitor) observeBatch(origin int, dueAt time.Duration) {
-	timer, limit := &m.origins[origin], m.allowForCongestion(m.getMedianLimit())
+func (m *proposerMonitor) observeBatch(stream int, dueAt time.Duration) {
+	timer, limit := &m.streams[stream], m.allowForCongestion(m.getMedianLimit())
 	if timer.sampleCount == 0 {
 		timer.periodStartedAt = m.now
 	}
 	timer.sampleCount++
-	if m.getTurnaround(origin, max(dueAt, m.activatedAt)) > limit {
+	if m.getTurnaround(stream, max(dueAt, m.activatedAt)) > limit {
 		timer.lateCount++
 	}
 	period := max(minMedianPeriod, limitsPerMedian*limit)
@@ -222,17 +222,17 @@ func (m *proposerMonitor) isProposerLate() bool { return m.longestWait > m.getMe
 func (m *proposerMonitor) measureWaits() {
 	m.longestWait = -never / 2
 	cursors := m.sequence.getCursors()
-	for origin := range cursors {
-		cursor := &cursors[origin]
-		isShareUsed := m.sequence.getOpenWeight(origin, cursor) >= m.sequence.getGuaranteedShare()
-		m.origins[origin].shareUsed.update(m.now, isShareUsed)
-		entry := m.pool.findEntry(origin, cursor.number+1)
+	for stream := range cursors {
+		cursor := &cursors[stream]
+		isShareUsed := m.sequence.getOpenWeight(stream, cursor) >= m.sequence.getGuaranteedShare()
+		m.streams[stream].shareUsed.update(m.now, isShareUsed)
+		entry := m.pool.findEntry(stream, cursor.number+1)
 		if entry == nil || entry.quorumAt == never {
 			continue
 		}
 		for _, batch := range entry.variants {
 			if batch.isHeld() {
-				m.longestWait = max(m.longestWait, m.getTurnaround(origin, cursor.getDueTime(batch)))
+				m.longestWait = max(m.longestWait, m.getTurnaround(stream, cursor.getDueTime(batch)))
 			}
 		}
 	}

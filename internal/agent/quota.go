@@ -65,13 +65,27 @@ func computeBatchCost(config *consortium.Config, model contract.CostModel, origi
 		attached := computeAttachmentCost(config, model, origin, &batch.Attachments[index])
 		result.ordinaryTime, result.weight = result.ordinaryTime+attached.ordinaryTime, result.weight+attached.weight
 	}
-	if result.controlTime == 0 {
+	if batch.GetSequence() == ledger.ControlSequence {
+		// Whatever a faulty origin puts there, it gains no second ordinary quota.
+		result.controlTime = max(getAccrualTime(computeAttachedCost(model, batch), consortium.ControlCostQuota),
+			result.ordinaryTime, minBatchQuotaTime)
+		result.ordinaryTime = 0
+	} else if result.controlTime == 0 {
 		result.ordinaryTime = max(result.ordinaryTime, minBatchQuotaTime)
 	}
 	if config.HasRuleVersion(consortium.RuleVersion2) {
 		result.includeBytes()
 	}
 	return result
+}
+
+// computeAttachedCost returns the cost of batch with its attachments.
+func computeAttachedCost(model contract.CostModel, batch *ledger.Batch) int64 {
+	total := computeTotalCost(model, batch)
+	for index := range batch.Attachments {
+		total += computeTotalCost(model, &batch.Attachments[index])
+	}
+	return total
 }
 
 // includeBytes raises the time of each quota that the batch uses to that of its bytes.

@@ -12,7 +12,7 @@ import (
 type debtExchange struct {
 	peers    *peerGroup
 	sequence *blockSequence
-	// reported holds the first report of each member in reporters, by origin.
+	// reported holds the first report of each member in reporters, by stream.
 	reporters memberSet
 	reported  [][]quotaMeter
 }

@@ -324,8 +324,7 @@ func TestQuotaDebtStaysLowAfterARestartInAnOutage(t *testing.T) {
 
 // The leader would otherwise log another ordinary batch, behind which its governance waits.
 func TestQuotaDebtOfACostlyBatchOutlastsARestartInAnOutage(t *testing.T) {
-	runWithConfig(t, 4, func(config *consortium.Config) { config.Limits.Quota = 100 }, func(t *testing.T, n *network) {
-		n.runFor(time.Second)
+	runWithVersionAndQuota(t, consortium.RuleVersion5, 100, func(t *testing.T, n *network) {
 		n.stopAgents(2, 3)
 		origin := n.companies[1]
 		origin.submitPayloads(origin.makeHandoffs(3000)...)
@@ -340,37 +339,43 @@ func TestQuotaDebtOfACostlyBatchOutlastsARestartInAnOutage(t *testing.T) {
 	})
 }
 
-func TestApprovalOvertakesTheBacklogOfAnOutage(t *testing.T) {
-	runWithConfig(t, 4, func(config *consortium.Config) { config.Limits.Quota = 100 }, func(t *testing.T, n *network) {
+// measureApprovalAfterOutage needs a quota of 100.
+func (n *network) measureApprovalAfterOutage() time.Duration {
+	n.stopAgents(0, 3)
+	origin := n.companies[2]
+	for range 25 {
+		origin.submitPayloads(origin.makeHandoffs(80)...)
 		n.runFor(time.Second)
-		n.stopAgents(0, 3)
-		origin := n.companies[2]
-		for range 25 {
-			origin.submitPayloads(origin.makeHandoffs(80)...)
-			n.runFor(time.Second)
-		}
-		require.Zero(t, origin.core.GetStatus().QuotaDebt)
-		n.companies[0].startAgent()
-		n.companies[3].startAgent()
-		origin.contractName = "governance"
-		origin.submit(1)
-		n.requireSettled(time.Minute)
-		latency := origin.latencies[len(origin.latencies)-1]
+	}
+	require.Zero(n.t, origin.core.GetStatus().QuotaDebt)
+	n.companies[0].startAgent()
+	n.companies[3].startAgent()
+	defer n.requireSettled(time.Minute)
+	return origin.measureApproval()
+}
+
+func TestApprovalOvertakesTheBacklogOfAnOutage(t *testing.T) {
+	runWithVersionAndQuota(t, consortium.RuleVersion5, 100, func(t *testing.T, n *network) {
+		latency := n.measureApprovalAfterOutage()
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, latency, 5*time.Second) })
 	})
 }
 
+// measureDebtAfterRestartInOutage needs a quota of 100.
+func (n *network) measureDebtAfterRestartInOutage() time.Duration {
+	n.stopAgents(0, 3)
+	origin := n.companies[1]
+	origin.submitPayloads(origin.makeHandoffs(1000)...)
+	n.runFor(20 * time.Second)
+	require.Zero(n.t, origin.core.GetStatus().QuotaDebt)
+	origin.startAgent()
+	n.runFor(time.Second)
+	return origin.core.GetStatus().QuotaDebt
+}
+
 func TestPaidBatchAddsNoQuotaDebtAfterARestartInAnOutage(t *testing.T) {
-	runWithConfig(t, 4, func(config *consortium.Config) { config.Limits.Quota = 100 }, func(t *testing.T, n *network) {
-		n.runFor(time.Second)
-		n.stopAgents(0, 3)
-		origin := n.companies[1]
-		origin.submitPayloads(origin.makeHandoffs(1000)...)
-		n.runFor(20 * time.Second)
-		require.Zero(t, origin.core.GetStatus().QuotaDebt)
-		origin.startAgent()
-		n.runFor(time.Second)
-		debt := origin.core.GetStatus().QuotaDebt
+	runWithVersionAndQuota(t, consortium.RuleVersion5, 100, func(t *testing.T, n *network) {
+		debt := n.measureDebtAfterRestartInOutage()
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, debt) })
 	})
 }

@@ -7,6 +7,6 @@ func (e *epoch) countMissingEntries() uint64 {
 }
 
 func (e *epoch) isReplayPaused() bool {
-	return e.options.IsReplayPaused != nil &&
-		e.options.IsReplayPaused(e.countMissingEntries(), e.attachments.appliedNumbers[e.options.Company])
+	return e.options.IsReplayPaused != nil && e.options.IsReplayPaused(e.countMissingEntries(),
+		e.attachments.appliedNumbers.GetNumbers(e.options.Company).CountBatches())
 }

@@ -28,7 +28,7 @@ func (m *proposerMonitor) isAcknowledgementOverdue(other *peer, timeout time.Dur
 	if m.peers.self < 0 || m.now < other.connectedAt+timeout || other.isLinkSaturated() {
 		return false
 	}
-	for number := m.pool.origins[m.peers.self].appliedNumber + 1; ; number++ {
+	for number := m.pool.streams[m.peers.self].appliedNumber + 1; ; number++ {
 		entry := m.pool.findEntry(m.peers.self, number)
 		if entry == nil || m.now < entry.quorumAt+timeout {
 			return false

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -22,9 +23,9 @@ const (
 // rolled back, those could contradict signatures that it has forgotten. So it first catches up with the others' chains.
 type rollbackCheck struct {
 	getCheckedSlot func() uint64
-	// createdNumber is the last batch in the outbox of the first barrier. No later one has been sent.
-	createdNumber uint64
-	hasBarrier    bool
+	// createdNumbers holds the last batches in the outbox of the first barrier. No later one has been sent.
+	createdNumbers ledger.BatchNumbers
+	hasBarrier     bool
 	// claimedSlots holds the lowest certified slot that each member has reported, so that the target does not move.
 	claimedSlots map[string]uint64
 	// timeoutAt ends allMembersTimeout, and certifiedSlot is that of the highest certificate until then. The timeout
@@ -32,7 +33,7 @@ type rollbackCheck struct {
 	timeoutAt     time.Duration
 	timeoutEpoch  uint64
 	certifiedSlot uint64
-	// hasLostBatch reports that more than f members hold an unapplied batch after createdNumber, or that
+	// hasLostBatch reports that more than f members hold an unapplied batch after createdNumbers, or that
 	// lostNumber is set.
 	hasLostBatch bool
 	// lostNumber is batchExchange.lostNumber of any epoch, or the result of participant.findLostNumber.
@@ -64,8 +65,10 @@ func newRollbackCheck(getCheckedSlot func() uint64) *rollbackCheck {
 }
 
 func (c *rollbackCheck) observeBarrier(snapshot agentlog.Snapshot) {
-	if count := len(snapshot.Outbox); count > 0 && !c.hasBarrier {
-		c.createdNumber = snapshot.Outbox[count-1].Number
+	if !c.hasBarrier {
+		for _, batch := range snapshot.Outbox {
+			c.createdNumbers[batch.GetSequence()] = batch.Number
+		}
 	}
 	c.hasBarrier = true
 }
@@ -96,33 +99,41 @@ func (c *rollbackCheck) searchLostBatch(now time.Duration, e *epoch) (hasClaim b
 		c.hasLostBatch = c.lostNumber != 0
 		return false
 	}
-	appliedNumber, holderCount := e.batches.pool.origins[e.group.self].appliedNumber, 0
+	c.lostNumber = max(c.lostNumber, e.batches.lostNumber)
+	c.hasLostBatch = c.lostNumber != 0
 	isRequestDue := now >= c.requestAt
-	for _, other := range e.group.others {
-		heldNumber := other.report.HeldBatchNumber
-		if heldNumber <= appliedNumber || other.report.epoch < e.config.Epoch {
-			continue
-		}
-		if heldNumber > c.createdNumber {
-			holderCount++
-		}
-		var claimed *pooledBatch
-		if entry := e.batches.pool.findEntry(e.group.self, heldNumber); entry != nil {
-			for _, variant := range entry.variants {
-				if variant.holders.contains(other.index) {
-					claimed = variant
-				}
+	for sequence, appliedNumber := range e.batches.pool.getAppliedNumbers(e.group.self) {
+		holderCount := 0
+		for _, other := range e.group.others {
+			heldNumber := other.report.HeldBatchNumbers[sequence]
+			if heldNumber <= appliedNumber || other.report.epoch < e.config.Epoch {
+				continue
+			}
+			if heldNumber > c.createdNumbers[sequence] {
+				holderCount++
+			}
+			claimed := e.findClaimedBatch(other, heldNumber)
+			hasClaim = hasClaim || !claimed.isHeld()
+			if claimed != nil && !claimed.isHeld() && isRequestDue {
+				e.batches.fetcher.sendRequests(other, []wire.BatchReference{claimed.reference})
+				c.requestAt = now + heartbeatInterval
 			}
 		}
-		hasClaim = hasClaim || !claimed.isHeld()
-		if claimed != nil && !claimed.isHeld() && isRequestDue {
-			e.group.send(other, wire.KindBatchRequest, wire.EncodeReferences(e.config, []wire.BatchReference{claimed.reference}))
-			c.requestAt = now + heartbeatInterval
+		c.hasLostBatch = c.hasLostBatch || holderCount > e.config.FaultCount
+	}
+	return hasClaim
+}
+
+// findClaimedBatch returns the company's batch with number that holder has acknowledged, or nil.
+func (e *epoch) findClaimedBatch(holder *peer, number uint64) (claimed *pooledBatch) {
+	if entry := e.batches.pool.findEntry(e.group.self, number); entry != nil {
+		for _, variant := range entry.variants {
+			if variant.holders.contains(holder.index) {
+				claimed = variant
+			}
 		}
 	}
-	c.lostNumber = max(c.lostNumber, e.batches.lostNumber)
-	c.hasLostBatch = holderCount > e.config.FaultCount || c.lostNumber != 0
-	return hasClaim
+	return claimed
 }
 
 // isPassed reports whether the company may sign. f dishonest members can delay that by at most allMembersTimeout in

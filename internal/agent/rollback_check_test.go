@@ -20,7 +20,10 @@ func TestRestartedCompanySendsNoSignatureUntilItHasRuledOutARollback(t *testing.
 	const checkedSlot, timeout = 5, 10 * time.Second
 	current := wire.Heartbeat{CertifiedSlot: checkedSlot}
 	ahead := wire.Heartbeat{CertifiedSlot: checkedSlot + 1}
-	holder := wire.Heartbeat{CertifiedSlot: checkedSlot, HeldBatchNumber: 1}
+	holder := wire.Heartbeat{CertifiedSlot: checkedSlot, HeldBatchNumbers: ledger.BatchNumbers{1}}
+	controlHolder := wire.Heartbeat{
+		CertifiedSlot: checkedSlot, HeldBatchNumbers: ledger.BatchNumbers{0, ledger.ControlSequence.GetBase() + 1},
+	}
 	for name, test := range map[string]struct {
 		heartbeats    []wire.Heartbeat
 		expectedDelay time.Duration
@@ -31,6 +34,7 @@ func TestRestartedCompanySendsNoSignatureUntilItHasRuledOutARollback(t *testing.
 		"one claims a slot":           {[]wire.Heartbeat{current, current, ahead}, 2 * time.Second},
 		"two are ahead":               {[]wire.Heartbeat{current, ahead, ahead}, timeout},
 		"two hold an unapplied batch": {[]wire.Heartbeat{current, holder, holder}, timeout},
+		"two hold a control batch":    {[]wire.Heartbeat{current, controlHolder, controlHolder}, timeout},
 		"no quorum answers":           {[]wire.Heartbeat{current}, timeout},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,7 +105,7 @@ func TestRestartedCompanyFindsItsLostBatchAtOneMember(t *testing.T) {
 					runner.HandleEvents(agentlog.BatchCreated{Batch: created})
 				}
 				runner.HandleConnect("company3")
-				deliverMessage(wire.KindHeartbeat, wire.Heartbeat{HeldBatchNumber: 1}.Encode())
+				deliverMessage(wire.KindHeartbeat, wire.Heartbeat{HeldBatchNumbers: ledger.BatchNumbers{1}}.Encode())
 				deliverMessage(wire.KindAcknowledgement, references)
 				require.Equal(t, batch.Anchor != created.Anchor, isRequested.Load())
 				deliverMessage(wire.KindBatch, ledger.AppendBatch(nil, batch))

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -12,36 +13,36 @@ import (
 // to have its next batch proposed. Anything more is spare capacity, which the proposer grants as execution allows.
 const guaranteedWeight = 16_384
 
-// originCursor is an origin's position in a sequence of blocks.
-type originCursor struct {
+// streamCursor is a stream's position in a sequence of blocks.
+type streamCursor struct {
 	// number is the last batch that apply takes from those blocks, and weight the sum over all that it takes.
 	number uint64
 	weight int64
 	quotaMeter
 }
 
-// advance moves the cursor over its origin's next batch.
-func (c *originCursor) advance(now time.Duration, batch *pooledBatch) {
+// advance moves the cursor over its stream's next batch.
+func (c *streamCursor) advance(now time.Duration, batch *pooledBatch) {
 	c.number++
 	c.weight += batch.cost.weight
 	c.charge(now, min(now, batch.reachedAt[heldByQuorum]), batch)
 }
 
-// getDueTime returns when every honest proposer may propose the origin's next batch.
-func (c *originCursor) getDueTime(batch *pooledBatch) time.Duration {
+// getDueTime returns when every honest proposer may propose the stream's next batch.
+func (c *streamCursor) getDueTime(batch *pooledBatch) time.Duration {
 	return min(never, max(c.getPaidTime(batch), c.getFetchedTime(batch, heldByQuorum, never)))
 }
 
-// sequencedSlot holds each origin's cursor after one slot.
+// sequencedSlot holds each stream's cursor after one slot.
 type sequencedSlot struct {
-	cursors []originCursor
+	cursors []streamCursor
 	// block is nil if the slot was fetched as entries, or applied before the agent started.
 	block *heldBlock
 	// takenCount is the number of the block's batches that apply takes.
 	takenCount int
 }
 
-// blockSequence replays apply's rule, that a batch is taken only if it is its origin's next, over the decided
+// blockSequence replays apply's rule, that a batch is taken only if it is its stream's next, over the decided
 // blocks and then over the accepted ones that follow them without a gap.
 type blockSequence struct {
 	pool *batchPool
@@ -53,9 +54,9 @@ type blockSequence struct {
 }
 
 func newBlockSequence(appliedSlot uint64, pool *batchPool) *blockSequence {
-	cursors := make([]originCursor, len(pool.origins))
+	cursors := make([]streamCursor, len(pool.streams))
 	for index := range cursors {
-		cursors[index].number = pool.origins[index].appliedNumber
+		cursors[index].number = pool.streams[index].appliedNumber
 	}
 	return &blockSequence{
 		pool: pool, slots: []sequencedSlot{{cursors: cursors}}, settledSlot: appliedSlot, decidedSlot: appliedSlot,
@@ -65,7 +66,7 @@ func newBlockSequence(appliedSlot uint64, pool *batchPool) *blockSequence {
 func (s *blockSequence) getLastSlot() uint64 { return s.settledSlot + uint64(len(s.slots)) - 1 }
 
 // getCursors returns the cursors after the last slot.
-func (s *blockSequence) getCursors() []originCursor { return s.slots[len(s.slots)-1].cursors }
+func (s *blockSequence) getCursors() []streamCursor { return s.slots[len(s.slots)-1].cursors }
 
 // findSlot returns nil if the sequence does not hold slot.
 func (s *blockSequence) findSlot(slot uint64) *sequencedSlot {
@@ -75,24 +76,25 @@ func (s *blockSequence) findSlot(slot uint64) *sequencedSlot {
 	return &s.slots[slot-s.settledSlot]
 }
 
-// getOpenWeight returns the weight of the origin's batches after settledSlot, up to cursor.
-func (s *blockSequence) getOpenWeight(origin int, cursor *originCursor) int64 {
-	return cursor.weight - s.slots[0].cursors[origin].weight
+// getOpenWeight returns the weight of the stream's batches after settledSlot, up to cursor.
+func (s *blockSequence) getOpenWeight(stream int, cursor *streamCursor) int64 {
+	return cursor.weight - s.slots[0].cursors[stream].weight
 }
 
 func (s *blockSequence) getGuaranteedShare() int64 {
-	return guaranteedWeight / int64(len(s.getCursors()))
+	return guaranteedWeight / int64(s.pool.memberCount)
 }
 
-// batchObserver takes the origin and the due time of each batch that is ordered.
-type batchObserver func(origin int, dueAt time.Duration)
+// batchObserver takes the stream and the due time of each batch that is ordered.
+type batchObserver func(stream int, dueAt time.Duration)
 
 // appendBlock adds the next slot.
 func (s *blockSequence) appendBlock(block *heldBlock, observeBatch batchObserver) {
 	next := sequencedSlot{cursors: slices.Clone(s.getCursors()), block: block}
 	for _, batch := range block.batches {
-		if cursor := &next.cursors[batch.reference.Origin]; batch.Number == cursor.number+1 {
-			observeBatch(batch.reference.Origin, cursor.getDueTime(batch))
+		stream := s.pool.getStreamIndex(batch.reference)
+		if cursor := &next.cursors[stream]; batch.Number == cursor.number+1 {
+			observeBatch(stream, cursor.getDueTime(batch))
 			cursor.advance(s.pool.now, batch)
 			next.takenCount++
 		}
@@ -126,13 +128,31 @@ func (s *blockSequence) appendFetchedBlock(block *ledger.Block, config *consorti
 		if origin < 0 { // A rebuilt block lists the attachments as batches.
 			continue
 		}
-		if pooled := s.pool.findFirstHeld(origin, cursors[origin].number+1); pooled != nil {
-			cursors[origin].advance(s.pool.now, pooled)
+		cursor := &cursors[getStream(s.pool.memberCount, origin, block.Batches[index].Number)]
+		if pooled := s.pool.findFirstHeld(origin, cursor.number+1); pooled != nil {
+			cursor.advance(s.pool.now, pooled)
 		} else {
-			cursors[origin].number++
+			cursor.number++
 		}
 	}
 	s.slots = append(s.slots, sequencedSlot{cursors: cursors})
+}
+
+// getSettledNumbers returns the last batches of origin up to settledSlot.
+func (s *blockSequence) getSettledNumbers(origin int) ledger.BatchNumbers {
+	return s.pool.collectNumbers(origin, func(stream int) uint64 { return s.slots[0].cursors[stream].number })
+}
+
+// listNextBatches yields, for each stream of origin, its cursor after the last slot and the held batch that follows.
+func (s *blockSequence) listNextBatches(origin int) iter.Seq2[*streamCursor, *pooledBatch] {
+	return func(yield func(*streamCursor, *pooledBatch) bool) {
+		for stream := origin; stream < len(s.getCursors()); stream += s.pool.memberCount {
+			cursor := &s.getCursors()[stream]
+			if next := s.pool.findFirstHeld(origin, cursor.number+1); next != nil && !yield(cursor, next) {
+				return
+			}
+		}
+	}
 }
 
 func (s *blockSequence) discardUndecided() {

@@ -93,7 +93,7 @@ func (c *Core) GetStatus() Status {
 		ReportedEpoch:         e.findReportedEpoch(),
 		HasRefusedFutureBlock: e.host.futureBlockSlot > applied.Slot,
 		MissingEntryCount:     e.countMissingEntries(),
-		PendingBatchCount:     len(e.batches.outbox) + len(e.batches.sender.own),
+		PendingBatchCount:     e.batches.sender.countOwnBatches(),
 	}
 	for index := range e.config.Members {
 		status.Companies = append(status.Companies, e.describeCompany(index))
@@ -118,9 +118,10 @@ func (c *Core) GetStatus() Status {
 // updateProgressTime follows checkProposer. Unlike the monitor's timers, progressAt outlasts a view change.
 func (e *epoch) updateProgressTime() {
 	isWaiting := !e.view.IsActive || e.view.HighestSlot > e.view.CertifiedSlot || e.monitor.longestWait >= 0
-	if self := e.group.self; self >= 0 {
-		next := e.batches.pool.findFirstHeld(self, e.sequence.getCursors()[self].number+1)
-		isWaiting = isWaiting || next != nil && !next.hasReached(heldByQuorum)
+	if e.group.self >= 0 {
+		for _, next := range e.sequence.listNextBatches(e.group.self) {
+			isWaiting = isWaiting || !next.hasReached(heldByQuorum)
+		}
 	}
 	if slot := e.certifier.getHighest().Slot; !isWaiting || slot != e.progressSlot {
 		e.progressAt, e.progressSlot = e.now, slot
@@ -216,7 +217,12 @@ func (e *epoch) describeStall(status *Status) string {
 	case e.now > e.monitor.certified.getEndTime()+threshold:
 		return fmt.Sprintf("fewer than %d companies have signed slot %d", e.config.GetQuorum(), e.view.CertifiedSlot+1)
 	}
-	return e.describeOwnBacklog(threshold)
+	for cursor, next := range e.sequence.listNextBatches(e.group.self) {
+		if cause := e.describeOwnBacklog(cursor, next, threshold); cause != "" {
+			return cause
+		}
+	}
+	return ""
 }
 
 // findReportedEpoch returns the highest epoch that more than f other members claim to have reached, or 0.
@@ -230,10 +236,8 @@ func (e *epoch) findReportedEpoch() uint64 {
 }
 
 // describeOwnBacklog says why the company's next batch is not due, if it has waited for threshold or its quota.
-func (e *epoch) describeOwnBacklog(threshold time.Duration) string {
-	cursor := &e.sequence.getCursors()[e.group.self]
-	switch next := e.batches.pool.findFirstHeld(e.group.self, cursor.number+1); {
-	case next == nil:
+func (e *epoch) describeOwnBacklog(cursor *streamCursor, next *pooledBatch, threshold time.Duration) string {
+	switch {
 	case cursor.getPaidTime(next) > e.now+costQuotaBurst:
 		return fmt.Sprintf("this company exceeds its quota of %d shared transactions or its byte quota of %d bytes a second",
 			e.config.GetQuota(&e.config.Members[e.group.self]), getByteQuota(e.config, e.group.self))

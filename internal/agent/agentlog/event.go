@@ -27,9 +27,9 @@ type Snapshot struct {
 	// Uncertified holds the checkpoints above Certificate in slot order, at
 	// most the last MaxUncertifiedCount.
 	Uncertified []ledger.Checkpoint
-	// LastBatchNumbers holds each origin's last applied batch; absent means 0.
-	LastBatchNumbers map[string]uint64
-	// Outbox holds the company's own unapplied batches, unsigned, in order.
+	// LastBatchNumbers holds the last applied batches.
+	LastBatchNumbers ledger.LastBatchNumbers
+	// Outbox holds the company's own unapplied batches, unsigned, in the order of their numbers.
 	Outbox []ledger.Batch
 	// HasUnmarkedBatch reports that one of the company's applied batches has no marker yet.
 	HasUnmarkedBatch bool

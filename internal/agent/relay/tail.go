@@ -36,7 +36,7 @@ type tail struct {
 	// end is the size of the last certificate.
 	end uint64
 	// batchNumbers holds each origin's last batch in any segment so far.
-	batchNumbers map[string]uint64
+	batchNumbers ledger.LastBatchNumbers
 }
 
 // extend adds the entries up to certificate, and from lowestStart on if it has to start again.
@@ -47,7 +47,7 @@ func (t *tail) extend(
 		return nil
 	}
 	if t.batchNumbers == nil || t.end+wire.MaxFetchEntryCount < certificate.Size {
-		*t = tail{end: certificate.Size, batchNumbers: map[string]uint64{}}
+		*t = tail{end: certificate.Size, batchNumbers: ledger.LastBatchNumbers{}}
 		if lowestStart >= certificate.Size || lowestStart+wire.MaxFetchEntryCount < certificate.Size {
 			return nil
 		}
@@ -77,7 +77,7 @@ func (t *tail) recordBatchNumbers(entry []byte) error {
 	}
 	header, err := ledger.DecodeEntry(entry)
 	for index := range header.Batches {
-		t.batchNumbers[header.Batches[index].Origin] = header.Batches[index].Number
+		t.batchNumbers.AddBatch(&header.Batches[index])
 	}
 	return err
 }

@@ -51,7 +51,7 @@ const (
 	KindOutline         Kind = 12 // Outline
 	KindOutlineRequest  Kind = 13 // EncodeBlockID
 	KindRecoveries      Kind = 15 // EncodeRecoveries, of the sender's configuration; it follows a Heartbeat
-	KindQuotaDebts      Kind = 16 // EncodeQuotaDebts, in the order of the members
+	KindQuotaDebts      Kind = 16 // EncodeQuotaDebts, for the members' data sequences and then their control sequences
 	KindSubscription    Kind = 17 // Subscription, from a participant
 	KindDelivery        Kind = 18 // Delivery, to a participant
 	KindClockReport     Kind = 19 // ClockReport; it follows a Heartbeat
@@ -126,9 +126,9 @@ type Heartbeat struct {
 	CertifiedSlot uint64
 	// HasUnappliedSlot reports that the sender has proposed or voted on a slot after AppliedSlot.
 	HasUnappliedSlot bool
-	// HeldBatchNumber is the number up to which the sender has received or
+	// HeldBatchNumbers holds the numbers up to which the sender has received or
 	// applied all batches of the recipient.
-	HeldBatchNumber uint64
+	HeldBatchNumbers ledger.BatchNumbers
 	// CommitLatency is the recent peak latency of the sender's company log.
 	CommitLatency time.Duration
 	// Nonce is returned at once in a KindEcho message.
@@ -151,7 +151,7 @@ func (h Heartbeat) Encode() []byte {
 		}
 	}
 	buffer = append(buffer, flagBits)
-	for _, number := range []uint64{h.AppliedSlot, h.CertifiedSlot, h.HeldBatchNumber} {
+	for _, number := range append([]uint64{h.AppliedSlot, h.CertifiedSlot}, h.HeldBatchNumbers[:]...) {
 		buffer = codec.AppendUint(buffer, number)
 	}
 	return append(codec.AppendInt(buffer, int64(h.CommitLatency)), h.Nonce[:]...)
@@ -169,7 +169,8 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 		*flag = flagBits&(1<<bitIndex) != 0
 	}
 	heartbeat.AppliedSlot, heartbeat.CertifiedSlot = reader.ReadUint(), reader.ReadUint()
-	heartbeat.HeldBatchNumber, heartbeat.CommitLatency = reader.ReadUint(), time.Duration(reader.ReadInt())
+	heartbeat.HeldBatchNumbers = ledger.BatchNumbers{reader.ReadUint(), reader.ReadUint()}
+	heartbeat.CommitLatency = time.Duration(reader.ReadInt())
 	reader.ReadInto(heartbeat.Nonce[:])
 	return heartbeat, reader.Finish()
 }

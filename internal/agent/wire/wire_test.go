@@ -42,7 +42,7 @@ func FuzzFrame(f *testing.F) {
 func FuzzHeartbeat(f *testing.F) {
 	sample := wire.Heartbeat{
 		Incarnation: 1, ReplacementCount: 2, IsViewActive: true, SuspectsProposer: true, AppliedSlot: 3,
-		CertifiedSlot: 4, HeldBatchNumber: 5, CommitLatency: 6, Nonce: wire.Nonce{7},
+		CertifiedSlot: 4, HeldBatchNumbers: ledger.BatchNumbers{5, 1 << 52}, CommitLatency: 6, Nonce: wire.Nonce{7},
 	}
 	fuzzRoundTrip(f, sample, wire.Heartbeat.Encode, wire.DecodeHeartbeat)
 }

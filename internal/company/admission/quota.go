@@ -122,13 +122,17 @@ func (q *Quota) HandleApplied(now time.Time, output *replica.Output) {
 		q.mutex.Lock()
 		switch event := event.(type) {
 		case agentlog.BatchCreated:
+			if event.Batch.GetSequence() == ledger.ControlSequence {
+				break
+			}
 			q.paidTime = now.Add(max(q.paidTime.Sub(now), 0) + debt)
 			q.unordered = append(q.unordered, batchDebt{event.Batch.Number, debt})
 			q.unorderedDebt, q.loggedDebt = q.unorderedDebt+debt, q.loggedDebt+debt
 		case agentlog.SlotApplied:
 			// Ordering bounds the debt too.
 			for _, header := range event.Batches {
-				for header.Origin == output.Progress.Company && len(q.unordered) > 0 && q.unordered[0].number <= header.Number {
+				isOwnData := header.Origin == output.Progress.Company && header.GetSequence() == ledger.DataSequence
+				for isOwnData && len(q.unordered) > 0 && q.unordered[0].number <= header.Number {
 					if q.unordered[0].debt > 0 { // A control batch is ordered at any debt.
 						q.paidTime = now.Add(min(q.paidTime.Sub(now), maxOrderedDebt+q.unorderedDebt))
 					}

@@ -77,3 +77,21 @@ func TestOrderedBatchWithoutOrdinaryCostForgivesNoDebt(t *testing.T) {
 	}
 	require.Greater(t, quota.GetDebt(now, &progress), 2*maxOrderedDebt)
 }
+
+func TestBytesAddDebtAndAControlBatchPaysNone(t *testing.T) {
+	progress := replica.Progress{Company: "company0", Keyring: consortiumtest.New("pbft", 4, 1).Keyring}
+	progress.Keyring.Config.Members[0].ByteQuota = 10_000
+	body := ledger.AppendTransaction(nil, ledger.Transaction{Payload: make([]byte, 50_000)})
+	control := ledger.BatchHeader{Origin: progress.Company, Number: ledger.ControlSequence.GetBase() + 1}
+	quota, now := NewQuota(nil, nil), time.Now()
+	for _, event := range []agentlog.Event{
+		agentlog.BatchCreated{Batch: ledger.Batch{BatchHeader: ledger.BatchHeader{Number: 1}, Body: body}},
+		agentlog.BatchCreated{Batch: ledger.Batch{BatchHeader: control}},
+		agentlog.SlotApplied{Batches: []ledger.BatchHeader{control}},
+	} {
+		output := replica.Output{Progress: progress, Agent: []agentlog.Event{event}}
+		quota.HandleApplied(now, &output)
+		require.InDelta(t, 5, quota.GetDebt(now, &progress).Seconds(), 0.1)
+		require.Zero(t, quota.GetOrderedDebt(now))
+	}
+}

@@ -93,13 +93,14 @@ func (r *Replica) takeSnapshot() agentlog.Snapshot {
 	for _, slot := range r.shared.unmarked {
 		uncertified = appendBounded(uncertified, slot.Checkpoint)
 	}
+	appliedNumbers := position.LastBatchNumbers.GetNumbers(r.options.Company)
 	snapshot := agentlog.Snapshot{
 		Config: r.keyring.Config, Certificate: r.certificate, Applied: position.Checkpoint, Uncertified: uncertified,
 		LastBatchNumbers: maps.Clone(position.LastBatchNumbers),
-		Outbox:           r.outbox.listBatchesAfter(position.LastBatchNumbers[r.options.Company]),
+		Outbox:           r.outbox.listBatchesAfter(appliedNumbers),
 		Writes:           r.agent.ListWrites(), Blocks: r.agent.ListBlocks(), Participants: position.Config.Participants,
 		UnknownBatchKeys: r.listUnknownBatchKeys(),
-		HasUnmarkedBatch: position.LastBatchNumbers[r.options.Company] > r.marked.LastBatchNumbers[r.options.Company],
+		HasUnmarkedBatch: appliedNumbers != r.marked.LastBatchNumbers.GetNumbers(r.options.Company),
 	}
 	if r.endsEpoch(position) {
 		snapshot.NextConfig = position.Config

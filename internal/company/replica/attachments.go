@@ -27,7 +27,7 @@ func (r *Replica) attachBatches() {
 	for _, attachments := range r.outbox.attachments {
 		carrier := r.outbox.forming
 		carrier.SetAttachments(attachments)
-		if carrier.TransactionCount == 0 || carrier.GetContentBytes() > ledger.MaxBatchBytes {
+		if carrier.TransactionCount == 0 || carrier.isControl || carrier.GetContentBytes() > ledger.MaxBatchBytes {
 			r.finishFormingBatch()
 			carrier = outboxBatch{}
 			carrier.SetAttachments(attachments)

@@ -78,15 +78,14 @@ func (r *Replica) releaseSenders(requests []queuedRequest) (senders []ledger.Sen
 
 // appendSenders appends mayBeRenumbered and the senders of each batch.
 func (o *outbox) appendSenders(buffer []byte) []byte {
-	for _, batch := range o.batches {
+	for batch := range o.visitBatches {
 		buffer = codec.AppendList(codec.AppendBool(buffer, batch.mayBeRenumbered), batch.senders, ledger.AppendSender)
 	}
 	return buffer
 }
 
 func (o *outbox) readSenders(reader *codec.Reader) {
-	for index := range o.batches {
-		batch := &o.batches[index]
+	for batch := range o.visitBatches {
 		batch.mayBeRenumbered, batch.senders = reader.ReadBool(), codec.ReadList(reader, math.MaxInt, ledger.ReadSender)
 	}
 }

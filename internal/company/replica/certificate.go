@@ -62,8 +62,7 @@ func (r *Replica) applyCertificate(certificate ledger.Certificate) error {
 	if err := r.startEpoch(); err != nil {
 		return err
 	}
-	r.addMissingRequestLists(previous)
-	r.addMissingPredecessors(previous)
+	r.adaptOutbox(previous)
 	r.emit(agentlog.EpochStarted{Snapshot: r.takeSnapshot()})
 	return nil
 }
@@ -72,6 +71,13 @@ func (r *Replica) applyCertificate(certificate ledger.Certificate) error {
 func (r *Replica) startEpoch() (err error) {
 	r.keyring, err = consortium.NewKeyring(r.id, r.marked.Config)
 	return err
+}
+
+// adaptOutbox follows the start of an epoch whose rules or voters may differ from those of previous.
+func (r *Replica) adaptOutbox(previous *consortium.Config) {
+	r.addMissingRequestLists(previous)
+	r.addMissingPredecessors(previous)
+	r.closeControlSequence()
 }
 
 func findSlot(checkpoints []ledger.Checkpoint, slot uint64) int {

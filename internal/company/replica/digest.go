@@ -27,7 +27,7 @@ func (r *Replica) mixNumbers(numbers ...uint64) {
 // the entry's bytes.
 func (r *Replica) advanceDigest() {
 	r.mixNumbers(
-		r.writer.Executor.TakeDigest(), r.writer.Chain.GetSize(), r.outbox.lastNumber, uint64(r.outbox.byteCount),
-		r.blocks.lastSlot, r.marked.Checkpoint.Slot, r.certificate.Slot,
+		r.writer.Executor.TakeDigest(), r.writer.Chain.GetSize(), r.outbox.getLastNumbers().CountBatches(),
+		uint64(r.outbox.byteCount), r.blocks.lastSlot, r.marked.Checkpoint.Slot, r.certificate.Slot,
 	)
 }

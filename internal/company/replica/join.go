@@ -28,7 +28,7 @@ func (r *Replica) LoadJoinSnapshot(snapshot *JoinSnapshot, appliedIndex uint64) 
 	s.position, r.marked = position.Clone(), position.Clone()
 	r.blocks = blockQueue{lastSlot: slot, spoolStart: slot + 1, spoolEnd: slot + 1}
 	r.appliedIndex, r.epochCertificates = appliedIndex, snapshot.EpochCertificates
-	r.outbox.lastNumber = position.LastBatchNumbers[r.options.Company]
+	r.outbox = newOutbox(position.LastBatchNumbers.GetNumbers(r.options.Company))
 	if count := len(r.epochCertificates); count > 0 {
 		r.certificate = r.epochCertificates[count-1]
 	}

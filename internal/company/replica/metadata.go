@@ -166,7 +166,7 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 		return nil, fmt.Errorf("stored data belongs to company %s of consortium %s, "+
 			"but the node is configured for company %s of consortium %s", company, id, r.options.Company, r.id)
 	}
-	config := stored.readVersion1Fields(reader)
+	config := stored.readVersion1Fields(reader, r.options.Company)
 	if version >= metadataVersion2 {
 		stored.readVersion2Fields(reader)
 	}
@@ -206,8 +206,8 @@ func GetFlushedIndex(manifest *storage.Manifest) uint64 {
 	reader, stored := codec.NewReader(manifest.Metadata[storage.PrivateChain]), &storedMetadata{}
 	reader.ReadUint8() // the version
 	reader.ReadInto(new(consortium.ID)[:])
-	reader.ReadString() // the company
-	stored.readVersion1Fields(reader)
+	company := reader.ReadString()
+	stored.readVersion1Fields(reader, company)
 	if reader.Err() != nil {
 		return 0
 	}
@@ -215,7 +215,7 @@ func GetFlushedIndex(manifest *storage.Manifest) uint64 {
 }
 
 // readVersion1Fields returns the configuration of the agent's epoch.
-func (m *storedMetadata) readVersion1Fields(reader *codec.Reader) *consortium.Config {
+func (m *storedMetadata) readVersion1Fields(reader *codec.Reader, company string) *consortium.Config {
 	m.appliedIndex = reader.ReadUint()
 	m.generationStarts = codec.ReadList(reader, math.MaxInt, (*codec.Reader).ReadUint)
 	m.wovenSize = reader.ReadUint()
@@ -233,7 +233,7 @@ func (m *storedMetadata) readVersion1Fields(reader *codec.Reader) *consortium.Co
 	m.certificate = ledger.ReadCertificate(reader)
 	m.epochCertificates = codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
 	m.marked.LastBatchNumbers = codec.ReadMap(reader, (*codec.Reader).ReadUint)
-	m.outbox = readOutbox(reader)
+	m.outbox = readOutbox(reader, m.marked.LastBatchNumbers.GetNumber(company, ledger.ControlSequence))
 	m.agent = agentlog.ReadState(reader)
 
 	m.rules, m.lineageState = Rules{Version: ruleVersion1}, newNumberedLineages(m.generationStarts)

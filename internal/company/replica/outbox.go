@@ -14,9 +14,7 @@ import (
 
 // outbox holds the company's batches that no marker has shown in the shared chain.
 type outbox struct {
-	// lastNumber is the highest batch number that the company has used.
-	lastNumber uint64
-	batches    []outboxBatch
+	sequences [ledger.SequenceCount]outboxSequence
 	// linked holds the linked writes of the requests in batches, by RequestKey.
 	linked       map[string]linkedWrites
 	markedLinked []linkedRequest
@@ -28,6 +26,47 @@ type outbox struct {
 	forming outboxBatch
 	// attachments holds those of each agent record of that log entry.
 	attachments [][]ledger.Batch
+}
+
+// outboxSequence holds the outbox's batches of one ledger.Sequence, in order.
+type outboxSequence struct {
+	// lastNumber is the highest batch number that the company has used, or the base of the sequence.
+	lastNumber uint64
+	batches    []outboxBatch
+}
+
+// newOutbox returns an empty outbox that follows the batches up to lastNumbers.
+func newOutbox(lastNumbers ledger.BatchNumbers) (created outbox) {
+	for sequence, number := range lastNumbers {
+		created.sequences[sequence].lastNumber = number
+	}
+	return created
+}
+
+func (o *outbox) getSequence(number uint64) *outboxSequence {
+	return &o.sequences[ledger.GetSequence(number)]
+}
+
+func (o *outbox) getLastNumbers() (numbers ledger.BatchNumbers) {
+	for sequence := range o.sequences {
+		numbers[sequence] = o.sequences[sequence].lastNumber
+	}
+	return numbers
+}
+
+// visitBatches yields the batches of one sequence after the other.
+func (o *outbox) visitBatches(yield func(*outboxBatch) bool) {
+	for _, sequence := range o.sequences {
+		for index := range sequence.batches {
+			if !yield(&sequence.batches[index]) {
+				return
+			}
+		}
+	}
+}
+
+func (o *outbox) countBatches() int {
+	return len(o.sequences[ledger.DataSequence].batches) + len(o.sequences[ledger.ControlSequence].batches)
 }
 
 // outboxBatch is a batch with the requests that it holds, in order. Their ids leave the company only encrypted.
@@ -42,6 +81,8 @@ type outboxBatch struct {
 	mayBeRenumbered bool
 	// listBytes, the size of requests in a request list, is set only while the batch is forming.
 	listBytes int
+	// isControl reports that the batch was formed for the control sequence. It is not stored.
+	isControl bool
 	// contentDigest caches the result of getContentDigest. It is not stored.
 	contentDigest ledger.Hash
 }
@@ -65,11 +106,13 @@ func (r *Replica) queueSharedRequest(request *Request) {
 	listBytes := len(request.Key) + maxListedFieldBytes
 	// A marker later in this log entry can start the use of request lists.
 	mayGetList := r.rules.Version >= ruleVersion4 || r.usesRequestLists()
-	if forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
+	isControl := r.selectSequence(request.IsControl()) == ledger.ControlSequence
+	if isControl != forming.isControl || forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
 		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes || r.exceedsAttachmentLimit(len(request.Body)+listBytes) ||
 		mayGetList && forming.listBytes+listBytes > ledger.MaxRequestListPlaintextBytes || r.exceedsRelayCost(request) {
 		r.finishFormingBatch()
 	}
+	forming.isControl = isControl
 	forming.listBytes += listBytes
 	isAwaited := r.options.IsAwaited(request.Key)
 	forming.Body = append(forming.Body, request.Body...)
@@ -94,7 +137,7 @@ func (r *Replica) finishFormingBatch() {
 // anchor's opening in the private chain.
 func (r *Replica) addToOutbox(batch outboxBatch) {
 	private, generation := r.writer.Chain, r.lineages.GetLast().Generation
-	batch.Origin, batch.Number = r.options.Company, r.outbox.lastNumber+1
+	batch.Origin, batch.Number = r.options.Company, r.outbox.sequences[r.selectSequence(batch.isControl)].lastNumber+1
 	salt := r.options.Secret.DeriveAnchorSalt(generation, batch.Number)
 	batch.Anchor = ledger.ComputeAnchor(salt, private.GetSize(), private.GetRoot())
 	r.mixHash(batch.Anchor)
@@ -110,20 +153,26 @@ func (r *Replica) addToOutbox(batch outboxBatch) {
 	r.appendToOutbox(batch)
 }
 
-// appendToOutbox gives batch, which has its anchor, the next number. It names its predecessor unless the shared chain
-// has that batch already.
+// appendToOutbox gives batch, which has its anchor, the next number of its sequence. It names its predecessor unless
+// the shared chain has that batch already.
 func (r *Replica) appendToOutbox(batch outboxBatch) {
-	r.outbox.lastNumber++
-	batch.Number, batch.Predecessor = r.outbox.lastNumber, ledger.AnchorPrefix{}
-	if count := len(r.outbox.batches); count > 0 && r.usesPredecessors() {
-		batch.Predecessor = r.outbox.batches[count-1].GetAnchorPrefix()
+	sequence := r.outbox.getSequence(batch.Number)
+	sequence.lastNumber++
+	batch.Number, batch.Predecessor = sequence.lastNumber, ledger.AnchorPrefix{}
+	if count := len(sequence.batches); count > 0 && r.usesPredecessors() {
+		batch.Predecessor = sequence.batches[count-1].GetAnchorPrefix()
 	}
-	r.outbox.batches = append(r.outbox.batches, batch)
+	sequence.batches = append(sequence.batches, batch)
 	r.outbox.byteCount += len(batch.Body)
-	if batch.isAwaited {
+	r.requestOutcomes(&batch)
+	r.emit(agentlog.BatchCreated{Batch: batch.Batch})
+}
+
+// requestOutcomes has the shared lane keep the outcomes of batch if a client waits. It keeps those of control batches.
+func (r *Replica) requestOutcomes(batch *outboxBatch) {
+	if batch.isAwaited && batch.GetSequence() == ledger.DataSequence {
 		r.shared.lastAwaitedBatch = batch.Number
 	}
-	r.emit(agentlog.BatchCreated{Batch: batch.Batch})
 }
 
 // takeExecutedBatch removes the batch that executed describes from the outbox, if it is there.
@@ -144,8 +193,9 @@ func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outbox
 		return r.renumberBatch(batch, executed)
 	}
 	batch.mayBeRenumbered = true
-	for index := range r.outbox.batches {
-		r.outbox.batches[index].mayBeRenumbered = true
+	following := r.outbox.getSequence(executed.Number).batches
+	for index := range following {
+		following[index].mayBeRenumbered = true
 	}
 	if batch, isQueued = r.renumberBatch(batch, executed); !isQueued {
 		r.appendSendersEntry(executed.Number, nil) // The lost generation's senders are unknown.
@@ -168,10 +218,10 @@ func (r *Replica) renumberBatch(displaced outboxBatch, executed *sharedlane.OwnB
 	return outboxBatch{}, false
 }
 
-// shiftOutbox returns displaced to the front of the outbox, and takes out the batch with the content of executed, if
+// shiftOutbox returns displaced to the front of its sequence, and takes out the batch with the content of executed, if
 // there is one. The batches keep the order of their anchors, so a predecessor identifies all batches before it too.
 func (r *Replica) shiftOutbox(displaced outboxBatch, executed *sharedlane.OwnBatch) (batch outboxBatch, isQueued bool) {
-	o := &r.outbox
+	o := r.outbox.getSequence(executed.Number)
 	o.batches = slices.Insert(o.batches, 0, displaced)
 	for index := range o.batches {
 		if isQueued = o.batches[index].getContentDigest() == executed.ContentDigest; isQueued {
@@ -180,15 +230,14 @@ func (r *Replica) shiftOutbox(displaced outboxBatch, executed *sharedlane.OwnBat
 			break
 		}
 	}
-	o.byteCount += len(displaced.Body) - len(batch.Body)
+	r.outbox.byteCount += len(displaced.Body) - len(batch.Body)
 	o.lastNumber = executed.Number
 	for index := range o.batches {
 		o.lastNumber++
-		if o.batches[index].Number = o.lastNumber; o.batches[index].isAwaited {
-			r.shared.lastAwaitedBatch = o.lastNumber
-		}
+		o.batches[index].Number = o.lastNumber
+		r.requestOutcomes(&o.batches[index])
 	}
-	r.resetPredecessors()
+	o.resetPredecessors()
 	if !isQueued {
 		r.emit(agentlog.BatchCreated{Batch: o.batches[len(o.batches)-1].Batch})
 	}
@@ -203,20 +252,17 @@ func (r *Replica) usesPredecessors() bool {
 
 // addMissingPredecessors is addMissingRequestLists for the first epoch of consortium.RuleVersion5.
 func (r *Replica) addMissingPredecessors(previous *consortium.Config) {
-	if !previous.HasRuleVersion(consortium.RuleVersion5) {
-		r.resetPredecessors()
+	if r.usesPredecessors() && !previous.HasRuleVersion(consortium.RuleVersion5) {
+		r.outbox.sequences[ledger.DataSequence].resetPredecessors()
 	}
 }
 
 // resetPredecessors makes each batch name the one before it in the outbox. That voids their signatures, so the agent
 // must sign them again only under another rule version or key.
-func (r *Replica) resetPredecessors() {
-	if !r.usesPredecessors() {
-		return
-	}
+func (s *outboxSequence) resetPredecessors() {
 	var predecessor ledger.AnchorPrefix
-	for index := range r.outbox.batches {
-		batch := &r.outbox.batches[index]
+	for index := range s.batches {
+		batch := &s.batches[index]
 		batch.Predecessor, predecessor = predecessor, batch.GetAnchorPrefix()
 	}
 }
@@ -225,8 +271,8 @@ func (r *Replica) resetPredecessors() {
 // not know: it has no usable key until the epoch after the lost generation's last batch, and then reads the outbox
 // again.
 func (o *outbox) swapBatch(displaced *outboxBatch, contentDigest ledger.Hash) bool {
-	for index := range o.batches {
-		if queued := &o.batches[index]; queued.getContentDigest() == contentDigest {
+	for queued := range o.visitBatches {
+		if queued.getContentDigest() == contentDigest {
 			o.byteCount += len(displaced.Body) - len(queued.Body)
 			displaced.Number = queued.Number
 			*displaced, *queued = *queued, *displaced
@@ -290,20 +336,21 @@ func (r *Replica) reportRequests(events []RequestEvent, batch sharedlane.OwnBatc
 }
 
 func (o *outbox) takeBatch(number uint64) (batch outboxBatch, isQueued bool) {
-	o.lastNumber = max(o.lastNumber, number)
-	if len(o.batches) == 0 || o.batches[0].Number != number {
+	sequence := o.getSequence(number)
+	sequence.lastNumber = max(sequence.lastNumber, number)
+	if len(sequence.batches) == 0 || sequence.batches[0].Number != number {
 		return outboxBatch{}, false
 	}
-	batch = o.batches[0]
-	o.batches[0] = outboxBatch{}
-	o.batches = o.batches[1:]
+	batch = sequence.batches[0]
+	sequence.batches[0] = outboxBatch{}
+	sequence.batches = sequence.batches[1:]
 	o.byteCount -= len(batch.Body)
 	return batch, true
 }
 
-func (o *outbox) listBatchesAfter(number uint64) (batches []ledger.Batch) {
-	for _, batch := range o.batches {
-		if batch.Number > number {
+func (o *outbox) listBatchesAfter(numbers ledger.BatchNumbers) (batches []ledger.Batch) {
+	for batch := range o.visitBatches {
+		if !numbers.Contains(batch.Number) {
 			batches = append(batches, batch.Batch)
 		}
 	}
@@ -311,7 +358,7 @@ func (o *outbox) listBatchesAfter(number uint64) (batches []ledger.Batch) {
 }
 
 func (o *outbox) listQueuedKeys() (keys []RequestKey) {
-	for _, batch := range o.batches {
+	for batch := range o.visitBatches {
 		for _, request := range batch.requests {
 			keys = append(keys, request.key)
 		}
@@ -319,10 +366,11 @@ func (o *outbox) listQueuedKeys() (keys []RequestKey) {
 	return keys
 }
 
-// appendOutbox appends the last number and the list of batches, each followed by the list of its requests.
+// appendOutbox appends the last number of the data sequence, and the list of the batches of both, each followed by the
+// list of its requests.
 func appendOutbox(buffer []byte, encoded *outbox) []byte {
-	buffer = codec.AppendUint(buffer, encoded.lastNumber)
-	return codec.AppendList(buffer, encoded.batches, func(buffer []byte, batch outboxBatch) []byte {
+	buffer = codec.AppendUint(buffer, encoded.sequences[ledger.DataSequence].lastNumber)
+	return codec.AppendList(buffer, slices.Collect(encoded.visitBatches), func(buffer []byte, batch *outboxBatch) []byte {
 		return codec.AppendList(ledger.AppendBatch(buffer, batch.Batch), batch.requests, appendQueuedRequest)
 	})
 }
@@ -332,14 +380,19 @@ func appendQueuedRequest(buffer []byte, request queuedRequest) []byte {
 	return codec.AppendCount(buffer, request.count)
 }
 
-func readOutbox(reader *codec.Reader) outbox {
-	decoded := outbox{lastNumber: reader.ReadUint()}
-	decoded.batches = codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) outboxBatch {
-		batch := ledger.ReadBatch(reader)
+// readOutbox takes the company's last marked control batch, which an empty control sequence follows.
+func readOutbox(reader *codec.Reader, markedControlNumber uint64) outbox {
+	decoded := newOutbox(ledger.BatchNumbers{reader.ReadUint(), markedControlNumber})
+	for _, batch := range codec.ReadList(reader, math.MaxInt, readOutboxBatch) {
+		sequence := decoded.getSequence(batch.Number)
+		sequence.batches, sequence.lastNumber = append(sequence.batches, batch), max(sequence.lastNumber, batch.Number)
 		decoded.byteCount += len(batch.Body)
-		return outboxBatch{Batch: batch, requests: codec.ReadList(reader, math.MaxInt, readQueuedRequest)}
-	})
+	}
 	return decoded
+}
+
+func readOutboxBatch(reader *codec.Reader) outboxBatch {
+	return outboxBatch{Batch: ledger.ReadBatch(reader), requests: codec.ReadList(reader, math.MaxInt, readQueuedRequest)}
 }
 
 func readQueuedRequest(reader *codec.Reader) queuedRequest {

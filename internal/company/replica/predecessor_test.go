@@ -26,7 +26,7 @@ func (h *harness) createNamedBatch(container string) ledger.Batch {
 
 func (h *harness) listExecutedContainers() (containers []string) {
 	for _, entry := range h.readEntries(contract.Shared) {
-		if entry.Kind == ledger.KindShared {
+		if entry.Transaction.Contract == custody.Name {
 			operation, err := custody.DecodeOperation(entry.Transaction.Payload)
 			require.NoError(h, err)
 			containers = append(containers, operation.Container)
@@ -124,7 +124,7 @@ func TestShiftedOutboxRecognizesABatchThatALostGenerationSentOutOfOrder(t *testi
 	require.True(t, output.Requests[1].Outcomes[0].IsCommitted())
 	require.Equal(t, []string{containers[1], containers[0], containers[2]}, h.listExecutedContainers())
 	require.Zero(t, output.Progress.OutboxBytes)
-	require.EqualValues(t, 4, output.Progress.LastBatchNumber)
+	require.EqualValues(t, 4, output.Progress.LastBatchNumbers.CountBatches())
 }
 
 func TestBatchFollowsOneFromBeforeTheUpgradeToRuleVersion5(t *testing.T) {

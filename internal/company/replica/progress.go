@@ -51,8 +51,8 @@ type Progress struct {
 	OutboxBytes       int
 	// DeferralCount is the number of requests that the log has ever deferred.
 	DeferralCount uint64
-	// LastBatchNumber is the highest batch number that the company has used.
-	LastBatchNumber uint64
+	// LastBatchNumbers holds the highest batch numbers that the company has used.
+	LastBatchNumbers ledger.BatchNumbers
 	// OpenExpiryBucket is the lowest bucket in which the id of a request that
 	// takes effect from now on can be remembered.
 	OpenExpiryBucket uint64
@@ -61,8 +61,8 @@ type Progress struct {
 	ForgottenIDTime int64
 	UnknownBatches  []UnknownBatch
 	Restore         Restore
-	// MarkedBatchNumber is the company's last batch up to Applied.
-	MarkedBatchNumber uint64
+	// MarkedBatchNumbers holds the company's last batches up to Applied.
+	MarkedBatchNumbers ledger.BatchNumbers
 	// Skip is the company's last one, or nil.
 	Skip *Skip
 }

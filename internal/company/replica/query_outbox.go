@@ -9,8 +9,8 @@ func (q *Query) ListOutboxBodies(maxBytes int) (bodies [][]byte, isListed bool) 
 	if !q.lockLane(contract.Private) || q.replica.outbox.byteCount > maxBytes {
 		return nil, false
 	}
-	for index := range q.replica.outbox.batches {
-		bodies = append(bodies, q.replica.outbox.batches[index].Body)
+	for batch := range q.replica.outbox.visitBatches {
+		bodies = append(bodies, batch.Body)
 	}
 	return bodies, true
 }

@@ -30,7 +30,7 @@ func decodeRequestRow(key, value []byte) RequestState {
 
 // storeQueuedRequests writes the rows of the requests in the outbox.
 func (b *rebuilder) storeQueuedRequests() {
-	for _, batch := range b.flushed.outbox.batches {
+	for batch := range b.flushed.outbox.visitBatches {
 		for _, queued := range batch.requests {
 			b.flushed.requests.store(queued.key,
 				RequestState{Phase: PhaseQueued, Scope: contract.Shared, Digest: queued.digest, Count: queued.count})

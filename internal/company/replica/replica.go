@@ -187,6 +187,7 @@ func (r *Replica) startChains() error {
 	}
 	r.marked = r.shared.position.Clone()
 	r.certificate = ledger.Certificate{Checkpoint: r.marked.Checkpoint}
+	r.outbox = newOutbox(r.marked.LastBatchNumbers.GetNumbers(r.options.Company))
 	r.openGeneration()
 	r.appendWeaveEntry()
 	if err := errors.Join(r.startEpoch(), r.passConfigToExecutor()); err != nil || !r.shared.retainsBlocks {

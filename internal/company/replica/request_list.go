@@ -29,8 +29,8 @@ func (r *Replica) addMissingRequestLists(previous *consortium.Config) {
 	if !r.usesRequestLists() || previous.HasRuleVersion(consortium.RuleVersion3) {
 		return
 	}
-	for index := range r.outbox.batches {
-		r.setRequestList(&r.outbox.batches[index])
+	for batch := range r.outbox.visitBatches {
+		r.setRequestList(batch)
 	}
 }
 
@@ -68,11 +68,12 @@ func (r *Replica) setRequestList(batch *outboxBatch) {
 func (o *outbox) clearKnownRequestLists(executed []sharedlane.OwnBatch) {
 	for index := range executed {
 		batch := &executed[index]
-		if batch.RequestList == "" || len(o.batches) == 0 {
+		queued := o.getSequence(batch.Number).batches
+		if batch.RequestList == "" || len(queued) == 0 {
 			continue
 		}
-		offset := batch.Number - o.batches[0].Number
-		if offset < uint64(len(o.batches)) && o.batches[offset].getContentDigest() == batch.ContentDigest {
+		offset := batch.Number - queued[0].Number
+		if offset < uint64(len(queued)) && queued[offset].getContentDigest() == batch.ContentDigest {
 			batch.RequestList = ""
 		}
 	}
@@ -127,8 +128,8 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 	}
 	if len(isRetried) > 0 {
 		r.finishFormingBatch()
-		for index := range r.outbox.batches {
-			r.removeRequests(&r.outbox.batches[index], isRetried)
+		for batch := range r.outbox.visitBatches {
+			r.removeRequests(batch, isRetried)
 		}
 	}
 	return recovered

@@ -175,8 +175,9 @@ func (r *Replica) rewindLogLane(position *sharedlane.Position) error {
 		if err := errors.Join(r.startEpoch(), r.dropSharedRequests()); err != nil {
 			return err
 		}
+		lastNumber := r.outbox.sequences[ledger.DataSequence].lastNumber
 		r.rewinds = append(r.rewinds,
-			ledger.Rewind{Start: r.writer.Chain.GetSize(), SharedSize: end.Size, BatchNumber: r.outbox.lastNumber})
+			ledger.Rewind{Start: r.writer.Chain.GetSize(), SharedSize: end.Size, BatchNumber: lastNumber})
 	}
 	err := r.BeginFlush()()
 	// A rebuild would take a deleted id from an older run.
@@ -206,12 +207,12 @@ func (r *Replica) rewindCertificates() {
 // It also drops the pending ones, which can refer to abandoned entries or be encrypted under their keys. A request
 // whose linked writes have run keeps its id, since the private chain keeps those writes.
 func (r *Replica) dropSharedRequests() (err error) {
-	size, lastNumber := r.marked.Checkpoint.Size, r.marked.LastBatchNumbers[r.options.Company]
-	r.outbox, r.withheldSenders, r.restoredWrites = outbox{lastNumber: lastNumber}, withheldSenders{}, restoredWrites{}
+	size, lastNumbers := r.marked.Checkpoint.Size, r.marked.LastBatchNumbers.GetNumbers(r.options.Company)
+	r.outbox, r.withheldSenders, r.restoredWrites = newOutbox(lastNumbers), withheldSenders{}, restoredWrites{}
 	clear(r.deferred.byKey)
 	r.requests.journal = requestJournal{}
 	r.unknownBatches = slices.DeleteFunc(r.unknownBatches,
-		func(batch UnknownBatch) bool { return batch.Number > lastNumber })
+		func(batch UnknownBatch) bool { return !lastNumbers.Contains(batch.Number) })
 	for _, keyspace := range requestKeyspaces {
 		rows := r.writer.State.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
 		for rows.Next() {

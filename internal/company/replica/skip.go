@@ -55,7 +55,8 @@ func (r *Replica) applySkipRecord(data []byte) error {
 	target, company := skip.Target.Checkpoint, r.options.Company
 	isApplicable := skip.Start == r.marked.Checkpoint && skip.Start.Slot == r.blocks.lastSlot &&
 		target.Slot > skip.Start.Slot && len(epochCertificates) >= len(r.epochCertificates) && r.abandonedIndex == 0 &&
-		r.rules.Version >= ruleVersion5 && skip.Target.LastBatchNumbers[company] == r.marked.LastBatchNumbers[company]
+		r.rules.Version >= ruleVersion5 &&
+		skip.Target.LastBatchNumbers.GetNumbers(company) == r.marked.LastBatchNumbers.GetNumbers(company)
 	if err := reader.Finish(); err != nil || !isApplicable {
 		return err
 	}
@@ -77,8 +78,7 @@ func (r *Replica) applySkipRecord(data []byte) error {
 	if err := r.startEpoch(); err != nil {
 		return err
 	}
-	r.addMissingRequestLists(previous)
-	r.addMissingPredecessors(previous)
+	r.adaptOutbox(previous)
 	return r.passConfigToExecutor()
 }
 
@@ -148,7 +148,7 @@ func (r *Replica) acceptLoad() {
 	s.verifier.executed = []ledger.Checkpoint{s.position.Checkpoint}
 	s.verifier.confirmSlot(s.position.Checkpoint.Slot)
 	for number, events := range s.delayedEvents {
-		if number <= s.position.LastBatchNumbers[r.options.Company] {
+		if s.position.LastBatchNumbers.GetNumbers(r.options.Company).Contains(number) {
 			r.output.Requests = append(r.output.Requests, events...)
 			delete(s.delayedEvents, number)
 		}

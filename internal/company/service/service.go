@@ -271,9 +271,13 @@ func (s *Service) WaitForQueuedBatches(ctx context.Context) error {
 	if err := s.WaitForReadIndex(ctx); err != nil {
 		return err
 	}
-	lastNumber := s.GetProgress().LastBatchNumber
+	awaited := s.GetProgress().LastBatchNumbers
 	_, err := s.WaitForProgress(ctx, func(progress *replica.Progress) bool {
-		return progress.LastBatchNumber >= lastNumber+uint64(progress.OutboxBatchCount)
+		if last := progress.LastBatchNumbers; last[ledger.ControlSequence] < awaited[ledger.ControlSequence] {
+			awaited = last // A demotion has moved the control batches to the other sequence.
+		}
+		return progress.MarkedBatchNumbers.Contains(awaited[ledger.DataSequence]) &&
+			progress.MarkedBatchNumbers.Contains(awaited[ledger.ControlSequence])
 	})
 	return err
 }

@@ -16,7 +16,7 @@ func (s *Service) SampleWrites(logStatus companylog.Status) WriteSample {
 	return WriteSample{
 		logQueue:         {logStatus.LastIndex > logStatus.AppliedIndex, logStatus.AppliedIndex},
 		privateCallQueue: s.core.sampleCalls(contract.Private),
-		outboxQueue:      {progress.OutboxBatchCount > 0, progress.LastBatchNumber - uint64(progress.OutboxBatchCount)},
+		outboxQueue:      {progress.OutboxBatchCount > 0, progress.MarkedBatchNumbers.CountBatches()},
 		certificateQueue: {progress.Applied.Size > certifiedSize, certifiedSize},
 		sharedCallQueue:  s.core.sampleCalls(contract.Shared),
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // ExecuteBlock appends the next slot, whose block is data, to the chain. CheckSupport must return nil.
-// The result has the outcomes of the company's batches up to the number lastAwaitedBatch.
+// The result has the outcomes of the company's control batches, and of its others up to the number lastAwaitedBatch.
 func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, error) {
 	config := l.position.Config
 	checkpoint := ledger.Checkpoint{Epoch: config.Epoch, Slot: l.position.Checkpoint.Slot + 1}
@@ -50,7 +50,7 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Summary: Summary{Time: l.getSlotTime(block.Time), LastBatchNumbers: map[string]uint64{}}}
+	result := &Result{Summary: Summary{Time: l.getSlotTime(block.Time), LastBatchNumbers: ledger.LastBatchNumbers{}}}
 	header := &ledger.Entry{Kind: ledger.KindSlotHeader, Epoch: l.position.Config.Epoch, Slot: slot, Time: result.Time}
 	if l.position.Config.HasRuleVersion(consortium.RuleVersion3) {
 		header.ClockLag = result.Time - max(block.Time, 0)
@@ -107,7 +107,7 @@ func (l *Lane) executeBatch(batch *ledger.Batch, result *Result, lastAwaitedBatc
 	}
 	isOwn, firstIndex := batch.Origin == l.options.Company, l.writer.Chain.GetSize()
 	l.writer.StartPrediction(batch.Body)
-	isAwaited := isOwn && batch.Number <= lastAwaitedBatch
+	isAwaited := isOwn && (batch.Number <= lastAwaitedBatch || batch.GetSequence() == ledger.ControlSequence)
 	outcomes := l.writer.ExecuteTransactions(entry, codec.NewReader(batch.Body), batch.TransactionCount, isAwaited)
 	if isOwn {
 		result.OwnBatches = append(result.OwnBatches, OwnBatch{

@@ -21,10 +21,9 @@ type Position struct {
 	// Config is the configuration of the next slot, with its participants.
 	Config *consortium.Config
 	// Time is the slot's time, in Unix milliseconds.
-	Time       int64
-	Checkpoint ledger.Checkpoint
-	// LastBatchNumbers holds each origin's last batch; absent means 0.
-	LastBatchNumbers map[string]uint64
+	Time             int64
+	Checkpoint       ledger.Checkpoint
+	LastBatchNumbers ledger.LastBatchNumbers
 }
 
 // ComputeGenesisPosition returns the position after the first entry.
@@ -32,7 +31,7 @@ func ComputeGenesisPosition(genesis *consortium.Config) Position {
 	tree := chain.NewTree(nil)
 	tree.Append(ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: genesis.Encode()}))
 	checkpoint := ledger.Checkpoint{Size: 1, Root: tree.GetRoot()}
-	return Position{Config: genesis, Checkpoint: checkpoint, LastBatchNumbers: map[string]uint64{}}
+	return Position{Config: genesis, Checkpoint: checkpoint, LastBatchNumbers: ledger.LastBatchNumbers{}}
 }
 
 // Clone returns a copy that Advance does not change.

@@ -80,7 +80,8 @@ func (r *Replayer) replayEntry(data []byte) error {
 		r.batchEnds = r.batchEnds[:0]
 		for _, batch := range entry.Batches {
 			batchEnd += uint64(batch.TransactionCount)
-			r.position.LastBatchNumbers[batch.Origin], r.batchEnds = batch.Number, append(r.batchEnds, batchEnd)
+			r.position.LastBatchNumbers.AddBatch(&batch)
+			r.batchEnds = append(r.batchEnds, batchEnd)
 		}
 	}
 	r.size++

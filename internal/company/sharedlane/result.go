@@ -20,8 +20,8 @@ type Summary struct {
 	NextConfig *consortium.Config
 	// ChangedParticipants are the rows that the slot has changed.
 	ChangedParticipants []consortium.Participant
-	// LastBatchNumbers holds the last batch of each origin that has one in the slot.
-	LastBatchNumbers map[string]uint64
+	// LastBatchNumbers holds the last batch of each sequence that has one in the slot.
+	LastBatchNumbers ledger.LastBatchNumbers
 	OwnBatches       []OwnBatch
 }
 

@@ -12,7 +12,7 @@ import (
 const minSignaturesPerWorker = 4
 
 // selectBatches returns the batches that the slot takes, and lists them in result. It takes a batch only if that is its
-// origin's next, so replays and conflicting variants have no effect. A participant's batch also needs its quota and,
+// sequence's next, so replays and conflicting variants have no effect. A participant's batch also needs its quota and,
 // as an attachment, its signature. A skipped batch changes no state, because a block that is rebuilt from the chain
 // lacks it. Only such a block, which a certificate covers, has participants' batches outside attachments.
 //
@@ -22,7 +22,10 @@ func (l *Lane) selectBatches(offered []ledger.Batch, result *Result) []ledger.Ba
 	config, executor := l.position.Config, l.writer.Executor
 	taken := make([]ledger.Batch, 0, len(offered))
 	takeBatch := func(batch *ledger.Batch) (isTaken bool) {
-		if batch.Number != max(l.position.LastBatchNumbers[batch.Origin], result.LastBatchNumbers[batch.Origin])+1 {
+		sequence := batch.GetSequence()
+		lastNumber := max(l.position.LastBatchNumbers.GetNumber(batch.Origin, sequence),
+			result.LastBatchNumbers.GetNumber(batch.Origin, sequence))
+		if batch.Number != lastNumber+1 || !sequence.IsOpenTo(config, batch.Origin) {
 			return false
 		}
 		if participant := config.GetParticipant(batch.Origin); participant != nil {
@@ -37,7 +40,7 @@ func (l *Lane) selectBatches(offered []ledger.Batch, result *Result) []ledger.Ba
 			*batch = ledger.NewDiscardedBatch(batch.Origin, batch.Number)
 		}
 		executor.TakeBatch(batch)
-		result.LastBatchNumbers[batch.Origin] = batch.Number
+		result.LastBatchNumbers.AddBatch(&batch.BatchHeader)
 		result.Batches, taken = append(result.Batches, batch.BatchHeader), append(taken, *batch)
 		return true
 	}
@@ -66,7 +69,8 @@ func (l *Lane) verifyAttachments(offered []ledger.Batch) map[*ledger.Batch]bool 
 	for relayIndex := range offered {
 		attachments := offered[relayIndex].Attachments
 		for index := range attachments {
-			if batch := &attachments[index]; batch.Number > l.position.LastBatchNumbers[batch.Origin] {
+			batch := &attachments[index]
+			if batch.Number > l.position.LastBatchNumbers.GetNumber(batch.Origin, ledger.DataSequence) {
 				checks = append(checks, check{batch: batch})
 			}
 		}

@@ -32,7 +32,7 @@ type sharedLane struct {
 
 	slot             uint64
 	sharedTime       int64
-	lastBatchNumbers map[string]uint64
+	lastBatchNumbers ledger.LastBatchNumbers
 	// generation is Report.Generation at the lane's position in the private chain.
 	generation uint64
 	// openedAnchors holds the anchors of the company's batches still to come, by number.
@@ -59,7 +59,7 @@ func (a *auditor) newSharedLane(ctx context.Context, store *state.Store) *shared
 	return &sharedLane{
 		auditor: a, cursor: a.newCursor(ctx, storage.SharedChain, a.summary.SharedSize, executor, store),
 		signatures: newSignatureChecker(), state: store, executor: executor,
-		replay: execution.SharedReplay{Executor: executor}, lastBatchNumbers: map[string]uint64{},
+		replay: execution.SharedReplay{Executor: executor}, lastBatchNumbers: ledger.LastBatchNumbers{},
 		openedAnchors: map[uint64][]openedAnchor{}, displacedAnchors: map[ledger.Hash]uint64{}, anchoredGeneration: 1,
 		certificates: a.summary.Certificates,
 	}
@@ -230,10 +230,10 @@ func (l *sharedLane) checkRemovalProof() error {
 }
 
 func (l *sharedLane) checkBatch(ctx context.Context, batch ledger.Batch) error {
-	if l.lastBatchNumbers[batch.Origin]++; batch.Number != l.lastBatchNumbers[batch.Origin] {
-		return l.cursor.fail("slot %d takes batch %d of %q, expected batch %d", l.slot, batch.Number, batch.Origin,
-			l.lastBatchNumbers[batch.Origin])
+	if expected := l.lastBatchNumbers.GetNumber(batch.Origin, batch.GetSequence()) + 1; batch.Number != expected {
+		return l.cursor.fail("slot %d takes batch %d of %q, expected batch %d", l.slot, batch.Number, batch.Origin, expected)
 	}
+	l.lastBatchNumbers.AddBatch(&batch.BatchHeader)
 	var requestList []byte
 	for offset := range batch.TransactionCount {
 		if err := l.cursor.readKind(ctx, ledger.KindShared); err != nil {

@@ -191,11 +191,13 @@ func (b *builder) disclose(ctx context.Context, index uint64) (*receipt.Receipt,
 }
 
 // openAnchor returns nil if a lost generation's batch took the number of the
-// anchor's batch, or if an offline recovery has abandoned it.
+// anchor's batch, or if an offline recovery has abandoned it. It also passes over a
+// control batch, whose number a demotion can leave unused.
 func (b *builder) openAnchor(
 	ctx context.Context, index, anchorIndex uint64, opening *ledger.Entry,
 ) (*receipt.Receipt, error) {
-	if b.progress.Rewinds.IsBatchRemoved(anchorIndex, opening.BatchNumber) {
+	if ledger.GetSequence(opening.BatchNumber) == ledger.ControlSequence ||
+		b.progress.Rewinds.IsBatchRemoved(anchorIndex, opening.BatchNumber) {
 		return nil, nil
 	}
 	opening.SharedSize = b.progress.Rewinds.GetKeptSize(anchorIndex, opening.SharedSize)

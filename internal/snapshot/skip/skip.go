@@ -55,8 +55,8 @@ type Options struct {
 type Skipper struct {
 	Options
 	term atomic.Pointer[term]
-	// The agent pauses its replay if it lacks at least replayLimit entries, and has applied awaitedBatchNumber.
-	replayLimit, awaitedBatchNumber atomic.Uint64
+	// The agent pauses its replay if it lacks at least replayLimit entries, and has applied awaitedBatchCount.
+	replayLimit, awaitedBatchCount atomic.Uint64
 	// lastUseTime is when the node started, or last needed files.
 	lastUseTime time.Time
 	// refusedSize is that of the last snapshot to which the company may not skip from refusedEpoch.
@@ -84,8 +84,8 @@ func (s *Skipper) BeginTerm(ctx context.Context, runner *agent.Runner) {
 }
 
 // IsReplayPaused implements agent.Options.IsReplayPaused.
-func (s *Skipper) IsReplayPaused(missingEntryCount, appliedBatchNumber uint64) bool {
-	return missingEntryCount >= s.replayLimit.Load() && appliedBatchNumber >= s.awaitedBatchNumber.Load()
+func (s *Skipper) IsReplayPaused(missingEntryCount, appliedBatchCount uint64) bool {
+	return missingEntryCount >= s.replayLimit.Load() && appliedBatchCount >= s.awaitedBatchCount.Load()
 }
 
 // resetReplayLimit makes an agent that is far behind wait until the Skipper has looked for a snapshot.
@@ -180,10 +180,10 @@ func canSkipBetween(current, target *consortium.Config, company string) bool {
 // replayOwnBatches replays up to the company's last batch before target. That gives its pending requests their
 // outcomes, recovers the request ids of a lost generation, and detects a rollback.
 func (s *Skipper) replayOwnBatches(ctx context.Context, target *sharedlane.Position) {
-	batchNumber := target.LastBatchNumbers[s.Service.GetProgress().Company]
-	s.awaitedBatchNumber.Store(batchNumber)
-	defer s.awaitedBatchNumber.Store(0)
-	isReplayed := func(progress *replica.Progress) bool { return progress.MarkedBatchNumber >= batchNumber }
+	batchCount := target.LastBatchNumbers.GetNumbers(s.Service.GetProgress().Company).CountBatches()
+	s.awaitedBatchCount.Store(batchCount)
+	defer s.awaitedBatchCount.Store(0)
+	isReplayed := func(progress *replica.Progress) bool { return progress.MarkedBatchNumbers.CountBatches() >= batchCount }
 	_, _ = s.Service.WaitForReplica(ctx, isReplayed) // The next step reports that ctx has ended.
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/assembly/assemblytest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/virtualtime"
 )
 
@@ -48,7 +49,7 @@ func TestReplayContinuesUpToTheCompanysLastBatchBeforeTheSnapshot(t *testing.T) 
 		}()
 		for batchNumber := range uint64(3) {
 			progress := *source.GetProgress()
-			progress.MarkedBatchNumber = batchNumber
+			progress.MarkedBatchNumbers[ledger.DataSequence] = batchNumber
 			source.HandleApplied(replica.Output{Progress: progress})
 			synctest.Wait()
 			require.Equal(t, batchNumber == 2, skipper.IsReplayPaused(1000, batchNumber))

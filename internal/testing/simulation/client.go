@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -99,6 +100,12 @@ func (w *world) newRegistration() ledger.Transaction {
 	return w.newCustodyTransaction(custody.Operation{
 		Kind: custody.KindRegister, Container: formatContainer(containerCount + w.idCount),
 	})
+}
+
+// newControlTransaction returns a transaction of a control contract that differs from all others, and is rejected.
+func (w *world) newControlTransaction() ledger.Transaction {
+	w.idCount++
+	return ledger.Transaction{Contract: governance.Name, Payload: fmt.Append(nil, uniqueMarker, w.idCount)}
 }
 
 // newRequest returns a request that is not yet sent.

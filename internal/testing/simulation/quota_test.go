@@ -26,7 +26,7 @@ func TestLeaderHoldsRequestsBeyondTheQuotaButAnswersRetries(t *testing.T) {
 				node.submitRequest(requests[len(requests)-1])
 			}
 			leader := sender.findLeader().process
-			expectedBatchNumber := leader.progress.LastBatchNumber + 1
+			expectedBatchNumber := leader.progress.LastBatchNumbers.CountBatches() + 1
 			w.waitUntil(settleTimeout, "the first request has a result", func() bool { return requests[0].isAnswered })
 
 			retry := w.newRequest(sender, requests[0].Transactions...)
@@ -34,10 +34,10 @@ func TestLeaderHoldsRequestsBeyondTheQuotaButAnswersRetries(t *testing.T) {
 			sender.findFollower().submitRequest(retry)
 			w.waitUntil(time.Second, "the retry has a result", func() bool { return retry.isAnswered })
 			require.Positive(t, leader.service.GetExcessDebt())
-			require.Equal(t, expectedBatchNumber, leader.progress.LastBatchNumber)
+			require.Equal(t, expectedBatchNumber, leader.progress.LastBatchNumbers.CountBatches())
 
 			w.waitUntil(callTimeout, "the second request is logged without a retry of its client", func() bool {
-				return leader.progress.LastBatchNumber > expectedBatchNumber
+				return leader.progress.LastBatchNumbers.CountBatches() > expectedBatchNumber
 			})
 			w.retryRequest(requests[1])
 		})

@@ -134,6 +134,9 @@ func (r *restoreRun) runWorkload() {
 func (r *restoreRun) submitTargetRequests() {
 	r.submitRequest(r.target, r.newPut())
 	r.submitRequest(r.target, r.newRegistration())
+	if r.RuleVersion >= consortium.RuleVersion6 {
+		r.submitRequest(r.target, r.newControlTransaction())
+	}
 	r.lastDeferredRequest = r.submitDeferredRequest(r.target, r.newRegistration())
 	r.runFor(r.drawDuration(0, 10*time.Millisecond+6*r.linkLatency))
 }

@@ -46,11 +46,13 @@ func TestRoleChangeSeeds(t *testing.T) {
 	t.Parallel()
 	for offset := range max(*seedCount/seedsPerRoleChangeSeed, 1) {
 		options := getOptions(t, *firstSeed+offset)
-		options.RuleVersion = consortium.RuleVersion4 + int(options.Seed/4%2)
-		t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {
-			t.Parallel()
-			require.NoError(t, runWorld(options, 1, []int{1, 3, 1, 1, 1, 1}, runRoleChanges))
-		})
+		for _, options.RuleVersion = range []int{consortium.RuleVersion4 + int(options.Seed/4%2), consortium.RuleVersion6} {
+			options := options
+			t.Run(fmt.Sprint(options.Seed, "-version", options.RuleVersion), func(t *testing.T) {
+				t.Parallel()
+				require.NoError(t, runWorld(options, 1, []int{1, 3, 1, 1, 1, 1}, runRoleChanges))
+			})
+		}
 	}
 }
 
@@ -182,11 +184,16 @@ func (r *roleChanger) logPendingRequests(origin *company, isVoter bool) {
 	if isVoter {
 		sizes = append(sizes, ledger.MaxParticipantBatchBytes+1<<10, ledger.MaxBatchBytes)
 	}
-	for _, transactions := range [][]ledger.Transaction{{r.newRegistration()}, r.newMovements(drawItem(r.world, sizes))} {
+	pending := [][]ledger.Transaction{{r.newRegistration()}, r.newMovements(drawItem(r.world, sizes))}
+	if r.RuleVersion >= consortium.RuleVersion6 {
+		pending = slices.Insert(pending, r.random.IntN(2), []ledger.Transaction{r.newControlTransaction()})
+	}
+	for _, transactions := range pending {
 		leader := origin.findLeader().process
-		logged, lastNumber := r.newRequest(origin, transactions...), leader.progress.LastBatchNumber
+		logged, batchCount := r.newRequest(origin, transactions...), leader.progress.LastBatchNumbers.CountBatches()
 		r.requireSuccess(leader.service.Submit(logged.Request, callTimeout, leader.newResponder(logged)), "submit a request")
-		r.waitUntil(settleTimeout, "a request is logged", func() bool { return leader.progress.LastBatchNumber > lastNumber })
+		r.waitUntil(settleTimeout, "a request is logged",
+			func() bool { return leader.progress.LastBatchNumbers.CountBatches() > batchCount })
 		r.requests = append(r.requests, logged)
 	}
 }

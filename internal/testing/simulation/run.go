@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -161,7 +162,9 @@ func (w *world) submitRandomRequest() {
 	company := drawItem(w, w.companies)
 	drawItem(w, company.nodes).startRead()
 	newTransaction := w.newPut
-	if w.drawChance(60) {
+	if w.RuleVersion >= consortium.RuleVersion6 && w.drawChance(25) {
+		newTransaction = w.newControlTransaction
+	} else if w.drawChance(60) {
 		newTransaction = func() ledger.Transaction { return w.newCustodyTransaction(w.drawCustodyOperation(company)) }
 	} else if w.drawChance(40) {
 		newTransaction = func() ledger.Transaction {

@@ -19,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local/paxos"
 	"github.com/nerova-freight/ledger/consensus/local/raft"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
@@ -104,6 +105,33 @@ func TestOtherRuleVersions(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Requests of both kinds are pending at the upgrade, which opens the control sequence.
+func TestUpgradeToRuleVersion6(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	planUpgrade := func(w *world, duration time.Duration) {
+		w.schedule(w.drawDuration(0, duration/2), func() {
+			w.submitChanges(0, []governance.Change{{RuleVersion: consortium.RuleVersion6}})
+			w.submitReadiness(map[readinessKey]bool{})
+		})
+		for range 10 {
+			w.schedule(w.drawDuration(0, duration), func() {
+				w.submitRequest(drawItem(w, w.companies), w.newControlTransaction())
+			})
+		}
+	}
+	var upgradeCount atomic.Int64
+	runSeeds(t, func(options Options) (Result, error) {
+		// An upgrade of four companies would replace fastbft by an engine that this world lacks.
+		if options.RuleVersion = consortium.RuleVersion5; options.GlobalEngine.Name == consortium.EngineFastBFT {
+			return Result{}, nil
+		}
+		result, err := runRandomWorld(options, capacity{}, planUpgrade)
+		upgradeCount.Add(int64(result.EpochChangeCount))
+		return result, err
+	})
+	require.Positive(t, upgradeCount.Load())
 }
 
 func runSeeds(t *testing.T, run func(Options) (Result, error)) {

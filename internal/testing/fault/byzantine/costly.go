@@ -47,7 +47,7 @@ func (c *costlyTraffic) takeBurst(s *scope, to int, sent []wire.Message) []wire.
 		return nil
 	}
 	if s.Now >= c.renewAt {
-		getHeldNumber := func(origin int) uint64 { return c.heartbeats[origin].HeldBatchNumber }
+		getHeldNumber := func(origin int) uint64 { return c.heartbeats[origin].HeldBatchNumbers[ledger.DataSequence] }
 		c.renewAt, c.burst = s.Now+floodRenewalInterval, ListCostlyMessages(s.Keyring.Config, s.Self, getHeldNumber)
 	}
 	// A new incarnation makes the recipient delete the acknowledgements, and send everything again.
