@@ -26,6 +26,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Catching a company up from the others](company-catch-up.md)
 - [Governance and quota debt](quota-debt.md)
 - [The byte quota](byte-quota.md)
+- [A second batch sequence for governance](control-sequence.md)
 - [A shared time that is ahead](shared-time.md)
 - [Certificates and key rotation](certificates.md)
 - [State commitments and joining from a snapshot](state-commitments.md)

@@ -51,6 +51,8 @@ batches of 4 MB arrive together, and handoffs take at most 120 ms. With an eight
 |---|---|---|
 | 4 x 1 real nodes, median at 2,000 handoffs a second | About 200 ms | 32 ms, against 29 with raised limits |
 | The same, a discharge of 20,000: healthy, one company at 1 Mbit/s, one down | 1.2, 12.7, 4 to 10 s | 1.2, 1.2, 1.3 s |
+| 9 x 3 nodes on 32 cores, 88,000 writes a second for 10 s, three runs: handoff p99. The later commit has other changes too. | 311 to 326 ms | 58 to 78 ms |
+| The same at 44,000, while two companies send requests of 4 MiB | 606 to 651 ms | 549 to 688 ms |
 | Nine voters in virtual time, 4,000 a second, p99: healthy, two down, two slow, two flooding | | 79, 79, 79, 164 ms |
 | The same, the discharge | | 1.3, 1.3, 2.0, 1.3 s |
 
