@@ -200,13 +200,14 @@ func TestFreightTasks(t *testing.T) {
 		inputFile, reportFile, exportFile := filepath.Join(directory, "in.csv"), filepath.Join(directory, "report.csv"),
 			filepath.Join(directory, "out.csv")
 		require.NoError(t, os.WriteFile(inputFile, []byte("Box;Receiver\n"+number+";port1\n=1+1;port1\n"), 0o600))
-		output := carrier.requireFailure(t, "1 of 2 rows failed", "import --column container=Box", inputFile,
+		output := carrier.requireFailure(t, "1 of 2 rows failed", "import --column container=Box --mode register", inputFile,
 			"--report", reportFile)
 		require.Contains(t, output, "Registering the containers in 2 rows")
 		report, err := os.ReadFile(reportFile)
 		require.NoError(t, err)
 		require.Contains(t, string(report), "3,'=1+1,INVALID")
-		carrier.requireFailure(t, "is the input file", "import --column container=Box", inputFile, "--report", inputFile)
+		carrier.requireFailure(t, "is the input file", "import --column container=Box --mode register", inputFile,
+			"--report", inputFile)
 		output = carrier.requireFailure(t, "1 of 2 rows failed",
 			"import --column container=Box --column to=Receiver", inputFile)
 		require.Contains(t, output, "transferred")
