@@ -32,7 +32,7 @@ func (c *Client) Submit(ctx context.Context, transactions ...*nerovav1.Transacti
 }
 
 // SubmitAtomic is Submit for custody operations that commit together or not at all. After a rejection, the response's
-// ListObstacles names each transaction that cannot commit. It needs rule version 4.
+// ListObstacles names each transaction that cannot commit.
 func (c *Client) SubmitAtomic(
 	ctx context.Context, transactions ...*nerovav1.Transaction,
 ) (*nerovav1.SubmitResponse, error) {

@@ -131,7 +131,7 @@ func Retract(arguments *Custody) *nerovav1.Transaction {
 }
 
 // Disclose returns a transaction that lets the member arguments.To read the details of the entry at
-// arguments.Reference, and of its corrections. It needs rule version 4.
+// arguments.Reference, and of its corrections.
 func Disclose(arguments *Custody) *nerovav1.Transaction {
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Disclose{Disclose: arguments}}
 }

@@ -269,7 +269,7 @@ inbound rate, and a way back to voting.
 
 ## Open only under rule versions 1 to 3
 
-Rule version 4 has none of these for its own entries. The arguments say why the [frozen versions](../docs/operate/old-rule-versions.md) keep them.
+Rule version 4 has none of these for its own entries. The arguments say why the [frozen versions](../test/knownbug/README.md) keep them.
 
 **With `fastbft` among four companies, a block from the future stalls the other three while one is down**
 (`TestThreeOfFourFastBFTMembersResumeAfterAClockIsCorrected`). One claim of such a block is either a lie or the only trace of a decision.

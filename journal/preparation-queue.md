@@ -35,6 +35,25 @@ No pause is conditional on its cause ending, so a slow disk or a company that us
 A node whose preparation is the bottleneck refused nothing until 64 MiB were waiting, and deferred everything before that. It now refuses new requests once
 1,000 of them wait and the oldest has waited 400 ms for a worker.
 
+## Results
+
+Four companies, the sender with three nodes, shared four cores of a quiet machine with their Go client. It sent handoffs with details to a follower, each dated 60 s back unless stated,
+and 200 puts a second. Two other companies were cut off. Each range is of three runs, alternating between release 0.5.0 and this design, with raised limits. *Normal* is the time from the end of the
+outage until each later second had all its handoffs and a p99 of at most 350 ms, in whole seconds. The memory is the largest node's peak.
+
+| Handoffs a second; outage | Backlog drained after, s | Normal after, s | Memory, MiB | Private p99 of the worst second, ms |
+|---|---|---|---|---|
+| 4,000 single; 2 s | 4.0-6.7, now 0.4-0.6 | Not within 40, now 1 | 787-798, now 248-257 | 62-123, now 22-51 |
+| 2,000 single; 8 s | 19.5-23.2, now 2.3-2.9 | 33 or not within 39, now 1 | 1,169-1,343, now 257-273 | 86-139, now 33-75 |
+| 1,000 single; 10 s | 7.6-17.6, now 2.0-2.4 | 12-27, now 1-2 | 632-1,062, now 213-237 | 23-117, now 21-39 |
+| 3,000 batched; 10 s | 14.9-26.1, now 3.2-4.0 | 15-28, now 1 | 824-1,276, now 279-292 | 23-68, now 32-51 |
+| 1,000 batched and live; 60 s | 17.5-21.6, now 2.1-2.9 | 2-4, now 1-2 | 1,678-1,737, now 451-479 | 23-58, now 42-66 |
+| 4,000 single, default limits; 4 s | Now 2.4-3.2 | Now 1-2 | Now 273-278 | Now 39-64 |
+
+The last row is about 9,000 to 10,700 handoffs a second with the new ones, against a quota of 10,000. After the outage of 60 s the private p99 is higher than before, for a seventh of the time.
+In that outage the client refused 26,000 handoffs instead of 42,000, because a request now counts less toward the node's 64 MiB. After 6,600 deferred requests of ten handoffs on two processors, the longest put took 54 to 67 ms
+instead of 84 to 205. The changes were not measured one by one, and the later release also has a faster commit path.
+
 ## One container's requests
 
 A request's readers depend on the outcome of the one before it, so each used to wait for a confirmation after its predecessor. We had kept that because a wrong guess leaks details.

@@ -31,7 +31,7 @@ func newAgreementChangeCommand(
 	command.Args = cobra.ExactArgs(1)
 	command.Long = command.Short + `.
 
-From rule version 4 on, COMPANY can also be '*' (in quotes) for all members, or role:NAME for those with a role. The
+COMPANY can also be '*' (in quotes) for all members, or role:NAME for those with a role. The
 revocation of a company overrides both, and that of a role overrides '*'.`
 	receiverReports := command.Flags().Bool("receiver-reports", false,
 		"apply instead to the company's reports that it received containers from this one")

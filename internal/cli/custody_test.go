@@ -14,7 +14,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/receipt"
@@ -57,7 +56,7 @@ func (f *custodyFixture) verifyReceipt(t *testing.T, document string) (string, e
 }
 
 func TestCustodyOfRealContainers(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testCustodyOfRealContainers)
+	clustertest.RunWritableRuleVersions(t, testCustodyOfRealContainers)
 }
 
 func testCustodyOfRealContainers(t *testing.T, ruleVersion int) {
@@ -196,10 +195,7 @@ func (f *custodyFixture) testHistoryReceipt(t *testing.T, number string) {
 		clustertest.Commit(t, rival, slices.Repeat(remark, receipt.MaxEntryCount/2)...)
 	}
 	f.waitForDisclosures(t, clustertest.Commit(t, rival, remark...).Position)
-	entriesPerRemark := 1
-	if f.Spec.RuleVersion >= consortium.RuleVersion4 {
-		entriesPerRemark = 2 // Each remark and hold has a disclosure.
-	}
+	const entriesPerRemark = 2 // Each remark and hold has a disclosure.
 	damage := f.commit(t, f.port, "container remark --remark crushed-door", number)
 	f.waitForDisclosures(t, damage)
 	f.waitForDisclosures(t, f.commit(t, f.customs, "container hold --remark scan", number))

@@ -14,7 +14,7 @@ import (
 
 func addAtomicFlag(command *cobra.Command, isAtomic *bool) {
 	command.Flags().BoolVar(isAtomic, "atomic", false,
-		"commit all custody operations or none, and list the obstacles; needs rule version 4")
+		"commit all custody operations or none, and list the obstacles")
 }
 
 func newRequestCommand(flags *globalFlags) *cobra.Command {

@@ -44,8 +44,8 @@ type backgroundRequest struct {
 	isAdopted bool
 	// hasExclusiveCustody means that its holder's moves may need no confirmation.
 	hasExclusiveCustody bool
-	// groupTime is zero until routeTurn has asked for a confirmation that also serves the request's successors.
-	groupTime time.Time
+	// minConfirmationTime, unless zero, asks for a confirmation after the request's successors, or after an upgrade.
+	minConfirmationTime time.Time
 	// limitCheck is nil unless the request may be an SDK's batch.
 	limitCheck *limitCheck
 	// firstReadFailureTime is zero until a read has failed for another cause than a missing certificate.
@@ -57,6 +57,8 @@ type waitLists struct {
 	lookups, custodyChecks waitList
 	// adoptions holds the adopted turns of a follower, and retries those whose preparation has failed.
 	adoptions, retries waitList
+	// upgrades holds the turns that wait for mayWriteCustody.
+	upgrades waitList
 }
 
 func (r *backgroundRequest) getRemainingTime() time.Duration {
@@ -88,11 +90,7 @@ func (p *Preparer) startTurn(entered *turn) {
 	if r.limitCheck != nil {
 		p.scheduleLimitCheck(entered)
 	}
-	if r.needsRuleVersion {
-		r.timers.startTimer(r.getReadTimeout(), func() { p.refuseEarly(entered, convertTimeout(context.DeadlineExceeded)) })
-	} else {
-		p.startAnswerTimer(r, minReadTimeout)
-	}
+	p.startAnswerTimer(r, minReadTimeout)
 	p.lists.lookups.addTurn(entered, nil, p.lookUpTurns)
 }
 
@@ -132,6 +130,9 @@ func (p *Preparer) routeTurn(claimed *turn) (unblocked []*turn) {
 	} else if isReleased {
 		return nil
 	}
+	if !p.mayWriteCustody() && p.Lifetime.Err() == nil {
+		return p.parkTurn(claimed, func() { p.lists.upgrades.addTurn(claimed, p.waitForUpgrade, p.resumeAfterUpgrade) })
+	}
 	r, confirmedTime := claimed.backgroundRequest, p.confirmations.getConfirmedTime()
 	// The confirmation saves the polling of an adopted request during an outage.
 	if r.isAdopted && confirmedTime.After(r.arrivalTime) {
@@ -167,14 +168,14 @@ func (p *Preparer) findConfirmationTime(claimed *turn) time.Time {
 		since = getLaterTime(since, p.queue.getChangeTime(claimed))
 	}
 	// The confirmations of an outage precede the later requests, which would then need a round of their own.
-	if r.groupTime.IsZero() && r.isBacklog() && p.confirmations.getConfirmedTime().After(since) {
-		r.groupTime = p.queue.getLastArrivalTime(claimed)
+	if r.minConfirmationTime.IsZero() && r.isBacklog() && p.confirmations.getConfirmedTime().After(since) {
+		r.minConfirmationTime = p.queue.getLastArrivalTime(claimed)
 	}
-	return getLaterTime(since, r.groupTime)
+	return getLaterTime(since, r.minConfirmationTime)
 }
 
 func (r *backgroundRequest) needsConfirmation() bool {
-	return r.needsPresentState || r.needsPresentKeys || r.hasHolderMoves || r.needsRuleVersion || r.isAdopted
+	return r.needsPresentState || r.needsPresentKeys || r.hasHolderMoves || r.isAdopted
 }
 
 func (p *Preparer) sleepForPoll()  { timing.Sleep(p.Lifetime, pollInterval) }

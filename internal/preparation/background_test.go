@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -13,14 +12,13 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 func TestManyUnorderedMovementsAndTheirRepetitionBlockNothing(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testManyUnorderedMovementsAndTheirRepetitionBlockNothing)
+	clustertest.RunWritableRuleVersions(t, testManyUnorderedMovementsAndTheirRepetitionBlockNothing)
 }
 
 func testManyUnorderedMovementsAndTheirRepetitionBlockNothing(t *testing.T, ruleVersion int) {
@@ -59,7 +57,7 @@ func (s *scenario) handOffAfterOutage(receiver string, day float64, changeState 
 }
 
 func TestLaggingNodeJudgesEventTimesByThePresentState(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testLaggingNodeJudgesEventTimesByThePresentState)
+	clustertest.RunWritableRuleVersions(t, testLaggingNodeJudgesEventTimesByThePresentState)
 }
 
 func testLaggingNodeJudgesEventTimesByThePresentState(t *testing.T, ruleVersion int) {
@@ -116,7 +114,7 @@ func TestPendingRequestIsSentAgainAfterItsPreparation(t *testing.T) {
 }
 
 func TestPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, testPreparationEndsOnceTheProofsExceedTheRequestLimit)
+	clustertest.RunWritableRuleVersions(t, testPreparationEndsOnceTheProofsExceedTheRequestLimit)
 }
 
 func testPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T, ruleVersion int) {
@@ -126,39 +124,4 @@ func testPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T, ruleVer
 	retraction := client.Retract(&client.Custody{Container: s.number, Reference: remark.Position})
 	_, err := s.clients[port].Submit(t.Context(), slices.Repeat([]*nerovav1.Transaction{retraction}, 10_000)...)
 	require.ErrorContains(t, err, "the proofs of the request exceed")
-}
-
-func TestHoldCoversAConfirmationOfANodeThatMissedTheUpgrade(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testConfirmationAfterAMissedUpgrade)
-}
-
-func testConfirmationAfterAMissedUpgrade(t *testing.T, ruleVersion int) {
-	s := startConsortium(t, consortium.RuleVersion2)(t)
-	s.acceptRequest("GTOT")
-	proposal := s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)}))
-	sender := s.Companies[slices.Index(companies, rival)]
-	require.NoError(t, s.Partition(t.Context(), sender.Nodes, s.ListOtherNodes(sender.Nodes)))
-	for _, company := range s.Companies {
-		if company.Name != rival {
-			clustertest.RunCommand(t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile,
-				"--allow-draft", "--rule-version", strconv.Itoa(ruleVersion))
-		}
-	}
-	profileFile := s.Companies[slices.Index(companies, customs)].ProfileFile
-	require.Eventually(t, func() bool {
-		shown := clustertest.RunCommand(t, s.Cluster, "governance", "show", "--profile", profileFile)
-		return strings.Contains(shown, fmt.Sprint("Rule version ", ruleVersion))
-	}, clustertest.Timeout, 100*time.Millisecond)
-	clustertest.Commit(t, s.clients[customs], client.Hold(&client.Custody{Container: s.number}))
-
-	id := client.NewRequestID()
-	body := fmt.Sprintf(`{"request_id": %q, "timeout_ms": 100, "transactions":
-		[{"confirm_correction": {"container": %q, "reference": %q}}]}`, id, s.number, proposal.Position)
-	pending := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/submit", body)
-	require.Equal(t, http.StatusAccepted, pending.StatusCode, pending.Body)
-	require.NoError(t, s.ClearFaults(t.Context(), s.ListNodes()...))
-	response, err := s.clients[rival].SubmitWithID(t.Context(), id,
-		client.ConfirmCorrection(&client.Custody{Container: s.number, Reference: proposal.Position}))
-	require.NoError(t, err)
-	require.Equal(t, custody.CodeOnHold, response.Results[0].Code)
 }

@@ -22,7 +22,7 @@ func startWithParticipant(t *testing.T, ruleVersion int) (*scenario, string) {
 	for _, company := range started.Companies {
 		clients[company.Name] = clustertest.NewClient(t, company)
 	}
-	return &scenario{started, t, ruleVersion, clients, clustertest.FormatContainerNumber(1)}, started.Companies[4].Name
+	return &scenario{started, t, clients, clustertest.FormatContainerNumber(1)}, started.Companies[4].Name
 }
 
 // commitCorrectedMovement commits a movement of port that movementReaders and carrier read, and correctionCount
@@ -83,7 +83,7 @@ func (s *scenario) requireDisclosedByRepetition(repeatRequest func(), company st
 
 // While rival has a wrong key of the correction, its disclosure lacks that key, as if the correction had overtaken it.
 func TestMissedDisclosureReachesAChainedRecipient(t *testing.T) {
-	runFromRuleVersion4(t, testMissedDisclosureReachesAChainedRecipient)
+	runUnderEachRuleVersion(t, testMissedDisclosureReachesAChainedRecipient)
 }
 
 func testMissedDisclosureReachesAChainedRecipient(t *testing.T, ruleVersion int) {
@@ -99,7 +99,7 @@ func testMissedDisclosureReachesAChainedRecipient(t *testing.T, ruleVersion int)
 }
 
 func TestParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay(t *testing.T) {
-	runFromRuleVersion4(t, testParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay)
+	runUnderEachRuleVersion(t, testParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay)
 }
 
 func testParticipantSendsMissedDisclosuresThatCostMoreThanOneRequestMay(t *testing.T, ruleVersion int) {

@@ -150,15 +150,12 @@ func (p *pass) listInvolvedRecipients(container *custody.Container, entry *custo
 	return []string{owner, giver}, err
 }
 
-// appendRecipients is custody.Forecast.AppendRecipients under any rule version, with a normalized result.
+// appendRecipients is custody.Forecast.AppendRecipients with a normalized result.
 func (p *pass) appendRecipients(
 	readers []string, container *custody.Container, entry *custody.HistoryEntry, ignored []string,
-) (_ []string, err error) {
-	config := p.forecast.Clock.Config
-	if config.HasRuleVersion(consortium.RuleVersion4) {
-		readers, err = p.forecast.AppendRecipients(readers, container, entry, ignored)
-	}
-	return normalizeReaders(readers, config), err
+) ([]string, error) {
+	readers, err := p.forecast.AppendRecipients(readers, container, entry, ignored)
+	return normalizeReaders(readers, p.forecast.Clock.Config), err
 }
 
 // mayAddReaders reports whether operation is a correction that names readers, or is public and has no details.
@@ -171,13 +168,8 @@ func mayAddReaders(operation *custody.Operation) bool {
 // cannot read target. Its sender would believe that it has added a reader.
 func (p *pass) checkCorrectionReaders(next *item, container *custody.Container, target *custody.HistoryEntry) error {
 	operation := &next.operation
-	versionHint := ""
-	if !p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion4) {
-		versionHint = ", which needs rule version 4"
-	}
 	refusal := fmt.Errorf("%w: transaction %d: readers and visibility apply only to a correction's own details; "+
-		"add a reader of the corrected entry with disclose%s, or send it a receipt",
-		service.ErrInvalid, next.offset, versionHint)
+		"add a reader of the corrected entry with disclose, or send it a receipt", service.ErrInvalid, next.offset)
 	if operation.Event.Type == "" && operation.Event.Time.IsZero() && !operation.Event.HasDetails() &&
 		operation.ClearedFields == 0 && !operation.Reverse {
 		return refusal

@@ -9,7 +9,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
@@ -78,7 +77,7 @@ var eventSourceCases = map[string]func(s *scenario){
 }
 
 func TestCorrectionsAndDisclosuresCoverAllEntriesOfAnEvent(t *testing.T) {
-	runFromRuleVersion4(t, testCorrectionsAndDisclosuresCoverAllEntriesOfAnEvent)
+	runUnderEachRuleVersion(t, testCorrectionsAndDisclosuresCoverAllEntriesOfAnEvent)
 }
 
 func testCorrectionsAndDisclosuresCoverAllEntriesOfAnEvent(t *testing.T, ruleVersion int) {
@@ -89,7 +88,7 @@ func testCorrectionsAndDisclosuresCoverAllEntriesOfAnEvent(t *testing.T, ruleVer
 }
 
 func TestRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure(t *testing.T) {
-	runFromRuleVersion4(t, testRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure)
+	runUnderEachRuleVersion(t, testRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure)
 }
 
 func testRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure(t *testing.T, ruleVersion int) {
@@ -106,7 +105,7 @@ func testRecipientReadsACorrectionThatIsConcurrentWithItsDisclosure(t *testing.T
 			arguments.Container = s.number
 			group.Go(func() {
 				response, err := s.clients[sender].Submit(t.Context(), transaction)
-				if err == nil && response.Results[0].Code == custody.CodeReadersChanged && ruleVersion >= consortium.RuleVersion5 {
+				if err == nil && response.Results[0].Code == custody.CodeReadersChanged {
 					response, err = s.clients[sender].Submit(t.Context(), transaction)
 				}
 				if assert.NoError(t, err) {

@@ -6,26 +6,16 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// isDisclosedAfterCommit reports whether operation is encrypted only for the readers that it names.
-func isDisclosedAfterCommit(operation *custody.Operation, config *consortium.Config) bool {
-	return operation.Kind.IsDisclosedAfterCommit() && config.HasRuleVersion(consortium.RuleVersion4)
-}
-
 // prepareDisclosure adds the keys that the company has of the entries that form the event at the reference of next.
 // The contract rejects a disclosure without keys.
 func (p *pass) prepareDisclosure(next *item, container *custody.Container) error {
 	operation, keyring := &next.operation, p.query.GetProgress().Keyring
-	if !keyring.Config.HasRuleVersion(consortium.RuleVersion4) {
-		return fmt.Errorf("%w: transaction %d: disclose needs rule version 4, but the consortium runs rule version %d; "+
-			"send the recipient a receipt that discloses the entry", service.ErrInvalid, next.offset, keyring.Config.Version)
-	}
 	includesSuperseded := operation.TakeIncludeSuperseded()
 	if len(operation.DisclosedKeys) > 0 || operation.ReaderRole != 0 {
 		return nil
@@ -60,7 +50,7 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 	}
 	prediction, err := p.forecast.Predict(p.Opener.Company, operation)
 	if !prediction.IsCommitted() && prediction.Code != custody.CodeAlreadyDisclosed {
-		p.withholdKeys(operation)
+		withholdKeys(operation)
 	}
 	return err
 }

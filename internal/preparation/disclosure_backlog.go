@@ -79,7 +79,9 @@ func (p *Preparer) sampleDisclosures(ctx context.Context, previous DisclosureBac
 		}
 		backlog.Warning = fmt.Sprintf("pending disclosures: at least %d, whose recipients cannot read the details; "+
 			"that of %s has waited for %s", backlog.Count, backlog.oldestPosition, backlog.OldestAge.Round(time.Second))
-		if _, err := p.encodePendingDisclosure(custodyquery.NewSource(query, p.Opener), oldest); err != nil {
+		if !p.mayWriteCustody() {
+			backlog.Warning += `; they are sent after "nerova governance upgrade-rules"`
+		} else if _, err := p.encodePendingDisclosure(custodyquery.NewSource(query, p.Opener), oldest); err != nil {
 			backlog.Warning += fmt.Sprintf(", and this node cannot prepare it (%v); check its encryption keys and archive", err)
 		}
 		return nil

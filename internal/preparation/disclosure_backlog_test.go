@@ -17,7 +17,7 @@ import (
 )
 
 func TestPendingDisclosuresAreReportedAndSurviveARestore(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
+	s := startConsortium(t, consortium.DefaultRuleVersion)(t)
 	sender, backupDirectory := s.getCompany(customs), filepath.Join(t.TempDir(), "backup")
 	node := sender.Nodes[0]
 	runCommand := func(arguments ...string) string { return clustertest.RunCommand(t, s.Cluster, arguments...) }

@@ -14,7 +14,7 @@ import (
 
 func TestRemarkIsNotUndecryptableWhileItsDisclosureCommits(t *testing.T) {
 	const roundCount, remarkCount = 10, 100
-	newScenario := startConsortium(t, consortium.RuleVersion4)
+	newScenario := startConsortium(t, consortium.DefaultRuleVersion)
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
 	defer cancel()
 	for range roundCount {

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -53,8 +52,7 @@ func (p *Preparer) RunDisclosures(logger *slog.Logger) {
 }
 
 func (p *Preparer) maySendDisclosures() bool {
-	return p.Service.CheckAvailable() == nil && p.Service.IsLeader() &&
-		p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion4)
+	return p.Service.CheckAvailable() == nil && p.Service.IsLeader() && p.mayWriteCustody()
 }
 
 // sendDisclosuresAsLeader returns after a failure, or once the node may send no disclosures.

@@ -244,7 +244,7 @@ var disclosureCases = map[string]func(s *scenario){
 }
 
 func TestDisclosuresAddOneReaderOfOneEvent(t *testing.T) {
-	runFromRuleVersion4(t, testDisclosuresAddOneReaderOfOneEvent)
+	runUnderEachRuleVersion(t, testDisclosuresAddOneReaderOfOneEvent)
 }
 
 func testDisclosuresAddOneReaderOfOneEvent(t *testing.T, ruleVersion int) {
@@ -255,7 +255,7 @@ func testDisclosuresAddOneReaderOfOneEvent(t *testing.T, ruleVersion int) {
 }
 
 func TestCorrectionThatWouldAddNoReaderIsRefused(t *testing.T) {
-	runFromRuleVersion3(t, func(s *scenario) {
+	runScenario(t, func(s *scenario) {
 		s.commit(carrier, client.Register(&client.Custody{}), newReport(port, formatDay(1), "S1"))
 		remark := s.commit(customs, client.Remark(&client.Custody{Remark: "dent"}))
 		for _, fields := range []*client.Custody{
@@ -272,11 +272,9 @@ func TestCorrectionThatWouldAddNoReaderIsRefused(t *testing.T) {
 		fields := &client.Custody{Reference: remark.Position, Readers: []string{port}, EventTime: formatDay(2)}
 		s.commit(customs, client.Correct(fields))
 		fields.Readers, fields.Remark = []string{rival}, "hole"
-		if s.ruleVersion >= consortium.RuleVersion4 {
-			s.commit(customs, newDisclosure(remark, rival))
-			s.requireReaders(s.commit(customs, client.Correct(fields)), customs, port, rival)
-			require.Equal(s.t, "hole", s.getEvent(rival, remark).Remark)
-		}
+		s.commit(customs, newDisclosure(remark, rival))
+		s.requireReaders(s.commit(customs, client.Correct(fields)), customs, port, rival)
+		require.Equal(s.t, "hole", s.getEvent(rival, remark).Remark)
 		fields.Reference = s.commit(customs, client.Remark(&client.Custody{Remark: "dent", Readers: fields.Readers})).Position
 		s.requireReaders(s.commit(customs, client.Correct(fields)), customs, port, rival)
 		s.commit(port, client.Handoff(&client.Custody{To: carrier, Remark: "dent", Readers: fields.Readers}),
@@ -284,24 +282,10 @@ func TestCorrectionThatWouldAddNoReaderIsRefused(t *testing.T) {
 	})
 }
 
-func TestEntriesOfRuleVersion3AreDisclosedAfterTheUpgrade(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion3)(t)
-	s.commit(carrier, client.Register(&client.Custody{}))
-	hold := s.commit(customs, client.Hold(&client.Custody{Remark: "scan"}))
-	s.commit(carrier, client.Handoff(&client.Custody{To: port, EventType: "DISC"}))
-	s.requireRefusal("needs rule version 4", carrier, newDisclosure(hold, port))
-
-	s.upgradeRules(consortium.RuleVersion4)
-	s.requireReaders(hold, customs, carrier)
-	s.commit(carrier, newDisclosure(hold, port))
-	s.requireReaders(hold, customs, carrier, port)
-	s.requireReaders(s.commit(customs, client.Release(&client.Custody{Remark: "cleared"})), customs, port)
-}
-
 // Without its private encryption key, a node commits a hold but cannot derive that entry's key.
 func TestPendingDisclosureSurvivesALeaderChangeAndRestarts(t *testing.T) {
-	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 3, RuleVersion: consortium.RuleVersion4})
-	s := &scenario{started, t, consortium.RuleVersion4, map[string]*client.Client{}, clustertest.FormatContainerNumber(1)}
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 3})
+	s := &scenario{started, t, map[string]*client.Client{}, clustertest.FormatContainerNumber(1)}
 	for _, company := range started.Companies {
 		s.clients[company.Name] = clustertest.NewClient(t, company)
 	}

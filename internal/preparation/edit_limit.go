@@ -7,9 +7,9 @@ import (
 )
 
 // addEditLimit lets next commit only after at most that many further corrections and disclosures of the entry at index,
-// next included. It does nothing before rule version 5, and for an entry of the same request.
+// next included. It does nothing for an entry of the same request.
 func (p *pass) addEditLimit(next *item, index uint64, correctionCount, disclosureCount int) error {
-	if !p.hasRuleVersion5() || custody.IsForecastIndex(index) {
+	if custody.IsForecastIndex(index) {
 		return nil
 	}
 	operation := &next.operation

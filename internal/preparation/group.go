@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
@@ -66,8 +65,7 @@ func (p *Preparer) runTurn(head *turn, held *slot) (isRefused bool) {
 // claimGroup returns the group of head. An atomic request has none, because a forecast does not undo an abort.
 func (p *Preparer) claimGroup(head *turn) []*turn {
 	isAtomic := func(next *turn) bool { return next.items[0].operation.Atomic.IsValid() }
-	if head.hasExclusiveCustody || isAtomic(head) ||
-		!p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion5) {
+	if head.hasExclusiveCustody || isAtomic(head) {
 		return []*turn{head}
 	}
 	confirmedTime, isLeader, itemCount := p.confirmations.getConfirmedTime(), p.Service.IsLeader(), 0
@@ -85,8 +83,8 @@ func (p *Preparer) claimGroup(head *turn) []*turn {
 // prepareGroup returns the completed items of the first turns of group, or the failure of the very first.
 func (p *Preparer) prepareGroup(group []*turn, held *slot) (prepared [][]item, _ error) {
 	head := group[0].backgroundRequest
-	if !p.hasRuleVersion2() {
-		return [][]item{head.items}, nil
+	if err := p.checkRuleVersion(service.ErrUnavailable); err != nil {
+		return nil, err // An offline recovery has abandoned the upgrade.
 	}
 	for ; len(group) > 1; group = group[:len(group)/2] { // The cause of a failure ends up alone.
 		ctx, cancel := context.WithTimeout(p.Lifetime, minReadTimeout)
@@ -101,7 +99,7 @@ func (p *Preparer) prepareGroup(group []*turn, held *slot) (prepared [][]item, _
 	}
 	ctx, cancel := context.WithTimeout(p.Lifetime, timeout)
 	defer cancel()
-	items, err := p.readState(ctx, head, held)
+	items, err := p.runPass(ctx, head.getPassInput(), held)
 	return [][]item{items}, err
 }
 
@@ -168,7 +166,7 @@ func (p *Preparer) submitPrepared(r *backgroundRequest, items []item, group *ser
 		timer.Stop()
 		answer(response, err)
 	}
-	err := p.submitUnderVersion(p.hasRuleVersion2(), request, items, deliveryTimeout, done)
+	err := p.sealAndSubmit(request, items, deliveryTimeout, done)
 	if timer.Stop() && err == nil {
 		timer.Reset(r.getRemainingTime())
 	}

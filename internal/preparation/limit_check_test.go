@@ -61,15 +61,6 @@ func (o *participantOutage) submitPending(id string, transaction *nerovav1.Trans
 	require.Equal(o.t, nerovav1.Status_PENDING, response.Status)
 }
 
-func TestVotersRequestThatOnlyItsEncryptionPutsOverTheLimitIsRefusedBeforeItIsPending(t *testing.T) {
-	o := startOutageWithVersion(t, consortium.RuleVersion3) // Later versions have an allowance for the encryption.
-	remark := client.Remark(&client.Custody{Container: outageContainer, Remark: strings.Repeat("x", 380)})
-	_, err := clustertest.NewClient(t, o.sender).Submit(t.Context(),
-		slices.Repeat([]*nerovav1.Transaction{remark}, nerovav1.MaxTransactionCount)...)
-	require.Equal(t, codes.InvalidArgument, status.Code(err), "%v", err)
-	require.ErrorContains(t, err, "limit 4194304")
-}
-
 func TestRequestOverALimitIsRefusedBeforeItIsPending(t *testing.T) {
 	o := startParticipantOutage(t)
 	remark := client.Remark(&client.Custody{Container: o.number, Remark: strings.Repeat("r", 80)})

@@ -11,9 +11,9 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/custodymodel"
+	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 // liveRun passes a container around with a few event times, which are ahead of the clock so that they stay live.
@@ -41,7 +41,6 @@ func (r *liveRun) drawReport(giver, receiver string) (custodymodel.LiveReport, *
 	}
 	report := custodymodel.LiveReport{
 		Giver: giver, Receiver: receiver, Type: fields.EventType, Time: drawItem(r.random, r.eventTimes...),
-		HasDetails: fields.Seals != nil,
 	}
 	if !report.Time.IsZero() {
 		fields.EventTime = report.Time.Format(time.RFC3339Nano)
@@ -126,9 +125,7 @@ func (r *liveRun) runStep() {
 }
 
 func TestLiveReportsAndForecastsFollowTheModelOnRandomSequences(t *testing.T) {
-	for _, ruleVersion := range []int{consortium.RuleVersion3, consortium.RuleVersion4, consortium.RuleVersion5} {
-		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) { runLiveSequences(t, ruleVersion) })
-	}
+	clustertest.RunWritableRuleVersions(t, runLiveSequences)
 }
 
 func runLiveSequences(t *testing.T, ruleVersion int) {
@@ -136,7 +133,6 @@ func runLiveSequences(t *testing.T, ruleVersion int) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			run := &liveRun{scenario: newScenario(t), random: rand.New(rand.NewPCG(seed, 0))}
-			run.reports.HasRuleVersion4 = ruleVersion >= consortium.RuleVersion4
 			t.Parallel()
 			// Few times make repetitions frequent. They have milliseconds, whole seconds, or one of each.
 			second := time.Now().Add(custody.MaxClockSkew - time.Minute).Truncate(time.Second)
@@ -150,13 +146,4 @@ func runLiveSequences(t *testing.T, ruleVersion int) {
 			}
 		})
 	}
-}
-
-func TestNodeRejectsALiveReportThatItHasReceivedBeforeUnderRuleVersion3(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion3)(t)
-	s.commit(carrier, client.Register(&client.Custody{}))
-	eventTime := time.Now().Add(-time.Second).Format(time.RFC3339)
-	s.passRound(eventTime, "S1")
-	s.reject(custody.CodeStaleEvent, carrier, newReport(port, eventTime, "S1"))
-	s.commit(carrier, newReport(port, eventTime, "S2"))
 }

@@ -10,11 +10,10 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestAtomicRequestWithADisclosureToANonMemberIsRefused(t *testing.T) {
-	runFromRuleVersion4(t, testAtomicRequestWithADisclosureToANonMemberIsRefused)
+	runUnderEachRuleVersion(t, testAtomicRequestWithADisclosureToANonMemberIsRefused)
 }
 
 func testAtomicRequestWithADisclosureToANonMemberIsRefused(t *testing.T, ruleVersion int) {
@@ -25,7 +24,7 @@ func testAtomicRequestWithADisclosureToANonMemberIsRefused(t *testing.T, ruleVer
 }
 
 func TestRequestThatAnUnregisteredContainerAbortsReachesNoGiver(t *testing.T) {
-	runFromRuleVersion4(t, testRequestThatAnUnregisteredContainerAbortsReachesNoGiver)
+	runUnderEachRuleVersion(t, testRequestThatAnUnregisteredContainerAbortsReachesNoGiver)
 }
 
 func testRequestThatAnUnregisteredContainerAbortsReachesNoGiver(t *testing.T, ruleVersion int) {
@@ -45,7 +44,7 @@ func testRequestThatAnUnregisteredContainerAbortsReachesNoGiver(t *testing.T, ru
 }
 
 func TestRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver(t *testing.T) {
-	runFromRuleVersion4(t, testRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver)
+	runUnderEachRuleVersion(t, testRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver)
 }
 
 func testRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver(t *testing.T, ruleVersion int) {
@@ -59,13 +58,11 @@ func testRequestThatAReferenceBeyondTheChainAbortsReachesNoGiver(t *testing.T, r
 	require.NoError(t, err)
 	require.Equal(t, custody.CodeNoCorrection, results[1].Code)
 	readers := s.listReaders(results[0])
-	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
-		require.Equal(t, []string{port}, readers)
-	})
+	require.Equal(t, []string{port}, readers)
 }
 
 func TestDisclosureBeyondTheAllowanceHasNoAtomicCount(t *testing.T) {
-	runFromRuleVersion4(t, testDisclosureBeyondTheAllowanceHasNoAtomicCount)
+	runUnderEachRuleVersion(t, testDisclosureBeyondTheAllowanceHasNoAtomicCount)
 }
 
 func testDisclosureBeyondTheAllowanceHasNoAtomicCount(t *testing.T, ruleVersion int) {
@@ -83,7 +80,5 @@ func testDisclosureBeyondTheAllowanceHasNoAtomicCount(t *testing.T, ruleVersion 
 	rejected := s.submit(rival, transactions...)[custody.DisclosureAllowance]
 	require.Equal(t, custody.CodeTooManyEntries, rejected.Code)
 	position := s.readOperation(rejected).Atomic
-	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
-		require.Zero(t, position)
-	})
+	require.Zero(t, position)
 }

@@ -125,7 +125,7 @@ func (r *modelRun) sendMoves(sender string, receivers ...string) {
 	for index, result := range r.submit(sender, transactions...) {
 		move := moves[index]
 		r.t.Log(result.Position, result.Code, *move)
-		verdict := r.timeline.JudgeMove(move, moves[:index])
+		verdict := r.timeline.JudgeMove(move)
 		isCommitted := r.checkVerdict(verdict, result)
 		if isCommitted {
 			move.Position = result.Position
@@ -319,23 +319,20 @@ func (r *modelRun) checkViews() {
 }
 
 func TestViewsAndReadersFollowTheModelOnRandomSequences(t *testing.T) {
-	for ruleVersion := consortium.RuleVersion2; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
+	for ruleVersion := consortium.RuleVersion5; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
 		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
 			newScenario := startConsortium(t, ruleVersion)
 			for seed := range *modelSeedCount {
 				t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 					run := &modelRun{
 						scenario: newScenario(t), random: rand.New(rand.NewPCG(seed, uint64(ruleVersion))),
-						timeline:  custodymodel.Timeline{HasRuleVersion3: ruleVersion >= consortium.RuleVersion3},
 						usedHours: map[int]bool{}, feeds: map[string]*feedCopy{}, hasReturns: seed >= firstReturningSeed,
 					}
 					t.Parallel()
 					run.sendMoves(carrier, carrier)
 					for range modelStepCount {
 						run.runStep()
-						if ruleVersion >= consortium.RuleVersion4 {
-							run.runDisclosureStep()
-						}
+						run.runDisclosureStep()
 						run.checkViews()
 					}
 				})

@@ -16,7 +16,7 @@ import (
 )
 
 // A removed company cannot send its pending disclosures. The leader of each other reader of such an entry sends the key
-// instead. Under rule version 4 that is an ordinary disclosure, which uses its allowance.
+// instead.
 
 // runOrphanedDisclosures sends those disclosures while this node leads, until Lifetime ends.
 func (p *Preparer) runOrphanedDisclosures(logger *slog.Logger) {
@@ -118,11 +118,7 @@ func (p *Preparer) encodeOrphanedDisclosure(
 	operation := custody.Operation{
 		Kind: custody.KindDisclose, Container: pending.Container, Company: recipient,
 		DisclosedKeys: []custody.DisclosedKey{wrapped},
-	}
-	if keyring.Config.HasRuleVersion(consortium.RuleVersion5) {
-		operation.ReaderRole, operation.RemovedSenderID = pending.Role, keyring.Config.GetMemberID(entry.Origin)
-	} else if entry.Output.IsExcessRemark {
-		return nil, nil // The contract would reject it.
+		ReaderRole:    pending.Role, RemovedSenderID: keyring.Config.GetMemberID(entry.Origin),
 	}
 	operation.SetDefaultReference(keyring.Config, pending.Index)
 	return operation.Encode()

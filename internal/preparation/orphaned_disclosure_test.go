@@ -90,19 +90,6 @@ func TestWrongKeyOfOneReaderBlocksNoDisclosureOfARemovedCompany(t *testing.T) {
 	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, handoff))
 }
 
-func TestUpgradeSendsTheDisclosuresOfARemovedCompanyThatRuleVersion4Rejects(t *testing.T) {
-	s, participant := startWithParticipant(t, consortium.RuleVersion4)
-	remarks := make([]*nerovav1.Transaction, custody.DisclosureAllowance/2+1)
-	for index := range remarks {
-		remarks[index] = client.Remark(&client.Custody{Remark: "dent", Readers: []string{port}})
-	}
-	results := s.commitWithoutDisclosures(participant, remarks...)
-	s.removeCompany(participant)
-	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, results[0]))
-	s.upgradeRules(consortium.RuleVersion5)
-	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, results[len(results)-1]))
-}
-
 // tryRemoval returns the error of the first voter's approval.
 func (s *scenario) tryRemoval(arguments ...string) error {
 	_, err := s.RunCommand(s.t.Context(),

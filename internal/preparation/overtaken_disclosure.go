@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
@@ -16,9 +15,9 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// A disclosure and a default correction of its event can overtake each other, and before rule version 5 the contract
-// has no condition for either. The sender of the later one then discloses the correction to the recipient, before it
-// answers its client. Under every version, that also completes an offer's disclosure that its acceptance has overtaken.
+// An acceptance can overtake the disclosure of its offer, and under rule version 4 a disclosure and a default
+// correction could overtake each other. The sender of the later one discloses the missed entry to the recipient before
+// it answers its client, also when that repeats the request.
 
 // mayMissRecipient reports whether operation is a disclosure, or a correction for the readers of its event.
 func mayMissRecipient(operation *custody.Operation) bool {
@@ -38,7 +37,7 @@ func (p *Preparer) addMissedDisclosures(
 			offsets = append(offsets, items[index].offset)
 		}
 	}
-	if len(offsets) == 0 || !p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion4) {
+	if len(offsets) == 0 || !p.mayWriteCustody() {
 		return done
 	}
 	return func(response service.Response, err error) {

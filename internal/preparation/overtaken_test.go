@@ -13,7 +13,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // allowHolds gives each of names the role customs, which prepareOvertaken needs.
@@ -55,7 +54,7 @@ func (s *scenario) prepareOvertaken(sender string, transaction *nerovav1.Transac
 }
 
 func TestMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T) {
-	runFromRuleVersion4(t, testMovementStaysOutOfACustodyWithAnotherGiver)
+	runUnderEachRuleVersion(t, testMovementStaysOutOfACustodyWithAnotherGiver)
 }
 
 func testMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T, ruleVersion int) {
@@ -65,16 +64,12 @@ func testMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T, ruleVersion in
 		s := newScenario(t)
 		s.startAtPort()
 		s.commit(port, newHandoff(rival, 0))
-		// The version that the node adds must not reject the holder's own concurrent movements.
+		// The condition that the node adds must not reject the holder's own concurrent movements.
 		s.submitPipelined(port, newMovement("INSP", 0), client.Movement(&client.Custody{}), newMovement("INSP", 0),
 			newMovement("INSP", 0))
 		movement := s.prepareOvertaken(port, newMovement("GTOT", 0))
 		s.commit(rival, client.Accept(&client.Custody{}), newHandoff(port, 0))
-		expectedCode := custody.CodeReadersChanged
-		if ruleVersion < consortium.RuleVersion5 {
-			expectedCode = custody.CodeVersionMismatch
-		}
-		require.Equal(t, expectedCode, s.resubmitPayload(port, movement))
+		require.Equal(t, custody.CodeReadersChanged, s.resubmitPayload(port, movement))
 	})
 	t.Run("receive in the same request", func(t *testing.T) {
 		s := newScenario(t)
@@ -82,10 +77,6 @@ func testMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T, ruleVersion in
 		results := s.submit(port, client.Receive(&client.Custody{}), newMovement("GTOT", 0))
 		s.requireReaders(results[1], port, carrier)
 		s.commit(port, newHandoff(customs, 0))
-		if ruleVersion < consortium.RuleVersion5 {
-			require.Equal(t, custody.CodeNotHolder, s.resubmitPayload(port, results[0]))
-			return
-		}
 		s.setAgreement(customs, client.Agree(&client.Custody{Company: port, ReceiverReports: true}))
 		require.Empty(t, s.resubmitPayload(port, results[0]))
 		require.Equal(t, custody.CodeReadersChanged, s.resubmitPayload(port, results[1]))
@@ -93,7 +84,7 @@ func testMovementStaysOutOfACustodyWithAnotherGiver(t *testing.T, ruleVersion in
 }
 
 func TestMovementOvertakenByAReceiversReportHasItsPresentGiver(t *testing.T) {
-	runFromRuleVersion4(t, testMovementOvertakenByAReceiversReportHasItsPresentGiver)
+	runUnderEachRuleVersion(t, testMovementOvertakenByAReceiversReportHasItsPresentGiver)
 }
 
 func testMovementOvertakenByAReceiversReportHasItsPresentGiver(t *testing.T, ruleVersion int) {
@@ -104,13 +95,11 @@ func testMovementOvertakenByAReceiversReportHasItsPresentGiver(t *testing.T, rul
 	movement := s.prepareOvertaken(port, newMovement("GTOT", 0))
 	s.commit(customs, client.Receive(&client.Custody{}), newHandoff(port, 0))
 	code := s.resubmitPayload(port, movement)
-	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
-		require.NotEmpty(t, code, "it is encrypted for carrier")
-	})
+	require.NotEmpty(t, code, "it is encrypted for carrier")
 }
 
 func TestFormerPrefixOwnerReadsNoOvertakenHandoff(t *testing.T) {
-	runFromRuleVersion4(t, testFormerPrefixOwnerReadsNoOvertakenHandoff)
+	runUnderEachRuleVersion(t, testFormerPrefixOwnerReadsNoOvertakenHandoff)
 }
 
 func testFormerPrefixOwnerReadsNoOvertakenHandoff(t *testing.T, ruleVersion int) {
@@ -125,20 +114,5 @@ func testFormerPrefixOwnerReadsNoOvertakenHandoff(t *testing.T, ruleVersion int)
 		&nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}})
 	require.NoError(t, err)
 	readers := s.listReaders(response.Results[0])
-	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
-		require.NotContains(t, readers, rival)
-	})
-}
-
-// The node sends no further disclosure for a payload that is already encrypted, as if it had stopped after the commit.
-func TestOvertakenCorrectionReachesTheRecipientIfItsNodeStops(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion4)(t)
-	s.startAtPort()
-	movement := s.commit(port, newMovement("GTOT", 2))
-	correction := s.commit(port, newSealCorrection(movement.Position))
-	s.commit(carrier, newDisclosure(movement, customs))
-	require.Empty(t, s.resubmitPayload(port, correction))
-	s.commit(customs, client.Remark(&client.Custody{Remark: "follows the correction", Visibility: "public"}))
-	seals := s.getEvent(customs, movement).Seals
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []string{"S2"}, seals) })
+	require.NotContains(t, readers, rival)
 }

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -33,14 +31,6 @@ type pass struct {
 	skipsArchive bool
 }
 
-func (p *pass) hasRuleVersion3() bool {
-	return p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion3)
-}
-
-func (p *pass) hasRuleVersion5() bool {
-	return p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion5)
-}
-
 func (p *pass) completeItems(ctx context.Context) error {
 	config, items := p.forecast.Clock.Config, p.items
 	// readEnds holds, for each container, the index after its last item that needs the state. Agreements have none.
@@ -49,12 +39,11 @@ func (p *pass) completeItems(ctx context.Context) error {
 	predictsAll := false
 	for index := range items {
 		operation := &items[index].operation
-		if dependsOnCustody(operation, p.Opener.Company, config) || mayBeStale(&items[index], p.now) ||
-			p.mayAcceptVersion1Offer(operation, config) || p.mayConfirmAcrossUpgrade(operation) {
+		if dependsOnCustody(operation, config) || mayBeStale(operation, p.now) ||
+			p.mayAcceptVersion1Offer(operation) || p.mayConfirmAcrossUpgrade(operation) {
 			readEnds[operation.Container], readEnds[""] = index+1, index+1
 		}
-		predictsAll = predictsAll ||
-			(operation.Atomic.IsValid() && readersDependOnOutcome(operation, p.Opener.Company, config))
+		predictsAll = predictsAll || (operation.Atomic.IsValid() && readersDependOnOutcome(operation, config))
 	}
 	proofBytes, keyBytes := 0, 0
 	for index := range items {
@@ -79,7 +68,7 @@ func (p *pass) completeItems(ctx context.Context) error {
 		}
 	}
 	if predictsAll {
-		pinAbort(items, p.query.GetProgress().Applied.Size, p.hasRuleVersion5())
+		pinAbort(items)
 	}
 	for index := range items {
 		if next := &items[index]; next.isPublicByDefault && next.isRejectionExpected {
@@ -92,7 +81,7 @@ func (p *pass) completeItems(ctx context.Context) error {
 // completeItem completes next. hasDependent means that another item depends on its effects or its outcome.
 func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) (err error) {
 	operation, config := &next.operation, p.forecast.Clock.Config
-	needsOutcome := readersDependOnOutcome(operation, p.Opener.Company, config)
+	needsOutcome := readersDependOnOutcome(operation, config)
 	p.forecast.SkipTo(next.offset)
 	var container custody.Container
 	if operation.Container != "" {
@@ -109,7 +98,6 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) 
 	if err != nil || (!hasDependent && !needsOutcome) {
 		return err
 	}
-	next.hasNoHistory = container.LastIndex == 0
 	predicted := *operation
 	prediction, err := p.forecast.Predict(p.Opener.Company, &predicted)
 	if next.predictedCode = prediction.Code; err == nil && needsOutcome {
@@ -130,12 +118,6 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) 
 	return err
 }
 
-// findItem returns the item of the forecast's entry at forecastIndex. next is the item that is being completed.
-func (p *pass) findItem(next *item, forecastIndex uint64) *item {
-	offset := next.offset - int(p.forecast.GetDistance(forecastIndex))
-	return &p.items[sort.Search(len(p.items), func(index int) bool { return p.items[index].offset >= offset })]
-}
-
 // ignoreLongHistory returns nil for custody.ErrHistoryTooLong, which must not stop a container from moving.
 func ignoreLongHistory(err error) error {
 	if errors.Is(err, custody.ErrHistoryTooLong) {
@@ -147,7 +129,6 @@ func ignoreLongHistory(err error) error {
 // readHistory adds to next what only the container's entries show.
 func (p *pass) readHistory(ctx context.Context, next *item, container *custody.Container) error {
 	operation := &next.operation
-	p.blockAcceptanceDuringOffer(operation, container)
 	if err := p.setEarliestTime(next, container); err != nil {
 		return err
 	}
@@ -158,7 +139,7 @@ func (p *pass) readHistory(ctx context.Context, next *item, container *custody.C
 		return p.prepareCorrection(ctx, next, container)
 	case p.mayConfirmAcrossUpgrade(operation):
 		return ignoreLongHistory(p.prepareConfirmation(operation, container))
-	case p.mayAcceptVersion1Offer(operation, p.forecast.Clock.Config) && container.Offer.NeedsProof() &&
+	case p.mayAcceptVersion1Offer(operation) && container.Offer.NeedsProof() &&
 		container.Offer.Receiver == p.Opener.Company && container.Offer.IsOpen(p.forecast.Clock):
 		// A hold can commit before the acceptance, so the proof does not depend on one.
 		var err error
@@ -168,28 +149,14 @@ func (p *pass) readHistory(ctx context.Context, next *item, container *custody.C
 	return nil
 }
 
-// blockAcceptanceDuringOffer sends the holder's acceptance of a request as the equivalent handoff while the container
-// is on offer. Rule version 2 rejects only that form.
-func (p *pass) blockAcceptanceDuringOffer(operation *custody.Operation, container *custody.Container) {
-	clock := p.forecast.Clock
-	isAnswered := func(request custody.Offer) bool {
-		return request.Receiver == operation.Company && request.IsOpen(clock)
-	}
-	if mayPassOpenOffer(operation, clock.Config) && container.Holder == p.Opener.Company &&
-		container.Offer.IsOpen(clock) && slices.ContainsFunc(container.Requests, isAnswered) {
-		operation.Kind, operation.IsImmediate = custody.KindHandoff, true
-		operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, container.Version)
-	}
-}
-
 // setEarliestTime sets the bound on the event time of next where the container's row lacks it.
 func (p *pass) setEarliestTime(next *item, container *custody.Container) (err error) {
 	operation := &next.operation
 	clock, eventTime := p.forecast.Clock, operation.Event.Time
-	// Rule version 3 drops the bound after a correction, which a container that has only been registered cannot need.
-	isDropped := p.hasRuleVersion3() && container.HasMoved(clock.Config)
+	// The contract drops the bound after a correction, which a container that has only been registered cannot need.
+	isDropped := container.HasMoved(clock.Config)
 	mayLackBound := isDropped || p.HasVersion1History || len(clock.Config.TimeCorrections) > 0
-	isMove := mayBeStale(next, p.now) &&
+	isMove := mayBeStale(operation, p.now) &&
 		(operation.Kind != custody.KindMovement || container.Holder == p.Opener.Company)
 	isNewTime := isDropped && operation.Kind == custody.KindCorrect && !eventTime.IsZero()
 	if operation.Reverse || ((isMove || isNewTime) && mayLackBound && !container.HasEarliestTime(clock)) {
@@ -211,17 +178,13 @@ func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *c
 	if ended.TransferIndex == 0 || cmp.Or(operation.Reference, ended.TransferIndex) != ended.TransferIndex {
 		return ignoreLongHistory(err)
 	}
-	switch {
-	case !custody.IsForecastIndex(ended.TransferIndex):
+	if custody.IsForecastIndex(ended.TransferIndex) {
+		operation.TransferDistance = p.forecast.GetDistance(ended.TransferIndex)
+	} else {
 		operation.SetDefaultReference(p.forecast.Clock.Config, ended.TransferIndex)
 		operation.Proof, err = prover.ProveToContract(ctx, p.query, ended.TransferIndex)
-	case p.hasRuleVersion3():
-		operation.TransferDistance = p.forecast.GetDistance(ended.TransferIndex)
-	case container.Holder != p.Opener.Company:
-		return nil
 	}
-	// The readers are those of a timely report, which do not include the present holder, nor its giver. That also holds
-	// if rule version 2 is going to reject the holder's movement for lack of a proof.
+	// The readers are those of a timely report, which do not include the present holder, nor its giver.
 	if operation.Visibility == custody.VisibilityInvolved {
 		next.readers = []string{ended.Giver}
 	}
@@ -251,7 +214,7 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 			return err
 		}
 	}
-	if isParty && p.hasRuleVersion3() {
+	if isParty {
 		operation.MayRestoreDeparture, err = p.mayRestoreDeparture(operation, container, &target)
 		if err = ignoreLongHistory(err); err != nil {
 			return err
@@ -260,14 +223,12 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 	if isParty && needsSealing(operation) {
 		// The readers are those of this entry, so the correction must not apply to a later transfer.
 		// One of the same request has no index yet, and can still be rejected.
-		switch {
-		case !custody.IsForecastIndex(index):
-			operation.SetDefaultReference(p.forecast.Clock.Config, index)
-		case p.hasRuleVersion3():
+		if custody.IsForecastIndex(index) {
+			// A receive that names no company can take the container from another holder.
 			operation.TransferDistance = p.forecast.GetDistance(index)
-			fallthrough // A receive that names no company can take the container from another holder.
-		default:
 			operation.Company = cmp.Or(operation.Company, target.GetOtherParty())
+		} else {
+			operation.SetDefaultReference(p.forecast.Clock.Config, index)
 		}
 		if err := p.chooseCorrectionReaders(next, container, &target); err != nil {
 			return err
@@ -280,7 +241,7 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 		return err
 	}
 	isForbidden, err := p.isForbiddenCorrection(operation, container)
-	if isForbidden && !operation.Reverse && p.hasRuleVersion3() {
+	if isForbidden && !operation.Reverse {
 		operation.MayRestoreDeparture = true
 	} else if isForbidden {
 		operation.Proof = nil // The contract then rejects it.
@@ -290,12 +251,6 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 
 // prepareConfirmation sets MayRestoreDeparture of operation, which confirms a correction.
 func (p *pass) prepareConfirmation(operation *custody.Operation, container *custody.Container) error {
-	if !p.hasRuleVersion3() {
-		// Rule version 2 rejects the field as malformed, so it is set only if operation must not commit.
-		isForbidden, err := p.restoresDepartureUnderHold(operation, container)
-		operation.MayRestoreDeparture = operation.MayRestoreDeparture || isForbidden
-		return err
-	}
 	stored, err := p.forecast.ReadEntry(operation.Reference)
 	if errors.Is(err, replica.ErrNoEntry) {
 		return nil // The contract rejects the operation.
@@ -305,7 +260,7 @@ func (p *pass) prepareConfirmation(operation *custody.Operation, container *cust
 	}
 	proposal, _ := custody.DecodeHistoryEntry(operation.Reference, &stored)
 	operation.MayRestoreDeparture, err = p.forecast.MayConfirmDeparture(container, &proposal)
-	operation.IsDepartureChecked = err == nil && p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion4)
+	operation.IsDepartureChecked = err == nil
 	return err
 }
 
@@ -336,20 +291,11 @@ func (p *pass) mayRestoreDeparture(
 // isForbiddenCorrection reports whether operation breaks a rule that the contract cannot check: it reverses a transfer
 // that is not the latest one standing, or it makes an earlier departure the current move under a hold.
 func (p *pass) isForbiddenCorrection(operation *custody.Operation, container *custody.Container) (bool, error) {
-	if operation.Reverse && p.hasRuleVersion3() {
+	if operation.Reverse {
 		latest, err := p.forecast.FindHolderChange(container, container.HolderIndex+1)
 		return latest.Index != operation.Reference, err
 	}
-	if container.Holder != p.Opener.Company {
-		return false, nil
-	}
-	return p.restoresDepartureUnderHold(operation, container)
-}
-
-// restoresDepartureUnderHold reports whether operation would commit, and make a departure the current move of a
-// container that is under a hold.
-func (p *pass) restoresDepartureUnderHold(operation *custody.Operation, container *custody.Container) (bool, error) {
-	if len(container.Holds) == 0 {
+	if container.Holder != p.Opener.Company || len(container.Holds) == 0 {
 		return false, nil
 	}
 	prediction, err := p.forecast.Predict(p.Opener.Company, operation)

@@ -28,7 +28,9 @@ type submittedContainers struct {
 	counts map[uint64]int
 }
 
-func hashContainer(number string) uint64 { return maphash.String(reportSeed, number) }
+var containerSeed = maphash.MakeSeed()
+
+func hashContainer(number string) uint64 { return maphash.String(containerSeed, number) }
 
 func (s *submittedContainers) addCounts(hashes []uint64, delta int) {
 	s.mutex.Lock()
@@ -78,14 +80,13 @@ func (p *Preparer) submitAndTrack(
 	return err
 }
 
-// mayBeHolderMove reports whether exclusive custody settles the readers and the staleness of operation. Before rule
-// version 4, the contract does not check a movement's readers against a new prefix owner.
-func mayBeHolderMove(operation *custody.Operation, config *consortium.Config) bool {
+// mayBeHolderMove reports whether exclusive custody settles the readers and the staleness of operation.
+func mayBeHolderMove(operation *custody.Operation) bool {
 	switch operation.Kind {
 	case custody.KindHandoff, custody.KindAccept:
-		return operation.Company != "" && config.HasRuleVersion(consortium.RuleVersion3)
+		return operation.Company != ""
 	case custody.KindMovement:
-		return !operation.IsLateMovement() && config.HasRuleVersion(consortium.RuleVersion4)
+		return !operation.IsLateMovement()
 	default:
 		return false
 	}
@@ -195,8 +196,8 @@ func (i *item) needsConfirmation(config *consortium.Config) bool {
 	return namesInactiveCompany(&custody.Operation{Readers: i.readers}, config)
 }
 
-// searchOutbox sets each element of isInOutbox that is the container of an operation in the company's outbox. It returns
-// false if the outbox is too large for that.
+// searchOutbox sets each element of isInOutbox that is the container of an operation in the company's outbox. It
+// returns false if the outbox is too large for that.
 func searchOutbox(query *replica.Query, isInOutbox map[string]bool) (isSearched bool) {
 	bodies, isListed := query.ListOutboxBodies(maxSearchedOutboxBytes)
 	numberBuffer := make([]byte, 0, custody.NumberLength)

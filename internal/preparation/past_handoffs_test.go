@@ -31,7 +31,7 @@ func newLeasingRegistration() *nerovav1.Transaction {
 }
 
 func TestPastHandoffUnderALeaseTakesOneBatch(t *testing.T) {
-	newScenario := startConsortium(t, consortium.RuleVersion3)
+	newScenario := startConsortium(t, consortium.DefaultRuleVersion)
 	// On a slow machine, the lease of an attempt can expire or be renewed.
 	require.Eventually(t, func() bool {
 		s := newScenario(t)
@@ -43,7 +43,7 @@ func TestPastHandoffUnderALeaseTakesOneBatch(t *testing.T) {
 }
 
 func TestPastHandoffIsCheckedAfterThePendingOperationsOfItsContainer(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion3)(t)
+	s := startConsortium(t, consortium.DefaultRuleVersion)(t)
 	s.commit(customs, newLeasingRegistration(), newHandoff(port, 2))
 	// A correction with an event type drops the row's bound, so only the history shows that day 3 is stale.
 	proposal := s.commit(customs, client.Correct(&client.Custody{EventType: "GTIN", EventTime: formatDay(4)}))
@@ -54,7 +54,7 @@ func TestPastHandoffIsCheckedAfterThePendingOperationsOfItsContainer(t *testing.
 }
 
 func TestHoldersMovesUnderALeaseTakeOneBatchEach(t *testing.T) {
-	runFromRuleVersion4(t, testHoldersMovesUnderALeaseTakeOneBatchEach)
+	runUnderEachRuleVersion(t, testHoldersMovesUnderALeaseTakeOneBatchEach)
 }
 
 func testHoldersMovesUnderALeaseTakeOneBatchEach(t *testing.T, ruleVersion int) {

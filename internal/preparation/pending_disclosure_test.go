@@ -17,7 +17,7 @@ import (
 
 // Without its private encryption key, port commits a remark but cannot disclose it.
 func TestPendingDisclosureIsUnavailableForEachRecipient(t *testing.T) {
-	runFromRuleVersion4(t, testPendingDisclosureIsUnavailableForEachRecipient)
+	runUnderEachRuleVersion(t, testPendingDisclosureIsUnavailableForEachRecipient)
 }
 
 func testPendingDisclosureIsUnavailableForEachRecipient(t *testing.T, ruleVersion int) {

@@ -2,14 +2,11 @@ package preparation_test
 
 import (
 	"strings"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -45,15 +42,4 @@ func (s *scenario) resubmit(sender string, result *nerovav1.Result) *nerovav1.Re
 		&nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}})
 	require.NoError(s.t, err)
 	return response.Results[0]
-}
-
-func TestRefusedCorrectionNamesRuleVersion4OnlyBeforeIt(t *testing.T) {
-	runFromRuleVersion3(t, func(s *scenario) {
-		expectedText := "with disclose, or send it a receipt"
-		if s.ruleVersion < consortium.RuleVersion4 {
-			expectedText = "with disclose, which needs rule version 4, or send it a receipt"
-		}
-		s.startAtPort()
-		s.requireRefusal(expectedText, carrier, client.Correct(&client.Custody{Readers: []string{customs}}))
-	})
 }

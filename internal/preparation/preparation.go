@@ -53,7 +53,6 @@ type Preparer struct {
 	workers       workerPool
 	confirmations epochConfirmations
 	adoption      adoption
-	recentReports recentReports
 	submitted     submittedContainers
 	eventTimes    custody.EventTimeCache
 	ownProposals  atomic.Pointer[custody.OwnProposals]
@@ -76,16 +75,10 @@ type item struct {
 	readers []string
 	// predictedCode is that of the rejection that the node has predicted, or empty.
 	predictedCode string
-	// hasNoHistory means that the container has never been registered. An annulled one can have open proposals.
-	hasNoHistory bool
 	// isRejectionExpected means that the operation cannot commit, and so has only the readers that it names.
 	isRejectionExpected bool
 	// isPublicByDefault means that the node has made the correction public, because its event is.
 	isPublicByDefault bool
-	// hasPinnedVersion means that the node has set the ExpectedVersion of a movement.
-	hasPinnedVersion bool
-	// mayBeRepeated means that the node has received an equal live report; see recentReports.
-	mayBeRepeated bool
 	// isHolderMove means that the operation needs a confirmation unless the company has exclusive custody.
 	isHolderMove bool
 }
@@ -94,29 +87,22 @@ type item struct {
 // never waits. A request that needs the shared state is prepared in the background, and may then pass a refusal to
 // done. Requests for one container keep their order.
 func (p *Preparer) Submit(request service.Request, timeout time.Duration, done func(service.Response, error)) error {
-	items := listItems(request.Transactions)
-	if len(items) == 0 {
+	items, mayWrite := listItems(request.Transactions), p.mayWriteCustody()
+	if len(items) == 0 && (mayWrite || !hasCustodyTransaction(request.Transactions)) {
 		return p.Service.Submit(request, timeout, done)
 	}
-	now, hasVersion2 := time.Now(), p.hasRuleVersion2()
+	now := time.Now()
 	done = p.addMissedDisclosures(request.ID, items, now.Add(timeout), done)
-	var required requirements
-	if hasVersion2 {
-		required = p.findRequirements(request.ID, items, now)
-	} else if p.dependsOnRuleVersion(request.Transactions, items) {
-		required.needsRuleVersion = true
-	}
+	required := p.findRequirements(items, now)
 	newBackgroundRequest := func() *backgroundRequest {
 		request.Transactions = cloneTransactions(request.Transactions)
 		r := &backgroundRequest{
 			requirements: required, request: request, items: items, arrivalTime: now, timeout: timeout,
 			responder: &responder{done: done},
 		}
-		if hasVersion2 && len(request.Transactions) > 1 && !request.HasLinkedWrites && !items[0].operation.Atomic.IsValid() {
+		if mayWrite && len(request.Transactions) > 1 && !request.HasLinkedWrites && !items[0].operation.Atomic.IsValid() {
 			r.limitCheck = &limitCheck{}
 		}
-		// A request that needsRuleVersion is refused instead of answered as pending.
-		r.deferral.isClosed = required.needsRuleVersion
 		r.deferral.checkTime = now.Add(min(r.getReadTimeout()/2, maxDeferralDelay))
 		return r
 	}
@@ -127,6 +113,15 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 			return nil
 		}
 	}
+	if !mayWrite {
+		r := newBackgroundRequest()
+		go p.lookUpRequest(r, func(isFinal bool) {
+			if !isFinal {
+				p.submitIfUpgraded(r)
+			}
+		})
+		return nil
+	}
 	if (required.needsPresentKeys || required.needsPresentState) && p.checkReaders(items) != nil {
 		go p.submitIfReadersExist(newBackgroundRequest())
 		return nil
@@ -136,7 +131,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		return err
 	}
 	if entered == nil {
-		return p.submitUnderVersion(hasVersion2, request, items, timeout, done)
+		return p.sealAndSubmit(request, items, timeout, done)
 	}
 	p.startTurn(entered)
 	return nil
@@ -179,25 +174,6 @@ func (p *Preparer) checkReaders(items []item) error {
 	return nil
 }
 
-func (p *Preparer) submitUnderVersion(
-	hasVersion2 bool, request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
-) error {
-	for index := range items {
-		offset := items[index].offset
-		if !hasVersion2 && custody.NeedsRuleVersion2(request.Transactions[offset].Payload) {
-			return fmt.Errorf("%w: transaction %d has an operation or a field of rule version 2, but the consortium "+
-				"runs rule version 1", service.ErrInvalid, offset)
-		}
-	}
-	if err := p.checkReaders(items); err != nil {
-		return err
-	}
-	if !hasVersion2 {
-		return p.Service.Submit(request, timeout, done)
-	}
-	return p.sealAndSubmit(request, items, timeout, done)
-}
-
 func cloneTransactions(transactions []ledger.Transaction) []ledger.Transaction {
 	cloned := slices.Clone(transactions)
 	for index := range cloned {
@@ -218,7 +194,7 @@ func (p *Preparer) sealRequest(request *service.Request, items []item, isDryRun 
 		var err error
 		if needsSealing(&next.operation) {
 			readers = listReaders(readers[:0], progress.Company, progress.Keyring.Config, next)
-			p.addContractChecks(&next.operation, progress.Keyring.Config, readers)
+			p.requestDisclosures(&next.operation, progress.Keyring.Config, readers)
 			if err = checkReaderCount(next, progress.Keyring.Config, readers); err == nil {
 				buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
 			}
@@ -240,6 +216,9 @@ func (p *Preparer) sealRequest(request *service.Request, items []item, isDryRun 
 func (p *Preparer) sealAndSubmit(
 	request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
 ) error {
+	if err := p.checkReaders(items); err != nil {
+		return err
+	}
 	sealing, err := p.sealRequest(&request, items, false)
 	if err != nil {
 		return err

@@ -2,10 +2,7 @@ package preparation_test
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,13 +11,11 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const (
@@ -38,10 +33,9 @@ var (
 // scenario sends the operations of one container. rival has no standing agreement with port.
 type scenario struct {
 	*cluster.Cluster
-	t           *testing.T
-	ruleVersion int
-	clients     map[string]*client.Client
-	number      string
+	t       *testing.T
+	clients map[string]*client.Client
+	number  string
 }
 
 // startConsortium returns a function that returns a scenario with the next container number.
@@ -55,7 +49,7 @@ func startConsortium(t *testing.T, ruleVersion int) func(*testing.T) *scenario {
 	clustertest.Commit(t, clients[carrier], client.Agree(&client.Custody{Company: port, ReceiverReports: true}))
 	return func(t *testing.T) *scenario {
 		serialNumber++
-		return &scenario{started, t, ruleVersion, clients, clustertest.FormatContainerNumber(serialNumber)}
+		return &scenario{started, t, clients, clustertest.FormatContainerNumber(serialNumber)}
 	}
 }
 
@@ -128,10 +122,7 @@ func (s *scenario) reject(code, sender string, transaction *nerovav1.Transaction
 
 // listReaders returns the companies that can read the details of the entry of result.
 func (s *scenario) listReaders(result *nerovav1.Result) (readers []string) {
-	endPosition := result.Position
-	if s.ruleVersion >= consortium.RuleVersion4 {
-		endPosition = clustertest.WaitForDisclosures(s.t, s.clients[carrier], result.Position)
-	}
+	endPosition := clustertest.WaitForDisclosures(s.t, s.clients[carrier], result.Position)
 	for _, company := range companies {
 		entry, err := s.clients[company].GetEntry(s.t.Context(),
 			&nerovav1.GetEntryRequest{Position: result.Position, MinimumPosition: endPosition})
@@ -197,43 +188,31 @@ var preparationCases = map[string]func(s *scenario){
 	},
 	"blocked report cannot commit without the holder as a reader": func(s *scenario) {
 		newReport := func() *nerovav1.Transaction { return client.Receive(&client.Custody{Seals: []string{"S1"}}) }
-		requireBlocked := func(code, sender, holder string, report *nerovav1.Transaction) {
+		requireBlocked := func(code, sender string, report *nerovav1.Transaction) {
 			result := s.reject(code, sender, report)
-			if s.ruleVersion == consortium.RuleVersion2 {
-				s.requireReaders(result, sender, holder)
-				return
-			}
 			s.requireReaders(result, sender)
 			require.True(s.t, s.readOperation(result).IsRejectionExpected)
 		}
 		s.commit(rival, client.Register(&client.Custody{}))
 		s.commit(customs, client.Hold(&client.Custody{}))
-		requireBlocked(custody.CodeOnHold, port, rival, newReport())
+		requireBlocked(custody.CodeOnHold, port, newReport())
 		s.commit(customs, client.Release(&client.Custody{}))
 		immediate := client.Receive(&client.Custody{Seals: []string{"S1"}, Immediate: true})
-		requireBlocked(custody.CodeNoAgreement, port, rival, immediate)
+		requireBlocked(custody.CodeNoAgreement, port, immediate)
 		s.commit(port, newReport())
 		s.commit(rival, client.Accept(&client.Custody{Company: port}))
 		s.commit(port, newHandoff(rival, 0))
-		requireBlocked(custody.CodeOfferOpen, carrier, port, newReport())
+		requireBlocked(custody.CodeOfferOpen, carrier, newReport())
 	},
 	"report of an unknown container cannot commit after a registration": func(s *scenario) {
 		result := s.reject(custody.CodeUnknownContainer, port, client.Receive(&client.Custody{Seals: []string{"S1"}}))
-		if operation := s.readOperation(result); s.ruleVersion == consortium.RuleVersion2 {
-			require.Greater(s.t, operation.ExpectedVersion, uint64(1_000_000))
-		} else {
-			require.True(s.t, operation.IsRejectionExpected)
-		}
+		require.True(s.t, s.readOperation(result).IsRejectionExpected)
 	},
 	"correction of no transfer of the sender cannot commit after one": func(s *scenario) {
 		requirePinned := func(code string) {
 			result := s.reject(code, customs, client.Correct(&client.Custody{Seals: []string{"S2"}}))
 			s.requireReaders(result, customs)
-			if operation := s.readOperation(result); s.ruleVersion == consortium.RuleVersion2 {
-				require.Equal(s.t, customs, operation.Company)
-			} else {
-				require.True(s.t, operation.IsRejectionExpected)
-			}
+			require.True(s.t, s.readOperation(result).IsRejectionExpected)
 		}
 		requirePinned(custody.CodeUnknownContainer)
 		s.commit(carrier, client.Register(&client.Custody{}))
@@ -248,9 +227,7 @@ var preparationCases = map[string]func(s *scenario){
 		result := s.commit(port, newHandoff(customs, 5), client.Correct(&client.Custody{Seals: []string{"S2"}}))
 		s.requireReaders(result, port, customs)
 		require.Equal(s.t, customs, s.readOperation(result).Company)
-		if s.ruleVersion >= consortium.RuleVersion3 {
-			require.Equal(s.t, uint64(1), s.readOperation(result).TransferDistance)
-		}
+		require.Equal(s.t, uint64(1), s.readOperation(result).TransferDistance)
 	},
 	"movement after an offer in one request": func(s *scenario) {
 		s.startAtPort()
@@ -422,8 +399,8 @@ var preparationCases = map[string]func(s *scenario){
 		s.commit(customs, client.Hold(&client.Custody{}))
 		s.reject(custody.CodeNotAuthorized, port, afterArrival)
 		results := s.submit(rival, afterArrival, client.Remark(&client.Custody{Remark: "dent"}), beforeArrival)
-		expected := map[int][]string{2: {contract.CodeMalformed, "", ""}, 3: {custody.CodeOnHold, "", custody.CodeOnHold}}
-		require.Equal(s.t, expected[min(s.ruleVersion, 3)], []string{results[0].Code, results[1].Code, results[2].Code})
+		require.Equal(s.t, []string{custody.CodeOnHold, "", custody.CodeOnHold},
+			[]string{results[0].Code, results[1].Code, results[2].Code})
 		s.commit(customs, client.Release(&client.Custody{}))
 		s.commit(rival, afterArrival)
 	},
@@ -439,21 +416,20 @@ var preparationCases = map[string]func(s *scenario){
 		gateOut := s.commit(port, newMovement("GTOT", 3))
 		gateIn := s.commit(port, newMovement("GTIN", 4))
 		s.commit(customs, client.Hold(&client.Custody{}))
-		code := map[int]string{2: custody.CodeNotCorrectable, 3: custody.CodeOnHold}[min(s.ruleVersion, 3)]
-		s.reject(code, port, client.Retract(&client.Custody{Reference: gateIn.Position}))
-		s.reject(code, port, client.Correct(&client.Custody{Reference: gateIn.Position, EventTime: formatDay(2)}))
+		s.reject(custody.CodeOnHold, port, client.Retract(&client.Custody{Reference: gateIn.Position}))
+		s.reject(custody.CodeOnHold, port,
+			client.Correct(&client.Custody{Reference: gateIn.Position, EventTime: formatDay(2)}))
 		s.commit(port, newSealCorrection(gateIn.Position), client.Retract(&client.Custody{Reference: gateOut.Position}))
 	},
 	"retraction of a departure restores no other under a hold": func(s *scenario) {
 		s.startAtPort()
 		gateOut := s.commit(port, newMovement("LOAD", 2), newMovement("GTOT", 3))
 		s.commit(customs, client.Hold(&client.Custody{}))
-		code := map[int]string{2: custody.CodeNotCorrectable, 3: custody.CodeOnHold}[min(s.ruleVersion, 3)]
-		s.reject(code, port, client.Retract(&client.Custody{Reference: gateOut.Position}))
+		s.reject(custody.CodeOnHold, port, client.Retract(&client.Custody{Reference: gateOut.Position}))
 	},
 }
 
-var version3Cases = map[string]func(s *scenario){
+var historyCases = map[string]func(s *scenario){
 	"corrections follow their transfer at any distance in one request": func(s *scenario) {
 		s.startAtPort()
 		correction := func() *nerovav1.Transaction { return client.Correct(&client.Custody{Remark: "dent"}) }
@@ -476,18 +452,11 @@ var version3Cases = map[string]func(s *scenario){
 	},
 	"contract checks what the choice of readers assumed": func(s *scenario) {
 		hold := s.reject(custody.CodeUnknownContainer, customs, client.Hold(&client.Custody{Remark: "x"}))
-		require.Equal(s.t, s.ruleVersion == consortium.RuleVersion3, s.readOperation(hold).IsRejectionExpected)
+		require.False(s.t, s.readOperation(hold).IsRejectionExpected)
 		s.requireReaders(hold, customs)
 		handoff := client.Handoff(&client.Custody{To: port, Seals: []string{"S1"}})
 		operation := s.readOperation(s.commit(carrier, client.Register(&client.Custody{}), handoff))
-		switch s.ruleVersion {
-		case consortium.RuleVersion3:
-			require.True(s.t, operation.OmitsPrefixOwner)
-		case consortium.RuleVersion4:
-			require.EqualValues(s.t, 1+slices.Index(companies, carrier), operation.PrefixOwnerID, "the sender's own ID")
-		default:
-			require.True(s.t, operation.DisclosesToInvolved)
-		}
+		require.True(s.t, operation.DisclosesToInvolved)
 	},
 	"late movement follows its transfer in one request": func(s *scenario) {
 		s.startAtPort()
@@ -553,90 +522,15 @@ var version3Cases = map[string]func(s *scenario){
 }
 
 func TestOperationsArePreparedForTheStateInWhichTheyRun(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		newScenario := startConsortium(t, ruleVersion)
 		for name, run := range preparationCases {
 			t.Run(name, func(t *testing.T) { run(newScenario(t)) })
 		}
-		for name, run := range version3Cases {
-			if ruleVersion >= consortium.RuleVersion3 {
-				t.Run(name, func(t *testing.T) { run(newScenario(t)) })
-			}
+		for name, run := range historyCases {
+			t.Run(name, func(t *testing.T) { run(newScenario(t)) })
 		}
 	})
-}
-
-func TestHoldCoversADepartureOfRuleVersion2AfterTheUpgrade(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testHoldCoversAnOldDeparture)
-}
-
-func testHoldCoversAnOldDeparture(t *testing.T, ruleVersion int) {
-	newScenario := startConsortium(t, consortium.RuleVersion2)
-	departed, arrived := newScenario(t), newScenario(t)
-	departed.startAtPort()
-	arrived.startAtPort()
-	gateOut := departed.commit(port, newMovement("GTOT", 2))
-	departed.upgradeRules(ruleVersion)
-
-	// This retraction alone restores nothing, but it could commit together with that of the later arrival.
-	for s, expectedCode := range map[*scenario]string{departed: custody.CodeOnHold, arrived: ""} {
-		gateIn := s.commit(port, newMovement("GTIN", 3))
-		s.commit(port, newMovement("DROP", 4))
-		s.commit(customs, client.Hold(&client.Custody{}))
-		s.reject(expectedCode, port, client.Retract(&client.Custody{Reference: gateIn.Position}))
-	}
-	departed.commit(port, client.Retract(&client.Custody{Reference: gateOut.Position}))
-}
-
-func TestHoldCoversANewTimeOfARequestOfRuleVersion2AfterTheUpgrade(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testHoldCoversANewTimeOfAnOldRequest)
-}
-
-func testHoldCoversANewTimeOfAnOldRequest(t *testing.T, ruleVersion int) {
-	newScenario := startConsortium(t, consortium.RuleVersion2)
-	proposeTime := func(s *scenario) string {
-		return s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)})).Position
-	}
-	cases := []struct {
-		*scenario
-		eventType, outsideParty, expectedCode, proposal string
-	}{
-		{eventType: "DISC"},
-		{eventType: "GTOT", expectedCode: custody.CodeOnHold},
-		{eventType: "DISC", outsideParty: "Jansen", expectedCode: custody.CodeOnHold},
-	}
-	for index := range cases {
-		next := &cases[index]
-		next.scenario = newScenario(t)
-		next.acceptRequest(next.eventType)
-		next.commit(port, client.Movement(&client.Custody{
-			EventType: "INSP", EventTime: formatDay(2.5), OutsideParty: next.outsideParty,
-		}))
-		next.proposal = proposeTime(next.scenario)
-	}
-	cases[0].upgradeRules(ruleVersion)
-	for _, next := range cases {
-		next.commit(customs, client.Hold(&client.Custody{}))
-		for _, proposal := range []string{next.proposal, proposeTime(next.scenario)} {
-			next.reject(next.expectedCode, rival, client.ConfirmCorrection(&client.Custody{Reference: proposal}))
-		}
-		next.reject(custody.CodeNoCorrection, rival, client.ConfirmCorrection(&client.Custody{Reference: "shared:999999"}))
-	}
-}
-
-// upgradeRules returns once every company runs ruleVersion.
-func (s *scenario) upgradeRules(ruleVersion int) {
-	s.ruleVersion = ruleVersion
-	for _, company := range s.Companies[:3] {
-		clustertest.RunCommand(s.t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile,
-			"--allow-draft", "--rule-version", strconv.Itoa(ruleVersion))
-	}
-	for _, company := range s.Companies[:len(companies)] {
-		require.Eventually(s.t, func() bool {
-			shown := clustertest.RunCommand(s.t, s.Cluster, "governance", "show", "--profile", company.ProfileFile)
-			return strings.Contains(shown, fmt.Sprint("Rule version ", s.ruleVersion))
-		}, clustertest.Timeout, 100*time.Millisecond)
-	}
 }
 
 // acceptRequest moves the container from rival, which reports eventType, to port, whose gate-in is the current move.
@@ -663,54 +557,33 @@ func (s *scenario) passRound(eventTime string, seals ...string) {
 	s.commit(customs, newReport(carrier, eventTime, seals...))
 }
 
-// The load of nerova bench and nerova demo has this form.
-func TestRoundsOfOneSecondWithOtherSealsCommit(t *testing.T) {
-	s, eventTime := startConsortium(t, consortium.RuleVersion3)(t), formatLiveTime(0)
-	s.commit(carrier, client.Register(&client.Custody{}))
-	s.passRound(eventTime, "S1")
-	s.passRound(eventTime)
-	s.passRound(eventTime, "S2")
-
-	// The node expects the handoff to commit, so the remark is for its receiver.
-	s.requireReaders(s.commit(carrier, newReport(port, eventTime, "S3"), client.Remark(&client.Custody{Remark: "dent"})),
-		carrier, port)
-}
-
 func TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated(t *testing.T) {
-	runFromRuleVersion3(t, testLiveReportWithDetailsAndAWholeSecondIsNotRepeated)
+	runScenario(t, testLiveReportWithDetailsAndAWholeSecondIsNotRepeated)
 }
 
-func runFromRuleVersion3(t *testing.T, test func(s *scenario)) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+func runScenario(t *testing.T, test func(s *scenario)) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		test(startConsortium(t, ruleVersion)(t))
 	})
 }
 
-// runFromRuleVersion4 runs test under each rule version from 4 on, in parallel.
-func runFromRuleVersion4(t *testing.T, test func(t *testing.T, ruleVersion int)) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion4, func(t *testing.T, ruleVersion int) {
+// runUnderEachRuleVersion runs test under each writable rule version, in parallel.
+func runUnderEachRuleVersion(t *testing.T, test func(t *testing.T, ruleVersion int)) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		t.Parallel()
 		test(t, ruleVersion)
 	})
 }
 
-// requireFromRuleVersion4 runs check, and expects it to fail under an earlier rule version.
-func (s *scenario) requireFromRuleVersion4(check func(t require.TestingT)) {
-	knownbug.ExpectFailureIf(s.t, s.ruleVersion < consortium.RuleVersion4, check)
-}
-
-func (s *scenario) isBeforeVersion5() bool { return s.ruleVersion < consortium.RuleVersion5 }
-
 func testLiveReportWithDetailsAndAWholeSecondIsNotRepeated(s *scenario) {
 	eventTime := formatLiveTime(0)
 	s.commit(carrier, client.Register(&client.Custody{}))
 	s.passRound(eventTime, "S1")
-	code := s.submit(carrier, newReport(port, eventTime, "S1"))[0].Code
-	s.requireFromRuleVersion4(func(t require.TestingT) { require.Equal(t, custody.CodeStaleEvent, code) })
+	s.reject(custody.CodeStaleEvent, carrier, newReport(port, eventTime, "S1"))
 }
 
 func TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies(t *testing.T) {
-	newScenario := startConsortium(t, consortium.RuleVersion3)
+	newScenario := startConsortium(t, consortium.DefaultRuleVersion)
 	for offset, seals := range map[time.Duration][]string{0: nil, time.Millisecond: {"S1"}} {
 		s, eventTime := newScenario(t), formatLiveTime(offset)
 		s.commit(carrier, client.Register(&client.Custody{}))
@@ -727,7 +600,7 @@ func TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies(t *testing.T) {
 }
 
 func TestLateMovementFollowsTwoTransfersInOneRequest(t *testing.T) {
-	s := startConsortium(t, consortium.RuleVersion3)(t)
+	s := startConsortium(t, consortium.DefaultRuleVersion)(t)
 	s.startAtPort()
 	receive := client.Receive(&client.Custody{EventTime: formatDay(6)})
 	rejected := client.Cancel(&client.Custody{})
@@ -742,7 +615,7 @@ func TestLateMovementFollowsTwoTransfersInOneRequest(t *testing.T) {
 
 // A node does not prepare an encrypted payload again, so sending one after a transfer equals being overtaken by it.
 func TestOvertakenHoldReleaseAndRemarkReachTheNewHolder(t *testing.T) {
-	runFromRuleVersion3(t, testOvertakenHoldReleaseAndRemarkReachTheNewHolder)
+	runScenario(t, testOvertakenHoldReleaseAndRemarkReachTheNewHolder)
 }
 
 func testOvertakenHoldReleaseAndRemarkReachTheNewHolder(s *scenario) {
@@ -761,9 +634,7 @@ func testOvertakenHoldReleaseAndRemarkReachTheNewHolder(s *scenario) {
 	require.NoError(t, err)
 	for _, result := range response.Results {
 		require.Empty(t, result.Code, result.Reason)
-		readers := s.listReaders(result)
-		require.Contains(t, readers, customs)
-		s.requireFromRuleVersion4(func(t require.TestingT) { require.ElementsMatch(t, []string{customs, port}, readers) })
+		s.requireReaders(result, customs, port)
 	}
 }
 
@@ -785,7 +656,7 @@ func (s *scenario) readPayload(result *nerovav1.Result) []byte {
 }
 
 func TestOperationOvertakenByAPrefixTransferIsRejected(t *testing.T) {
-	runFromRuleVersion3(t, func(s *scenario) {
+	runScenario(t, func(s *scenario) {
 		newSealedMovement := func() *nerovav1.Transaction { return client.Movement(&client.Custody{Remark: "dent"}) }
 		newSealedHandoff := func() *nerovav1.Transaction { return client.Handoff(&client.Custody{To: port, Remark: "dent"}) }
 		unreservedMovement := s.commit(carrier, client.Register(&client.Custody{}), newSealedMovement())
@@ -801,13 +672,12 @@ func TestOperationOvertakenByAPrefixTransferIsRejected(t *testing.T) {
 			result := s.resubmit(carrier, original)
 			code := result.Code
 			// The new owner then gets the key after the commit. The movements are rejected for their giver.
-			if s.ruleVersion >= consortium.RuleVersion5 && original == handoff {
+			if original == handoff {
 				require.Empty(s.t, code)
 				s.requireReaders(result, carrier, port, customs)
 				continue
 			}
-			require.Contains(s.t, []string{"", custody.CodeReadersChanged}, code)
-			s.requireFromRuleVersion4(func(t require.TestingT) { require.Equal(t, custody.CodeReadersChanged, code) })
+			require.Equal(s.t, custody.CodeReadersChanged, code)
 		}
 	})
 }

@@ -262,9 +262,6 @@ func (r *readerRun) overtakeMovement() {
 	r.setAgreement(receiver, client.Revoke(&client.Custody{Company: sender}))
 	r.commit(sender, newHandoff(receiver, 0))
 	blocked, preparedReaders := r.prepareOvertaken(sender, newMovement("INSP", 0)), []string{sender, r.giver}
-	if r.ruleVersion < consortium.RuleVersion5 {
-		preparedReaders = append(preparedReaders, rival)
-	}
 	r.expectOvertaken(blocked, sender, preparedReaders)
 	choice := r.random.IntN(3)
 	if choice > 0 {
@@ -317,7 +314,7 @@ func (r *readerRun) runStep() {
 }
 
 func TestOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T) {
-	runFromRuleVersion4(t, testOnlyTheModelledReadersDecryptAnyRawEntry)
+	runUnderEachRuleVersion(t, testOnlyTheModelledReadersDecryptAnyRawEntry)
 }
 
 func testOnlyTheModelledReadersDecryptAnyRawEntry(t *testing.T, ruleVersion int) {

@@ -10,12 +10,10 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func newSealedHandoff(receiver string) *nerovav1.Transaction {
@@ -90,11 +88,8 @@ var rejectionCases = map[string]func(s *scenario){
 	"handoff to no member cannot commit after its admission": func(s *scenario) {
 		s.commit(rival, client.Register(&client.Custody{}))
 		result := s.reject(custody.CodeUnknownCompany, rival, newSealedHandoff("newcomer"))
-		require.Equal(s.t, s.ruleVersion >= consortium.RuleVersion3, s.readOperation(result).IsRejectionExpected)
+		require.True(s.t, s.readOperation(result).IsRejectionExpected)
 	},
-}
-
-var version4RejectionCases = map[string]func(s *scenario){
 	"aborted request reaches only the companies that it names": func(s *scenario) {
 		s.commit(rival, client.Register(&client.Custody{}), newHandoff(carrier, 1))
 		s.commit(carrier, newHandoff(port, 2))
@@ -147,9 +142,7 @@ var version4RejectionCases = map[string]func(s *scenario){
 			require.NoError(s.t, err)
 			require.Equal(s.t, []string{contract.CodeAtomicAborted, code}, []string{results[0].Code, results[1].Code})
 			require.EqualValues(s.t, 2, s.readOperation(results[0]).Atomic.Count)
-			knownbug.ExpectFailureIf(s.t, code == custody.CodeOnHold && s.isBeforeVersion5(), func(t require.TestingT) {
-				require.Equal(t, []string{port}, s.listReaders(results[0]))
-			})
+			require.Equal(s.t, []string{port}, s.listReaders(results[0]))
 		}
 	},
 	"atomic request takes no disclosure": func(s *scenario) {
@@ -172,31 +165,22 @@ var version4RejectionCases = map[string]func(s *scenario){
 		require.Equal(s.t, custody.CodeTooManyEntries, rejected.Code)
 		require.Zero(s.t, s.readOperation(rejected).DisclosedKeys[0].Wrapped)
 		s.commit(carrier, newHandoff(rival, 0))
-		expectedCode := custody.CodeReadersChanged
-		if s.ruleVersion < consortium.RuleVersion5 {
-			expectedCode = contract.CodeAtomicAborted
-		}
-		require.Equal(s.t, expectedCode, s.resubmitPayload(rival, rejected))
+		require.Equal(s.t, custody.CodeReadersChanged, s.resubmitPayload(rival, rejected))
 	},
 }
 
 func TestRejectedOperationReachesOnlyTheCompaniesThatItNames(t *testing.T) {
-	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		newScenario := startConsortium(t, ruleVersion)
 		newScenario(t).setPrefix(rival, true)
 		for name, run := range rejectionCases {
 			t.Run(name, func(t *testing.T) { run(newScenario(t)) })
 		}
-		for name, run := range version4RejectionCases {
-			if ruleVersion >= consortium.RuleVersion4 {
-				t.Run(name, func(t *testing.T) { run(newScenario(t)) })
-			}
-		}
 	})
 }
 
 func TestReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T) {
-	runFromRuleVersion4(t, testReadersOfOneEventStayWithinTheLimitOfAGrant)
+	runUnderEachRuleVersion(t, testReadersOfOneEventStayWithinTheLimitOfAGrant)
 }
 
 func testReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T, ruleVersion int) {
@@ -222,9 +206,7 @@ func testReadersOfOneEventStayWithinTheLimitOfAGrant(t *testing.T, ruleVersion i
 	}
 	first := s.submit(port, disclosures...)[0]
 	code := s.resubmitDisclosure(port, first, customs)
-	knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
-		require.Equal(t, custody.CodeReadersChanged, code)
-	})
+	require.Equal(t, custody.CodeReadersChanged, code)
 
 	// The grants of these readers exceed the request's limit long before the last transaction.
 	remarks := make([]*nerovav1.Transaction, 1000)

@@ -88,7 +88,7 @@ var laterEntryCases = map[string]func(s *scenario){
 func TestLaterEntriesAddNoDisclosureToARequest(t *testing.T) {
 	for name, run := range laterEntryCases {
 		t.Run(name, func(t *testing.T) {
-			runFromRuleVersion4(t, func(t *testing.T, ruleVersion int) { run(startConsortium(t, ruleVersion)(t)) })
+			runUnderEachRuleVersion(t, func(t *testing.T, ruleVersion int) { run(startConsortium(t, ruleVersion)(t)) })
 		})
 	}
 }

@@ -169,7 +169,7 @@ func (p *Preparer) adoptRequest(request service.Request) *turn {
 		responder: &responder{deferral: deferral{isClosed: true}},
 	}
 	r.deferral.isSent.Store(true)
-	r.requirements = p.findRequirements(request.ID, r.items, r.arrivalTime)
+	r.requirements = p.findRequirements(r.items, r.arrivalTime)
 	r.isAnswered.Store(true)
 	return p.queue.enterAdopted(r)
 }

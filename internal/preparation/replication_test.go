@@ -154,9 +154,9 @@ func (o *outage) submitInvalid(request invalidRequest) (*nerovav1.SubmitResponse
 	})
 }
 
-// runWithInvalidRequest calls test under each rule version from 3, once every node reports its request as pending.
+// runWithInvalidRequest calls test under each writable rule version, once every node reports its request as pending.
 func runWithInvalidRequest(t *testing.T, test func(*testing.T, *outage, invalidRequest)) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		o := startOutageWithVersion(t, ruleVersion)
 		request := o.newEmptyCorrection()
 		require.Eventually(t, func() bool {

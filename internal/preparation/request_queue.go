@@ -125,7 +125,6 @@ func (q *requestQueue) addTurn(r *backgroundRequest) *turn {
 		}
 		queue.turns, entered.queues = append(queue.turns, entered), append(entered.queues, queue)
 	}
-	r.hasPredecessors = entered.blockedCount > 0
 	q.byteCount, q.payloadBytes = q.byteCount+entered.byteCount, q.payloadBytes+payloadBytes
 	return entered
 }

@@ -1,23 +1,75 @@
 package preparation
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-func (p *Preparer) hasRuleVersion2() bool {
-	return p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion2)
+// The rule versions before 5 lack the conditions that keep details from the wrong readers, so a node prepares nothing
+// under them. It refuses new requests. Deferred requests and pending disclosures wait for the upgrade.
+
+// ErrOldRules refuses such a request. Unlike service.ErrInvalid it is never final, so the id stays usable.
+var ErrOldRules = errors.New("the rules must be upgraded")
+
+func (p *Preparer) mayWriteCustody() bool {
+	return p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion5)
 }
 
-// dependsOnRuleVersion reports whether a node at rule version 1 must confirm that the consortium still runs that
-// version. One that has missed the upgrade would otherwise publish details that its client expects to be encrypted.
-// The upgrade needs every company's encryption key, so it cannot have happened while the company has none.
-func (p *Preparer) dependsOnRuleVersion(transactions []ledger.Transaction, items []item) bool {
-	isAffected := func(next item) bool {
-		return needsSealing(&next.operation) || custody.NeedsRuleVersion2(transactions[next.offset].Payload)
+func hasCustodyTransaction(transactions []ledger.Transaction) bool {
+	return slices.ContainsFunc(transactions, func(next ledger.Transaction) bool { return next.Contract == custody.Name })
+}
+
+// checkRuleVersion returns an error that wraps kind unless mayWriteCustody.
+func (p *Preparer) checkRuleVersion(kind error) error {
+	if p.mayWriteCustody() {
+		return nil
 	}
-	return slices.ContainsFunc(items, isAffected) && p.Opener.HasKeys()
+	return fmt.Errorf(`%w: custody writes need rule version %d, but the consortium runs rule version %d; `+
+		`its voters must run "nerova governance upgrade-rules"`,
+		kind, consortium.RuleVersion5, p.Service.GetProgress().Keyring.Config.Version)
+}
+
+// submitIfUpgraded submits r if a confirmation shows an upgrade that the node had missed. The confirmation follows any
+// earlier attempt in the outbox. Without one, the client may try another node.
+func (p *Preparer) submitIfUpgraded(r *backgroundRequest) {
+	ctx, cancel := context.WithTimeout(p.Lifetime, r.getReadTimeout())
+	defer cancel()
+	kind := ErrOldRules
+	if p.ConfirmState(ctx, r.arrivalTime) != nil {
+		kind = service.ErrUnavailable
+	}
+	if err := p.checkRuleVersion(kind); err != nil {
+		p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
+		return
+	}
+	p.submitAgain(r)
+}
+
+// waitForUpgrade returns once mayWriteCustody, or Lifetime ends.
+func (p *Preparer) waitForUpgrade() {
+	for {
+		keyring := p.Service.GetProgress().Keyring
+		if p.mayWriteCustody() || !p.Service.WaitForKeyringChange(p.Lifetime, keyring, 0) {
+			return
+		}
+	}
+}
+
+// resumeAfterUpgrade is resumeTurns, with a new confirmation for each turn.
+func (p *Preparer) resumeAfterUpgrade(parked []*turn) {
+	now := time.Now()
+	for _, next := range parked {
+		if p.queue.claim(next) {
+			next.minConfirmationTime, next.needsPresentKeys = now, true
+			p.routeTurns([]*turn{next})
+		}
+	}
 }

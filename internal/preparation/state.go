@@ -21,15 +21,13 @@ const (
 	minReadTimeout = 500 * time.Millisecond
 	maxReadTimeout = 10 * time.Second
 	// liveEventAge is the age below which a transfer is taken to be reported as it happens. It needs no read, which
-	// keeps the ordinary handoff independent of the shared lane. From rule version 3 on, the contract recognizes the
-	// repetition of such a report if its public fields suffice.
+	// keeps the ordinary handoff independent of the shared lane. The contract recognizes the repetition of such a
+	// report if its public fields suffice.
 	liveEventAge = 3 * time.Second
 )
 
 // requirements say what a request must wait for.
 type requirements struct {
-	// needsRuleVersion is the result of dependsOnRuleVersion.
-	needsRuleVersion bool
 	// needsPresentKeys and needsPresentState ask for a confirmation after the request's arrival. The latter also
 	// asks for the effects of the node's earlier requests.
 	needsPresentKeys, needsPresentState bool
@@ -37,29 +35,23 @@ type requirements struct {
 	needsKnownState bool
 	// hasHolderMoves counts as needsPresentState unless checkExclusiveCustody succeeds.
 	hasHolderMoves bool
-	// hasPredecessors means that the request took its turn behind another one for its containers.
-	hasPredecessors bool
 }
 
-// findRequirements returns those of a request under rule version 2 or later, which arrived at now.
-func (p *Preparer) findRequirements(requestID string, items []item, now time.Time) (found requirements) {
+// findRequirements returns those of a request that arrived at now.
+func (p *Preparer) findRequirements(items []item, now time.Time) (found requirements) {
 	config, hasDetails := p.Service.GetProgress().Keyring.Config, false
 	presentTime := advanceTime(now, p.Service.GetProgress().GetPresentSharedTime())
-	if !config.HasRuleVersion(consortium.RuleVersion4) {
-		p.recentReports.markRepetitions(requestID, items, presentTime)
-	}
 	for index := range items {
 		operation := &items[index].operation
-		needsState := mayBeStale(&items[index], presentTime) || dependsOnCustody(operation, p.Opener.Company, config)
-		isHolderMove := needsState && mayBeHolderMove(operation, config)
+		needsState := mayBeStale(operation, presentTime) || dependsOnCustody(operation, config)
+		isHolderMove := needsState && mayBeHolderMove(operation)
 		items[index].isHolderMove, found.hasHolderMoves = isHolderMove, found.hasHolderMoves || isHolderMove
 		found.needsPresentState = found.needsPresentState || (needsState && !isHolderMove) ||
 			p.mayConfirmAcrossUpgrade(operation)
-		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation, config)
+		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation)
 		if needsSealing(operation) {
 			hasDetails = true
-			found.needsPresentKeys = found.needsPresentKeys || namesInactiveCompany(operation, config) ||
-				(!config.HasRuleVersion(consortium.RuleVersion4) && addsPrefixOwner(operation, p.Opener.Company, config))
+			found.needsPresentKeys = found.needsPresentKeys || namesInactiveCompany(operation, config)
 		}
 	}
 	found.needsPresentKeys = found.needsPresentKeys || (hasDetails && !found.needsPresentState && !p.useLease(now))
@@ -75,25 +67,17 @@ func isCorrection(operation *custody.Operation) bool {
 	return operation.Kind == custody.KindCorrect || operation.Kind == custody.KindRetract
 }
 
-// dependsOnCustody reports whether the readers, the reference, the proof or the keys of operation, which sender sends,
-// depend on its container.
-func dependsOnCustody(operation *custody.Operation, sender string, config *consortium.Config) bool {
+// dependsOnCustody reports whether the readers, the reference, the proof or the keys of operation depend on its
+// container.
+func dependsOnCustody(operation *custody.Operation, config *consortium.Config) bool {
 	mayBeLate := operation.Kind == custody.KindMovement && !operation.Event.Time.IsZero()
-	return isCorrection(operation) || readersDependOnOutcome(operation, sender, config) || mayBeLate ||
-		mayPassOpenOffer(operation, config) || operation.Kind == custody.KindDisclose
-}
-
-// mayPassOpenOffer reports whether operation can be the acceptance of a request under rules that do not check the
-// container's open offer for that.
-func mayPassOpenOffer(operation *custody.Operation, config *consortium.Config) bool {
-	return operation.Kind == custody.KindAccept && operation.Company != "" &&
-		!config.HasRuleVersion(consortium.RuleVersion3)
+	return isCorrection(operation) || readersDependOnOutcome(operation, config) || mayBeLate ||
+		operation.Kind == custody.KindDisclose
 }
 
 // mayAcceptVersion1Offer reports whether operation can need the proof of its offer; see custody.Offer.NeedsProof.
-func (p *Preparer) mayAcceptVersion1Offer(operation *custody.Operation, config *consortium.Config) bool {
-	return p.HasVersion1History && config.HasRuleVersion(consortium.RuleVersion3) &&
-		(operation.Kind == custody.KindAccept || operation.Kind == custody.KindReceive)
+func (p *Preparer) mayAcceptVersion1Offer(operation *custody.Operation) bool {
+	return p.HasVersion1History && (operation.Kind == custody.KindAccept || operation.Kind == custody.KindReceive)
 }
 
 // mayConfirmAcrossUpgrade reports whether operation can confirm a correction whose proposal or custody precedes rule
@@ -102,13 +86,13 @@ func (p *Preparer) mayConfirmAcrossUpgrade(operation *custody.Operation) bool {
 	return p.HasHistoryBeforeVersion3 && operation.Kind == custody.KindConfirmCorrection
 }
 
-// mayBeStale reports whether next, which arrived at now, is a move that only the history may show to be stale.
-func mayBeStale(next *item, now time.Time) bool {
-	switch eventTime := next.operation.Event.Time; next.operation.Kind {
+// mayBeStale reports whether operation, which arrived at now, is a move that only the history may show to be stale.
+func mayBeStale(operation *custody.Operation, now time.Time) bool {
+	switch eventTime := operation.Event.Time; operation.Kind {
 	case custody.KindHandoff, custody.KindReceive, custody.KindAccept, custody.KindMovement:
 		// An event beyond the clock skew can be old, if both the node's clock and its state are behind.
 		age := now.Sub(eventTime.ToTime())
-		return next.mayBeRepeated || (!eventTime.IsZero() && (age > liveEventAge || age < -custody.MaxClockSkew))
+		return !eventTime.IsZero() && (age > liveEventAge || age < -custody.MaxClockSkew)
 	default:
 		return false
 	}
@@ -124,24 +108,6 @@ type passInput struct {
 
 func (r *backgroundRequest) getPassInput() passInput {
 	return passInput{r.items, r.arrivalTime, r.needsPresentState}
-}
-
-// readState returns the completed items of r. A pinned version must include the movements of its predecessors,
-// which the confirmation of a request of reports need not cover.
-func (p *Preparer) readState(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
-	readTime := time.Now()
-	items, err := p.runPass(ctx, r.getPassInput(), held)
-	hasPinnedVersion := func(next item) bool { return next.hasPinnedVersion }
-	if err != nil || !r.hasPredecessors || !slices.ContainsFunc(items, hasPinnedVersion) {
-		return items, err
-	}
-	held.Unlock()
-	err = p.ConfirmState(ctx, readTime)
-	held.Lock()
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", err, prover.ErrNotCertified)
-	}
-	return p.runPass(ctx, r.getPassInput(), held)
 }
 
 // runPass completes a copy of the items of input. If a proof lacks a certificate, it obtains one and starts again.

@@ -11,13 +11,13 @@ import (
 
 func TestOldReportNeedsTheHistoryOnANodeWhoseClockIsBehind(t *testing.T) {
 	trueTime := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
-	report := &item{operation: custody.Operation{
+	report := &custody.Operation{
 		Kind: custody.KindHandoff, Event: custody.Event{Time: custody.NewEventTime(trueTime.Add(-time.Hour))},
-	}}
+	}
 	for _, lag := range []time.Duration{0, time.Hour, 65 * time.Minute, 2 * time.Hour} {
 		require.True(t, mayBeStale(report, advanceTime(trueTime.Add(-lag), trueTime.UnixMilli())), "lag %s", lag)
 	}
 	require.True(t, mayBeStale(report, advanceTime(trueTime.Add(-2*time.Hour), 0)), "the node's state is behind too")
-	report.operation.Event.Time = custody.NewEventTime(trueTime)
+	report.Event.Time = custody.NewEventTime(trueTime)
 	require.False(t, mayBeStale(report, advanceTime(trueTime, trueTime.UnixMilli())))
 }

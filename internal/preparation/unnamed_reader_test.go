@@ -37,11 +37,8 @@ var unnamedReaderCases = map[string]func(s *scenario) (*nerovav1.Transaction, []
 	"readers of a corrected event": func(s *scenario) (*nerovav1.Transaction, []string) {
 		s.startAtPort()
 		movement := s.commit(port, newMovement("GTIN", 2))
-		expected := []string{port, carrier}
-		if s.ruleVersion >= consortium.RuleVersion4 {
-			s.commit(carrier, newDisclosure(movement, rival))
-			expected = append(expected, rival)
-		}
+		s.commit(carrier, newDisclosure(movement, rival))
+		expected := []string{port, carrier, rival}
 		return client.Correct(&client.Custody{Reference: movement.Position, EventType: "GTOT", Remark: "dent"}), expected
 	},
 	"readers of a corrected public event": func(s *scenario) (*nerovav1.Transaction, []string) {
@@ -52,7 +49,7 @@ var unnamedReaderCases = map[string]func(s *scenario) (*nerovav1.Transaction, []
 }
 
 func TestBlockedOperationReachesNoUnnamedCompany(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion2, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		newScenario := startConsortium(t, ruleVersion)
 		for name, prepare := range unnamedReaderCases {
 			t.Run(name, func(t *testing.T) {
@@ -61,14 +58,10 @@ func TestBlockedOperationReachesNoUnnamedCompany(t *testing.T) {
 				s.commit(customs, client.Hold(&client.Custody{HoldScope: "all"}))
 				blocked := s.reject(custody.CodeOnHold, port, transaction)
 				readers := s.listReaders(blocked)
-				knownbug.ExpectFailureIf(t, ruleVersion < consortium.RuleVersion3, func(t require.TestingT) {
-					require.Equal(t, []string{port}, readers)
-				})
+				require.Equal(t, []string{port}, readers)
 				s.commit(customs, client.Release(&client.Custody{}))
-				if ruleVersion >= consortium.RuleVersion3 {
-					require.Equal(t, custody.CodeReadersChanged, s.resubmitPayload(port, blocked))
-					s.requireReaders(s.commit(port, transaction), committedReaders...)
-				}
+				require.Equal(t, custody.CodeReadersChanged, s.resubmitPayload(port, blocked))
+				s.requireReaders(s.commit(port, transaction), committedReaders...)
 			})
 		}
 	})

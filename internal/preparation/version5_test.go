@@ -14,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // resubmitDisclosure submits the payload of the disclosure result for another recipient. That equals a disclosure which
@@ -113,7 +112,7 @@ func TestOvertakenOperationCommitsOnlyWithItsPresentReaders(t *testing.T) {
 }
 
 func TestRequestThatAnAgreementOrTheRegistrationLimitAbortsReachesNoGiver(t *testing.T) {
-	runFromRuleVersion4(t, func(t *testing.T, ruleVersion int) {
+	runUnderEachRuleVersion(t, func(t *testing.T, ruleVersion int) {
 		s := startConsortium(t, ruleVersion)(t)
 		s.startAtPort()
 		for _, voter := range s.Companies[:3] {
@@ -131,9 +130,7 @@ func TestRequestThatAnAgreementOrTheRegistrationLimitAbortsReachesNoGiver(t *tes
 			results := response.Results
 			require.Equal(t, []string{contract.CodeAtomicAborted, code}, []string{results[0].Code, results[1].Code})
 			readers := s.listReaders(results[0])
-			knownbug.ExpectFailureIf(t, s.isBeforeVersion5(), func(t require.TestingT) {
-				require.Equal(t, []string{port}, readers)
-			})
+			require.Equal(t, []string{port}, readers)
 		}
 	})
 }

@@ -15,27 +15,19 @@ def binary(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return path
 
 
-def run_sandbox(sandbox: Sandbox, company_count: int, node_count: int, rule_version: int = 0) -> Iterator[Sandbox]:
+def run_sandbox(sandbox: Sandbox, company_count: int, node_count: int) -> Iterator[Sandbox]:
     try:
-        sandbox.run_cluster_command(
-            "up", "--companies", company_count, "--nodes", node_count, "--rule-version", rule_version
-        )
+        sandbox.run_cluster_command("up", "--companies", company_count, "--nodes", node_count)
         yield sandbox
     finally:
         sandbox.run_cluster_command("down", "--delete")
 
 
 @pytest.fixture
-def rule_version() -> int:
-    """The rule version of consortium, unless a test parametrizes it. 0 is the default of the command line."""
-    return 0
-
-
-@pytest.fixture
-def consortium(binary: Path, tmp_path: Path, rule_version: int) -> Iterator[Sandbox]:
+def consortium(binary: Path, tmp_path: Path) -> Iterator[Sandbox]:
     """carrier1, carrier2, port1 and customs1, with one node each."""
     sandbox = Sandbox(binary, tmp_path / "sandbox")
-    yield from run_sandbox(sandbox, company_count=4, node_count=1, rule_version=rule_version)
+    yield from run_sandbox(sandbox, company_count=4, node_count=1)
 
 
 @pytest.fixture

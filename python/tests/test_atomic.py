@@ -1,6 +1,5 @@
 """Atomic requests on a running cluster."""
 
-import pytest
 from sandbox import Sandbox
 from test_receipt_cluster import CONTAINER, check_against_api
 
@@ -8,7 +7,6 @@ from nerova import Client, CustodyOperation, Transaction
 from nerova.receipt import verify_receipt
 
 
-@pytest.mark.parametrize("rule_version", [4, 5])
 def test_atomic_request_commits_wholly_or_changes_nothing(consortium: Sandbox, carrier: Client) -> None:
     registration = Transaction(register=CustodyOperation(container=CONTAINER))
     handoff = Transaction(handoff=CustodyOperation(container=CONTAINER, to="port1", location="NLRTM"))

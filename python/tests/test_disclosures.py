@@ -1,6 +1,5 @@
 """Disclosures of custody details on a running cluster."""
 
-import pytest
 from sandbox import Sandbox
 from test_receipt_cluster import CONTAINER, Step, check_against_api, check_statuses_against_api, run_steps
 
@@ -16,7 +15,6 @@ def wait_for_disclosed_reason(client: Client) -> str:
     return transaction.hold.remark
 
 
-@pytest.mark.parametrize("rule_version", [4, 5])
 def test_disclosures_reach_the_feed_and_the_receipt(consortium: Sandbox, carrier: Client) -> None:
     steps: list[Step] = [("carrier1", "register", {}, "registered"), ("customs1", "hold", {"remark": "scan"}, "held")]
     _, hold = run_steps(consortium, steps)

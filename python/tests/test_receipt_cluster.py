@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import subprocess
+import time
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import Any
@@ -57,24 +58,11 @@ STEPS: list[Step] = [
     ("carrier2", "register", {}, "registered"),
     ("carrier2", "movement", {}, "moved"),
 ]
-# Only rule version 1 reverses a reversal, and commits a proposal without checking its target.
-RULE_VERSION_1_STEPS: list[Step] = [
-    ("carrier1", "register", {}, "registered"),
-    ("carrier1", "movement", {"event_type": "GTIN"}, "moved"),
-    ("carrier1", "handoff", {"to": "port1"}, "transferred"),
-    ("port1", "correct", {"reverse": True}, "correction_proposed"),
-    ("carrier1", "confirm_correction", {"reference": 1}, "reversed"),
-    ("port1", "correct", {"reverse": True}, "correction_proposed"),
-    ("carrier1", "confirm_correction", {"reference": 1}, "reversed"),
-    ("carrier2", "correct", {"reference": 5, "company": "port1", "seals": ["7"]}, "correction_proposed"),
-    ("port1", "confirm_correction", {"reference": 1}, "corrected"),
-    ("carrier1", "correct", {"reference": 8, "company": "port1", "seals": ["8"]}, "correction_proposed"),
-]
 
 
-def run_steps(consortium: Sandbox, steps: Sequence[Step], earlier_positions: Sequence[str] = ()) -> list[str]:
-    """Return earlier_positions, followed by the position of each step."""
-    positions = list(earlier_positions)
+def run_steps(consortium: Sandbox, steps: Sequence[Step]) -> list[str]:
+    """Return the position of each step."""
+    positions: list[str] = []
     for sender, operation, arguments, expected_action in steps:
         reference = positions[-arguments["reference"]] if "reference" in arguments else ""
         fields: dict[str, Any] = {
@@ -134,7 +122,27 @@ def check_statuses_against_api(history: VerifiedReceipt, client: Client) -> None
         assert status.details == convert_details(expected.event, expected.details_access)
 
 
-@pytest.mark.parametrize("rule_version", [2, 3])
+def is_disclosure(entry: VerifiedEntry) -> bool:
+    assert entry.transaction
+    assert entry.transaction.custody
+    return entry.transaction.custody.operation == "disclose"
+
+
+def wait_for_disclosures(consortium: Sandbox, position: str) -> str:
+    """Return the container's last position, once no company awaits the key of an entry up to position."""
+    deadline = time.monotonic() + 100
+    for company in ("carrier1", "carrier2", "port1", "customs1"):
+        with consortium.open_client(company) as client:
+            while True:
+                entries = list(client.list_history(CONTAINER, minimum_position=position))
+                position = entries[0].position
+                if all(entry.details_access != "UNAVAILABLE" for entry in entries):
+                    break
+                assert time.monotonic() < deadline
+                time.sleep(0.05)
+    return position
+
+
 def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None:
     with consortium.open_client("carrier2") as client:
         client.submit(
@@ -142,13 +150,14 @@ def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None
             Transaction(agree=CustodyOperation(company="port1", receiver_reports=True)),
         )
     positions = run_steps(consortium, STEPS)
+    last_position = wait_for_disclosures(consortium, positions[-1])
     genesis = consortium.read_genesis()
     for company in ("carrier1", "port1", "customs1"):
         with consortium.open_client(company) as client:
             disclose = ["all", "superseded"]
-            document = client.get_receipt(container=CONTAINER, disclose=disclose, minimum_position=positions[-1])
+            document = client.get_receipt(container=CONTAINER, disclose=disclose, minimum_position=last_position)
             history = verify_receipt(genesis, document)
-            assert [entry.position for entry in history.entries] == positions
+            assert [entry.position for entry in history.entries if not is_disclosure(entry)] == positions
             assert history.complete_until
             assert not history.has_excess_remarks
             for entry in history.entries:
@@ -159,27 +168,6 @@ def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None
     assert verify_receipt(genesis, carrier.get_receipt(container=CONTAINER)).has_excess_remarks
 
 
-def upgrade_to_rule_version_2(consortium: Sandbox) -> None:
-    companies = ("carrier1", "carrier2", "port1", "customs1")
-    for company in companies:
-        consortium.run_command("company", "add-keys", "--dir", consortium.directory / company)
-    member_files = [consortium.directory / company / "member.json" for company in companies]
-    # An identical proposal counts as an approval.
-    for company in reversed(companies[:3]):
-        profile_flag = f"--profile={consortium.get_profile_file(company)}"
-        consortium.run_command("governance", "upgrade-rules", *member_files, "--wait=100s", profile_flag)
-
-
-@pytest.mark.parametrize("rule_version", [1])
-def test_history_that_starts_under_rule_version_1(consortium: Sandbox, carrier: Client) -> None:
-    positions = run_steps(consortium, RULE_VERSION_1_STEPS)
-    upgrade_to_rule_version_2(consortium)
-    positions = run_steps(consortium, [("carrier1", "retract", {"reference": 9}, "retracted")], positions)
-    document = carrier.get_receipt(container=CONTAINER, minimum_position=positions[-1])
-    check_statuses_against_api(verify_receipt(consortium.read_genesis(), document), carrier)
-
-
-@pytest.mark.parametrize("rule_version", [2, 3])
 def test_late_movement_behind_its_transfer_in_one_request(consortium: Sandbox, carrier: Client) -> None:
     handoff = CustodyOperation(container=CONTAINER, to="port1", event_time="2026-07-05T00:00:00+02:00", seals=["1"])
     late = CustodyOperation(container=CONTAINER, event_time="2026-07-03T00:00:00+02:00", event_type="GTIN", seals=["2"])
@@ -192,7 +180,6 @@ def test_late_movement_behind_its_transfer_in_one_request(consortium: Sandbox, c
     check_statuses_against_api(history, carrier)
 
 
-@pytest.mark.parametrize("rule_version", [2, 3])
 def test_long_history_proves_its_holder_changes(consortium: Sandbox, carrier: Client) -> None:
     markings = [f"BOX{index}" for index in range(200)]
     carrier.submit(*(Transaction(register=CustodyOperation(container=name, as_marked=True)) for name in markings))
@@ -211,7 +198,6 @@ def test_long_history_proves_its_holder_changes(consortium: Sandbox, carrier: Cl
         verify_receipt(consortium.read_genesis(), json.dumps(truncated).encode())
 
 
-@pytest.mark.parametrize("rule_version", [2, 3])
 def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> None:
     handoff = CustodyOperation(container=CONTAINER, to="port1", seals=["0047"])
     rejection = carrier.submit(Transaction(handoff=handoff)).results[0]
@@ -241,7 +227,6 @@ def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> N
     }
 
 
-@pytest.mark.parametrize("rule_version", [2, 3])
 def test_both_verifiers_refuse_additions_to_a_receipt(consortium: Sandbox, carrier: Client) -> None:
     carrier.submit(Transaction(register=CustodyOperation(container=CONTAINER)))
     receipt = json.loads(carrier.get_receipt(container=CONTAINER))
@@ -264,8 +249,7 @@ def test_both_verifiers_refuse_additions_to_a_receipt(consortium: Sandbox, carri
         carrier.get_receipt(position="carrier1:0")
 
 
-@pytest.mark.parametrize("rule_version", [2, 3, 4, 5])
-def test_history_across_an_offline_recovery(consortium: Sandbox, carrier: Client, rule_version: int) -> None:
+def test_history_across_an_offline_recovery(consortium: Sandbox, carrier: Client) -> None:
     consortium.run_cluster_command("fault", "stop", "customs1")
     registration = carrier.submit(Transaction(register=CustodyOperation(container=CONTAINER))).results[0]
     carrier.get_receipt(container=CONTAINER)  # It waits for the commitments of all three participants.
@@ -290,7 +274,7 @@ def test_history_across_an_offline_recovery(consortium: Sandbox, carrier: Client
     consortium.run_command("receipt", "verify", "--genesis", consortium.directory / "genesis.json", receipt_file)
     check_against_api(verify_receipt(genesis, receipt_file.read_bytes()).entries[0], carrier)
     movement = carrier.submit(Transaction(movement=CustodyOperation(container=CONTAINER))).results[0]
-    generation = json.loads(plan_file.read_text())["id"] if rule_version >= 4 else 2
+    generation = json.loads(plan_file.read_text())["id"]
     assert movement.position.startswith(f"shared.{generation}:")
     arguments = CustodyOperation(container=CONTAINER, reference=movement.position)
     retraction = carrier.submit(Transaction(retract=arguments)).results[0]

@@ -72,9 +72,6 @@ func checkLog(t testing.TB, node *cluster.Node) {
 func Start(t testing.TB, spec cluster.Spec) *cluster.Cluster {
 	t.Helper()
 	testCluster := New(t)
-	if spec.GlobalEngine == consortium.EngineFastBFT && spec.CompanyCount == 4 && spec.RuleVersion == 0 {
-		spec.RuleVersion = consortium.RuleVersion3 // Later versions forbid that engine at this size.
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	require.NoError(t, testCluster.Create(ctx, spec))
@@ -106,9 +103,4 @@ func TransferLeadership(t testing.TB, testCluster *cluster.Cluster, profileFile,
 		}
 		t.Log(err)
 	}
-}
-
-// RunFromRuleVersion2 runs test as a subtest for each rule version from 2 on.
-func RunFromRuleVersion2(t *testing.T, test func(t *testing.T, ruleVersion int)) {
-	RunFromRuleVersion(t, consortium.RuleVersion2, test)
 }

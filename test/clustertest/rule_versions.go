@@ -13,3 +13,8 @@ func RunFromRuleVersion(t *testing.T, firstVersion int, test func(t *testing.T, 
 		t.Run("version"+strconv.Itoa(ruleVersion), func(t *testing.T) { test(t, ruleVersion) })
 	}
 }
+
+// RunWritableRuleVersions runs test as a subtest for each rule version that allows custody writes.
+func RunWritableRuleVersions(t *testing.T, test func(t *testing.T, ruleVersion int)) {
+	RunFromRuleVersion(t, consortium.RuleVersion5, test)
+}

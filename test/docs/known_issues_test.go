@@ -26,7 +26,7 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 		}
 	})
 	var names []string
-	for _, path := range []string{"docs/known-issues.md", "docs/guarantees.md", "docs/operate/old-rule-versions.md"} {
+	for _, path := range []string{"docs/known-issues.md", "docs/guarantees.md", "test/knownbug/README.md"} {
 		page, err := os.ReadFile("../../" + path)
 		require.NoError(t, err)
 		names = append(names, regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1)...)

@@ -13,7 +13,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -35,7 +34,7 @@ func makeVesselRequest(
 func TestAtomicRequestMovesAVesselOrNothing(t *testing.T) {
 	t.Parallel()
 	const containerCount = 5000
-	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion4}
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1}
 	c := &testCluster{Cluster: clustertest.Start(t, spec), t: t}
 	carrier, port, customs := c.Companies[0], c.Companies[2], c.Companies[3]
 	sender, receiver, yesterday := c.connect(carrier.Profile), c.connect(port.Profile), time.Now().Add(-24*time.Hour)
@@ -97,15 +96,4 @@ func TestAtomicRequestMovesAVesselOrNothing(t *testing.T) {
 	require.Equal(t, "042W", entry.Transaction.GetHandoff().Voyage)
 	require.Equal(t, []uint32{17, containerCount}, []uint32{entry.Atomic.GetIndex(), entry.Atomic.GetCount()})
 	require.Greater(t, c.auditNode(port.Nodes[0]).TransactionCount, uint64(3*containerCount))
-}
-
-func TestAtomicRequestIsRefusedUnderRuleVersion3(t *testing.T) {
-	t.Parallel()
-	spec := cluster.Spec{CompanyCount: 1, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
-	sender := clustertest.NewClient(t, clustertest.Start(t, spec).Companies[0])
-	registration := client.Register(&client.Custody{Container: provedContainer})
-	_, err := sender.SubmitAtomic(t.Context(), registration)
-	require.Equal(t, codes.InvalidArgument, status.Code(err))
-	require.ErrorContains(t, err, "an atomic request needs rule version 4, but the consortium runs rule version 3")
-	clustertest.Commit(t, sender, registration)
 }

@@ -15,6 +15,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/preparation"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/ledger"
@@ -160,15 +161,19 @@ func TestFixturesOfEveryVersionOpen(t *testing.T) {
 			}
 
 			company := c.Companies[0]
-			output, err := c.RunCommand(c.newContext(), "import", filepath.Join(fixture.Directory, importFileName),
+			output, importErr := c.RunCommand(c.newContext(), "import", filepath.Join(fixture.Directory, importFileName),
 				"--mode", "register", "--profile", company.ProfileFile)
+			_, remarkErr := c.RunCommand(c.newContext(), "container", "remark", provedContainer, "--remark", "after the upgrade",
+				"--profile", company.ProfileFile)
 			if strings.Contains(c.runAs(company, "governance", "show"), "Rule version 5") {
-				require.Contains(t, string(output), "1 skipped", err)
+				require.Contains(t, string(output), "1 skipped", importErr)
+				require.NoError(t, remarkErr)
 			} else {
-				require.ErrorContains(t, err, "governance upgrade-rules")
+				// The refusal of the remark follows the commit of an empty batch.
+				require.ErrorContains(t, importErr, "governance upgrade-rules")
+				require.ErrorContains(t, remarkErr, preparation.ErrOldRules.Error())
 			}
 			c.putBookings(company, bookingCount, 2*bookingCount)
-			c.commit(c.clients[company], client.Remark(&client.Custody{Container: provedContainer, Remark: "after the upgrade"}))
 			require.EqualValues(t, 1, c.auditNode(company.Nodes[0]).Epoch)
 		})
 	}

@@ -15,6 +15,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -49,10 +50,14 @@ type testCluster struct {
 func forEachEngine(t *testing.T, spec cluster.Spec, test func(*testCluster)) {
 	for pair := range strings.SplitSeq(*engines, ",") {
 		localEngine, globalEngine, _ := strings.Cut(pair, "/")
+		spec := spec
 		spec.LocalEngines, spec.GlobalEngine = []string{localEngine}, globalEngine
 		t.Run(localEngine+"-"+globalEngine, func(t *testing.T) {
 			if spec.CompanyCount*spec.NodeCount <= maxParallelNodeCount {
 				t.Parallel()
+			}
+			if globalEngine == consortium.EngineFastBFT && spec.CompanyCount == 4 {
+				spec.CompanyCount = 5 // It needs that many to tolerate one faulty company.
 			}
 			c := &testCluster{Cluster: clustertest.Start(t, spec), t: t, clients: map[*cluster.Company]*client.Client{}}
 			for _, company := range c.Companies {

@@ -8,26 +8,10 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
-
-func TestRestoreRecognizesALostSharedRequestUnderRuleVersion2(t *testing.T) {
-	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion2}
-	c := startTestCluster(t, spec, useDefaultConfig)
-	company := c.Companies[0]
-	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
-	remark := client.Remark(&client.Custody{Container: provedContainer, Remark: "sent twice"})
-	var first recordedResponse
-	c.restoreAfterWrites(func() { first = c.commitAndRecord(remark) })
-	c.startAndWaitUntilVoting(company.Nodes...)
-	c.approveNewKey()
-	repeated, err := c.connect(company.Profile).SubmitWithID(c.newContext(), first.RequestID, remark)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, first.Position, repeated.Results[0].Position) })
-}
 
 func TestRolledBackQuorumReusesNoPositionWhileTheOtherCompanyIsDown(t *testing.T) {
 	const lostCount = 100

@@ -15,7 +15,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -33,7 +32,7 @@ func (c *testCluster) restoreAfterWrites(write func()) {
 
 func TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup(t *testing.T) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testSharedRequestsAfterABackup)
+	clustertest.RunWritableRuleVersions(t, testSharedRequestsAfterABackup)
 }
 
 func testSharedRequestsAfterABackup(t *testing.T, ruleVersion int) {
@@ -93,7 +92,7 @@ func testSharedRequestsAfterABackup(t *testing.T, ruleVersion int) {
 func TestDeferredRequestOfABackupCommitsOnce(t *testing.T) {
 	for name, isCommittedBeforeLoss := range map[string]bool{"committed before the loss": true, "still deferred": false} {
 		t.Run(name, func(t *testing.T) {
-			spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
+			spec := cluster.Spec{CompanyCount: 4, NodeCount: 1}
 			c := startTestCluster(t, spec, useDefaultConfig)
 			company, otherNodes := c.Companies[0], c.ListNodes()[1:]
 			waitForStatus := func(path, body string, expectedStatus int) {

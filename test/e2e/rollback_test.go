@@ -15,11 +15,9 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
@@ -116,14 +114,7 @@ func rollBackParticipant(t *testing.T, rotatesKey bool) {
 
 func TestRetryAfterARollbackRunsOnceIfOnlyAnUnreachableCompanyHoldsItsBatch(t *testing.T) {
 	t.Parallel()
-	t.Run("rule version 4", func(t *testing.T) { retryAfterRollback(t, consortium.RuleVersion4) })
-	t.Run("rule version 5", func(t *testing.T) { retryAfterRollback(t, consortium.RuleVersion5) })
-}
-
-func retryAfterRollback(t *testing.T, ruleVersion int) {
-	t.Parallel()
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1, RuleVersion: ruleVersion},
-		useDefaultConfig)
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, ParticipantCount: 1}, useDefaultConfig)
 	relay, participant := c.Companies[0], c.Companies[4]
 	target, otherVoters := participant.Nodes[0], c.ListOtherNodes(slices.Concat(relay.Nodes, participant.Nodes))
 	countEntries := func(view, text string) int {
@@ -154,10 +145,8 @@ func retryAfterRollback(t *testing.T, ruleVersion int) {
 	c.startAndWaitUntilVoting(relay.Nodes...)
 	c.commit(c.connect(relay.Profile), client.Register(&client.Custody{Container: "LAST", AsMarked: true}))
 	entryCount := countEntries("shared", `"container":"RETRIED"`)
-	require.Positive(t, entryCount)
 	require.Equal(t, 1, countEntries("shared", `"container":"LAST"`))
-	knownbug.ExpectFailureIf(t, ruleVersion < consortium.RuleVersion5,
-		func(t require.TestingT) { require.Equal(t, 1, entryCount) })
+	require.Equal(t, 1, entryCount)
 	c.requireStopAfterRollback(target)
 	c.auditNode(relay.Nodes[0])
 }

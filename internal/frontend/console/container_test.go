@@ -10,7 +10,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -105,13 +104,14 @@ func TestOfferExpiresWithoutAnEntry(t *testing.T) {
 }
 
 func TestRemarksStayTextAndLongHistoriesArePaged(t *testing.T) {
-	// Under rule version 4, the disclosures of the remarks would add entries and links.
-	members := startConsortiumWithRules(t, consortium.RuleVersion3)
+	members := startConsortium(t)
 	registration := commitCustody(t, members.carrier, client.Register, &client.Custody{})
 	const text = `GTIN · NLRTM · seal 9999 <img src=x id=injected>`
 	var remarks []*nerovav1.Transaction
 	for range 60 {
-		remarks = append(remarks, client.Remark(&client.Custody{Container: containerNumber, Remark: text}))
+		// The disclosures of encrypted remarks would add entries and links.
+		remarks = append(remarks,
+			client.Remark(&client.Custody{Container: containerNumber, Remark: text, Visibility: "public"}))
 	}
 	ownRemark := clustertest.Commit(t, members.carrier, remarks...).Position
 	excessRemark := clustertest.Commit(t, members.competitor, remarks...).Position
@@ -197,7 +197,7 @@ func TestRefusalOfACorrectionNamesTheProposal(t *testing.T) {
 
 func TestPreviousCustodyOmitsAReversedHandoff(t *testing.T) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		members := startConsortiumWithRules(t, ruleVersion)
 		commitCustody(t, members.carrier, client.Register, &client.Custody{})
 		commitCustody(t, members.carrier, client.Handoff, &client.Custody{To: "port1"})
@@ -213,7 +213,7 @@ func TestPreviousCustodyOmitsAReversedHandoff(t *testing.T) {
 
 func TestProposedReversalExpiresWithTheNextHandoff(t *testing.T) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		members := startConsortiumWithRules(t, ruleVersion)
 		commitCustody(t, members.carrier, client.Register, &client.Custody{})
 		commitCustody(t, members.carrier, client.Handoff, &client.Custody{To: "port1"})
@@ -230,7 +230,7 @@ func TestProposedReversalExpiresWithTheNextHandoff(t *testing.T) {
 
 func TestExpiredOfferNamesNoLaterOffer(t *testing.T) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion2(t, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		members := startConsortiumWithRules(t, ruleVersion)
 		commitTransaction(t, members.port, client.Revoke(&client.Custody{Company: "carrier1"}))
 		commitCustody(t, members.carrier, client.Register, &client.Custody{})

@@ -6,13 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 func TestPollerGetsADisclosedEventOfAVeryLongHistory(t *testing.T) {
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1, RuleVersion: consortium.RuleVersion4})
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1})
 	holder, recipient := clustertest.NewClient(t, testCluster.Companies[0]), testCluster.Companies[1]
 	event := newPublicEvent("STUF", "")
 	event.Visibility = ""

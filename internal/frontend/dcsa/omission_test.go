@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -59,8 +60,10 @@ func TestCursorThatCanFollowUnreportedRetractionsIsRefused(t *testing.T) {
 		requestPage := func(link string) clustertest.HTTPResponse {
 			return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, link, "")
 		}
-		position := clustertest.Commit(t, clustertest.NewClient(t, company),
-			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(1)})).Position
+		// These versions take no custody write, and a rejected entry has a position too.
+		rejection, err := clustertest.NewClient(t, company).Submit(t.Context(), client.Call(governance.Name, nil, true))
+		require.NoError(t, err)
+		position := rejection.Results[0].Position
 		unversioned := base64.RawURLEncoding.EncodeToString([]byte(strings.TrimPrefix(position, "shared:") + ".0"))
 		response := requestPage("/v2/events?cursor=" + unversioned)
 		require.Equal(t, expectedStatusCode, response.StatusCode, response.Body)

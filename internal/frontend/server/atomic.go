@@ -2,13 +2,10 @@ package server
 
 import (
 	"errors"
-	"fmt"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -16,14 +13,6 @@ import (
 func admitAtomicTransaction(transaction *nerovav1.Transaction) error {
 	if name, _ := transaction.GetCustody(); name == "" {
 		return errors.New("an atomic request takes only custody operations; one update changes several records atomically")
-	}
-	return nil
-}
-
-func checkAtomicRuleVersion(config *consortium.Config) error {
-	if !config.HasRuleVersion(consortium.RuleVersion4) {
-		return fmt.Errorf("%w: an atomic request needs rule version 4, but the consortium runs rule version %d",
-			service.ErrInvalid, config.Version)
 	}
 	return nil
 }

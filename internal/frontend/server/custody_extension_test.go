@@ -7,7 +7,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -15,7 +14,7 @@ import (
 )
 
 func TestUnknownExtensionOperationIsRejectedAndListed(t *testing.T) {
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion5, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		started := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1, RuleVersion: ruleVersion})
 		sender, number := clustertest.NewClient(t, started.Companies[0]), clustertest.FormatContainerNumber(1)
 		clustertest.Commit(t, sender, client.Register(&client.Custody{Container: number}))

@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/preparation"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -36,6 +37,7 @@ var errorCodes = []struct {
 	{service.ErrOverloaded, codes.ResourceExhausted},
 	{service.ErrRequestConflict, codes.AlreadyExists},
 	{service.ErrRequestExpired, codes.FailedPrecondition},
+	{preparation.ErrOldRules, codes.FailedPrecondition},
 	{service.ErrRequestNotFound, codes.NotFound},
 	{token.ErrDenied, codes.PermissionDenied},
 	// The node repairs itself, and meanwhile another can answer.

@@ -21,13 +21,9 @@ import (
 // The leader acknowledges a write before it commits the certificate, most of all
 // while another company's batches are pending.
 func TestContainerReceiptHoldsTheWriteThatWasJustAcknowledged(t *testing.T) {
-	t.Run("rule version 1", func(t *testing.T) { checkReceiptAfterEachWrite(t, 1, 1, 100) })
-	// Here every receipt has to wait, for about a second, until the container table is certified.
-	t.Run("rule version 2", func(t *testing.T) { checkReceiptAfterEachWrite(t, 2, 20, 5) })
-}
-
-func checkReceiptAfterEachWrite(t *testing.T, ruleVersion, containerCount, writeCount int) {
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
+	// Every receipt has to wait, for about a second, until the container table is certified.
+	const containerCount, writeCount = 20, 5
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	holder := clustertest.NewClient(t, testCluster.Companies[0])
 	other := clustertest.NewClient(t, testCluster.Companies[1])
 	var writers sync.WaitGroup

@@ -10,10 +10,8 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestPrivateRequestIsMeasuredAsItWasSent(t *testing.T) {
@@ -54,19 +52,11 @@ func submitRemarks(t *testing.T, sender *client.Client, remarkBytes int) (reques
 }
 
 func TestSharedRequestIsMeasuredBeforeItsEncryption(t *testing.T) {
-	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion4}
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1}
 	sender := clustertest.NewClient(t, clustertest.Start(t, spec).Companies[0])
 	requestBytes, err := submitRemarks(t, sender, 396)
 	require.InDelta(t, 4<<20-10_000, requestBytes, 10_000)
 	require.NoError(t, err)
 	_, err = submitRemarks(t, sender, 420)
-	require.ErrorContains(t, err, "limit 4194304")
-}
-
-func TestSharedRequestIsMeasuredBeforeItsEncryptionUnderRuleVersion3(t *testing.T) {
-	spec := cluster.Spec{CompanyCount: 1, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
-	requestBytes, err := submitRemarks(t, clustertest.NewClient(t, clustertest.Start(t, spec).Companies[0]), 380)
-	require.Less(t, requestBytes, 4<<20)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "limit 4194304")
 }

@@ -106,9 +106,7 @@ func (a *ledgerAPI) startSubmission(
 	defer returnBuffer(buffer)
 	admitted := &admittedTransactions{transactionList: list, grant: grant, contracts: a.service.GetContracts()}
 	admitted.hasLinkedWrites, admitted.progress = hasLinkedWrites(list), a.service.GetProgress()
-	if admitted.isAtomic = request.Atomic; admitted.isAtomic {
-		admitted.deferredRefusal = checkAtomicRuleVersion(admitted.progress.Keyring.Config)
-	} else if admitted.hasLinkedWrites {
+	if admitted.isAtomic = request.Atomic; !admitted.isAtomic && admitted.hasLinkedWrites {
 		admitted.deferredRefusal = a.checkLostRequestsKnown()
 	}
 	transactions, payloads, err := admitted.encodeAll(*buffer)

@@ -19,7 +19,7 @@ func (t *Timeline) NewRemark(sender string) *Move {
 	return remark
 }
 
-// JudgeDisclosure returns the verdict on a disclosure of move under rule version 4, within the allowance of discloser.
+// JudgeDisclosure returns the verdict on a disclosure of move, within the allowance of discloser.
 // Every correction of move has details.
 func (t *Timeline) JudgeDisclosure(move *Move, discloser, recipient string) Verdict {
 	if move.IsPublic || discloser == recipient || !move.IsReadableBy(discloser) ||

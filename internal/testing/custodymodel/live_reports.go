@@ -13,14 +13,9 @@ const comparedReportCount = 16
 type LiveReport struct {
 	Giver, Receiver, Type string
 	Time                  time.Time
-	HasDetails            bool
 }
 
 func hasMilliseconds(eventTime time.Time) bool { return eventTime.Nanosecond() != 0 }
-
-func (l *LiveReports) isComparable(report *LiveReport) bool {
-	return !report.Time.IsZero() && (l.HasRuleVersion4 || hasMilliseconds(report.Time) || !report.HasDetails)
-}
 
 // LiveTransfer has the report that moved custody, and that of the offer or request which it accepted, if any.
 type LiveTransfer struct {
@@ -32,9 +27,8 @@ type LiveTransfer struct {
 	eventReports []*LiveReport
 }
 
-// LiveReports specifies, from rule version 3 on, one container whose moves are all live or undated.
+// LiveReports specifies one container whose moves are all live or undated.
 type LiveReports struct {
-	HasRuleVersion4 bool
 	// Transfers holds those that stand, oldest first.
 	Transfers []*LiveTransfer
 	// compared points into Transfers. A reversed report is undated, and still counts toward comparedReportCount.
@@ -47,14 +41,14 @@ func (l *LiveReports) IsRepetition(offer, report LiveReport) bool {
 		return other.Giver == report.Giver && other.Receiver == report.Receiver && other.Time.Equal(report.Time) &&
 			(hasMilliseconds(report.Time) || other.Type == report.Type)
 	}
-	return l.isComparable(&report) && !report.Time.Equal(offer.Time) && slices.ContainsFunc(l.compared, isSame)
+	return !report.Time.IsZero() && !report.Time.Equal(offer.Time) && slices.ContainsFunc(l.compared, isSame)
 }
 
 // AddTransfer applies a transfer.
 func (l *LiveReports) AddTransfer(transfer *LiveTransfer) {
 	l.Transfers = append(l.Transfers, transfer)
 	for _, report := range []*LiveReport{&transfer.Offer, &transfer.Report} {
-		if l.isComparable(report) {
+		if !report.Time.IsZero() {
 			l.compared = append(l.compared, report)
 		}
 	}

@@ -53,15 +53,11 @@ type custody struct {
 // Timeline specifies the views of one container. All companies have standing agreements, and all event times are in the
 // past, differ, and are further apart than the clock tolerance.
 type Timeline struct {
-	// HasRuleVersion3 selects the rules.
-	HasRuleVersion3 bool
-	IsOnHold        bool
+	IsOnHold bool
 	// Moves holds every committed move, in the order of their last changes.
 	Moves     []*Move
 	custodies []*custody
 	changes   []change
-	// hasLostBound means that rule version 2 may still apply a time that has been corrected.
-	hasLostBound, wasReversed bool
 }
 
 func (t *Timeline) getLastCustody() *custody {
@@ -98,12 +94,10 @@ func (t *Timeline) hasLimitedTime() bool {
 	return slices.ContainsFunc(t.custodies, func(current *custody) bool { return current.start != current.arrival.Time })
 }
 
-// JudgeMove returns the verdict on move, and completes its readers. A movement that a hold blocks has the giver among
-// them only under rule version 2. unwritten are the moves of the same request before it.
-func (t *Timeline) JudgeMove(move *Move, unwritten []*Move) Verdict {
+// JudgeMove returns the verdict on move, and completes its readers.
+func (t *Timeline) JudgeMove(move *Move) Verdict {
 	last := t.getLastCustody()
 	var isValid bool
-	isCautious := t.hasLostBound
 	switch {
 	case move.Receiver == move.Sender:
 		isValid = len(t.custodies) == 0
@@ -114,19 +108,12 @@ func (t *Timeline) JudgeMove(move *Move, unwritten []*Move) Verdict {
 	default:
 		found := t.findCustody(move)
 		isValid = found != nil && (!t.IsOnHold || !move.isDeparture())
-		if index := slices.Index(t.custodies, found); found != nil && found != last {
-			// A transfer of the same request has no proof yet, which only rule version 3 can do without.
-			isCautious = isCautious || (slices.Contains(unwritten, t.custodies[index+1].arrival) && !t.HasRuleVersion3)
-		}
-		if isValid || (found != nil && !t.HasRuleVersion3) {
+		if isValid {
 			move.Readers = append(move.Readers, found.arrival.GetGiver())
 		}
 	}
-	switch {
-	case !isValid:
+	if !isValid {
 		return MustReject
-	case isCautious:
-		return MayDoEither
 	}
 	return MustCommit
 }
@@ -141,7 +128,6 @@ func (t *Timeline) AddMove(move *Move) {
 		return
 	}
 	t.custodies = append(t.custodies, &custody{arrival: move, start: t.getLastCustody().start})
-	t.hasLostBound, t.wasReversed = false, false
 	t.settleStarts()
 }
 
@@ -174,7 +160,7 @@ func (t *Timeline) JudgeEdit(move *Move, newTime time.Time) Verdict {
 		return MustCommit
 	case isPresent && t.IsOnHold && t.restoresDeparture(move, newTime):
 		return MustReject
-	case t.IsOnHold || (isPresent && !newTime.IsZero() && (newTime.Before(last.arrival.Time) || t.hasLostBound)):
+	case t.IsOnHold || (isPresent && !newTime.IsZero() && newTime.Before(last.arrival.Time)):
 		return MayDoEither
 	}
 	return MustCommit
@@ -198,13 +184,12 @@ func (t *Timeline) EditMove(move *Move, newTime time.Time) {
 	move.Time, move.disclosures = newTime, nil
 	t.Moves = append(slices.DeleteFunc(t.Moves, func(other *Move) bool { return other == move }), move)
 	t.changes = append(t.changes, change{move: move})
-	t.hasLostBound = t.hasLostBound || (move.Receiver != "" && t.wasReversed && !t.HasRuleVersion3)
 	t.settleStarts()
 }
 
 // JudgeReversal returns the verdict on the reversal of the last arrival, which is a transfer.
 func (t *Timeline) JudgeReversal() Verdict {
-	if t.IsOnHold || (t.wasReversed && !t.HasRuleVersion3) {
+	if t.IsOnHold {
 		return MustReject
 	}
 	return MustCommit
@@ -216,7 +201,7 @@ func (t *Timeline) Reverse() {
 	for _, move := range append(last.movements, last.arrival) {
 		move.IsWithdrawn = true
 	}
-	t.custodies, t.wasReversed = t.custodies[:len(t.custodies)-1], true
+	t.custodies = t.custodies[:len(t.custodies)-1]
 	t.settleStarts()
 }
 

@@ -49,6 +49,8 @@ func TestCustomContractNamedCommitmentSurvivesTheUpgrade(t *testing.T) {
 				upgrade = append(upgrade, "--contracts", "commitment=0")
 			}
 			clustertest.RunCommand(t, c.Cluster, upgrade...)
+			clustertest.RunCommand(t, c.Cluster,
+				"governance", "upgrade-rules", "--wait", "1m", "--profile", target.Company.ProfileFile)
 			c.requireStateClaimsWork(target)
 			if result := c.submit(target, call); isShared {
 				require.Equal(t, contract.CodeMalformed, result.Code, "the built-in contract has taken the name")

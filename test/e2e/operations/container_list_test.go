@@ -11,7 +11,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -90,7 +89,7 @@ func TestContainerIndexSurvivesKillsCorruptionAndARecovery(t *testing.T) {
 func TestListsAndEventsFollowTheReservationOfAPrefix(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t,
-		cluster.Spec{CompanyCount: 1, NodeCount: 1, ParticipantCount: 1, RuleVersion: consortium.RuleVersion4})
+		cluster.Spec{CompanyCount: 1, NodeCount: 1, ParticipantCount: 1})
 	voter, participant := testCluster.Companies[0], testCluster.Companies[1]
 	for prefix, companies := range map[string][2]*cluster.Company{
 		"AAAU": {voter, participant}, "BBBU": {participant, voter},

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,12 +15,18 @@ import (
 //   - "tail", a handoff to carrier2 with the seal S2 and a linked write of the record "booking", is only in the log.
 const deferredRequestsFile = "testdata/consortium-apply-rules-4.zip"
 
-func TestStoredDeferredRequestsCommit(t *testing.T) {
+func TestStoredDeferredRequestsCommitAfterTheUpgradeOfTheRules(t *testing.T) {
 	t.Parallel()
 	testCluster := createFromOldConsortium(t, extractArchive(t, deferredRequestsFile))
 	sender, receiver := testCluster.Companies[0], testCluster.Companies[1]
 	require.NoError(t, testCluster.Up(newTestContext(t)))
-	for _, requestID := range []string{"flushed", "tail"} {
+	enactNewAddresses(t, testCluster, testCluster.Companies)
+	requestIDs := []string{"flushed", "tail"}
+	for _, requestID := range requestIDs {
+		require.Contains(t, tryAs(t, testCluster, sender, "request", "get", requestID), "PENDING")
+	}
+	upgradeRules(t, testCluster, testCluster.Companies, consortium.RuleVersion2)
+	for _, requestID := range requestIDs {
 		waitUntil(t, "the request "+requestID+" commits", func() bool {
 			return strings.HasPrefix(tryAs(t, testCluster, sender, "request", "get", requestID), "COMMITTED")
 		})

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -121,7 +120,7 @@ func waitForRepair(t *testing.T, testCluster *cluster.Cluster, node *cluster.Nod
 
 // startThreeNodeParticipant returns a cluster with one voter of one node, and its participant.
 func startThreeNodeParticipant(t *testing.T) (*cluster.Cluster, *cluster.Company) {
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1, RuleVersion: consortium.RuleVersion4})
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
 	testCluster.Spec.NodeCount = 3
 	participant, err := testCluster.CreateCompany(newTestContext(t), "forwarder1")
 	require.NoError(t, err)

@@ -12,7 +12,7 @@ import (
 
 func TestGlobalEngineChangesUnderLoadWhileACompanyIsDown(t *testing.T) {
 	t.Parallel()
-	spec := cluster.Spec{CompanyCount: 5, NodeCount: 1, RuleVersion: consortium.RuleVersion4}
+	spec := cluster.Spec{CompanyCount: 5, NodeCount: 1}
 	o := &outage{clustertest.Start(t, spec), t, t.TempDir()}
 	ctx, origin, absent := newTestContext(t), o.Companies[0], o.Companies[4]
 	writer := startLoad(t, origin.ProfileFile, o.Companies[1].Name)
@@ -45,7 +45,7 @@ func TestFourCompaniesLeaveFastBFTAtTheUpgradeToRuleVersion4(t *testing.T) {
 	}))
 	require.NoError(t, o.Up(ctx))
 	origin := o.Companies[0]
-	writer := startLoad(t, origin.ProfileFile, o.Companies[1].Name)
+	writer := startLoadBeforeUpgrade(t, origin.ProfileFile, o.Companies[1].Name)
 	enactChange(t, o.Cluster, o.Companies[:3], "upgrade-rules")
 	o.waitForStatusText(origin, "epoch 1")
 	o.requireOutput(origin, "pbft with 4 companies", "governance", "show")

@@ -95,16 +95,23 @@ func waitForPosition(t *testing.T, company *cluster.Company, position string) {
 	})
 }
 
-// runOnEachGlobalEngine runs test on four companies of one node, under load from the first to the second.
+// minCompanyCounts holds, for each global engine, the fewest companies that tolerate a faulty one.
+var minCompanyCounts = map[string]int{"pbft": 4, "fastbft": 5}
+
+// runOnEachGlobalEngine runs test on minCompanyCounts companies of one node, under load from the first to the second.
 func runOnEachGlobalEngine(t *testing.T, test func(*testing.T, *cluster.Cluster, *load)) {
 	t.Parallel()
-	for _, engine := range []string{"pbft", "fastbft"} {
+	for engine, companyCount := range minCompanyCounts {
 		t.Run(engine, func(t *testing.T) {
 			t.Parallel()
-			testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, GlobalEngine: engine})
+			testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: companyCount, NodeCount: 1, GlobalEngine: engine})
 			test(t, testCluster, startLoad(t, testCluster.Companies[0].ProfileFile, "carrier2"))
 		})
 	}
+}
+
+func splitLastCompany(companies []*cluster.Company) (others []*cluster.Company, last *cluster.Company) {
+	return slices.Clone(companies[:len(companies)-1]), companies[len(companies)-1]
 }
 
 func verifyReceipt(t *testing.T, testCluster *cluster.Cluster, company *cluster.Company, position string) {
@@ -118,21 +125,21 @@ func verifyReceipt(t *testing.T, testCluster *cluster.Cluster, company *cluster.
 func TestAddAndRemoveCompanyUnderLoad(t *testing.T) {
 	runOnEachGlobalEngine(t, func(t *testing.T, testCluster *cluster.Cluster, writer *load) {
 		ctx := newTestContext(t)
-		added, err := testCluster.CreateCompany(ctx, "port2")
+		added, err := testCluster.CreateCompany(ctx, "depot1")
 		require.NoError(t, err)
-		companies := testCluster.Companies
-		oldPosition := enactChange(t, testCluster, companies[:3], "add-company",
+		founders, _ := splitLastCompany(testCluster.Companies)
+		approvers, removed := splitLastCompany(founders)
+		oldPosition := enactChange(t, testCluster, approvers, "add-company",
 			added.Files.GetPath(founding.MemberFileName))
 		require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
 		waitUntilVoting(t, testCluster, added)
 		addedWriter := startLoad(t, added.ProfileFile, "")
 
-		// With customs1 down, the quorum of 4 needs the new company's votes.
-		require.NoError(t, testCluster.Kill(ctx, companies[3].Nodes...))
-		remaining := []*cluster.Company{companies[0], companies[1], companies[2], added}
-		newPosition := enactChange(t, testCluster, remaining, "remove-company", "customs1")
+		// With a founder down, every quorum needs the new company's votes.
+		require.NoError(t, testCluster.Kill(ctx, removed.Nodes...))
+		newPosition := enactChange(t, testCluster, append(approvers, added), "remove-company", removed.Name)
 		addedWriter.verify(added.Nodes...)
-		writer.verify(testCluster.ListOtherNodes(companies[3].Nodes)...)
+		writer.verify(testCluster.ListOtherNodes(removed.Nodes)...)
 		verifyReceipt(t, testCluster, added, oldPosition)
 		verifyReceipt(t, testCluster, added, newPosition)
 	})
@@ -171,7 +178,8 @@ func TestRemovedCompanyResumesWhenAddedAgain(t *testing.T) {
 
 func TestRotateSigningKeyAndAuthorityUnderLoad(t *testing.T) {
 	runOnEachGlobalEngine(t, func(t *testing.T, testCluster *cluster.Cluster, writer *load) {
-		ctx, companies := newTestContext(t), testCluster.Companies
+		ctx := newTestContext(t)
+		companies, offline := splitLastCompany(testCluster.Companies)
 		rotate := func(company *cluster.Company, arguments ...string) {
 			clustertest.RunCommand(
 				t,
@@ -179,12 +187,11 @@ func TestRotateSigningKeyAndAuthorityUnderLoad(t *testing.T) {
 				slices.Concat([]string{"company", "--dir", company.Files.Directory}, arguments)...)
 		}
 		publish := func(company *cluster.Company) string {
-			return enactChange(t, testCluster, companies[:3], "update-company",
+			return enactChange(t, testCluster, companies, "update-company",
 				company.Files.GetPath(founding.MemberFileName))
 		}
 
-		// customs1 replaces its key and CA while it is offline.
-		offline := companies[3]
+		// One company replaces its key and CA while it is offline.
 		require.NoError(t, testCluster.Kill(ctx, offline.Nodes...))
 		rotate(offline, "rotate-key")
 		for _, step := range []string{"prepare", "activate", "retire"} {

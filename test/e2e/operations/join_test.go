@@ -11,7 +11,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -87,7 +86,7 @@ func flipSnapshotByte(t *testing.T, node *cluster.Node, suffix string) {
 
 func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, testJoinFromASnapshot)
+	clustertest.RunWritableRuleVersions(t, testJoinFromASnapshot)
 }
 
 func testJoinFromASnapshot(t *testing.T, ruleVersion int) {
@@ -111,24 +110,18 @@ func testJoinFromASnapshot(t *testing.T, ruleVersion int) {
 		return strings.Contains(output, "is not that of the certified snapshot")
 	})
 	require.NoDirExists(t, filepath.Join(added.Nodes[0].DataDirectory, "ledger"))
-	expectedRole := strings.TrimPrefix(getNonVoterFlag(ruleVersion), "--")
-	require.Contains(t, runAs(t, testCluster, founders[0], "governance", "show"), "port2 ("+expectedRole+")")
+	require.Contains(t, runAs(t, testCluster, founders[0], "governance", "show"), "port2 (participant)")
 
 	flipSnapshotByte(t, founders[2].Nodes[0], ".snapshot")
 	joinFromSnapshot(t, testCluster, added)
 	require.NoError(t, testCluster.Kill(ctx, founders[3].Nodes...)) // Every quorum now needs the new company.
 	writer.verify(added.Nodes...)
 	startLoad(t, added.ProfileFile, "").verify(founders[0].Nodes...)
-	if ruleVersion == consortium.RuleVersion3 {
-		require.Equal(t, admissionFiles, listSnapshotFiles(founders[0].Nodes[0], ".snapshot"),
-			"a voter keeps the last certified snapshot")
-	} else {
-		// The snapshot of the admission stays for 2 minutes after its last download.
-		waitUntil(t, "the promotion adds one snapshot", func() bool {
-			paths := listSnapshotFiles(founders[0].Nodes[0], ".snapshot")
-			return len(slices.DeleteFunc(paths, func(path string) bool { return path == admissionFiles[0] })) == 1
-		})
-	}
+	// The snapshot of the admission stays for 2 minutes after its last download.
+	waitUntil(t, "the promotion adds one snapshot", func() bool {
+		paths := listSnapshotFiles(founders[0].Nodes[0], ".snapshot")
+		return len(slices.DeleteFunc(paths, func(path string) bool { return path == admissionFiles[0] })) == 1
+	})
 	verifyReceipt(t, testCluster, added, "--container="+container)
 
 	backupDirectory, configFile := filepath.Join(t.TempDir(), "backup"), added.Nodes[0].ConfigFile

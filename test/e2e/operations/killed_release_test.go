@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -35,14 +36,16 @@ func TestConsortiumThatWasKilledUnderLoadKeepsItsRequestsAndUpgrades(t *testing.
 			testCluster, requests := createFromOldConsortium(t, directory), readRecordedRequests(t, directory)
 			ctx, members := newTestContext(t), testCluster.Companies
 			require.NoError(t, testCluster.Up(ctx))
-			repeatRecordedRequests(t, testCluster, requests)
+			isUnanswered := func(request recordedRequest) bool { return request.position == "unknown" }
+			repeatRecordedRequests(t, testCluster, slices.DeleteFunc(slices.Clone(requests), isUnanswered))
 
 			enactNewAddresses(t, testCluster, members)
-			writer := startLoad(t, members[0].ProfileFile, members[1].Name)
+			writer := startLoadBeforeUpgrade(t, members[0].ProfileFile, members[1].Name)
 			position := enactChange(t, testCluster, members[:3], "upgrade-rules", "--allow-draft", "--rule-version",
 				strconv.Itoa(consortium.LatestRuleVersion))
 			require.Contains(t, runAs(t, testCluster, members[0], "governance", "show"),
 				fmt.Sprint("Rule version ", consortium.LatestRuleVersion))
+			repeatRecordedRequests(t, testCluster, requests)
 			writer.waitForProgress()
 			writer.verify(testCluster.ListNodes()...)
 

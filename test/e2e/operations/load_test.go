@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,10 +66,22 @@ type load struct {
 	roundCount atomic.Int64
 	hasFailed  atomic.Bool
 	containers []string // owned by the writer until stop returns
+	// awaitsUpgrade holds until the first custody write commits. The writer owns it.
+	awaitsUpgrade bool
 }
 
 func startLoad(t *testing.T, profileFile, receiver string) *load {
-	l := &load{t: t, client: openClient(t, profileFile), receiver: receiver}
+	l := startWriter(&load{t: t, client: openClient(t, profileFile), receiver: receiver})
+	l.waitForProgress()
+	return l
+}
+
+// startLoadBeforeUpgrade returns a load whose rounds end at a refused custody write, until the rules are upgraded.
+func startLoadBeforeUpgrade(t *testing.T, profileFile, receiver string) *load {
+	return startWriter(&load{t: t, client: openClient(t, profileFile), receiver: receiver, awaitsUpgrade: true})
+}
+
+func startWriter(l *load) *load {
 	done := make(chan struct{})
 	var writer sync.WaitGroup
 	writer.Go(func() {
@@ -81,7 +94,7 @@ func startLoad(t *testing.T, profileFile, receiver string) *load {
 			case <-ticker.C:
 			}
 			if err := l.runRound(); err != nil {
-				t.Errorf("load of %s: %v", l.client.GetCompany(), err)
+				l.t.Errorf("load of %s: %v", l.client.GetCompany(), err)
 				l.hasFailed.Store(true)
 				return
 			}
@@ -91,8 +104,7 @@ func startLoad(t *testing.T, profileFile, receiver string) *load {
 		close(done)
 		writer.Wait()
 	})
-	t.Cleanup(l.stop)
-	l.waitForProgress()
+	l.t.Cleanup(l.stop)
 	return l
 }
 
@@ -108,6 +120,9 @@ func (l *load) runRound() error {
 	// Each of these is rejected if it runs twice.
 	for _, transaction := range transactions {
 		response, err := l.client.Submit(context.Background(), transaction)
+		if err != nil && l.awaitsUpgrade && strings.Contains(err.Error(), upgradeAdvice) {
+			return nil
+		}
 		if err != nil {
 			return err
 		}
@@ -115,7 +130,7 @@ func (l *load) runRound() error {
 			return fmt.Errorf("%v: %v", transaction, response)
 		}
 	}
-	l.containers = append(l.containers, container)
+	l.containers, l.awaitsUpgrade = append(l.containers, container), false
 	l.roundCount.Add(1)
 	return nil
 }

@@ -160,3 +160,11 @@ func TestAuthorityThatAnOldMemberFileDroppedIsAcceptedAgain(t *testing.T) {
 	}
 	require.EqualValues(t, 3, getEpoch(t, testCluster, approvers[2]))
 }
+
+// getNonVoterFlag returns the flag of add-company for a member without a vote.
+func getNonVoterFlag(ruleVersion int) string {
+	if ruleVersion >= consortium.RuleVersion4 {
+		return "--participant"
+	}
+	return "--non-voting"
+}

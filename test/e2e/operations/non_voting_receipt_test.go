@@ -7,29 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-// getNonVoterFlag returns the flag of add-company for a member without a vote.
-func getNonVoterFlag(ruleVersion int) string {
-	if ruleVersion >= consortium.RuleVersion4 {
-		return "--participant"
-	}
-	return "--non-voting"
-}
-
-// runWithNonVoter runs test beside two voters, with a non-voting member and with a participant as added.
+// runWithNonVoter runs test beside two voters, with a participant as added.
 func runWithNonVoter(t *testing.T, test func(t *testing.T, testCluster *cluster.Cluster, added *cluster.Company)) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		t.Parallel()
 		testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1, RuleVersion: ruleVersion})
 		added, err := testCluster.CreateCompany(t.Context(), "insurer1")
 		require.NoError(t, err)
-		enactChange(t, testCluster, testCluster.Companies[:2],
-			"add-company", getMemberFile(added), getNonVoterFlag(ruleVersion))
+		enactChange(t, testCluster, testCluster.Companies[:2], "add-company", getMemberFile(added), "--participant")
 		require.NoError(t, testCluster.StartAndWait(newTestContext(t), added.Nodes...))
 		test(t, testCluster, added)
 	})

@@ -18,7 +18,7 @@ import (
 
 // participantSpec has four voters, followed by one participant.
 var participantSpec = cluster.Spec{
-	CompanyCount: 4, NodeCount: 1, ParticipantCount: 1, RuleVersion: consortium.RuleVersion4,
+	CompanyCount: 4, NodeCount: 1, ParticipantCount: 1,
 }
 
 const participantStatusText = "It is a participant"

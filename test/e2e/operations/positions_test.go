@@ -20,13 +20,11 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (o *outage) getHTTP(company *cluster.Company, target string) clustertest.HTTPResponse {
@@ -111,7 +109,7 @@ func TestLedgerViewResumesExactlyOrFailsAfterARestore(t *testing.T) {
 }
 
 func TestPositionsOfAnotherSharedGenerationAreNotServed(t *testing.T) {
-	runOutageFromRuleVersion3(t, testPositionsOfAnotherSharedGeneration)
+	runOutageUnderEachRuleVersion(t, testPositionsOfAnotherSharedGeneration)
 }
 
 func testPositionsOfAnotherSharedGeneration(t *testing.T, o *outage) {
@@ -180,8 +178,8 @@ func testPositionsOfAnotherSharedGeneration(t *testing.T, o *outage) {
 
 // retractLostMovement has a recovering voter retract a movement that it lacks and that the offline recovery then loses.
 // It returns whether another movement was retracted. The request follows step 1 unless isSentEarly.
-func retractLostMovement(t *testing.T, ruleVersion int, isSenderRestored, isSentEarly bool) bool {
-	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
+func retractLostMovement(t *testing.T, isSenderRestored, isSentEarly bool) bool {
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	ctx, voters, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
 	container, position := o.registerContainer(sender)
 	for _, company := range voters {
@@ -232,25 +230,20 @@ func retractLostMovement(t *testing.T, ruleVersion int, isSenderRestored, isSent
 }
 
 func TestRestoredCompanySendsNoReferenceToALostEntry(t *testing.T) {
-	require.False(t, retractLostMovement(t, consortium.RuleVersion3, true, false))
+	require.False(t, retractLostMovement(t, true, false))
 }
 
 func TestIntactCompanySendsNoReferenceToALostEntry(t *testing.T) {
-	require.False(t, retractLostMovement(t, consortium.RuleVersion3, false, false))
+	require.False(t, retractLostMovement(t, false, false))
 }
 
 func TestReferenceThatWasPendingBeforeARecoveryNamesNoOtherEntry(t *testing.T) {
-	require.False(t, retractLostMovement(t, consortium.RuleVersion4, false, true))
-}
-
-func TestPendingReferenceNamesNoOtherEntryUnderRuleVersion3(t *testing.T) {
-	isOtherRetracted := retractLostMovement(t, consortium.RuleVersion3, false, true)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isOtherRetracted) })
+	require.False(t, retractLostMovement(t, false, true))
 }
 
 // Every company can read a rejected payload, so the contract's rejection alone would not protect the other entry.
 func TestPendingDisclosureOfALostEntryHoldsNoKeyOfAnother(t *testing.T) {
-	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion4})
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	ctx, voters, sender := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[0]
 	container, _ := o.registerContainer(sender)
 	require.NoError(t, o.Kill(ctx, o.ListNodes()...))

@@ -12,7 +12,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -87,15 +86,7 @@ func TestCompanyAddedDuringTheSendersOutageReadsItsHandoff(t *testing.T) {
 
 func TestFormerPrefixOwnerReadsNoLaterHandoff(t *testing.T) {
 	t.Parallel()
-	checkFormerPrefixOwnerReadsNothing(t, consortium.RuleVersion3)
-}
-
-func TestReleaseOfAPrefixOutlastsTheLeasesUnderRuleVersion4(t *testing.T) {
-	checkFormerPrefixOwnerReadsNothing(t, consortium.RuleVersion4)
-}
-
-func checkFormerPrefixOwnerReadsNothing(t *testing.T, ruleVersion int) {
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	approvers, owner, sender := testCluster.Companies[:3], testCluster.Companies[0], testCluster.Companies[3]
 	senderClient := clustertest.NewClient(t, sender)
 	clustertest.Commit(t, senderClient, client.Register(&client.Custody{Container: "CSQU3054383"}))

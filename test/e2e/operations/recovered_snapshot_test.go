@@ -7,10 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // admitParticipant returns the node of a new participant that has the contacts file, and is not bootstrapped.
@@ -27,7 +25,7 @@ func (o *outage) admitParticipant(name string) *cluster.Node {
 
 func TestRestoredVotersHaveASnapshotForANewParticipant(t *testing.T) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion4, bootstrapAfterARecoveryFromBackups)
+	clustertest.RunWritableRuleVersions(t, bootstrapAfterARecoveryFromBackups)
 }
 
 func bootstrapAfterARecoveryFromBackups(t *testing.T, ruleVersion int) {
@@ -41,13 +39,5 @@ func bootstrapAfterARecoveryFromBackups(t *testing.T, ruleVersion int) {
 		o.runAs(voter, "backup", "create", o.getPath(voter.Name), "--config", voter.Nodes[0].ConfigFile)
 	}
 	o.recoverFromBackups(3)
-	arguments := listBootstrapArguments(o.admitParticipant("forwarder2"))
-	if ruleVersion >= consortium.RuleVersion5 {
-		clustertest.RunCommand(t, o.Cluster, arguments...)
-		return
-	}
-	output := tryAs(t, o.Cluster, o.Companies[0], append(arguments, "--timeout", "5s")...)
-	knownbug.ExpectFailure(t, func(recorder require.TestingT) {
-		require.NotContains(recorder, output, "fetch a snapshot")
-	})
+	clustertest.RunCommand(t, o.Cluster, listBootstrapArguments(o.admitParticipant("forwarder2"))...)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestRegistrationThatIsRetriedAcrossARecoveryRunsOnce(t *testing.T) {
-	runOutageFromRuleVersion3(t, testRetryAcrossARecovery)
+	runOutageUnderEachRuleVersion(t, testRetryAcrossARecovery)
 }
 
 func testRetryAcrossARecovery(t *testing.T, o *outage) {

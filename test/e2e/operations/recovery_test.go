@@ -24,7 +24,7 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-// outage is a cluster of four companies of one node, with a backup of each.
+// outage is a cluster of companies of one node, with a backup of each.
 type outage struct {
 	*cluster.Cluster
 	t         *testing.T
@@ -32,12 +32,13 @@ type outage struct {
 }
 
 func startWithBackups(t *testing.T, globalEngine string) *outage {
-	return startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, GlobalEngine: globalEngine})
+	return startSpecWithBackups(t,
+		cluster.Spec{CompanyCount: minCompanyCounts[globalEngine], NodeCount: 1, GlobalEngine: globalEngine})
 }
 
-func runOutageFromRuleVersion3(t *testing.T, test func(*testing.T, *outage)) {
+func runOutageUnderEachRuleVersion(t *testing.T, test func(*testing.T, *outage)) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		test(t, startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion}))
 	})
 }
@@ -154,7 +155,7 @@ func (o *outage) signAndApplyPlan(planner *cluster.Company, voters []*cluster.Co
 		arguments = append(arguments, o.getPath(company.Name+".json"))
 		if index == len(voters)-2 {
 			repeated := append(slices.Clone(arguments), arguments[len(arguments)-1])
-			o.requireOutput(planner, "2 signatures, expected at least 3", repeated...)
+			o.requireOutput(planner, fmt.Sprintf("%d signatures, expected at least %d", index+1, len(voters)), repeated...)
 		}
 	}
 	o.runAs(planner, arguments...)
@@ -162,7 +163,7 @@ func (o *outage) signAndApplyPlan(planner *cluster.Company, voters []*cluster.Co
 }
 
 func TestRecoveryAfterTwoRestoresKeepsEveryEntry(t *testing.T) {
-	runOutageFromRuleVersion3(t, testRecoveryAfterTwoRestores)
+	runOutageUnderEachRuleVersion(t, testRecoveryAfterTwoRestores)
 }
 
 func testRecoveryAfterTwoRestores(t *testing.T, o *outage) {
@@ -195,7 +196,7 @@ func testRecoveryAfterTwoRestores(t *testing.T, o *outage) {
 
 func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 	o := startWithBackups(t, "fastbft")
-	ctx, voters, absent := newTestContext(t), o.Companies[:3], o.Companies[3]
+	ctx, voters, absent := newTestContext(t), o.Companies[:4], o.Companies[4]
 	planner := voters[0]
 	lostContainer, lostPosition := o.registerContainer(absent)
 	o.runAs(absent, "receipt", "get", lostPosition, "--output", o.getPath("lost-receipt.json"))
@@ -417,7 +418,7 @@ func TestCompanyCatchesUpAfterMostOfItsEpochHasLeft(t *testing.T) {
 }
 
 func TestRecoveryFromBackupsThatPrecedeAnotherRecoveryReusesNoPosition(t *testing.T) {
-	o, lostPosition, position := recoverTwiceFromOneBackup(t, consortium.RuleVersion4)
+	o, lostPosition, position := recoverTwiceFromOneBackup(t)
 	require.Greater(t, position.Generation, lostPosition.Generation, "clients keep the highest generation")
 	lostPosition.Index = position.Index
 	o.requireOutput(o.Companies[0], "the last common position is shared:", "entry", "get", lostPosition.String())
@@ -428,16 +429,9 @@ func TestRecoveryFromBackupsThatPrecedeAnotherRecoveryReusesNoPosition(t *testin
 		o.getPath("receipt.json"))
 }
 
-func TestSecondRecoveryReusesNoPositionUnderRuleVersion3(t *testing.T) {
-	_, lostPosition, position := recoverTwiceFromOneBackup(t, consortium.RuleVersion3)
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.NotEqual(t, lostPosition.Generation, position.Generation)
-	})
-}
-
 // recoverTwiceFromOneBackup returns the position of the first registration after each recovery.
-func recoverTwiceFromOneBackup(t *testing.T, ruleVersion int) (o *outage, lostPosition, position ledger.Position) {
-	o = startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
+func recoverTwiceFromOneBackup(t *testing.T) (o *outage, lostPosition, position ledger.Position) {
+	o = startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	ctx, voters := newTestContext(t), slices.Clone(o.Companies[:3])
 	recoverAndRegister := func(epoch string) ledger.Position {
 		planArguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}

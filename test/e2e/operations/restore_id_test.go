@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"regexp"
@@ -11,7 +10,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -34,43 +32,38 @@ func (o *outage) waitForRestoreState(company *cluster.Company, id, state string)
 }
 
 func TestApprovalOfASecondRestoreSupersedesTheFirst(t *testing.T) {
-	t.Parallel()
-	for _, ruleVersion := range []int{consortium.RuleVersion3, consortium.RuleVersion4} {
-		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
-			o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
-			ctx, company, node := newTestContext(t), o.Companies[0], o.Companies[0].Nodes[0]
-			var container, position string
-			restoreAndApprove := func() string {
-				require.NoError(t, o.Wipe(ctx, node))
-				id := findRestoreID(t,
-					o.runAs(company, "backup", "restore", "--config", node.ConfigFile, "--from", o.getPath(company.Name)))
-				require.NoError(t, o.StartAndWait(ctx, node))
-				o.waitForRestoreState(company, id, "unapproved")
-				o.waitForStatusText(company, "restore "+id+" is unapproved")
-				o.rotateSigningKey(company)
-				o.waitForRestoreState(company, id, "approved")
-				container, position = o.registerContainer(company)
-				return id
-			}
-			firstID := restoreAndApprove()
-			require.NoError(t, o.Kill(ctx, node))
-			require.NoError(t, os.Rename(node.DataDirectory, o.getPath("first")))
-			secondID := restoreAndApprove()
-			require.NotEqual(t, firstID, secondID)
-			configuration := o.getHTTP(company, "/v1/configuration").Body
-			require.Equal(t, ruleVersion == consortium.RuleVersion4, restoreIDPattern.FindString(configuration) == secondID)
-			verifyReceipt(t, o.Cluster, company, position)
-			o.runAs(company, "audit", "--genesis", o.GetGenesisFile())
-
-			require.NoError(t, o.CutPower(ctx, node))
-			require.NoError(t, os.RemoveAll(node.DataDirectory))
-			require.NoError(t, os.Rename(o.getPath("first"), node.DataDirectory))
-			require.NoError(t, o.StartAndWait(ctx, node))
-			o.waitForRestoreState(company, firstID, "superseded")
-			o.waitForStatusText(company, "which is for restore "+secondID)
-			require.Equal(t, http.StatusGatewayTimeout, o.getLinearizableStatus(container))
-		})
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	ctx, company, node := newTestContext(t), o.Companies[0], o.Companies[0].Nodes[0]
+	var container, position string
+	restoreAndApprove := func() string {
+		require.NoError(t, o.Wipe(ctx, node))
+		id := findRestoreID(t,
+			o.runAs(company, "backup", "restore", "--config", node.ConfigFile, "--from", o.getPath(company.Name)))
+		require.NoError(t, o.StartAndWait(ctx, node))
+		o.waitForRestoreState(company, id, "unapproved")
+		o.waitForStatusText(company, "restore "+id+" is unapproved")
+		o.rotateSigningKey(company)
+		o.waitForRestoreState(company, id, "approved")
+		container, position = o.registerContainer(company)
+		return id
 	}
+	firstID := restoreAndApprove()
+	require.NoError(t, o.Kill(ctx, node))
+	require.NoError(t, os.Rename(node.DataDirectory, o.getPath("first")))
+	secondID := restoreAndApprove()
+	require.NotEqual(t, firstID, secondID)
+	configuration := o.getHTTP(company, "/v1/configuration").Body
+	require.Equal(t, secondID, restoreIDPattern.FindString(configuration))
+	verifyReceipt(t, o.Cluster, company, position)
+	o.runAs(company, "audit", "--genesis", o.GetGenesisFile())
+
+	require.NoError(t, o.CutPower(ctx, node))
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, os.Rename(o.getPath("first"), node.DataDirectory))
+	require.NoError(t, o.StartAndWait(ctx, node))
+	o.waitForRestoreState(company, firstID, "superseded")
+	o.waitForStatusText(company, "which is for restore "+secondID)
+	require.Equal(t, http.StatusGatewayTimeout, o.getLinearizableStatus(container))
 }
 
 func TestNodeRefusesThePeersOfAnotherRestoreOfTheSameBackup(t *testing.T) {

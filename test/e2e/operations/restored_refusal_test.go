@@ -16,8 +16,11 @@ import (
 
 // The request is invalid under the backup's rule version, and has committed under the next one.
 func TestRestoredCompanyDoesNotRefuseACommittedRequestAsInvalid(t *testing.T) {
-	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3})
+	t.Parallel()
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
+	o := &outage{clustertest.Start(t, spec), t, t.TempDir()}
 	ctx, carrier := newTestContext(t), o.Companies[0]
+	o.runAs(carrier, "backup", "create", o.getPath(carrier.Name), "--config", carrier.Nodes[0].ConfigFile)
 	enactChange(t, o.Cluster, o.Companies[:3], "upgrade-rules")
 	o.registerContainer(carrier)
 	registration := client.Register(&client.Custody{Container: generateContainerNumber("TSTU")})
@@ -41,7 +44,7 @@ func TestRestoredCompanyDoesNotRefuseACommittedRequestAsInvalid(t *testing.T) {
 	for _, request.FinalRefusal = range []bool{false, true} {
 		_, err = submitRequest()
 		require.Equal(t, codes.Unavailable, status.Code(err), err)
-		require.ErrorContains(t, err, "needs rule version 4")
+		require.ErrorContains(t, err, upgradeAdvice)
 	}
 
 	for _, company := range o.Companies[1:] {

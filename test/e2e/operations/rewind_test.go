@@ -91,10 +91,10 @@ func checkLedgerViewAfterRewind(t *testing.T, reader *client.Client, position st
 
 func TestCompanyThatKnowsOfItsAbandonedEntriesRejoinsWithItsLaterRecords(t *testing.T) {
 	o := startWithBackups(t, "fastbft")
-	ctx, holder := newTestContext(t), o.Companies[3]
+	ctx, holder := newTestContext(t), o.Companies[4]
 	lostContainer := generateContainerNumber("TSTU")
 	require.Contains(t, o.registerUnderLostID(holder, lostContainer, time.Minute), "COMMITTED")
-	o.recoverFromBackups(3)
+	o.recoverFromBackups(4)
 	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
 	o.waitForStatusText(holder, "an offline recovery has abandoned")
 	o.runAs(holder, "record", "put", "booking", "12345") // It commits after the record of the abandonment.
@@ -211,6 +211,6 @@ func (o *outage) rejoinFromBackup(company *cluster.Company) {
 	o.restoreBackup(company)
 	o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
 	require.NoError(o.t, o.StartAndWait(newTestContext(o.t), company.Nodes...))
-	memberFile := company.Files.GetPath(founding.MemberFileName)
-	waitForPosition(o.t, company, enactChange(o.t, o.Cluster, o.Companies[:3], "update-company", memberFile))
+	approvers, memberFile := o.Companies[:o.Spec.CompanyCount-1], getMemberFile(company)
+	waitForPosition(o.t, company, enactChange(o.t, o.Cluster, approvers, "update-company", memberFile))
 }

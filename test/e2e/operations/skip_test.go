@@ -45,10 +45,10 @@ type skipTest struct {
 	admissionCount   int
 }
 
-// runSkipTest runs test under each rule version that has snapshots.
+// runSkipTest runs test under each writable rule version.
 func runSkipTest(t *testing.T, nodeCount int, test func(*testing.T, *skipTest)) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, func(t *testing.T, ruleVersion int) {
+	clustertest.RunWritableRuleVersions(t, func(t *testing.T, ruleVersion int) {
 		test(t, startSkipTestWithSpec(t, cluster.Spec{NodeCount: nodeCount, RuleVersion: ruleVersion}))
 	})
 }
@@ -158,7 +158,7 @@ func (s *skipTest) certifySnapshot(memberName string) (container string) {
 	admitCompany(s.t, s.Cluster, s.sources, memberName)
 	s.Companies = founders // The new member never starts.
 	s.admissionCount++
-	if s.Spec.RuleVersion >= consortium.RuleVersion4 && s.admissionCount > 1 {
+	if s.admissionCount > 1 {
 		// A second admission within ten minutes opens no snapshot, but a new epoch does.
 		enactChange(s.t, s.Cluster, s.sources, "set", s.sources[0].Name, "--quota", fmt.Sprint(100_000+s.admissionCount))
 	}
@@ -434,8 +434,8 @@ func testSkipAfterARollback(t *testing.T, s *skipTest) {
 func TestSkipWithinAnEpochLetsTheCompanyVote(t *testing.T) {
 	t.Parallel()
 	for _, spec := range []cluster.Spec{
-		{NodeCount: 1, GlobalEngine: "pbft", RuleVersion: consortium.RuleVersion4},
-		{NodeCount: 1, GlobalEngine: "fastbft", RuleVersion: consortium.RuleVersion4},
+		{NodeCount: 1, GlobalEngine: "pbft", RuleVersion: consortium.RuleVersion5},
+		{NodeCount: 1, GlobalEngine: "fastbft", RuleVersion: consortium.RuleVersion5},
 		{NodeCount: 1, GlobalEngine: "pbft", RuleVersion: consortium.LatestRuleVersion},
 		{NodeCount: 1, GlobalEngine: "fastbft", RuleVersion: consortium.LatestRuleVersion},
 	} {
@@ -499,6 +499,8 @@ func TestStoredSkipsAreCompleted(t *testing.T) {
 	lagging := o.Companies[3]
 	require.NoError(t, o.Up(newTestContext(t)))
 	waitForLogText(t, snapshotLoadedMessage, lagging.Nodes...)
+	enactNewAddresses(t, o.Cluster, o.Companies)
+	upgradeRules(t, o.Cluster, o.Companies, consortium.RuleVersion3)
 	require.NoError(t, o.Kill(newTestContext(t), o.Companies[2].Nodes...))
 	o.runAs(lagging, "container", "register", generateContainerNumber("NEWU"), "--timeout", "1m")
 	for _, container := range []string{"CSQU3054383", "MSKU9070323"} {

@@ -101,7 +101,7 @@ func enactNewAddresses(t *testing.T, testCluster *cluster.Cluster, members []*cl
 
 func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion2(t, upgradeFirstReleaseUnderLoad)
+	clustertest.RunWritableRuleVersions(t, upgradeFirstReleaseUnderLoad)
 }
 
 func upgradeFirstReleaseUnderLoad(t *testing.T, ruleVersion int) {
@@ -115,7 +115,7 @@ func upgradeFirstReleaseUnderLoad(t *testing.T, ruleVersion int) {
 	waitUntil(t, "the undecided request commits", func() bool {
 		return strings.HasPrefix(tryAs(t, testCluster, holder, "request", "get", "undecided"), "COMMITTED")
 	})
-	writer := startLoad(t, members[0].ProfileFile, holder.Name)
+	writer := startLoadBeforeUpgrade(t, members[0].ProfileFile, holder.Name)
 
 	arguments := []string{"upgrade-rules"}
 	for _, company := range members {
@@ -129,15 +129,13 @@ func upgradeFirstReleaseUnderLoad(t *testing.T, ruleVersion int) {
 	wrongFile := writeEditedMember(t, late, func(member *consortium.Member) { member.RecoveryKey = stranger.RecoveryKey })
 	wrongUpgrade := append(append([]string{"governance"}, arguments[:len(members)]...), wrongFile)
 	require.Contains(t, tryAs(t, testCluster, holder, wrongUpgrade...), "has endorsed")
-	position := enactChange(t, testCluster, early, arguments...)
+	enactChange(t, testCluster, early, arguments...)
 	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), "Rule version 2")
-	if ruleVersion >= consortium.RuleVersion3 {
-		enactNewAddresses(t, testCluster, members)
-		writer.waitForProgress()
-		position = enactChange(t, testCluster, early, "upgrade-rules", "--allow-draft",
-			"--rule-version", strconv.Itoa(ruleVersion))
-		require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), fmt.Sprint("Rule version ", ruleVersion))
-	}
+	enactNewAddresses(t, testCluster, members)
+	position := enactChange(t, testCluster, early, "upgrade-rules", "--allow-draft",
+		"--rule-version", strconv.Itoa(ruleVersion))
+	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), fmt.Sprint("Rule version ", ruleVersion))
+	writer.waitForProgress()
 
 	// The last company upgrades after the others, and every quorum then needs it.
 	require.NoError(t, testCluster.StartAndWait(ctx, late.Nodes...))
@@ -167,7 +165,7 @@ const version2ConsortiumFile = "testdata/consortium-0.2.0.zip"
 
 func TestConsortiumOfSecondReleaseUpgradesUnderLoad(t *testing.T) {
 	t.Parallel()
-	clustertest.RunFromRuleVersion(t, consortium.RuleVersion3, upgradeSecondReleaseUnderLoad)
+	clustertest.RunWritableRuleVersions(t, upgradeSecondReleaseUnderLoad)
 }
 
 func upgradeSecondReleaseUnderLoad(t *testing.T, ruleVersion int) {
@@ -178,9 +176,10 @@ func upgradeSecondReleaseUnderLoad(t *testing.T, ruleVersion int) {
 	early, late, giver, holder := members[:3], members[3], members[0], members[1]
 	require.NoError(t, testCluster.StartAndWait(ctx, early[0].Nodes[0], early[1].Nodes[0], early[2].Nodes[0]))
 	enactNewAddresses(t, testCluster, members)
-	giverLoad, holderLoad := startLoad(t, giver.ProfileFile, holder.Name), startLoad(t, holder.ProfileFile, giver.Name)
+	giverLoad := startLoadBeforeUpgrade(t, giver.ProfileFile, holder.Name)
+	holderLoad := startLoadBeforeUpgrade(t, holder.ProfileFile, giver.Name)
 	reversal := []string{"container", "correct", "CSQU3054383", "--reverse", "--reference", "shared:4"}
-	require.Contains(t, tryAs(t, testCluster, holder, reversal...), "not_correctable")
+	require.Contains(t, tryAs(t, testCluster, holder, reversal...), upgradeAdvice)
 
 	position := enactChange(t, testCluster, early, "upgrade-rules", "--allow-draft",
 		"--rule-version", strconv.Itoa(ruleVersion))

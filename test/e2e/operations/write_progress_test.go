@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -88,13 +87,9 @@ func TestNonVotingMemberIsStalledOnlyIfItCannotFollow(t *testing.T) {
 }
 
 func testStallOfANonVoter(t *testing.T, testCluster *cluster.Cluster, added *cluster.Company) {
-	expectedText := "It is a non-voting member"
-	if testCluster.Spec.RuleVersion >= consortium.RuleVersion4 {
-		expectedText = participantStatusText
-	}
 	waitForResponse(t, added.Nodes[0], "/metrics", http.StatusOK, "\nnerova_shared_stalled 0")
 	waitUntil(t, "the status reports a healthy non-voting member", func() bool {
-		return strings.Contains(runAs(t, testCluster, added, "status"), "not stalled.\n"+expectedText)
+		return strings.Contains(runAs(t, testCluster, added, "status"), "not stalled.\n"+participantStatusText)
 	})
 	require.NoError(t, testCluster.Kill(t.Context(), testCluster.Companies[0].Nodes...))
 	waitForResponse(t, added.Nodes[0], "/metrics", http.StatusOK, "\nnerova_shared_stalled 1")
