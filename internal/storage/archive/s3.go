@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -19,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/nerova-freight/ledger/internal/platform/dialer"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
@@ -70,6 +72,7 @@ func NewS3Store(options S3Options) (*S3Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.DialContext = dialer.DefaultResolver.WrapDialer(&net.Dialer{Timeout: readTimeout})
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: provider, Secure: isSecure, Region: options.Region, Transport: s3Transport{transport},
 		MaxRetries: 1, // It counts the first attempt. retryRequest repeats the requests.
