@@ -13,6 +13,7 @@ import (
 const (
 	defaultDiskReserve          ByteSize = 512 << 20
 	defaultContainerIndexMemory ByteSize = 1 << 30
+	defaultArchiveCacheSize     ByteSize = 1 << 30
 	defaultLocalSize            ByteSize = 64 << 30
 
 	defaultBaseBackupInterval = 24 * time.Hour
@@ -91,6 +92,8 @@ type Archive struct {
 	URL string `toml:"url,omitempty"`
 	// LocalSize is how much of the sealed segments stays on the local disk. Zero selects the default.
 	LocalSize ByteSize `toml:"local_size,omitempty"`
+	// CacheSize limits the local copies of the archived segments' indexes. Zero selects the default.
+	CacheSize ByteSize `toml:"cache_size,omitempty"`
 	// Endpoint is the http or https URL of the S3 service.
 	Endpoint string `toml:"endpoint,omitempty"`
 	Region   string `toml:"region,omitempty"`
@@ -120,6 +123,9 @@ func (a *Archive) GetBackupRetention() time.Duration {
 // GetLocalSize returns LocalSize or its default.
 func (a *Archive) GetLocalSize() ByteSize { return cmp.Or(a.LocalSize, defaultLocalSize) }
 
+// GetCacheSize returns CacheSize or its default.
+func (a *Archive) GetCacheSize() ByteSize { return cmp.Or(a.CacheSize, defaultArchiveCacheSize) }
+
 // GetBucket returns the parts of an s3 URL. isS3 is false for a directory.
 func (a *Archive) GetBucket() (bucket, prefix string, isS3 bool) {
 	path, isS3 := strings.CutPrefix(a.URL, "s3://")
@@ -140,12 +146,15 @@ func (a *Archive) resolvePaths(directory string) {
 }
 
 func (a *Archive) validate(checkField func(name string, err error)) {
-	if a.LocalSize < 0 {
-		checkField("archive.local_size", fmt.Errorf("is %d, expected a positive size", a.LocalSize))
+	checkSize := func(name string, value ByteSize) {
+		if value < 0 {
+			checkField(name, fmt.Errorf("is %d, expected a positive size", value))
+		} else if value != 0 && a.URL == "" {
+			checkField(name, errors.New("requires archive.url"))
+		}
 	}
-	if a.URL == "" && a.LocalSize != 0 {
-		checkField("archive.local_size", errors.New("requires archive.url"))
-	}
+	checkSize("archive.local_size", a.LocalSize)
+	checkSize("archive.cache_size", a.CacheSize)
 	checkDuration := func(name string, value time.Duration) {
 		if value != 0 && value < time.Second {
 			checkField(name, fmt.Errorf("is %s, expected at least 1s", value))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -31,17 +32,19 @@ func (s *Storage) checkArchivedSegments(ctx context.Context, options Options) er
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChecks)
 	for _, id := range ChainIDs {
-		source, archivedCount := s.GetChain(id), 0
+		source := s.GetChain(id)
 		localSizes, err := source.ListLocalSegments()
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		for end := source.GetDurableSegmentCount(); end > 0; end-- {
-			number, shouldRead := end-1, archivedCount < VerifiedSegmentCount
-			if _, isLocal := localSizes[number]; isLocal {
-				continue
-			}
-			archivedCount++
+		numbers := slices.DeleteFunc(source.ListSealedNumbers(), func(number uint64) bool {
+			_, isLocal := localSizes[number]
+			return isLocal
+		})
+		olderCount := max(len(numbers)-VerifiedSegmentCount, 0)
+		checked := slices.Concat(source.ListUnconfirmedSegments(ctx, numbers[:olderCount]), numbers[olderCount:])
+		for _, number := range slices.Backward(checked) {
+			shouldRead := number >= numbers[olderCount]
 			group.Go(func() error {
 				err := checkArchivedSegment(ctx, options.Archives[id], source, number, shouldRead)
 				if err == nil || ctx.Err() != nil {

@@ -2,12 +2,10 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,7 +51,7 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 			return nil, err
 		}
 		incoming.chains[id], err = chain.BeginCopy(fs, incoming.layout.getChainPath(incomingName, id),
-			inventory.Manifest.Marks[id], inventory.listSegments(id), options.GetSalt(id))
+			inventory.Manifest.Marks[id], omitSizes(inventory.Segments[id]), options.GetSalt(id))
 		if err != nil {
 			return nil, fmt.Errorf("%s chain: %w", id, err)
 		}
@@ -73,198 +71,12 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 	return incoming, stateDirectory.RemoveUnlistedFiles(inventory.Manifest.State.ListFiles())
 }
 
-func (i *Inventory) listSegments(id ChainID) []chain.Segment {
-	segments := make([]chain.Segment, len(i.Segments[id]))
-	for number, listed := range i.Segments[id] {
-		segments[number] = listed.Segment
+func omitSizes(sized []SegmentSize) []chain.Segment {
+	segments := make([]chain.Segment, len(sized))
+	for index, listed := range sized {
+		segments[index] = listed.Segment
 	}
 	return segments
-}
-
-const (
-	// archiveQueryTimeout keeps a slow archive from delaying a copy. A listing gets listedSegmentTimeout for each segment.
-	archiveQueryTimeout  = 3 * time.Second
-	listedSegmentTimeout = time.Millisecond
-)
-
-// findSkippedSegments reports for each sealed segment whether the copy leaves it to the archive. The archive can lack
-// any of them, because a damaged one is not uploaded.
-func (i *Incoming) findSkippedSegments(ctx context.Context, id ChainID) (isSkipped []bool) {
-	segments, options := i.inventory.Segments[id], i.options
-	archive, isSkipped := options.Archives[id], make([]bool, len(segments))
-	if archive == nil {
-		return isSkipped
-	}
-	startTime, movedCount := time.Now(), 0
-	for movedCount < len(segments) && segments[movedCount].Size == 0 {
-		isSkipped[movedCount] = true
-		movedCount++
-	}
-	lookupContext, cancelLookup := context.WithTimeout(ctx, archiveQueryTimeout)
-	defer cancelLookup()
-	if movedCount > 0 {
-		// While the archive is down, the source could not supply the segments that it has moved there either.
-		err := archive.FindSegment(lookupContext, segments[movedCount-1].Segment)
-		isMissing := errors.Is(err, chain.ErrNotArchived)
-		if isMissing && (options.IsLostAtSource == nil || !options.IsLostAtSource(id, segments[movedCount-1].Number)) {
-			return make([]bool, len(segments))
-		}
-		if i.unlisted[id] = segments[:movedCount]; err != nil && !isMissing {
-			i.isArchiveDown.Store(true)
-		}
-	}
-	candidates := listOlderSegments(segments[movedCount:], options.RecentBytes)
-	if len(candidates) == 0 {
-		return isSkipped
-	}
-	missing, err := listMissingSegments(ctx, archive, candidates, startTime)
-	if err != nil {
-		i.skipMovedSegments(id, segments[movedCount:], isSkipped)
-		return isSkipped
-	}
-	for _, segment := range candidates {
-		isSkipped[segment.Number] = true
-	}
-	for _, segment := range missing {
-		isSkipped[segment.Number] = false
-	}
-	return isSkipped
-}
-
-func listMissingSegments(
-	ctx context.Context, archive chain.Archive, segments []chain.Segment, startTime time.Time,
-) ([]chain.Segment, error) {
-	ctx, cancel := context.WithDeadline(ctx,
-		startTime.Add(archiveQueryTimeout+time.Duration(len(segments))*listedSegmentTimeout))
-	defer cancel()
-	return archive.ListMissingSegments(ctx, segments)
-}
-
-// ListUnarchivedSegments returns those of ListSkippedSegments that neither the source nor the archive has. Another node
-// may have them. In an outage it returns those that another node has, since the source may have lost them.
-func (i *Incoming) ListUnarchivedSegments(ctx context.Context, id ChainID) (unarchived []SegmentSize) {
-	if len(i.unlisted[id]) == 0 {
-		return nil
-	}
-	segments := i.inventory.listSegments(id)[:len(i.unlisted[id])]
-	var missing []chain.Segment
-	err := chain.ErrArchiveUnavailable
-	if !i.isArchiveDown.Load() {
-		missing, err = listMissingSegments(ctx, i.options.Archives[id], segments, time.Now())
-	}
-	if err != nil {
-		missing = slices.DeleteFunc(segments, func(segment chain.Segment) bool { return !i.isStoredElsewhere(id, segment) })
-	}
-	for _, segment := range missing {
-		unarchived = append(unarchived, i.unlisted[id][segment.Number])
-	}
-	return unarchived
-}
-
-func (i *Incoming) isStoredElsewhere(id ChainID, segment chain.Segment) bool {
-	return i.options.IsStoredElsewhere != nil && i.options.IsStoredElsewhere(id, segment)
-}
-
-// skipMovedSegments sets isSkipped, in an outage, for those of segments of which no node has a file. The source moves
-// the oldest first, so it may have lost one that follows an intact file. That one is skipped only if all nodes respond.
-func (i *Incoming) skipMovedSegments(id ChainID, segments []SegmentSize, isSkipped []bool) {
-	if i.options.IsStoredElsewhere == nil {
-		return
-	}
-	hasNoFile := func(segment SegmentSize) bool { return segment.Size == 0 }
-	for index, segment := range segments {
-		if hasNoFile(segment) {
-			isSkipped[segment.Number] = !i.isStoredElsewhere(id, segment.Segment)
-		} else if !slices.ContainsFunc(segments[index:], hasNoFile) ||
-			!i.options.HaveAllNodesResponded() && !i.options.IsDamagedAtSource(id, segment.Segment) {
-			return
-		}
-	}
-}
-
-// listOlderSegments omits the newest files of segments, up to recentBytes. A value of 0 omits all files.
-func listOlderSegments(segments []SegmentSize, recentBytes int64) (older []chain.Segment) {
-	var keptBytes int64
-	for _, segment := range slices.Backward(segments) {
-		if segment.Size > 0 && (recentBytes == 0 || keptBytes < recentBytes) {
-			keptBytes += segment.Size
-		} else {
-			older = append(older, segment.Segment)
-		}
-	}
-	slices.Reverse(older)
-	return older
-}
-
-// ListRequiredSegments returns the sealed segments that the copy must hold locally.
-func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize { return i.required[id] }
-
-// ListSkippedSegments returns the sealed segments that the copy leaves to the archive.
-func (i *Incoming) ListSkippedSegments(id ChainID) []SegmentSize { return i.skipped[id] }
-
-// CanSkipSegment looks up one of ListSkippedSegments, and reads it if the copy would replace a local file of it. If the
-// archive has lost it, the result is false, and the caller must store it. In an outage, it keeps the local file, or
-// else is false if another node has one. If the current storage has only a part of the segment, the caller must then
-// store all of it, or fail with outageErr.
-func (i *Incoming) CanSkipSegment(
-	ctx context.Context, id ChainID, segment chain.Segment,
-) (canSkip bool, outageErr error) {
-	isLocal := slices.ContainsFunc(i.layout.listLocalNames(), func(name string) bool {
-		return chain.Files{FS: i.layout.fs, Directory: i.layout.getChainPath(name, id)}.GetFileBytes(segment.Number) > 0
-	})
-	err := chain.ErrArchiveUnavailable
-	if !i.isArchiveDown.Load() {
-		err = i.checkArchivedCopy(ctx, id, segment, isLocal)
-	}
-	if errors.Is(err, ErrDamaged) {
-		i.chains[id].KeepArchivedSegment(segment.Number)
-		return false, nil
-	}
-	if err == nil {
-		return true, nil
-	}
-	if i.isArchiveDown.Store(true); isLocal && i.ReuseSegment(ctx, id, segment, true) {
-		i.chains[id].KeepArchivedSegment(segment.Number)
-		return true, nil
-	}
-	if mark := i.localMarks[currentName][id]; mark != nil {
-		index, isStored := i.chains[id].FindStoredEntry(ctx, segment, i.layout.getChainPath(currentName, id), mark)
-		if isStored {
-			outageErr = fmt.Errorf("%s may hold the last copy of %s entry %d, which no node supplies; keep it, and use "+
-				"another directory until the archive is reachable: %w", i.layout.directory, id, index, err)
-		}
-	}
-	if outageErr == nil && !i.isStoredElsewhere(id, segment) {
-		return true, nil
-	}
-	i.chains[id].KeepArchivedSegment(segment.Number)
-	return false, outageErr
-}
-
-// MayBeArchived reports whether an outage of the archive hides whether it has segment.
-func (i *Incoming) MayBeArchived(ctx context.Context, id ChainID, segment chain.Segment) bool {
-	if i.options.Archives[id] == nil {
-		return false
-	}
-	if i.isArchiveDown.Load() {
-		return true
-	}
-	err := i.checkArchivedCopy(ctx, id, segment, false)
-	return err != nil && !errors.Is(err, ErrDamaged)
-}
-
-func (i *Incoming) checkArchivedCopy(ctx context.Context, id ChainID, segment chain.Segment, shouldRead bool) error {
-	lookupContext, cancel := context.WithTimeout(ctx, archiveQueryTimeout)
-	defer cancel()
-	if err := i.options.Archives[id].FindSegment(lookupContext, segment); err != nil || !shouldRead {
-		return err
-	}
-	file, err := i.options.Archives[id].OpenSegment(ctx, segment)
-	if err != nil {
-		return err
-	}
-	err = chain.VerifySegment(chain.NewSegmentReader(ctx, file), segment, i.options.GetSalt(id))
-	return errors.Join(err, file.Close())
 }
 
 // ReuseSegment takes a sealed segment from the local disk if it is there, and reports whether it was. It checks the

@@ -155,7 +155,7 @@ func (i *Incoming) readLaterSharedEntries(
 	visit func(uint64, []byte) error,
 ) error {
 	own, mark := i.inventory.Manifest.Marks[SharedChain], source.Manifest.Marks[SharedChain]
-	segments := source.listSegments(SharedChain)
+	segments := omitSizes(source.Segments[SharedChain])
 	copied, err := chain.BeginCopy(i.layout.fs, directory, mark, segments, nil)
 	for number := own.GetSealedCount(); number < mark.GetSealedCount() && err == nil; number++ {
 		err = copied.WriteSegment(segments[number], listCopies(ctx, number))

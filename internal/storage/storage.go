@@ -167,6 +167,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Storage, error) {
 func openDirectory(paths layout, name string, options Options) (*Storage, error) {
 	stateOptions := options.State
 	stateOptions.CacheBytes = options.getCacheBytes() * 3 / 4
+	stateOptions.ScannedKeyspaces = []byte{keyindex.Keyspace}
 	stateOptions.ManifestCopyPath = paths.getManifestCopyPath(name)
 	stores, err := state.OpenLanes(paths.fs, paths.getStatePath(name), stateOptions, chainCount)
 	if err != nil {

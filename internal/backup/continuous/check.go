@@ -47,9 +47,12 @@ func listLogNames(objects []logObject, base baseBackup) (names []string) {
 	return names
 }
 
+// selectRandom takes time in proportion to count, since items can hold every segment of a ledger.
 func selectRandom[T any](items []T, count int) (selected []T) {
-	for _, index := range rand.Perm(len(items))[:min(count, len(items))] {
-		selected = append(selected, items[index])
+	for isSelected := map[int]bool{}; len(selected) < min(count, len(items)); {
+		if index := rand.N(len(items)); !isSelected[index] {
+			isSelected[index], selected = true, append(selected, items[index])
+		}
 	}
 	return selected
 }

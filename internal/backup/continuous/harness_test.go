@@ -83,6 +83,16 @@ func (s *faultyStore) List(ctx context.Context, keys archive.KeyRange) (objects 
 	return objects, err
 }
 
+func (s *faultyStore) ListMissingNames(
+	ctx context.Context, directory string, names []string,
+) (missing []string, err error) {
+	err = s.sendRequest(ctx, "list", directory, func() error {
+		missing, err = s.Store.ListMissingNames(ctx, directory, names)
+		return err
+	})
+	return missing, err
+}
+
 func failRequest(context.Context, string, string, func() error) error { return errStoreDown }
 
 func failKeys(suffix string) interceptor {

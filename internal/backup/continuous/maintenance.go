@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxCheckInterval is how often the leader lists the whole repository, and so finds a deleted object.
+	// maxCheckInterval is how often the leader lists the backup's objects and one pass of the segments.
 	maxCheckInterval = time.Hour
 	// maxRetryInterval caps the back-off of a failed base backup.
 	maxRetryInterval = time.Minute
@@ -123,7 +123,8 @@ func (u *Uploader) maintainRepository(ctx context.Context, state uploaderState) 
 // recordBase gives the status the newest complete base backup, which can be zero, and replaces its missing segments.
 // gapCount is that from before c was listed.
 func (u *Uploader) recordBase(ctx context.Context, c *catalog, required requirements, gapCount int) error {
-	missing, err := u.Repository.listMissingSegments(ctx, required)
+	checked := required.selectCheckedSegments(&u.segmentCursors, u.getState().missingSegments)
+	missing, err := u.Repository.listMissingSegments(ctx, checked)
 	if err != nil {
 		return err
 	}

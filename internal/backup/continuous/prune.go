@@ -124,13 +124,13 @@ func (r *Repository) findHorizon(ctx context.Context, current Timeline, parts pa
 		} else if err != nil || !parts.containsFiles(required.files...) {
 			continue
 		}
-		var missing segmentLists
+		needsOldest := false
 		if oldest.base.time.IsZero() {
 			oldest = required
-		} else if missing, err = r.listMissingSegments(ctx, required); err != nil {
+		} else if needsOldest, err = r.lacksRebuildableSegment(ctx, required, oldest); err != nil {
 			return 0, err
 		}
-		if isExpired && !oldest.omitsAnyOf(missing) {
+		if isExpired && !needsOldest {
 			horizon = index
 		}
 	}
@@ -153,16 +153,16 @@ func (r *Repository) listSegmentSources(
 	if err != nil {
 		return nil, err
 	}
-	missing, err := r.listMissingSegments(ctx, required)
-	if err != nil || missing.getMissingError() == nil {
-		return nil, err
-	}
 	for _, other := range others {
 		oldest, err := r.readRequirements(ctx, other.bases[0])
 		if ignoreCorruption(err) != nil {
 			return nil, err
 		}
-		if oldest.omitsAnyOf(missing) { // After corruption it is zero, and omits all.
+		isSource, err := r.lacksRebuildableSegment(ctx, required, oldest) // After corruption, oldest has no segment.
+		if err != nil {
+			return nil, err
+		}
+		if isSource {
 			ends = append(ends, other.end)
 		}
 	}

@@ -55,11 +55,45 @@ func (q requirements) omitsAnyOf(segments segmentLists) bool {
 	return false
 }
 
-func (r *Repository) listMissingSegments(ctx context.Context, required requirements) (missing segmentLists, err error) {
-	for id, segments := range required.segments {
-		if len(segments) > 0 && err == nil {
+// listSegmentsAfter returns the segments of q that earlier omits.
+func (q requirements) listSegmentsAfter(earlier requirements) (later segmentLists) {
+	for id, segments := range q.segments {
+		later[id] = segments[min(len(earlier.segments[id]), len(segments)):]
+	}
+	return later
+}
+
+// selectCheckedSegments returns the segments of q for the next check: those of cursors, and those that were missing.
+func (q requirements) selectCheckedSegments(
+	cursors *[len(storage.ChainIDs)]chain.ArchiveCursor, missing segmentLists,
+) (selected segmentLists) {
+	for id, segments := range q.segments {
+		numbers := cursors[id].SelectNumbers(uint64(len(segments)))
+		for _, segment := range missing[id] {
+			if segment.Number < uint64(len(segments)) {
+				numbers = append(numbers, segment.Number)
+			}
+		}
+		slices.Sort(numbers)
+		for _, number := range slices.Compact(numbers) {
+			selected[id] = append(selected[id], segments[number])
+		}
+	}
+	return selected
+}
+
+func (r *Repository) listMissingSegments(ctx context.Context, lists segmentLists) (missing segmentLists, err error) {
+	for id, segments := range lists {
+		if err == nil {
 			missing[id], err = r.segments[id].ListMissingSegments(ctx, segments)
 		}
 	}
 	return missing, err
+}
+
+// lacksRebuildableSegment reports whether the archive lacks a segment of required that a restore from earlier
+// would rebuild.
+func (r *Repository) lacksRebuildableSegment(ctx context.Context, required, earlier requirements) (bool, error) {
+	missing, err := r.listMissingSegments(ctx, required.listSegmentsAfter(earlier))
+	return earlier.omitsAnyOf(missing), err
 }

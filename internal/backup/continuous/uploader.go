@@ -13,6 +13,8 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -56,10 +58,11 @@ type Uploader struct {
 	logByteCount atomic.Int64
 	// uploadMutex serializes the calls of advanceLog.
 	uploadMutex sync.Mutex
-	// retentionClock, readQueue and corruptSegments belong to maintainBases.
+	// The fields of this group belong to maintainBases.
 	retentionClock  retentionClock
 	readQueue       readQueue
 	corruptSegments segmentLists
+	segmentCursors  [len(storage.ChainIDs)]chain.ArchiveCursor
 
 	mutex sync.Mutex
 	state uploaderState

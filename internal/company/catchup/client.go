@@ -178,8 +178,7 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	listOthers := sync.OnceValue(func() nodeStorages {
 		others := j.fetchNodeStorages(ctx, j.target.Sources)
 		if others.err != nil {
-			j.options.Logger.Warn("the archive is unreachable, and the copy omits any segment that only a node without a "+
-				"response has", "error", others.err)
+			j.options.Logger.Warn("the copy omits any segment that only a node without a response has", "error", others.err)
 		}
 		return others
 	})
@@ -235,7 +234,7 @@ func (j *fetchJob) runWorkers(ctx context.Context) error {
 		}
 		var checked []storage.SegmentSize
 		if j.target.MustCheckArchive {
-			checked = j.incoming.ListSkippedSegments(id)
+			checked = j.incoming.ListUnconfirmedSegments(ctx, id)
 		} else if j.target.AcceptsDamagedSegments { // No node may have them.
 			checked = j.incoming.ListUnarchivedSegments(ctx, id)
 		}

@@ -205,7 +205,7 @@ func TestBackupIsNotReplacedByOneThatLacksItsEntries(t *testing.T) {
 }
 
 // brokenReadArchive fails each read by range, as one does in a corrupt chunk of an encrypted object.
-type brokenReadArchive struct{ directoryArchive }
+type brokenReadArchive struct{ listedArchive }
 
 type brokenReadFile struct{ chain.SegmentFile }
 
@@ -227,7 +227,7 @@ func TestBackupKeepsWhatRemainsOfACorruptArchivedSegment(t *testing.T) {
 	damaged[len(damaged)/2] ^= 1
 	require.NoError(t, durable.WriteBytes(source.FS, "archive/"+name, damaged))
 	require.NoError(t, source.FS.Remove(currentPath+name))
-	archive := brokenReadArchive{directoryArchive{fs: source.FS}}
+	archive := brokenReadArchive{listedArchive{directoryArchive{fs: source.FS}}}
 	source.Options.Archives[storage.PrivateChain], backup.Options.Archives[storage.PrivateChain] = archive, archive
 	source.Reopen()
 	backup.Reopen()

@@ -65,6 +65,8 @@ type History struct {
 	damaged sync.Map
 	// downloadedSize is that of the last tail from the archive.
 	downloadedSize uint64
+	// archiveCursor belongs to repairArchivedCopy.
+	archiveCursor chain.ArchiveCursor
 }
 
 // NewHistory returns a History that has no local entries until Backfill runs.

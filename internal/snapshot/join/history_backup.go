@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,9 +33,10 @@ func (h *History) isArchiveCheckDue(ctx context.Context, local *chain.Chain, che
 		errors.Is(h.options.Archive.FindObject(ctx, name), chain.ErrNotArchived))
 }
 
-// repairArchivedCopy replaces a missing or corrupt tail, and reports each missing segment to runRepairs.
+// repairArchivedCopy replaces a missing or corrupt tail, and reports the missing segments of one pass to runRepairs.
 func (h *History) repairArchivedCopy(ctx context.Context, local *chain.Chain) error {
-	for number := range local.GetDurableSegmentCount() {
+	numbers := h.archiveCursor.SelectNumbers(local.GetDurableSegmentCount())
+	for _, number := range local.ListUnconfirmedSegments(ctx, numbers) {
 		if err := local.CheckSegmentExists(ctx, number); errors.Is(err, chain.ErrDamaged) {
 			h.damaged.LoadOrStore(number, err)
 		} else if err != nil {
@@ -141,10 +143,11 @@ func (h *History) CheckCopy(ctx context.Context) (end uint64, _ error) {
 func checkLocalSegments(ctx context.Context, local *chain.Chain, handleDamage func(uint64, error) error) error {
 	sizes, err := local.ListLocalSegments()
 	activeNumber := local.GetDurableSegmentCount()
+	unconfirmed := local.ListUnconfirmedSegments(ctx, local.ListSealedNumbers())
 	for number := uint64(0); number <= activeNumber && err == nil; number++ {
 		if _, isLocal := sizes[number]; isLocal || number == activeNumber {
 			err = local.CheckSegment(ctx, number, io.Discard)
-		} else {
+		} else if _, isUnconfirmed := slices.BinarySearch(unconfirmed, number); isUnconfirmed {
 			err = local.CheckSegmentExists(ctx, number)
 		}
 		if errors.Is(err, chain.ErrDamaged) {

@@ -18,6 +18,9 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+// maxListedNameCount bounds the memory of ListMissingSegments.
+const maxListedNameCount = 16 * s3PageSize
+
 // ErrSourceDamaged is wrapped by an upload of a segment whose local file is damaged.
 var ErrSourceDamaged = errors.New("the local file awaits repair")
 
@@ -39,10 +42,14 @@ func New(store Store, id consortium.ID, company string, chainID storage.ChainID,
 	}
 }
 
-// getKey includes the root, so a company that is restored from a backup and
+// formatSegmentName includes the root, so a company that is restored from a backup and
 // fills a segment number again never overwrites its lost generation's segment.
+func formatSegmentName(segment chain.Segment) string {
+	return fmt.Sprintf("%010d-%x.segment", segment.Number, segment.Root[:16])
+}
+
 func (a *Archive) getKey(segment chain.Segment) string {
-	return fmt.Sprintf("%s/%010d-%x.segment", a.prefix, segment.Number, segment.Root[:16])
+	return a.prefix + "/" + formatSegmentName(segment)
 }
 
 // FindSegment implements chain.Archive.
@@ -56,19 +63,22 @@ func (a *Archive) FindSegment(ctx context.Context, segment chain.Segment) error 
 
 // ListMissingSegments implements chain.Archive.
 func (a *Archive) ListMissingSegments(ctx context.Context, segments []chain.Segment) ([]chain.Segment, error) {
-	if len(segments) == 0 {
-		return nil, nil
+	var missing []chain.Segment
+	for batch := range slices.Chunk(segments, maxListedNameCount) {
+		names := make([]string, len(batch))
+		for index, segment := range batch {
+			names[index] = formatSegmentName(segment)
+		}
+		missingNames, err := a.store.ListMissingNames(ctx, a.prefix, names)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range missingNames {
+			index, _ := slices.BinarySearch(names, name)
+			missing = append(missing, batch[index])
+		}
 	}
-	objects, err := a.store.List(ctx, KeyRange{Directory: a.prefix, After: fmt.Sprintf("%010d", segments[0].Number)})
-	if err != nil {
-		return nil, err
-	}
-	isListed := map[string]bool{}
-	for _, object := range objects {
-		isListed[a.prefix+"/"+object.Name] = true
-	}
-	isStored := func(segment chain.Segment) bool { return isListed[a.getKey(segment)] }
-	return slices.DeleteFunc(slices.Clone(segments), isStored), nil
+	return missing, nil
 }
 
 // OpenCopyByNumber is OpenCopy for the first segment with number, whatever its root.
@@ -78,7 +88,7 @@ func (a *Archive) OpenCopyByNumber(ctx context.Context, number uint64) (io.ReadC
 	for _, object := range objects {
 		segment := chain.Segment{Number: number}
 		root, _ := hex.DecodeString(strings.TrimSuffix(strings.TrimPrefix(object.Name, prefix+"-"), ".segment"))
-		if copy(segment.Root[:], root); a.getKey(segment) == a.prefix+"/"+object.Name {
+		if copy(segment.Root[:], root); formatSegmentName(segment) == object.Name {
 			return a.OpenCopy(ctx, segment)
 		}
 	}

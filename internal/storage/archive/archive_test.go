@@ -41,7 +41,7 @@ func newNodeWithOptions(t *testing.T, store Store, options storage.Options) (*st
 	archiver := &Archiver{LocalBytes: testLocalBytes, Logger: slog.New(slog.DiscardHandler)}
 	for _, id := range storage.ChainIDs {
 		archiver.Archives[id] = New(store, consortium.ID{1}, "carrier1", id, options.Secret)
-		archiver.Archives[id].Cache = &EdgeCache{FS: vfs.NewMem(), Directory: "edges"}
+		archiver.Archives[id].Cache = NewEdgeCache(vfs.NewMem(), "edges", 1<<30)
 		options.Archives[id] = archiver.Archives[id]
 	}
 	fixture := storagetest.New(t, vfs.NewCrashableMem(), options)
@@ -103,6 +103,13 @@ func (s *faultyStore) List(ctx context.Context, keys KeyRange) ([]ObjectInfo, er
 	return s.Store.List(ctx, keys)
 }
 
+func (s *faultyStore) ListMissingNames(ctx context.Context, directory string, names []string) ([]string, error) {
+	if s.isDown {
+		return nil, errStoreDown
+	}
+	return s.Store.ListMissingNames(ctx, directory, names)
+}
+
 func (s *faultyStore) ReadRange(
 	ctx context.Context, key string, version ObjectVersion, buffer []byte, offset int64,
 ) error {
@@ -131,6 +138,9 @@ func checkStore(t *testing.T, store Store) {
 		require.Equal(t, []string{"1/b", "2/a"}, listNames(KeyRange{Directory: "listed", After: "1/a", Before: "2/b"}))
 		require.Equal(t, []string{"1/a", "1/b", "2/a"}, listNames(KeyRange{Directory: "listed", MaxCount: 3}))
 		require.Empty(t, listNames(KeyRange{Directory: "absent"}))
+		missing, err := store.ListMissingNames(t.Context(), "listed/1", []string{"0", "a", "ab", "b", "c"})
+		require.NoError(t, err)
+		require.Equal(t, []string{"0", "ab", "c"}, missing)
 		for _, key := range []string{"listed/1/a", "listed/1/a", "listed/1/b", "listed/2/a"} {
 			require.NoError(t, store.Delete(t.Context(), key))
 		}
@@ -506,7 +516,7 @@ func TestArchivedEntryTakesOneRequest(t *testing.T) {
 	require.EqualValues(t, 1, countRequests(1000))
 
 	// A new node fetches the edges in the background.
-	shared.Cache = &EdgeCache{FS: vfs.NewMem(), Directory: "edges"}
+	shared.Cache = NewEdgeCache(vfs.NewMem(), "edges", 1<<30)
 	for archiver.FetchRecent(t.Context()) {
 	}
 	for index := 0; index < writeCount; index += 397 {

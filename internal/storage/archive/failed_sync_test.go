@@ -30,7 +30,7 @@ func TestSegmentThatIsMovedAfterAFailedSyncSurvivesAPowerLoss(t *testing.T) {
 		require.Zero(t, getLocalBytes(t, fixture))
 		store.FS = fs.CloneDisk(t)
 		for _, archive := range archiver.Archives {
-			archive.Cache = &EdgeCache{FS: vfs.NewMem(), Directory: "edges"}
+			archive.Cache = NewEdgeCache(vfs.NewMem(), "edges", 1<<30)
 		}
 		fixture.Reopen()
 		fixture.RequireWrites(100)

@@ -9,7 +9,8 @@ import (
 )
 
 // FetchRecent fetches some of what makes the reads of archived segments fast, newest first, and reports whether there
-// may be more: whole segments while they fit in three quarters of LocalBytes, and the edges of all others.
+// may be more: whole segments while they fit in three quarters of LocalBytes, and the edges of the others while the
+// cache has room.
 func (a *Archiver) FetchRecent(ctx context.Context) (hasMore bool) {
 	err := a.useLocalSegments(ctx, func(ctx context.Context, chains []*localSegments) (err error) {
 		slices.SortFunc(chains, compareTotalBytes)
@@ -74,7 +75,7 @@ func (a *Archiver) fetchEdges(ctx context.Context, local *localSegments) (fetche
 	if first := local.getFirstNumber(); indexed.end == 0 {
 		indexed.start, indexed.end = first, first
 	}
-	for ; archive.Cache != nil && indexed.start > 0 && fetchedCount < maxIndexedSegmentCount; indexed.start-- {
+	for ; indexed.start > 0 && archive.Cache.hasRoom() && fetchedCount < maxIndexedSegmentCount; indexed.start-- {
 		segment, err := local.chain.GetSegment(indexed.start - 1)
 		if err == nil && !archive.Cache.hasEdges(archive.getKey(segment)) {
 			_, err = archive.OpenSegment(ctx, segment)

@@ -75,6 +75,26 @@ func (d DirectoryStore) appendObjects(
 	return objects, nil
 }
 
+// ListMissingNames implements Store. It looks each name up, because a directory cannot be read from a given name on.
+func (d DirectoryStore) ListMissingNames(
+	ctx context.Context, directory string, names []string,
+) (missing []string, _ error) {
+	if err := d.checkRoot(directory); err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		_, err := d.FS.Stat(d.FS.PathJoin(d.Root, directory, name))
+		if errors.Is(err, os.ErrNotExist) {
+			missing = append(missing, name)
+		}
+		if err := cmp.Or(ignoreNotExist(err), ctx.Err()); err != nil {
+			return nil, err
+		}
+		reportProgress(ctx)
+	}
+	return missing, d.checkRoot(directory) // As in List, the volume may have been unmounted meanwhile.
+}
+
 func ignoreNotExist(err error) error {
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -134,6 +154,33 @@ func (s *S3Store) appendPages(ctx context.Context, objects []ObjectInfo, keys Ke
 	return objects, context.Cause(ctx)
 }
 
+// s3PageSize is the number of keys that S3 lists in one response.
+const s3PageSize = 1000
+
+// ListMissingNames implements Store. Each page starts at the first name that the earlier ones have not reached.
+func (s *S3Store) ListMissingNames(ctx context.Context, directory string, names []string) (missing []string, _ error) {
+	keys := KeyRange{Directory: directory, MaxCount: s3PageSize}
+	for len(names) > 0 {
+		keys.After, keys.Before = max(keys.After, names[0][:len(names[0])-1]), names[len(names)-1]+"\x00"
+		page, err := s.List(ctx, keys)
+		if err != nil {
+			return nil, err
+		}
+		if keys.After = keys.Before; keys.isFilledBy(page) {
+			keys.After = page[len(page)-1].Name
+		}
+		for ; len(names) > 0 && names[0] <= keys.After; names = names[1:] {
+			for len(page) > 0 && page[0].Name < names[0] {
+				page = page[1:]
+			}
+			if len(page) == 0 || page[0].Name != names[0] {
+				missing = append(missing, names[0])
+			}
+		}
+	}
+	return missing, nil
+}
+
 // Delete implements Store. A versioned bucket keeps the object as a noncurrent version.
 func (s *S3Store) Delete(ctx context.Context, key string) error {
 	name := path.Join(s.options.Prefix, key)
@@ -152,6 +199,18 @@ func (s interruptibleStore) List(ctx context.Context, keys KeyRange) ([]ObjectIn
 		return nil, err
 	}
 	return objects, nil
+}
+
+func (s interruptibleStore) ListMissingNames(ctx context.Context, directory string, names []string) ([]string, error) {
+	var missing []string
+	err := s.runCall(ctx, readTimeout, func(ctx context.Context) (err error) {
+		missing, err = s.store.ListMissingNames(ctx, directory, names)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return missing, nil
 }
 
 func (s interruptibleStore) Delete(ctx context.Context, key string) error {

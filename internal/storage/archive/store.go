@@ -65,6 +65,9 @@ type Store interface {
 	ReadRange(ctx context.Context, key string, version ObjectVersion, buffer []byte, offset int64) error
 	// List returns the objects in keys, in the order of their names.
 	List(ctx context.Context, keys KeyRange) ([]ObjectInfo, error)
+	// ListMissingNames returns those of the ascending names in directory that have no object. Its cost does not depend on
+	// the number of other objects.
+	ListMissingNames(ctx context.Context, directory string, names []string) ([]string, error)
 	// Delete succeeds if the object is absent.
 	Delete(ctx context.Context, key string) error
 }

@@ -23,12 +23,13 @@ type filterRebuild struct {
 
 // planFilterRebuild returns the next rebuild that is due, or nil. A single non-resident run needs no diskFilter.
 func planFilterRebuild(manifest *Manifest, isBusy map[*run]bool, options Options, roomBytes int64) *filterRebuild {
-	_, nonResident := manifest.splitByResidency(options.IndexBytes)
+	_, nonResident := manifest.splitByResidency(options)
 	for index, keyspace := range manifest.keyspaces {
 		planned := &filterRebuild{keyspaceIndex: index, old: keyspace.filter}
 		for _, listed := range keyspace.runs {
 			filterIndex := slices.Index(keyspace.filter.runIDs, listed.id)
-			if filterIndex >= 0 {
+			// An earlier release built disk filters for the scanned keyspaces too.
+			if filterIndex >= 0 && !slices.Contains(options.ScannedKeyspaces, byte(index)) {
 				planned.keptIndexes = append(planned.keptIndexes, filterIndex)
 			}
 			if !slices.Contains(nonResident, listed) || !listed.overlapsAny(nonResident) {

@@ -199,11 +199,17 @@ func (t *Tree) runMaintenancePass() {
 	t.files.removeObsoleteFiles()
 }
 
-// splitByResidency spends indexBytes on the smallest runs first, since every run costs a lookup the same.
-func (m *Manifest) splitByResidency(indexBytes int64) (resident, nonResident []*run) {
-	runs := m.listRuns()
+// splitByResidency spends options.IndexBytes on the smallest runs first, since every run costs a lookup the same. The
+// runs of options.ScannedKeyspaces are in neither result.
+func (m *Manifest) splitByResidency(options Options) (resident, nonResident []*run) {
+	var runs []*run
+	for index := range m.keyspaces {
+		if !slices.Contains(options.ScannedKeyspaces, byte(index)) {
+			runs = append(runs, m.keyspaces[index].runs...)
+		}
+	}
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.summaryBytes, b.summaryBytes) })
-	count := 0
+	count, indexBytes := 0, options.IndexBytes
 	for ; count < len(runs) && runs[count].summaryBytes <= indexBytes; count++ {
 		indexBytes -= runs[count].summaryBytes
 	}
@@ -211,7 +217,7 @@ func (m *Manifest) splitByResidency(indexBytes int64) (resident, nonResident []*
 }
 
 func (t *Tree) updateResidency(version *Version) error {
-	resident, nonResident := version.splitByResidency(t.options.IndexBytes)
+	resident, nonResident := version.splitByResidency(t.options)
 	for _, listed := range listTables(nonResident) {
 		listed.UnloadSummary()
 	}

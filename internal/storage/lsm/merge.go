@@ -36,15 +36,19 @@ func (t *Tree) runMerge(planned *merge) error {
 		return err
 	}
 	return t.editManifest(func(manifest *Manifest) error {
-		keyspace := &manifest.keyspaces[planned.keyspaceIndex]
-		var replacement []*run
-		if len(output.tables) > 0 {
-			replacement = []*run{newRun(output.tables)}
-		}
-		start := slices.Index(keyspace.runs, planned.inputs[0])
-		keyspace.runs = slices.Concat(keyspace.runs[:start], replacement, keyspace.runs[start+len(planned.inputs):])
+		planned.replaceInputs(manifest, output.tables)
 		return nil
 	})
+}
+
+func (m *merge) replaceInputs(manifest *Manifest, output []*tableFile) {
+	keyspace := &manifest.keyspaces[m.keyspaceIndex]
+	var replacement []*run
+	if len(output) > 0 {
+		replacement = []*run{newRun(output)}
+	}
+	start := slices.Index(keyspace.runs, m.inputs[0])
+	keyspace.runs = slices.Concat(keyspace.runs[:start], replacement, keyspace.runs[start+len(m.inputs):])
 }
 
 func (m *merge) writeOutput(output *runWriter) error {

@@ -41,6 +41,8 @@ var ErrClosed = errors.New("state store is closed")
 type Options struct {
 	// IndexBytes limits the resident filters and indexes. Memory is allocated on demand.
 	IndexBytes int64
+	// ScannedKeyspaces are read by range, so their filters take none of IndexBytes, and they get no disk filter.
+	ScannedKeyspaces []byte
 	// TableBytes is the size at which a table ends. The thresholds of merging are fractions of it.
 	TableBytes int64
 	// DisableBackgroundWork makes Commit do all merging, so that only calls change the file system. It is off

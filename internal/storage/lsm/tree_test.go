@@ -91,6 +91,29 @@ func (t *testTree) measureReads(start, end, step uint64, isPresent bool) float64
 	return float64(t.readCount.Load()) / float64((end-start)/step)
 }
 
+func TestScannedKeyspaceHasNoFilterInMemoryOrOnDisk(t *testing.T) {
+	const commitCount = 63
+	options := Options{IndexBytes: 8 << 10, TableBytes: 64 << 10}
+	tree := openTestTree(t, options)
+	for commitIndex := range uint64(commitCount) {
+		tree.commitRows(commitIndex, makeScatteredKey, 0)
+	}
+	hasFilters := func() (inMemory, onDisk bool) {
+		tree.FinishMaintenance()
+		keyspace := tree.GetManifest().keyspaces[testKeyspace]
+		return slices.ContainsFunc(listTables(keyspace.runs), (*tableFile).IsResident), len(keyspace.filter.shards) > 0
+	}
+	inMemory, onDisk := hasFilters()
+	require.True(t, inMemory && onDisk)
+
+	require.NoError(t, tree.Close())
+	options.ScannedKeyspaces = []byte{testKeyspace}
+	tree.open(options)
+	inMemory, onDisk = hasFilters()
+	require.False(t, inMemory || onDisk)
+	tree.measureReads(0, commitCount*rowsPerCommit, 97, true)
+}
+
 func TestNewKeyCostsAtMostOneReadAtAnySize(t *testing.T) {
 	// A false positive, of about 0.2% for each run, costs up to two more.
 	const falsePositiveReads = 0.08

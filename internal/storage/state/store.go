@@ -49,6 +49,7 @@ type Options struct {
 	// The other fields are those of lsm.Options.
 	IndexBytes, TableBytes int64
 	ReserveBytes           int64
+	ScannedKeyspaces       []byte
 	DisableBackgroundWork  bool
 	OnRepair               func(cause error)
 	ManifestCopyPath       string
@@ -101,7 +102,7 @@ func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*
 	tree, err := lsm.Open(fs, directory, lsm.Options{
 		IndexBytes: options.IndexBytes, TableBytes: options.TableBytes, ReserveBytes: options.ReserveBytes,
 		DisableBackgroundWork: options.DisableBackgroundWork, OnRepair: options.OnRepair,
-		ManifestCopyPath: options.ManifestCopyPath,
+		ManifestCopyPath: options.ManifestCopyPath, ScannedKeyspaces: options.ScannedKeyspaces,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open state store %s: %w", directory, err)
