@@ -1,0 +1,165 @@
+package age
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/growth"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+const (
+	// A year has 41,000 writes at the small scale, and 2.6 million at the large one.
+	smallFactor = 1 << 25
+	largeFactor = 1 << 19
+	sampleCount = 6
+)
+
+// growingFigures are the known issues. Remove a figure here when it is fixed. Never add one for new code.
+var growingFigures = []string{
+	"row bytes s custody g", // the keys of automatic disclosures
+	"row bytes s custody i", // their bitmaps
+	"row bytes s custody l", // late movements
+	"row bytes s custody E", // corrected entries
+	"row bytes s custody d", // retracted entries
+	"row bytes p records",
+	"row bytes n", // undated ids of shared requests
+	"row bytes f", // final refusals
+	snapshotFigure,
+	"file bytes ledger/current/private/catalog",
+	"file bytes ledger/current/shared/catalog",
+}
+
+// growingLargeFigures are the known issues that the small scale does not reach.
+var growingLargeFigures = []string{
+	"row bytes h", // the index of record histories
+	"file bytes join-snapshots/N.digests",
+}
+
+const (
+	// reportLogFigure has a limit that the rules fix, and that neither scale reaches. snapshotFigure omits those rows.
+	reportLogFigure = "row bytes s custody P"
+	snapshotFigure  = "file bytes join-snapshots/N.snapshot"
+	// tablesFigure omits all live rows, which have their own figures. It shows files that no merge or release removes.
+	tablesFigure = "file bytes ledger/current/tables/N-N.blob"
+)
+
+// limits holds the budgets that no setting scales. A new cache belongs here, with the constant that bounds it.
+var limits = map[string]int64{
+	reportLogFigure:            293 << 20,
+	"row bytes s commitment t": 8 << 10, // commitment.MaxOpenPointCount
+	// These rows count the epochs, of which each sample ends one.
+	"row bytes s governance n": 64 * (sampleCount + 2),
+	// The log between two flushes, what a lagging member needs, and the free segments.
+	"file bytes log/current/N.wal": (192 + 256 + 512) << 20,
+	"file count log/current/N.wal": 64,
+	// The first checkpoint is written after ten minutes.
+	"file bytes container-index/checkpoint":      200 * fleetSize,
+	"heap bytes internal/company/containerindex": 64 << 20, // defaultUndoCapacity
+	"heap bytes internal/agent/relay":            16 << 20, // maxTailBytes
+	"heap bytes internal/contract/groupkey":      16 << 20, // maxGroupCount
+	"heap bytes internal/storage/archive":        48 << 20, // the edges of chain.maxOpenSegments
+	"heap bytes internal/storage/chain":          32 << 20, // maxCachedBlockBytes
+	"heap bytes internal/storage/keyindex":       16 << 20, // defaultBatchSize
+	"heap bytes internal/storage/wal":            64 << 20, // Options.CacheBytes
+	"heap bytes consensus/local/raft":            64 << 20, // the entries in that cache
+}
+
+// getRule returns the limit of a figure, or the noise of its kind.
+func (c *agingConsortium) getRule(figure string) growth.Rule {
+	switch {
+	case limits[figure] != 0:
+		return growth.Rule{Limit: limits[figure]}
+	case c.scaledLimits[figure] != 0:
+		return growth.Rule{Limit: c.scaledLimits[figure]}
+	case strings.HasPrefix(figure, "heap bytes"):
+		return growth.Rule{Noise: 1 << 20}
+	case strings.HasPrefix(path.Base(figure), "manifest"): // Each of its two copies holds the last block of each chain.
+		return growth.Rule{Noise: 256 << 10}
+	case figure == tablesFigure: // Small runs wait for their merge.
+		return growth.Rule{Noise: 1 << 20}
+	case figure == snapshotFigure: // It precedes the sample's last entries.
+		return growth.Rule{Noise: 64 << 10}
+	case figure == "row bytes d": // The ids of the nodes' own recent requests.
+		return growth.Rule{Noise: 4 << 10}
+	case strings.HasPrefix(figure, "file bytes"):
+		return growth.Rule{Noise: 256}
+	case strings.HasPrefix(figure, "row bytes"):
+		return growth.Rule{Noise: 64}
+	}
+	return growth.Rule{Noise: 16} // It counts files, goroutines or operations.
+}
+
+// takeSample measures a company of one node.
+func (c *agingConsortium) takeSample(company *cluster.Company) (sample growth.Sample) {
+	node := company.Nodes[0]
+	c.waitUntil("the archiver has caught up", func() bool {
+		sample = measureFiles(c.t, node)
+		for figure, limit := range c.scaledLimits {
+			if sample[figure] > limit {
+				c.t.Logf("%s: %q is %d, and its limit %d", node.Name, figure, sample[figure], limit)
+				return false
+			}
+		}
+		return true
+	})
+	memory, ledger := measureMemory(c.t, node), measureLedger(c.t, node)
+	for figure, value := range measureFiles(c.t, node) { // A running merge has a second copy of its inputs.
+		sample[figure] = min(sample[figure], value)
+	}
+	maps.Copy(sample, memory)
+	maps.Copy(sample, ledger)
+	for figure, value := range ledger {
+		if strings.HasPrefix(figure, "row bytes") {
+			sample[tablesFigure] = max(sample[tablesFigure]-value, 0)
+		}
+	}
+	sample[snapshotFigure] = max(sample[snapshotFigure]-sample[reportLogFigure], 0)
+	return sample
+}
+
+func TestNodeCostDoesNotGrowInAYear(t *testing.T) {
+	factor, growing := int64(smallFactor), growingFigures
+	if *growth.IsLarge {
+		factor, growing = largeFactor, slices.Concat(growingFigures, growingLargeFigures)
+	}
+	c := startAgingConsortium(t, factor)
+	// Each kind of member has a role here. Only the voter sends every kind of write, so only it shows each known issue.
+	roles := []struct {
+		name    string
+		company *cluster.Company
+		series  *growth.Series
+	}{
+		{"voter", c.Companies[0], &growth.Series{SamplesPerYear: sampleCount}},
+		{"participant", c.ListParticipants()[0], &growth.Series{SamplesPerYear: sampleCount}},
+	}
+	var companies []*cluster.Company
+	for _, role := range roles {
+		companies = append(companies, role.company)
+	}
+	c.keepWriting(companies)
+	for number := 1; number <= sampleCount; number++ {
+		c.advanceTo(float64(number) / sampleCount)
+		c.settle(companies)
+		for _, role := range roles {
+			role.series.Samples = append(role.series.Samples, c.takeSample(role.company))
+		}
+	}
+	for index, role := range roles {
+		t.Run(role.name, func(t *testing.T) {
+			role.series.RunForEachFigure(t, growing, func(t *testing.T, figure string) {
+				if isKnown := slices.Contains(growing, figure); index == 0 || !isKnown {
+					knownbug.ExpectFailureIf(t, isKnown, func(t require.TestingT) {
+						role.series.CheckIsBounded(t, figure, c.getRule(figure))
+					})
+				}
+			})
+		})
+	}
+}
