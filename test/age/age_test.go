@@ -1,6 +1,7 @@
 package age
 
 import (
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -14,11 +15,13 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-const (
-	// A year has 41,000 writes at the small scale, and 2.6 million at the large one.
-	smallFactor = 1 << 25
-	largeFactor = 1 << 19
-	sampleCount = 6
+const sampleCount = 6
+
+var (
+	// A year has 41,000 writes. With the mix's own fraction, too few of them would be handoffs.
+	smallScale = scale{factor: 1 << 25, handoffFraction: 0.5, burstWriteCount: 1000}
+	// A year has 2.6 million writes.
+	largeScale = scale{factor: 1 << 19, handoffFraction: 1.0 / 11, burstWriteCount: 10_000}
 )
 
 // growingFigures are the known issues. Remove a figure here when it is fixed. Never add one for new code.
@@ -39,7 +42,6 @@ var growingFigures = []string{
 // growingLargeFigures are the known issues that the small scale does not reach.
 var growingLargeFigures = []string{
 	"row bytes h", // the index of record histories
-	"file bytes join-snapshots/N.digests",
 }
 
 const (
@@ -56,6 +58,8 @@ var limits = map[string]int64{
 	"row bytes s commitment t": 8 << 10, // commitment.MaxOpenPointCount
 	// These rows count the epochs, of which each sample ends one.
 	"row bytes s governance n": 64 * (sampleCount + 2),
+	// It has a digest for each chunk of snapshotFigure.
+	"file bytes join-snapshots/N.digests": 4 << 10,
 	// The log between two flushes, what a lagging member needs, and the free segments.
 	"file bytes log/current/N.wal": (192 + 256 + 512) << 20,
 	"file count log/current/N.wal": 64,
@@ -99,15 +103,14 @@ func (c *agingConsortium) getRule(figure string) growth.Rule {
 // takeSample measures a company of one node.
 func (c *agingConsortium) takeSample(company *cluster.Company) (sample growth.Sample) {
 	node := company.Nodes[0]
-	c.waitUntil("the archiver has caught up", func() bool {
+	c.waitUntil(func() string { // The archiver can lag.
 		sample = measureFiles(c.t, node)
 		for figure, limit := range c.scaledLimits {
 			if sample[figure] > limit {
-				c.t.Logf("%s: %q is %d, and its limit %d", node.Name, figure, sample[figure], limit)
-				return false
+				return fmt.Sprintf("%q of %s is %d, expected at most %d", figure, node.Name, sample[figure], limit)
 			}
 		}
-		return true
+		return ""
 	})
 	memory, ledger := measureMemory(c.t, node), measureLedger(c.t, node)
 	for figure, value := range measureFiles(c.t, node) { // A running merge has a second copy of its inputs.
@@ -125,11 +128,11 @@ func (c *agingConsortium) takeSample(company *cluster.Company) (sample growth.Sa
 }
 
 func TestNodeCostDoesNotGrowInAYear(t *testing.T) {
-	factor, growing := int64(smallFactor), growingFigures
+	selected, growing := smallScale, growingFigures
 	if *growth.IsLarge {
-		factor, growing = largeFactor, slices.Concat(growingFigures, growingLargeFigures)
+		selected, growing = largeScale, slices.Concat(growingFigures, growingLargeFigures)
 	}
-	c := startAgingConsortium(t, factor)
+	c := startAgingConsortium(t, selected)
 	// Each kind of member has a role here. Only the voter sends every kind of write, so only it shows each known issue.
 	roles := []struct {
 		name    string

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,20 +40,24 @@ const yearlyWriteCount = 44_000 * 365 * 24 * 3600
 
 const (
 	// fleetSize leaves idle containers for each handoff of a burst.
-	fleetSize = 2000
-	// The mix is offered in bursts, each of which is answered before the next, so a slow machine only takes longer.
-	burstWriteCount = 1000
-	burstDuration   = 100 * time.Millisecond
-	// writesPerRareRound separates the calls of commitRareWrites.
-	writesPerRareRound = 2000
-	pollInterval       = 200 * time.Millisecond
+	fleetSize     = 2000
+	burstDuration = 100 * time.Millisecond
+	pollInterval  = 200 * time.Millisecond
 )
 
-// agingConsortium is a consortium whose year, budgets and intervals are divided by factor.
+type scale struct {
+	// factor divides the year, the budgets and the intervals.
+	factor          int64
+	handoffFraction float64
+	// The mix is offered in bursts, each of which is answered before the next, so a slow machine only takes longer.
+	burstWriteCount int64
+}
+
+// agingConsortium has four voters and a participant, of one node each.
 type agingConsortium struct {
 	*cluster.Cluster
-	t       *testing.T
-	factor  int64
+	t *testing.T
+	scale
 	clients map[*cluster.Company]*client.Client
 	mix     *ledgerbench.Session
 	// writeCount is the age, in committed writes of the mix.
@@ -94,10 +97,10 @@ func (c *agingConsortium) newContext() context.Context {
 	return ctx
 }
 
-func startAgingConsortium(t *testing.T, factor int64) *agingConsortium {
+func startAgingConsortium(t *testing.T, selected scale) *agingConsortium {
 	archiveDirectory := t.TempDir() // It is removed after the nodes have stopped.
 	require.NoError(t, os.WriteFile(filepath.Join(archiveDirectory, archive.MarkerFileName), nil, 0o600))
-	c := &agingConsortium{Cluster: clustertest.New(t), t: t, factor: factor}
+	c := &agingConsortium{Cluster: clustertest.New(t), t: t, scale: selected}
 	c.clients = map[*cluster.Company]*client.Client{}
 	c.Environment = append(c.Environment, fmt.Sprint("GODEBUG=memprofilerate=", heapSampleBytes))
 	require.NoError(t, c.Create(c.newContext(), cluster.Spec{
@@ -121,10 +124,10 @@ func startAgingConsortium(t *testing.T, factor int64) *agingConsortium {
 	return c
 }
 
-// openMix starts the aged mix. Half of its writes are handoffs, because a small scale would have too few.
+// openMix starts the aged mix.
 func (c *agingConsortium) openMix() {
 	mix := bench.NewConfig()
-	mix.Workload, mix.Seed, mix.Warmup, mix.HandoffFraction = bench.WorkloadAged, 1, 0, 0.5
+	mix.Workload, mix.Seed, mix.Warmup, mix.HandoffFraction = bench.WorkloadAged, 1, 0, c.handoffFraction
 	mix.ContainerCount, mix.KeyCount, mix.RecordCount = fleetSize, 100, 2000
 	options := ledgerbench.Options{Config: mix, Cluster: c.Cluster}
 	options.Client.RequestTimeout = clustertest.Timeout
@@ -137,13 +140,13 @@ func (c *agingConsortium) openMix() {
 // advanceTo writes until the ledger has the given age in years.
 func (c *agingConsortium) advanceTo(years float64) {
 	for float64(c.writeCount) < years*float64(yearlyWriteCount/c.factor) {
-		report, err := c.mix.Run(c.newContext(), burstWriteCount/burstDuration.Seconds(), burstDuration, false)
+		report, err := c.mix.Run(c.newContext(), float64(c.burstWriteCount)/burstDuration.Seconds(), burstDuration, false)
 		require.NoError(c.t, err)
 		require.Empty(c.t, report.Violations)
 		committedCount := report.Private.Count + report.Shared.Count
 		require.Positive(c.t, committedCount, report.FirstFailure)
 		c.writeCount += committedCount
-		for ; c.rareRoundCount < c.writeCount/writesPerRareRound; c.rareRoundCount++ {
+		for ; c.rareRoundCount < c.writeCount/(2*c.burstWriteCount); c.rareRoundCount++ {
 			c.commitRareWrites()
 		}
 	}
@@ -193,9 +196,11 @@ func (c *agingConsortium) commitRareWrites() {
 	require.ErrorContains(c.t, err, service.FinalRefusalAdvice)
 }
 
-func (c *agingConsortium) waitUntil(description string, isDone func() bool) {
-	for ctx := c.newContext(); !isDone(); {
-		require.True(c.t, timing.Sleep(ctx, pollInterval), "timed out until %s", description)
+// waitUntil polls getObstacle until that returns the empty string.
+func (c *agingConsortium) waitUntil(getObstacle func() string) {
+	ctx := c.newContext()
+	for obstacle := getObstacle(); obstacle != ""; obstacle = getObstacle() {
+		require.True(c.t, timing.Sleep(ctx, pollInterval), "after %s, %s", clustertest.Timeout, obstacle)
 	}
 }
 
@@ -207,13 +212,17 @@ func (c *agingConsortium) settle(companies []*cluster.Company) {
 		require.NoError(c.t, err)
 	}
 	c.expireRequestIDs(companies)
-	c.waitUntil("the join snapshot is replaced", func() bool {
+	c.waitUntil(func() string {
 		paths, err := filepath.Glob(filepath.Join(c.Companies[0].Nodes[0].DataDirectory, "join-snapshots", "*.snapshot"))
 		require.NoError(c.t, err)
-		return len(paths) > 0 && !slices.ContainsFunc(paths, func(path string) bool {
+		isOutdated := func(path string) bool {
 			size, _ := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".snapshot"), 10, 64)
 			return size < c.lastRareIndex
-		})
+		}
+		if len(paths) == 0 || slices.ContainsFunc(paths, isOutdated) {
+			return fmt.Sprintf("the join snapshots are %q, expected one after entry %d", paths, c.lastRareIndex)
+		}
+		return ""
 	})
 }
 
@@ -241,12 +250,13 @@ func (c *agingConsortium) expireRequestIDs(companies []*cluster.Company) {
 		require.NoError(c.t, err)
 		lastIDs[company] = response.RequestId
 	}
-	c.waitUntil("the request ids have expired", func() bool {
-		maps.DeleteFunc(lastIDs, func(company *cluster.Company, id string) bool {
-			_, err := c.clients[company].GetRequest(c.t.Context(), &nerovav1.GetRequestRequest{RequestId: id})
-			return err != nil
-		})
-		return len(lastIDs) == 0
+	c.waitUntil(func() string {
+		for company, id := range lastIDs {
+			if _, err := c.clients[company].GetRequest(c.t.Context(), &nerovav1.GetRequestRequest{RequestId: id}); err == nil {
+				return fmt.Sprintf("%s still remembers request %s", company.Name, id)
+			}
+		}
+		return ""
 	})
 }
 
