@@ -62,7 +62,11 @@ a request together with those that only it blocks, up to 1,000 operations, and t
 
 - At an atomic request, because a forecast does not undo an abort.
 - At a request that needs the index of an earlier one's transfer, such as a late movement or a correction of that transfer. Two requests need not have adjacent entries.
-- After a request that the log has admitted meanwhile. The leader and the receiving node both prepare a deferred request, so the state may already include it, and the forecast would apply it twice.
+- At a request that the log does not hold as deferred, before the pass or after it. The leader and the receiving node both prepare a deferred request, so the state may already include it,
+  and the forecast would apply it twice.
+
+The first version also grouped requests that were not deferred. A review showed that the log can still refuse those, as for an expired id: a movement was then encrypted for the giver of a
+`receive` that never ran. Only a deferred request has a reserved id. So requests share their rounds once they have waited for 1 s.
 
 The confirmations that an outage has queued precede most of its requests. The first request of a container therefore waits for one more, and the ten requests of
 `TestPendingRequestsOfOneContainerShareTheirRoundsAfterAnOutage` need at most two slots.

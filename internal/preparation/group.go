@@ -6,12 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
 
 // A group is a turn and the turns that wait only for it or for each other. One pass completes them as if they were one
 // request, so each sees the predicted effects of the earlier ones instead of waiting a round for their commit.
+//
+// The log must admit each request whose effects are predicted, and can refuse an id that it has not reserved. So only
+// deferred requests form groups.
 
 // maxGroupItemCount limits the operations of a group, apart from those of its first request.
 const maxGroupItemCount = 1000
@@ -65,13 +69,13 @@ func (p *Preparer) runTurn(head *turn, held *slot) (isRefused bool) {
 // claimGroup returns the group of head. An atomic request has none, because a forecast does not undo an abort.
 func (p *Preparer) claimGroup(head *turn) []*turn {
 	isAtomic := func(next *turn) bool { return next.items[0].operation.Atomic.IsValid() }
-	if head.hasExclusiveCustody || isAtomic(head) {
+	if head.hasExclusiveCustody || isAtomic(head) || !head.deferral.hasBeenSent() {
 		return []*turn{head}
 	}
 	confirmedTime, isLeader, itemCount := p.confirmations.getConfirmedTime(), p.Service.IsLeader(), 0
 	return p.queue.claimGroup(head, func(next *turn, submitTime time.Time) bool {
 		isConfirmed := !next.needsConfirmation() || confirmedTime.After(getLaterTime(next.arrivalTime, submitTime))
-		mayJoin := isConfirmed && (isLeader || !next.isAdopted) && !isAtomic(next) &&
+		mayJoin := isConfirmed && (isLeader || !next.isAdopted) && !isAtomic(next) && next.deferral.hasBeenSent() &&
 			itemCount+len(next.items) <= maxGroupItemCount
 		if mayJoin {
 			itemCount += len(next.items)
@@ -86,11 +90,13 @@ func (p *Preparer) prepareGroup(group []*turn, held *slot) (prepared [][]item, _
 	if err := p.checkRuleVersion(service.ErrUnavailable); err != nil {
 		return nil, err // An offline recovery has abandoned the upgrade.
 	}
-	for ; len(group) > 1; group = group[:len(group)/2] { // The cause of a failure ends up alone.
+	// The cause of a failure ends up alone.
+	for group = p.limitToReserved(group); len(group) > 1; group = group[:len(group)/2] {
 		ctx, cancel := context.WithTimeout(p.Lifetime, minReadTimeout)
 		items, err := p.runPass(ctx, joinRequests(group), held)
 		if cancel(); err == nil {
-			return p.splitItems(group, items), nil
+			// If the log has admitted another attempt meanwhile, the pass may have seen its effects twice.
+			return splitItems(p.limitToReserved(group), items), nil
 		}
 	}
 	timeout := head.getReadTimeout()
@@ -101,6 +107,21 @@ func (p *Preparer) prepareGroup(group []*turn, held *slot) (prepared [][]item, _
 	defer cancel()
 	items, err := p.runPass(ctx, head.getPassInput(), held)
 	return [][]item{items}, err
+}
+
+// limitToReserved returns the first turn of group, and the later ones as long as the log holds each, and all before it,
+// as a deferred request.
+func (p *Preparer) limitToReserved(group []*turn) []*turn {
+	if len(group) == 1 {
+		return group
+	}
+	for position, member := range group {
+		state, err := p.findState(member.request.ID)
+		if err != nil || state.Phase != replica.PhaseDeferred || state.Digest != member.request.ComputeDigest() {
+			return group[:max(position, 1)]
+		}
+	}
+	return group
 }
 
 // joinRequests returns the input of one pass over group.
@@ -120,22 +141,17 @@ func joinRequests(group []*turn) (joined passInput) {
 
 // splitItems returns the completed items of each turn of group, up to the first whose preparation is not valid for a
 // request of its own.
-func (p *Preparer) splitItems(group []*turn, items []item) (prepared [][]item) {
+func splitItems(group []*turn, items []item) (prepared [][]item) {
 	for _, member := range group {
 		own := items[:len(member.items)]
 		for index := range own {
 			own[index].offset = member.items[index].offset
 		}
 		// The entries of two requests need not be adjacent.
-		needsAdjacency := func(next item) bool { return next.operation.TransferDistance > uint64(next.offset) }
-		state, err := p.findState(member.request.ID)
-		if len(prepared) > 0 && (err != nil || member.isSettled(state) || slices.ContainsFunc(own, needsAdjacency)) {
+		if slices.ContainsFunc(own, func(next item) bool { return next.operation.TransferDistance > uint64(next.offset) }) {
 			break
 		}
-		// If the log has admitted another attempt, the pass may have seen its effects twice. Admission precedes execution.
-		if prepared, items = append(prepared, own), items[len(own):]; err != nil || isAdmitted(state) {
-			break
-		}
+		prepared, items = append(prepared, own), items[len(own):]
 	}
 	return prepared
 }
