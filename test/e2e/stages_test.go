@@ -43,7 +43,7 @@ func TestStagesShowInjectedDelays(t *testing.T) {
 		require.GreaterOrEqual(t, tailsMs[name], 0.9*minimumMs, name)
 	}
 	require.GreaterOrEqual(t, report.Hardware.DiskWriteMs, 0.9*syncDelayMs)
-	require.Positive(t, report.Hardware.ConsortiumRoundTripMs)
+	require.GreaterOrEqual(t, report.Hardware.ConsortiumRoundTripMs, float64(roundTripMs))
 	require.Positive(t, report.Hardware.LocalRoundTripMs)
 }
 

@@ -25,7 +25,7 @@ const (
 )
 
 // A node that becomes idle after much work flushes at once. That flush would otherwise delay the commits of the next
-// load; journal/commit-tail.md has the measurements.
+// load; journal/stages.md has the measurements.
 const (
 	// A node is idle after idleTickCount ticks in each of which its lanes have worked for under maxIdleTickTime.
 	idleTickCount   = 3

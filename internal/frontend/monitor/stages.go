@@ -18,7 +18,11 @@ func newLatencyHistogram(name, help string, labelNames ...string) *prometheus.Hi
 }
 
 // StageMetrics is the stage.Observer that fills the histograms of the stages.
-type StageMetrics struct{ stages, steps, voteDelays *prometheus.HistogramVec }
+type StageMetrics struct {
+	stages, steps, voteDelays *prometheus.HistogramVec
+	// stepObservers saves each sync the lookup of its label. It is set from stage.FirstStep on.
+	stepObservers [stage.Count]prometheus.Observer
+}
 
 // NewStageMetrics returns empty histograms.
 func NewStageMetrics() *StageMetrics {
@@ -36,7 +40,7 @@ func NewStageMetrics() *StageMetrics {
 		metrics.stages.WithLabelValues("shared", common.String())
 	}
 	for step := stage.FirstStep; step < stage.Count; step++ {
-		metrics.steps.WithLabelValues(step.String())
+		metrics.stepObservers[step] = metrics.steps.WithLabelValues(step.String())
 	}
 	return metrics
 }
@@ -54,7 +58,7 @@ func (m *StageMetrics) ObserveTrace(trace stage.Trace) {
 
 // ObserveStep implements stage.Observer.
 func (m *StageMetrics) ObserveStep(step stage.Stage, duration time.Duration) {
-	m.steps.WithLabelValues(step.String()).Observe(duration.Seconds())
+	m.stepObservers[step].Observe(duration.Seconds())
 }
 
 // ObserveVoteDelay implements stage.Observer.

@@ -13,7 +13,7 @@ import (
 const (
 	// tracesPerTick is the number of calls of each scope that a node aims to trace between two calls of Tick. It traces
 	// at most maxTracesPerTick, which bounds the cost and the memory.
-	tracesPerTick    = 50
+	tracesPerTick    = 25
 	maxTracesPerTick = 4 * tracesPerTick
 	// expiryTime is how long a part of a trace waits for the rest, which a change of leader can lose.
 	expiryTime = time.Minute

@@ -186,11 +186,11 @@ func TestSamplingBoundsTheTracesAtAnyRate(t *testing.T) {
 		node.Tick()
 		return traceCount
 	}
-	require.Equal(t, 30, countTraces(30))
+	require.Equal(t, 20, countTraces(20))
 	require.Equal(t, maxTracesPerTick, countTraces(100_000))
 	require.InDelta(t, tracesPerTick, countTraces(100_000), 1)
-	countTraces(30)
-	require.Equal(t, 30, countTraces(30))
+	countTraces(20)
+	require.Equal(t, 20, countTraces(20))
 	require.Nil(t, node.StartCall(false, time.Time{}), "the node's own write")
 }
 

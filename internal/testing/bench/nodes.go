@@ -49,7 +49,8 @@ type NodeSample struct {
 	// Term rises with each election.
 	Term float64
 	// Only a leader has round trips: to each other node of its company, and to each other company.
-	LocalRoundTripSeconds, ConsortiumRoundTripSeconds []float64
+	LocalRoundTripSeconds      []float64
+	ConsortiumRoundTripSeconds map[string]float64
 	// Backlogs is keyed by the kind of work, and lacks those that the node does not do.
 	Backlogs map[string]float64
 	// LimitCounters is keyed by the name of a limit. A value grows while that limit refuses or delays writes.

@@ -119,7 +119,8 @@ func (t *stageTable) addNode(samples []NodeSample) {
 		}
 		if sample.IsLeader {
 			t.localRoundTrips[sample.Company] = 1000 * getMedian(sample.LocalRoundTripSeconds)
-			t.consortiumRoundTrips[sample.Company] = 1000 * getMedian(sample.ConsortiumRoundTripSeconds)
+			roundTrips := slices.Collect(maps.Values(sample.ConsortiumRoundTripSeconds))
+			t.consortiumRoundTrips[sample.Company] = 1000 * getMedian(roundTrips)
 		}
 	}
 }

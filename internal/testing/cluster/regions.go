@@ -76,12 +76,20 @@ func (c *Cluster) assignDelays(ctx context.Context) error {
 		if len(matrix) == 0 {
 			return
 		}
-		row := matrix[slices.Index(c.Companies, node.Company)%len(matrix)]
-		for index, other := range c.Companies {
+		for _, other := range c.Companies {
 			if other != node.Company {
-				delay := time.Duration(row[index%len(row)] / 2 * float64(time.Millisecond))
-				state.RegionDelays = setEntry(state.RegionDelays, other.Name, delay)
+				state.RegionDelays = setEntry(state.RegionDelays, other.Name, c.GetAddedRoundTrip(node.Company.Name, other.Name)/2)
 			}
 		}
 	})
+}
+
+// GetAddedRoundTrip returns what Spec.RoundTrips adds between two companies, or 0 for an unknown one.
+func (c *Cluster) GetAddedRoundTrip(first, second string) time.Duration {
+	matrix, names := c.Spec.RoundTrips, c.ListCompanyNames()
+	row, column := slices.Index(names, first), slices.Index(names, second)
+	if len(matrix) == 0 || row < 0 || column < 0 {
+		return 0
+	}
+	return time.Duration(matrix[row%len(matrix)][column%len(matrix)] * float64(time.Millisecond))
 }

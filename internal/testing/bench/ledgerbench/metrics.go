@@ -178,7 +178,10 @@ func addTimes(sample *bench.NodeSample, families map[string]*dto.MetricFamily) {
 	sample.ProcessStartSeconds = slices.Max(append(listPositiveGauges("process_start_time_seconds"), 0))
 	sample.ThreadLimit = slices.Max(append(listPositiveGauges("go_sched_gomaxprocs_threads"), 0))
 	sample.LocalRoundTripSeconds = listPositiveGauges("nerova_member_min_round_trip_seconds")
-	sample.ConsortiumRoundTripSeconds = listPositiveGauges("nerova_link_min_round_trip_seconds")
+	sample.ConsortiumRoundTripSeconds = map[string]float64{}
+	for _, metric := range families["nerova_link_min_round_trip_seconds"].GetMetric() {
+		sample.ConsortiumRoundTripSeconds[getLabel(metric, "peer")] = metric.GetGauge().GetValue()
+	}
 }
 
 // getLabel returns the value of the label called name, or "".

@@ -160,7 +160,7 @@ func (s *Session) prepare(ctx context.Context) error {
 	s.runner.OnProgress = func(progress bench.Progress) { fmt.Fprintln(s.options.Log, progress) }
 	s.runner.SampleNodes = s.metrics.sampleNodes
 	if s.options.Cluster != nil {
-		s.runner.GetNodeUsage = s.getNodeUsage
+		s.runner.GetNodeUsage, s.runner.SampleNodes = s.getNodeUsage, s.sampleLocalNodes
 		if err := s.changedLimits.addNodeSettings(s.options.Cluster); err != nil {
 			return err
 		}
@@ -324,6 +324,19 @@ func (s *Session) Close() (err error) {
 		err = errors.Join(err, s.setBehavior(ctx, name, fault.Byzantine{}))
 	}
 	return err
+}
+
+// sampleLocalNodes adds the sandbox's delay to the round trip of a new connection, which is still TCP's own.
+func (s *Session) sampleLocalNodes(ctx context.Context) []bench.NodeSample {
+	samples := s.metrics.sampleNodes(ctx)
+	for _, sample := range samples {
+		for peer, seconds := range sample.ConsortiumRoundTripSeconds {
+			if added := s.options.Cluster.GetAddedRoundTrip(sample.Company, peer).Seconds(); seconds < added {
+				sample.ConsortiumRoundTripSeconds[peer] += added
+			}
+		}
+	}
+	return samples
 }
 
 // getNodeUsage omits the participants that misbehave.
