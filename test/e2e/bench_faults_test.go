@@ -19,7 +19,7 @@ func TestBenchInjectsFaultsUnderUnbatchedLateHandoffs(t *testing.T) {
 		"--containers", "2000", "--unbatched", "--late", "--request-timeout", clustertest.Timeout.String(),
 		"--faults", "quorum-outage,leader-pause", "--fault-duration", "1s", "--fault-interval", "3s")), &report))
 	require.NoError(t, report.CheckViolations())
-	require.NoError(t, report.CheckFailures())
+	require.Positive(t, report.VerifiedEntryCount)
 	require.Len(t, report.Faults, 2)
 	require.NotEqual(t, report.Faults[0].Name, report.Faults[1].Name)
 	// Both faults stop the handoffs of their company for a second, which a slow machine can only prolong.

@@ -84,8 +84,13 @@ func TestBenchNamesChangedAndReachedLimits(t *testing.T) {
 	require.False(t, slices.ContainsFunc(report.ReachedLimits, isQuota))
 
 	// This fleet is loaded under raised limits, which must end before the run.
-	report, changedValues = runBench("--rate", "400", "--handoff-fraction", "0.5", "--duration", "3s", "--quota", "50",
-		"--link-mbit-per-second", "1000", "--containers", "25000")
+	for _, duration := range benchDurations {
+		report, changedValues = runBench("--rate", "400", "--handoff-fraction", "0.5", "--duration", duration,
+			"--quota", "50", "--link-mbit-per-second", "1000", "--containers", "25000")
+		if slices.ContainsFunc(report.ReachedLimits, isQuota) {
+			break
+		}
+	}
 	require.Equal(t, "50", changedValues["quota"])
 	require.Equal(t, "1000", changedValues["link_mbit_per_second"])
 	require.True(t, slices.ContainsFunc(report.ReachedLimits, isQuota), "reached: %v", report.ReachedLimits)

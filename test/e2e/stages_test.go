@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -11,10 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/platform/stage"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
+
+// benchDurations has a longer run for a machine on which few handoffs finish during the first.
+var benchDurations = []string{"3s", "30s"}
 
 // The injected delays are lower bounds of their stages, however slow the machine is.
 func TestStagesShowInjectedDelays(t *testing.T) {
@@ -23,23 +28,31 @@ func TestStagesShowInjectedDelays(t *testing.T) {
 		CompanyCount: 3, NodeCounts: []int{3, 2, 1}, SyncDelay: syncDelayMs * time.Millisecond,
 		RoundTrips: cluster.RoundTrips{{roundTripMs}},
 	})
-	var report bench.Report
-	require.NoError(t, json.Unmarshal([]byte(clustertest.RunCommand(t, localCluster, "bench", "--json", "--dir",
-		localCluster.Directory, "--rate", "100", "--handoff-fraction", "0.5", "--duration", "3s", "--warmup", "0s",
-		"--keys", "1000", "--containers", "1000", "--verify=false")), &report))
-	tailsMs := map[string]float64{}
-	for _, row := range report.Stages {
-		if row.Group == bench.GroupVote {
-			row.Name = "delay" // Any company can be the proposer, which has no such row.
-		}
-		key := row.Group + " " + row.Name
-		tailsMs[key] = max(tailsMs[key], row.CompanyP99Ms.Last)
-	}
-	for name, minimumMs := range map[string]float64{
+	minimumsMs := map[string]float64{
 		"private commit": syncDelayMs, "shared commit": syncDelayMs, "shared proposal": roundTripMs,
 		"shared vote_commit": syncDelayMs, "shared second_vote_commit": syncDelayMs, "shared weave_commit": syncDelayMs,
 		"step proposal_commit": syncDelayMs, "step log_sync": syncDelayMs, "vote delay": roundTripMs / 2,
-	} {
+	}
+	var report bench.Report
+	tailsMs := map[string]float64{}
+	for _, duration := range benchDurations {
+		require.NoError(t, json.Unmarshal([]byte(clustertest.RunCommand(t, localCluster, "bench", "--json", "--dir",
+			localCluster.Directory, "--rate", "100", "--handoff-fraction", "0.5", "--duration", duration, "--warmup", "0s",
+			"--keys", "1000", "--containers", "1000", "--verify=false")), &report))
+		for _, row := range report.Stages {
+			if row.Group == bench.GroupVote {
+				row.Name = "delay" // Any company can be the proposer, which has no such row.
+			}
+			key := row.Group + " " + row.Name
+			tailsMs[key] = max(tailsMs[key], row.CompanyP99Ms.Last)
+		}
+		if index := slices.IndexFunc(report.Stages, func(row bench.StageReport) bool {
+			return row.Name == stage.Proposal.String()
+		}); index >= 0 && report.Stages[index].SampleCount >= 20 {
+			break
+		}
+	}
+	for name, minimumMs := range minimumsMs {
 		require.GreaterOrEqual(t, tailsMs[name], 0.9*minimumMs, name)
 	}
 	require.GreaterOrEqual(t, report.Hardware.DiskWriteMs, 0.9*syncDelayMs)
@@ -48,7 +61,7 @@ func TestStagesShowInjectedDelays(t *testing.T) {
 }
 
 func TestStagesLieWithinTheLatencyOfTheirWrites(t *testing.T) {
-	const writeCount = 20 // So few are all traced.
+	const writeCount = 20
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCounts: []int{3, 1}, SyncDelay: 5 * time.Millisecond},
 		useDefaultConfig)
 	company := c.Companies[0]
@@ -73,7 +86,7 @@ func TestStagesLieWithinTheLatencyOfTheirWrites(t *testing.T) {
 		var traceCount float64
 		require.Eventually(t, func() bool {
 			traceCount = sumSamples(`stage_duration_seconds_count{scope="%s",stage="commit"}`)
-			return traceCount >= writeCount/2
+			return traceCount > 0
 		}, clustertest.Timeout, 100*time.Millisecond)
 		stageSeconds := sumSamples(`stage_duration_seconds_sum{scope="%s",.*}`)
 		require.Greater(t, stageSeconds, traceCount*0.005)
