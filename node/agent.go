@@ -17,7 +17,7 @@ func (n *node) openLeadership() {
 	n.blockClock.GetTime() // Steps are measured from the first reading.
 	n.leadership = leadership.NewMonitor(leadership.MonitorOptions{
 		Config: n.Config, Service: n.service, Log: n.log, Mesh: n.mesh, Link: n.link, GetAgent: n.agent.Load,
-		ListConnectedRelays: n.router.ListConnectedRelays, RecordUtilization: n.pipeline.RecordUtilization,
+		ReachesRelays: n.router.ReachesRelays, RecordUtilization: n.pipeline.RecordUtilization,
 		IsDiskFull: n.disks.IsOwnDiskFull, Logger: n.Logger,
 	})
 }
@@ -48,6 +48,7 @@ func (n *node) startAgent(term uint64) {
 		Send:             n.router.Send,
 		SetBatchInterval: n.pipeline.SetMinBatchInterval,
 		SetMembers:       n.contacts.SetMembers,
+		SetRelays:        n.router.SetRelays,
 		SubmitEvidence: func(proof consortium.Evidence) {
 			n.Logger.Warn("a company signed conflicting statements", "accused", proof.Company)
 			go leadership.SubmitEvidence(ctx, n.service, proof)

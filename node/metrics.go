@@ -137,11 +137,13 @@ func collectAgentMetrics(sink monitor.Sink, status agent.Status) {
 		float64(status.MissingEntryCount))
 	for _, company := range status.Companies {
 		peerSink := sink.WithLabel("peer", company.Name)
-		peerSink.AddFlag("peer_reachable", "Whether a company is connected and sends heartbeats.", company.IsReachable)
+		if !company.IsReachabilityUnknown {
+			peerSink.AddFlag("peer_reachable", "Whether a company is connected and sends heartbeats.", company.IsReachable)
+			peerSink.AddGauge("peer_round_trip_seconds", "Round-trip time to a company.", company.RoundTrip.Seconds())
+		}
 		peerSink.AddFlag("peer_proven_faulty", "Whether there is evidence that a company signed conflicting messages.",
 			company.IsProvenFaulty)
 		peerSink.AddFlag("peer_proposer", "Whether a company is the proposer.", company.Name == status.Proposer)
-		peerSink.AddGauge("peer_round_trip_seconds", "Round-trip time to a company.", company.RoundTrip.Seconds())
 		peerSink.AddCounter("peer_violations_total", "Suspensions of a company for invalid messages.", company.ViolationCount)
 		peerSink.AddCounter("peer_processing_microseconds_total", "Time that the agent spent on a company's messages.",
 			uint64(company.ProcessingTime.Microseconds()))

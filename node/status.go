@@ -186,6 +186,9 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 			report.StallReason = "shared writes: " + agentStatus.StallCause
 		}
 		for _, company := range agentStatus.Companies {
+			if company.IsReachabilityUnknown {
+				continue
+			}
 			problem := describeProblem(company, agentStatus.CertifiedSlot)
 			if !company.IsReachable {
 				problem = appendRefusal(problem, n.router.GetRefusal(company.Name))

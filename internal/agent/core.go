@@ -16,7 +16,8 @@
 //
 // A participant has no vote. It sends its batches to a voter (participantSender,
 // relaySelector), which attaches them to its own (attachmentQueue). It gets the
-// certified entries from that voter's relay.Server (subscriber).
+// certified entries from that voter's relay.Server (subscriber), and dials other
+// voters only while it needs them (relayConnections).
 //
 // Invariants:
 //
@@ -136,6 +137,8 @@ type Output struct {
 	Evidence []consortium.Evidence
 	// Config, unless nil, is the configuration whose members are now the peers.
 	Config *consortium.Config
+	// Relays, unless nil, names the only voters to which a participant must now be connected.
+	Relays []string
 	// Deadline is the latest time of the next call of Step.
 	Deadline time.Duration
 }

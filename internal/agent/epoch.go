@@ -437,6 +437,9 @@ func (e *epoch) flushFrames() {
 				var deadline time.Duration
 				outgoing, deadline = interceptor.Rewrite(e.getEnvironment(), recipient.index, outgoing)
 				e.scheduleStep(deadline)
+				if len(outgoing) > len(messages) { // A participant floods every voter.
+					e.group.keepDialed(recipient, RelayLingerTime)
+				}
 			}
 			e.output.Frames = appendFrames(e.output.Frames, recipient.name, class, outgoing)
 			clear(messages)

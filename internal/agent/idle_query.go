@@ -7,8 +7,12 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 )
 
-// idleQueryInterval is the least time between two queries of a participant.
-const idleQueryInterval = 200 * time.Millisecond
+const (
+	// idleQueryInterval is the least time between two queries of a participant.
+	idleQueryInterval = 200 * time.Millisecond
+	// idleAnswerTimeout is how long f + 1 voters have to answer before a repeated query also goes to f others.
+	idleAnswerTimeout = 800 * time.Millisecond
+)
 
 // idleAnswer is a voter's wire.IdleSlot for the query that was sent at askedAt.
 type idleAnswer struct {
@@ -20,7 +24,10 @@ type idleAnswer struct {
 // the Core's incarnation.
 type idleQuery struct {
 	isRequested bool
-	nextAt      time.Duration
+	// askedAt is the time of the last query, and unconfirmedAt that of the first one after the last confirmed one.
+	askedAt, unconfirmedAt time.Duration
+	// sent holds the time of the last query that each member was sent.
+	sent []time.Duration
 	// These hold each member's first answer whose slot is not applied, and its last one whose slot is. In a busy
 	// consortium, a later answer need not be applied before the next arrives.
 	awaited, applied []idleAnswer
@@ -41,16 +48,31 @@ func (c *Core) RequestIdleTime(now time.Duration) {
 // RequestIdleTime calls Core.RequestIdleTime.
 func (r *Runner) RequestIdleTime() { r.enqueueCall(r.core.RequestIdleTime) }
 
-// advanceIdleQuery takes the answers whose slots are applied, and sends a requested query.
+// advanceIdleQuery takes the answers whose slots are applied, and sends a requested query. A voter that is dialed
+// for the query gets it after the handshake.
 func (p *participant) advanceIdleQuery() {
 	for index, answer := range p.idleQuery.awaited {
 		if answer.askedAt != 0 && answer.Slot <= p.weaver.applied.Slot {
 			p.idleQuery.applied[index], p.idleQuery.awaited[index] = answer, idleAnswer{}
 		}
 	}
-	if query := &p.idleQuery; query.isRequested && p.pollDeadline(query.nextAt) {
-		query.isRequested, query.nextAt = false, p.now+idleQueryInterval
-		p.group.broadcast(wire.KindIdleQuery, wire.IdleSlot{QueryID: p.incarnation + uint64(p.now)}.Encode())
+	query := &p.idleQuery
+	if query.isRequested && p.pollDeadline(query.askedAt+idleQueryInterval) {
+		// A caller that still waits repeats its request within a second.
+		if p.getConfirmedIdleTime() >= query.unconfirmedAt || p.now > query.askedAt+2*idleAnswerTimeout {
+			query.unconfirmedAt = p.now
+		}
+		query.isRequested, query.askedAt = false, p.now
+		p.connections.dialWitnesses()
+		if p.now >= query.unconfirmedAt+idleAnswerTimeout {
+			p.connections.dialFirst(2*p.config.FaultCount+1, witnessLingerTime)
+		}
+	}
+	for _, voter := range p.group.others {
+		if voter.isConnected && query.sent[voter.index] != query.askedAt && p.now < query.askedAt+idleAnswerTimeout {
+			query.sent[voter.index] = query.askedAt
+			p.group.send(voter, wire.KindIdleQuery, wire.IdleSlot{QueryID: p.incarnation + uint64(query.askedAt)}.Encode())
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ type participant struct {
 	// row is the company's own. The Core restarts when it changes.
 	row          *consortium.Participant
 	relays       *relaySelector
+	connections  *relayConnections
 	sender       *participantSender
 	subscription subscriber
 	lag          lagMonitor
@@ -49,8 +50,10 @@ func newParticipant(e *epoch, snapshot agentlog.Snapshot) *participant {
 		epoch: e, row: config.Participants.Find(e.options.Company), relays: newRelaySelector(e.group, e.random),
 		restartAt: never, examinedBatches: map[string]wire.HeldBatch{}, idleQuery: idleQuery{
 			awaited: make([]idleAnswer, len(config.Members)), applied: make([]idleAnswer, len(config.Members)),
+			sent: make([]time.Duration, len(config.Members)),
 		},
 	}
+	p.connections = newRelayConnections(e.group, p.relays, e.random)
 	p.removal.stored = agentlog.GetRemovalProof(snapshot.Writes)
 	p.sender = newParticipantSender(p, config, snapshot.Outbox)
 	p.subscription = subscriber{epoch: e, relays: p.relays, claims: make([]certificateClaim, len(config.Members))}
@@ -72,7 +75,11 @@ func (p *participant) step() {
 		p.reportFailure(p.fetcher.fetchMissingSlots(p.view.CertifiedSlot, false))
 	}
 	p.weaver.weaveDecisions(&p.log, p.view.CertifiedSlot)
-	p.weaver.takeDecisions()
+	for _, decided := range p.weaver.takeDecisions() {
+		if block := decided.fetched; block != nil && block.Time != 0 {
+			p.connections.slotTime = p.convertWallTime(p.options.GetWallTime(), block.Time)
+		}
+	}
 	p.certifier.commitCertificate(&p.log, p.engine, p.weaver.wovenSlot)
 	p.output.CertifiedSize = p.certifier.takeCertifiedSize(p.weaver.isEnding)
 	p.drainEngine()
@@ -86,6 +93,7 @@ func (p *participant) step() {
 	p.subscription.subscribe(p.sender.getAwaitedNumber())
 	p.batchInterval = p.sender.getBatchInterval()
 	p.lag.updateLag(p.now, p.weaver.applied.Slot, p.findCertifiedSlot())
+	p.selectConnections()
 	p.scheduleStep(p.restartAt)
 }
 
@@ -137,6 +145,9 @@ func (c *Core) restartIfRowChanged() {
 func (p *participant) completeStatus(status *Status) {
 	status.Proposer, status.PendingBatchCount = "", len(p.sender.outbox)
 	status.Timeout, status.QuotaDebt = p.relays.getTimeout(), p.sender.getQuotaDebt()
+	for _, voter := range p.group.others {
+		status.Companies[voter.index].IsReachabilityUnknown = p.connections.isReachabilityUnknown(voter)
+	}
 	if p.abandonedIndex == 0 {
 		status.IdleAt = p.getConfirmedIdleTime()
 		status.StallCause = p.describeStall(status)
@@ -145,15 +156,14 @@ func (p *participant) completeStatus(status *Status) {
 
 func (p *participant) describeStall(status *Status) string {
 	disconnectedCount := 0
-	for _, voter := range p.group.others {
-		if !voter.isConnected {
-			disconnectedCount++
-		}
-	}
 	var unreachable []string
-	for _, company := range status.Companies {
-		if !company.IsReachable {
-			unreachable = append(unreachable, company.Name)
+	for index, company := range status.Companies {
+		if !company.IsUnreachable() {
+			continue
+		}
+		unreachable = append(unreachable, company.Name)
+		if !p.group.members[index].isConnected {
+			disconnectedCount++
 		}
 	}
 	switch {

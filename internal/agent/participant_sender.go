@@ -125,7 +125,7 @@ func (s *participantSender) sendBatches() {
 		}
 		s.furtherRelays = nil
 		s.relays.reportTimeout("a batch timed out")
-		alternates, relayCount := s.relays.listAlternates(), 1<<min(s.timeoutCount, maxResendExponent)
+		alternates, relayCount := s.relays.listAlternates(), countResendRelays(s.timeoutCount)
 		if s.isFirstOversized() {
 			relayCount = 1
 		}
@@ -152,6 +152,9 @@ func (s *participantSender) sendBatches() {
 	}
 	s.peers.scheduleStep(s.getTimeoutAt())
 }
+
+// countResendRelays returns how many relays get the retransmission that follows timeoutCount timeouts.
+func countResendRelays(timeoutCount int) int { return 1 << min(timeoutCount, maxResendExponent) }
 
 // isFirstOversized reports whether the first batch is from before a demotion, and above the limit of a participant.
 // It uses the byte quota of each relay that attaches it, so it goes to one at a time.

@@ -58,6 +58,7 @@ type peer struct {
 	resend     resendState
 	source     sourceState
 	serving    servingState
+	dial       dialState
 }
 
 func (p *peer) isMember() bool { return p.index >= 0 || p.isObserver }

@@ -37,9 +37,15 @@ type relaySelector struct {
 
 func newRelaySelector(peers *peerGroup, random rand.Source) *relaySelector {
 	s := &relaySelector{peers: peers}
+	var disconnected []relayRating // They come last, so that a new epoch or leader keeps its connections.
 	for _, index := range rand.New(random).Perm(len(peers.others)) {
-		s.order = append(s.order, relayRating{peer: peers.others[index]})
+		if relay := (relayRating{peer: peers.others[index]}); relay.isConnected {
+			s.order = append(s.order, relay)
+		} else {
+			disconnected = append(disconnected, relay)
+		}
 	}
+	s.order = append(s.order, disconnected...)
 	return s
 }
 
@@ -49,20 +55,33 @@ func (s *relaySelector) isUsable(relay *peer) bool {
 	return relay.isConnected && s.peers.now >= relay.suspendedUntil && !relay.report.isForked
 }
 
-// listAlternates returns the indexes in order of the usable voters after the primary, with the avoided ones last.
-func (s *relaySelector) listAlternates() []int {
-	var preferred, avoided []int
+// listByPreference returns the indexes in order of the primary and of the voters after it, with the avoided ones last.
+func (s *relaySelector) listByPreference() []int {
+	preferred, avoided := append(make([]int, 0, len(s.order)), s.primaryIndex), []int(nil)
 	for offset := 1; offset < len(s.order); offset++ {
 		index := (s.primaryIndex + offset) % len(s.order)
-		switch relay := &s.order[index]; {
-		case !s.isUsable(relay.peer):
-		case s.peers.now < relay.avoidedUntil:
+		if s.peers.now < s.order[index].avoidedUntil {
 			avoided = append(avoided, index)
-		default:
+		} else {
 			preferred = append(preferred, index)
 		}
 	}
-	return slices.Concat(preferred, avoided)
+	return append(preferred, avoided...)
+}
+
+// listAlternates returns the usable voters of listByPreference, without the primary.
+func (s *relaySelector) listAlternates() []int {
+	return slices.DeleteFunc(s.listByPreference()[1:], func(index int) bool { return !s.isUsable(s.order[index].peer) })
+}
+
+// findNextConnected returns the index in order of the first connected voter after index, or index.
+func (s *relaySelector) findNextConnected(index int) int {
+	for offset := 1; offset < len(s.order); offset++ {
+		if next := (index + offset) % len(s.order); s.order[next].isConnected {
+			return next
+		}
+	}
+	return index
 }
 
 func (s *relaySelector) replacePrimary(reason string) {

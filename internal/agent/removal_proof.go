@@ -10,7 +10,8 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// removalProofInterval separates the requests for an agentlog.RemovalProof, which go to the voters in turn.
+// removalProofInterval separates the requests for an agentlog.RemovalProof, which go to the connected voters
+// in turn.
 const removalProofInterval = 500 * time.Millisecond
 
 // removalProver obtains the agentlog.RemovalProof that a removed participant needs for its receipts. Voters keep only
@@ -19,9 +20,10 @@ type removalProver struct {
 	// stored is nil until there is one.
 	stored *agentlog.RemovalProof
 	// target has slot 0 until the first request.
-	target       ledger.Certificate
-	requestAt    time.Duration
-	requestCount int
+	target    ledger.Certificate
+	requestAt time.Duration
+	// askedIndex is an index in the order of the relaySelector.
+	askedIndex int
 }
 
 func (p *participant) lacksRemovalProof() bool {
@@ -38,9 +40,9 @@ func (p *participant) requestRemovalProof() {
 	if prover.target.Size <= size {
 		prover.target = highest
 	}
-	prover.requestAt, prover.requestCount = p.now+removalProofInterval, prover.requestCount+1
+	prover.requestAt, prover.askedIndex = p.now+removalProofInterval, p.relays.findNextConnected(prover.askedIndex)
 	request := wire.FetchRequest{Start: size - 1, End: size, TreeSize: prover.target.Size}
-	p.group.send(p.group.others[prover.requestCount%len(p.group.others)], wire.KindFetchRequest, request.Encode())
+	p.group.send(p.relays.order[prover.askedIndex].peer, wire.KindFetchRequest, request.Encode())
 }
 
 // receiveRemovalProof ignores a refusal, and the responses to other requests.

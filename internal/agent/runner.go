@@ -29,6 +29,8 @@ type RunnerOptions struct {
 	SetBatchInterval func(interval time.Duration)
 	// SetMembers names the companies to connect to, at the start of each epoch.
 	SetMembers func(members []consortium.Member)
+	// SetRelays takes each Output.Relays.
+	SetRelays func(voters []string)
 	// SubmitEvidence submits evidence as a shared transaction.
 	SubmitEvidence func(evidence consortium.Evidence)
 	Chain          Chain
@@ -295,6 +297,9 @@ func (r *Runner) performOutput(output Output, enqueueRead func(Read)) {
 	}
 	if output.CertifiedSize > 0 {
 		r.options.HandleCertified(output.CertifiedSize)
+	}
+	if output.Relays != nil {
+		r.options.SetRelays(output.Relays)
 	}
 	if output.Config != nil {
 		r.otherCount = len(output.Config.Members) - 1

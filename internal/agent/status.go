@@ -60,10 +60,12 @@ type Status struct {
 type CompanyStatus struct {
 	Name string
 	// IsReachable is true if it is connected and its heartbeats arrive.
-	IsReachable    bool
-	RoundTrip      time.Duration
-	AppliedSlot    uint64
-	IsProvenFaulty bool
+	IsReachable bool
+	// IsReachabilityUnknown reports that a participant has not dialed it, or only just now.
+	IsReachabilityUnknown bool
+	RoundTrip             time.Duration
+	AppliedSlot           uint64
+	IsProvenFaulty        bool
 	// LacksSigningKey is the claim of another member that it cannot sign in this epoch.
 	LacksSigningKey bool
 	// ViolationCount is the number of times it was suspended for invalid messages.
@@ -135,7 +137,7 @@ const logStallCause = "the company log is not committing the agent's records"
 
 func (e *epoch) isReachable(other *peer) bool {
 	if e.participant != nil { // It polls each voter only rarely.
-		return other.isConnected && other.roundTrip.getUpperEstimate(e.now) < stallThreshold+other.roundTrip.peak.value
+		return other.answersPolls(e.now)
 	}
 	return other.isConnected && e.now < other.lastFrameAt+stallThreshold+other.roundTrip.peak.value
 }
@@ -258,10 +260,13 @@ func (e *epoch) listMembersWithout(batch *pooledBatch) string {
 	return strings.Join(names, ", ")
 }
 
-// CountUnreachableCompanies counts the Companies that are not reachable.
+// IsUnreachable reports whether the company is known not to be reachable.
+func (s CompanyStatus) IsUnreachable() bool { return !s.IsReachable && !s.IsReachabilityUnknown }
+
+// CountUnreachableCompanies counts the Companies that are known not to be reachable.
 func (s Status) CountUnreachableCompanies() (count int) {
 	for _, company := range s.Companies {
-		if !company.IsReachable {
+		if company.IsUnreachable() {
 			count++
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	// DeliveryInterval is how long a voter may hold back entries for which a participant does not wait. Each delivery
 	// costs the participant the signature checks of a certificate, and two commits.
 	DeliveryInterval = time.Second
-	// pollVoterInterval is the time between two heartbeats of a participant. They go to the voters in turn.
+	// pollVoterInterval is the time between two heartbeats of a participant. They go to the connected voters in turn.
 	pollVoterInterval = 500 * time.Millisecond
 	// subscriptionTimeout repeats a subscription that may have been lost.
 	subscriptionTimeout = 3 * DeliveryInterval
@@ -31,8 +31,8 @@ type certificateClaim struct {
 	missCount int
 }
 
-// subscriber gets a participant the certified entries from its primary, and polls the other voters to find out whether
-// the primary withholds some. The epoch's chainFetcher fetches what no delivery contains.
+// subscriber gets a participant the certified entries from its primary, and polls the other connected voters to find
+// out whether the primary withholds some. The epoch's chainFetcher fetches what no delivery contains.
 type subscriber struct {
 	*epoch
 	relays *relaySelector
@@ -41,8 +41,9 @@ type subscriber struct {
 	source  *peer
 	sentAt  time.Duration
 
-	pollAt    time.Duration
-	pollCount int
+	pollAt time.Duration
+	// polledIndex is an index in the order of relays.
+	polledIndex int
 	// claims is indexed by member.
 	claims []certificateClaim
 }
@@ -109,10 +110,10 @@ func (s *subscriber) receiveDelivery(sender *peer, body []byte) error {
 // pollVoters sends the heartbeats that are due, and checks the primary against the certificates in their responses.
 func (s *subscriber) pollVoters() {
 	if s.now >= s.pollAt {
-		s.pollAt, s.pollCount = s.now+pollVoterInterval, s.pollCount+1
+		s.pollAt, s.polledIndex = s.now+pollVoterInterval, s.relays.findNextConnected(s.polledIndex)
 		s.log.latency.decay()
-		s.group.estimateLatency(s.log.latency.value)
-		s.relays.order[s.pollCount%len(s.relays.order)].resend.isRequested = true
+		s.group.estimateRelayLatency()
+		s.relays.order[s.polledIndex].resend.isRequested = true
 	}
 	s.scheduleStep(s.pollAt)
 	for _, voter := range s.group.others {

@@ -39,8 +39,8 @@ type MonitorOptions struct {
 	Link    *transport.Link
 	// GetAgent returns nil unless the node leads.
 	GetAgent func() *agent.Runner
-	// ListConnectedRelays returns the voters to which a participant is connected.
-	ListConnectedRelays func() []string
+	// ReachesRelays reports whether a participant's node reaches enough voters.
+	ReachesRelays func() bool
 	// RecordUtilization takes each sample of the busy fraction of the node's processors.
 	RecordUtilization func(float64)
 	IsDiskFull        func() bool
@@ -116,10 +116,10 @@ func (m *Monitor) findDefect() placement.Defect {
 
 func (m *Monitor) reachesQuorumOfCompanies() bool {
 	members := m.Service.GetConfig()
-	reached := append(m.Link.ListReachableCompanies(), m.Config.Company)
 	if agent.IsParticipant(members, m.Config.Company) {
-		reached = m.ListConnectedRelays()
+		return m.ReachesRelays()
 	}
+	reached := append(m.Link.ListReachableCompanies(), m.Config.Company)
 	reached = slices.DeleteFunc(reached, func(name string) bool { return members.GetMember(name) == nil })
 	return len(reached) >= members.GetQuorum()
 }

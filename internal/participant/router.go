@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -66,6 +67,9 @@ type Router struct {
 	usesOnlyRelays bool
 	// activateLink is nil unless the node leads. It closes the connections of an earlier call.
 	activateLink func()
+	// agentRelays is the last argument of SetRelays in this term, or nil. follower selects the relays without it.
+	agentRelays []string
+	follower    followerRelays
 }
 
 // NewRouter must be called before the link runs. Its connections to relays end with ctx.
@@ -105,6 +109,11 @@ func (r *Router) Run(ctx context.Context) error {
 	tasks.Go(func() { r.followProgress(ctx) })
 	for timing.WaitForTick(ctx, availabilityCheckInterval) {
 		r.listener.CloseConnectionsIfUnavailable()
+		r.mutex.Lock()
+		if r.usesOnlyRelays && r.agentRelays == nil {
+			r.selectRelaysLocked()
+		}
+		r.mutex.Unlock()
 	}
 	return nil
 }
@@ -132,8 +141,35 @@ func (r *Router) followProgress(ctx context.Context) {
 	}
 }
 
-// ListConnectedRelays returns the voters to which a participant's node is connected.
-func (r *Router) ListConnectedRelays() []string { return r.dialer.ListConnectedVoters() }
+// ReachesRelays reports whether a participant's node is connected to a voter, and has failed to reach at most f.
+func (r *Router) ReachesRelays() bool {
+	config := r.Service.GetConfig()
+	connected, unreachable := r.dialer.ListVoters()
+	unreachable = slices.DeleteFunc(unreachable, func(name string) bool { return !config.IsVoter(name) })
+	return slices.ContainsFunc(connected, config.IsVoter) && len(unreachable) <= config.FaultCount
+}
+
+// SetRelays implements agent.RunnerOptions.SetRelays.
+func (r *Router) SetRelays(voters []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.activateLink != nil {
+		r.agentRelays, r.follower = voters, followerRelays{}
+		r.selectRelaysLocked()
+	}
+}
+
+func (r *Router) selectRelaysLocked() {
+	switch {
+	case !r.usesOnlyRelays:
+		r.dialer.SelectVoters(nil)
+	case r.agentRelays != nil:
+		r.dialer.SelectVoters(r.agentRelays)
+	default:
+		connected, unreachable := r.dialer.ListVoters()
+		r.dialer.SelectVoters(r.follower.selectVoters(time.Now(), r.Service.GetConfig(), connected, unreachable))
+	}
+}
 
 // GetRefusal returns why the last handshake with company failed, or nil.
 func (r *Router) GetRefusal(company string) error {
@@ -159,11 +195,14 @@ func (r *Router) SetMembers(members []consortium.Member) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.dialer.SetVoters(voters)
 	usedOnlyRelays := r.usesOnlyRelays
 	if r.usesOnlyRelays = voters != nil && agent.IsParticipant(config, r.Company); r.usesOnlyRelays {
 		members = listLinkCallers(config, r.Company, voters)
 	}
+	if voters != nil { // A promoted company must not dial the voters that it is about to drop.
+		r.selectRelaysLocked()
+	}
+	r.dialer.SetVoters(voters)
 	if r.Link.SetMembers(members); r.usesOnlyRelays != usedOnlyRelays && r.activateLink != nil {
 		r.activateLink()
 	}
@@ -213,7 +252,7 @@ func (r *Router) Activate(term uint64, runner *agent.Runner) {
 func (r *Router) Deactivate() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.activateLink = nil
+	r.activateLink, r.agentRelays = nil, nil
 	r.Link.Deactivate()
 	r.dialer.SetHandler(nil)
 }

@@ -20,25 +20,30 @@ const (
 	maxDialerQueuedBytes = 16 << 20
 	// maxRelayRedialDelay is long because a thousand participants dial each voter that is down.
 	maxRelayRedialDelay = 4 * time.Second
+	// relayConnectTimeout is how long a dialed voter may lack a connection before it counts as unreachable.
+	relayConnectTimeout = 2 * time.Second
 )
 
-// RelayDialer connects a participant's node to the ParticipantListener of any one node of each voter. A follower keeps
-// its connections too, so it knows which voters it reaches and needs no handshake once it leads. All methods are safe
-// for concurrent use.
+// RelayDialer connects a participant's node to the ParticipantListener of any one node of each selected voter. All
+// methods are safe for concurrent use.
 type RelayDialer struct {
 	ctx      context.Context
 	endpoint *endpoint
 
 	// mutex orders the calls of HandleConnect and HandleDisconnect, which must not block.
-	mutex   sync.Mutex
-	voters  map[string]*dialedVoter
-	handler LinkHandler
+	mutex  sync.Mutex
+	voters map[string]*dialedVoter
+	// selected is nil while all voters are dialed.
+	selected []string
+	handler  LinkHandler
 }
 
 type dialedVoter struct {
 	consortium.Member
-	anchors     *pki.TrustAnchors
-	stopDialing context.CancelFunc
+	anchors *pki.TrustAnchors
+	// stopDialing is nil unless the voter is selected. It has lacked a connection since disconnectTime, if it has none.
+	stopDialing    context.CancelFunc
+	disconnectTime time.Time
 	// current is nil while there is no connection.
 	current atomic.Pointer[connection]
 }
@@ -65,7 +70,7 @@ func (d *RelayDialer) getVoter(company string) *dialedVoter {
 	return &unknownVoter
 }
 
-// SetVoters replaces the companies to connect to. It keeps the connection of each whose CAs and addresses are
+// SetVoters replaces the companies that can be dialed. It keeps the connection of each whose CAs and addresses are
 // unchanged.
 func (d *RelayDialer) SetVoters(members []consortium.Member) {
 	d.mutex.Lock()
@@ -78,14 +83,39 @@ func (d *RelayDialer) SetVoters(members []consortium.Member) {
 			d.voters[member.Name] = known
 			delete(previous, member.Name)
 		} else if anchors, err := pki.ParseTrustAnchors([]byte(member.CACertificates)); err == nil {
-			ctx, stop := context.WithCancel(d.ctx)
-			d.voters[member.Name] = &dialedVoter{Member: member, anchors: anchors, stopDialing: stop}
-			go d.runDialer(ctx, d.voters[member.Name])
+			d.voters[member.Name] = &dialedVoter{Member: member, anchors: anchors}
 		}
 	}
 	for _, outdated := range previous {
-		outdated.stopDialing()
-		d.setConnectionLocked(outdated, nil)
+		d.setDialingLocked(outdated, false)
+	}
+	d.applySelectionLocked()
+}
+
+// SelectVoters closes the connections to all voters but those in names, and dials these. nil selects all, as at first.
+// Streams go to any voter.
+func (d *RelayDialer) SelectVoters(names []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.selected = names
+	d.applySelectionLocked()
+}
+
+func (d *RelayDialer) applySelectionLocked() {
+	for name, voter := range d.voters {
+		d.setDialingLocked(voter, d.selected == nil || slices.Contains(d.selected, name))
+	}
+}
+
+func (d *RelayDialer) setDialingLocked(voter *dialedVoter, isDialing bool) {
+	if isDialing && voter.stopDialing == nil {
+		ctx, stop := context.WithCancel(d.ctx)
+		voter.stopDialing, voter.disconnectTime = stop, time.Now()
+		go d.runDialer(ctx, voter)
+	} else if !isDialing && voter.stopDialing != nil {
+		voter.stopDialing()
+		voter.stopDialing = nil
+		d.setConnectionLocked(voter, nil)
 	}
 }
 
@@ -117,6 +147,7 @@ func (d *RelayDialer) serveConnection(ctx context.Context, voter *dialedVoter, c
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		if ctx.Err() == nil {
+			voter.disconnectTime = time.Now()
 			d.setConnectionLocked(voter, current)
 		}
 	}
@@ -169,16 +200,19 @@ func (d *RelayDialer) DialStream(ctx context.Context, company, service string) (
 		hello{target: company, service: service})
 }
 
-// ListConnectedVoters returns the companies to which this node has a connection.
-func (d *RelayDialer) ListConnectedVoters() (names []string) {
+// ListVoters returns the companies to which this node has a connection, and those that it has dialed in vain for
+// relayConnectTimeout.
+func (d *RelayDialer) ListVoters() (connected, unreachable []string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for name, voter := range d.voters {
 		if voter.current.Load() != nil {
-			names = append(names, name)
+			connected = append(connected, name)
+		} else if voter.stopDialing != nil && time.Since(voter.disconnectTime) >= relayConnectTimeout {
+			unreachable = append(unreachable, name)
 		}
 	}
-	return names
+	return connected, unreachable
 }
 
 // GetRefusal is Link.GetRefusal.

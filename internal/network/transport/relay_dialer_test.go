@@ -84,3 +84,28 @@ func TestParticipantLeavesARelayNodeThatIsCutOffFromItsCompany(t *testing.T) {
 		}
 	})
 }
+
+func TestDialerReportsOnlyASelectedVoterAsUnreachable(t *testing.T) {
+	runOnVirtualClock(t, func(t *testing.T, onNetwork func(*Options)) {
+		dialer, relays := connectToRelays(t, onNetwork, "node1")
+		voter := []string{"carrier1"}
+		requireVoters := func(delay time.Duration, expectedConnected, expectedUnreachable []string) {
+			t.Helper()
+			time.Sleep(delay)
+			connected, unreachable := dialer.ListVoters()
+			require.Equal(t, expectedConnected, connected)
+			require.Equal(t, expectedUnreachable, unreachable)
+			require.Equal(t, len(connected), relays[0].listener.CountConnections())
+		}
+		dialer.SelectVoters([]string{"port2"})
+		requireVoters(time.Minute, nil, nil)
+		require.False(t, dialer.Send("carrier1", []byte("heartbeat")))
+
+		relays[0].isCutOff.Store(true)
+		dialer.SelectVoters(voter)
+		requireVoters(relayConnectTimeout/2, nil, nil)
+		requireVoters(relayConnectTimeout, nil, voter)
+		relays[0].isCutOff.Store(false)
+		requireVoters(2*maxRelayRedialDelay, voter, nil)
+	})
+}

@@ -32,6 +32,9 @@ type agentRunner struct {
 	relays      []*relayConnection
 	usesRelays  bool
 	redialTimer timer
+	// selectedRelays is the last agent.Output.Relays. All voters are dialed while it is nil.
+	selectedRelays []string
+	handshakeCount int
 }
 
 func (p *process) startAgent() {
@@ -108,6 +111,10 @@ func (a *agentRunner) runStep() {
 	a.pipeline.SetMinBatchInterval(output.BatchInterval)
 	for _, frame := range output.Frames {
 		a.sendFrame(frame)
+	}
+	if output.Relays != nil {
+		a.selectedRelays = output.Relays
+		a.dialRelays()
 	}
 	if output.Config != nil {
 		a.followConfig(output.Config)

@@ -110,12 +110,17 @@ func (a *agentRunner) followConfig(config *consortium.Config) {
 	}
 }
 
-// dialRelays closes the broken connections, and opens one to a random node of each voter that has none.
+func (a *agentRunner) isRelaySelected(voter *company) bool {
+	return a.selectedRelays == nil || slices.Contains(a.selectedRelays, voter.name)
+}
+
+// dialRelays closes the broken and the unneeded connections, and opens one to a random node of each selected voter
+// that has none.
 func (a *agentRunner) dialRelays() {
 	w := a.world
 	a.relays = slices.DeleteFunc(a.relays, func(c *relayConnection) bool {
 		c.isClosed = c.isClosed || !a.usesRelays || !a.isRunning() || c.server.process != c.server ||
-			c.server.company.side != a.company.side
+			c.server.company.side != a.company.side || !a.isRelaySelected(c.server.company)
 		if c.isClosed {
 			c.session.Close()
 			a.addInput(func(now time.Duration) { a.core.SetConnected(now, c.server.company.name, false) })
@@ -132,7 +137,8 @@ func (a *agentRunner) dialRelays() {
 		if len(a.relays) == len(config.Members) && len(w.configs) <= 1 {
 			return
 		}
-		if !config.IsVoter(voter.name) || voter.name == a.company.name || slices.ContainsFunc(a.relays, isConnected) {
+		if !config.IsVoter(voter.name) || voter.name == a.company.name || !a.isRelaySelected(voter) ||
+			slices.ContainsFunc(a.relays, isConnected) {
 			continue
 		}
 		server := drawItem(w, voter.nodes).process
@@ -141,6 +147,7 @@ func (a *agentRunner) dialRelays() {
 			continue
 		}
 		server.updateRelayView()
+		a.handshakeCount++
 		c := &relayConnection{participant: a, server: server}
 		c.session, a.relays = server.getRelayServer().OpenSession(a.company.name, c), append(a.relays, c)
 		a.addInput(func(now time.Duration) { a.core.SetConnected(now, voter.name, true) })
