@@ -24,7 +24,7 @@ type Log struct {
 	observeDiskWrite func(time.Duration)
 	confirmedIndex   atomic.Uint64
 	slowNodes        atomic.Pointer[[]string]
-	// Each signal has capacity 1.
+	// writeSignal has the capacity maxDueWriteCount, and the others 1.
 	writeSignal, applySignal, statusSignal chan struct{}
 	// stopped is closed when the core has failed or was closed.
 	stopped chan struct{}
@@ -33,8 +33,8 @@ type Log struct {
 	core      *Core
 	isStopped bool
 	timer     *time.Timer
-	// isWriteSignaled keeps one Write from waking several goroutines.
-	isWriteSignaled bool
+	// writeSignalCount counts the woken goroutines that have taken no Write yet.
+	writeSignalCount int
 	// timerDeadline is when timer fires, or zero while it is not armed.
 	timerDeadline time.Time
 	statusKey     statusKey
@@ -61,7 +61,8 @@ func Open(options Options) (*Log, error) {
 	return &Log{
 		core: core, network: options.Network, onStatusChange: options.OnStatusChange, stopped: make(chan struct{}),
 		observeDiskWrite: options.ObserveDiskWrite,
-		writeSignal:      make(chan struct{}, 1), applySignal: make(chan struct{}, 1), statusSignal: make(chan struct{}, 1),
+		writeSignal:      make(chan struct{}, maxDueWriteCount),
+		applySignal:      make(chan struct{}, 1), statusSignal: make(chan struct{}, 1),
 	}, nil
 }
 
@@ -349,8 +350,9 @@ func (l *Log) unlockAfterStep() {
 		}
 		return
 	}
-	if !l.isWriteSignaled && l.core.HasWrite() {
-		l.isWriteSignaled = true
+	// A goroutine that wakes another one and then blocks in its write can delay that one by a timer slack, so the
+	// writers of a frame and of its copy are woken together (journal/stamped-copy.md).
+	for dueCount := l.core.syncs.countDueWrites(l.core.now); l.writeSignalCount < dueCount; l.writeSignalCount++ {
 		raiseSignal(l.writeSignal)
 	}
 	if l.core.HasApply() {
@@ -415,7 +417,7 @@ func (l *Log) handleTimer() {
 func (l *Log) executeWrites() {
 	l.mutex.Lock()
 	defer l.unlockAfterStep()
-	l.isWriteSignaled = false
+	l.writeSignalCount--
 	for write := l.core.TakeWrite(); write != nil; write = l.core.TakeWrite() {
 		l.unlockAfterStep()
 		startTime := time.Now()

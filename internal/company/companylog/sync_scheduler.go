@@ -97,6 +97,20 @@ func (s *syncScheduler) isWriteDue(now time.Time) bool {
 		hasExpired(s.getDeadline(), now)
 }
 
+// maxDueWriteCount is a frame and its copy.
+const maxDueWriteCount = 2
+
+// countDueWrites estimates how many Writes could start now, up to maxDueWriteCount. It is 0 only if none is due.
+func (s *syncScheduler) countDueWrites(now time.Time) int {
+	switch {
+	case !s.isWriteDue(now):
+		return 0
+	case s.markedState.allowsCopies && len(s.queuedWrites) == 0 && !hasExpired(s.marker.getDeadline(), now):
+		return maxDueWriteCount
+	}
+	return 1
+}
+
 func (s *syncScheduler) isSealNext() bool { return !s.isNeeded && s.deferredDeadline.IsZero() }
 
 // takeSecondaryWrite returns a due Write other than a frame, or nil.
