@@ -21,7 +21,7 @@ const (
 	numberOffset       = 16
 	payloadBytesOffset = 40
 	sectorBytes        = 512
-	copySlotBytes      = 4 * blockBytes
+	copySlotBytes      = 2 * blockBytes
 	copyFileName       = "frame-copies"
 )
 

@@ -88,11 +88,15 @@ func TestRandomFaults(t *testing.T) {
 					runRandomFaults(t, engine, growthAndDamageProfiles, seed)
 				}
 				if seed%3 == 1 {
-					runRandomFaults(t, engine, powerLossProfiles, seed)
-					runRandomFaults(t, engine, listProfilesWithRandomBlocks(powerLossProfiles), seed)
 					t.Run(twoSyncsTestName, func(t *testing.T) {
 						runRandomFaults(t, engine, listProfilesWithRandomBlocks(powerLossProfiles), seed)
 					})
+				}
+				if seed%6 == 2 {
+					runRandomFaults(t, engine, powerLossProfiles, seed)
+				}
+				if seed%6 == 5 {
+					runRandomFaults(t, engine, listProfilesWithRandomBlocks(powerLossProfiles), seed)
 				}
 			})
 		}

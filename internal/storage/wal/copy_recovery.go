@@ -13,8 +13,8 @@ var UnknownEnd = LogEnd{Position: Position{Term: math.MaxUint64, Index: math.Max
 // storedCopy describes the copy with the highest frame number in one slot.
 type storedCopy struct {
 	sectorStamp
-	// data is nil unless the copy is complete.
-	data []byte
+	sectors    []byte
+	isComplete bool
 	// hasOutdatedSector reports that the copy was never completed.
 	hasOutdatedSector bool
 	// hasFirstStamp reports a valid stamp among the sectors that every copy overwrites.
@@ -24,27 +24,33 @@ type storedCopy struct {
 // storedCopies has each slot of the ring, or none if the end marker says that the ring proves nothing.
 type storedCopies []storedCopy
 
+// decodeStamp returns the stamp of a sector, unless that is invalid or belongs to another log.
+func decodeStamp(sector []byte, logID uint64) (sectorStamp, bool) {
+	encoded := sector[checksumBytes:]
+	readWord := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[8*index:]) }
+	stamp := sectorStamp{
+		LogID: readWord(0), Number: readWord(1), FrameChecksum: uint32(readWord(2)), SectorCount: uint32(readWord(2) >> 32),
+		End: LogEnd{Position{Term: readWord(3), Index: readWord(4)}, readWord(5)},
+	}
+	return stamp, stamp.LogID == logID && hasValidChecksum(sector)
+}
+
 func decodeSlot(slot []byte, logID uint64) (stored storedCopy) {
-	stamps := make([]*sectorStamp, len(slot)/sectorBytes)
-	for i := range stamps {
-		sector, stamp := slot[i*sectorBytes:][:sectorBytes], new(sectorStamp)
-		_, _ = binary.Decode(sector[checksumBytes:], binary.LittleEndian, stamp) // A sector exceeds a stamp.
-		if !hasValidChecksum(sector) || stamp.LogID != logID || int(stamp.SectorCount) > len(stamps) {
+	for offset := 0; offset < len(slot); offset += sectorBytes {
+		stamp, isValid := decodeStamp(slot[offset:][:sectorBytes], logID)
+		if !isValid || int(stamp.SectorCount) > len(slot)/sectorBytes {
 			continue
 		}
-		stamps[i], stored.hasFirstStamp = stamp, stored.hasFirstStamp || i < minCopyBytes/sectorBytes
-		if stamp.Number > stored.Number {
-			stored.sectorStamp = *stamp
+		if stored.hasFirstStamp = stored.hasFirstStamp || offset < minCopyBytes; stamp.Number > stored.Number {
+			stored.sectorStamp = stamp
 		}
 	}
-	isComplete := true
-	for i, stamp := range stamps[:stored.SectorCount] {
-		isComplete = isComplete && stamp != nil && *stamp == stored.sectorStamp
-		stored.hasOutdatedSector = stored.hasOutdatedSector || stamp != nil && stamp.Number < stored.Number
-		stored.data = append(stored.data, slot[i*sectorBytes+sectorDataStart:][:sectorDataBytes]...)
-	}
-	if !isComplete {
-		stored.data = nil
+	stored.sectors = slot[:stored.SectorCount*sectorBytes]
+	stored.isComplete = true
+	for sector := range slices.Chunk(stored.sectors, sectorBytes) {
+		stamp, isValid := decodeStamp(sector, logID)
+		stored.isComplete = stored.isComplete && isValid && stamp == stored.sectorStamp
+		stored.hasOutdatedSector = stored.hasOutdatedSector || isValid && stamp.Number < stored.Number
 	}
 	return stored
 }
@@ -72,10 +78,16 @@ func (s storedCopies) findSuccessor(previous frameHeader) (frame, bool) {
 		return frame{}, false
 	}
 	stored := s[(previous.number+1)%copySlotCount]
-	copied, isValid := decodeFrame(stored.data)
+	if !stored.isComplete || stored.Number != previous.number+1 {
+		return frame{}, false
+	}
+	var data []byte
+	for sector := range slices.Chunk(stored.sectors, sectorBytes) {
+		data = append(data, sector[sectorDataStart:]...)
+	}
+	copied, isValid := decodeFrame(data)
 	copied.isFromCopy = true
-	return copied, isValid && copied.number == previous.number+1 && copied.previousChecksum == previous.checksum &&
-		copied.checksum == stored.FrameChecksum
+	return copied, isValid && copied.previousChecksum == previous.checksum && copied.checksum == stored.FrameChecksum
 }
 
 // findLostCopies describes the last frame beyond the log and marker on whose copy a reply may have depended. It

@@ -155,14 +155,18 @@ func (r *recovery) readWholeFile(name string, maxBytes int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(io.NewSectionReader(file, 0, maxBytes))
+	data := make([]byte, maxBytes)
+	byteCount, err := file.ReadAt(data, 0)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		if err = fmt.Errorf("read %s: %w", path, err); isMediumError(err) {
 			err = fmt.Errorf("%w: %w", ErrUnreadable, err)
 		}
 		return nil, err
 	}
-	return data, nil
+	return data[:byteCount], nil
 }
 
 // readEndMarker returns the last valid marker, or a zero one.
