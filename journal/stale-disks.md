@@ -72,3 +72,8 @@ need a forgotten vote and a delayed request together; only the scripted tests gu
     go test ./internal/company/companylog -run RandomFaults -first-seed 1 -seed-count 10000
     NEROVA_TEST_LOG=1 go test ./internal/company/companylog -v -run RandomFaults -first-seed 42 -seed-count 1   # replay one
     go test ./consensus/local/localtest -extra-seeds 100000   # the engines alone
+
+## One counter file for several nodes
+
+Containers that shared `/dev/shm` and a data path overwrote one counter, and retired intact logs. The file keeps its name, so that deleting it still models a reboot, and has a record for
+each consortium, company and node name. A node takes over the counter of 0.5.0 only if that follows its log's history. Another history may be another node's, so the disk is then unverified, as after a reboot.

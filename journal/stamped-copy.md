@@ -50,14 +50,47 @@ The copy is a `Write` of its own, and not a goroutine inside the frame's. The lo
 
 ## Gain
 
-`nerova bench --containers 100000 --warmup 4s --duration 8s --verify=false` on 9 x 5 nodes and one machine of 32 cores, with `955380cd` and this change in turn.
-A cell has the private and the handoff median in ms, and in brackets the cores that the host stole. Latency follows that number closely, so compare only like with like.
+`nerova bench --containers 100000 --warmup 4s --duration 8s --verify=false` on 9 x 5 nodes and one machine of 32 cores, four times with and without `storage.two_syncs` in turn.
+The host stole under 1.6 cores. A pair is the private and the handoff figure in ms, and the p99 is that of the worst company.
 
-| Case | Two syncs | Stamped copy |
-|---|---|---|
-| 44,000/s, 2 ms syncs, 20 ms round trips | 21 / 170 (2.0), 23 / 180 (3.3), 36 / 261 (10.6) | 11 / 117 (0.2), 12 / 125 (1.5), 32 / 234 (10.7) |
-| 44,000/s, the machine's disk | 8 / 50 (0.1), 18 / 105 (7.1), 74 / 440 (16.5) | 12 / 74 (4.5), 24 / 141 (9.8), 25 / 147 (11.3) |
-| 300,000/s, copies up to 256 KiB | 25 / 128 (2.6), 241 / 815 (11.5), 371 / 1,040 (10.2) | 33 / 159 (4.0), 38 / 180 (4.6), 167 / 807 (10.3) |
+| Case | | Two syncs | Stamped copy |
+|---|---|---|---|
+| 44,000/s, 2 ms syncs, 20 ms round trips | Median | 17-20 / 152-165 | **11-14 / 115-131** |
+| | p99 | 33-53 / 194-338 | 48-78 / 238-301 |
+| | Node cores | 13.0-15.3 | 15.5-15.8 |
+| 44,000/s, the machine's disk | Median | 8.2-10.8 / 50-67 | 7.8-9.1 / 48-54 |
+| | p99 | 17-27 / 81-133 | 16-35 / 72-137 |
+| | Node cores | 14.0-14.9 | 14.5-15.0 |
+| 300,000/s, raised limits | Median | 17-24 / 98-122 | 15-22 / 95-116 |
+| | p99 | 34-88 / 137-324 | 33-52 / 135-185 |
+| | Node cores | 19.6-20.7 | 19.7-20.2 |
+
+The cloud case gains 7 and 40 ms at the median. Its private p99 was higher in three of four pairs; these short runs include the preallocation after the loading of the
+containers. A fast disk gains nothing, and pays about half a core and a tenth more bytes. An earlier series had up to 16 cores stolen, and its latencies only followed that number.
+
+A commit has two disk operations in both modes, but one marker can cover several frames. With a sync of 1 ms and a queue of 3,000 operations a second in front of each node's disk,
+three nodes at 5,000 writes a second committed an entry in 2.5 to 2.6 ms, against 2.7 to 2.9 with two syncs. At 600 operations both took about 4 ms. Those were two runs each on four busy cores.
+
+## The second writer's wake-up
+
+The copy at first started 0.35 ms after it was due, on average. The frame's goroutine woke the copy's and then blocked in its write, and the Go scheduler
+sleeps for a timer slack before it takes such a goroutine from a running thread. A sandbox has a slack of 1 ms.
+
+| Variant, on three nodes with 2 ms syncs | Mean time of a sync beyond one disk write, in two runs |
+|---|---|
+| The frame's writer wakes the copy's | 0.46, 0.36 ms |
+| **Both are woken by the step that makes the frame due** | 0.26, 0.25 ms |
+| The frame's writer yields first | 0.30, 0.29 ms |
+| It hands off its processor with the runtime's `entersyscallblock` | 0.25, 0.30 ms |
+
+In a profile of 4 x 3 nodes at 4,000 writes a second, the writes of the log took 19% of the nodes' processor time, and 16% was in the kernel.
+[Asynchronous I/O did not lower that](write-ahead-log.md#asynchronous-io-did-not-pay), so only fewer commits can.
+
+## Checks
+
+- 1,500 further seeds of `TestRandomFaults` on each engine lost nothing. With sectors old or new, no run needed an operator. With random blocks, 5 of 1,000 did, all among three voters.
+- Three real nodes on a FUSE file system that tears and reorders unsynced sectors had 20 power losses under load. They kept all 6,793 acknowledged writes, and needed no operator.
+- Nodes of 0.5.0 that were killed under load came back whole, with and without `storage.single_sync` and their sync counters.
 
 ## Which frames get a copy
 

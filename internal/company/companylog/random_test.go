@@ -11,11 +11,12 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/platform/durable/tornwrite"
+	"github.com/nerova-freight/ledger/test/seeds"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 100, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seed-count", seeds.ScaleCount(100), "number of seeds of TestRandomFaults")
 )
 
 // faultProfile bounds the faults to those from which a company recovers unaided. Only the combination of copies and

@@ -12,12 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/seeds"
 )
 
 // TestPowerLossDuringSync takes a crash image before every file operation of every Sync, and
 // continues from one of the images, so that torn frames accumulate in recycled files.
 func TestPowerLossDuringSync(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range seeds.ScaleCount(10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			memory := vfs.NewCrashableMem()

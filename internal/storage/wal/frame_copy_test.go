@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable/tornwrite"
+	"github.com/nerova-freight/ledger/test/seeds"
 )
 
 const testSlotBytes = 4 * blockBytes
@@ -208,7 +209,7 @@ func TestPowerLossWhileTheRingIsFormattedLosesNothingAndRaisesNoAlarm(t *testing
 
 // Each round executes a part of the writes in flight, and may tear the others and damage an acknowledged frame.
 func TestPowerLossWithCopiesInFlight(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range seeds.ScaleCount(20) {
 		random, memory := rand.New(rand.NewPCG(seed, 5)), vfs.NewCrashableMem()
 		model, options := tornwrite.Model(seed%2), Options{SegmentBytes: 32 * smallFrameBytes, MaxCopyBytes: testSlotBytes}
 		log := openLog(t, memory, testDirectory, options)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/seeds"
 )
 
 const (
@@ -124,7 +126,7 @@ func appendAndSync(t testing.TB, log *Log, entryCount, dataBytes int) {
 }
 
 func TestRandomChangesMatchModel(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range seeds.ScaleCount(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			fs, directory := vfs.FS(vfs.NewMem()), testDirectory
 			if seed < 2 {

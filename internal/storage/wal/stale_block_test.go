@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/seeds"
 )
 
 func TestAnyOneBlockThatKeepsItsPreviousContentsLosesNothing(t *testing.T) {
@@ -14,7 +16,7 @@ func TestAnyOneBlockThatKeepsItsPreviousContentsLosesNothing(t *testing.T) {
 		fileNumber uint64
 		offset     int64
 	}
-	for seed := range uint64(4) {
+	for seed := range seeds.ScaleCount(4) {
 		random, memory := rand.New(rand.NewPCG(seed, 4)), vfs.NewCrashableMem()
 		log := openLog(t, memory, testDirectory, testOptions)
 		previousBlocks := map[blockAddress][]byte{}

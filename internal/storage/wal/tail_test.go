@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable/tornwrite"
+	"github.com/nerova-freight/ledger/test/seeds"
 )
 
 func prepareEntry(t *testing.T, log *Log, dataBytes int) *PreparedSync {
@@ -133,7 +134,7 @@ func TestRewrittenFrameDoesNotReviveItsStaleSuccessor(t *testing.T) {
 
 // Each round continues from the last crash image, so that tails accumulate in recycled files.
 func TestPowerLossWithSeveralFramesInFlight(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range seeds.ScaleCount(20) {
 		random, memory := rand.New(rand.NewPCG(seed, 3)), vfs.NewCrashableMem()
 		options := testOptions
 		options.testPreallocationBytes = int64(seed/10) * 4 * blockBytes

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/seeds"
 )
 
 // failReads makes each read of the file at path return EIO if it starts below endOffset.
@@ -118,7 +120,7 @@ func TestSkippedFrameAfterTheEndMarkerNeverReplacesALaterOne(t *testing.T) {
 }
 
 func TestRandomReadErrorsLoseNoMarkedEntry(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range seeds.ScaleCount(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		memory, log, expected := createMarkedLog(t)
 		for range 20 {
