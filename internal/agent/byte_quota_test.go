@@ -123,6 +123,18 @@ func TestToleratedFaultsLetADischargeCommitWithinFiveSeconds(t *testing.T) {
 	}
 }
 
+func TestSlowVotersLetTheLargestRequestsOfADischargeCommitOneByOneWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
+	n := newDefaultNetwork(t, 9)
+	toleratedFaults["slow"](n)
+	sender, startedAt := n.companies[senderIndex], n.now
+	for range 2 {
+		sender.submitPayloads(sender.makeHandoffs(10_000)...)
+		require.True(t, n.runUntil(time.Minute, func() bool { return len(sender.pending) == 0 }))
+	}
+	require.Less(t, n.now-startedAt, 5*time.Second)
+}
+
 // measureLinkUse returns the highest parts of the link rate that an honest company sends and receives while run
 // advances the time. It omits what flooders push, which only their own send window limits.
 func (n *network) measureLinkUse(run func()) (upload, download float64) {

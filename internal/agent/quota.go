@@ -11,7 +11,7 @@ import (
 // A batch uses its origin's quota for the time of its cost or of its bytes, whichever is longer. That is charged when
 // it is ordered, and delays the origin's later batches.
 //
-// It also has a fetch delay before it is ordered: the time in which the byte quota covers it. A faulty origin can leave
+// It also has a fetch delay before it is ordered, which follows from its bytes. A faulty origin can leave
 // out f honest members whose votes are needed, and they fetch the batch meanwhile, instead of while a slot waits.
 //
 // The proposer, a voter and a timer apply both, each more or less generously, so that a voter admits what an honest
@@ -128,10 +128,12 @@ func (m *quotaMeter) getPaidTime(batch *pooledBatch) time.Duration {
 	return paidAt
 }
 
-// getFetchedTime returns when the fetch delay of batch ends. It follows those of the earlier batches, and starts when
-// batch reached level, or at latestStart if that is earlier.
+// getFetchedTime returns when the fetch delay of batch ends. It starts when batch reached level, or at latestStart if
+// that is earlier. A single batch comes over one link, which may carry just one byte quota, and half of that time passes
+// before an honest holder is asked. That half does not delay later batches, so it lowers no rate.
 func (m *quotaMeter) getFetchedTime(batch *pooledBatch, level availability, latestStart time.Duration) time.Duration {
-	return max(m.fetchedAt[level], min(batch.reachedAt[level], latestStart)) + batch.cost.byteTime
+	startAt := min(batch.reachedAt[level], latestStart)
+	return max(m.fetchedAt[level], startAt+batch.cost.byteTime/2) + batch.cost.byteTime
 }
 
 // charge adds a batch that is ordered now. Its cost accrues from costStart, so the time for which a proposer made it
@@ -145,7 +147,8 @@ func (m *quotaMeter) charge(now, costStart time.Duration, batch *pooledBatch) {
 	chargeCost(&m.ordinaryAt, batch.cost.ordinaryTime)
 	chargeCost(&m.controlAt, batch.cost.controlTime)
 	for level := range availabilityCount {
-		m.fetchedAt[level] = min(m.getFetchedTime(batch, level, now), now+voterFetchDelayBurst)
+		startAt := max(m.fetchedAt[level], min(batch.reachedAt[level], now))
+		m.fetchedAt[level] = min(startAt+batch.cost.byteTime, now+voterFetchDelayBurst)
 	}
 }
 

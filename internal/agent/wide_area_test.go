@@ -279,13 +279,13 @@ func TestFetchRequestsCannotFillALink(t *testing.T) {
 }
 
 // Two liars show a large batch to five honest members, serve nobody and do not vote, so the other two must fetch it.
-// Each link carries 2.3 byte quotas.
+// The link rate is that of all eight links of a company.
 func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	for byteQuota, linkRate := range map[int]int{195_312: 450_000, 0: 2_880_000} {
+	for _, linkRate := range []int{250_000, 450_000, 1_562_500} {
 		t.Run(fmt.Sprint(linkRate), func(t *testing.T) {
-			configure := func(config *consortium.Config) { config.Members[7].ByteQuota = byteQuota }
+			configure := func(config *consortium.Config) { config.Limits.LinkMbitPerSecond = linkRate * 8 * 8 / 1_000_000 }
 			runWithConfig(t, 9, configure, func(t *testing.T, n *network) {
 				n.connectThreeContinents(linkRate)
 				n.companies[6].isFaulty, n.companies[7].isFaulty = true, true
@@ -294,7 +294,7 @@ func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
 					return !n.companies[from].isFaulty || !isHidden
 				}
 				n.companies[7].submitPayloads(n.companies[7].makeHandoffs(10_000)...)
-				n.runLoad(7*time.Second, 100*time.Millisecond, 1)
+				n.runLoad(10*time.Second, 100*time.Millisecond, 1)
 				n.runFor(time.Second)
 				require.Greater(t, n.companies[8].progress.Executed.Size, uint64(10_000))
 				require.Less(t, n.takeMaxLatency(), 1100*time.Millisecond)
