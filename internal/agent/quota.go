@@ -129,8 +129,8 @@ func (m *quotaMeter) getPaidTime(batch *pooledBatch) time.Duration {
 }
 
 // getFetchedTime returns when the fetch delay of batch ends. It starts when batch reached level, or at latestStart if
-// that is earlier. A single batch comes over one link, which may carry just one byte quota, and half of that time passes
-// before an honest holder is asked. That half does not delay later batches, so it lowers no rate.
+// that is earlier. A single batch comes over one link, which may carry just one byte quota, and half of that time
+// passes before an honest holder is asked. That half does not delay later batches, so it lowers no rate.
 func (m *quotaMeter) getFetchedTime(batch *pooledBatch, level availability, latestStart time.Duration) time.Duration {
 	startAt := min(batch.reachedAt[level], latestStart)
 	return max(m.fetchedAt[level], startAt+batch.cost.byteTime/2) + batch.cost.byteTime

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
+	"github.com/nerova-freight/ledger/test/knownbug"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
@@ -278,8 +279,22 @@ func TestFetchRequestsCannotFillALink(t *testing.T) {
 	})
 }
 
-// Two liars show a large batch to five honest members, serve nobody and do not vote, so the other two must fetch it.
-// The link rate is that of all eight links of a company.
+// measureDelayByLyingHolders returns the highest honest latency while two liars show a large batch to five honest
+// members, serve nobody and do not vote, so that the other two must fetch it.
+func (n *network) measureDelayByLyingHolders() time.Duration {
+	n.companies[6].isFaulty, n.companies[7].isFaulty = true, true
+	n.filter = func(from, to int, message wire.Message) bool {
+		isHidden := message.Kind == wire.KindEngine || message.Kind == wire.KindBatch && (to == 5 || to == 8)
+		return !n.companies[from].isFaulty || !isHidden
+	}
+	n.companies[7].submitPayloads(n.companies[7].makeHandoffs(10_000)...)
+	n.runLoad(10*time.Second, 100*time.Millisecond, 1)
+	n.runFor(time.Second)
+	require.Greater(n.t, n.companies[8].progress.Executed.Size, uint64(10_000))
+	return n.takeMaxLatency()
+}
+
+// The stated link rate is that of all eight links of a company.
 func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -288,20 +303,22 @@ func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
 			configure := func(config *consortium.Config) { config.Limits.LinkMbitPerSecond = linkRate * 8 * 8 / 1_000_000 }
 			runWithConfig(t, 9, configure, func(t *testing.T, n *network) {
 				n.connectThreeContinents(linkRate)
-				n.companies[6].isFaulty, n.companies[7].isFaulty = true, true
-				n.filter = func(from, to int, message wire.Message) bool {
-					isHidden := message.Kind == wire.KindEngine || message.Kind == wire.KindBatch && (to == 5 || to == 8)
-					return !n.companies[from].isFaulty || !isHidden
-				}
-				n.companies[7].submitPayloads(n.companies[7].makeHandoffs(10_000)...)
-				n.runLoad(10*time.Second, 100*time.Millisecond, 1)
-				n.runFor(time.Second)
-				require.Greater(t, n.companies[8].progress.Executed.Size, uint64(10_000))
-				require.Less(t, n.takeMaxLatency(), 1100*time.Millisecond)
+				require.Less(t, n.measureDelayByLyingHolders(), 1100*time.Millisecond)
 				n.requireView(0)
 			})
 		})
 	}
+}
+
+func TestLargeBatchIsFetchedInTimeOnLinksBelowTheStatedRate(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runOnThreeContinents(t, 450_000, func(t *testing.T, n *network) {
+		latency := n.measureDelayByLyingHolders()
+		knownbug.ExpectFailure(t, func(t require.TestingT) {
+			require.Less(t, latency, 1100*time.Millisecond)
+			require.Zero(t, n.companies[1].core.GetStatus().View)
+		})
+	})
 }
 
 func TestLeaderChangeBetweenContinentsDelaysHandoffsByAboutARoundTrip(t *testing.T) {
