@@ -58,5 +58,8 @@ batches of 4 MB arrive together, and handoffs take at most 120 ms. With an eight
 
 ## What it costs
 
-The fetch delay assumes that one link carries 2 B. If the stated rate is far too high, liars can stall a slot for a transfer: 2.0 s for 800 kB on links of 450 kB/s, where the old quota hid it.
+The fetch delay first assumed that one link carries 2 B, but the link rate guarantees only L / (n - 1). An independent check found a stall of 1.17 s under a true rate. A batch now waits half as long again, which delays
+no later batch: two requests of 10,000 handoffs, one after the other, take 3.5 s beside two slow voters.
+
+If the stated rate is far too high, liars can stall a slot for a transfer and cause a view change: 1.8 to 2.1 s for 800 kB on links of 450 kB/s, where the old quota hid it. By calculation, hiding it again needs a delay of 2.5 times, and then that discharge takes over 5 s.
 Fetches use the four bulk connections of a long link, so packet loss without BBR can have that effect. It was not measured on real links.
