@@ -56,7 +56,7 @@ Before it encrypts, a node confirms that it is current by having an empty batch 
 
 | Operation | Further round of consensus |
 |---|---|
-| A registration, a handoff or another operation with `company`, with details | Only if the node's last confirmation is over 2 s old, a change of a key or a prefix is being approved, a reader does not vote yet, or a third company reads it as the owner of the prefix. A busy node confirms in the background. |
+| A registration, a handoff or another operation with `company`, with details | Only if the node's last confirmation, or its last committed request with details, is over 2 s old, a change of a key or a prefix is being approved, a reader does not vote yet, or a third company reads it as the owner of the prefix. |
 | A hold, release, remark or annulment under rule version 4 | The same, but never for the prefix owner |
 | Any other operation with details, a dated movement, a transfer dated over 3 s ago, a correction, a retraction or a disclosure | Always, except for the holder under [exclusive custody](one-round-handoffs.md) |
 

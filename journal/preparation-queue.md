@@ -71,6 +71,25 @@ The first version also grouped requests that were not deferred. A review showed 
 The confirmations that an outage has queued precede most of its requests. The first request of a container therefore waits for one more, and the ten requests of
 `TestPendingRequestsOfOneContainerShareTheirRoundsAfterAnOutage` need at most two slots.
 
+## Fewer batches
+
+A participant's batch costs every voter about as much as twenty handoffs in a large one. At two handoffs a second, the lease's empty batches and the automatic disclosures outnumbered the handoffs' own.
+
+A committed request now renews the lease from its send time, as an empty batch does. Its answer alone would not prove that: a repetition gets the outcome of an attempt that may have committed
+long ago, and a lagging node would then encrypt for a replaced key. So the node compares the committed payload with the one that it has just encrypted, which has a random nonce.
+It does so for one request in 250 ms. A past handoff without details has no such nonce, and still renews the lease by an empty batch.
+
+A participant's disclosures wait up to 1 s for its next request. A voter's do not, because its batches are cheap and the wait delays the recipient's reads.
+
+| Batches for each of 100 handoffs with a seal, at two a second; one run | Before | Now |
+|---|---|---|
+| Evenly spaced | 1.51 | 1.01 |
+| At random times | 1.44 | 1.04 |
+| Evenly spaced, and a third company owns the prefix | 2.52 | 1.02 |
+| At random times, and a third company owns the prefix | 2.45 | 1.16 |
+
+The first two rows show the renewal alone. The last misses the aim of 1.05, because one random gap in seven exceeds 1 s.
+
 ## Other queues on the write path
 
 We read the others for work or delay that grows with their own backlog.

@@ -1,14 +1,17 @@
 package preparation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // ConfirmState returns once the node has applied a batch that it sent after since, and so every entry that the
@@ -56,5 +59,33 @@ func (p *Preparer) hasStableReaders() (isStable bool) {
 	return isStable && err == nil
 }
 
-// useLease reports whether the node's encryption keys are current at now without a further confirmation.
-func (p *Preparer) useLease(now time.Time) bool { return p.confirmations.useLease(now, p) }
+// addLeaseRenewal returns done, for a request whose transaction at offset has the newly encrypted payload.
+// If that payload commits, its batch was created after now, and so confirms the keys as an empty batch would. Another
+// attempt of the request may have committed at any earlier time.
+func (p *Preparer) addLeaseRenewal(
+	offset int, payload []byte, done func(service.Response, error),
+) func(service.Response, error) {
+	sendTime := time.Now()
+	if !p.confirmations.selectRenewal(sendTime) {
+		return done
+	}
+	payload = bytes.Clone(payload)
+	return func(response service.Response, err error) {
+		if err == nil && !response.IsPending && response.First.IsShared() {
+			go p.renewLease(sendTime, response.First.Index+uint64(offset), payload)
+		}
+		done(response, err)
+	}
+}
+
+// renewLease starts the lease at sendTime if the shared entry at index has payload.
+func (p *Preparer) renewLease(sendTime time.Time, index uint64, payload []byte) {
+	var entry ledger.Entry
+	err := p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) (err error) {
+		entry, err = query.GetEntry(contract.Shared, index)
+		return err
+	})
+	if err == nil && bytes.Equal(entry.Transaction.Payload, payload) && p.hasStableReaders() {
+		p.confirmations.extendLease(sendTime)
+	}
+}

@@ -28,6 +28,10 @@ const (
 	maxDisclosureCount = 1000
 	// disclosureScanInterval is the minimum time between two scans that find nothing.
 	disclosureScanInterval = 50 * time.Millisecond
+	// Up to maxHeldDisclosureCount disclosures wait for up to maxDisclosureHoldTime, which is well within the wait of
+	// their recipients' reads.
+	maxHeldDisclosureCount = 20
+	maxDisclosureHoldTime  = time.Second
 	// disclosureRetryInterval separates the attempts for an entry that the node could not decrypt.
 	disclosureRetryInterval = 10 * time.Second
 )
@@ -112,7 +116,7 @@ func (p *Preparer) sendDisclosures(
 	pending []custody.PendingDisclosure, encode func(*custodyquery.Source, custody.PendingDisclosure) ([]byte, error),
 	logger *slog.Logger,
 ) error {
-	if now := time.Now(); !p.useLease(now) {
+	if now := time.Now(); !p.confirmations.hasLease(now) {
 		if err := p.ConfirmState(p.Lifetime, now); err != nil {
 			return err
 		}
@@ -139,12 +143,52 @@ func (p *Preparer) sendDisclosures(
 	}
 	for chunk := range slices.Chunk(transactions, p.getDisclosureChunkLength(transactions)) {
 		request := service.Request{ID: p.Service.NewRequestID(), Transactions: chunk}
-		response, err := p.Service.SubmitAndWait(p.Lifetime, request, minDeliveryTimeout)
-		if err != nil || response.IsPending {
-			return cmp.Or(err, errNoOutcome)
+		if len(transactions) <= maxHeldDisclosureCount {
+			request.Group = p.holdDisclosures()
+		}
+		if err := p.submitDisclosures(request); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// holdDisclosures returns the group in which a participant's disclosures wait for its next request, or nil. Each
+// batch of a participant costs every voter as much as twenty handoffs.
+func (p *Preparer) holdDisclosures() *service.RequestGroup {
+	group := &service.RequestGroup{}
+	if progress := p.Service.GetProgress(); !replica.NeedsRelay(progress.Keyring.Config, progress.Company) ||
+		!p.heldDisclosures.CompareAndSwap(nil, group) {
+		return nil
+	}
+	time.AfterFunc(maxDisclosureHoldTime, func() {
+		if p.heldDisclosures.CompareAndSwap(group, nil) {
+			p.Service.ReleaseGroup(group)
+		}
+	})
+	return group
+}
+
+// submitDisclosures returns once request has an outcome.
+func (p *Preparer) submitDisclosures(request service.Request) error {
+	result := make(chan error, 1)
+	done := func(response service.Response, err error) {
+		if response.IsPending {
+			err = errNoOutcome
+		}
+		result <- err
+	}
+	// A disclosure without a key is the same in every attempt, but the id is new.
+	done = p.addLeaseRenewal(0, request.Transactions[0].Payload, done)
+	if err := p.Service.Submit(request, minDeliveryTimeout, done); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-p.Lifetime.Done():
+		return errNoOutcome
+	}
 }
 
 // getDisclosureChunkLength returns how many of transactions fit into the request of a participant.

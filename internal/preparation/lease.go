@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// leaseRenewalAge is the age from which a request renews the lease in the background.
+	// leaseRenewalAge is the age from which a request without details renews the lease by an empty batch.
 	leaseRenewalAge = groupkey.KeyLease / 3
 	// A confirmation delays the next for at most overlapDelay. A lease begins when its batch is sent, so consecutive
 	// ones would leave gaps once a round takes half of a lease (journal/overload.md).
@@ -36,8 +36,10 @@ type epochConfirmations struct {
 	inFlight []*confirmation
 	// confirmedTime is the latest sendTime of a confirmation that has succeeded.
 	confirmedTime time.Time
-	// leaseStart is the latest sendTime of a confirmation that showed no imminent change of readers or keys.
+	// leaseStart is the latest send time of an applied batch that showed no imminent change of readers or keys.
 	leaseStart atomic.Pointer[time.Time]
+	// renewalTime is the send time of the last request that is to renew the lease.
+	renewalTime atomic.Pointer[time.Time]
 	// clockLead is nil until the shared time has stayed behind this node's clock.
 	clockLead atomic.Pointer[clockLead]
 }
@@ -112,8 +114,8 @@ func (c *epochConfirmations) runConfirmation(next *confirmation, earlier []*conf
 	if next.err = err; err != nil && c.last == next {
 		c.last = nil
 	}
-	if start := c.leaseStart.Load(); hasStableReaders && (start == nil || start.Before(next.sendTime)) {
-		c.leaseStart.Store(&next.sendTime)
+	if hasStableReaders {
+		c.extendLease(next.sendTime)
 	}
 	if err == nil {
 		c.confirmedTime = getLaterTime(c.confirmedTime, next.sendTime)
@@ -125,13 +127,34 @@ func (c *epochConfirmations) runConfirmation(next *confirmation, earlier []*conf
 	sender.handleConfirmation(waiters, err)
 }
 
+// extendLease starts the lease at sendTime, unless it has started later.
+func (c *epochConfirmations) extendLease(sendTime time.Time) {
+	for {
+		start := c.leaseStart.Load()
+		if start != nil && !start.Before(sendTime) || c.leaseStart.CompareAndSwap(start, &sendTime) {
+			return
+		}
+	}
+}
+
+// selectRenewal reports whether the request that is sent at now is to renew the lease. One in each overlapDelay is.
+func (c *epochConfirmations) selectRenewal(now time.Time) bool {
+	last := c.renewalTime.Load()
+	return (last == nil || now.Sub(*last) >= overlapDelay) && c.renewalTime.CompareAndSwap(last, new(now))
+}
+
+// hasLease is useLease for a request whose own batch renews the lease.
+func (c *epochConfirmations) hasLease(now time.Time) bool {
+	start := c.leaseStart.Load()
+	return start != nil && now.Sub(*start) < groupkey.KeyLease
+}
+
 // useLease reports whether the lease is valid at now, and renews an old one in the background.
 func (c *epochConfirmations) useLease(now time.Time, sender confirmationSender) bool {
-	start := c.leaseStart.Load()
-	if start == nil || now.Sub(*start) >= groupkey.KeyLease {
+	if !c.hasLease(now) {
 		return false
 	}
-	if age := now.Sub(*start); age > 2*leaseRenewalAge {
+	if age := now.Sub(*c.leaseStart.Load()); age > 2*leaseRenewalAge {
 		c.joinConfirmation(now.Add(-overlapDelay), sender)
 	} else if age > leaseRenewalAge {
 		c.joinConfirmation(now.Add(-leaseRenewalAge), sender)

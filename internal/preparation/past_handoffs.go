@@ -122,7 +122,7 @@ func (r *backgroundRequest) listExclusiveNumbers() []string {
 func (p *Preparer) checkExclusiveCustody(parked []*turn) {
 	turns := slices.DeleteFunc(parked, func(next *turn) bool { return !p.queue.claim(next) })
 	// An operation passes from p.submitted through the outbox to the state, so the checks have that order.
-	hasLease, candidates := p.useLease(time.Now()), map[*turn][]string{}
+	hasLease, candidates := p.confirmations.hasLease(time.Now()), map[*turn][]string{}
 	for _, next := range turns {
 		numbers := next.listExclusiveNumbers()
 		if hasLease && !p.submitted.containsAny(numbers) && !hasDependentMovement(next.items) {

@@ -62,6 +62,8 @@ type Preparer struct {
 	// awaitedRequests holds the ids for which waitForOutcome runs.
 	awaitedRequests   sync.Map
 	disclosureBacklog atomic.Pointer[DisclosureBacklog]
+	// heldDisclosures, unless nil, waits to share the batch of the next request.
+	heldDisclosures atomic.Pointer[service.RequestGroup]
 }
 
 // item is one custody operation of a request.
@@ -219,9 +221,18 @@ func (p *Preparer) sealAndSubmit(
 	if err := p.checkReaders(items); err != nil {
 		return err
 	}
+	sealedIndex := slices.IndexFunc(items, func(next item) bool { return needsSealing(&next.operation) })
 	sealing, err := p.sealRequest(&request, items, false)
 	if err != nil {
 		return err
+	}
+	if sealedIndex >= 0 {
+		offset := items[sealedIndex].offset
+		done = p.addLeaseRenewal(offset, request.Prepared[offset].Payload, done)
+	}
+	if held := p.heldDisclosures.Swap(nil); held != nil {
+		request.Group = cmp.Or(request.Group, held)
+		defer p.Service.ReleaseGroup(held)
 	}
 	if !sealing.CarriesGrants() {
 		return p.submitAndTrack(request, items, timeout, done)

@@ -54,7 +54,11 @@ func (p *Preparer) findRequirements(items []item, now time.Time) (found requirem
 			found.needsPresentKeys = found.needsPresentKeys || namesInactiveCompany(operation, config)
 		}
 	}
-	found.needsPresentKeys = found.needsPresentKeys || (hasDetails && !found.needsPresentState && !p.useLease(now))
+	found.needsPresentKeys = found.needsPresentKeys ||
+		(hasDetails && !found.needsPresentState && !p.confirmations.hasLease(now))
+	if found.hasHolderMoves && !hasDetails {
+		p.confirmations.useLease(now, p)
+	}
 	return found
 }
 

@@ -200,7 +200,8 @@ func (l *oldLedger) requireHoldsCoverOldDepartures() {
 }
 
 func (l *oldLedger) requireDetailsOutlastAKeyRotation() {
-	clustertest.RunCommand(l.t, l.Cluster, "company", "rotate-key", "--kind", "encryption", "--dir", l.port.Files.Directory)
+	clustertest.RunCommand(l.t, l.Cluster,
+		"company", "rotate-key", "--kind", "encryption", "--dir", l.port.Files.Directory)
 	config, err := cluster.FetchConfig(l.t.Context(), clustertest.NewClient(l.t, l.port), true)
 	require.NoError(l.t, err)
 	enactChange(l.t, l.Cluster, l.Companies[:3], "update-company", writeEditedMember(l.t, l.port,
