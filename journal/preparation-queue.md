@@ -79,6 +79,9 @@ A committed request now renews the lease from its send time, as an empty batch d
 long ago, and a lagging node would then encrypt for a replaced key. So the node compares the committed payload with the one that it has just encrypted, which has a random nonce.
 It does so for one request in 250 ms. A past handoff without details has no such nonce, and still renews the lease by an empty batch.
 
+After an idle period, a request that lacks only the lease shares a confirmation that is already in flight, instead of waiting for one that follows its arrival. With two regions 200 ms apart on a loaded machine, the mean of a first burst
+was 1.7 to 2.7 s instead of 2.0 to 2.8 s, in four bursts each.
+
 A participant's disclosures wait up to 1 s for its next request. A voter's do not, because its batches are cheap and the wait delays the recipient's reads.
 
 | Batches for each of 100 handoffs with a seal, at two a second; one run | Before | Now |

@@ -39,7 +39,6 @@ type backgroundRequest struct {
 	arrivalTime time.Time
 	timeout     time.Duration
 	*responder
-	timers timerSet
 	// isAdopted means that the request comes from the company log, and has no client on this node.
 	isAdopted bool
 	// hasExclusiveCustody means that its holder's moves may need no confirmation.
@@ -143,6 +142,14 @@ func (p *Preparer) routeTurn(claimed *turn) (unblocked []*turn) {
 			return p.parkTurn(claimed, func() { p.lists.adoptions.addTurn(claimed, p.sleepForPoll, p.resumeTurns) })
 		}
 	}
+	if r.needsLease {
+		hasLease, since := p.confirmations.hasLease(time.Now()), r.arrivalTime.Add(-leaseRenewalAge)
+		if !hasLease && !confirmedTime.After(since) {
+			return p.parkTurn(claimed, func() { p.confirmations.addWaiter(since, claimed, p) })
+		}
+		// The backlog needs a confirmation for its group.
+		r.needsLease, r.needsPresentKeys = false, r.needsPresentKeys || !hasLease || r.isBacklog()
+	}
 	since := p.findConfirmationTime(claimed)
 	mayBeExclusive := r.hasHolderMoves && !r.needsPresentState && !r.needsPresentKeys && !r.isAdopted
 	switch {
@@ -175,7 +182,7 @@ func (p *Preparer) findConfirmationTime(claimed *turn) time.Time {
 }
 
 func (r *backgroundRequest) needsConfirmation() bool {
-	return r.needsPresentState || r.needsPresentKeys || r.hasHolderMoves || r.isAdopted
+	return r.needsPresentState || r.needsPresentKeys || r.needsLease || r.hasHolderMoves || r.isAdopted
 }
 
 func (p *Preparer) sleepForPoll()  { timing.Sleep(p.Lifetime, pollInterval) }
@@ -263,7 +270,7 @@ func (p *Preparer) finishTurn(claimed *turn) (unblocked []*turn) {
 	r.timers.stopTimers()
 	unblocked, repetitions := p.queue.leave(claimed)
 	for _, repetition := range repetitions {
-		if repetition.timers.stopTimers(); !repetition.isAnswered.Load() {
+		if !repetition.isAnswered.Load() {
 			p.submitAgain(repetition)
 		}
 	}
@@ -275,10 +282,16 @@ func (p *Preparer) finishTurn(claimed *turn) (unblocked []*turn) {
 	return unblocked
 }
 
-// submitAgain is Submit for r, which has waited without a turn.
+// submitAgain is Submit for r, which has waited without a turn. The timers of r keep running until its answer, because
+// the time limits of the new submission start later.
 func (p *Preparer) submitAgain(r *backgroundRequest) {
-	if err := p.Submit(r.request, r.getRemainingTime(), r.answer); err != nil {
-		p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
+	client := r.responder
+	answer := func(response service.Response, err error) {
+		client.timers.stopTimers()
+		client.answer(response, err)
+	}
+	if err := p.Submit(r.request, r.getRemainingTime(), answer); err != nil {
+		p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), answer)
 	}
 }
 

@@ -124,7 +124,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		})
 		return nil
 	}
-	if (required.needsPresentKeys || required.needsPresentState) && p.checkReaders(items) != nil {
+	if (required.needsPresentKeys || required.needsPresentState || required.needsLease) && p.checkReaders(items) != nil {
 		go p.submitIfReadersExist(newBackgroundRequest())
 		return nil
 	}

@@ -17,6 +17,7 @@ type responder struct {
 	done       func(service.Response, error)
 	isAnswered atomic.Bool
 	deferral   deferral
+	timers     timerSet
 }
 
 // answer passes the first answer to the client, and drops the later ones.

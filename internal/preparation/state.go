@@ -31,6 +31,8 @@ type requirements struct {
 	// needsPresentKeys and needsPresentState ask for a confirmation after the request's arrival. The latter also
 	// asks for the effects of the node's earlier requests.
 	needsPresentKeys, needsPresentState bool
+	// needsLease counts as needsPresentKeys unless a confirmation that is already in flight starts a lease.
+	needsLease bool
 	// needsKnownState asks only for a read of the state that the node has.
 	needsKnownState bool
 	// hasHolderMoves counts as needsPresentState unless checkExclusiveCustody succeeds.
@@ -54,8 +56,8 @@ func (p *Preparer) findRequirements(items []item, now time.Time) (found requirem
 			found.needsPresentKeys = found.needsPresentKeys || namesInactiveCompany(operation, config)
 		}
 	}
-	found.needsPresentKeys = found.needsPresentKeys ||
-		(hasDetails && !found.needsPresentState && !p.confirmations.hasLease(now))
+	found.needsLease = hasDetails && !found.needsPresentState && !found.needsPresentKeys &&
+		!p.confirmations.hasLease(now)
 	if found.hasHolderMoves && !hasDetails {
 		p.confirmations.useLease(now, p)
 	}
