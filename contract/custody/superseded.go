@@ -60,6 +60,11 @@ func (r *HistoryReader) ReadSupersessions(container *Container, indexes []uint64
 			action == ActionAnnulled
 		isNeeded := isEdit || isRequested[entry.Index] || isReferenced[entry.Index] ||
 			(action == ActionAccepted && isRequested[entry.Output.Reference])
+		// An edit before a correction can have withdrawn the event that it corrects.
+		if isCorrection := action == ActionCorrected || action == ActionCorrectionProposed; isCorrection &&
+			isRequested[entry.Index] && entry.Output.Reference != 0 {
+			oldestIndex = min(oldestIndex, entry.Output.Reference)
+		}
 		// Nothing supersedes an entry after the last edit.
 		if hasEdits = hasEdits || isEdit; hasEdits && isNeeded {
 			isReferenced[entry.Operation.Reference], isReferenced[entry.Output.Reference] = true, true

@@ -122,6 +122,13 @@ var supersededCases = map[string]func(s *scenario){
 		s.reverse(port, carrier, "")
 		s.requireWithheld(port, gateOut, "outside_party", false)
 	},
+	"correction after the reversal of its movement's custody": func(s *scenario) {
+		s.startAtPort()
+		movement := s.commit(port, newMovement("GTIN", 2))
+		s.reverse(port, carrier, "")
+		correction := s.commit(port, client.Correct(&client.Custody{Reference: movement.Position, Remark: driverName}))
+		s.requireWithheld(port, correction, "remark", false)
+	},
 	"correction that the sender cannot read": func(s *scenario) {
 		s.startAtPort()
 		gateOut := s.commit(port, newGateOut())
