@@ -22,7 +22,7 @@ STEP_COUNT = 40
 FAR_TIME = datetime.now(UTC) + timedelta(days=1)
 
 
-@pytest.fixture(params=[4, 5], ids="version{}".format)
+@pytest.fixture(params=[5, 6], ids="version{}".format)
 def sandbox(binary: Path, tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Sandbox]:
     started = Sandbox(binary, tmp_path / "sandbox")
     try:

@@ -176,7 +176,7 @@ func TestCompanyThatJoinedFromAnAbandonedSnapshotKeepsItsRecords(t *testing.T) {
 
 // The private records of the rows outlast their shared entries.
 func TestImportRepeatsTheRowsWhoseEntriesWereAbandoned(t *testing.T) {
-	o := startWithBackups(t, "")
+	o := startWithBackups(t, "pbft")
 	const undatedMovement = "container,event_type\n%s,STUF\n"
 	holder, container := o.Companies[3], generateContainerNumber("TSTU")
 	eventTime := time.Now().UTC().Format(time.RFC3339)

@@ -260,13 +260,14 @@ func (t *target) ScanChain(
 				// Another client's handoff need not have a numeric seal or an event time.
 				seal, _ := strconv.ParseUint(strings.Join(handoff.Seals, ""), 10, 32)
 				eventTime, _ := time.Parse(time.RFC3339, handoff.EventTime)
+				// A third company, such as the prefix's owner, gets the key by a disclosure after the commit.
+				awaitsDisclosure := entry.DetailsAccess == nerovav1.DetailsAccess_UNAVAILABLE &&
+					t.names[company] != entry.Origin && t.names[company] != handoff.To
 				write = bench.Request{
 					Kind: bench.KindHandoff, Company: t.findCompany(entry.Origin), Key: handoff.Container,
 					ExpectedVersion: handoff.GetExpectedVersion(), Receiver: t.findCompany(handoff.To), Seal: uint32(seal),
-					// A prefix owner cannot read the details until their disclosure has committed.
-					IsSealConfidential: entry.DetailsAccess == nerovav1.DetailsAccess_CONFIDENTIAL ||
-						entry.DetailsAccess == nerovav1.DetailsAccess_UNAVAILABLE,
-					Time: eventTime.UnixMilli(),
+					IsSealConfidential: entry.DetailsAccess == nerovav1.DetailsAccess_CONFIDENTIAL || awaitsDisclosure,
+					Time:               eventTime.UnixMilli(),
 				}
 			} else {
 				continue
