@@ -129,13 +129,13 @@ func TestVotersThatWithholdOnAnIdleChainDelayADeliveryByUnder15Seconds(t *testin
 	})
 }
 
-// Each delivery follows the previous one within 5 s, so only the time of its slot shows the delay.
+// Each delivery follows the previous one within 5 s, so only the age of the last slot, up to 8.6 s, shows the delay.
 func TestParticipantLeavesRelaysThatDeliverOnlyOldSlots(t *testing.T) {
 	runConnectionScenario(t, *relayVoterCount, func(s *connectionScenario) {
 		s.stopWriting()
 		s.corruptRelays(func(kind wire.Kind) time.Duration {
 			if kind == wire.KindDelivery {
-				return 2900 * time.Millisecond
+				return 4300 * time.Millisecond
 			}
 			return withholdEntries(kind)
 		})
