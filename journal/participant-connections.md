@@ -20,7 +20,7 @@ A consortium of thousands is rarely idle for 5 s, so it has three connections wh
 
 - **The time since the last certificate is the wrong measure.** Three faulty voters can deliver an old slot every 4 s, and fall behind without limit. The age of
   the last slot's time counts instead. A participant whose clock is behind tolerates that much more delay, and one that is over 5 s ahead keeps f + 1 connections.
-  With the time of arrival, `TestParticipantLeavesRelaysThatDeliverOnlyOldSlots` stays 4.9 s behind.
+  With the time of arrival, `TestParticipantLeavesRelaysThatDeliverOnlyOldSlots` stays 4.5 s behind.
 - **All participants see the chain stop at once.** 5,000 times eight handshakes are 1,290 for each of 31 single nodes, above their burst of 1,000.
   So each adds a random delay of up to 2 s. This was computed, not run.
 
@@ -38,4 +38,27 @@ A consortium of thousands is rarely idle for 5 s, so it has three connections wh
 
 ## Measurements
 
-In the simulator, with 31 voters, of which the first ten that the participant dials withhold, a delivery takes 9.0 s. The next takes 25 ms.
+In the simulator, with 31 voters (`-relay-voters 31`) and one participant:
+
+| Case | Result |
+|---|---|
+| Two writes a second | 3 connections, and no handshake in a minute |
+| The chain becomes idle | 8 handshakes, then 11 connections and none in three minutes |
+| The first ten voters that it dials withhold, from a busy chain | The delivery takes 7.2 to 9.2 s, over nine seeds |
+| The same, 7 s after that delivery | 0.02 to 5.5 s |
+| The primary censors, and withholds its echoes | The write takes 0.65 s |
+
+On real processes: `nerova cluster up --companies 31 --nodes 1 --participants 8`, on four cores that other tests shared. Processor time is from `schedstat`, in three
+consecutive windows of 30 s of one cluster for each version. Sockets were listed every 15 s.
+
+| | Connections of a participant | New ones | Its cores | A voter's cores |
+|---|---|---|---|---|
+| Before, idle | 31 | 0 | 0.0086 to 0.0093 | 0.059 to 0.064 |
+| After, idle | 11 | 0 | 0.0064 to 0.0066 | 0.058 to 0.060 |
+| After, `bench --rate 44`, one minute | 3 to 5 | 1.25 a minute each | 0.013 | 0.12 |
+
+Eight participants are too few to show a voter's gain. The last row saturated the cores, and the cause of its handshakes was not traced. A participant leaves a primary after a timeout or
+eight slow batches, and each change dials one further voter. So an overloaded consortium causes up to one handshake for every eight batches, and more while batches time out.
+Nothing was run with thousands of participants.
+
+A wrong guess: the test of old slots first delayed them by 2.9 s, which sufficed before the random delay was added, and then passed with only four of nine seeds.
