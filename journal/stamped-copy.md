@@ -86,6 +86,15 @@ sleeps for a timer slack before it takes such a goroutine from a running thread.
 In a profile of 4 x 3 nodes at 4,000 writes a second, the writes of the log took 19% of the nodes' processor time, and 16% was in the kernel.
 [Asynchronous I/O did not lower that](write-ahead-log.md#asynchronous-io-did-not-pay), so only fewer commits can.
 
+## The tail on one shared disk
+
+With the round's other changes, at 44,000 writes a second on the machine's own disk, the worst company's p99 is higher than that of 0.5.0 in seven of eight alternating pairs.
+Five pairs of 20 s had 30-39 / 141-163 ms against 17-27 / 85-131, with equal medians; [the manual](../docs/performance.md#one-machine) lists every run.
+
+The excess lies mostly in a run's first ten seconds, where a second's handoff p99 is often 100 to 170 instead of 70 to 100. The later seconds are about equal, or lower.
+A disk write's p99 was 11 to 14 ms, so the stall is in the disk. The preallocation after the load is a suspect, since a commit now waits for the slower of two writes that queue behind it.
+We did not isolate the cause: no run had `storage.two_syncs`, and the default limits differ too. A budget for background writes is the next thing to try.
+
 ## Checks
 
 - 1,500 further seeds of `TestRandomFaults` on each engine lost nothing. With sectors old or new, no run needed an operator. With random blocks, 5 of 1,000 did, all among three voters.

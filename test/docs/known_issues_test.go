@@ -1,6 +1,7 @@
 package docs_test
 
 import (
+	"fmt"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -57,4 +58,13 @@ func findTestsThatReach(file *ast.File, targets ...string) []string {
 	}
 	maps.DeleteFunc(reachesTarget, func(name string, _ bool) bool { return !strings.HasPrefix(name, "Test") })
 	return slices.Collect(maps.Keys(reachesTarget))
+}
+
+func TestReadmeCountsTheKnownIssues(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
+	require.NoError(t, err)
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	rowCount := strings.Count(string(page), "\n| ") - strings.Count(string(page), "\n| Bug |")
+	assert.Contains(t, string(readme), fmt.Sprintf("list the %d open bugs", rowCount))
 }
