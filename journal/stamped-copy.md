@@ -92,8 +92,15 @@ With the round's other changes, at 44,000 writes a second on the machine's own d
 Five pairs of 20 s had 30-39 / 141-163 ms against 17-27 / 85-131, with equal medians; [the manual](../docs/performance.md#one-machine) lists every run.
 
 The excess lies mostly in a run's first ten seconds, where a second's handoff p99 is often 100 to 170 instead of 70 to 100. The later seconds are about equal, or lower.
-A disk write's p99 was 11 to 14 ms, so the stall is in the disk. The preallocation after the load is a suspect, since a commit now waits for the slower of two writes that queue behind it.
-We did not isolate the cause: no run had `storage.two_syncs`, and the default limits differ too. A budget for background writes is the next thing to try.
+A disk write's p99 was 11 to 14 ms. Our first guess was the copy, since a commit now waits for the slower of two writes. By itself it does not show that excess:
+
+| Four alternating runs of 20 s, on another machine | Medians | The worst company's p99 |
+|---|---|---|
+| `504f274d`, with two syncs | 8-9 / 48-56 | 17 / 87, 20 / 100, 21 / 96, 22 / 104 |
+| `9ec3025e`, with the copy | 7-8 / 44-49 | 14 / 70, 20 / 98, 22 / 109, 29 / 127 |
+
+So the cause is a later commit, or the difference between the machines' disks. A bisection over `9ec3025e`, `d2ceb5a2`, `4e5ce9d6` and `0137c1e2` gave nothing, because its host stole up to 20 cores.
+In three of its 16 runs, each with about 20 stolen cores and at different commits, the p99 was the generator's timeout of 60 s. We did not examine those.
 
 ## Checks
 
