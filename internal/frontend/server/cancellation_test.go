@@ -23,7 +23,7 @@ import (
 
 func TestCancelledCallsWithPendingWritesReleaseTheirResources(t *testing.T) {
 	const timeoutMilliseconds = 60_000
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, Limits: clustertest.RaisedLimits})
 	carrier, number := testCluster.Companies[0], clustertest.FormatContainerNumber(1)
 	clustertest.Commit(t, clustertest.NewClient(t, carrier), client.Put("a", make([]byte, 1<<20)))
 	connection, err := client.Dial(carrier.Profile, carrier.Profile.Nodes[0])
