@@ -142,7 +142,7 @@ type stream struct {
 
 func newStream(ctx context.Context, c *connection) *stream {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &stream{framedConn: &framedConn{Conn: c.tls, isDialer: c.isDialer}, connection: c, ctx: ctx, cancel: cancel}
+	s := &stream{framedConn: newFramedConn(c.tls, c.isDialer), connection: c, ctx: ctx, cancel: cancel}
 	context.AfterFunc(ctx, func() {
 		if !s.isDetached.Load() {
 			_ = c.socket.Close()

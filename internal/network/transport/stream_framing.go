@@ -32,9 +32,10 @@ type framedConn struct {
 	header                      [streamHeaderBytes]byte
 	headerCount, remainingBytes int
 
-	// writeMutex keeps frames whole, and guards record.
-	writeMutex sync.Mutex
-	record     []byte
+	// writeLock keeps frames whole, and guards record. It is held while Conn blocks, so it is a channel: virtual time
+	// stops while a goroutine waits for a sync.Mutex.
+	writeLock chan struct{}
+	record    []byte
 
 	// stateMutex guards the remaining fields. Conn has writeDeadline only during a Write, because a keepalive that
 	// failed after an earlier deadline would break the TLS connection.
@@ -42,6 +43,10 @@ type framedConn struct {
 	writeDeadline time.Time
 	writerCount   int
 	hasWritten    bool
+}
+
+func newFramedConn(conn net.Conn, isDialer bool) *framedConn {
+	return &framedConn{Conn: conn, isDialer: isDialer, writeLock: make(chan struct{}, 1)}
 }
 
 func (c *framedConn) Read(buffer []byte) (int, error) {
@@ -70,8 +75,8 @@ func (c *framedConn) Write(data []byte) (int, error) {
 	if err := c.addWriters(1); err != nil {
 		return 0, err
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
+	c.writeLock <- struct{}{}
+	defer func() { <-c.writeLock }()
 	copiedCount := min(len(data), maxTLSRecordBytes-streamHeaderBytes)
 	c.record = append(binary.BigEndian.AppendUint32(c.record[:0], uint32(len(data))), data[:copiedCount]...)
 	if count, err := c.Conn.Write(c.record); err != nil || copiedCount == len(data) {
@@ -114,9 +119,9 @@ func (c *framedConn) sendKeepalives(ctx context.Context, canSend func() bool) {
 		c.hasWritten = false
 		c.stateMutex.Unlock()
 		if isSilent && canSend() {
-			c.writeMutex.Lock()
+			c.writeLock <- struct{}{}
 			_, _ = c.Conn.Write(make([]byte, streamHeaderBytes)) // The next Write reports a failure.
-			c.writeMutex.Unlock()
+			<-c.writeLock
 		}
 	}
 }

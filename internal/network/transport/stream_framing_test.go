@@ -26,7 +26,7 @@ func (c idleLimitedConn) Read(buffer []byte) (int, error) {
 
 func newFramedPair(t *testing.T) (dialer, acceptor *framedConn) {
 	dialerSide, acceptorSide := net.Pipe()
-	dialer, acceptor = &framedConn{Conn: idleLimitedConn{dialerSide}, isDialer: true}, &framedConn{Conn: acceptorSide}
+	dialer, acceptor = newFramedConn(idleLimitedConn{dialerSide}, true), newFramedConn(acceptorSide, false)
 	ctx, cancel := context.WithCancel(t.Context())
 	go acceptor.sendKeepalives(ctx, func() bool { return true })
 	t.Cleanup(func() {
@@ -60,13 +60,25 @@ func TestSilentStreamOutlastsTheIdleTimeoutOfAProxy(t *testing.T) {
 func TestKeepalivesExtendNoDeadlineOfAStream(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		dialer, acceptor := newFramedPair(t)
-		require.NoError(t, dialer.SetDeadline(time.Now().Add(time.Minute)))
+		require.NoError(t, dialer.SetDeadline(time.Now().Add(time.Minute+time.Second)))
 		_, err := dialer.Read(make([]byte, 1))
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 
 		require.NoError(t, acceptor.SetDeadline(time.Now().Add(time.Second)))
 		_, err = acceptor.Write([]byte{1})
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
+
+func TestWriteBehindABlockedKeepaliveEndsAtItsDeadline(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		_, acceptor := newFramedPair(t)
+		time.Sleep(streamKeepaliveInterval + time.Second)
+		deadline := time.Now().Add(time.Second)
+		require.NoError(t, acceptor.SetDeadline(deadline))
+		_, err := acceptor.Write([]byte{1})
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Zero(t, time.Since(deadline))
 	})
 }
 
@@ -79,7 +91,7 @@ func TestAcceptorRefusesKeepalivesAndNoticesATruncatedFrame(t *testing.T) {
 			_, _ = dialerSide.Write([]byte(data))
 			_ = dialerSide.Close()
 		}()
-		_, err := io.ReadAll(&framedConn{Conn: acceptorSide})
+		_, err := io.ReadAll(newFramedConn(acceptorSide, false))
 		require.ErrorIs(t, err, expected)
 	}
 }
