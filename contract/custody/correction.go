@@ -399,7 +399,7 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	}
 	// The container returns to an outside party that only the history shows.
 	event := publicEvent{isUnknown: true}
-	if outcome := e.checkTransferable(event); !outcome.IsCommitted() {
+	if outcome := e.checkTransferable(giver, event); !outcome.IsCommitted() {
 		return outcome
 	}
 	move := extension.Move{

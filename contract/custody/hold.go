@@ -2,6 +2,7 @@ package custody
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
@@ -29,6 +30,34 @@ type Hold struct {
 	// Reason is stored under rule version 1 only. It is the remark of the entry at Index.
 	Reason string
 	Scope  HoldScope
+	// Site, from rule version 6 on, is a company, or consortium.RoleGroupPrefix and a role. The hold then applies only
+	// while the holder is that company or has that role. An empty Site matches every holder.
+	Site string
+}
+
+// holdHasSite is set in the scope byte of a stored Hold that has a Site.
+const holdHasSite = 0x80
+
+func isSiteSyntax(site string) bool {
+	if strings.HasPrefix(site, consortium.RoleGroupPrefix) {
+		return consortium.IsGroup(site)
+	}
+	return checkText("hold site", site, maxCompanyBytes, "") == nil
+}
+
+// AppliesTo reports whether company matches Site. A removed company matches every role, since its roles are unknown.
+func (h *Hold) AppliesTo(config *consortium.Config, company string) bool {
+	role, isRole := strings.CutPrefix(h.Site, consortium.RoleGroupPrefix)
+	if !isRole {
+		return h.Site == "" || h.Site == company
+	}
+	member := config.GetActiveMember(company)
+	return member == nil || member.HasRole(role)
+}
+
+// IsHeld reports whether one of Holds applies to the present holder.
+func (c *Container) IsHeld(config *consortium.Config) bool {
+	return slices.ContainsFunc(c.Holds, func(hold Hold) bool { return hold.AppliesTo(config, c.Holder) })
 }
 
 // IsBlockedByHold reports whether a hold of scope blocks a transfer, or else a movement, with event.
@@ -37,23 +66,38 @@ func IsBlockedByHold(scope HoldScope, isTransfer bool, event *Event) bool {
 	return scope == HoldAll || public.isDeparture() || (isTransfer && !public.isArrival())
 }
 
-// checkHolds rejects a move that a hold blocks. isDeparture is also set for a transfer that is no stated arrival.
+// checkHolds rejects a move of the holder that a hold blocks. isDeparture is also set for a transfer that is no stated
+// arrival.
 func (e *execution) checkHolds(isDeparture bool) contract.Outcome {
+	return e.checkHoldsAt(e.container.Holder, isDeparture, e.container.Holder)
+}
+
+// checkHoldsAt is checkHolds for a move from site to receiver, which can be equal. A hold must apply to both site and
+// the present holder.
+func (e *execution) checkHoldsAt(site string, isDeparture bool, receiver string) contract.Outcome {
 	container := &e.container
 	if !container.flags.has(flagHolds) {
 		return contract.Outcome{}
 	}
-	switch hold := e.getWidestHold(); {
-	case !e.isVersion2:
-		return contract.Reject(CodeOnHold, "%s is under the hold %s of %s: %s",
-			container.Number, e.getPosition(hold.Index), hold.Issuer, hold.Reason)
-	case hold.Scope == HoldAll:
-		return contract.Reject(CodeOnHold, "%s is under the hold %s of %s, which blocks every move",
-			container.Number, e.getPosition(hold.Index), hold.Issuer)
-	case isDeparture:
-		return contract.Reject(CodeOnHold,
-			"%s is under the hold %s of %s, so it can arrive (DISC, GTIN or DROP) but not leave",
-			container.Number, e.getPosition(hold.Index), hold.Issuer)
+	contract.FailOnCorruptState(e.loadHolds())
+	for _, hold := range container.Holds {
+		switch {
+		case !hold.AppliesTo(e.Config, container.Holder) || !hold.AppliesTo(e.Config, site):
+		case !e.isVersion2:
+			return contract.Reject(CodeOnHold, "%s is under the hold %s of %s: %s",
+				container.Number, e.getPosition(hold.Index), hold.Issuer, hold.Reason)
+		case hold.Scope == HoldAll:
+			return contract.Reject(CodeOnHold, "%s is under the hold %s of %s, which blocks every move",
+				container.Number, e.getPosition(hold.Index), hold.Issuer)
+		case hold.Site != "" && (isDeparture || !hold.AppliesTo(e.Config, receiver)):
+			// A transfer out of the site would end the hold's effect, even if it stated an arrival.
+			return contract.Reject(CodeOnHold, "%s is under the hold %s of %s at %s, so it cannot leave that site",
+				container.Number, e.getPosition(hold.Index), hold.Issuer, hold.Site)
+		case isDeparture:
+			return contract.Reject(CodeOnHold,
+				"%s is under the hold %s of %s, so it can arrive (DISC, GTIN or DROP) but not leave",
+				container.Number, e.getPosition(hold.Index), hold.Issuer)
+		}
 	}
 	return contract.Outcome{}
 }
@@ -78,20 +122,6 @@ func (e *execution) wasDepartureCorrected(index uint64) bool {
 	return found
 }
 
-// getWidestHold returns the container's first hold, without decoding the others.
-func (e *execution) getWidestHold() Hold {
-	if len(e.container.Holds) > 0 {
-		return e.container.Holds[0]
-	}
-	value, _ := e.State.Get(appendKey(e.scratch, holdsPrefix, e.container.Number))
-	reader := codec.NewReader(value)
-	reader.ReadVersion("holds row", rowFormat2)
-	reader.ReadUint()
-	hold := readHold(reader)
-	contract.FailOnCorruptState(reader.Err())
-	return hold
-}
-
 // storeHolds writes Container.Holds, in which those with HoldAll come first.
 func (e *execution) storeHolds() {
 	container := &e.container
@@ -101,13 +131,21 @@ func (e *execution) storeHolds() {
 	}
 }
 
-// appendHold appends Index, Issuer and Scope.
+// appendHold appends Index, Issuer, Scope, and Site unless it is empty.
 func appendHold(buffer []byte, hold Hold) []byte {
-	return append(codec.AppendString(codec.AppendUint(buffer, hold.Index), hold.Issuer), byte(hold.Scope))
+	buffer = codec.AppendString(codec.AppendUint(buffer, hold.Index), hold.Issuer)
+	if hold.Site == "" {
+		return append(buffer, byte(hold.Scope))
+	}
+	return codec.AppendString(append(buffer, byte(hold.Scope)|holdHasSite), hold.Site)
 }
 
 func readHold(reader *codec.Reader) Hold {
-	return Hold{Index: reader.ReadUint(), Issuer: readText(reader), Scope: HoldScope(reader.ReadUint8())}
+	hold := Hold{Index: reader.ReadUint(), Issuer: readText(reader), Scope: HoldScope(reader.ReadUint8())}
+	if hold.Scope&holdHasSite != 0 {
+		hold.Scope, hold.Site = hold.Scope&^holdHasSite, readText(reader)
+	}
+	return hold
 }
 
 func (e *execution) isFromCustoms() bool { return e.isCustoms(e.Origin) }
@@ -127,9 +165,24 @@ func (e *execution) findOwnHolds() (count, lastIndex int) {
 	return count, lastIndex
 }
 
+// checkHoldSite rejects a hold that applies to no member, because a misspelled site would block nothing.
+func (e *execution) checkHoldSite(hold *Hold) contract.Outcome {
+	for member := range e.Config.VisitActiveMembers {
+		if hold.AppliesTo(e.Config, member.Name) {
+			return contract.Outcome{}
+		}
+	}
+	return contract.Reject(CodeUnknownCompany, "the hold site %+q matches no member of the consortium", hold.Site)
+}
+
 func (e *execution) placeHold() contract.Outcome {
 	if !e.isFromCustoms() {
 		return contract.Reject(CodeNotAuthorized, "%s does not have the role %s", e.Origin, consortium.RoleCustoms)
+	}
+	operation := &e.operation
+	hold := Hold{e.Index, e.Origin, operation.Event.Remark, operation.HoldScope, operation.HoldSite}
+	if outcome := e.checkHoldSite(&hold); !outcome.IsCommitted() {
+		return outcome
 	}
 	contract.FailOnCorruptState(e.loadHolds())
 	if count, _ := e.findOwnHolds(); count >= MaxHoldCount {
@@ -139,7 +192,6 @@ func (e *execution) placeHold() contract.Outcome {
 	if outcome := e.useProposalAllowance(); !outcome.IsCommitted() {
 		return outcome
 	}
-	hold := Hold{Index: e.Index, Issuer: e.Origin, Reason: e.operation.Event.Remark, Scope: e.operation.HoldScope}
 	index := len(e.container.Holds)
 	if hold.Scope == HoldAll {
 		index = 0

@@ -95,7 +95,7 @@ func (e *execution) recordLateMovement() contract.Outcome {
 		return contract.Reject(CodeStaleEvent, "%s has reported the movement at %s already",
 			e.Origin, formatTime(event.time))
 	}
-	if outcome := e.checkHolds(event.isDeparture()); !outcome.IsCommitted() {
+	if outcome := e.checkHoldsAt(e.Origin, event.isDeparture(), e.Origin); !outcome.IsCommitted() {
 		return outcome
 	}
 	if outcome := e.useProposalAllowance(); !outcome.IsCommitted() {

@@ -39,7 +39,7 @@ const (
 	// KindRevoke ends the standing agreement that the same KindAgree makes.
 	KindRevoke
 	// KindHold is sent by a customs company. Event.Remark is the reason. The hold's identifier is the index of its
-	// entry. HoldScope.
+	// entry. HoldScope, HoldSite.
 	KindHold
 	// KindRelease is sent by the issuer of the hold at Reference. Reference may be 0 if the sender has exactly one
 	// hold on Container. Event.
@@ -119,8 +119,9 @@ const (
 	// The remaining bits need rule version 6.
 	hasSubtype
 	hasExtensionData
+	hasHoldSite
 
-	version6Bits = hasSubtype | hasExtensionData
+	version6Bits = hasSubtype | hasExtensionData | hasHoldSite
 	version5Bits = hasGiver | hasHolderIndex | hasEditLimits | hasRemovedSender
 	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
 		hasPrefixOwner | hasAtomicPosition
@@ -135,7 +136,7 @@ var fieldNames = []string{
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
 	"departure checked", "prefix owner", "atomic position", "giver", "holder index", "edit limits", "removed sender",
-	"subtype", "extension data",
+	"subtype", "extension data", "hold site",
 }
 
 const (
@@ -300,7 +301,10 @@ type Operation struct {
 	// RemovedSenderID, unless 0, is the removed company whose PendingDisclosure the ReaderRole selects.
 	RemovedSenderID consortium.MemberID
 
-	// The remaining fields need rule version 6. The sender sets them, and only the extensions interpret them.
+	// The remaining fields need rule version 6.
+	// HoldSite becomes Hold.Site.
+	HoldSite string
+	// The sender sets Subtype and ExtensionData, and only the extensions interpret them.
 
 	Subtype uint8
 	// ExtensionData is any bytes, which are public. A move, or a change of one, can have it too.
@@ -414,7 +418,7 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.PrefixOwnerID != 0, hasPrefixOwner) | selectBit(o.GiverID != 0, hasGiver) |
 		selectBit(o.HolderIndex != 0, hasHolderIndex) | selectBit(len(o.EditLimits) > 0, hasEditLimits) |
 		selectBit(o.RemovedSenderID != 0, hasRemovedSender) | selectBit(o.Subtype != 0, hasSubtype) |
-		selectBit(o.ExtensionData != "", hasExtensionData) |
+		selectBit(o.ExtensionData != "", hasExtensionData) | selectBit(o.HoldSite != "", hasHoldSite) |
 		selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
@@ -484,10 +488,17 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 		allowed |= hasEditLimits | hasRemovedSender
 	default:
 	}
-	if ruleVersion >= consortium.RuleVersion6 && k.takesExtensionData() {
+	allowed |= hasRejectionExpected
+	if ruleVersion < consortium.RuleVersion6 {
+		return allowed
+	}
+	if k.takesExtensionData() {
 		allowed |= hasExtensionData
 	}
-	return allowed | hasRejectionExpected
+	if k == KindHold {
+		allowed |= hasHoldSite
+	}
+	return allowed
 }
 
 func (k Kind) takesExtensionData() bool {
@@ -528,6 +539,8 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 		return errors.New("extension takes an expected version, an event, a deadline or a reference only with a container")
 	case o.HoldScope > HoldAll || o.Visibility > VisibilityPublic:
 		return fmt.Errorf("hold scope %d or visibility %d is unknown", o.HoldScope, o.Visibility)
+	case o.HoldSite != "" && !isSiteSyntax(o.HoldSite):
+		return fmt.Errorf("hold site %+.40q is neither a company name nor %sNAME", o.HoldSite, consortium.RoleGroupPrefix)
 	case len(o.Readers) > consortium.MaxMemberCount:
 		return fmt.Errorf("readers has %d names, limit is %d", len(o.Readers), consortium.MaxMemberCount)
 	case o.ClearedFields != 0 && o.ClearedFields&o.Event.getDetailFields() != 0:

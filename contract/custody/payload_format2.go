@@ -146,6 +146,9 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasExtensionData != 0 {
 		buffer = codec.AppendString(buffer, o.ExtensionData)
 	}
+	if bits&hasHoldSite != 0 {
+		buffer = codec.AppendString(buffer, o.HoldSite)
+	}
 	return buffer
 }
 
@@ -274,6 +277,9 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	}
 	if bits&hasExtensionData != 0 {
 		o.ExtensionData = readText(reader)
+	}
+	if bits&hasHoldSite != 0 {
+		o.HoldSite = readText(reader)
 	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0

@@ -27,15 +27,15 @@ func (e *execution) checkNotOffered() contract.Outcome {
 	return contract.Outcome{}
 }
 
-// checkTransferable rejects unless the holder can give the container away now, in a move with event.
-func (e *execution) checkTransferable(event publicEvent) contract.Outcome {
+// checkTransferable rejects unless the holder can give the container to receiver now, in a move with event.
+func (e *execution) checkTransferable(receiver string, event publicEvent) contract.Outcome {
 	if outcome := e.checkNotOffered(); !outcome.IsCommitted() {
 		return outcome
 	}
 	if outcome := e.checkNotStale(event.time); !outcome.IsCommitted() {
 		return outcome
 	}
-	return e.checkHolds(!event.isArrival())
+	return e.checkHoldsAt(e.container.Holder, !event.isArrival(), receiver)
 }
 
 func (e *execution) handOff() contract.Outcome {
@@ -43,7 +43,7 @@ func (e *execution) handOff() contract.Outcome {
 	if outcome := e.checkCounterparty(receiver); !outcome.IsCommitted() {
 		return outcome
 	}
-	if outcome := e.checkTransferable(event); !outcome.IsCommitted() {
+	if outcome := e.checkTransferable(receiver, event); !outcome.IsCommitted() {
 		return outcome
 	}
 	isAgreed := e.loadCachedAgreement(receiver)
@@ -87,7 +87,7 @@ func (e *execution) receive() contract.Outcome {
 	if outcome := e.checkCounterparty(container.Holder); !outcome.IsCommitted() {
 		return outcome
 	}
-	if outcome := e.checkTransferable(event); !outcome.IsCommitted() {
+	if outcome := e.checkTransferable(e.Origin, event); !outcome.IsCommitted() {
 		return outcome
 	}
 	e.output.Counterparty = container.Holder
@@ -222,7 +222,7 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 		return outcome
 	}
 	isDeparture := !event.isArrival() || offer.event.isDeparture()
-	if outcome := e.checkHolds(isDeparture); !outcome.IsCommitted() {
+	if outcome := e.checkHoldsAt(e.container.Holder, isDeparture, offer.Receiver); !outcome.IsCommitted() {
 		return outcome
 	}
 	// The offer has passed the check for its own time, possibly by an ExpectedVersion.
