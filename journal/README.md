@@ -39,6 +39,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [One write pipeline, and forwarding without a resend timer](write-pipeline.md)
 - [Log output, nameservers and proxies](ordinary-infrastructure.md)
 - [Admission under overload](admission.md)
+- [One budget for background work](background-budget.md)
 - [Where the backlog of an overload forms](overload.md)
 - [The queue of custody requests](preparation-queue.md)
 - [Refusals that pass through the log](final-refusals.md)

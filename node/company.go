@@ -1,12 +1,13 @@
 package node
 
 import (
+	"time"
+
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/leadership"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/stage"
-	"time"
 )
 
 // The channels between a company's nodes.
@@ -34,7 +35,10 @@ func (n *node) openCompanyLog() (err error) {
 		OnAppend:          n.pipeline.PrepareEntries, GetCertificateTime: n.revocations.GetLastCertificateTime,
 		StateDirectory: n.GetStorageDirectory(), GetRetention: n.backup.getLogRetention,
 		UsesTwoSyncs: n.Config.Storage.TwoSyncs, CopyIndex: n.entryWait.copyIndex,
-		ObserveSync:      func(duration time.Duration) { n.stageMetrics.ObserveStep(stage.LogSync, duration) },
+		ObserveSync: func(duration time.Duration) {
+			n.stageMetrics.ObserveStep(stage.LogSync, duration)
+			n.Budget.RecordCommit(duration)
+		},
 		ObserveDiskWrite: func(duration time.Duration) { n.stageMetrics.ObserveStep(stage.DiskWrite, duration) },
 	})
 	if err != nil {

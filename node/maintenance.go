@@ -32,7 +32,7 @@ type maintenance struct {
 
 // openMaintenance creates the parts, and returns the options to open the storage with.
 func (n *node) openMaintenance() storage.Options {
-	n.enableArchiveCaches()
+	n.prepareArchives()
 	options := n.GetStorageOptions()
 	options.RecentBytes = maxRecentBytes
 	n.maintenance.client = n.NewCatchupClient(n.mesh, n.GetStorageDirectory(), options)
@@ -41,6 +41,7 @@ func (n *node) openMaintenance() storage.Options {
 
 	n.stateMachine = newStateMachine(n)
 	server := catchup.NewServer(n.stateMachine, int64(n.Config.Storage.TransferRate), n.Logger)
+	server.SetBudget(n.Budget)
 	server.GetHistoryCopy = func(number uint64, isDiscarded bool) chain.OpenCopyFunc {
 		return n.history.GetCopy(number, isDiscarded)
 	}
@@ -82,7 +83,7 @@ func (n *node) startMaintenance() {
 		return nil
 	})
 	n.group.Go(func() error {
-		catchup.RunChainScrubber(n.ctx, n.history.GetChain, n.Logger)
+		catchup.RunChainScrubber(n.ctx, n.history.GetChain, n.Budget, n.Logger)
 		return nil
 	})
 	n.startTasks(n.disks.Run)

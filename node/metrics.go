@@ -92,6 +92,12 @@ func (n *node) collectLoadMetrics(sink monitor.Sink) {
 		sink.AddGauge("merge_backlog_runs", "Sorted runs of the state whose merge is due or running.",
 			float64(backlog.UnmergedRunCount))
 	}
+	budget := n.Budget.GetStatistics()
+	sink.AddGauge("background_share", "Processors that background work may use at present.", budget.Share)
+	for state, duration := range map[string]time.Duration{"working": budget.WorkTime, "paused": budget.PauseTime} {
+		sink.WithLabel("state", state).AddCounter("background_microseconds_total",
+			"Time that background work was charged, or yielded to commits.", uint64(duration.Microseconds()))
+	}
 	if times, err := tuning.ReadProcessorTimes(); err == nil {
 		for state, duration := range map[string]time.Duration{
 			"user": times.User, "system": times.System, "runnable": times.Runnable,

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,6 +33,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/membership"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/participant"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/platform/logoutput"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/snapshot"
@@ -109,6 +111,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer logoutput.Stderr.Flush()
 	redirectGRPCLog(loaded.Logger)
+	loaded.Budget = background.NewBudget(runtime.GOMAXPROCS(0))
 	var faults injection.Faults
 	if options.EnableFaultInjection {
 		if faults, err = injection.Start(ctx, loaded.Config.File, loaded.Logger); err != nil {

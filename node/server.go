@@ -37,7 +37,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	metrics := monitor.NewMetrics(n.stageMetrics, func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.Config.Company, NodeName: n.Config.Name, Tokens: tokens,
-		TLSConfig:     credentials.NewClientListenerConfig(),
+		TLSConfig: credentials.NewClientListenerConfig(), Budget: n.Budget,
 		ListSlowNodes: n.log.ListSlowNodes, DialNode: n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
 		ObserveRefusal: metrics.ObserveRefusal,

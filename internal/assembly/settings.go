@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/network/identity"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -30,6 +31,8 @@ type Settings struct {
 	LocalEngine local.Factory
 	FS          vfs.FS
 	Logger      *slog.Logger
+	// Budget is that of a running node's background work. It is nil in a command, which has no commit to yield to.
+	Budget *background.Budget
 	// Archives holds each chain's archive by storage.ChainID, or nils.
 	Archives [len(storage.ChainIDs)]*archive.Archive
 }
@@ -81,8 +84,8 @@ func (s *Settings) GetStorageOptions() storage.Options {
 		Secret: s.Secret, Identity: identity.New(s.Genesis.ComputeID(), s.Config.Company, s.Secret),
 		State: state.Options{
 			CacheBytes: int64(s.Config.CacheSize), IndexBytes: int64(s.Config.Storage.IndexMemory),
-			ReserveBytes: int64(s.Config.Storage.GetDiskReserve()),
-			OnRepair:     func(cause error) { s.Logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
+			ReserveBytes: int64(s.Config.Storage.GetDiskReserve()), Budget: s.Budget,
+			OnRepair: func(cause error) { s.Logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
 		},
 		SegmentBytes: int64(s.Config.Storage.SegmentSize),
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/network/identity"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/keyindex"
@@ -140,6 +141,9 @@ type Storage struct {
 	layout      layout
 	privateSalt chain.SaltFunc
 }
+
+// GetBudget returns the budget for background work on the storage, or nil if it has no limit.
+func (s *Storage) GetBudget() *background.Budget { return s.tree.GetBudget() }
 
 // UseFunc uses a storage that stays open until it returns. ctx ends when the storage is to be replaced.
 type UseFunc func(ctx context.Context, opened *Storage) error

@@ -82,7 +82,7 @@ func (p partSet) containsFiles(files ...storedFile) bool {
 func (r *Repository) uploadFile(ctx context.Context, id string, copyFile func(io.Writer) error) (storedFile, error) {
 	writer := &partWriter{file: storedFile{id: id}}
 	writer.writeObject = func(name string, data []byte) error { return r.writeObject(ctx, name, data) }
-	err := copyFile(writer)
+	err := copyFile(io.MultiWriter(r.segments[storage.PrivateChain].NewMeter(ctx), writer))
 	if err == nil {
 		err = writer.flushPart()
 	}

@@ -252,16 +252,16 @@ func TestSnapshotIsUnaffectedByLaterWrites(t *testing.T) {
 
 func TestStreamPacesWritesInChunks(t *testing.T) {
 	clientSide, serverSide := net.Pipe()
-	limiter := newLimiter(1)
+	limiter := newLimiter(1, nil)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	paced := newStream(ctx, clientSide, limiter)
 	defer paced.close()
 	go func() { _, _ = io.Copy(io.Discard, serverSide) }()
 	// At one byte a second, the chunk after the burst cannot be sent within the deadline.
-	written, err := io.WriteString(paced, strings.Repeat("x", limiter.Burst()+chunkBytes))
+	written, err := io.WriteString(paced, strings.Repeat("x", limiter.rate.Burst()+chunkBytes))
 	require.Error(t, err)
-	require.Equal(t, limiter.Burst(), written)
+	require.Equal(t, limiter.rate.Burst(), written)
 }
 
 func FuzzDecodeRequest(f *testing.F) {

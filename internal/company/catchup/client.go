@@ -16,7 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/blob"
@@ -48,7 +47,7 @@ type Options struct {
 // Client downloads from other nodes' Servers.
 type Client struct {
 	options  Options
-	limiter  *rate.Limiter
+	limiter  transferLimiter
 	progress atomic.Pointer[progressCounter]
 	fetchErr atomic.Pointer[error]
 	// damagedSegments has the segmentID of each segment that a copy has failed to read, for the next rebuild.
@@ -63,7 +62,7 @@ type Client struct {
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
 	return &Client{
-		options: options, limiter: newLimiter(options.BytesPerSecond),
+		options: options, limiter: newLimiter(options.BytesPerSecond, options.Storage.State.Budget),
 		stallTimeout: minStallTimeout, demotionTimes: map[string]time.Time{},
 	}
 }

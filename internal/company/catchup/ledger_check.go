@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
@@ -105,7 +106,7 @@ func (c *LedgerCheck) Run(ctx context.Context, checked Ledger, otherRanges Local
 		return err
 	}
 	c.SegmentCount.Store(int64(len(segments)))
-	output := newPacedDiscarder(ctx)
+	output := background.Meter{Context: ctx, Budget: checked.Storage.GetBudget(), MinShare: transferShare}
 	if err := checked.Storage.VerifyState(ctx, output); err != nil {
 		return fmt.Errorf("check the state: %w", err)
 	}

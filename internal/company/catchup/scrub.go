@@ -4,24 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
-const (
-	scrubInterval = time.Minute
-	// scrubBytesPerSecond keeps the log's syncs from queueing behind a check.
-	scrubBytesPerSecond = 64 << 20
-)
+const scrubInterval = time.Minute
 
 // RunScrubber looks for damage in the storage of node until ctx ends. The damage goes to
 // storage.Options.OnSegmentDamage or Storage.Err. While isServing returns true, it also removes the discarded storages
@@ -30,7 +26,7 @@ func RunScrubber(ctx context.Context, node Source, isServing func() bool, logger
 	runScrubRounds(ctx, logger, func(round uint64) error {
 		return node.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) (err error) {
 			if isServing() {
-				err = opened.RemoveDiscardedPaced(ctx, newPacedDiscarder(ctx))
+				err = opened.RemoveDiscardedPaced(ctx, background.Meter{Context: ctx, Budget: opened.GetBudget()})
 			}
 			err = errors.Join(err, scrubStorage(ctx, opened, round))
 			return cmp.Or(ctx.Err(), err)
@@ -39,10 +35,12 @@ func RunScrubber(ctx context.Context, node Source, isServing func() bool, logger
 }
 
 // RunChainScrubber is RunScrubber for the chain that getChain returns, which may be nil.
-func RunChainScrubber(ctx context.Context, getChain func() *chain.Chain, logger *slog.Logger) {
+func RunChainScrubber(
+	ctx context.Context, getChain func() *chain.Chain, budget *background.Budget, logger *slog.Logger,
+) {
 	runScrubRounds(ctx, logger, func(round uint64) error {
 		if target := getChain(); target != nil {
-			return scrubChain(ctx, target, round, newPacedDiscarder(ctx))
+			return scrubChain(ctx, target, round, background.Meter{Context: ctx, Budget: budget})
 		}
 		return nil
 	})
@@ -63,12 +61,12 @@ func runScrubRounds(ctx context.Context, logger *slog.Logger, scrub func(round u
 
 // scrubStorage checks one state file, and one segment of one of the chains.
 func scrubStorage(ctx context.Context, opened *storage.Storage, round uint64) error {
-	output := newPacedDiscarder(ctx)
+	output := background.Meter{Context: ctx, Budget: opened.GetBudget()}
 	stateErr := opened.CheckStateFile(round, output)
 	return errors.Join(stateErr, scrubChain(ctx, opened.GetChain(storage.ChainIDs[round%2]), round/2, output))
 }
 
-func scrubChain(ctx context.Context, target *chain.Chain, round uint64, output pacedDiscarder) error {
+func scrubChain(ctx context.Context, target *chain.Chain, round uint64, output io.Writer) error {
 	sealedCount := target.GetDurableSegmentCount()
 	sizes, err := target.ListLocalSegments()
 	if err != nil {
@@ -97,21 +95,4 @@ func checkMissingSegments(ctx context.Context, target *chain.Chain, sealedCount 
 			break
 		}
 	}
-}
-
-// pacedDiscarder discards its input at a limited rate.
-type pacedDiscarder struct {
-	ctx     context.Context
-	limiter *rate.Limiter
-}
-
-func newPacedDiscarder(ctx context.Context) pacedDiscarder {
-	return pacedDiscarder{ctx: ctx, limiter: newLimiter(scrubBytesPerSecond)}
-}
-
-func (d pacedDiscarder) Write(data []byte) (int, error) {
-	if err := d.limiter.WaitN(d.ctx, min(len(data), d.limiter.Burst())); err != nil {
-		return 0, err
-	}
-	return len(data), nil
 }

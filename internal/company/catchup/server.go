@@ -9,9 +9,8 @@ import (
 	"net"
 	"syscall"
 
-	"golang.org/x/time/rate"
-
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
@@ -38,7 +37,7 @@ type Server struct {
 	LogAccess func(Access)
 
 	source  Source
-	limiter *rate.Limiter
+	limiter transferLimiter
 	logger  *slog.Logger
 	slots   chan struct{}
 }
@@ -46,9 +45,12 @@ type Server struct {
 // NewServer returns a Server that sends at most bytesPerSecond in all. Zero
 // selects DefaultBytesPerSecond.
 func NewServer(source Source, bytesPerSecond int64, logger *slog.Logger) *Server {
-	return &Server{source: source, limiter: newLimiter(bytesPerSecond), logger: logger,
+	return &Server{source: source, limiter: newLimiter(bytesPerSecond, nil), logger: logger,
 		slots: make(chan struct{}, maxServedStreams)}
 }
+
+// SetBudget makes the transfers yield to commits. It must precede the first use.
+func (s *Server) SetBudget(budget *background.Budget) { s.limiter.budget = budget }
 
 // Serve answers requests on connection until it fails or ctx ends, and closes it.
 func (s *Server) Serve(ctx context.Context, peer string, connection net.Conn) {

@@ -10,13 +10,31 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/nerova-freight/ledger/internal/platform/background"
 )
 
-func newLimiter(bytesPerSecond int64) *rate.Limiter {
+// transferShare of the background budget, about 60 MiB/s, is the least that a catch-up or a repair gets.
+const transferShare = 0.125
+
+// transferLimiter holds transfers to a configured rate, and to the background budget.
+type transferLimiter struct {
+	rate   *rate.Limiter
+	budget *background.Budget
+}
+
+func newLimiter(bytesPerSecond int64, budget *background.Budget) transferLimiter {
 	if bytesPerSecond <= 0 {
 		bytesPerSecond = DefaultBytesPerSecond
 	}
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), 4*chunkBytes)
+	return transferLimiter{rate.NewLimiter(rate.Limit(bytesPerSecond), 4*chunkBytes), budget}
+}
+
+func (l transferLimiter) waitForBytes(ctx context.Context, byteCount int) error {
+	if err := l.rate.WaitN(ctx, byteCount); err != nil {
+		return err
+	}
+	return l.budget.SpendBytes(ctx, byteCount, transferShare)
 }
 
 // stream is a connection that is paced, times out when idle and closes with its
@@ -24,12 +42,12 @@ func newLimiter(bytesPerSecond int64) *rate.Limiter {
 type stream struct {
 	ctx         context.Context
 	connection  net.Conn
-	limiter     *rate.Limiter
+	limiter     transferLimiter
 	readTimeout time.Duration
 	stopWatch   func() bool
 }
 
-func newStream(ctx context.Context, connection net.Conn, limiter *rate.Limiter) *stream {
+func newStream(ctx context.Context, connection net.Conn, limiter transferLimiter) *stream {
 	return &stream{
 		ctx: ctx, connection: connection, limiter: limiter, readTimeout: idleTimeout,
 		stopWatch: context.AfterFunc(ctx, func() { _ = connection.Close() }),
@@ -51,7 +69,7 @@ func (s *stream) Read(buffer []byte) (int, error) {
 func (s *stream) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
 		chunk := data[written:min(len(data), written+chunkBytes)]
-		if err := s.limiter.WaitN(s.ctx, len(chunk)); err != nil {
+		if err := s.limiter.waitForBytes(s.ctx, len(chunk)); err != nil {
 			return written, err
 		}
 		count := 0
@@ -149,5 +167,5 @@ func (r *fileReader) Read(buffer []byte) (count int, err error) {
 		return count, err
 	}
 	r.onRead(count)
-	return count, source.limiter.WaitN(source.ctx, count)
+	return count, source.limiter.waitForBytes(source.ctx, count)
 }

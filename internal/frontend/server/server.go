@@ -29,6 +29,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/internal/frontend/accesslog"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/preparation"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
@@ -79,6 +80,8 @@ type Options struct {
 	ListSigningKeys func() []ed25519.PublicKey
 	// TLSConfig supplies the node's certificate, and VerifyConnection for client certificates.
 	TLSConfig *tls.Config
+	// Budget, unless nil, paces the TLS handshakes.
+	Budget *background.Budget
 	// GetLeader returns the name of the company's leader, or "". It is called for each response frame,
 	// so it must be cheap.
 	GetLeader func() string
@@ -115,6 +118,7 @@ type Server struct {
 	api               *ledgerAPI
 	policy            *admission.Policy
 	connections       *connectionTable
+	handshakes        handshakeQueue
 	streamIdleTimeout time.Duration
 	stop              context.CancelFunc
 }
@@ -158,6 +162,7 @@ func New(options Options) (*Server, error) {
 		httpRoutes:    http.NewServeMux(),
 		policy:        policy,
 		connections:   newConnectionTable(getConnectionLimit(), newReceiveBudget()),
+		handshakes:    newHandshakeQueue(options.Budget),
 		stop:          stop, streamIdleTimeout: idleTimeout,
 		api: &ledgerAPI{
 			options:    options,
@@ -243,6 +248,7 @@ func (s *Server) newTLSConfig() *tls.Config {
 	config.MinVersion = tls.VersionTLS13
 	// A client certificate is verified only if a call has no token, which takes precedence.
 	config.ClientAuth, config.VerifyConnection = tls.RequestClientCert, nil
+	config.GetConfigForClient = s.handshakes.waitForTurn
 	return config
 }
 

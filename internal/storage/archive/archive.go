@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
@@ -26,8 +27,9 @@ var ErrSourceDamaged = errors.New("the local file awaits repair")
 
 // Archive holds the segments of one chain. It implements chain.Archive.
 type Archive struct {
-	// Cache can be set before the first use.
-	Cache *EdgeCache
+	// Cache, and the Budget that paces uploads and their checks, can be set before the first use.
+	Cache  *EdgeCache
+	Budget *background.Budget
 
 	store  Store
 	prefix string
@@ -40,6 +42,14 @@ func New(store Store, id consortium.ID, company string, chainID storage.ChainID,
 		store: store, prefix: path.Join(id.String(), company, chainID.String()),
 		aead: newArchiveCipher(secret.DeriveKey("archive v1")),
 	}
+}
+
+// uploadShare of the background budget is about 60 MiB/s. An upload reads its segment three times.
+const uploadShare = 0.125
+
+// NewMeter returns the meter for the bytes of an upload.
+func (a *Archive) NewMeter(ctx context.Context) background.Meter {
+	return background.Meter{Context: ctx, Budget: a.Budget, MinShare: uploadShare}
 }
 
 // formatSegmentName includes the root, so a company that is restored from a backup and
@@ -180,7 +190,8 @@ func (a *Archive) VerifyCopy(ctx context.Context, source *chain.Chain, segment c
 		if err != nil {
 			return err
 		}
-		return errors.Join(source.VerifySegment(chain.NewSegmentReader(ctx, file), segment), file.Close())
+		contents := io.TeeReader(chain.NewSegmentReader(ctx, file), a.NewMeter(ctx))
+		return errors.Join(source.VerifySegment(contents, segment), file.Close())
 	})
 }
 
@@ -189,7 +200,7 @@ func (a *Archive) uploadSegment(
 	ctx context.Context, source *chain.Chain, segment chain.Segment, mode PutMode,
 ) (err error) {
 	// A damaged file must not replace the copy that another node has just stored.
-	if err := source.CheckSegment(ctx, segment.Number, io.Discard); errors.Is(err, chain.ErrDamaged) {
+	if err := source.CheckSegment(ctx, segment.Number, a.NewMeter(ctx)); errors.Is(err, chain.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrSourceDamaged, err)
 	} else if err != nil {
 		return err
@@ -200,8 +211,8 @@ func (a *Archive) uploadSegment(
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	key := a.getKey(segment)
-	contents, size, err := keyWrapper{aead: a.aead, objectKey: key}.encrypt(chain.NewSegmentReader(ctx, file),
-		file.GetSize())
+	contents, size, err := keyWrapper{aead: a.aead, objectKey: key}.encrypt(
+		io.TeeReader(chain.NewSegmentReader(ctx, file), a.NewMeter(ctx)), file.GetSize())
 	if err != nil {
 		return err
 	}

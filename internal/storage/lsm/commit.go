@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
@@ -50,7 +51,8 @@ func (t *Tree) Commit(batches ...*Batch) error {
 	if err := t.Err(); err != nil {
 		return err
 	}
-	files, written := &fileWriter{tree: t, commitTime: time.Now()}, make([]writtenBatch, len(batches))
+	startTime, written := time.Now(), make([]writtenBatch, len(batches))
+	files := t.newFileWriter(func() float64 { return background.GetRisingShare(startTime, commitUrgentAfter) })
 	for index, batch := range batches {
 		written[index].Batch = batch
 		if err := written[index].writeFiles(files); err != nil {

@@ -63,7 +63,7 @@ func (r *filterRebuild) estimateWrittenBytes() int64 {
 func (t *Tree) runFilterRebuild(planned *filterRebuild) error {
 	var rebuilt diskFilter
 	if planned.added != nil {
-		files := &fileWriter{tree: t}
+		files := t.newFileWriter(func() float64 { return filterShare })
 		var err error
 		if rebuilt, err = planned.writeFilter(files); err != nil {
 			files.removeFiles()
@@ -84,14 +84,14 @@ func (r *filterRebuild) writeFilter(files *fileWriter) (rebuilt diskFilter, err 
 	}
 	defer func() { err = errors.Join(err, hashes.remove()) }()
 	rows := &Iterator{keyspaces: []keyspace{{runs: []*run{r.added}}}}
-	err = files.tree.visitInBackground(rows, func(row *table.Row) error { return hashes.addHash(table.HashKey(row.Key)) })
+	err = files.visitInBackground(rows, func(row *table.Row) error { return hashes.addHash(table.HashKey(row.Key)) })
 	for _, index := range r.keptIndexes {
 		rebuilt.runIDs = append(rebuilt.runIDs, r.old.runIDs[index])
 	}
 	rebuilt.runIDs, rebuilt.shards = append(rebuilt.runIDs, r.added.id), make([]filterShard, shardCount)
 	for index := 0; index < shardCount && err == nil; index++ {
 		rebuilt.shards[index], err = r.writeShard(files, hashes, index)
-		err = cmp.Or(err, files.tree.yieldProcessor())
+		err = cmp.Or(err, files.yieldUnlessClosed())
 	}
 	return rebuilt, err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -164,21 +163,21 @@ func (m *maintainer) endJob(ended *job) {
 	m.wake()
 }
 
-// yieldProcessor lets other goroutines run, and returns ErrClosed if the job must end.
-func (t *Tree) yieldProcessor() error {
-	runtime.Gosched()
-	if t.IsClosed() {
+// yieldUnlessClosed returns ErrClosed if the job must end.
+func (w *fileWriter) yieldUnlessClosed() error {
+	w.yieldToCommits()
+	if w.tree.IsClosed() {
 		return ErrClosed
 	}
 	return nil
 }
 
 // visitInBackground calls visit for each of rows, and closes them.
-func (t *Tree) visitInBackground(rows *Iterator, visit func(*table.Row) error) (err error) {
+func (w *fileWriter) visitInBackground(rows *Iterator, visit func(*table.Row) error) (err error) {
 	for rowCount := 1; err == nil && rows.Next(); rowCount++ {
 		err = visit(rows.GetRow())
 		if rowCount%yieldRowCount == 0 {
-			err = cmp.Or(err, t.yieldProcessor())
+			err = cmp.Or(err, w.yieldUnlessClosed())
 		}
 	}
 	return cmp.Or(rows.Close(), err)

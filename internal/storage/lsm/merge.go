@@ -30,7 +30,8 @@ func (m *merge) estimateWrittenBytes() (byteCount int64) {
 
 // runMerge requires that the version from which planned was made is retained.
 func (t *Tree) runMerge(planned *merge) error {
-	output := &runWriter{fileWriter: &fileWriter{tree: t}, isExpiring: planned.expiry != 0}
+	files := t.newFileWriter(func() float64 { return t.getMergeShare(planned.keyspaceIndex) })
+	output := &runWriter{fileWriter: files, isExpiring: planned.expiry != 0}
 	if err := planned.writeOutput(output); err != nil {
 		output.removeFiles()
 		return err
@@ -109,7 +110,7 @@ func (m *merge) canDropUnread(candidate *tableFile) bool {
 
 func (m *merge) mergeRange(output *runWriter, start, end []byte) error {
 	rows := &Iterator{start: start, end: end, keyspaces: []keyspace{{runs: m.inputs}}}
-	return output.tree.visitInBackground(rows, func(row *table.Row) error {
+	return output.visitInBackground(rows, func(row *table.Row) error {
 		if row.IsDeleted || m.expiry.CoversValue(row.Value) {
 			return m.addDeletionIfNeeded(output, row.Key)
 		}

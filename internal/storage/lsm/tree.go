@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/damage"
@@ -48,6 +49,8 @@ type Options struct {
 	// DisableBackgroundWork makes Commit do all merging, so that only calls change the file system. It is off
 	// because a large merge then delays a flush. Set it for a simulation or a crash test (journal/design-review.md).
 	DisableBackgroundWork bool
+	// Budget paces commits, merges and filter rebuilds. If it is nil, they run at full speed.
+	Budget *background.Budget
 	// ReserveBytes of the disk are not available to merges.
 	ReserveBytes int64
 	// OnRepair, if set, is called with the damage that a file's parity has repaired.
@@ -198,3 +201,6 @@ func (t *Tree) Close() error {
 	t.files.closeHandles()
 	return t.lock.Close()
 }
+
+// GetBudget returns Options.Budget.
+func (t *Tree) GetBudget() *background.Budget { return t.options.Budget }

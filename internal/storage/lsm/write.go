@@ -3,25 +3,20 @@ package lsm
 import (
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
-// A merge at full speed would delay commits for its duration, so it takes minMergeBusyFraction of a processor, and
-// more for each run that shows a backlog.
+// The least shares of the background budget.
 const (
-	minMergeBusyFraction = 0.25
-	usualRunCount        = 12
-	busyFractionPerRun   = 0.1
+	// A merge gets sharePerRun for each run above usualRunCount, since those show a backlog.
+	usualRunCount = 10
+	sharePerRun   = 0.1
+	// A commit runs without pauses from commitUrgentAfter on, because unflushed rows take memory.
+	commitUrgentAfter = 1500 * time.Millisecond
+	filterShare       = 0.125
 )
-
-// getCommitBusyFraction returns the share of a processor for a commit that began at startTime. It rises, so that
-// pausing delays no commit by more than about a second.
-func getCommitBusyFraction(startTime time.Time) float64 {
-	const initialFraction, fractionPerSecond = 0.25, 0.25
-	return initialFraction + fractionPerSecond*time.Since(startTime).Seconds()
-}
 
 // fileWriter creates the files of one commit or merge, one at a time.
 type fileWriter struct {
@@ -30,26 +25,25 @@ type fileWriter struct {
 	output   *blob.Writer
 	number   uint64
 	finished []*file
-	// commitTime is when the commit began, or zero in a merge.
-	commitTime time.Time
-	dutyCycle  timing.DutyCycle
+	job      background.Job
+	// getMinShare returns the least share of the background budget at present.
+	getMinShare func() float64
 }
 
-// getBusyFraction returns the share of a processor that writing the keyspace of key may take.
-func (w *fileWriter) getBusyFraction(key []byte) float64 {
-	if w.tree.options.DisableBackgroundWork {
-		return 1
-	}
-	if !w.commitTime.IsZero() {
-		return getCommitBusyFraction(w.commitTime)
-	}
-	runCount := len(w.tree.GetManifest().keyspaces[GetKeyspace(key)].runs)
-	return minMergeBusyFraction + float64(max(0, runCount-usualRunCount))*busyFractionPerRun
+func (t *Tree) newFileWriter(getMinShare func() float64) *fileWriter {
+	return &fileWriter{tree: t, job: t.options.Budget.NewJob(), getMinShare: getMinShare}
 }
+
+// getMergeShare returns the least share of a merge in the keyspace with keyspaceIndex.
+func (t *Tree) getMergeShare(keyspaceIndex byte) float64 {
+	return float64(len(t.GetManifest().keyspaces[keyspaceIndex].runs)-usualRunCount) * sharePerRun
+}
+
+func (w *fileWriter) yieldToCommits() { w.job.Yield(w.getMinShare()) }
 
 // Write writes an attachment's data to the unfinished file.
 func (w *fileWriter) Write(data []byte) (int, error) {
-	w.dutyCycle.YieldProcessor(w.getBusyFraction(nil))
+	w.yieldToCommits()
 	return w.output.Write(data)
 }
 
@@ -105,7 +99,7 @@ func (w *runWriter) addRow(row table.Row) error {
 		return err
 	}
 	if w.rows.GetRowCount()%yieldRowCount == 0 {
-		w.dutyCycle.YieldProcessor(w.getBusyFraction(row.Key))
+		w.yieldToCommits()
 	}
 	if w.rows.GetWrittenBytes() >= w.tree.options.TableBytes || w.rows.GetRowCount() >= maxTableRowCount {
 		return w.finishTable()

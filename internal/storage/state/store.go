@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/table"
@@ -51,6 +52,7 @@ type Options struct {
 	ReserveBytes           int64
 	ScannedKeyspaces       []byte
 	DisableBackgroundWork  bool
+	Budget                 *background.Budget
 	OnRepair               func(cause error)
 	ManifestCopyPath       string
 }
@@ -102,7 +104,7 @@ func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*
 	tree, err := lsm.Open(fs, directory, lsm.Options{
 		IndexBytes: options.IndexBytes, TableBytes: options.TableBytes, ReserveBytes: options.ReserveBytes,
 		DisableBackgroundWork: options.DisableBackgroundWork, OnRepair: options.OnRepair,
-		ManifestCopyPath: options.ManifestCopyPath, ScannedKeyspaces: options.ScannedKeyspaces,
+		ManifestCopyPath: options.ManifestCopyPath, ScannedKeyspaces: options.ScannedKeyspaces, Budget: options.Budget,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open state store %s: %w", directory, err)
