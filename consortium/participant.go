@@ -13,8 +13,19 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
-// MaxParticipantTableBytes limits Participants.Encode. A row with one CA has about 900 bytes.
-const MaxParticipantTableBytes = 3 << 20
+// Limits of Participants.Encode, before rule version 6 and from it on. A row with one CA has about 900 bytes.
+const (
+	version4TableBytes = 3 << 20
+	version6TableBytes = 16 << 20
+)
+
+// GetMaxParticipantTableBytes returns the size of Participants.Encode that the admission of a participant may reach.
+func (c *Config) GetMaxParticipantTableBytes() int {
+	if c.HasRuleVersion(RuleVersion6) {
+		return version6TableBytes
+	}
+	return version4TableBytes
+}
 
 // voterTableBytes are added from rule version 5 on. A new voter is a participant until it has caught up, and no other
 // row may grow into them.
@@ -23,9 +34,9 @@ const voterTableBytes = 128 << 10
 // GetParticipantTableLimit returns the size of Participants.Encode that the admission of a voter may reach.
 func (c *Config) GetParticipantTableLimit() int {
 	if c.HasRuleVersion(RuleVersion5) {
-		return MaxParticipantTableBytes + voterTableBytes
+		return c.GetMaxParticipantTableBytes() + voterTableBytes
 	}
-	return MaxParticipantTableBytes
+	return c.GetMaxParticipantTableBytes()
 }
 
 // GetEncodedBytes returns the size of Encode, unless the table has no row.
@@ -55,6 +66,11 @@ type Participant struct {
 	Status ParticipantStatus `json:"status"`
 	// Version is the index of the shared entry that last changed the row. The change applies from the next slot.
 	Version uint64 `json:"version"`
+	// Scope is ScopeView, or empty for ScopeFull.
+	Scope Scope `json:"scope,omitempty"`
+	// ConversionIndex is set if a full member or a voter has got ScopeView: it is the index of the shared entry that gave
+	// it. The company may still fetch the whole chain up to the end of that slot.
+	ConversionIndex uint64 `json:"conversion_index,omitempty"`
 }
 
 // participantRow is a Participant with the values that tables derive from it once, and then share.
@@ -73,6 +89,7 @@ type Participants struct {
 	rowsByName   map[string]*participantRow
 	prefixOwners map[string]string
 	encodedBytes int
+	hasViewRows  bool
 	// digest is set by the first GetDigest.
 	digest atomic.Pointer[[sha256.Size]byte]
 }
@@ -94,6 +111,7 @@ func (p *Participants) Update(changed []Participant) *Participants {
 	for row := range next.visitRows {
 		next.rowsByName[row.Name] = row
 		next.encodedBytes += len(row.encoded) + 1
+		next.hasViewRows = next.hasViewRows || row.HasViewScope()
 		if row.Status == ParticipantActive {
 			for _, prefix := range row.Prefixes {
 				next.prefixOwners[prefix] = row.Name

@@ -111,6 +111,8 @@ type Context struct {
 	Config  *consortium.Config
 	State   State
 	Host    Host
+	// Audience is nil unless the consortium has view members and the contract is custody.
+	Audience Audience
 	// Scratch is an empty buffer with spare capacity, for building keys, rows
 	// and Outcome.Output without allocating.
 	Scratch []byte

@@ -28,11 +28,11 @@ func (scan ScanFunc) ScanPrefix(prefix, after string, visit func(suffix, value [
 	if after != "" {
 		start = append(start, 0)
 	}
-	return scan(start, getPrefixEnd(prefix), func(key, value []byte) bool { return visit(key[len(prefix):], value) })
+	return scan(start, GetPrefixEnd(prefix), func(key, value []byte) bool { return visit(key[len(prefix):], value) })
 }
 
-// getPrefixEnd returns the least key above all keys with prefix, or nil if there is none.
-func getPrefixEnd(prefix string) []byte {
+// GetPrefixEnd returns the least key above all keys with prefix, or nil if there is none.
+func GetPrefixEnd(prefix string) []byte {
 	end := []byte(prefix)
 	for index := len(end) - 1; index >= 0; index-- {
 		if end[index]++; end[index] != 0 {

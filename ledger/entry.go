@@ -45,6 +45,18 @@ const (
 	// KindRequestRows: SharedSize, and RequestRows as a byte string. It holds the ids of earlier requests, from which the
 	// company's nodes can rebuild their table of them. No receipt shows it.
 	KindRequestRows EntryKind = 11
+	// KindTrailer: Time, Trailer. While the consortium has view members, it follows the transactions of each slot.
+	KindTrailer EntryKind = 12
+	// KindPublicState: Config as a byte string, and Rows. It precedes a trailer, and gives the public log what no
+	// transaction's rows hold. Config is a result of consortium.EncodeConfigAndRows, and the keys of Rows start with that
+	// of their contract. One with a configuration opens the public log, and replaces all earlier public state.
+	KindPublicState EntryKind = 13
+	// KindBatchRecord: Epoch, Slot, Time, SharedStart, and the only element of Batches, whose first transaction has the
+	// index SharedStart. It is in no chain: it replaces the slot header in the view log of the batch's origin.
+	KindBatchRecord EntryKind = 14
+	// sharedWithViewPartByte starts a KindShared with a ViewPart. The outcome is followed by WriteDigest and
+	// RequestListPart as byte strings, and by ViewPart.
+	sharedWithViewPartByte = 15
 )
 
 // WriteDigestBytes is the length of an Entry.WriteDigest.
@@ -79,6 +91,8 @@ type Entry struct {
 	WriteDigest []byte
 	// RequestListPart is the result of CutRequestListPart for a shared transaction.
 	RequestListPart string
+	// ViewPart is empty unless a view member receives the shared transaction.
+	ViewPart        ViewPart
 	ContractVersion int
 	// RuleVersion is that of the company's own rules at a private transaction, or 0 for version 1.
 	RuleVersion int
@@ -114,6 +128,17 @@ type Entry struct {
 	SharedRows []byte
 	// RequestRows is a sequence of rows of the company's own state: the key and the value as byte strings.
 	RequestRows []byte
+
+	Trailer *Trailer
+	Rows    Rows
+}
+
+// GetEntryKind returns the Kind of an encoded entry, which is not empty.
+func GetEntryKind(data []byte) EntryKind {
+	if data[0] == sharedWithViewPartByte {
+		return KindShared
+	}
+	return EntryKind(data[0])
 }
 
 // Sender is a run of a batch's transactions that one credential sent. Credential is empty for a node's own.
@@ -146,11 +171,15 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		}
 		return codec.AppendInt(buffer, entry.ClockLag)
 	case KindShared:
+		if len(entry.ViewPart) > 0 {
+			buffer[len(buffer)-1] = sharedWithViewPartByte
+		}
 		buffer = appendExecution(codec.AppendString(buffer, entry.Origin), entry)
-		if entry.RequestListPart == "" {
+		if entry.RequestListPart == "" && len(entry.ViewPart) == 0 {
 			return append(buffer, entry.WriteDigest...)
 		}
-		return codec.AppendString(codec.AppendBytes(buffer, entry.WriteDigest), entry.RequestListPart)
+		buffer = codec.AppendString(codec.AppendBytes(buffer, entry.WriteDigest), entry.RequestListPart)
+		return append(buffer, entry.ViewPart...)
 	case KindOpening:
 		buffer = codec.AppendUint(codec.AppendString(buffer, entry.Origin), entry.Generation)
 		return codec.AppendUint(buffer, entry.SharedSize)
@@ -185,6 +214,13 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		return codec.AppendBytes(codec.AppendBytes(buffer, entry.Config), entry.SharedRows)
 	case KindRequestRows:
 		return codec.AppendBytes(codec.AppendUint(buffer, entry.SharedSize), entry.RequestRows)
+	case KindTrailer:
+		return appendTrailer(codec.AppendInt(buffer, entry.Time), entry.Trailer)
+	case KindPublicState:
+		return append(codec.AppendBytes(buffer, entry.Config), entry.Rows...)
+	case KindBatchRecord:
+		buffer = codec.AppendInt(codec.AppendUint(codec.AppendUint(buffer, entry.Epoch), entry.Slot), entry.Time)
+		return appendBatchHeader(codec.AppendUint(buffer, entry.SharedStart), entry.Batches[0])
 	}
 	panic("ledger: entry has no valid kind")
 }
@@ -220,13 +256,29 @@ func readSharedSuffix(reader *codec.Reader, entry *Entry) {
 	case reader.Len() == WriteDigestBytes:
 		entry.WriteDigest = reader.ReadRest()
 	case reader.Len() > WriteDigestBytes:
-		if digest := reader.ReadBytes(); len(digest) == WriteDigestBytes {
-			entry.WriteDigest = digest
-		} else if len(digest) > 0 {
-			reader.Fail("write digest has %d bytes, expected 0 or %d", len(digest), WriteDigestBytes)
-		}
+		entry.WriteDigest, entry.RequestListPart = readWriteDigest(reader), readRequestList(reader, maxRequestListPartBytes)
+	}
+}
+
+// readViewSuffix is readSharedSuffix for an entry with a ViewPart.
+func readViewSuffix(reader *codec.Reader, entry *Entry) {
+	if entry.WriteDigest = readWriteDigest(reader); reader.Len() > 0 && reader.GetUnread()[0] == 0 {
+		reader.ReadUint8()
+	} else {
 		entry.RequestListPart = readRequestList(reader, maxRequestListPartBytes)
 	}
+	entry.ViewPart = readViewPart(reader)
+}
+
+func readWriteDigest(reader *codec.Reader) []byte {
+	digest := reader.ReadBytes()
+	if len(digest) == 0 {
+		return nil
+	}
+	if len(digest) != WriteDigestBytes {
+		reader.Fail("write digest has %d bytes, expected 0 or %d", len(digest), WriteDigestBytes)
+	}
+	return digest
 }
 
 func readClockLag(reader *codec.Reader) int64 {
@@ -255,6 +307,10 @@ func DecodeEntry(data []byte) (Entry, error) {
 		entry.Origin = reader.ReadString()
 		readExecution(reader, &entry)
 		readSharedSuffix(reader, &entry)
+	case sharedWithViewPartByte:
+		entry.Kind, entry.Origin = KindShared, reader.ReadString()
+		readExecution(reader, &entry)
+		readViewSuffix(reader, &entry)
 	case KindOpening:
 		entry.Origin, entry.Generation, entry.SharedSize = reader.ReadString(), reader.ReadUint(), reader.ReadUint()
 	case KindPrivate:
@@ -295,6 +351,13 @@ func DecodeEntry(data []byte) (Entry, error) {
 		entry.Config, entry.SharedRows = reader.ReadBytes(), reader.ReadBytes()
 	case KindRequestRows:
 		entry.SharedSize, entry.RequestRows = reader.ReadUint(), reader.ReadBytes()
+	case KindTrailer:
+		entry.Time, entry.Trailer = reader.ReadInt(), readTrailer(reader)
+	case KindPublicState:
+		entry.Config, entry.Rows = reader.ReadBytes(), readRows(reader)
+	case KindBatchRecord:
+		entry.Epoch, entry.Slot, entry.Time = reader.ReadUint(), reader.ReadUint(), reader.ReadInt()
+		entry.SharedStart, entry.Batches = reader.ReadUint(), []BatchHeader{readBatchHeader(reader)}
 	default:
 		reader.Fail("entry has unknown kind %d", entry.Kind)
 	}

@@ -20,12 +20,22 @@ func NewParticipants(config *consortium.Config, count int) *consortium.Participa
 }
 
 // FillParticipantTable returns config with an active participant1 and a removed participant2, whose rows leave
-// freeBytes of consortium.MaxParticipantTableBytes.
+// freeBytes of Config.GetMaxParticipantTableBytes.
 func FillParticipantTable(config *consortium.Config, freeBytes int) *consortium.Config {
 	table := NewParticipants(config, 2)
 	row := *table.Find("participant2")
 	row.Status = consortium.ParticipantRemoved
 	table = table.Update([]consortium.Participant{row})
-	row.CACertificates += strings.Repeat(" ", consortium.MaxParticipantTableBytes-freeBytes-len(table.Encode()))
+	row.CACertificates += strings.Repeat(" ", config.GetMaxParticipantTableBytes()-freeBytes-len(table.Encode()))
 	return config.WithParticipants(table.Update([]consortium.Participant{row}))
+}
+
+// SetViewScope returns table, in which the rows called names have consortium.ScopeView.
+func SetViewScope(table *consortium.Participants, names ...string) *consortium.Participants {
+	rows := make([]consortium.Participant, len(names))
+	for index, name := range names {
+		rows[index] = *table.Find(name)
+		rows[index].Scope = consortium.ScopeView
+	}
+	return table.Update(rows)
 }

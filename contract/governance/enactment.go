@@ -30,10 +30,10 @@ func checkChange(ctx *contract.Context, change Change) error {
 // checkTableGrowth keeps the end of the participant table for the admission of voters, and for removals. Before rule
 // version 5, no valid table reaches it.
 func checkTableGrowth(current, next *consortium.Config, change *Change) error {
-	byteCount := next.Participants.GetEncodedBytes()
-	if byteCount > max(consortium.MaxParticipantTableBytes, current.Participants.GetEncodedBytes()) &&
+	byteCount, limit := next.Participants.GetEncodedBytes(), current.GetMaxParticipantTableBytes()
+	if byteCount > max(limit, current.Participants.GetEncodedBytes()) &&
 		len(change.AddParticipants)+len(change.Demote)+len(change.Update) > 0 {
-		return fmt.Errorf("the participant rows have %d bytes, limit is %d", byteCount, consortium.MaxParticipantTableBytes)
+		return fmt.Errorf("the participant rows have %d bytes, limit is %d", byteCount, limit)
 	}
 	return nil
 }

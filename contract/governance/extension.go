@@ -14,6 +14,9 @@ const upgradeMarker = "\x00nerova upgrade from rule version 1\x00"
 
 // getFormat returns the lowest format that holds the change.
 func (c *Change) getFormat() byte {
+	if len(c.Scopes) > 0 {
+		return scopeFormat
+	}
 	if c.GlobalEngine != "" {
 		return engineFormat
 	}
@@ -44,8 +47,11 @@ func appendChange(buffer []byte, change *Change) []byte {
 		if format >= participantFormat {
 			buffer = appendParticipantFields(buffer, change)
 		}
-		if format == engineFormat {
+		if format >= engineFormat {
 			buffer = codec.AppendString(buffer, change.GlobalEngine)
+		}
+		if format >= scopeFormat {
+			buffer = appendScopes(buffer, change)
 		}
 		return buffer
 	}
@@ -73,8 +79,11 @@ func readChange(reader *codec.Reader, format byte) Change {
 		if format >= participantFormat {
 			readParticipantFields(reader, &change)
 		}
-		if format == engineFormat {
+		if format >= engineFormat {
 			change.GlobalEngine = readString(reader)
+		}
+		if format >= scopeFormat {
+			change.Scopes = readScopes(reader)
 		}
 		if expected := change.getFormat(); expected != format {
 			reader.Fail("change has format %d, expected %d", format, expected)

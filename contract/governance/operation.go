@@ -18,10 +18,15 @@ const (
 	participantFormat = 4
 	// engineFormat appends Change.GlobalEngine to participantFormat.
 	engineFormat = 5
+	// scopeFormat appends Change.Scopes to engineFormat.
+	scopeFormat = 6
 )
 
 // getMaxFormat returns the highest format of a payload under the rules of config.
 func getMaxFormat(config *consortium.Config) byte {
+	if config.HasRuleVersion(consortium.RuleVersion6) {
+		return scopeFormat
+	}
 	if config.HasRuleVersion(consortium.RuleVersion4) {
 		return engineFormat
 	}
@@ -111,7 +116,7 @@ func (o Operation) Encode() ([]byte, error) {
 
 // DecodeOperation reads what Operation.Encode wrote. It sets ID for every kind.
 func DecodeOperation(payload []byte) (Operation, error) {
-	return decodeOperation(payload, engineFormat)
+	return decodeOperation(payload, scopeFormat)
 }
 
 func decodeOperation(payload []byte, maxFormat byte) (Operation, error) {

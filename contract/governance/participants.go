@@ -45,7 +45,7 @@ func readParticipantFields(reader *codec.Reader, change *Change) {
 
 // ListCompanies returns the name of each company that the change adds, removes or alters.
 func (c *Change) ListCompanies() []string {
-	names := slices.Concat(c.Remove, c.Promote, c.Demote)
+	names := slices.Concat(c.Remove, c.Promote, c.Demote, slices.Sorted(maps.Keys(c.Scopes)))
 	for _, member := range slices.Concat(c.Add, c.AddNonVoting, c.AddParticipants) {
 		names = append(names, member.Name)
 	}
@@ -116,7 +116,9 @@ func (c *Change) changeParticipants(next *consortium.Config, version uint64) (re
 		}
 	}
 	for _, name := range c.Promote {
-		if row := editor.editActiveRow(name); row != nil {
+		if row := editor.editActiveRow(name); row.HasViewScope() {
+			return Change{}, fmt.Errorf("promote: %s has the scope view; it needs the scope full first, to catch up", name)
+		} else if row != nil {
 			// The rest of the change promotes it like a new voter that has caught up.
 			next.NonVotingMembers = append(next.NonVotingMembers, row.Member)
 			editor.moveToConfig(row.ID, name)
@@ -133,6 +135,9 @@ func (c *Change) changeParticipants(next *consortium.Config, version uint64) (re
 		if err := editor.addParticipant(member); err != nil {
 			return Change{}, err
 		}
+	}
+	if err := editor.setScopes(c, version); err != nil {
+		return Change{}, err
 	}
 	return rest, editor.storeRows(version)
 }

@@ -287,9 +287,10 @@ func TestVoterCanBeAddedToAFullParticipantTable(t *testing.T) {
 func TestFullParticipantTableAdmitsOnlyVoters(t *testing.T) {
 	contracts := []contract.Contract{Contract{}, commitment.Contract{}}
 	chain := participantLedger{contracttest.NewWithVersion(t, consortium.RuleVersion5, contracts...), t}
-	for index := 0; chain.Config.Participants.GetEncodedBytes() < consortium.MaxParticipantTableBytes-1000; index++ {
+	limit := chain.Config.GetMaxParticipantTableBytes()
+	for index := 0; chain.Config.Participants.GetEncodedBytes() < limit-1000; index++ {
 		members := newMembers(fmt.Sprint("participant", index))
-		freeBytes := consortium.MaxParticipantTableBytes - chain.Config.Participants.GetEncodedBytes()
+		freeBytes := limit - chain.Config.Participants.GetEncodedBytes()
 		members[0].CACertificates += strings.Repeat(" ", min(max(freeBytes-2000, 0), 15_000))
 		chain.enactChange(Change{AddParticipants: members})
 	}

@@ -116,7 +116,7 @@ func encodeProposal(proposal *Proposal) []byte {
 
 func decodeProposal(row []byte) (Proposal, error) {
 	reader := codec.NewReader(row)
-	format := readFormat(reader, "proposal row", engineFormat)
+	format := readFormat(reader, "proposal row", scopeFormat)
 	proposal := Proposal{
 		Epoch: reader.ReadUint(), Index: reader.ReadUint(), Proposer: reader.ReadString(),
 		Approvers: readStrings(reader), Change: readChange(reader, format),

@@ -7,13 +7,13 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 )
 
-// reservedTableBytes of consortium.MaxParticipantTableBytes take no new participant. A new voter is a participant until
+// reservedTableBytes of the participant table take no new participant. A new voter is a participant until
 // it has caught up, and a demotion, a removal and a rotation of a CA enlarge the table too.
 const reservedTableBytes = 128 << 10
 
 // checkParticipantTableSize refuses a change, which leads from current to next, if its rows do not fit.
 func checkParticipantTableSize(change *governance.Change, current, next *consortium.Config) error {
-	byteCount, limit := len(next.Participants.Encode()), consortium.MaxParticipantTableBytes
+	byteCount, limit := len(next.Participants.Encode()), current.GetMaxParticipantTableBytes()
 	if len(change.AddParticipants) > 0 {
 		limit -= reservedTableBytes
 	}

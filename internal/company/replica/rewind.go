@@ -91,7 +91,7 @@ func (j *rewinder) replayChains(ctx context.Context, opened *storage.Storage) (e
 	if skip := b.flushed.skip; skip != nil && flushedSize < j.size && j.size < skip.Target.Checkpoint.Size {
 		return fmt.Errorf("the backup was taken during a skip over index %d; restore an earlier or a later one", j.size)
 	}
-	if first, err := opened.Shared.Get(ctx, j.size); err == nil && ledger.EntryKind(first[0]) == ledger.KindShared {
+	if first, err := opened.Shared.Get(ctx, j.size); err == nil && !canStartSlot(first) {
 		return fmt.Errorf("no slot starts at index %d, so the shared chain differs before the recovery", j.size)
 	}
 	replay, err := b.startReplay()
@@ -255,4 +255,10 @@ func (r *Replica) finishRewind() error {
 func (r *Replica) appendRewindEntry(entry *ledger.Entry) {
 	r.appendPrivateEntry(entry)
 	r.rewinds[len(r.rewinds)-1].End = r.writer.Chain.GetSize()
+}
+
+// canStartSlot reports whether the encoded shared entry has the kind of the first entry of a slot.
+func canStartSlot(entry []byte) bool {
+	kind := ledger.GetEntryKind(entry)
+	return kind == ledger.KindSlotHeader || kind == ledger.KindConfiguration
 }

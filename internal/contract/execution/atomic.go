@@ -23,6 +23,8 @@ type atomicGroup struct {
 	writes writeBuffer
 	// outcomes holds the final outcomes that ExecuteNext has not returned yet.
 	outcomes []ledger.Outcome
+	// viewParts has an element for each of outcomes.
+	viewParts []ledger.ViewPart
 }
 
 // ExecuteNext is Execute for the next transaction of list, and also applies the rule of atomic requests. list holds
@@ -40,6 +42,7 @@ func (e *Executor) ExecuteNext(scope contract.Scope, index uint64, list *codec.R
 	}
 	entry.Transaction = ledger.Transaction{Contract: e.atomicContract.Name(), Payload: payload}
 	entry.Outcome, entry.WriteDigest, group.outcomes = group.outcomes[0], nil, group.outcomes[1:]
+	entry.ViewPart, group.viewParts = group.viewParts[0], group.viewParts[1:]
 }
 
 // IsAtomic reports whether the outcome of a shared transaction can depend on the later ones of its batch.
@@ -60,7 +63,7 @@ func (e *Executor) getAtomicPosition(contractName, payload []byte) contract.Atom
 func (e *Executor) executeGroup(
 	firstIndex uint64, first contract.AtomicPosition, list []byte, entry *ledger.Entry,
 ) (outcomes []ledger.Outcome) {
-	writes := &e.atomicGroup.writes
+	group, writes := &e.atomicGroup, &e.atomicGroup.writes
 	writes.reset(nil)
 	writes.store, e.buffer.store = e.buffer.store, writes
 	for reader, expected := codec.NewReader(list), first; reader.Len() > 0 && expected.IsValid(); expected.Index++ {
@@ -71,7 +74,7 @@ func (e *Executor) executeGroup(
 		// Execution continues after a rejection, so that the sender learns of every obstacle.
 		e.Execute(contract.Shared, firstIndex+uint64(len(outcomes)), contractName, payload, entry)
 		entry.Outcome.Output = bytes.Clone(entry.Outcome.Output)
-		outcomes = append(outcomes, entry.Outcome)
+		outcomes, group.viewParts = append(outcomes, entry.Outcome), append(group.viewParts, bytes.Clone(entry.ViewPart))
 	}
 	e.buffer.store = writes.store
 	groupOutcome := getGroupOutcome(outcomes, first.Count)
@@ -85,6 +88,9 @@ func (e *Executor) executeGroup(
 	for index := range outcomes {
 		if outcomes[index].IsCommitted() {
 			outcomes[index] = groupOutcome
+			if len(group.viewParts[index]) > 0 {
+				group.viewParts[index] = bytes.Clone(e.audience.encodeRejection())
+			}
 		}
 	}
 	return outcomes

@@ -39,6 +39,8 @@ type binding struct {
 	activationEpoch uint64
 	// isForVoters is set for a shared contract that participants may not call.
 	isForVoters bool
+	// isPublic is the result of isPublicContract.
+	isPublic bool
 }
 
 // Executor runs the transactions of both chains, one at a time.
@@ -74,6 +76,7 @@ type Executor struct {
 	// atomicContract is nil unless the registry has one.
 	atomicContract atomicContract
 	atomicGroup    atomicGroup
+	audience       audience
 }
 
 // NewExecutor returns an Executor on store. checkEngine returns an error for a
@@ -84,6 +87,7 @@ func NewExecutor(registry Registry, store contract.State, checkEngine func(*cons
 		buffer:      writeBuffer{store: store},
 		scratch:     make([]byte, 0, scratchBytes),
 	}
+	executor.audience = audience{buffer: &executor.buffer, store: store}
 	for name := range registry {
 		executor.addBinding(registry, name)
 	}
@@ -98,7 +102,7 @@ func (e *Executor) addBinding(registry Registry, name string) {
 	added := binding{
 		name: name, contract: implementation, scope: implementation.Scope(),
 		prefix: registry.GetKeyPrefix(name), reader: registry.NewReader((*sharedStore)(e), name),
-		isCustom: !registry.IsBuiltIn(name), version: 1,
+		isCustom: !registry.IsBuiltIn(name), version: 1, isPublic: isPublicContract(name),
 	}
 	added.declarer, _ = implementation.(contract.KeyDeclarer)
 	added.sharedReader, _ = implementation.(contract.SharedReader)
@@ -128,9 +132,22 @@ func (e *Executor) StartEpoch(keyring *consortium.Keyring) {
 func (e *Executor) GetNextConfig() *consortium.Config { return e.nextConfig }
 
 // Execute runs one transaction as the entry at index of the chain of scope.
-// It reads Origin, Time, RuleVersion and Generation from entry, and sets its Transaction and Outcome,
+// It reads Origin, Time, RuleVersion and Generation from entry, and sets its Transaction, Outcome and ViewPart,
 // which are valid until the next call. It ignores a contract.AtomicPosition, so batches need ExecuteNext.
 func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry) {
+	entry.ViewPart = nil
+	hasAudience := scope == contract.Shared && e.keyring.Config.Participants.HasViewRows()
+	if hasAudience {
+		e.audience.start(e.keyring.Config.Participants, entry.Origin)
+	}
+	if e.execute(scope, index, contractName, payload, entry, hasAudience); hasAudience && !entry.Outcome.IsCommitted() {
+		entry.ViewPart = e.audience.encodeRejection()
+	}
+}
+
+func (e *Executor) execute(
+	scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry, hasAudience bool,
+) {
 	if scope == contract.Shared && e.nextConfig != nil {
 		e.extendTimeCorrection(index)
 	}
@@ -169,8 +186,14 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	if scope == contract.Private && !binding.isCustom {
 		context.Version = max(1, entry.RuleVersion)
 	}
+	if context.Audience = nil; hasAudience && binding.name == audienceContractName {
+		context.Audience = &e.audience
+	}
 	e.shared.hasMissingRow = false
 	entry.Outcome = e.invokeApply(binding, payload)
+	if hasAudience && entry.Outcome.IsCommitted() && !e.buffer.hasOversizedKey && !e.buffer.hasOversizedValue {
+		entry.ViewPart = e.audience.encodeCommit(binding)
+	}
 	if e.shared.hasMissingRow {
 		entry.Outcome = contract.Reject(contract.CodeUndeclaredRead,
 			"the contract read a shared row that ReadShared did not read, "+
@@ -180,8 +203,8 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a key exceeds %d bytes", contract.MaxKeyBytes)
 	} else if e.buffer.hasOversizedValue && entry.Outcome.IsCommitted() {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a value exceeds %d bytes", contract.MaxValueBytes)
-	} else if outcome := &entry.Outcome; len(payload)+len(outcome.Output)+len(outcome.Code)+len(outcome.Reason) >
-		maxEntryContentBytes {
+	} else if outcome := &entry.Outcome; len(payload)+len(outcome.Output)+len(outcome.Code)+len(outcome.Reason)+
+		len(entry.ViewPart) > maxEntryContentBytes {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "the payload and the outcome exceed an entry's 64 MiB")
 	}
 	e.recordExecution(binding, entry)
