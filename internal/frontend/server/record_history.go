@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
@@ -15,13 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
-)
-
-const (
-	// A page of changes ends after this many entries or bytes of the chain, even if none of them matched.
-	maxScannedEntryCount = 32 << 10
-	maxScannedBytes      = 16 << 20
-	maxChangeWait        = 10 * time.Second
 )
 
 // changePage collects versions of records.
@@ -115,81 +107,4 @@ func (p *changePage) addVersions(query *replica.Query, key string, end uint64) (
 		}
 	}
 	return "", nil
-}
-
-// ListRecordChanges implements nerovav1.LedgerServer.
-func (a *ledgerAPI) ListRecordChanges(
-	ctx context.Context, request *nerovav1.ListRecordChangesRequest,
-) (*nerovav1.ListRecordChangesResponse, error) {
-	pageSize, err := parsePageSize(request.PageSize)
-	if err != nil {
-		return nil, err
-	}
-	start, err := a.waitForPrivatePosition(ctx, request, "after", request.After)
-	if err == nil {
-		err = a.waitForPrivateEntry(ctx, start, time.Duration(request.WaitMs)*time.Millisecond)
-	}
-	if err != nil {
-		return nil, convertError(err)
-	}
-	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListRecordChangesResponse, error) {
-		page := &changePage{progress: query.GetProgress(), pageSize: pageSize}
-		end, err := page.addChanges(ctx, query, request.Prefix, start)
-		return &nerovav1.ListRecordChangesResponse{
-			Changes: page.records, Cursor: page.formatPosition(end - 1), AtEnd: end == page.progress.PrivateSize,
-		}, err
-	})
-}
-
-// waitForPrivateEntry returns once the node has the entry at index, or after timeout. It fails on a node that may be
-// cut off from its company.
-func (a *ledgerAPI) waitForPrivateEntry(ctx context.Context, index uint64, timeout time.Duration) error {
-	if timeout > maxChangeWait {
-		return newInvalidArgument("wait_ms",
-			fmt.Errorf("%d exceeds the limit %d", timeout.Milliseconds(), maxChangeWait.Milliseconds()))
-	}
-	release, err := getCall(ctx).policy.AdmitWatch(&getCall(ctx).ticket)
-	if err != nil {
-		return err
-	}
-	defer release()
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	defer context.AfterFunc(a.lifetime, cancel)()
-	err = a.waitWhileConnected(waitContext, func(progress *replica.Progress) bool {
-		return progress.PrivateSize > index
-	})
-	if err == nil || waitContext.Err() == nil {
-		return err
-	}
-	return cmp.Or(ctx.Err(), a.service.GetView().CheckLeader(time.Now(), watchLeaderlessTimeout))
-}
-
-var errPageFull = errors.New("the page is full")
-
-// addChanges adds the changes of whole entries from index start on, and returns the index after the last of them.
-func (p *changePage) addChanges(ctx context.Context, query *replica.Query, prefix string, start uint64) (uint64,
-	error) {
-	source, end, err := query.GetChain(contract.Private, min(p.progress.PrivateSize, start+maxScannedEntryCount))
-	if err != nil {
-		return start, err
-	}
-	scannedBytes := 0
-	err = source.Read(ctx, start, end, func(index uint64, data []byte) error {
-		if p.isFull() || scannedBytes >= maxScannedBytes {
-			end = index
-			return errPageFull
-		}
-		scannedBytes += len(data)
-		entry, err := ledger.DecodeEntry(data)
-		changes, listErr := records.ListChanges(p.progress.Lineages, &entry, index, prefix)
-		for _, change := range changes {
-			p.addRecord(change)
-		}
-		return cmp.Or(err, listErr)
-	})
-	if errors.Is(err, errPageFull) {
-		err = nil
-	}
-	return end, err
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/containerindex"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/company/recentkeys"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
@@ -137,6 +138,7 @@ type ledgerAPI struct {
 	views         listViews
 	watchPages    pageCache
 	watchPacer    watchPacer
+	recentKeys    *recentkeys.Tail
 	pointRequests pointRequester
 	latencies     [contract.Shared + 1]latencyRecorder
 }
@@ -173,6 +175,7 @@ func New(options Options) (*Server, error) {
 		},
 	}
 	server.api.containers = server.api.newContainerIndex()
+	server.api.recentKeys = server.api.newRecentKeys()
 	server.grpcServer = grpc.NewServer(
 		grpc.Creds(meteredCredentials{credentials.NewTLS(server.newTLSConfig())}),
 		grpc.ForceServerCodecV2(nerovav1.Codec{}),
