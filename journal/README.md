@@ -31,6 +31,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [A shared time that is ahead](shared-time.md)
 - [Certificates and key rotation](certificates.md)
 - [State commitments and joining from a snapshot](state-commitments.md)
+- [Pinned snapshots](pinned-snapshots.md)
 - [Rule versions](rule-versions.md)
 - [Readiness and offline recovery](dead-ends.md)
 

@@ -316,6 +316,9 @@ func (n *node) close() (err error) {
 	if n.log != nil {
 		err = n.log.Close()
 	}
+	if n.committer != nil {
+		err = errors.Join(err, n.committer.GetFiles().Close())
+	}
 	if n.replica != nil {
 		err = errors.Join(err, n.replica.Close(), n.stateMachine.closeCrashGuard())
 	}

@@ -31,7 +31,7 @@ func (n *node) openSnapshots() {
 			return n.maintenance.client.ListHistoryCopies(ctx, n.listRepairSources(), number)
 		},
 	})
-	n.committer = snapshot.NewCommitter(n.newSnapshotFiles("join-snapshots"), n.Logger)
+	n.committer = snapshot.NewCommitter(n.newSnapshotFiles("join-snapshots"), n.Budget, n.Logger)
 	n.stateChecker = snapshot.NewChecker(snapshot.CheckerOptions{
 		FS: n.FS, StorageDirectory: n.GetStorageDirectory(), Committer: n.committer, Service: n.service, Mesh: n.mesh,
 		ListPeers: n.listRepairSources, ReportDivergence: n.pipeline.ReportDivergence, Logger: n.Logger,

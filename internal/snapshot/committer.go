@@ -13,12 +13,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -55,7 +58,7 @@ type Committer struct {
 	files  *Files
 	logger *slog.Logger
 	queues map[commitment.Kind]chan *sharedlane.Capture
-	pacer  pagePacer
+	budget *background.Budget
 	// lastPointSize is the size of the last captured point of commitment.KindTable.
 	lastPointSize atomic.Uint64
 
@@ -73,16 +76,15 @@ type result struct {
 	tree *rowtable.Tree
 }
 
-// NewCommitter returns a Committer that keeps snapshots for joining companies in files.
-func NewCommitter(files *Files, logger *slog.Logger) *Committer {
+// NewCommitter returns a Committer that keeps snapshots for joining companies in files. budget may be nil.
+func NewCommitter(files *Files, budget *background.Budget, logger *slog.Logger) *Committer {
 	committer := &Committer{
-		files: files, logger: logger,
+		files: files, budget: budget, logger: logger,
 		queues: map[commitment.Kind]chan *sharedlane.Capture{}, results: map[commitment.Kind][]result{},
 	}
 	for _, kind := range kinds {
 		committer.queues[kind] = make(chan *sharedlane.Capture, maxQueuedCaptureCount)
 	}
-	committer.pacer.isSuperseded = func() bool { return len(committer.queues[commitment.KindTable]) > 0 }
 	return committer
 }
 
@@ -143,13 +145,18 @@ func (c *Committer) hashCaptures(ctx context.Context) {
 	var workers sync.WaitGroup
 	for kind, queue := range c.queues {
 		workers.Go(func() {
+			if kind == commitment.KindSnapshot {
+				if err := c.files.completePins(ctx, c.newPacer(kind)); err != nil && ctx.Err() == nil {
+					c.logger.Warn("this node cannot serve a snapshot that it had not hashed before its restart", "error", err)
+				}
+			}
 			var previous result
 			for ctx.Err() == nil {
 				select {
 				case capture := <-queue:
 					// Closing a capture ends its hashing, which can take a minute.
 					cancelClose := context.AfterFunc(ctx, capture.Close)
-					computed, err := c.computeResult(capture, previous.tree)
+					computed, err := c.computeResult(ctx, capture, previous.tree)
 					cancelClose()
 					previous = computed
 					if err == nil {
@@ -165,10 +172,15 @@ func (c *Committer) hashCaptures(ctx context.Context) {
 	workers.Wait()
 }
 
-func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtable.Tree) (result, error) {
+func (c *Committer) computeResult(
+	ctx context.Context, capture *sharedlane.Capture, previous *rowtable.Tree,
+) (result, error) {
+	pace := c.newPacer(capture.Point.Kind)
 	if capture.Point.Kind == commitment.KindTable {
-		c.pacer.start(rowtable.CountChangedPages(capture.Rows, previous))
-		tree, err := rowtable.BuildTree(capture.Rows, previous, c.pacer.hashPage)
+		tree, err := rowtable.BuildTree(capture.Rows, previous, func(rows []byte) tlog.Hash {
+			pace.countRecord()
+			return custody.HashPage(rows)
+		})
 		if err == nil && capture.Expected != nil && capture.Expected.Digest != tree.GetRoot() {
 			err = errTableChanged
 		}
@@ -182,12 +194,9 @@ func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtabl
 		return result{claim, capture.Rows, tree}, nil
 	}
 	defer capture.Close()
-	claim, digests, err := HashSnapshot(capture)
-	if err == nil && capture.IsServed {
-		// A capture is closed when later ones replace it, as in a replay.
-		if err := c.files.writeSnapshot(capture, digests); err != nil && !isCaptureClosed(err) {
-			c.logger.Warn("this node cannot serve the snapshot for a new or returning company", "error", err)
-		}
+	claim, storeErr, err := c.files.computeClaim(ctx, capture, pace)
+	if storeErr != nil && !isCaptureClosed(storeErr) {
+		c.logger.Warn("this node cannot serve the snapshot for a new or returning company", "error", storeErr)
 	}
 	return result{claim: claim}, err
 }

@@ -16,7 +16,7 @@ func (f *Files) OpenDownload(size, byteCount uint64, digests []byte) (vfs.File, 
 		return nil, err
 	}
 	if !f.HasSnapshot(size) {
-		if err := f.checkSpace(byteCount); err != nil {
+		if err := f.checkSpace(2 * byteCount); err != nil { // The loaded state takes as much again.
 			return nil, err
 		}
 	}
@@ -26,11 +26,8 @@ func (f *Files) OpenDownload(size, byteCount uint64, digests []byte) (vfs.File, 
 	return f.FS.OpenReadWrite(f.getPath(size, snapshotSuffix), vfs.WriteCategoryUnspecified)
 }
 
-// HasSnapshot reports whether the snapshot at size has a file.
-func (f *Files) HasSnapshot(size uint64) bool {
-	_, err := f.FS.Stat(f.getPath(size, snapshotSuffix))
-	return err == nil
-}
+// HasSnapshot reports whether the download of the snapshot at size has begun.
+func (f *Files) HasSnapshot(size uint64) bool { return f.hasFile(size, snapshotSuffix) }
 
 // RemoveIdleSnapshots removes all snapshots that no other node is reading.
 func (f *Files) RemoveIdleSnapshots() error {

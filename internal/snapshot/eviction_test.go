@@ -3,20 +3,17 @@ package snapshot_test
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/nerova-freight/ledger/internal/snapshot"
 )
 
 func TestNewestSnapshotReplacesOneThatIsNeitherCertifiedNorDownloaded(t *testing.T) {
-	lane, files := newTestLane(t), &snapshot.Files{FS: vfs.Default, Directory: t.TempDir()}
+	lane, files := newLaneWithFiles(t)
 	var sizes []uint64
 	writeSnapshot := func() (stored []bool) {
 		sizes = append(sizes, lane.endEpoch(uint64(len(sizes))).Size)
-		require.NoError(t, snapshot.WriteSnapshot(files, lane.snapshot, nil))
+		lane.storeSnapshot(files)
 		for _, size := range sizes {
-			stored = append(stored, files.HasSnapshot(size))
+			stored = append(stored, files.HasDigests(size))
 		}
 		return stored
 	}

@@ -1,27 +1,27 @@
 package snapshot
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/nerova-freight/ledger/contract/commitment"
-	"github.com/nerova-freight/ledger/internal/company/sharedlane"
-	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
 // A snapshot's files are named by the size of the shared chain, and one of these.
 const (
+	// snapshotSuffix is a file with the snapshot's bytes. It is downloaded, or from release 0.5.0 or earlier.
 	snapshotSuffix = ".snapshot"
-	digestsSuffix  = ".digests"
+	// pinSuffix is the directory of a sharedlane.PinnedSnapshot, and startsSuffix the starts of its chunks.
+	pinSuffix     = ".pin"
+	startsSuffix  = ".starts"
+	digestsSuffix = ".digests"
 )
 
 const (
@@ -31,8 +31,7 @@ const (
 	maxSnapshotCount = 3
 )
 
-// Files is the directory in which a node keeps snapshots for other companies. Their reader verifies
-// them, so they have no checksums of their own.
+// Files is the directory in which a node keeps snapshots for other companies. Their reader verifies them.
 type Files struct {
 	FS        vfs.FS
 	Directory string
@@ -45,15 +44,24 @@ type Files struct {
 	certifiedSize atomic.Uint64
 	// writeMutex keeps removeSnapshots from deleting a file that is being written.
 	writeMutex sync.Mutex
+
+	// pinMutex is held for reading while one of pins is in use.
+	pinMutex sync.RWMutex
+	// pins holds the pinned snapshots that have been read, by size.
+	pins map[uint64]*servedPin
 }
 
 func (f *Files) getPath(size uint64, suffix string) string {
 	return f.FS.PathJoin(f.Directory, fmt.Sprint(size, suffix))
 }
 
-// ReadDigests returns the concatenated digests of the chunks of the snapshot at size.
-func (f *Files) ReadDigests(size uint64) ([]byte, error) {
-	file, err := f.FS.Open(f.getPath(size, digestsSuffix))
+func (f *Files) hasFile(size uint64, suffix string) bool {
+	_, err := f.FS.Stat(f.getPath(size, suffix))
+	return err == nil
+}
+
+func (f *Files) readFile(size uint64, suffix string) ([]byte, error) {
+	file, err := f.FS.Open(f.getPath(size, suffix))
 	if err != nil {
 		return nil, err
 	}
@@ -61,51 +69,55 @@ func (f *Files) ReadDigests(size uint64) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
+// HasDigests reports whether the snapshot at size is offered. A downloaded one may be incomplete.
+func (f *Files) HasDigests(size uint64) bool { return f.hasFile(size, digestsSuffix) }
+
+// ReadDigests returns the concatenated digests of the chunks of the snapshot at size.
+func (f *Files) ReadDigests(size uint64) ([]byte, error) { return f.readFile(size, digestsSuffix) }
+
 // ReadChunk returns one chunk of the snapshot at size. Only a joining company's read keeps a superseded snapshot.
 func (f *Files) ReadChunk(size uint64, chunkIndex uint32, isJoining bool) ([]byte, error) {
+	if isJoining && f.HasDigests(size) {
+		f.readTimes.Store(size, time.Now())
+	}
 	file, err := f.FS.Open(f.getPath(size, snapshotSuffix))
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return f.readPinnedChunk(size, int(chunkIndex))
+	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if isJoining {
-		f.readTimes.Store(size, time.Now())
-	}
-	const chunkBytes = commitment.SnapshotChunkBytes
 	return io.ReadAll(io.NewSectionReader(file, int64(chunkIndex)*chunkBytes, chunkBytes))
 }
 
-func (f *Files) writeSnapshot(capture *sharedlane.Capture, digests []byte) error {
-	f.writeMutex.Lock()
-	defer f.writeMutex.Unlock()
-	if err := durable.CreateDirectory(f.FS, f.Directory); err != nil {
-		return err
+// listNames returns the names in the directory by the size of their snapshot.
+func (f *Files) listNames() (map[uint64][]string, error) {
+	names, err := f.FS.List(f.Directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
 	}
-	if err := f.evictSnapshots(capture.Point.Size); err != nil {
-		return err
+	namesBySize := map[uint64][]string{}
+	for _, name := range names {
+		digits, _, _ := strings.Cut(name, ".")
+		if size, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			namesBySize[size] = append(namesBySize[size], name)
+		}
 	}
-	if err := f.checkSpace(uint64(len(digests)/sha256.Size) * commitment.SnapshotChunkBytes); err != nil {
-		return err
-	}
-	if err := durable.WriteFile(
-		f.FS, f.getPath(capture.Point.Size, snapshotSuffix), capture.WriteSnapshot,
-	); err != nil {
-		return err
-	}
-	return durable.WriteBytes(f.FS, f.getPath(capture.Point.Size, digestsSuffix), digests)
+	return namesBySize, err
 }
 
-func (f *Files) checkSpace(byteCount uint64) error {
-	names, err := f.FS.List(f.Directory)
+// checkSpace returns an error unless a further snapshot can take requiredBytes.
+func (f *Files) checkSpace(requiredBytes uint64) error {
+	namesBySize, err := f.listNames()
 	if err != nil {
 		return err
 	}
-	if len(names) >= 2*maxSnapshotCount {
+	if len(namesBySize) >= maxSnapshotCount {
 		return fmt.Errorf("%s holds %d snapshots, which is the limit", f.Directory, maxSnapshotCount)
 	}
 	usage, err := f.FS.GetDiskUsage(f.Directory)
-	if err == nil && usage.AvailBytes < 2*byteCount+f.ReserveBytes {
-		err = fmt.Errorf("the snapshot has %d MiB, and only %d MiB are free", byteCount>>20, usage.AvailBytes>>20)
+	if err == nil && usage.AvailBytes < requiredBytes+f.ReserveBytes {
+		err = fmt.Errorf("the snapshot needs %d MiB, and only %d MiB are free", requiredBytes>>20, usage.AvailBytes>>20)
 	}
 	return err
 }
@@ -116,47 +128,24 @@ func (f *Files) removeSnapshots(minSize uint64, idleTimeout time.Duration) error
 		return nil
 	}
 	defer f.writeMutex.Unlock()
-	names, err := f.FS.List(f.Directory)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	for _, name := range names {
-		size, isValid := parseSnapshotSize(name)
-		if isValid && size < minSize && time.Since(f.getReadTime(size)) >= idleTimeout {
-			err = errors.Join(err, f.FS.Remove(f.FS.PathJoin(f.Directory, name)))
-			f.readTimes.Delete(size)
+	namesBySize, err := f.listNames()
+	for size, names := range namesBySize {
+		if size < minSize && time.Since(f.getReadTime(size)) >= idleTimeout {
+			err = errors.Join(err, f.removeSnapshot(size, names))
 		}
 	}
 	return err
 }
 
-// chunkHasher computes the digests of the chunks of what is written to it.
-type chunkHasher struct {
-	hasher    hash.Hash
-	byteCount uint64
-	digests   []byte
-}
-
-func (h *chunkHasher) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; {
-		length := min(len(rest), commitment.SnapshotChunkBytes-int(h.byteCount%commitment.SnapshotChunkBytes))
-		h.hasher.Write(rest[:length])
-		h.byteCount, rest = h.byteCount+uint64(length), rest[length:]
-		if h.byteCount%commitment.SnapshotChunkBytes == 0 {
-			h.digests = h.hasher.Sum(h.digests)
-			h.hasher.Reset()
-		}
+// removeSnapshot removes the snapshot at size, whose files are names. It needs writeMutex.
+func (f *Files) removeSnapshot(size uint64, names []string) error {
+	f.pinMutex.Lock()
+	defer f.pinMutex.Unlock()
+	f.readTimes.Delete(size)
+	// Without its digests, what a crash leaves of the snapshot is not offered.
+	err := errors.Join(f.closePin(size), f.FS.RemoveAll(f.getPath(size, digestsSuffix)))
+	for _, name := range names {
+		err = errors.Join(err, f.FS.RemoveAll(f.FS.PathJoin(f.Directory, name)))
 	}
-	return len(data), nil
-}
-
-// HashSnapshot returns the claim for a point of commitment.KindSnapshot, and the digests of the snapshot's chunks.
-func HashSnapshot(capture *sharedlane.Capture) (claim commitment.Claim, digests []byte, err error) {
-	chunks := &chunkHasher{hasher: sha256.New()}
-	err = capture.WriteSnapshot(chunks)
-	if chunks.byteCount%commitment.SnapshotChunkBytes != 0 {
-		chunks.digests = chunks.hasher.Sum(chunks.digests)
-	}
-	claim = commitment.Claim{Point: capture.Point, Count: chunks.byteCount, Digest: sha256.Sum256(chunks.digests)}
-	return claim, chunks.digests, err
+	return err
 }

@@ -3,41 +3,41 @@ package snapshot
 import (
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
-
-	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 )
 
-const (
-	// maxHashingTime is the longest time over which the pages of one table are spread.
-	maxHashingTime = 4 * time.Second
-	// maxPageInterval is about twenty times what a page takes, so a few changed pages cause no delay.
-	maxPageInterval = 60 * time.Microsecond
-	// pagesPerBurst take about half a millisecond.
-	pagesPerBurst = 128
-)
-
-// pagePacer spreads the hashing of a table over time. Every node starts it at the same slot, so at full speed it
-// would take a processor from all of them at once, and no majority would be free to commit (journal/two-lanes.md).
-type pagePacer struct {
-	// isSuperseded reports that a later point is waiting.
-	isSuperseded func() bool
-	startTime    time.Time
-	pageInterval time.Duration
-	hashedCount  int
+// urgentAfter is the time from which the hashing of a point no longer pauses. It is 40% of the time between two points
+// under load, or during a join.
+var urgentAfter = map[commitment.Kind]time.Duration{
+	commitment.KindTable:    commitment.TableInterval * 2 / 5,
+	commitment.KindSnapshot: commitment.JoinSnapshotInterval * 2 / 5,
 }
 
-// start begins a table with pageCount changed pages. It will take at most half of the time since the previous start.
-func (p *pagePacer) start(pageCount int) {
-	duration := min(maxHashingTime, time.Since(p.startTime)/2)
-	p.pageInterval = min(maxPageInterval, duration/time.Duration(max(1, pageCount)))
-	p.startTime, p.hashedCount = time.Now(), 0
+// recordsPerStep pages take about half a millisecond.
+const recordsPerStep = 128
+
+// pacer charges the hashing of one point to the background budget. Every node starts it at the same slot, so at full
+// speed it would take a processor from all of them at once (journal/two-lanes.md).
+type pacer struct {
+	job         background.Job
+	getMinShare func() float64
+	recordCount int
 }
 
-func (p *pagePacer) hashPage(rows []byte) tlog.Hash {
-	p.hashedCount++
-	if p.hashedCount%pagesPerBurst == 0 && !p.isSuperseded() {
-		time.Sleep(time.Until(p.startTime.Add(time.Duration(p.hashedCount) * p.pageInterval)))
+func (c *Committer) newPacer(kind commitment.Kind) *pacer {
+	startTime := time.Now()
+	return &pacer{job: c.budget.NewJob(), getMinShare: func() float64 {
+		if len(c.queues[kind]) > 0 { // A later point is waiting.
+			return 1
+		}
+		return background.GetRisingShare(startTime, urgentAfter[kind])
+	}}
+}
+
+// countRecord is called for each page or row.
+func (p *pacer) countRecord() {
+	if p.recordCount++; p.recordCount%recordsPerStep == 0 {
+		p.job.Yield(p.getMinShare())
 	}
-	return custody.HashPage(rows)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,14 +28,31 @@ const fixedCertificates = "-----BEGIN CERTIFICATE-----"
 // testLane is a shared lane of a consortium of one company under rule version 2.
 type testLane struct {
 	*sharedlane.Lane
-	t       *testing.T
+	t       testing.TB
 	storage *storage.Storage
 	// snapshot is the last capture of commitment.KindSnapshot.
 	snapshot *sharedlane.Capture
 }
 
-func newTestLane(t *testing.T) *testLane {
-	opened, err := storage.Open(vfs.NewMem(), "ledger", storage.Options{Secret: ledger.NewSecret([32]byte{})})
+func newTestLane(t *testing.T) *testLane { return openTestLane(t, vfs.NewMem(), "ledger") }
+
+// newLaneWithFiles returns a lane with the directory of its snapshots, on the real file system.
+func newLaneWithFiles(t testing.TB) (*testLane, *snapshot.Files) {
+	directory := t.TempDir()
+	files := &snapshot.Files{FS: vfs.Default, Directory: filepath.Join(directory, "snapshots")}
+	t.Cleanup(func() { require.NoError(t, files.Close()) })
+	return openTestLane(t, vfs.Default, filepath.Join(directory, "ledger")), files
+}
+
+// storeSnapshot pins and hashes the last capture.
+func (l *testLane) storeSnapshot(files *snapshot.Files) commitment.Claim {
+	claim, err := snapshot.ComputeClaim(l.t.Context(), files, l.snapshot, true)
+	require.NoError(l.t, err)
+	return claim
+}
+
+func openTestLane(t testing.TB, fs vfs.FS, directory string) *testLane {
+	opened, err := storage.Open(fs, directory, storage.Options{Secret: ledger.NewSecret([32]byte{})})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	contracts, err := execution.NewRegistry(custody.Contract{}, governance.Contract{}, commitment.Contract{})
@@ -56,8 +74,8 @@ func newTestLane(t *testing.T) *testLane {
 	return lane
 }
 
-// endEpoch executes a slot that registers 100 containers and adds a non-voting member, and hashes its snapshot.
-func (l *testLane) endEpoch(epoch uint64) commitment.Claim {
+// executeEpochEnd executes a slot that registers 100 containers and adds a non-voting member, which opens a point.
+func (l *testLane) executeEpochEnd(epoch uint64) (size uint64) {
 	batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "company0", Number: epoch + 1}}
 	addTransaction := func(name string, operation interface{ Encode() ([]byte, error) }) {
 		payload, err := operation.Encode()
@@ -76,7 +94,13 @@ func (l *testLane) endEpoch(epoch uint64) commitment.Claim {
 	addTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Epoch: epoch, Change: change})
 	_, err := l.ExecuteBlock(ledger.Block{Time: 1_800_000_000_000, Batches: []ledger.Batch{batch}}.Encode(), 0)
 	require.NoError(l.t, err)
-	claim, _, err := snapshot.HashSnapshot(l.snapshot)
+	return l.snapshot.Point.Size
+}
+
+// endEpoch returns the claim for the point of executeEpochEnd.
+func (l *testLane) endEpoch(epoch uint64) commitment.Claim {
+	l.executeEpochEnd(epoch)
+	claim, err := snapshot.ComputeClaim(l.t.Context(), &snapshot.Files{}, l.snapshot, false)
 	require.NoError(l.t, err)
 	require.EqualValues(l.t, 100*(epoch+1), l.snapshot.Rows.GetRowCount())
 	return claim
@@ -112,12 +136,12 @@ func (fs renameHookFS) Rename(oldPath, newPath string) error {
 }
 
 func TestCleanupDoesNotFailTheWriteOfAnObsoleteSnapshot(t *testing.T) {
-	lane, files := newTestLane(t), &snapshot.Files{Directory: t.TempDir()}
+	lane, files := newLaneWithFiles(t)
 	size, cleanupCount := lane.endEpoch(0).Size, 0
 	files.FS = renameHookFS{vfs.Default, func() {
 		cleanupCount++
 		require.NoError(t, snapshot.RemoveSnapshots(files, size+1, 0))
 	}}
-	require.NoError(t, snapshot.WriteSnapshot(files, lane.snapshot, nil))
+	lane.storeSnapshot(files)
 	require.Positive(t, cleanupCount)
 }

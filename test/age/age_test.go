@@ -47,7 +47,9 @@ var growingLargeFigures = []string{
 const (
 	// reportLogFigure has a limit that the rules fix, and that neither scale reaches. snapshotFigure omits those rows.
 	reportLogFigure = "row bytes s custody P"
-	snapshotFigure  = "file bytes join-snapshots/N.snapshot"
+	snapshotFigure  = "snapshot bytes"
+	// pinFigure omits snapshotFigure.
+	pinFigure = "file bytes join-snapshots/N.pin/N-N.blob"
 	// tablesFigure omits all live rows, which have their own figures. It shows files that no merge or release removes.
 	tablesFigure = "file bytes ledger/current/tables/N-N.blob"
 )
@@ -58,7 +60,8 @@ var limits = map[string]int64{
 	"row bytes s commitment t": 8 << 10, // commitment.MaxOpenPointCount
 	// These rows count the epochs, of which each sample ends one.
 	"row bytes s governance n": 64 * (sampleCount + 2),
-	// It has a digest for each chunk of snapshotFigure.
+	// These have an element for each chunk of snapshotFigure.
+	"file bytes join-snapshots/N.starts":  4 << 10,
 	"file bytes join-snapshots/N.digests": 4 << 10,
 	// The log between two flushes, what a lagging member needs, and the free segments.
 	"file bytes log/current/N.wal": (192 + 256 + 512) << 20,
@@ -86,7 +89,7 @@ func (c *agingConsortium) getRule(figure string) growth.Rule {
 		return growth.Rule{Noise: 1 << 20}
 	case strings.HasPrefix(path.Base(figure), "manifest"): // Each of its two copies holds the last block of each chain.
 		return growth.Rule{Noise: 256 << 10}
-	case figure == tablesFigure: // Small runs wait for their merge.
+	case figure == tablesFigure, figure == pinFigure: // Small runs wait for their merge.
 		return growth.Rule{Noise: 1 << 20}
 	case figure == snapshotFigure: // It precedes the sample's last entries.
 		return growth.Rule{Noise: 64 << 10}
@@ -123,7 +126,9 @@ func (c *agingConsortium) takeSample(company *cluster.Company) (sample growth.Sa
 			sample[tablesFigure] = max(sample[tablesFigure]-value, 0)
 		}
 	}
-	sample[snapshotFigure] = max(sample[snapshotFigure]-sample[reportLogFigure], 0)
+	snapshotBytes := measureSnapshots(c.t, node)
+	sample[pinFigure] = max(sample[pinFigure]-snapshotBytes, 0)
+	sample[snapshotFigure] = max(snapshotBytes-sample[reportLogFigure], 0)
 	return sample
 }
 

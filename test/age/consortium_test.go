@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +23,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/snapshot/snapshottest"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -213,14 +212,9 @@ func (c *agingConsortium) settle(companies []*cluster.Company) {
 	}
 	c.expireRequestIDs(companies)
 	c.waitUntil(func() string {
-		paths, err := filepath.Glob(filepath.Join(c.Companies[0].Nodes[0].DataDirectory, "join-snapshots", "*.snapshot"))
-		require.NoError(c.t, err)
-		isOutdated := func(path string) bool {
-			size, _ := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".snapshot"), 10, 64)
-			return size < c.lastRareIndex
-		}
-		if len(paths) == 0 || slices.ContainsFunc(paths, isOutdated) {
-			return fmt.Sprintf("the join snapshots are %q, expected one after entry %d", paths, c.lastRareIndex)
+		sizes := snapshottest.ListSizes(c.t, getSnapshotDirectory(c.Companies[0].Nodes[0]))
+		if len(sizes) == 0 || slices.Min(sizes) < c.lastRareIndex {
+			return fmt.Sprintf("the join snapshots are at %d, expected one after entry %d", sizes, c.lastRareIndex)
 		}
 		return ""
 	})

@@ -25,6 +25,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/snapshot/snapshottest"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
@@ -52,7 +53,7 @@ func measureFiles(t testing.TB, node *cluster.Node) growth.Sample {
 			return nil
 		}
 		// An unfinished file is measured under its final name, or in a later sample.
-		if err == nil && !info.IsDir() && !strings.HasSuffix(path, durable.TemporarySuffix) {
+		if err == nil && !info.IsDir() && !strings.Contains(path, durable.TemporarySuffix) {
 			fileSet := getFileSet(node.DataDirectory, path)
 			sample["file count "+fileSet]++
 			sample["file bytes "+fileSet] += info.Size()
@@ -60,6 +61,19 @@ func measureFiles(t testing.TB, node *cluster.Node) growth.Sample {
 		return err
 	}))
 	return sample
+}
+
+func getSnapshotDirectory(node *cluster.Node) string {
+	return filepath.Join(node.DataDirectory, "join-snapshots")
+}
+
+// measureSnapshots returns the length of the snapshots that the node serves.
+func measureSnapshots(t testing.TB, node *cluster.Node) (byteCount int64) {
+	directory := getSnapshotDirectory(node)
+	for _, size := range snapshottest.ListSizes(t, directory) {
+		byteCount += int64(len(snapshottest.ReadSnapshot(t, vfs.Default, directory, size)))
+	}
+	return byteCount
 }
 
 // getRowSet names the rows that share a keyspace and, in the state of a shared contract, its name and the first byte

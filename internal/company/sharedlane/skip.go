@@ -98,7 +98,7 @@ func (l *Lane) OverwriteState(snapshot *SnapshotReader) error {
 	if err := snapshot.readRow(); err != nil {
 		return err
 	}
-	for _, keyspace := range []byte{execution.RateLimitKeyPrefix, execution.SharedKeyPrefix} {
+	for _, keyspace := range snapshotKeyspaces {
 		if err := l.mergeRows(snapshot, keyspace); err != nil {
 			return err
 		}

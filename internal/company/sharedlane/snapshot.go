@@ -1,19 +1,13 @@
 package sharedlane
 
 import (
-	"bufio"
-	"errors"
 	"io"
 	"sync/atomic"
 
-	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract/commitment"
-	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
-
-const snapshotVersion = 1
 
 // Capture is the shared state at a point. Its receiver closes it.
 type Capture struct {
@@ -22,7 +16,7 @@ type Capture struct {
 	Rows *rowtable.Snapshot
 	// Position and View, which holds the other rows, are set for commitment.KindSnapshot.
 	Position Position
-	View     *state.View
+	View     *state.PinnableView
 	// IsServed reports that the node keeps the snapshot for companies that join or skip.
 	IsServed bool
 	// Expected is set if Rows was captured after Point. Rows is that point's table only if it has this digest.
@@ -34,7 +28,7 @@ type Capture struct {
 func (l *Lane) captureState(point commitment.Point) *Capture {
 	capture := &Capture{Point: point, Rows: l.writer.State.GetResidentTable().TakeSnapshot()}
 	if point.Kind == commitment.KindSnapshot {
-		capture.Position, capture.View = l.GetPosition(), l.NewView()
+		capture.Position, capture.View = l.GetPosition(), l.writer.State.NewPinnableView()
 		capture.IsServed = l.position.Config.GetParticipant(l.options.Company) == nil
 	} else {
 		l.capturedTableSize.Store(point.Size)
@@ -52,7 +46,7 @@ func (l *Lane) RecaptureTable(expected commitment.Claim) {
 	}
 }
 
-// Close releases the captured state, and makes a running WriteSnapshot fail.
+// Close releases the captured state, and makes a running VisitRecords or Pin fail.
 func (c *Capture) Close() {
 	c.isClosed.Store(true)
 	c.Rows.Release()
@@ -61,41 +55,35 @@ func (c *Capture) Close() {
 	}
 }
 
-// WriteSnapshot writes the snapshot that a claim of commitment.KindSnapshot describes. It is a sequence of
-// length-prefixed items: the version byte with the position; each page of the container table; an empty item; and the
-// key and the value of each other shared row, in the order of the keys.
+// WriteSnapshot writes the whole snapshot that a claim of commitment.KindSnapshot describes.
 func (c *Capture) WriteSnapshot(destination io.Writer) error {
-	writer := bufio.NewWriter(destination)
-	writeItem := func(item []byte) error {
+	return c.VisitRecords(SnapshotCursor{}, func(_ SnapshotCursor, record []byte) error {
+		_, err := destination.Write(record)
+		return err
+	})
+}
+
+// VisitRecords implements SnapshotSource.
+func (c *Capture) VisitRecords(start SnapshotCursor, visit func(SnapshotCursor, []byte) error) error {
+	var page []byte
+	encoder := snapshotEncoder{
+		header: c.encodeHeader(), pageCount: c.Rows.GetPageCount(), newIterator: c.View.NewIterator,
+		readPage: func(pageIndex int) (_ []byte, err error) {
+			page, err = c.Rows.ReadPage(page[:0], pageIndex)
+			return page, err
+		},
+	}
+	return encoder.visitRecords(start, func(cursor SnapshotCursor, record []byte) error {
 		if c.isClosed.Load() {
 			return state.ErrClosed
 		}
-		_, err := writer.Write(codec.AppendBytes(writer.AvailableBuffer(), item))
-		return err
-	}
-	err := writeItem(AppendPosition([]byte{snapshotVersion}, &c.Position))
-	var page []byte
-	for pageIndex := 0; err == nil && pageIndex < c.Rows.GetPageCount(); pageIndex++ {
-		if page, err = c.Rows.ReadPage(page[:0], pageIndex); err == nil {
-			err = writeItem(page)
-		}
-	}
-	err = errors.Join(err, writeItem(nil))
-	for _, keyspace := range []byte{execution.RateLimitKeyPrefix, execution.SharedKeyPrefix} {
-		if err == nil {
-			err = visitRows(c.View, keyspace, writeItem)
-		}
-	}
-	return errors.Join(err, writer.Flush())
+		return visit(cursor, record)
+	})
 }
 
-// visitRows calls visit with the key and then the value of each row of a keyspace.
-func visitRows(view *state.View, keyspace byte, visit func([]byte) error) (err error) {
-	iterator := view.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
-	for err == nil && iterator.Next() {
-		if err = visit(iterator.Key()); err == nil {
-			err = visit(iterator.Value())
-		}
-	}
-	return errors.Join(err, iterator.Close())
+func (c *Capture) encodeHeader() []byte { return AppendPosition([]byte{snapshotVersion}, &c.Position) }
+
+// Pin stores the snapshot in the new directory, for OpenPinnedSnapshot. See state.PinnableView.Pin.
+func (c *Capture) Pin(directory string) error {
+	return c.View.Pin(directory, snapshotKeyspaces, c.encodeHeader())
 }

@@ -79,8 +79,6 @@ type Tree struct {
 
 // Open opens the tree in directory, or creates an empty one. It reads only the manifest.
 func Open(fs vfs.FS, directory string, options Options) (*Tree, error) {
-	options.IndexBytes = cmp.Or(options.IndexBytes, DefaultIndexBytes)
-	options.TableBytes = cmp.Or(options.TableBytes, defaultTableBytes)
 	if err := durable.CreateDirectory(fs, directory); err != nil {
 		return nil, err
 	}
@@ -88,13 +86,19 @@ func Open(fs vfs.FS, directory string, options Options) (*Tree, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", directory, err)
 	}
-	files := &fileSet{Directory: blob.Directory{FS: fs, Path: directory}, onRepair: options.OnRepair}
-	tree := &Tree{options: options, files: files, lock: lock}
+	tree := newTree(fs, directory, options, lock)
 	if err := tree.loadManifest(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	tree.startMaintenance()
 	return tree, nil
+}
+
+func newTree(fs vfs.FS, directory string, options Options, lock io.Closer) *Tree {
+	options.IndexBytes = cmp.Or(options.IndexBytes, DefaultIndexBytes)
+	options.TableBytes = cmp.Or(options.TableBytes, defaultTableBytes)
+	files := &fileSet{Directory: blob.Directory{FS: fs, Path: directory}, onRepair: options.OnRepair}
+	return &Tree{options: options, files: files, lock: lock}
 }
 
 // loadManifest also removes the files that the manifest does not name.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
-	"runtime"
 	"sync"
 )
 
@@ -125,7 +124,7 @@ func (t *Table) growShard(shardIndex uint64) {
 
 // buildIndex indexes all rows of a table that was just loaded. Each worker fills its own range of shards.
 func (t *Table) buildIndex() {
-	workerCount := uint64(min(runtime.GOMAXPROCS(0), 8, len(t.chunks)))
+	workerCount := uint64(t.getLoadWorkerCount())
 	for shardIndex := range uint64(shardCount) {
 		t.index.shards[shardIndex] = t.newShard(shardIndex, t.rowCount/shardCount)
 	}

@@ -170,7 +170,7 @@ func (s *Snapshot) readRows(buffer []byte, pageIndex int, mask uint64) ([]byte, 
 		return buffer, ErrClosed
 	}
 	start := len(buffer)
-	for rows := range t.selectRows(pageIndex, mask) {
+	for rows := range selectRows(t.getRows(pageIndex*PageRowCount, PageRowCount), mask, t.layout.RowBytes) {
 		buffer = append(buffer, rows...)
 	}
 	t.history.visitRecords(&t.pages[pageIndex], s.position, func(pageOffset int, earlier []byte) {
@@ -181,13 +181,13 @@ func (s *Snapshot) readRows(buffer []byte, pageIndex int, mask uint64) ([]byte, 
 	return buffer, nil
 }
 
-// selectRows yields the memory of each run of the page's rows that have a bit in mask.
-func (t *Table) selectRows(pageIndex int, mask uint64) iter.Seq[[]byte] {
+// selectRows yields each run of the rows of page that have a bit in mask.
+func selectRows(page []byte, mask uint64, rowBytes int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for remaining := mask; remaining != 0; {
 			pageOffset := bits.TrailingZeros64(remaining)
 			rowCount := bits.TrailingZeros64(^(remaining >> pageOffset))
-			if !yield(t.getRows(pageIndex*PageRowCount+pageOffset, rowCount)) {
+			if !yield(page[pageOffset*rowBytes:][:rowCount*rowBytes]) {
 				return
 			}
 			remaining &^= 1<<(pageOffset+rowCount) - 1

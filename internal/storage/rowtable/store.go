@@ -3,7 +3,10 @@ package rowtable
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
@@ -33,6 +36,8 @@ type Store struct {
 	*Table
 	// files are those of the last flush that began, oldest first.
 	files []fileInfo
+	// flushedMasks has a bit for each changed row of the last of files, unless that was loaded.
+	flushedMasks []uint64
 }
 
 type fileInfo struct {
@@ -59,26 +64,41 @@ func (f fileInfo) isObsoleteAfter(later fileInfo) bool {
 	return later.cycle > f.cycle+1 || later.cycle == f.cycle+1 && later.page >= f.page
 }
 
-// ReadFileFunc calls read with the content of the file called name. It may do so again after a failure.
-type ReadFileFunc func(name string, read func(content io.Reader, size int64) error) error
-
 // OpenStore loads the table of the flush whose FileNames are names.
-func OpenStore(layout Layout, names []string, readFile ReadFileFunc) (*Store, error) {
+func OpenStore(layout Layout, names []string, openFile OpenFileFunc) (*Store, error) {
+	files, err := OpenFileSet(layout, names, openFile)
+	if err != nil {
+		return nil, err
+	}
+	defer files.Close()
 	store := &Store{Table: New(layout)}
-	for _, name := range names {
-		file, err := parseFileName(name)
-		if err == nil {
-			err = readFile(name, func(content io.Reader, _ int64) error { return store.readFile(content, file) })
-		}
-		if err != nil {
-			store.Close()
-			return nil, fmt.Errorf("row file %s: %w", name, err)
-		}
-		store.files = append(store.files, file)
+	store.growRows(files.rowCount)
+	if err := files.readWithRepair(func() error { return store.loadRows(files) }); err != nil {
+		store.Close()
+		return nil, err
+	}
+	for _, file := range files.files {
+		store.files = append(store.files, file.fileInfo)
 	}
 	store.buildIndex()
 	return store, nil
 }
+
+// loadRows copies the rows of files into the table, without indexing them. Each worker fills its own range of pages.
+func (t *Table) loadRows(files *FileSet) error {
+	var group errgroup.Group
+	workerCount, pageCount := t.getLoadWorkerCount(), len(t.pages)
+	for worker := range workerCount {
+		group.Go(func() error {
+			return files.visitGroups(pageCount*worker/workerCount, pageCount*(worker+1)/workerCount, func(next rowGroup) {
+				next.copyTo(t.getRows(next.pageIndex*PageRowCount, PageRowCount), t.layout.RowBytes)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (t *Table) getLoadWorkerCount() int { return max(1, min(runtime.GOMAXPROCS(0), 8, len(t.chunks))) }
 
 // Flush holds the rows written before BeginFlush.
 type Flush struct {
@@ -101,6 +121,7 @@ func (s *Store) BeginFlush() *Flush {
 		flush.snapshot, flush.changedMasks = s.takeSnapshotLocked(), s.unflushedMasks
 		flush.sweepStart, flush.sweepEnd = s.addFile()
 		flush.file = s.files[len(s.files)-1]
+		s.flushedMasks = s.unflushedMasks
 		s.unflushedMasks, s.unflushedRowCount = make([]uint64, len(s.pages)), 0
 	}
 	for _, file := range s.files {
@@ -141,8 +162,42 @@ func (f *Flush) HasNewFile() bool { return f.snapshot != nil }
 // WriteFile writes the content of the new file, once. It may run on another goroutine while writes continue.
 func (f *Flush) WriteFile(writer io.Writer) error {
 	defer f.snapshot.Release()
-	for pageIndex := f.sweepStart; pageIndex < f.sweepEnd; pageIndex++ {
-		f.changedMasks[pageIndex] = f.snapshot.getPageMask(pageIndex)
+	return f.snapshot.writeRows(writer, f.file, func(pageIndex int) uint64 {
+		if pageIndex >= f.sweepStart && pageIndex < f.sweepEnd {
+			return f.snapshot.getPageMask(pageIndex)
+		}
+		return f.changedMasks[pageIndex]
+	})
+}
+
+// Delta is a file that turns the table of a committed flush into that of a later snapshot.
+type Delta struct {
+	snapshot *Snapshot
+	file     fileInfo
+	masks    []uint64
+}
+
+// CaptureDelta returns the difference between snapshot, which no write may have followed, and the flush whose FileNames
+// are committedNames. That is the last flush that began, or the one before.
+func (s *Store) CaptureDelta(snapshot *Snapshot, committedNames []string) *Delta {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delta := &Delta{snapshot: snapshot, masks: slices.Clone(s.unflushedMasks)}
+	if len(s.files) > 0 {
+		if delta.file = s.files[len(s.files)-1]; !slices.Contains(committedNames, delta.file.getName()) {
+			for pageIndex, mask := range s.flushedMasks {
+				delta.masks[pageIndex] |= mask
+			}
+		}
 	}
-	return f.snapshot.writeRows(writer, f.file, f.changedMasks)
+	delta.file.sequence, delta.file.rowCount = delta.file.sequence+1, uint64(s.rowCount)
+	return delta
+}
+
+// GetFileName returns the name that follows the committed ones in the argument of OpenFileSet.
+func (d *Delta) GetFileName() string { return d.file.getName() }
+
+// WriteFile writes the content of the file. The snapshot must be open.
+func (d *Delta) WriteFile(writer io.Writer) error {
+	return d.snapshot.writeRows(writer, d.file, func(pageIndex int) uint64 { return d.masks[pageIndex] })
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"flag"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 )
 
@@ -107,17 +107,8 @@ func TestTreeBuiltDuringWritesProvesEveryPageOfItsSnapshot(t *testing.T) {
 		var writer sync.WaitGroup
 		writer.Go(func() { model = writeRows(table, model, random, appendCount, 5+appendCount/10) })
 		var err error
-		previous := tree
-		tree, err = rowtable.BuildTree(snapshot, previous, tlog.RecordHash)
+		tree, err = rowtable.BuildTree(snapshot, tree, tlog.RecordHash)
 		writer.Wait()
-		require.NoError(t, err)
-		// Pages written after the snapshot count as changed, so the count is stable only once the writer has ended.
-		unhashedCount := rowtable.CountChangedPages(snapshot, previous)
-		_, err = rowtable.BuildTree(snapshot, previous, func(rows []byte) tlog.Hash {
-			unhashedCount--
-			return tlog.RecordHash(rows)
-		})
-		require.Zero(t, unhashedCount)
 		require.NoError(t, err)
 		pages := slices.Collect(slices.Chunk(expected, rowtable.PageRowCount*rowBytes))
 		for index, page := range pages {
@@ -131,9 +122,28 @@ func TestTreeBuiltDuringWritesProvesEveryPageOfItsSnapshot(t *testing.T) {
 // memoryFiles holds a store's files by name.
 type memoryFiles map[string][]byte
 
-func (m memoryFiles) readFile(name string, read func(io.Reader, int64) error) error {
-	return read(bytes.NewReader(m[name]), int64(len(m[name])))
+func (m memoryFiles) openFile(name string) (rowtable.File, error) {
+	return &memoryFile{content: m[name]}, nil
 }
+
+type memoryFile struct {
+	content []byte
+	// intact, unless nil, is the content after a repair.
+	intact []byte
+}
+
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) error {
+	return damage.ReadAt(bytes.NewReader(f.content), buffer, offset)
+}
+
+func (f *memoryFile) Repair(error) error {
+	if f.intact != nil {
+		f.content = f.intact
+	}
+	return nil
+}
+
+func (f *memoryFile) Close() {}
 
 // commit writes the new file of flush, and deletes the obsolete ones.
 func (m memoryFiles) commit(t testing.TB, flush *rowtable.Flush) {
@@ -145,7 +155,7 @@ func (m memoryFiles) commit(t testing.TB, flush *rowtable.Flush) {
 
 func checkStore(t *testing.T, files memoryFiles, names []string, expected []byte) *rowtable.Store {
 	t.Helper()
-	store, err := rowtable.OpenStore(layout, names, files.readFile)
+	store, err := rowtable.OpenStore(layout, names, files.openFile)
 	require.NoError(t, err)
 	snapshot := store.TakeSnapshot()
 	defer snapshot.Release()
@@ -186,9 +196,70 @@ func TestEveryDamagedByteAndTruncationIsReported(t *testing.T) {
 		flipped[offset] ^= 0x10
 		for _, damaged := range [][]byte{flipped, intact[:offset]} {
 			files[flush.FileNames[0]] = damaged
-			_, err := rowtable.OpenStore(layout, flush.FileNames, files.readFile)
+			_, err := rowtable.OpenStore(layout, flush.FileNames, files.openFile)
 			require.ErrorIs(t, err, rowtable.ErrDamaged, "offset %d", offset)
 		}
+	}
+}
+
+func TestDamagedBlockHeaderIsRepairedAndLosesNoRow(t *testing.T) {
+	files := memoryFiles{}
+	store := checkStore(t, files, nil, nil)
+	defer store.Close()
+	model := writeRows(store.Table, nil, rand.New(rand.NewPCG(5, 5)), 300_000, 0)
+	flush := store.BeginFlush()
+	files.commit(t, flush)
+	intact := files[flush.FileNames[0]]
+	// The length, the checksum and the first page of the first, a middle and the last block with rows.
+	blockBytes := 8 + int(binary.LittleEndian.Uint32(intact))
+	for _, blockIndex := range []int{0, 27, len(intact) / blockBytes} {
+		for _, offset := range []int{0, 2, 4, 8, 9} {
+			damaged := slices.Clone(intact)
+			damaged[blockIndex*blockBytes+offset] ^= 0x08
+			loaded, err := rowtable.OpenStore(layout, flush.FileNames,
+				func(string) (rowtable.File, error) { return &memoryFile{damaged, intact}, nil })
+			require.NoError(t, err)
+			checkSnapshot(t, loaded.TakeSnapshot(), model)
+			loaded.Close()
+		}
+	}
+}
+
+func TestFilesWithADeltaGiveAnyPagesOfItsSnapshot(t *testing.T) {
+	files, random := memoryFiles{}, rand.New(rand.NewPCG(6, 6))
+	store := checkStore(t, files, nil, nil)
+	defer store.Close()
+	model := writeRows(store.Table, nil, random, 70_000, 0)
+	var committedNames []string
+	checkDelta := func() {
+		snapshot, expected := store.TakeSnapshot(), slices.Clone(model)
+		defer snapshot.Release()
+		delta := store.CaptureDelta(snapshot, committedNames)
+		model = writeRows(store.Table, model, random, random.IntN(100), 1000)
+		var content bytes.Buffer
+		require.NoError(t, delta.WriteFile(&content))
+		pinned := maps.Clone(files)
+		pinned[delta.GetFileName()] = content.Bytes()
+		set, err := rowtable.OpenFileSet(layout, append(slices.Clone(committedNames), delta.GetFileName()), pinned.openFile)
+		require.NoError(t, err)
+		require.Equal(t, snapshot.GetPageCount(), set.GetPageCount())
+		const pageBytes = rowtable.PageRowCount * rowBytes
+		for range 20 {
+			start := random.IntN(set.GetPageCount())
+			end := min(start+1+random.IntN(300), set.GetPageCount())
+			rows, err := set.ReadPages(nil, start, end)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected[start*pageBytes:min(end*pageBytes, len(expected))], rows),
+				"the pages from %d to %d differ from the model", start, end)
+		}
+	}
+	for range 8 {
+		checkDelta()
+		model = writeRows(store.Table, model, random, random.IntN(500), random.IntN(12_000))
+		flush := store.BeginFlush()
+		checkDelta() // The flush has begun, and has not committed.
+		files.commit(t, flush)
+		committedNames = flush.FileNames
 	}
 }
 
@@ -241,7 +312,7 @@ func BenchmarkStore(b *testing.B) {
 			measureTime(&flushTime, flushStore)
 		}
 		store.Close()
-		measureTime(&openTime, func() { store, err = rowtable.OpenStore(layout, flush.FileNames, files.readFile) })
+		measureTime(&openTime, func() { store, err = rowtable.OpenStore(layout, flush.FileNames, files.openFile) })
 		require.NoError(b, err)
 		store.Close()
 		b.ReportMetric(float64(insertTime)/float64(rowCount), "ns/insert")

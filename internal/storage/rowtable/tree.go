@@ -2,7 +2,6 @@ package rowtable
 
 import (
 	"crypto/sha256"
-	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -24,7 +23,9 @@ type Tree struct {
 // BuildTree returns the tree of snapshot. hashPage returns the leaf hash of a page's rows, and must not retain them.
 // previous may be nil. If it is a tree of the same table and hashPage, only pages written since then are hashed.
 func BuildTree(snapshot *Snapshot, previous *Tree, hashPage func(rows []byte) tlog.Hash) (*Tree, error) {
-	previous = selectBase(snapshot, previous)
+	if previous == nil || previous.table != snapshot.table || previous.generation > snapshot.generation {
+		previous = &Tree{}
+	}
 	tree := &Tree{table: snapshot.table, generation: snapshot.generation}
 	var roots []tlog.Hash
 	var rows []byte
@@ -58,25 +59,6 @@ func BuildTree(snapshot *Snapshot, previous *Tree, hashPage func(rows []byte) tl
 	}
 	tree.levels = computeLevels(roots)
 	return tree, nil
-}
-
-// selectBase returns previous if the tree of snapshot can reuse it, and an empty tree otherwise.
-func selectBase(snapshot *Snapshot, previous *Tree) *Tree {
-	if previous == nil || previous.table != snapshot.table || previous.generation > snapshot.generation {
-		return &Tree{}
-	}
-	return previous
-}
-
-// CountChangedPages returns the number of pages that BuildTree hashes.
-func CountChangedPages(snapshot *Snapshot, previous *Tree) (count int) {
-	generation, pageCount := selectBase(snapshot, previous).generation, snapshot.GetPageCount()
-	for firstPage := 0; firstPage < pageCount; firstPage += subtreePageCount {
-		// BuildTree reports a released snapshot.
-		mask, _ := snapshot.findChangedPages(firstPage, min(subtreePageCount, pageCount-firstPage), generation)
-		count += bits.OnesCount64(mask)
-	}
-	return count
 }
 
 // findChangedPages returns a bit for each of pageCount pages that was written in generation or later.

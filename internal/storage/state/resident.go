@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 )
 
@@ -24,7 +25,10 @@ type residentRows struct {
 // The value of such a key must be a row that starts with those bytes, and it cannot be deleted. Iterators do not show
 // these rows; see View.VisitResidentRows. Each Flush must commit before the next begins.
 func (s *Store) KeepResident(prefix []byte, layout rowtable.Layout) error {
-	rows, err := rowtable.OpenStore(layout, s.listResidentFiles(), s.ReadAttachment)
+	version := s.tree.AcquireVersion()
+	defer version.Release()
+	names := listResidentFiles(version.Manifest, s.laneIndex)
+	rows, err := rowtable.OpenStore(layout, names, newRowFileOpener(version, s.laneIndex))
 	if err == nil {
 		s.resident = &residentRows{Store: rows, prefix: bytes.Clone(prefix), layout: layout}
 	}
@@ -39,8 +43,12 @@ func (s *Store) GetResidentTable() *rowtable.Table {
 	return s.resident.Table
 }
 
-func (s *Store) listResidentFiles() []string {
-	return slices.DeleteFunc(s.ListAttachments(), func(name string) bool { return !isResidentFile(name) })
+func listResidentFiles(manifest *lsm.Manifest, laneIndex int) []string {
+	return slices.DeleteFunc(manifest.ListAttachments(laneIndex), func(name string) bool { return !isResidentFile(name) })
+}
+
+func newRowFileOpener(version *lsm.Version, laneIndex int) rowtable.OpenFileFunc {
+	return func(name string) (rowtable.File, error) { return version.OpenAttachment(laneIndex, name) }
 }
 
 func isResidentFile(name string) bool { return strings.HasSuffix(name, rowtable.FileSuffix) }
@@ -65,7 +73,7 @@ func (s *Store) writeResidentRow(rowKey, row []byte) {
 // beginResidentFlush returns the attachments that hold the resident rows. A store that has not loaded them keeps
 // their files.
 func (s *Store) beginResidentFlush() (attachments []Attachment) {
-	flush := &rowtable.Flush{FileNames: s.listResidentFiles()}
+	flush := &rowtable.Flush{FileNames: listResidentFiles(s.tree.GetManifest(), s.laneIndex)}
 	if s.resident != nil {
 		flush = s.resident.BeginFlush()
 	}

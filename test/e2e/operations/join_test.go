@@ -1,17 +1,21 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/snapshot/snapshottest"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -74,10 +78,15 @@ func listSnapshotFiles(node *cluster.Node, suffix string) []string {
 	return paths
 }
 
-// flipSnapshotByte changes the last byte of the node's snapshot, or changes it back.
+// flipSnapshotByte changes the last byte of the node's snapshot, or changes it back. A node serves no false chunk from
+// its pin, so the snapshot first gets the file of an earlier release, which takes precedence.
 func flipSnapshotByte(t *testing.T, node *cluster.Node, suffix string) {
 	waitUntil(t, node.Name+" has a snapshot", func() bool { return len(listSnapshotFiles(node, ".digests")) > 0 })
-	path := listSnapshotFiles(node, suffix)[0]
+	directory := filepath.Join(node.DataDirectory, "join-snapshots")
+	size := snapshottest.ListSizes(t, directory)[0]
+	require.NoError(t, durable.WriteBytes(vfs.Default, filepath.Join(directory, fmt.Sprint(size, ".snapshot")),
+		snapshottest.ReadSnapshot(t, vfs.Default, directory, size)))
+	path := filepath.Join(directory, fmt.Sprint(size, suffix))
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	data[len(data)-1] ^= 1
@@ -103,7 +112,7 @@ func testJoinFromASnapshot(t *testing.T, ruleVersion int) {
 		flipSnapshotByte(t, founder.Nodes[0], ".snapshot")
 	}
 	flipSnapshotByte(t, founders[0].Nodes[0], ".digests")
-	admissionFiles := listSnapshotFiles(founders[0].Nodes[0], ".snapshot")
+	admissionFiles := listSnapshotFiles(founders[0].Nodes[0], ".digests")
 	require.Len(t, admissionFiles, 1)
 	waitUntil(t, "the false snapshot is refused", func() bool {
 		output := tryAs(t, testCluster, added, append(listBootstrapArguments(added.Nodes[0]), "--timeout", "1500ms")...)
@@ -119,7 +128,7 @@ func testJoinFromASnapshot(t *testing.T, ruleVersion int) {
 	startLoad(t, added.ProfileFile, "").verify(founders[0].Nodes...)
 	// The snapshot of the admission stays for 2 minutes after its last download.
 	waitUntil(t, "the promotion adds one snapshot", func() bool {
-		paths := listSnapshotFiles(founders[0].Nodes[0], ".snapshot")
+		paths := listSnapshotFiles(founders[0].Nodes[0], ".digests")
 		return len(slices.DeleteFunc(paths, func(path string) bool { return path == admissionFiles[0] })) == 1
 	})
 	verifyReceipt(t, testCluster, added, "--container="+container)

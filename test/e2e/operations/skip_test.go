@@ -165,7 +165,7 @@ func (s *skipTest) certifySnapshot(memberName string) (container string) {
 	for _, node := range s.sources[0].Nodes {
 		waitUntil(s.t, "only the new snapshot is left", func() bool {
 			current := listSnapshotFiles(node, ".digests")
-			return len(current) == 1 && len(listSnapshotFiles(node, "")) == 2 && !slices.Equal(current, earlierFiles[node])
+			return len(current) == 1 && len(listSnapshotFiles(node, "")) == 3 && !slices.Equal(current, earlierFiles[node])
 		})
 		flipSnapshotByte(s.t, node, ".snapshot")
 	}
