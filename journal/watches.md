@@ -40,3 +40,15 @@ leader's heap with 1,000 connections, were not separated.
 Delivery takes up to two rounds, and a round grows with the watches: 0.12 ms for each on four processors. Up to about 40 watches thus notice nothing.
 Four processors send at most 500 MB/s to all watches. Watches of the `events` view with different filters each decode the entries, on up to three quarters of
 the processors. Charging that to the pace would make 60 such watches fall behind on an idle node.
+
+## Record mirrors
+
+Each caller of `ListRecordChanges` scanned the end of the private chain for itself, and any entry woke all of them. `company/recentkeys` now decodes each new entry once,
+keeps the last 8 MiB of keys with their indexes, and wakes the mirrors of a matching prefix. A mirror then reads only its own entries, and one that is further behind scans as before.
+
+- **It keeps keys, not values.** A cache of values would be a second copy that an erasure must find.
+- **An entry outside the prefix still ends a wait,** because the cursor tells a client how current its mirror is. It does so 1 ms later for each waiting mirror.
+  The first version counted only the other mirrors. None then ever waited, so the count never rose.
+
+`BenchmarkMirrors` has 1,000 mirrors beside 8,000 puts a second, on three nodes that share three cores. In three alternating runs, the delivery's median and p99 fell from
+183-262 and 1,082-1,461 ms (`cefcc82e`) to 5-17 and 13-30 ms (`7d9f15f7`).
